@@ -1,4 +1,4 @@
-// The etcd server that Stratum ships as `stratum-etcd`: etcd's own main, with a smaller log and quicker retries.
+// The etcd server that Stratum ships as `stratum-etcd`: etcd's own main, with a smaller log, quicker retries and a bound on strangers.
 package main
 
 import (
@@ -12,5 +12,6 @@ func main() {
 	// A run writes little, and a member would take two files of 64 MB from the start.
 	wal.SegmentSizeBytes = 1 << 20
 	go insist()
+	thinCrowds()
 	etcdmain.Main(os.Args)
 }

@@ -1,12 +1,19 @@
-# F4: Idle connections fill the bundled etcd's port for clients
+# F4: Idle connections filled the bundled etcd's ports
 
-**Open.** With a hard limit of 2,048 descriptors and 7,000 idle connections to each member, a run went on saving over the connections that it had.
-When its coordinator was killed, no successor could reach etcd. The stall was told, and ended when the stranger let go. The same crowd at the
-ports for peers only slowed a recovery.
+**How it showed.** With a hard limit of 2,048 descriptors and 7,000 idle connections to each member, a run went on saving over the connections that it had.
+When its coordinator was killed, no successor could reach etcd. The stall was told, and ended when the stranger let go.
 
-**Cause:** etcd gives any caller 10 s for its handshake, and stops accepting 150 short of its limit on descriptors. Its limit is the machine's hard limit.
+**Cause.** etcd gives any caller 10 s for its handshake, and stops accepting clients 150 short of its limit on descriptors. Its port for peers has no bound at all,
+and once descriptors have run out it never accepts there again.
 
-**Not attempted:** the fix is a door in the agent that asks for a knock and relays to etcd on a Unix socket. That changes how every client
-reaches etcd, and how a frozen member is told from a dead one.
+**Fix.** `etcd/crowd.go` takes the place of Go's `accept`. A port has room for a quarter of the limit, or 4,096, of callers that may be strangers: those that the kernel says
+have been sent less than any handshake's 4 kB, and are under 11 s old. When it is full the oldest is hung up on, but not within 200 ms of etcd's last word to it.
 
-**Test:** `test_idle_connections_keep_nobody_from_etcd`, which is expected to fail.
+**A failed attempt.** Looking for such connections five times a second was too late to keep the port for peers alive, and also hit the members' own calls, on which
+little is ever sent. A crowd then cost etcd its quorum.
+
+**Rejected.** A door that ends TLS and relays to a Unix socket would take three descriptors for each client, and a socket's file on a disk that may be full.
+
+**Tests.** `test_idle_connections_keep_nobody_from_etcd` and `test_a_coordinator_is_replaced_while_strangers_crowd_all_of_etcds_ports`. Both fail without the fix.
+
+**Cost.** The build sets a variable of Go's standard library, which takes `-checklinkname=0`. In a crowd, a client with credentials that has hardly used its connection may have to call again.

@@ -17,4 +17,4 @@ and `strangers_learn_nothing_and_hold_up_nobody` waited for ever.
 A listener remembers 8 kB of nonces.
 
 **Tried again.** 3,000 idle connections, redialled at once, to each agent's port and the coordinator's, and to each node's, with a limit of 2,048 descriptors,
-while a node and the coordinator were killed: saving went on. [etcd's port for clients](bug-idle-connections-fill-etcd.md) did not hold.
+while a node and the coordinator were killed: saving went on. [etcd's port for clients](bug-idle-connections-fill-etcd.md) did not hold, and has been fixed since.

@@ -1,20 +1,26 @@
 # K29: A forged dataset with good checksums was trained on
 
-**Fixed for a folder when a command starts. Open for a bucket, and for a folder that is written to while a run goes on.**
+**How it showed.** Labels that were rewritten with good checksums were trained on: in a folder, in a bucket, and under a run that had begun.
 
-**Cause:** the fingerprint was computed at import and only ever compared as a name. With F2, a machine passes over what another user has put in a
-group's folder, and with G9 a stranger's copy in the cache is dropped, but the dataset's own files were trusted.
+**Cause.** The fingerprint was computed at import, and only ever compared as a name. The dataset's own files were trusted.
 
-**Fix:** `Dataset::check_fingerprint` computes it again from the files, so existing datasets are covered and no format changes. `train`, `predict` and
-`verify --recompute` refuse a mismatch. `reference` only warns, since it is how one finds out what a forgery would have done, and
-`security/odd_input_panics.py` needs that for its control. A run that has begun on real machines is only warned of a failing checksum, since they may hold good copies.
-A dataset of 256 MB or more that has passed is remembered by its files' inodes and times of change, which a writer cannot set back.
+**Fix.** No format changes, so existing datasets are covered.
 
-**Tests:** `test_labels_that_are_forged_in_the_dataset_itself_are_not_trained_on`, which fails without the fix, and `crates/graph/tests/fingerprint.rs`.
-`test_labels_that_are_forged_in_a_bucket_are_not_trained_on` is expected to fail.
+- `train`, `predict` and `verify --recompute` compute the fingerprint again, and refuse a mismatch. `reference` only warns, since it is how one finds out what a
+  forgery would have done. A run that has begun on real machines is only warned of a failing checksum, since they may hold good copies.
+- The same pass gives a keyed digest of each part and header file (`graph/src/digests.rs`). A machine gets those from the submitter or from another machine, and holds
+  to them whatever it takes from the source. If nobody has any, it reads the source through itself.
+- Emulated machines read a folder in place. A node opens it only at the stamp (inodes and times of change) at which it passed, and each read fails if its file
+  has been written to since. The agent then checks the fingerprint again, and the run stalls until that passes.
 
-**Cost:** one pass over the dataset on one core, the first time that it is used. A source with a damaged part that no node reads is now refused.
+**Rejected.** The fingerprint's own leaves are stretches of 1 MiB, which do not follow tiles, so each machine would have read most of `vertices.bin` and `labels.bin`.
+A new fingerprint over tiles would have left existing datasets uncovered, and no run could have resumed on a dataset that was imported again.
 
-**What is left** needs each part to be checked as it is fetched or read. The fingerprint hashes tables in stretches of 1 MiB, which do not follow
-tiles, so each machine would read most of `vertices.bin` and `labels.bin`. Passing a whole bucket through the submitter would undo the reason to use one.
-A digest for each tile is cheap to check, but only a new fingerprint could cover it. That is the way, at the next change of format.
+**Tests.** `crates/supply/tests/forgeries.rs`, `crates/graph/tests/fingerprint.rs`, and the three `test_labels_that_are_forged_*`, which fail without the fix.
+
+**Cost.** One pass over the dataset on one core, with two hashes, the first time that it is used. **For a bucket that pass is over the network, features included,** once for each
+user's cache. A machine keeps up to 56 bytes a tile. A node that reads in place makes one `fstat` a read, and a write to its folder costs the epoch in progress even if it changes nothing.
+A mirror's row whose seeder is away is fetched with its tile's rows.
+
+**Limits.** The fingerprint never covered a dataset's names, nor its record of what import did. A write through a memory mapping whose page is already dirty does not
+change a file's times, so only its checksums stand in its way, and only on emulated machines.

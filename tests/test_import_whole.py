@@ -175,6 +175,22 @@ class Pointer:
         return np.ndarray, ((1,), "O", struct.pack("<Q", 0x4141_4141_4140))
 
 
+def test_no_torch_that_loads_unsafely_is_given_an_ogbl_folder(lab):
+    script = """
+import sys, torch, stratum
+torch.__version__, torch.load = type(torch.__version__)("2.5.1"), lambda *_, **__: print("loaded")
+try:
+    stratum.Dataset.from_ogb(sys.argv[1], "dataset")
+except stratum.BadInputError as error:
+    print(error)
+"""
+    folder = ogbl(lab, PLAIN, lambda _: {"edge": np.array([[0, 1]])})
+    said = subprocess.check_output(
+        [sys.executable, "-c", script, folder], cwd=lab.folder, text=True
+    )
+    assert "upgrade torch" in said and "loaded" not in said
+
+
 def test_an_ogbl_folder_cannot_forge_objects(lab):
     script = """
 import sys, numpy, torch, stratum

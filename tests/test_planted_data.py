@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import stat
 import struct
 import time
@@ -131,6 +132,7 @@ def test_a_strangers_copy_in_the_cache_is_not_used(lab, bucket):  # noqa: F811
     forge(bucket / "d", "labels.bin", np.float32(0).tobytes())
     shutil.rmtree(copy)
     assert lab.reference(job).history() != expected
+    (copy / "failed").unlink()
     shutil.copy(dataset / "labels.bin", bucket / "d")
     for path in [copy, *copy.iterdir()]:
         os.chown(path, NOBODY, NOBODY)
@@ -175,13 +177,50 @@ def test_a_large_dataset_that_has_passed_is_read_again_once_it_is_written_to(lab
     shutil.rmtree(dataset)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a bucket's tiles are held to checksums, and not to the fingerprint"
-)
 def test_labels_that_are_forged_in_a_bucket_are_not_trained_on(lab, bucket):  # noqa: F811
     shutil.copytree(dataset := lab.dataset(graphs.directed()), bucket / "d")
     expected = lab.reference(lab.job(dataset, training={"epochs": 1})).history()
     forge(bucket / "d", "labels.bin", np.float32(0).tobytes())
     job = lab.job("s3://graphs/d", training={"epochs": 1})
-    lab.start("train", job).finish(None)
-    assert job.run.history() in ([], expected)
+    assert FORGED in lab.stratum("train", job, code=2).stderr
+    assert not job.run.folder.exists()
+    shutil.copy(dataset / "labels.bin", bucket / "d")
+    assert lab.train(job).history() == expected
+
+    # The bucket has passed, and is not read through again.
+    forge(bucket / "d", "labels.bin", np.float32(0).tobytes())
+    job = lab.job("s3://graphs/d", training={"epochs": 1})
+    train = lab.start("train", job)
+    await_refusal(train, job)
+    shutil.copy(dataset / "labels.bin", bucket / "d")
+    train.finish()
+    assert job.run.history() == expected
+
+
+def await_refusal(train, job):
+    def is_told():
+        return any("fingerprint says" in it["reason"] for it in job.run.events("stalled"))
+
+    train.wait_for("the stall", is_told)
+
+
+def test_labels_that_are_forged_under_a_run_are_not_trained_on(lab):
+    dataset = lab.dataset(graphs.directed())
+    shutil.copytree(dataset, forged := lab.fresh("forged"))
+    forge(forged, "labels.bin", np.float32(0).tobytes())
+    true = (dataset / "labels.bin").read_bytes()
+    job = lab.job(dataset, training={"epochs": 100_000}, **grid(2, 1))
+    train = lab.start("train", job)
+    train.wait_for("an epoch", job.run.latest_epoch)
+    with (dataset / "labels.bin").open("r+b", buffering=0) as labels:
+        os.pwrite(labels.fileno(), (forged / "labels.bin").read_bytes(), 0)
+        os.kill(job.run.events("node_started")[-1]["pid"], signal.SIGKILL)
+        goal = job.run.latest_epoch() + 20
+        await_refusal(train, job)
+        os.pwrite(labels.fileno(), true, 0)
+    train.wait_for("more epochs", lambda: job.run.latest_epoch() > goal)
+    train.terminate()
+    train.finish(None)
+    history = job.run.history()
+    expected = lab.reference(job.update(training={"epochs": len(history)})).history()
+    assert [it[:3] for it in history] == [it[:3] for it in expected]

@@ -2,14 +2,17 @@
 
 import contextlib
 import http.client
+import os
+import re
 import resource
+import selectors
 import shutil
+import signal
 import socket
 import ssl
 import time
+from pathlib import Path
 from urllib.parse import urlsplit
-
-import pytest
 
 import graphs
 from harness import grid
@@ -51,6 +54,9 @@ def test_scoring_pairs_shows_the_weights_to_nobody(lab):
         time.sleep(0.005)
     command.finish()
     assert modes == {0o700}
+    (public / "scores.tsv").chmod(0o600)
+    lab.stratum("predict", run, public / "scores.tsv", "--pairs", asked)
+    assert (public / "scores.tsv").stat().st_mode & 0o777 == 0o600
 
 
 def test_an_export_leaves_a_closed_file_closed(lab):
@@ -71,9 +77,6 @@ def test_a_stopped_run_goes_on_under_new_credentials(lab):
     assert [it[:3] for it in history] == [it[:3] for it in lab.reference(job).history()]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=OSError, reason="etcd gives each silent caller a place for 10 s"
-)
 def test_idle_connections_keep_nobody_from_etcd(lab):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     lab.prefix = ["prlimit", "--nofile=1024"]
@@ -95,3 +98,43 @@ def test_idle_connections_keep_nobody_from_etcd(lab):
         for _ in range(3600):
             links.enter_context(socket.create_connection((host, int(port)), 60))
         call()
+
+
+def test_a_coordinator_is_replaced_while_strangers_crowd_all_of_etcds_ports(lab):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    lab.prefix = ["prlimit", "--nofile=1024"]
+    training = {"epochs": 10**6, "save_every": 10}
+    job = lab.job(lab.dataset(graphs.directed()), training=training, **grid(3, 1, machines=3))
+    train = lab.start("train", job)
+
+    def pids(role):
+        return [it["pid"] for it in job.run.events("service_started") if it["role"] == role]
+
+    train.wait_for("three members", lambda: job.run.latest_epoch() and len(pids("etcd")) >= 3)
+    commands = "".join(Path(f"/proc/{pid}/cmdline").read_text() for pid in pids("etcd")[-3:])
+    ports = re.findall(r"--listen-\w+-urls=https://([\d.]+):(\d+)", commands)
+    assert len(ports) == 6
+
+    with selectors.DefaultSelector() as crowd:
+
+        def dial(address):
+            (link := socket.socket()).setblocking(False)
+            link.connect_ex(address)
+            crowd.register(link, selectors.EVENT_READ, address)
+
+        def hold_on_until(epoch):
+            """Whoever is hung up on calls again."""
+            for key, _ in crowd.select(0):
+                crowd.unregister(key.fileobj).fileobj.close()
+                dial(key.data)
+            return job.run.latest_epoch() > epoch
+
+        try:
+            for host, port in ports * 2000:
+                dial((host, int(port)))
+            os.kill(pids("coordinator")[-1], signal.SIGKILL)
+            goal = job.run.latest_epoch() + 100
+            train.wait_for("more epochs", lambda: hold_on_until(goal))
+        finally:
+            for key in crowd.get_map().values():
+                key.fileobj.close()

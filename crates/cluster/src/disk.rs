@@ -175,13 +175,18 @@ pub fn scratch_in(parent: &Path, prefix: &str) -> io::Result<tempfile::TempDir> 
 /// Has `fill` write a draft, and renames it to `path`, so that no reader sees half a file.
 ///
 /// The draft is a new file with a random name, so it is neither the user's nor a link that a stranger has laid.
+/// Only the user can read it, or what a crash leaves of it.
 pub fn replace(path: &Path, fill: impl FnOnce(&Path) -> anyhow::Result<()>) -> anyhow::Result<()> {
     use ErrorKind::{NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
-    let (path, mut builder) = (&std::path::absolute(path)?, tempfile::Builder::new());
-    // What its owner has closed to others stays closed.
+    let path = &std::path::absolute(path)?;
+    let new_file = |mode| {
+        let mut builder = tempfile::Builder::new();
+        builder.prefix(".stratum-draft-").permissions(Permissions::from_mode(mode));
+        builder.tempfile_in(path.parent().unwrap_or(path))
+    };
+    // What its owner has closed to others stays closed. An empty file shows what the umask leaves of the rest.
     let mode = fs::metadata(path).map_or(0o666, |old| old.permissions().mode() & 0o666 | 0o600);
-    builder.prefix(".stratum-draft-").permissions(Permissions::from_mode(mode));
-    let draft = match builder.tempfile_in(path.parent().unwrap_or(path)) {
+    let permissions = match new_file(mode) {
         Err(error)
             if matches!(error.kind(), NotADirectory | NotFound | PermissionDenied | ReadOnlyFilesystem) =>
         {
@@ -191,9 +196,12 @@ pub fn replace(path: &Path, fill: impl FnOnce(&Path) -> anyhow::Result<()>) -> a
             ))
             .into());
         }
-        draft => draft?.into_temp_path(),
+        empty => empty?.as_file().metadata()?.permissions(),
     };
+    let draft = new_file(0o600)?.into_temp_path();
     fill(&draft)?;
+    // Some file systems have no permissions.
+    let _ = fs::set_permissions(&draft, permissions);
     Ok(draft.persist(path).map_err(io::Error::from)?)
 }
 
@@ -222,6 +230,20 @@ mod tests {
     use stratum_protocol::{CommitLog, Facts};
 
     use super::*;
+
+    #[test]
+    fn a_draft_is_closed_to_others_until_it_is_whole() -> anyhow::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let [ordinary, out] = ["ordinary", "out"].map(|name| folder.path().join(name));
+        let mode = |path: &Path| fs::metadata(path).map(|it| it.permissions().mode() & 0o777).ok();
+        fs::write(&ordinary, "")?;
+        replace(&out, |draft| {
+            assert_eq!(mode(draft), Some(0o600));
+            Ok(())
+        })?;
+        assert_eq!(mode(&out), mode(&ordinary));
+        Ok(())
+    }
 
     #[test]
     fn a_long_commit_log_is_read_in_pieces_from_any_epoch_and_mended_with_nothing_lost_but_its_damage()

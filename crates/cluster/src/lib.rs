@@ -29,5 +29,5 @@ pub mod submit;
 pub mod supervisor;
 mod verdicts;
 
-pub use disk::scratch_in;
+pub use disk::{replace_durably, scratch_in};
 pub use solo::train_alone;

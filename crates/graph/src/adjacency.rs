@@ -181,6 +181,10 @@ impl Adjacency {
         self.index[tile.index()].checksum
     }
 
+    pub fn index_bytes(&self) -> &[u8] {
+        cast_slice(&self.index)
+    }
+
     pub fn file(&self) -> &DataFile {
         &self.file
     }

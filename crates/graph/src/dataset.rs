@@ -115,10 +115,14 @@ impl Dataset {
         read_manifest(&self.manifest)
     }
 
-    /// The bytes of its index.
-    pub(crate) fn index(&self) -> Result<Vec<u8>> {
-        let mut bytes = vec![0; index_bytes(&self.meta) as usize];
-        self.index.read_at(0, &mut bytes).map(|()| bytes)
+    /// Whether it was opened with this manifest.
+    pub(crate) fn is_described_by(&self, manifest: &[u8]) -> bool {
+        Manifest::parse(manifest).is_ok_and(|it| it.meta == self.meta && it.row_salt == self.row_salt)
+    }
+
+    /// The bytes of its index, as they were when it was opened.
+    pub(crate) fn index(&self) -> Vec<u8> {
+        Vec::from_iter(self.adjacencies.iter().map(Adjacency::index_bytes)).concat()
     }
 
     /// The dataset's sizes and identity.
@@ -242,12 +246,17 @@ impl Dataset {
                 if self.row_checksum(id, row) != stored {
                     return Err(file.corrupt(format_args!("row {id} is missing or fails its checksum")));
                 }
-                if !self.is_in_range(table, row) {
-                    return Err(file.corrupt(format_args!("row {id} has a number out of range")));
-                }
+                self.check_range(table, id, row)?;
             }
         }
         Ok(())
+    }
+
+    pub(crate) fn check_range(&self, table: Table, id: u32, row: &[u8]) -> Result<()> {
+        if self.is_in_range(table, row) {
+            return Ok(());
+        }
+        Err(self.table_file(table).corrupt(format_args!("row {id} has a number out of range")))
     }
 
     /// Whether the engine may index with a row's numbers. Anyone can make a checksum pass.

@@ -6,14 +6,17 @@
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use bytemuck::pod_read_unaligned;
 use sha2::{Digest, Sha256};
-use stratum_base::{TileId, bad_input};
+use stratum_base::bad_input;
 
-use crate::adjacency::Adjacency;
-use crate::table::{Checksum, Table};
+use crate::adjacency::INDEX_FILE;
+use crate::meta::MANIFEST_FILE;
+use crate::partial::{Origin, Part, batches};
+use crate::table::{Checksum, DataFile, Table};
 use crate::workspace::ranges;
-use crate::{Dataset, Direction, Meta};
+use crate::{Candidate, Dataset, Digests, Meta};
 
 /// Tables are hashed in stretches of about this size, which is therefore part of the fingerprint's definition.
 const STRETCH_BYTES: u64 = 1 << 20;
@@ -27,7 +30,11 @@ pub(crate) fn begin(meta: &Meta) -> Result<Sha256> {
 
 /// The rows of a table that are hashed together.
 pub(crate) fn stretches(meta: &Meta, table: Table) -> Vec<Range<u64>> {
-    ranges(meta.vertices, STRETCH_BYTES.div_ceil(table.row_bytes(meta)))
+    ranges(meta.vertices, stretch_rows(meta, table))
+}
+
+fn stretch_rows(meta: &Meta, table: Table) -> u64 {
+    STRETCH_BYTES.div_ceil(table.row_bytes(meta))
 }
 
 /// How a dataset's files are at one moment. Nobody can write to one and leave that as it was.
@@ -42,39 +49,50 @@ pub struct Stamp {
 }
 
 impl Dataset {
-    /// Reads all of a whole dataset, and calls `go_on` between reads.
+    /// Reads all of the dataset from `origin`, which is called `place`, and calls `go_on` between reads. Only the header
+    /// files are this copy's own.
     ///
     /// It fails with [`stratum_base::Corrupt`] where any reader would, and with [`stratum_base::BadInput`] if all
     /// checksums pass and the content is still not what the fingerprint says.
-    pub fn check_fingerprint(&self, go_on: &dyn Fn() -> Result<()>) -> Result<()> {
-        let (meta, mut bytes) = (self.meta(), Vec::new());
-        let (mut content, tiles) = (begin(meta)?, (0..meta.tiles()).map(TileId));
-        for edges in Direction::stored(meta).iter().map(|&direction| self.adjacency(direction)) {
-            for tile in tiles.clone() {
-                content.update(block_digest(edges, tile, edges.span(meta, tile), &mut bytes)?);
+    pub fn check_fingerprint(
+        &self,
+        origin: &dyn Origin,
+        place: &str,
+        go_on: &dyn Fn() -> Result<()>,
+    ) -> Result<Digests> {
+        let manifest = self.manifest()?;
+        let mut content = Content::begin(self)?;
+        let digests = Digests::collect(|add| {
+            add(MANIFEST_FILE, 0, &manifest);
+            add(INDEX_FILE, 0, &self.index());
+            for batch in batches(self, &Part::units(self)) {
+                Part::each_of(self, batch, &origin.parts(self, batch)?, |unit, bytes| {
+                    let (name, numbers) = unit.tagged(self);
+                    add(&name, numbers.start, bytes);
+                    content.add(unit, bytes)
+                })?;
                 go_on()?;
             }
-        }
-        for tile in tiles.filter(|_| meta.pairs.is_some()) {
-            let pairs = self.pair_blocks();
-            content.update(block_digest(pairs, tile, pairs.pair_span(tile), &mut bytes)?);
-            go_on()?;
-        }
-        for table in [Table::Vertices, Table::Labels, Table::Features, Table::Ranking] {
-            for rows in stretches(meta, table) {
-                bytes.resize(((rows.end - rows.start) * table.row_bytes(meta)) as usize, 0);
-                self.read_table(table, rows.start as u32..rows.end as u32, &mut bytes)?;
-                content.update(Sha256::digest(&bytes));
-                go_on()?;
-            }
-        }
-        if format!("{:x}", content.finalize()) != meta.fingerprint {
+            Ok(())
+        })?;
+        if !self.is_described_by(&manifest) || !content.gives_fingerprint() {
             bad_input!(
-                "the dataset at {} is not what its fingerprint says: someone has changed its files since it was \
-                 imported. Import or copy it again, to where nobody else may write",
-                self.folder().display()
+                "the dataset at {place} is not what its fingerprint says: someone has changed its files since it was \
+                 imported. Import or copy it again, to where nobody else may write"
             );
         }
+        Ok(digests)
+    }
+
+    /// Fails unless its files are as they were at this [`Stamp::digest`]. From then on so does any read of a file that
+    /// has been written to.
+    pub fn hold_to(&self, stamp: &str) -> Result<()> {
+        self.data_files().try_for_each(DataFile::pin)?;
+        ensure!(
+            self.stamp()?.digest == stamp,
+            "{} has changed since it was checked",
+            self.folder().display()
+        );
         Ok(())
     }
 
@@ -91,17 +109,60 @@ impl Dataset {
     }
 }
 
-/// A hub's block may be far larger than memory, so it is read in pieces.
-fn block_digest(blocks: &Adjacency, tile: TileId, span: Range<u64>, bytes: &mut Vec<u8>) -> Result<[u8; 32]> {
-    let (mut checksum, mut digest) = (Checksum::at(tile.0), Sha256::new());
-    for start in span.clone().step_by(STRETCH_BYTES as usize) {
-        bytes.resize((span.end - start).min(STRETCH_BYTES) as usize, 0);
-        blocks.file().read_at(start, bytes)?;
-        checksum.update(bytes);
-        digest.update(&bytes);
+/// A fingerprint in the making.
+struct Content<'a> {
+    dataset: &'a Dataset,
+    whole: Sha256,
+    /// Of the block or the stretch of rows that has begun.
+    digest: Sha256,
+    block_checksum: Option<Checksum>,
+    /// How many vertices each kind has. The manifest says so too, where the fingerprint does not cover it.
+    kinds: Vec<u32>,
+}
+
+impl<'a> Content<'a> {
+    fn begin(dataset: &'a Dataset) -> Result<Self> {
+        let kinds = vec![0; dataset.meta().pairs.as_ref().map_or(0, |pairs| pairs.kinds.len())];
+        Ok(Self {
+            dataset,
+            whole: begin(dataset.meta())?,
+            digest: Sha256::new(),
+            block_checksum: None,
+            kinds,
+        })
     }
-    if checksum.finish() != blocks.checksum(tile) {
-        return Err(blocks.file().corrupt(format_args!("tile {tile} fails its checksum")));
+
+    /// Takes the next of [`Part::units`].
+    fn add(&mut self, unit: &Part, bytes: &[u8]) -> Result<()> {
+        let (dataset, meta) = (self.dataset, self.dataset.meta());
+        if let Some((blocks, tile)) = unit.block(dataset) {
+            self.digest.update(bytes);
+            self.block_checksum.get_or_insert_with(|| Checksum::at(tile.0)).update(bytes);
+            if unit.spans(dataset)[0].end == unit.whole().spans(dataset)[0].end {
+                let checksum = self.block_checksum.take().map(Checksum::finish);
+                ensure!(checksum == Some(blocks.checksum(tile)), unit.whole().damaged());
+                self.whole.update(self.digest.finalize_reset());
+            }
+        }
+        let Some((table, rows)) = unit.rows() else { return Ok(()) };
+        for (id, row) in rows.zip(bytes.chunks(table.row_bytes(meta) as usize)) {
+            dataset.check_range(table, id, row)?;
+            if table == Table::Labels && meta.pairs.is_some() {
+                self.kinds[pod_read_unaligned::<Candidate>(row).kind as usize] += 1;
+            }
+            self.digest.update(row);
+            let done = u64::from(id) + 1;
+            if done % stretch_rows(meta, table) == 0 || done == meta.vertices {
+                self.whole.update(self.digest.finalize_reset());
+            }
+        }
+        Ok(())
     }
-    Ok(digest.finalize().into())
+
+    fn gives_fingerprint(self) -> bool {
+        let meta = self.dataset.meta();
+        let mut kinds = meta.pairs.iter().flat_map(|pairs| &pairs.kinds).zip(self.kinds);
+        kinds.all(|(&said, found)| said == 0 || said == found)
+            && format!("{:x}", self.whole.finalize()) == meta.fingerprint
+    }
 }

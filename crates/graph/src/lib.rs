@@ -5,6 +5,7 @@
 
 mod adjacency;
 mod dataset;
+mod digests;
 mod fingerprint;
 mod generate;
 mod import;
@@ -24,6 +25,7 @@ mod workspace;
 
 pub use adjacency::{Direction, TileEdges};
 pub use dataset::{Dataset, Vertex};
+pub use digests::{DIGESTS_FILE, Digests};
 pub use fingerprint::Stamp;
 pub use generate::{Recipe, generate};
 pub use import::{Observer, Options, Task, import, import_tables};

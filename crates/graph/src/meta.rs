@@ -172,7 +172,9 @@ impl Meta {
         let lists = block_offset(self, tiles as u32, edges) + tiles * BLOCK_BYTES;
         let lists = lists.min(block_offset(self, self.tiles(), self.edges) + BLOCK_BYTES);
         let lists = lists + u64::from(self.tiles()) * TAG_BYTES as u64 + BLOCK_BYTES;
-        let headers = index_bytes(self) + 2 * BLOCK_BYTES;
+        // A tile has seven digests at most, and more only for every 8 MB.
+        let digests = 7 * 8 * u64::from(self.tiles()) + 2 * BLOCK_BYTES;
+        let headers = index_bytes(self) + 2 * BLOCK_BYTES + digests;
         let pairs = self.pairs.as_ref().map_or(0, |pairs| {
             let ends = pairs.ends.min(tiles * pairs.most_tile_ends);
             ends * size_of::<PairEnd>() as u64

@@ -12,6 +12,7 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytemuck::pod_read_unaligned;
@@ -25,7 +26,7 @@ use crate::meta::{BLOCK_BYTES, MANIFEST_FILE, Manifest};
 use crate::pairs::PAIRS_FILE;
 use crate::table::{Checksum, STACK_ROWS, Table, checksum};
 use crate::tags::{Tags, Units};
-use crate::{Dataset, Direction, Meta};
+use crate::{DIGESTS_FILE, Dataset, Digests, Direction, Meta};
 
 /// The files that every copy has whole.
 const HEADER_FILES: [&str; 2] = [MANIFEST_FILE, INDEX_FILE];
@@ -60,14 +61,37 @@ impl Part {
 
     /// All of a tile.
     pub fn tile(meta: &Meta, tile: TileId) -> impl Iterator<Item = Self> + use<> {
-        let rows = |table: Table| {
-            let (all, most) =
-                (meta.tile_range(tile), (BATCH_BYTES / (table.row_bytes(meta) + 4)).max(1) as u32);
-            let firsts = all.clone().step_by(most as usize);
-            firsts.map(move |first| Self(Kind::Rows(table, first..all.end.min(first.saturating_add(most)))))
-        };
+        let rows = |table| Self::tile_rows(meta, table, tile);
         let pairs = meta.pairs.is_some().then_some(Self(Kind::Pairs(tile)));
         Self::structure(meta, tile).chain(rows(Table::Features)).chain(rows(Table::Labels)).chain(pairs)
+    }
+
+    fn tile_rows(meta: &Meta, table: Table, tile: TileId) -> impl Iterator<Item = Self> + use<> {
+        let (all, most) = (meta.tile_range(tile), (BATCH_BYTES / (table.row_bytes(meta) + 4)).max(1) as u32);
+        let firsts = all.clone().step_by(most as usize);
+        firsts.map(move |first| Self(Kind::Rows(table, first..all.end.min(first.saturating_add(most)))))
+    }
+
+    /// The whole dataset in the order of its fingerprint, as the parts and pieces that have [`Digests`].
+    pub(crate) fn units(dataset: &Dataset) -> Vec<Self> {
+        let meta = dataset.meta();
+        let tiles = || (0..meta.tiles()).map(TileId);
+        let edges =
+            Direction::stored(meta).iter().flat_map(|&way| tiles().map(move |it| Kind::Edges(way, it)));
+        let blocks = edges.chain(tiles().filter(|_| meta.pairs.is_some()).map(Kind::Pairs)).map(Self);
+        let rows = |table| tiles().flat_map(move |tile| Self::tile_rows(meta, table, tile));
+        let tables = [Table::Vertices, Table::Labels, Table::Features].into_iter().flat_map(rows);
+        let blocks = blocks.flat_map(|block| block.in_pieces(dataset));
+        blocks.chain(tables).chain(Self::ranking(meta, meta.vertices)).collect()
+    }
+
+    /// The one of those that this lies in.
+    pub fn unit(&self, meta: &Meta) -> Self {
+        let Some((table, rows)) = self.rows().filter(|(table, _)| *table != Table::Ranking) else {
+            return self.clone();
+        };
+        let has_first = |unit: &Self| unit.rows().is_some_and(|(_, its)| its.contains(&rows.start));
+        Self::tile_rows(meta, table, meta.tile_of(rows.start)).find(has_first).unwrap_or_else(|| self.clone())
     }
 
     /// What a mirror of a vertex needs.
@@ -111,8 +135,17 @@ impl Part {
         (0..count).filter(|_| count > 1).map(|at| Self(Kind::Piece(direction, tile, at))).collect()
     }
 
+    /// Those pieces, or else itself.
+    fn in_pieces(self, dataset: &Dataset) -> Vec<Self> {
+        Some(self.pieces(dataset)).filter(|pieces| !pieces.is_empty()).unwrap_or_else(|| vec![self])
+    }
+
+    pub(crate) fn rows(&self) -> Option<(Table, Range<u32>)> {
+        if let Kind::Rows(table, rows) = &self.0 { Some((*table, rows.clone())) } else { None }
+    }
+
     /// The file of blocks that it lies in and its tile, unless it is rows.
-    fn block<'d>(&self, dataset: &'d Dataset) -> Option<(&'d Adjacency, TileId)> {
+    pub(crate) fn block<'d>(&self, dataset: &'d Dataset) -> Option<(&'d Adjacency, TileId)> {
         match self.0 {
             Kind::Rows(..) => None,
             Kind::Edges(way, tile) | Kind::Piece(Some(way), tile, _) => Some((dataset.adjacency(way), tile)),
@@ -183,7 +216,7 @@ impl Part {
     }
 
     /// The name that this part's tags go by, and the numbers of the rows, the tile or the piece that they are for.
-    fn tagged(&self, dataset: &Dataset) -> (String, Range<u32>) {
+    pub(crate) fn tagged(&self, dataset: &Dataset) -> (String, Range<u32>) {
         let name = self.file_name().to_owned();
         match &self.0 {
             Kind::Rows(_, rows) => (name, rows.clone()),
@@ -204,8 +237,22 @@ impl Part {
         work(&Units { file_name, first: numbers.start, count: numbers.len(), bytes })
     }
 
-    fn damaged(&self) -> Corrupt {
+    pub(crate) fn damaged(&self) -> Corrupt {
         Corrupt(format!("{:?} of {} arrived damaged", self.0, self.file_name()))
+    }
+
+    /// Visits each of `parts` with its share of what an [`Origin`] gave for them, if that is intact.
+    pub(crate) fn each_of(
+        dataset: &Dataset,
+        parts: &[Self],
+        mut bytes: &[u8],
+        mut visit: impl FnMut(&Self, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        parts.iter().try_for_each(|part| {
+            let own =
+                bytes.split_off(..part.bytes(dataset) as usize).filter(|own| part.is_intact(dataset, own));
+            visit(part, own.ok_or_else(|| part.damaged())?)
+        })
     }
 
     /// Appends this part's bytes, if they are there and intact.
@@ -227,7 +274,7 @@ impl Part {
     }
 }
 
-/// Somewhere to copy a dataset from. It is trusted not to forge, but what it returns may be damaged.
+/// Somewhere to copy a dataset from. What it returns may be damaged. One that may forge needs a [`Digests::guard`].
 pub trait Origin {
     /// The whole of the manifest or of the index, which every copy has.
     fn header_file(&self, name: &str) -> Result<Vec<u8>>;
@@ -246,7 +293,7 @@ impl Origin for Dataset {
     fn header_file(&self, name: &str) -> Result<Vec<u8>> {
         match name {
             MANIFEST_FILE => self.manifest(),
-            INDEX_FILE => self.index(),
+            INDEX_FILE => Ok(self.index()),
             _ => bail!("{name} is not a header file"),
         }
     }
@@ -287,12 +334,16 @@ pub fn batches<'a>(dataset: &'a Dataset, mut parts: &'a [Part]) -> impl Iterator
 pub struct PartialCopy {
     dataset: Dataset,
     tags: Tags,
+    digests: OnceLock<Digests>,
 }
 
 /// A copy passes on only what it has itself fetched.
 impl Origin for PartialCopy {
     fn header_file(&self, name: &str) -> Result<Vec<u8>> {
-        let bytes = self.dataset.header_file(name)?;
+        let bytes = match name {
+            DIGESTS_FILE => fs::read(self.dataset.folder().join(name)).context("it has no digests")?,
+            _ => self.dataset.header_file(name)?,
+        };
         ensure!(self.tags.matches(&Units::whole(name, &bytes)), "its {name} was not fetched by this run");
         Ok(bytes)
     }
@@ -311,7 +362,7 @@ impl PartialCopy {
     pub fn resume(folder: &Path, fingerprint: &str, secret: &[u8]) -> Result<Self> {
         let dataset = Dataset::open(folder).map_err(|error| Corrupt(error.to_string()))?;
         ensure!(dataset.meta().fingerprint == fingerprint, "{} holds another dataset", folder.display());
-        let copy = Self { dataset, tags: Tags::new(folder, fingerprint, secret) };
+        let copy = Self { dataset, tags: Tags::new(folder, fingerprint, secret), digests: OnceLock::new() };
         HEADER_FILES.iter().try_for_each(|name| copy.header_file(name).map(drop))?;
         Ok(copy)
     }
@@ -331,13 +382,26 @@ impl PartialCopy {
         &self.dataset
     }
 
+    /// The digests that it was given to keep, if they are still there.
+    pub fn digests(&self) -> Option<&Digests> {
+        self.digests.get().or_else(|| {
+            let read = Digests::from_bytes(&self.header_file(DIGESTS_FILE).ok()?).ok()?;
+            Some(self.digests.get_or_init(|| read))
+        })
+    }
+
+    /// Keeps the dataset's digests, to guard its own fetches and to pass on.
+    pub fn keep_digests(&self, digests: Digests) -> Result<&Digests> {
+        let (folder, digests) = (self.dataset.folder(), self.digests.get_or_init(|| digests));
+        let stored = store_header(folder, &self.tags, DIGESTS_FILE, &digests.to_bytes());
+        stored.map(|()| digests).context(Unwritable(folder.to_owned()))
+    }
+
     /// Those of `parts` that are absent, damaged or forged. It reads all the others.
     pub fn missing(&self, parts: impl IntoIterator<Item = Part>) -> Vec<Part> {
         let mut bytes = Vec::new();
         let is_missing = |part: &Part| {
-            let pieces = part.pieces(&self.dataset);
-            let each = if pieces.is_empty() { std::slice::from_ref(part) } else { &pieces };
-            each.iter().any(|piece| {
+            part.clone().in_pieces(&self.dataset).iter().any(|piece| {
                 bytes.clear();
                 self.read(piece, &mut bytes).is_err()
             })
@@ -361,17 +425,11 @@ impl PartialCopy {
         {
             return self.fetch_in_pieces(part, origin);
         }
-        let fetched = origin.parts(dataset, batch)?;
-        let mut rest = &fetched[..];
-        for part in batch {
-            let bytes =
-                rest.split_off(..part.bytes(dataset) as usize).filter(|bytes| part.is_intact(dataset, bytes));
-            let bytes = bytes.ok_or_else(|| part.damaged())?;
+        Part::each_of(dataset, batch, &origin.parts(dataset, batch)?, |part, bytes| {
             part.with_units(dataset, bytes, |it| self.tags.write(it))
                 .with_context(|| self.unwritable(part))?;
-            self.store(part, bytes)?;
-        }
-        Ok(())
+            self.store(part, bytes)
+        })
     }
 
     /// Pieces that are here and good stay, so that a bad origin cannot spoil what a node may be reading.
@@ -490,7 +548,10 @@ fn create_empty(
     for (name, bytes) in data_files(meta) {
         File::create(folder.join(name))?.set_len(bytes)?;
     }
-    [(INDEX_FILE, index), (MANIFEST_FILE, manifest)].into_iter().try_for_each(|(name, bytes)| {
-        tags.write(&Units::whole(name, bytes)).and_then(|()| fs::write(folder.join(name), bytes))
-    })
+    store_header(folder, tags, INDEX_FILE, index)?;
+    store_header(folder, tags, MANIFEST_FILE, manifest)
+}
+
+fn store_header(folder: &Path, tags: &Tags, name: &str, bytes: &[u8]) -> std::io::Result<()> {
+    tags.write(&Units::whole(name, bytes)).and_then(|()| fs::write(folder.join(name), bytes))
 }

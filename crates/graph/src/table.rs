@@ -6,8 +6,9 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result, ensure};
 use bytemuck::{Pod, cast_slice_mut};
@@ -24,6 +25,8 @@ pub(crate) const STACK_ROWS: usize = 256;
 pub(crate) struct DataFile {
     file: File,
     path: PathBuf,
+    /// When it had last been written to, once that must not happen again.
+    pinned: OnceLock<(i64, i64)>,
 }
 
 /// A dataset's folder, and the way to open what is in it.
@@ -51,13 +54,33 @@ impl DataFile {
         let file = folder.open(name).with_context(|| format!("cannot open {name}"))?;
         let bytes = file.metadata()?.len();
         ensure!(bytes == expected_bytes, "{name} has {bytes} bytes instead of {expected_bytes}");
-        Ok(Self { file, path })
+        Ok(Self { file, path, pinned: OnceLock::new() })
     }
 
     pub fn read_at<T: Pod>(&self, offset: u64, into: &mut [T]) -> Result<()> {
         self.file
             .read_exact_at(cast_slice_mut(into), offset)
-            .map_err(|error| self.corrupt(format_args!("cannot read at byte {offset}: {error}")))
+            .map_err(|error| self.corrupt(format_args!("cannot read at byte {offset}: {error}")))?;
+        // A write sets the time before it changes a byte.
+        if self.pinned.get().is_some_and(|&pinned| self.written_at().ok() != Some(pinned)) {
+            return Err(self.corrupt(format_args!("it has been written to since it was checked")));
+        }
+        Ok(())
+    }
+
+    /// Makes every later read fail if the file has been written to by then.
+    pub fn pin(&self) -> io::Result<()> {
+        self.written_at().map(|time| _ = self.pinned.set(time))
+    }
+
+    /// Only its owner can set a file's time of writing back. The time of change, which nobody can, also moves with a
+    /// harmless link or `chmod`, so it serves only for other users' files.
+    fn written_at(&self) -> io::Result<(i64, i64)> {
+        let found = self.metadata()?;
+        Ok(match [0, rustix::process::geteuid().as_raw()].contains(&found.uid()) {
+            true => (found.mtime(), found.mtime_nsec()),
+            false => (found.ctime(), found.ctime_nsec()),
+        })
     }
 
     pub fn metadata(&self) -> io::Result<std::fs::Metadata> {

@@ -15,7 +15,8 @@ fn every_kind_of_dataset_is_what_its_fingerprint_says() -> Result<()> {
         // A hub's block and the features are each longer than one read.
         InMemoryGraph::with_edges(1000, star, 700, Labels::MultiLabel(3), 5),
     ] {
-        graph.import(tempfile::tempdir()?.path())?.check_fingerprint(&|| Ok(()))?;
+        let dataset = graph.import(tempfile::tempdir()?.path())?;
+        dataset.check_fingerprint(&dataset, "here", &|| Ok(()))?;
     }
     Ok(())
 }

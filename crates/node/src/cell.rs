@@ -80,6 +80,7 @@ impl Cell {
         let dataset = Dataset::open(&setup.dataset).map_err(NoDataset)?;
         let is_same = dataset.meta().fingerprint == setup.fingerprint;
         ensure!(is_same, "{} is no longer the dataset that the run began with", setup.dataset.display());
+        setup.stamp.iter().try_for_each(|stamp| dataset.hold_to(stamp)).map_err(NoDataset)?;
         let held = MirrorWidths::of(dataset.meta(), &program);
         let part = Part::load(dataset, plan, partition, held)?;
         let meta = part.dataset.meta();

@@ -32,6 +32,8 @@ pub struct Setup {
     pub dataset: PathBuf,
     /// The run's dataset has this fingerprint. The folder may have been imported anew since the run began.
     pub fingerprint: String,
+    /// For a folder that others may write: how its files were when they last gave that fingerprint.
+    pub stamp: Option<String>,
     /// A folder of this machine for shards, predictions and spilled rows. The agent removes what it takes.
     pub outbox: PathBuf,
     /// The folder with the run's credentials.

@@ -75,6 +75,7 @@ pub(crate) fn cell_on(
         training: job.training,
         dataset: folder.join("dataset"),
         fingerprint: meta.fingerprint,
+        stamp: None,
         outbox: folder.into(),
         credentials: folder.into(),
         tls: false,

@@ -306,6 +306,7 @@ fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<(
         training: job.training.clone(),
         dataset: folder.join("dataset"),
         fingerprint: dataset.meta().fingerprint.clone(),
+        stamp: None,
         outbox: folder.into(),
         credentials: folder.join("credentials"),
         tls: seed.is_multiple_of(5),

@@ -8,10 +8,12 @@ use std::time::Instant;
 
 use anyhow::{Result, anyhow};
 use stratum_base::{Partition, TileId, lock};
-use stratum_graph::partial::{Part, PartialCopy, batches};
+use stratum_graph::Dataset;
+use stratum_graph::partial::{Origin, Part, PartialCopy, batches};
 
+use crate::genuine::check_unless_marked;
 use crate::request::{Fetcher, Supplier, Wanted};
-use crate::{Request, Shares, Sources};
+use crate::{Request, Shares, Sources, Unavailable};
 
 /// A machine's cache of the dataset. All its threads share one.
 #[derive(Debug)]
@@ -24,6 +26,8 @@ pub struct TileCache {
     filled: Mutex<HashMap<Partition, Check>>,
     /// Held while a source is asked, so that nothing is asked for twice. No other lock is taken under it.
     at_source: Mutex<()>,
+    /// The stamp with which a folder that is read in place has last passed.
+    passed: Mutex<String>,
 }
 
 /// What decides a partition's needs: its tiles, its plan's degree for hubs, and its listed mirrors.
@@ -51,8 +55,8 @@ impl TileCache {
     ///
     /// Of what it finds in `folder`, it uses only what a cache with the same `secret` has put there.
     pub fn new(machine: &str, folder: PathBuf, secret: [u8; 32]) -> Self {
-        let (copy, filled, at_source) = Default::default();
-        Self { machine: machine.to_owned(), folder, secret, copy, filled, at_source }
+        let (copy, filled, at_source, passed) = Default::default();
+        Self { machine: machine.to_owned(), folder, secret, copy, filled, at_source, passed }
     }
 
     /// The disk that the cache takes now.
@@ -85,6 +89,22 @@ impl TileCache {
         )?;
         filled.insert(partition, Check { key, mirrors, time: Instant::now() });
         Ok(&self.folder)
+    }
+
+    /// For nodes that read the source's folder in place: a stamp at which it is what its fingerprint says, for
+    /// [`Dataset::hold_to`]. It is read through only if it has changed since the submitter did that.
+    pub fn check_in_place(&self, Sources { location, fingerprint, network }: Sources) -> Result<String> {
+        // No stamp is empty, and the node says better what is amiss.
+        let found = Dataset::open(Path::new(location)).ok().filter(|it| it.meta().fingerprint == fingerprint);
+        let Some(dataset) = found else { return Ok(String::new()) };
+        let (stamp, mut passed) = (dataset.stamp()?, lock(&self.passed));
+        let request = Request { fingerprint: fingerprint.into(), wanted: Wanted::Stamp };
+        if *passed != stamp.digest && network.ask(None, &request).ok() != Some(stamp.digest.clone().into()) {
+            check_unless_marked(&dataset, &stamp, &|| Ok(()))
+                .map_err(|error| Unavailable::at(location, vec![format!("{error:#}")]))?;
+        }
+        passed.clone_from(&stamp.digest);
+        Ok(stamp.digest)
     }
 
     /// Keeps a copy of `partition`'s tiles for whoever may have to take its machine's place.
@@ -127,7 +147,11 @@ impl TileCache {
                 let copy = self.open(&fetcher)?;
                 Part::check_batch(copy.dataset(), parts)?;
                 request.answer_from_copy(&copy).or_else(|_| {
-                    let wanted = Vec::from_iter(parts.iter().map(Part::whole));
+                    // The seeder needs all of the tile, so it may as well keep what a row is checked with.
+                    let mut wanted = Vec::new();
+                    for unit in parts.iter().map(|part| part.whole().unit(copy.dataset().meta())) {
+                        wanted.extend((!wanted.contains(&unit)).then_some(unit));
+                    }
                     batches(copy.dataset(), &wanted)
                         .try_for_each(|batch| self.fetch_batch(&copy, &fetcher, batch, Supplier::WHOLE))?;
                     request.answer_from_copy(&copy)
@@ -145,13 +169,24 @@ impl TileCache {
         if let Some(copy) = held.as_ref().filter(|copy| copy.dataset().meta().fingerprint == fingerprint) {
             return Ok(copy.clone());
         }
-        let suppliers = Supplier::WHOLE.into_iter().chain(fetcher.holders());
         let copy = PartialCopy::resume(&self.folder, fingerprint, &self.secret).or_else(|_| {
-            fetcher.first(suppliers, |_, origin| {
-                PartialCopy::start(&self.folder, fingerprint, &self.secret, origin)
-            })
+            let start =
+                |origin: &dyn Origin| PartialCopy::start(&self.folder, fingerprint, &self.secret, origin);
+            let digests = match fetcher.digests(&self.scratch()) {
+                Ok(digests) => digests,
+                // What other machines hold needs no guard.
+                Err(error) => return fetcher.first(fetcher.holders(), |_, it| start(it)).map_err(|_| error),
+            };
+            let suppliers = Supplier::WHOLE.into_iter().chain(fetcher.holders());
+            let copy = fetcher.first(suppliers, |_, origin| start(&digests.guard(origin)))?;
+            copy.keep_digests(digests)?;
+            Ok(copy)
         })?;
         Ok(held.insert(Arc::new(copy)).clone())
+    }
+
+    fn scratch(&self) -> PathBuf {
+        self.folder.with_extension("checking")
     }
 
     /// Opens the files anew, as a node will: they may have been removed or cut short.
@@ -207,7 +242,11 @@ impl TileCache {
             }
             let _alone = lock(&self.at_source);
             let missing = copy.missing(batch.iter().cloned());
-            if missing.is_empty() { Ok(()) } else { copy.fetch(&missing, origin) }
+            if missing.is_empty() {
+                return Ok(());
+            }
+            let lost = || copy.keep_digests(fetcher.digests(&self.scratch())?);
+            copy.fetch(&missing, &copy.digests().map_or_else(lost, Ok)?.guard(origin))
         })
     }
 }

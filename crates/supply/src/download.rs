@@ -5,46 +5,101 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use stratum_base::{TileId, private};
-use stratum_graph::partial::{Part, PartialCopy, batches};
-use stratum_graph::{Dataset, NAME_FILES, NAME_LIST_FILE};
+use stratum_base::{BadInput, Corrupt, TileId, private, progress};
+use stratum_graph::partial::{Origin, Part, PartialCopy, batches};
+use stratum_graph::{Dataset, Digests, NAME_FILES, NAME_LIST_FILE};
 
 use crate::Need;
 use crate::bucket::Bucket;
 
-/// Copies what is needed into the user's cache, and opens that.
-pub(crate) fn open(bucket: &Bucket, need: Need) -> Result<Dataset> {
+/// Lies in a copy that has failed its check, and so must not be used again.
+const FAILED_FILE: &str = "failed";
+
+/// The user's copy of a bucket, and a lock against other commands, which may be starting the same copy.
+fn copy_of(bucket: &Bucket) -> Result<(PartialCopy, File)> {
     let ((meta, digest), cache) = (bucket.meta()?, cache_folder());
     bucket.check_lengths(&meta)?;
     private::create(&cache)
         .with_context(|| format!("cannot make {}; set XDG_CACHE_HOME", cache.display()))?;
-    // Another command may be starting the same copy.
     let lock = File::open(&cache)?;
     lock.lock()?;
     // Datasets with one fingerprint may differ in their preparation.
     let folder = cache.join(digest);
     remove_unless_own(&folder).with_context(|| format!("cannot use {}; remove it", folder.display()))?;
     // This cache outlives runs, so there is no secret to keep apart from it. Its folder's privacy guards it.
-    let copy = PartialCopy::resume(&folder, &meta.fingerprint, &[])
-        .or_else(|_| PartialCopy::start(&folder, &meta.fingerprint, &[], bucket))?;
+    let copy = match PartialCopy::resume(&folder, &meta.fingerprint, &[]) {
+        Ok(copy) if !folder.join(FAILED_FILE).exists() => copy,
+        _ => PartialCopy::start(&folder, &meta.fingerprint, &[], bucket)?,
+    };
     private::create(&folder)?;
+    Ok((copy, lock))
+}
+
+/// Holds the copy, and the bucket for what the copy lacks, to the fingerprint. Returns that, and the digests.
+pub(crate) fn check(bucket: &Bucket, url: &str, go_on: &dyn Fn() -> Result<()>) -> Result<(String, Digests)> {
+    let (copy, _) = copy_of(bucket)?;
+    let dataset = copy.dataset();
+    let digests = match copy.digests() {
+        Some(digests) => digests,
+        None => {
+            let checked = dataset.check_fingerprint(&CopyFirst(&copy, bucket), url, go_on);
+            if checked.as_ref().is_err_and(|error| error.is::<BadInput>() || error.is::<Corrupt>()) {
+                File::create(dataset.folder().join(FAILED_FILE))?;
+            }
+            copy.keep_digests(checked?)?
+        }
+    };
+    Ok((dataset.meta().fingerprint.clone(), digests.clone()))
+}
+
+struct CopyFirst<'a>(&'a PartialCopy, &'a Bucket);
+
+impl Origin for CopyFirst<'_> {
+    fn header_file(&self, name: &str) -> Result<Vec<u8>> {
+        self.0.header_file(name)
+    }
+
+    fn parts(&self, dataset: &Dataset, parts: &[Part]) -> Result<Vec<u8>> {
+        let held = Vec::from_iter(parts.chunks(1).map(|part| self.0.parts(dataset, part).ok()));
+        let lacking = parts.iter().zip(&held).filter(|(_, held)| held.is_none());
+        let fetched = self.1.parts(dataset, &Vec::from_iter(lacking.map(|(part, _)| part.clone())))?;
+        let (mut rest, mut all) = (&fetched[..], Vec::new());
+        for (part, held) in parts.iter().zip(&held) {
+            all.extend(
+                held.as_deref()
+                    .or_else(|| rest.split_off(..part.bytes(dataset) as usize))
+                    .unwrap_or_default(),
+            );
+        }
+        progress::note();
+        Ok(all)
+    }
+}
+
+/// Copies what is needed into the user's cache, and opens that.
+pub(crate) fn open(bucket: &Bucket, need: Need) -> Result<Dataset> {
+    let (copy, lock) = copy_of(bucket)?;
+    let (meta, folder) = (copy.dataset().meta(), copy.dataset().folder());
     let is_whole = !matches!(need, Need::Tiles(..));
-    let dataset = if is_whole { with_names(bucket, &folder)? } else { Dataset::open(&folder)? };
+    let dataset = if is_whole { with_names(bucket, folder)? } else { Dataset::open(folder)? };
     drop(lock);
 
-    let mut wanted: Vec<Part> = Part::ranking(&meta, meta.vertices).filter(|_| is_whole).collect();
+    let mut wanted: Vec<Part> = Part::ranking(meta, meta.vertices).filter(|_| is_whole).collect();
     for tile in (0..meta.tiles()).map(TileId) {
         match need {
-            Need::Structure => wanted.extend(Part::structure(&meta, tile)),
-            Need::Everything => wanted.extend(Part::tile(&meta, tile)),
+            Need::Structure => wanted.extend(Part::structure(meta, tile)),
+            Need::Everything => wanted.extend(Part::tile(meta, tile)),
             Need::Tiles(tiles, most_bytes) => {
                 if tiles.contains(&tile) && dataset.tile_edge_bytes(tile) <= most_bytes {
-                    wanted.extend(Part::tile(&meta, tile));
+                    wanted.extend(Part::tile(meta, tile));
                 }
             }
         }
     }
-    batches(copy.dataset(), &copy.missing(wanted)).try_for_each(|batch| copy.fetch(batch, bucket))?;
+    batches(copy.dataset(), &copy.missing(wanted)).try_for_each(|batch| match copy.digests() {
+        Some(digests) => copy.fetch(batch, &digests.guard(bucket)),
+        None => copy.fetch(batch, bucket),
+    })?;
     Ok(dataset)
 }
 

@@ -1,51 +1,103 @@
-//! Holds a dataset's folder to its fingerprint before a command uses it.
+//! Holds a dataset to its fingerprint before a command uses it, and vouches for it to the command's machines.
 
-use std::fs::File;
+use std::collections::BTreeMap;
+use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 use std::time::UNIX_EPOCH;
 
-use anyhow::Result;
-use stratum_base::{is_bucket, private, progress};
-use stratum_graph::{Dataset, Stamp};
+use anyhow::{Context, Result};
+use stratum_base::{is_bucket, lock, private, progress};
+use stratum_graph::{DIGESTS_FILE, Dataset, Digests, Stamp};
 
-use crate::download::cache_folder;
+use crate::Request;
+use crate::bucket::Bucket;
+use crate::download::{self, cache_folder};
+use crate::request::Wanted;
 
 /// A smaller dataset is read in a moment, so nothing is remembered of it.
 const REMEMBERED_FROM_BYTES: u64 = 256 << 20;
 /// A file's times are coarse, so a write that comes sooner than this after another may not change them.
 const SETTLED_AFTER_SECONDS: i64 = 3;
 
-/// Fails as [`Dataset::check_fingerprint`] does. A large dataset is read only if it has changed since it last passed.
-///
-/// A bucket is not checked, since no one machine reads all of it.
+/// What this process has checked, by location.
+static PASSED: Mutex<BTreeMap<String, Arc<Passed>>> = Mutex::new(BTreeMap::new());
+
+struct Passed {
+    fingerprint: String,
+    digests: Digests,
+    /// How a folder's files were then.
+    stamp: Option<String>,
+}
+
+/// Fails as [`Dataset::check_fingerprint`] does. A large folder is read only if it has changed since it last passed, and
+/// a bucket only until it has passed once: machines hold whatever they take from it to its digests.
 pub fn check_genuine(location: &str, go_on: &dyn Fn() -> Result<()>) -> Result<()> {
-    if is_bucket(location) {
-        return Ok(());
-    }
-    let dataset = Dataset::open(Path::new(location))?;
-    let stamp = dataset.stamp()?;
-    let marks = (stamp.bytes >= REMEMBERED_FROM_BYTES).then(|| cache_folder().join("genuine"));
-    let mark = marks.and_then(|marks| mark_of(&stamp, &marks));
-    progress::watched(|| check_unless_marked(&dataset, mark, go_on))
-}
-
-/// The file whose presence says that a dataset with this stamp has passed, if that can safely be kept.
-fn mark_of(stamp: &Stamp, marks: &Path) -> Option<PathBuf> {
-    let is_settled = UNIX_EPOCH.elapsed().ok()?.as_secs() as i64 >= stamp.changed_at + SETTLED_AFTER_SECONDS;
-    let is_private =
-        || [marks.parent(), Some(marks)].into_iter().flatten().all(|it| private::create(it).is_ok());
-    (is_settled && is_private()).then(|| marks.join(&stamp.digest))
-}
-
-fn check_unless_marked(
-    dataset: &Dataset,
-    mark: Option<PathBuf>,
-    go_on: &dyn Fn() -> Result<()>,
-) -> Result<()> {
-    if !mark.as_ref().is_some_and(|mark| mark.exists()) {
-        dataset.check_fingerprint(go_on)?;
-        // Without its mark the dataset is only read again.
-        let _ = mark.map(File::create);
-    }
+    let passed = progress::watched(|| -> Result<_> {
+        if is_bucket(location) {
+            let (fingerprint, digests) = download::check(&Bucket::open(location)?, location, go_on)?;
+            return Ok(Passed { fingerprint, digests, stamp: None });
+        }
+        let dataset = Dataset::open(Path::new(location))?;
+        let (fingerprint, stamp) = (dataset.meta().fingerprint.clone(), dataset.stamp()?);
+        let digests = check_unless_marked(&dataset, &stamp, go_on)?;
+        Ok(Passed { fingerprint, digests, stamp: Some(stamp.digest) })
+    })?;
+    lock(&PASSED).insert(location.to_owned(), Arc::new(passed));
     Ok(())
+}
+
+/// The file that has the digests of a dataset with this stamp once it has passed, if they can safely be kept.
+fn mark_of(stamp: &Stamp) -> Option<PathBuf> {
+    let marks = cache_folder().join("genuine");
+    let is_settled = UNIX_EPOCH.elapsed().ok()?.as_secs() as i64 >= stamp.changed_at + SETTLED_AFTER_SECONDS;
+    let is_private = || [&cache_folder(), &marks].iter().all(|it| private::create(it).is_ok());
+    (stamp.bytes >= REMEMBERED_FROM_BYTES && is_settled && is_private()).then(|| marks.join(&stamp.digest))
+}
+
+pub(crate) fn check_unless_marked(
+    dataset: &Dataset,
+    stamp: &Stamp,
+    go_on: &dyn Fn() -> Result<()>,
+) -> Result<Digests> {
+    let mark = mark_of(stamp);
+    if let Some(digests) = mark.as_ref().and_then(|mark| Digests::from_bytes(&fs::read(mark).ok()?).ok()) {
+        return Ok(digests);
+    }
+    let digests = dataset.check_fingerprint(dataset, &dataset.folder().to_string_lossy(), go_on)?;
+    // Without its mark the dataset is only read again.
+    let _ = mark.map(|mark| fs::write(mark, digests.to_bytes()));
+    Ok(digests)
+}
+
+/// What a command has for its machines: a folder's parts, and what it found when it [checked](check_genuine) the dataset.
+pub struct Source {
+    location: String,
+    /// Machines read a bucket for themselves.
+    folder: Option<Dataset>,
+}
+
+impl Source {
+    /// The dataset need not be there.
+    pub fn open(location: &str) -> Self {
+        Self { location: location.to_owned(), folder: Dataset::open(Path::new(location)).ok() }
+    }
+
+    /// Answers a machine.
+    pub fn answer(&self, request: &Request) -> Result<Vec<u8>> {
+        let passed = || {
+            let passed = lock(&PASSED).get(&self.location).cloned();
+            passed
+                .filter(|it| it.fingerprint == request.fingerprint)
+                .context("it has not checked the dataset")
+        };
+        match &request.wanted {
+            Wanted::HeaderFile(name) if name == DIGESTS_FILE => Ok(passed()?.digests.to_bytes()),
+            Wanted::Stamp => Ok(passed()?.stamp.clone().unwrap_or_default().into_bytes()),
+            _ => {
+                let folder = self.folder.as_ref().context("it does not have the dataset's folder")?;
+                request.answer(folder, folder)
+            }
+        }
+    }
 }

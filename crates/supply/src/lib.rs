@@ -4,6 +4,9 @@
 //! has a [`TileCache`], a partial copy that it fills and serves to others. Every tile has one *seeder* among the
 //! machines that need it. Only the seeder asks the source for it, and everyone else asks the seeder, so the
 //! source sends the dataset about once however many machines there are.
+//!
+//! The source is not trusted. A command [holds it to its fingerprint](check_genuine), and machines hold each part that
+//! they take from it to the digests that this gave.
 
 mod bucket;
 mod cache;
@@ -21,7 +24,7 @@ use stratum_graph::{Dataset, Meta};
 
 use bucket::Bucket;
 pub use cache::TileCache;
-pub use genuine::check_genuine;
+pub use genuine::{Source, check_genuine};
 pub use request::{Network, Request, Sources, Unavailable};
 pub use shares::Shares;
 

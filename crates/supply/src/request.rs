@@ -2,13 +2,15 @@
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::VecDeque;
+use std::fs;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use stratum_base::timeouts::{LAST_SUPPLIER, LATE};
-use stratum_graph::Dataset;
 use stratum_graph::partial::{Origin, Part, PartialCopy, Unwritable};
+use stratum_graph::{DIGESTS_FILE, Dataset, Digests};
 
 use crate::location::Location;
 
@@ -26,6 +28,12 @@ pub struct Unavailable {
     failures: Vec<String>,
 }
 
+impl Unavailable {
+    pub(crate) fn at(location: &str, failures: Vec<String>) -> Self {
+        Self { location: location.to_owned(), failures }
+    }
+}
+
 /// A question about a dataset. The answer is plain bytes, which the asker checks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
@@ -40,17 +48,14 @@ pub(crate) enum Wanted {
     Held(Vec<Part>),
     /// Parts that the machine seeds. It gets them from the source if it must.
     Seeded(Vec<Part>),
+    /// How the files of the submitter's folder were when it checked them.
+    Stamp,
 }
 
 impl Request {
     /// Whether it asks for one of the files that describe the dataset.
     pub fn is_for_header(&self) -> bool {
-        matches!(self.wanted, Wanted::HeaderFile(_))
-    }
-
-    /// Answers with what `dataset`, which is a source, has.
-    pub fn answer_from(&self, dataset: &Dataset) -> Result<Vec<u8>> {
-        self.answer(dataset, dataset)
+        matches!(self.wanted, Wanted::HeaderFile(_) | Wanted::Stamp)
     }
 
     /// Answers with what a machine has fetched.
@@ -58,11 +63,12 @@ impl Request {
         self.answer(copy.dataset(), copy)
     }
 
-    fn answer(&self, dataset: &Dataset, origin: &dyn Origin) -> Result<Vec<u8>> {
+    pub(crate) fn answer(&self, dataset: &Dataset, origin: &dyn Origin) -> Result<Vec<u8>> {
         ensure!(dataset.meta().fingerprint == self.fingerprint, "it has another dataset");
         match &self.wanted {
             Wanted::HeaderFile(name) => origin.header_file(name),
             Wanted::Held(parts) | Wanted::Seeded(parts) => origin.parts(dataset, parts),
+            Wanted::Stamp => bail!("it has only a copy"),
         }
     }
 }
@@ -98,7 +104,7 @@ pub(crate) enum Supplier {
 }
 
 impl Supplier {
-    /// Those who have the whole dataset.
+    /// Those who have the whole dataset, as it lies where others may write.
     pub const WHOLE: [Self; 2] = [Self::Location, Self::Submitter];
 
     fn name(&self) -> &str {
@@ -158,7 +164,24 @@ impl<'a> Fetcher<'a> {
             }
         }
         failures.truncate(4);
-        Err(Unavailable { location: self.sources.location.to_owned(), failures }.into())
+        Err(Unavailable::at(self.sources.location, failures).into())
+    }
+
+    /// The dataset's digests, from the submitter or another machine. If none of those has any, the source is read
+    /// through here, with its header files in the folder `scratch`.
+    pub fn digests(&self, scratch: &Path) -> Result<Digests> {
+        let Sources { location, fingerprint, .. } = self.sources;
+        let trusted = [Supplier::Submitter].into_iter().chain(self.holders());
+        self.first(trusted, |_, origin| Digests::from_bytes(&origin.header_file(DIGESTS_FILE)?)).or_else(
+            |_| {
+                self.first(Supplier::WHOLE, |_, origin| {
+                    let checked = PartialCopy::start(scratch, fingerprint, &[], origin)
+                        .and_then(|empty| empty.dataset().check_fingerprint(origin, location, &|| Ok(())));
+                    let _ = fs::remove_dir_all(scratch);
+                    checked
+                })
+            },
+        )
     }
 
     fn is_slow(&self, supplier: &Supplier) -> bool {

@@ -12,7 +12,7 @@ use stratum_base::{Partition, TileId};
 use stratum_graph::partial::Part;
 use stratum_graph::testing::{self, InMemoryGraph};
 use stratum_graph::{Dataset, Direction, Labels, TileEdges};
-use stratum_supply::{Network, Request, Shares, Sources, TileCache};
+use stratum_supply::{Network, Request, Shares, Source, Sources, TileCache, check_genuine};
 use tempfile::TempDir;
 
 const HUB_DEGREE: u64 = 100;
@@ -21,6 +21,7 @@ const NEWCOMER: &str = "newcomer";
 struct Site {
     folder: TempDir,
     dataset: Dataset,
+    source: Source,
     shares: Shares,
     caches: BTreeMap<String, TileCache>,
     /// `None` stands for the submitter.
@@ -36,7 +37,7 @@ impl Network for Machine<'_> {
         let site = self.0;
         ensure!(!site.gone.lock().unwrap().contains(&machine), "it is gone");
         let Some(name) = machine else {
-            let answer = request.answer_from(&site.dataset)?;
+            let answer = site.source.answer(request)?;
             site.submitted_bytes.fetch_add(answer.len() as u64, Ordering::Relaxed);
             return Ok(answer);
         };
@@ -83,7 +84,10 @@ impl Site {
         let caches = machines
             .map(|name| (name.to_owned(), TileCache::new(name, folder.path().join(name), [7; 32])))
             .collect();
-        Self { folder, dataset, shares, caches, gone: Mutex::default(), submitted_bytes: 0.into() }
+        let location = dataset.folder().to_str().unwrap();
+        check_genuine(location, &|| Ok(())).unwrap();
+        let source = Source::open(location);
+        Self { folder, dataset, source, shares, caches, gone: Mutex::default(), submitted_bytes: 0.into() }
     }
 
     fn fill(&self, name: &str, partition: u32) -> Result<()> {

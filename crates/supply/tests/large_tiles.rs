@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use stratum_base::{Partition, TileId};
 use stratum_graph::testing::{self, InMemoryGraph};
 use stratum_graph::{Dataset, Direction, Labels, TileEdges};
-use stratum_supply::{Network, Request, Shares, Sources, TileCache};
+use stratum_supply::{Network, Request, Shares, Source, Sources, TileCache, check_genuine};
 
 static LARGEST_ALLOCATION: AtomicUsize = AtomicUsize::new(0);
 
@@ -33,6 +33,7 @@ static ALLOCATOR: Watching = Watching;
 /// A submitter, and the machine that seeds every tile.
 struct Site {
     dataset: Dataset,
+    source: Source,
     seeder: TileCache,
     has_submitter: AtomicBool,
     /// Whether the next large answer arrives damaged.
@@ -53,7 +54,7 @@ impl Network for Site {
     fn ask(&self, machine: Option<&str>, request: &Request) -> Result<Vec<u8>> {
         ensure!(machine.is_some() || self.has_submitter.load(Relaxed), "it is gone");
         let mut bytes = match machine {
-            None => request.answer_from(&self.dataset)?,
+            None => self.source.answer(request)?,
             Some(_) => self.seeder.answer(self.sources(), request)?,
         };
         if bytes.len() > 4 << 20 && self.damages.swap(false, Relaxed) {
@@ -85,7 +86,15 @@ fn a_large_tile_is_fetched_served_and_repaired_in_pieces() -> Result<()> {
     };
     let [seeder, other] =
         ["seeder", "other"].map(|name| TileCache::new(name, folder.path().join(name), [7; 32]));
-    let site = Site { dataset, seeder, has_submitter: true.into(), damages: true.into() };
+    let location = dataset.folder().to_str().unwrap();
+    check_genuine(location, &|| Ok(()))?;
+    let site = Site {
+        source: Source::open(location),
+        dataset,
+        seeder,
+        has_submitter: true.into(),
+        damages: true.into(),
+    };
     let fill = |cache: &TileCache| -> Result<()> {
         LARGEST_ALLOCATION.store(0, Relaxed);
         let copy = Dataset::open(cache.fill(site.sources(), &shares, Partition(0))?)?;

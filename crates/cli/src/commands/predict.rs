@@ -1,14 +1,14 @@
 //! `stratum predict`.
 
 use std::fs::File;
-use std::io::BufWriter;
+use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use stratum_base::{bad_input, say};
 use stratum_cluster::archive::{Place, export};
-use stratum_cluster::scratch_in;
 use stratum_cluster::submit::{Question, open_dataset, predict};
+use stratum_cluster::{replace_durably, scratch_in};
 use stratum_job::TrainingSpec;
 use stratum_model::{RELATIONS, shard};
 
@@ -74,8 +74,7 @@ fn answer(Args { run, out, pairs, top, .. }: &Args, asked: &Path, question: Ques
     let Ok(scratch) = scratch_in(&folder, ".predict-") else {
         bad_input!("cannot write {}: its folder is missing or read-only", out.display());
     };
-    let [rows, weights, draft] =
-        ["rows.npy", "weights.safetensors", "draft"].map(|name| scratch.path().join(name));
+    let [rows, weights] = ["rows.npy", "weights.safetensors"].map(|name| scratch.path().join(name));
     let epoch = export(&Place { run: run.clone(), join: None }, &weights, question.epoch)?;
     let relations = shard::read_exported(&weights, RELATIONS)?;
     if !relations.is_empty() {
@@ -83,12 +82,13 @@ fn answer(Args { run, out, pairs, top, .. }: &Args, asked: &Path, question: Ques
     }
     write_rows(run, &rows, Question { epoch: Some(epoch), ..question })?;
     let scorer = Scorer { embeddings: File::open(rows)?, width, relations };
-    let mut file = BufWriter::new(File::create(&draft)?);
-    match pairs {
-        Some(_) => questions.score(&scorer, &mut file)?,
-        None => questions.list_partners(&scorer, *top, &mut file)?,
-    }
-    file.into_inner()?.sync_all()?;
-    std::fs::rename(draft, out)?;
+    replace_durably(out, |draft| {
+        let mut file = BufWriter::new(File::create(draft)?);
+        match pairs {
+            Some(_) => questions.score(&scorer, &mut file)?,
+            None => questions.list_partners(&scorer, *top, &mut file)?,
+        }
+        Ok(file.flush()?)
+    })?;
     Ok(epoch)
 }

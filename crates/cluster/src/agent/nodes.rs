@@ -183,13 +183,15 @@ fn set_up(
     serial: u64,
 ) -> Result<Setup> {
     let job = &assignment.subject.job;
+    let (dataset, stamp) = super::tiles::prepare(context, assignment, node)?;
     Ok(Setup {
         node,
         plan: assignment.plan.clone(),
         model: assignment.subject.model.clone(),
         optimizer: job.optimizer.clone(),
         training: job.training.clone(),
-        dataset: super::tiles::prepare(context, assignment, node)?,
+        dataset,
+        stamp,
         fingerprint: assignment.subject.dataset.fingerprint.clone(),
         outbox: context.outbox.clear_for(node, serial)?,
         credentials: context.credentials.dir().into(),

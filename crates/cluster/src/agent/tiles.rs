@@ -19,11 +19,16 @@ use crate::process::background;
 /// A spare copy is worth a few tries. After those, it waits for the next time that a node starts.
 const SPARE_ATTEMPTS: u32 = 10;
 
-/// The folder from which `node` reads, with all that it needs checked and in place.
-pub fn prepare(context: &Arc<AgentContext>, assignment: &Arc<Assignment>, node: NodeId) -> Result<PathBuf> {
+/// The folder from which `node` reads, with all that it needs checked and in place, and its stamp if it is no copy.
+pub fn prepare(
+    context: &Arc<AgentContext>,
+    assignment: &Arc<Assignment>,
+    node: NodeId,
+) -> Result<(PathBuf, Option<String>)> {
     let (job, plan) = (&assignment.subject.job, &assignment.plan);
     if context.options.emulated && !job.reads_a_bucket() {
-        return Ok(job.dataset.clone().into());
+        let stamp = context.tile_cache.check_in_place(sources(context, assignment))?;
+        return Ok((job.dataset.clone().into(), Some(stamp)));
     }
     let shares = shares(assignment);
     if is_short_of_disk(context, assignment) {
@@ -42,7 +47,7 @@ pub fn prepare(context: &Arc<AgentContext>, assignment: &Arc<Assignment>, node: 
                 .for_each(|partition| watched(|| keep_spare(&context, &assignment, &shares, partition)));
         });
     }
-    Ok(folder.to_owned())
+    Ok((folder.to_owned(), None))
 }
 
 /// Removes the tiles of earlier plans from the machine of `node`, once all nodes have loaded. Until then other

@@ -74,9 +74,15 @@ impl User<'_> {
     ///
     /// Damage is only told of if `machines_have_tiles`, since they may never ask for the damaged part.
     fn check_dataset(&self, location: &str, machines_have_tiles: bool) -> anyhow::Result<()> {
-        let go_on = || match self.has_interrupted() {
-            true => anyhow::bail!("interrupted while the dataset was being checked"),
-            false => Ok(()),
+        let (began, told) = (std::time::Instant::now(), std::sync::Once::new());
+        let go_on = || {
+            if began.elapsed() > stratum_base::timeouts::SILENCE {
+                told.call_once(|| {
+                    self.note(format!("Reading {location} through once, to check its fingerprint"))
+                });
+            }
+            anyhow::ensure!(!self.has_interrupted(), "interrupted while the dataset was being checked");
+            Ok(())
         };
         let checked = stratum_supply::check_genuine(location, &go_on);
         let Some(damage) = checked.as_ref().err().filter(|it| it.is::<stratum_base::Corrupt>()) else {

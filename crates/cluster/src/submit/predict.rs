@@ -69,7 +69,7 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
     check_room(&assignment.subject, embeddings, &folder, out)?;
     // Real machines that have their tiles need no dataset to be there.
     let fingerprint = &assignment.subject.dataset.fingerprint;
-    if Dataset::open(job.dataset.as_ref()).is_ok_and(|it| it.meta().fingerprint == *fingerprint) {
+    if stratum_supply::meta(&job.dataset).is_ok_and(|it| it.fingerprint == *fingerprint) {
         user.check_dataset(&job.dataset, job.cluster.launcher != Launcher::Local)?;
     }
     if sbatch::is_needed(&job.cluster) {

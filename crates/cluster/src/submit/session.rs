@@ -16,11 +16,11 @@ use serde::Serialize;
 use stratum_base::progress::{self, Pace};
 use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, LATE, SILENCE};
 use stratum_base::{BadInput, lock};
-use stratum_graph::Dataset;
 use stratum_job::{ClusterSpec, Job, Launcher, Ports};
 use stratum_protocol::etcd_members::{self, Host};
 use stratum_protocol::monitor::{Event, Monitor, Told};
 use stratum_protocol::{AssignmentId, Epoch, Goal, Machine, Time};
+use stratum_supply::Source;
 use stratum_wire::{Credentials, Listener};
 
 use super::ids::Ids;
@@ -134,13 +134,12 @@ impl<'a> Session<'a> {
             (Contact::new(listener.local_addr()), mpsc::channel(), offer.clone());
         let ids = Ids::reserve(&folder, filed_id)?;
         let losses = Losses::new(job, filed.as_ref());
-        // Machines read a bucket for themselves.
-        let dataset = Dataset::open(job.dataset.as_ref()).ok();
+        let dataset = Source::open(&job.dataset);
         Ok(Self {
             _server: Server::start(
                 listener,
                 move |message| drop(deliver.send(message)),
-                move |query| progress::watched(|| answer(&offered, dataset.as_ref(), query)),
+                move |query| progress::watched(|| answer(&offered, &dataset, query)),
             ),
             client: Arc::new(Client::new(credentials.clone())),
             recall: Recall::default(),
@@ -673,9 +672,9 @@ fn listen(cluster: &ClusterSpec, credentials: &Credentials) -> Result<Listener> 
     }
 }
 
-fn answer(offer: &Mutex<Offer>, dataset: Option<&Dataset>, query: Query) -> io::Result<Answer> {
-    if let (Query::Tiles(request), Some(dataset)) = (&query, dataset) {
-        return bytes_answer(request.answer_from(dataset));
+fn answer(offer: &Mutex<Offer>, dataset: &Source, query: Query) -> io::Result<Answer> {
+    if let Query::Tiles(request) = &query {
+        return bytes_answer(dataset.answer(request));
     }
     let offer = lock(offer);
     match query {

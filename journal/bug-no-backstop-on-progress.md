@@ -23,10 +23,25 @@ tiles. With the coordinator's word on refused writes (D1) taken out, a full etcd
 fault. `tests/test_hung_files.py` hangs the reads of spill files. The silences of G3 and K24 were not
 reproduced.
 
-**Cost.** Three small files of `/proc` are read twice a second for each working thread of an idle node. A thread that spins is
-taken for work. `resumed` can come half a second later.
+**Cost.** Three small files of `/proc` are read twice a second for each working thread of an idle node. `resumed` can come half a second later.
 
 **Tried again.** On a host with ten times as many threads as cores, long epochs, a check and a prediction on 2 million edges told no
 stall. 128 nodes told one false cut while they connected, as they did before the fix. A [result that hung](bug-hung-result-of-a-pass.md)
-was still silent. Expected to fail, in `tests/test_hung_files.py`: a thread that spins, a launcher's first 30 s, a hang before the
-folder's lock, K21 and K22. K23 has such a test in `net/query.rs`.
+was still silent. 
+## The three gaps that were left
+
+Each test is in `tests/test_hung_files.py`, and was expected to fail until its fix.
+
+| gap | fix | cost |
+|---|---|---|
+| A thread that spins passed for one that computes. | Processor time counts only for 0.4 s after a thread last had anything to show. The loops of nodes and of the planner note their steps: a tile, a strip, a frame, a batch of edges, a candidate. | A single step of over 7 s, with no page fault or read, while nothing else in the run moves, would be told as a stall. Two loads of a flag for each step, not measured. |
+| Agents that a launcher starts had 30 s. | The special case is gone. The command counts the work of the processes that it has started as its own. | A scheduler that shows nothing on this host for 7 s is told of as a stall, which `resumed` ends. |
+| `train` opens its dataset before it locks the folder, so only the terminal was told. | The watchdog owns the lock, and takes it early if it has a stall to log. It does not if machines may be training, as `status` asks those. | A job that hangs and is then refused leaves that line, and for a new run a folder. |
+
+Locking before the dataset is opened was not tried: a refused command would write to a folder that it must leave alone.
+The two tests that were added beside these, of a new run that hangs and of a command that spins, were not run without the fixes.
+
+## G4: a spill disk that fails
+
+`tests/test_failing_spill.py` makes one machine's spill files give errors. With `EIO` the run shrinks onto the others, and needed no new fix.
+`EUCLEAN`, `ENXIO`, `ENODEV` and `ESTALE` were not taken for a disk's errors, so five in a row ended the run. Now they are.

@@ -1,4 +1,4 @@
-"""One file hangs on a disk that is otherwise sound, and what the backstop on progress misses."""
+"""One file hangs on a disk that is otherwise sound, and other causes that are hard to see."""
 
 import shutil
 import time
@@ -116,7 +116,6 @@ def test_training_goes_on_when_the_result_of_a_check_hangs(lab):
     underway.conclude()
 
 
-@pytest.mark.xfail(strict=True, reason="a thread that spins looks like one that computes")
 def test_a_thread_that_spins_is_told(lab):
     switch = hang_reads(lab, SPILL, HANG_SPINS="1")
     underway = spilling(lab)
@@ -124,7 +123,6 @@ def test_a_thread_that_spins_is_told(lab):
     wait_until("the stall", lambda: standstills(underway.run), 12)
 
 
-@pytest.mark.xfail(strict=True, reason="a launcher gets half a minute for new agents")
 def test_agents_that_hang_as_they_are_launched_are_told_in_ten_seconds(lab):
     switch = hang_reads(lab, "/credentials/", HANG_ONLY="agent")
     switch.touch()
@@ -133,7 +131,6 @@ def test_agents_that_hang_as_they_are_launched_are_told_in_ten_seconds(lab):
     wait_until("the stall", lambda: job.run.events("stalled"), 12)
 
 
-@pytest.mark.xfail(strict=True, reason="the dataset is opened before the run's folder is locked")
 def test_status_tells_of_a_resume_that_hangs_on_its_dataset(lab):
     dataset = lab.dataset(graphs.messy())
     job = lab.job(dataset, **grid(2, 1))
@@ -145,8 +142,28 @@ def test_status_tells_of_a_resume_that_hangs_on_its_dataset(lab):
     assert status(lab, job.run)["state"] == "stalled"
 
 
+def test_a_new_run_that_hangs_on_its_dataset_is_told_by_status_and_goes_on(lab):
+    dataset = lab.dataset(graphs.messy())
+    job = lab.job(dataset, **grid(2, 1))
+    reference = lab.reference(job)
+    switch = hang_reads(lab, str(dataset), HANG_ONLY="train")
+    switch.touch()
+    train = lab.start("train", job)
+    train.wait_for("the stall", lambda: job.run.events("stalled"))
+    assert status(lab, job.run)["state"] == "stalled"
+    switch.unlink()
+    train.finish()
+    assert job.run.events("resumed") and job.run.history() == reference.history()
+
+
+def test_a_command_that_spins_is_told(lab):
+    dataset = lab.dataset(graphs.messy())
+    job = lab.job(dataset, **grid(2, 1))
+    hang_reads(lab, str(dataset), HANG_ONLY="train", HANG_SPINS="1").touch()
+    lab.start("train", job).wait_for("the stall", lambda: job.run.events("stalled"))
+
+
 @needs_a_firewall
-@pytest.mark.xfail(strict=True, reason="only a machine's peers find that it cannot be called")
 def test_a_machine_that_cannot_be_called_is_named_while_its_peers_are_lost(isolated):
     site = Site(isolated, replace_after_seconds=600)
     nodes = [it for it in site.run.events("node_started") if it["machine"] == "c"]
@@ -159,7 +176,6 @@ def test_a_machine_that_cannot_be_called_is_named_while_its_peers_are_lost(isola
 
 
 @needs_a_firewall
-@pytest.mark.xfail(strict=True, reason="both ends of a failed link are named")
 def test_a_firewall_on_one_of_two_machines_is_not_blamed_on_the_other(isolated):
     job = isolated.job(isolated.dataset(graphs.messy()), **grid(2, 1, replace_after_seconds=600))
     underway = Underway(isolated, job)

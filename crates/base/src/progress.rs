@@ -1,13 +1,14 @@
 //! Whether a process's work moves. A thread that beats while the work is stuck says nothing, so the kernel is asked.
 //!
-//! Threads that do what the run waits for are *watched*. Work moves while one of them computes, pages, reads or writes,
-//! so no loop needs to say so, and a wait that nobody foresaw shows like any other. Only work that comes in
-//! moments between waits, as over a network, must be [noted](note).
+//! Threads that do what the run waits for are *watched*. Work moves while one of them pages, reads or writes, so few
+//! loops need to say so, and a wait that nobody foresaw shows like any other. Time on a processor proves nothing, as a
+//! thread may spin. So it counts only for a moment, and loops that compute for seconds must [note](note) their steps.
+//! So must work that comes in moments between waits, as over a network.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, mpsc};
 use std::thread::{self, ThreadId};
 use std::time::Duration;
@@ -26,7 +27,15 @@ const POLLS_PER_TICK: u64 = 5;
 /// A thread that does not poll, and is woken this often between two looks, is being sent something.
 const RECEIVING_WAKES: u64 = 16;
 
+/// How long a thread may compute with nothing to show for it, before that is no progress. Ticks are processor time,
+/// so a busy host takes none of it away.
+const TRUSTED_TICKS: u64 = 40;
+
+/// Whether a watched thread has noted a step since the last look, and whether any thread has.
 static IS_NOTED: AtomicBool = AtomicBool::new(false);
+static IS_NOTED_BY_ANY: AtomicBool = AtomicBool::new(false);
+/// How often the second was found set. Several may be looking.
+static NOTES_FOUND: AtomicU64 = AtomicU64::new(0);
 static WATCHED: Mutex<Vec<(ThreadId, Gauge)>> = Mutex::new(Vec::new());
 
 thread_local! {
@@ -68,9 +77,13 @@ pub fn stop_watching() {
     lock(&WATCHED).retain(|(id, _)| *id != thread::current().id());
 }
 
-/// Work has moved, if this thread is watched.
+/// A step of work is done. It is cheap enough for any loop but the innermost.
+#[inline]
 pub fn note() {
-    if IS_WATCHED.get() && !IS_NOTED.load(Relaxed) {
+    if !IS_NOTED_BY_ANY.load(Relaxed) {
+        IS_NOTED_BY_ANY.store(true, Relaxed);
+    }
+    if !IS_NOTED.load(Relaxed) && IS_WATCHED.get() {
         IS_NOTED.store(true, Relaxed);
     }
 }
@@ -79,7 +92,7 @@ pub fn note() {
 pub fn look() -> Pace {
     let mut watched = lock(&WATCHED);
     if IS_NOTED.swap(false, Relaxed) {
-        watched.iter_mut().for_each(|(_, gauge)| gauge.last = None);
+        watched.iter_mut().for_each(|(_, gauge)| (gauge.last, gauge.idle_ticks) = (None, 0));
         return Pace::Moving;
     }
     watched.iter_mut().map(|(_, gauge)| gauge.look().0).max().unwrap_or_default()
@@ -102,9 +115,13 @@ pub fn unless_hung<T: Send + 'static>(
             Err(mpsc::RecvTimeoutError::Timeout) => still += HEARTBEAT,
             outcome => return outcome.map_err(io::Error::other),
         }
+        let spun = gauge.idle_ticks;
         if let (Pace::Moving, _) | (_, RECEIVING_WAKES..) = gauge.look() {
             still = Duration::ZERO;
             note();
+        } else if gauge.idle_ticks > spun {
+            // One that spins is left to the backstop. Left behind, it would keep its processor, and so would the next.
+            still = Duration::ZERO;
         }
     }
     Err(io::Error::new(io::ErrorKind::TimedOut, format!("it has hung for {} s", patience.as_secs())))
@@ -112,21 +129,52 @@ pub fn unless_hung<T: Send + 'static>(
 
 /// Follows all threads of the process but the one that asks, for work that cannot be watched thread by thread.
 #[derive(Default)]
-pub struct OtherThreads(BTreeMap<PathBuf, Gauge>);
+pub struct OtherThreads {
+    gauges: BTreeMap<PathBuf, Gauge>,
+    notes_found: u64,
+    follows_children: bool,
+}
 
 impl OtherThreads {
+    /// Also follows the first thread of each process that descends from this one, which is where a program starts up.
+    pub fn and_children() -> Self {
+        Self { follows_children: true, ..Self::default() }
+    }
+
     /// Whether the work of any has moved since the last call.
     pub fn have_moved(&mut self) -> bool {
+        let mut before = std::mem::take(&mut self.gauges);
+        NOTES_FOUND.fetch_add(IS_NOTED_BY_ANY.swap(false, Relaxed).into(), Relaxed);
+        if std::mem::replace(&mut self.notes_found, NOTES_FOUND.load(Relaxed)) < self.notes_found {
+            return true;
+        }
         let own = Gauge::of_this_thread().folder;
-        let Ok(entries) = fs::read_dir(own.with_file_name("")) else { return true };
-        let (mut before, mut have_moved) = (std::mem::take(&mut self.0), false);
-        for folder in entries.flatten().map(|entry| entry.path()).filter(|folder| *folder != own) {
-            let mut gauge = before.remove(&folder).unwrap_or(Gauge { folder: folder.clone(), last: None });
+        let mut folders = siblings_of(&own);
+        let (mut have_moved, mut parents) = (folders.is_empty(), folders.clone());
+        while let Some(parent) = parents.pop().filter(|_| self.follows_children) {
+            for pid in fs::read_to_string(parent.join("children")).unwrap_or_default().split_whitespace() {
+                let first = PathBuf::from(format!("/proc/{pid}/task/{pid}"));
+                parents.extend(siblings_of(&first));
+                folders.push(first);
+            }
+        }
+        for folder in folders.into_iter().filter(|folder| *folder != own) {
+            let mut gauge = before.remove(&folder).unwrap_or_else(|| Gauge::of(folder.clone()));
             have_moved |= gauge.look().0 == Pace::Moving;
-            self.0.insert(folder, gauge);
+            self.gauges.insert(folder, gauge);
         }
         have_moved
     }
+}
+
+/// The folders of all threads of the process that the one of `folder` belongs to.
+fn siblings_of(folder: &Path) -> Vec<PathBuf> {
+    fs::read_dir(folder.with_file_name(""))
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(|entry| entry.path())
+        .collect()
 }
 
 /// How many bytes the process `pid` has read from disks and written to them.
@@ -139,6 +187,8 @@ pub fn disk_bytes_of(pid: u32) -> u64 {
 struct Gauge {
     folder: PathBuf,
     last: Option<Reading>,
+    /// How long it has computed since it last had anything to show.
+    idle_ticks: u64,
 }
 
 /// What the kernel has counted for a thread.
@@ -156,7 +206,11 @@ struct Reading {
 impl Gauge {
     fn of_this_thread() -> Self {
         let name = fs::read_link("/proc/thread-self").unwrap_or_default();
-        Self { folder: Path::new("/proc").join(name), last: None }
+        Self::of(Path::new("/proc").join(name))
+    }
+
+    fn of(folder: PathBuf) -> Self {
+        Self { folder, last: None, idle_ticks: 0 }
     }
 
     /// The thread's pace, and how often it has slept. Where the kernel does not say, no stall is made up.
@@ -165,11 +219,17 @@ impl Gauge {
         let Some(then) = self.last.replace(now) else { return (Pace::Waiting, 0) };
         let sleeps = now.sleeps - then.sleeps;
         // One that is ready to run and has not slept is at work, however little of a processor it gets.
-        let has_moved = (now.state == 'R' && sleeps == 0)
-            || now.ticks > then.ticks + 1 + sleeps / POLLS_PER_TICK
-            || now.minor_faults >= then.minor_faults + POLLING_FAULTS
+        let computes =
+            (now.state == 'R' && sleeps == 0) || now.ticks > then.ticks + 1 + sleeps / POLLS_PER_TICK;
+        let has_shown = now.minor_faults >= then.minor_faults + POLLING_FAULTS
             || now.major_faults > then.major_faults
             || now.file_bytes >= then.file_bytes + POLLING_BYTES;
+        self.idle_ticks = match (has_shown, computes) {
+            (true, _) => 0,
+            (_, true) => self.idle_ticks + (now.ticks - then.ticks).max(1),
+            _ => self.idle_ticks,
+        };
+        let has_moved = has_shown || (computes && self.idle_ticks < TRUSTED_TICKS);
         match (has_moved, now.state, sleeps) {
             (false, 'D', 0) => (Pace::Stuck, sleeps),
             // A long sync is woken as each piece is done.
@@ -220,6 +280,28 @@ mod tests {
         let (_sender, never) = mpsc::channel::<()>();
         let error = unless_hung(LATE, move || never.recv()).expect_err("it never ends");
         assert_eq!(error.kind(), io::ErrorKind::TimedOut);
+    }
+
+    #[test]
+    fn a_thread_that_spins_soon_does_no_work() {
+        let (is_done, (sender, gauge)) = (AtomicBool::new(false), mpsc::channel());
+        let paces = thread::scope(|scope| {
+            scope.spawn(|| {
+                sender.send(Gauge::of_this_thread()).expect("it is waited for");
+                while !is_done.load(Relaxed) {
+                    std::hint::spin_loop();
+                }
+            });
+            let mut gauge = gauge.recv().expect("it is sent");
+            let looks = (0..2 * TRUSTED_TICKS).map(|_| {
+                thread::sleep(Duration::from_millis(50));
+                gauge.look().0
+            });
+            let paces = Vec::from_iter(looks);
+            is_done.store(true, Relaxed);
+            paces
+        });
+        assert!(paces.contains(&Pace::Moving) && paces.ends_with(&[Pace::Waiting; 10]), "{paces:?}");
     }
 
     #[test]

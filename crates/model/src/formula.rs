@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use stratum_base::bad_input;
+use stratum_base::{bad_input, progress};
 use stratum_graph::{Meta, TileEdges};
 use stratum_kernels::entries;
 
@@ -305,6 +305,7 @@ fn in_strips<'e>(
         strip.0.clear();
         strip.1.clear();
         strip.extend(edges.by_ref().take(STRIP_EDGES));
+        progress::note();
         if strip.0.is_empty() {
             return;
         }

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use bytemuck::Pod;
 use stratum_base::timeouts::POLL;
-use stratum_base::{Partition, lock};
+use stratum_base::{Partition, lock, progress};
 use stratum_kernels::checksum;
 use stratum_kernels::packing::Unpacker;
 use stratum_wire::{Incoming, Outgoing};
@@ -162,6 +162,7 @@ impl Sending<'_> {
         }
         let Some(due) = self.progress.claim(end) else { return Ok(false) };
         let Made { bytes, checksum } = (self.progress.make)(self.outbox, due);
+        progress::note();
         let payload = self.outbox.frame_of(bytes);
         self.held = Some((due, bytes, Outgoing::new(due.round as u64, payload)?));
         ensure_intact(checksum.is_none_or(|it| it == checksum::bytes(payload)), "a frame to be sent")?;

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use bytemuck::Zeroable;
-use stratum_base::lock;
+use stratum_base::{lock, progress};
 use stratum_kernels::Pages;
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::checksum;
@@ -239,8 +239,11 @@ impl Sweep<'_> {
         work: impl Fn(&mut Tile, Decoding, &mut T, bool) -> u64 + Sync,
     ) -> Result<()> {
         let Pairing { peers: Peers { replicas, part, .. }, weights, batch, .. } = self.pairing;
-        let decoding =
-            Decoding { weights, pool: self.pool, rows: &|vertex| [0, 1].map(fetched.rows(vertex)) };
+        let rows = |vertex| {
+            progress::note();
+            [0, 1].map(fetched.rows(vertex))
+        };
+        let decoding = Decoding { weights, pool: self.pool, rows: &rows };
         let (threads, blocks) = (blocks.len(), Queue::new(blocks));
         replicas.workers.run(replicas.generation, threads, |worker| {
             let tile = &mut *lock(&self.tiles[worker.number]);

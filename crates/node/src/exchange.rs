@@ -10,7 +10,7 @@ use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
 use bytemuck::Pod;
-use stratum_base::{Corrupt, Partition, lock};
+use stratum_base::{Corrupt, Partition, lock, progress};
 use stratum_kernels::neighbours::{self as sums, NARROW_TERMS, Scale, Sources};
 use stratum_kernels::packing::{Packer, Wanted};
 use stratum_kernels::{checksum, int8, scaled};
@@ -409,6 +409,7 @@ impl Exchange<'_> {
         terms.clone().step_by(NARROW_TERMS).fold(0, |check: i64, start| {
             let more = self.narrow_sum(narrow, lists, start..terms.end.min(start + NARROW_TERMS), request);
             sums::add_to_wide(sum, narrow);
+            progress::note();
             check.wrapping_add(more)
         })
     }

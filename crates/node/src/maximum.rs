@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use anyhow::Result;
+use stratum_base::progress;
 use stratum_kernels::{checksum, maximum, scaled};
 
 use crate::all_to_all::Made;
@@ -23,6 +24,7 @@ impl Exchange<'_> {
         let [mut owned, mirrors] = out.sides();
         let find = |keys: &mut [u64], lists: &Lists, terms: Range<usize>| {
             keys.fill(0);
+            progress::note();
             if let Some(formula) = self.formula {
                 return self.each_message(formula, lists, terms, |rows| {
                     rows.chunks_exact(columns).for_each(|row| maximum::raise(keys, row, 1.0, 1))

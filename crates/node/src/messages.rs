@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use anyhow::Result;
+use stratum_base::progress;
 use stratum_kernels::columns::ColumnTerms;
 use stratum_kernels::maximum;
 use stratum_kernels::neighbours::Scale;
@@ -192,5 +193,6 @@ fn in_batches(
             return;
         }
         visit(&sources[..count], &mut factors[..count * groups]);
+        progress::note();
     }
 }

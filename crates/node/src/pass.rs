@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
 
 use anyhow::Result;
-use stratum_base::lock;
+use stratum_base::{lock, progress};
 use stratum_kernels::{binned, checksum};
 use stratum_model::means::{self, Means};
 use stratum_model::rows::{self, Context, Rows};
@@ -129,6 +129,7 @@ impl<'a> Pass<'a> {
             let strip = first..rows.vertices.len().min(first + room.strip_rows);
             let rows = rows.strip(strip.clone());
             block.open_strip(strip);
+            progress::note();
             for state in &mut states {
                 match state.instruction.output {
                     Some(place) => block.write(place, |it, out| self.produce(state, it, &rows, out))?,

@@ -168,6 +168,7 @@ impl<I: Iterator> Queue<I> {
     /// Does tasks until there are none left, or the generation is over.
     pub fn drain(&self, generation: &Generation, mut work: impl FnMut(I::Item) -> Result<()>) -> Result<()> {
         std::iter::from_fn(|| lock(&self.0).next()).try_for_each(|task| {
+            progress::note();
             generation.check().and_then(|()| work(task)).and_then(|()| arithmetic::test_if_due())
         })
     }

@@ -3,7 +3,7 @@
 use std::ops::{Add, Range};
 
 use serde::Serialize;
-use stratum_base::Stage;
+use stratum_base::{Stage, progress};
 use stratum_kernels::checksum::Seal;
 use stratum_kernels::packing::{FLOAT_HEADER_BITS, HEADER_BITS, TRAILER_WORDS};
 use stratum_plan::{Counts, Stash, in_flight};
@@ -217,6 +217,7 @@ impl Layout<'_> {
 
     /// Every exchange waits for the slowest class.
     pub fn stage_time(&self, layers: &Range<usize>, stash: &[Stash]) -> StageTime {
+        progress::note();
         let work = self.programs.work(layers, stash);
         let both = |a: StageTime, b: StageTime| StageTime {
             occupied: std::array::from_fn(|kind| a.occupied[kind].max(b.occupied[kind])),
@@ -292,6 +293,7 @@ impl Layout<'_> {
     /// A batch's time. A pipeline runs as fast as the slowest of: its runs of stages that take turns, and
     /// whatever its stages share.
     pub fn time(&self, stages: &[StageTime]) -> Time {
+        progress::note();
         let mut runs = vec![Time::default(); self.in_flight()];
         for (stage, time) in (0..).map(Stage).zip(stages) {
             let run = &mut runs[in_flight(stage, self.stages, self.job.training.staleness) - 1];

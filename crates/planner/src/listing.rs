@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 use anyhow::Result;
 use rayon::prelude::*;
-use stratum_base::{Partition, TileId};
+use stratum_base::{Partition, TileId, progress};
 use stratum_plan::{Choices, Cover, ListedMirrors, MirrorIndex, VertexSet};
 
 use crate::splits::Split;
@@ -170,6 +170,7 @@ impl<'a> Listing<'a> {
     ) -> ListedMirrors {
         let (mut offered, mut gains) = (vec![Vec::new(); self.partitions], Vec::new());
         for (&vertex, savings) in self.candidates.iter().zip(self.savings.chunks(self.partitions)) {
+            progress::note();
             let cost = |at| (margin * self.price * f64::from(self.weight([self.owner(vertex), at]))) as i32;
             let gain =
                 |(at, saving): (u32, &AtomicU16)| i32::from(saving.load(Relaxed)) - cost(Partition(at));

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::hash::Hash;
 use std::sync::{Arc, Mutex};
 
-use stratum_base::lock;
+use stratum_base::{lock, progress};
 
 /// Results that are dear to compute, by what they depend on.
 pub(crate) struct Memo<K, V>(Mutex<HashMap<K, Arc<V>>>);
@@ -26,6 +26,7 @@ impl<K: Eq + Hash, V> Memo<K, V> {
             return Ok(value.clone());
         }
         let value = Arc::new(compute(&key)?);
+        progress::note();
         Ok(lock(&self.0).entry(key).or_insert(value).clone())
     }
 }

@@ -4,7 +4,7 @@
 //! Any other edge is summed where its row comes from, or on a listed mirror of that. All of this can be told from one
 //! vertex's own neighbours, so the same code counts a whole graph exactly and a sample roughly.
 
-use stratum_base::Partition;
+use stratum_base::{Partition, progress};
 use stratum_kernels::neighbours::{most_bits, most_byte_bits};
 use stratum_plan::{Choices, Counts, Cover, Flow, MirrorIndex};
 
@@ -65,6 +65,7 @@ impl<'a> Tally<'a> {
         neighbours: impl ExactSizeIterator<Item = impl Iterator<Item = End> + Clone>,
         owner: impl Fn(u32) -> usize,
     ) {
+        progress::note();
         let home = owner(vertex.id);
         self.hubs += times * u64::from(u64::from(vertex.degree) > self.hub_degree);
         let ways: &[&[bool]] = if neighbours.len() == 1 { &[&[false, true]] } else { &[&[false], &[true]] };

@@ -12,6 +12,7 @@
 //! they get, so a stall is reported even when it is the coordinator that is lost.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use stratum_base::NodeId;
@@ -39,6 +40,8 @@ pub struct FailureDetector {
     outage_at: Time,
     /// When anything was last late.
     late_at: Option<Time>,
+    /// Since when nodes' ports have not answered the listener's own calls, if it makes any.
+    pub(crate) unanswered: BTreeMap<SocketAddr, Time>,
 }
 
 /// A machine has not heard one of its parts, or with no part, has itself not been heard.
@@ -61,6 +64,7 @@ impl FailureDetector {
             pauses: BTreeMap::new(),
             outage_at: Time::ZERO,
             late_at: None,
+            unanswered: BTreeMap::new(),
         }
     }
 
@@ -232,7 +236,7 @@ impl FailureDetector {
         self.blame(spec, placement, at_least, false)
     }
 
-    /// The same for the user, to whom a link that a slow node starves is no cut. The coordinator cures both alike.
+    /// The same for the user, to whom a link is not cut if one of its ends is slow or away. The coordinator cures both alike.
     pub fn explain(&self, spec: &RunSpec, placement: &[Machine], at_least: Duration) -> Vec<Stall> {
         self.blame(spec, placement, at_least, true)
     }
@@ -242,13 +246,13 @@ impl FailureDetector {
         spec: &RunSpec,
         placement: &[Machine],
         at_least: Duration,
-        names_slow: bool,
+        is_for_user: bool,
     ) -> Vec<Stall> {
         let with_nodes = |stall: Stall, machines: &[&Machine]| {
             let nodes = machines.iter().flat_map(|machine| spec.nodes_on(placement, machine));
             stall.blaming(machines.iter().copied()).naming(nodes.copied())
         };
-        let (mut stalls, mut cuts, mut slow) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
+        let (mut stalls, mut cuts, mut walled) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
         let (mut silent, mut without_etcd, mut without_coordinator) = (Vec::new(), Vec::new(), Vec::new());
         let recently = self.process_late_at.iter().filter(|&(_, &at)| self.now < at + at_least);
         let were_late = BTreeSet::from_iter(recently.map(|(machine, _)| machine));
@@ -291,11 +295,14 @@ impl FailureDetector {
                 }
                 Some(&Part::Link(node, address)) => {
                     let Some(host) = spec.host_of(placement, node) else { continue };
-                    let speaker = self.crawling(host).find(|&it| it == node).map(|it| (it, host));
-                    let listener = self.crawling(machine).next().map(|it| (it, machine));
-                    match speaker.or(listener).or((host == machine).then_some((node, host))) {
-                        Some(culprit) if names_slow => drop(slow.insert(culprit)),
-                        _ => drop(cuts.insert((machine, host), format!("node {node} at {address}"))),
+                    let unheard = format!("node {node} at {address}");
+                    match is_for_user.then(|| self.fault_at_an_end(machine, host, (node, address))).flatten()
+                    {
+                        Some(stall) => stalls.extend(Some(stall).filter(|it| !stalls.contains(it))),
+                        None if self.is_unanswered(address, LATE / 2) => {
+                            walled.insert(host, format!("{unheard} cannot be reached from {machine}"));
+                        }
+                        None => drop(cuts.insert((machine, host), unheard)),
                     }
                 }
                 Some(Part::Peer(peer)) => drop(cuts.entry((machine, peer)).or_insert(peer.to_string())),
@@ -303,10 +310,7 @@ impl FailureDetector {
                 Some(Part::Coordinator) => without_coordinator.push(machine),
             }
         }
-        for (node, host) in slow {
-            let reason = format!("node {node} on {host} does not keep up with its connections");
-            stalls.push(Stall::new(Cause::Process, reason).naming([node]).blaming([host]));
-        }
+        cuts.retain(|(listener, speaker), _| !walled.contains_key(listener) && !walled.contains_key(speaker));
         stalls.extend(unreachable(spec, placement, &silent));
         stalls.extend(explain_cuts(&cuts).map(|(stall, blamed)| with_nodes(stall, &blamed)));
         // With no etcd there can be no coordinator. If only a few machines miss either, the fault is theirs.
@@ -320,8 +324,50 @@ impl FailureDetector {
             let reason = format!("{missed} cannot be reached from {}", listed(&deaf));
             stalls.push(Stall::new(Cause::Network, reason).blaming(deaf));
         }
+        // A port that only this listener misses holds nothing up, but it will once the rest has passed.
+        for machine in placement.iter().filter(|it| !stalls.is_empty() && self.unheard_for(it) < LATE) {
+            let mut addresses = self.get(machine).into_iter().flat_map(|it| &it.addresses);
+            if let Some((node, address)) = addresses.find(|(_, it)| self.is_unanswered(*it, SILENCE)) {
+                walled.entry(machine).or_insert(format!("node {node} at {address} cannot be reached"));
+            }
+        }
+        for (machine, how) in walled {
+            let reason = format!("the network is cut towards {machine}: {how}");
+            stalls.push(with_nodes(Stall::new(Cause::Network, reason), &[machine]));
+        }
         stalls.sort_by_key(|stall| stall.cause);
         stalls
+    }
+
+    fn is_unanswered(&self, address: SocketAddr, span: Duration) -> bool {
+        self.unanswered.get(&address).is_some_and(|&since| self.now >= since + span)
+    }
+
+    /// Why `listener` does not hear a node of `host`, if that is the doing of one end and not of the network.
+    fn fault_at_an_end(
+        &self,
+        listener: &Machine,
+        host: &Machine,
+        node: (NodeId, SocketAddr),
+    ) -> Option<Stall> {
+        let speaker = self.crawling(host).find(|&it| it == node.0).map(|it| (it, host));
+        let crawler = speaker.or(self.crawling(listener).next().map(|it| (it, listener)));
+        let is_back = |end: &&Machine| self.last_heartbeat(end).is_some_and(|it| it.is_just_back);
+        let is_gone = self.last_heartbeat(host).is_some_and(|it| {
+            matches!(it.nodes, NodesState::Preparing | NodesState::Ready(_)) && !it.addresses.contains(&node)
+        });
+        let ((node, machine), how) = match crawler.or((host == listener).then_some((node.0, host))) {
+            Some(slow) => (slow, "does not keep up with its connections"),
+            None if is_gone => ((node.0, host), "has yet to start again"),
+            None => {
+                let end = [host, listener].into_iter().find(is_back)?;
+                let reason = format!("{end} has just come back, and its nodes have yet to reach their peers");
+                let nodes = self.last_heartbeat(end)?.addresses.iter().map(|&(node, _)| node);
+                return Some(Stall::new(Cause::Process, reason).naming(nodes).blaming([end]));
+            }
+        };
+        let reason = format!("node {node} on {machine} {how}");
+        Some(Stall::new(Cause::Process, reason).naming([node]).blaming([machine]))
     }
 }
 

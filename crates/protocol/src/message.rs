@@ -154,9 +154,12 @@ pub struct Heartbeat {
     /// How long no work has moved on the machine, or zero if that is only moments.
     #[serde(default)]
     pub still_for: Duration,
-    /// Whether data moves between its nodes and others.
+    /// Whether data moves between its nodes and others, or links between them are being made.
     #[serde(default)]
     pub is_exchanging: bool,
+    /// Whether its agent or a node was away a moment ago, for a listener that has not seen that.
+    #[serde(default)]
+    pub is_just_back: bool,
     /// Whether its member of etcd is running, if it has one.
     pub etcd_member: Option<bool>,
     /// Whether, as far as it knows, a member of etcd has yet to be replaced or to catch up.
@@ -194,6 +197,11 @@ impl Heartbeat {
     /// The generation that its nodes' state and acks are about.
     pub fn generation(&self) -> GenerationId {
         self.run.as_ref().map_or(0, |run| run.generation)
+    }
+
+    /// Whether its nodes are making their links, and get on with it.
+    pub fn is_joining(&self) -> bool {
+        self.nodes == NodesState::Connecting && self.is_exchanging
     }
 
     /// Whether its disk takes writes, and neither that nor a node's file is late.

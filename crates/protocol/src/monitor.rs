@@ -3,11 +3,12 @@
 //! The monitor runs in the submitter, and hears every agent directly. It decides nothing about the run.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use stratum_base::NodeId;
-use stratum_base::timeouts::{FIRST_ELECTION, LATE, SILENCE, STANDSTILL};
+use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, LATE, SILENCE, STANDSTILL};
 
 use crate::paused::PausedRun;
 use crate::{
@@ -151,6 +152,16 @@ impl Monitor {
         is_news.then(|| Event::Stalled(Stall::new(Cause::Process, reason)))
     }
 
+    /// Whether the run is stalled, or anything is late.
+    pub fn is_troubled(&self) -> bool {
+        self.told.stalled || !self.detector.is_quiet_for(HEARTBEAT)
+    }
+
+    /// Takes in since when nodes' ports, which once answered the submitter, have not.
+    pub fn on_calls(&mut self, unanswered: BTreeMap<SocketAddr, Time>) {
+        self.detector.unanswered = unanswered;
+    }
+
     /// Takes in where the nodes last were, for as long as no coordinator says.
     pub fn recall_placement(&mut self, placement: Vec<Machine>) {
         self.placement = placement;
@@ -176,12 +187,18 @@ impl Monitor {
             forget_assignment(&mut heartbeat);
             heartbeat.still_for = now.saturating_sub(self.born);
         }
-        // On a crowded network one connection may starve for seconds while others flow, and that is no cut.
-        if heartbeat.is_exchanging {
-            heartbeat.silences.retain(|(part, length)| {
-                !matches!(part, Part::Link(..) | Part::Peer(_)) || *length >= STANDSTILL
-            });
-        }
+        // On a crowded network one connection may starve for seconds while others flow, and that is no cut. Nor is it
+        // one if a link waits for its turn while either end is making others.
+        let (is_exchanging, is_joining) = (heartbeat.is_exchanging, heartbeat.is_joining());
+        let peer_joins = |node| {
+            let peer = self.spec.host_of(&self.placement, node).and_then(|host| self.detector.get(host));
+            peer.is_some_and(Heartbeat::is_joining)
+        };
+        heartbeat.silences.retain(|(part, length)| match *part {
+            Part::Link(node, _) if is_joining || peer_joins(node) => false,
+            Part::Link(..) | Part::Peer(_) => !is_exchanging || *length >= STANDSTILL,
+            _ => true,
+        });
         if heartbeat.run.is_none() && self.placement.contains(machine) {
             self.found.get_or_insert(0);
         }
@@ -619,7 +636,9 @@ impl Monitor {
     /// How a run stands by one heartbeat from each agent that answers: its phase, and what holds it up.
     pub fn snapshot(spec: RunSpec, heartbeats: BTreeMap<Machine, Heartbeat>) -> (Phase, Option<Stall>) {
         let mut monitor = Self::new(Time::ZERO, spec, Told::default());
-        heartbeats.into_iter().for_each(|(machine, it)| monitor.hear(STANDSTILL, &machine, it));
+        // Those that are making links explain the silences of others.
+        let (joining, others): (Vec<_>, Vec<_>) = heartbeats.into_iter().partition(|(_, it)| it.is_joining());
+        joining.into_iter().chain(others).for_each(|(machine, it)| monitor.hear(STANDSTILL, &machine, it));
         monitor.detector.observe(STANDSTILL, &monitor.placement);
         let (phase, obstacle) =
             monitor.run.as_ref().map_or((Phase::Waiting, None), |it| (it.phase, it.obstacle.clone()));

@@ -132,11 +132,62 @@ fn one_pause_of_a_node_hides_no_cut() {
 }
 
 #[test]
-#[should_panic(expected = "called a cut")] // Expected to fail: see the README's known issues.
 fn a_machine_that_has_just_come_back_is_no_cut_in_a_snapshot() {
     let waiting = Heartbeat { silences: vec![(link_to(2), SILENCE)], ..running_from(0) };
     let restarted = Heartbeat { nodes: NodesState::Preparing, ..running_from(0) };
     let (_, stall) =
         Monitor::snapshot(spec(), spec().machines.into_iter().zip([waiting, restarted]).collect());
     assert_ne!(stall.expect("a stall").cause, Cause::Network, "called a cut");
+}
+
+#[test]
+fn nor_is_one_whose_agent_or_node_has_just_thawed() {
+    let thaws: [fn(&mut Agent); 2] = [
+        |agent| agent.on_return(SILENCE),
+        |agent| {
+            let directive = Directive {
+                to: Some(("b".into(), 1)),
+                assignment: spec().id,
+                run: running_from(0).run.expect("it has one"),
+                ..Directive::default()
+            };
+            agent.follow(Time::ZERO, spec());
+            agent.obey(Time::ZERO, directive);
+            agent.decide(Time::ZERO);
+            for now in [Time::ZERO, SILENCE] {
+                agent.on_node(now, NodeId(2), agent::NodeEvent::Alive(Default::default()));
+            }
+        },
+    ];
+    for thaw in thaws {
+        let mut agent = Agent::new(Time::ZERO, "b".into(), 1, Default::default());
+        thaw(&mut agent);
+        for (now, cause) in [(SILENCE, Cause::Process), (2 * SILENCE, Cause::Network)] {
+            let waiting = Heartbeat { silences: vec![(link_to(2), SILENCE)], ..running_from(0) };
+            let thawed = Heartbeat { is_just_back: agent.heartbeat(now, 0).is_just_back, ..running_from(0) };
+            let (_, stall) =
+                Monitor::snapshot(spec(), spec().machines.into_iter().zip([waiting, thawed]).collect());
+            assert_eq!(stall.expect("a stall").cause, cause);
+        }
+    }
+}
+
+#[test]
+fn a_link_that_waits_for_its_turn_is_no_cut_until_neither_end_makes_any_other() {
+    for busy in 0..2 {
+        let (mut monitor, ends) = (Monitor::new(Time::ZERO, spec(), Told::default()), 3 * STALL_DEADLINE);
+        let told_at = (0..100).map(|beat| HEARTBEAT * beat).find(|&now| {
+            for (slot, machine) in spec().machines.iter().enumerate() {
+                let heartbeat = Heartbeat {
+                    nodes: NodesState::Connecting,
+                    is_exchanging: slot == busy && now < ends,
+                    silences: Vec::from_iter((slot == 0).then_some((link_to(2), now))),
+                    ..running_from(0)
+                };
+                monitor.hear(now, machine, heartbeat);
+            }
+            monitor.poll(now).iter().any(|event| matches!(event, Event::Stalled(_)))
+        });
+        assert!(told_at.is_some_and(|at| (ends..=ends + HEARTBEAT).contains(&at)), "{told_at:?}");
+    }
 }

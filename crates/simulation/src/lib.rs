@@ -8,6 +8,7 @@
 //! nor memory, and its etcd has no members that come and go, so those are for the tests of real ones.
 
 mod checker;
+mod commands;
 mod disk;
 mod etcd;
 mod faults;
@@ -18,6 +19,7 @@ mod storage;
 mod submitter;
 mod world;
 
+pub use commands::simulate_commands;
 pub use faults::{Fault, simulate, simulate_saving_every};
 pub use lasting::simulate_lasting;
 pub use world::{Setup, World};

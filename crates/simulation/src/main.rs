@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rayon::prelude::*;
-use stratum_simulation::{Bug, simulate, simulate_lasting};
+use stratum_simulation::{Bug, simulate, simulate_commands, simulate_lasting};
 
 /// Runs Stratum's saving and recovery through seeded schedules of faults.
 #[derive(Parser)]
@@ -21,6 +21,9 @@ struct Args {
     /// Deal faults that are never healed, and splits in which a new etcd is founded.
     #[arg(long)]
     lasting: bool,
+    /// Deal faults while `stratum train` restarts, runs a pass or changes the plan.
+    #[arg(long, conflicts_with = "lasting")]
+    commands: bool,
     /// Plant a bug.
     #[arg(long)]
     bug: Option<Bug>,
@@ -29,7 +32,11 @@ struct Args {
 fn main() -> ExitCode {
     let args = Args::parse();
     let seeds = args.replay.map_or(args.first_seed..args.first_seed + args.schedules, |seed| seed..seed + 1);
-    let simulate = if args.lasting { simulate_lasting } else { simulate };
+    let simulate = match (args.lasting, args.commands) {
+        (true, _) => simulate_lasting,
+        (_, true) => simulate_commands,
+        _ => simulate,
+    };
     let outcomes: Vec<_> =
         seeds.into_par_iter().map(|seed| (seed, simulate(seed, args.bug, args.replay.is_some()))).collect();
     let failures: Vec<_> =

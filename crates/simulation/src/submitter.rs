@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use stratum_base::NodeId;
 use stratum_protocol::agent::NodeEvent;
 use stratum_protocol::monitor::{Event, Monitor, Told};
-use stratum_protocol::{AssignmentId, Cause, Goal, Machine, RunSpec};
+use stratum_protocol::{AssignmentId, Cause, Goal, Machine, RunSpec, Stall};
 
 use crate::etcd::Etcd;
 use crate::world::{STAGES, World};
@@ -59,7 +59,7 @@ impl World {
     /// Starts `stratum train` again. It follows the run's own assignment, as the machines have it.
     pub fn restart_train(&mut self) {
         let newest = self.submitter.held.iter().copied().max().unwrap_or_default();
-        self.spec = self.submitter.spec(self.submitter.resumes(newest).unwrap_or(newest)).clone();
+        self.turn_to(self.submitter.resumes(newest).unwrap_or(newest));
         self.monitor = Monitor::new(self.now, self.spec.clone(), self.monitor.told());
         (self.submitter.is_up, self.submitter.knows_latest) = (true, false);
         self.checker.note_return(self.now);
@@ -159,8 +159,16 @@ impl World {
         }
     }
 
+    fn turn_to(&mut self, id: AssignmentId) {
+        let spec = self.submitter.spec(id).clone();
+        if spec.id != self.spec.id && spec.machines != self.monitor.placement() {
+            self.checker.forget_nodes();
+        }
+        self.spec = spec;
+    }
+
     fn follow(&mut self, id: AssignmentId) {
-        self.spec = self.submitter.spec(id).clone();
+        self.turn_to(id);
         let earlier =
             std::mem::replace(&mut self.monitor, Monitor::new(self.now, self.spec.clone(), Told::default()));
         let told = earlier.told();
@@ -203,6 +211,23 @@ impl World {
         {
             self.follow(standing);
         }
+    }
+
+    /// Reads records that the agents no longer remember from a machine's disk, for a monitor that lacks them.
+    pub(crate) fn recall_records(&mut self) {
+        let answers =
+            |&it: &usize| self.connects(it, self.submitter()) && self.hosts[it].reads_hang.is_none();
+        let source = self.monitor.sources_of_records().map(|it| self.index_of(it)).find(answers);
+        let Some(host) = source.map(|it| &self.hosts[it]) else { return };
+        let from = self.monitor.commit_log().next_epoch();
+        self.monitor.recall(&host.name, from, &host.store.records_from(from).unwrap_or_default());
+    }
+
+    /// The user knows a pass's nodes by other numbers, so there it is their machines that a stall must name.
+    pub(crate) fn in_own_numbers(&self, event: &Event) -> Event {
+        let (Event::Stalled(stall), Goal::Predict(_)) = (event, self.spec.goal) else { return event.clone() };
+        let nodes = stall.machines.iter().flat_map(|it| self.spec.nodes_on(self.monitor.placement(), it));
+        Event::Stalled(Stall { unreachable: nodes.copied().collect(), ..stall.clone() })
     }
 
     /// Takes in an event, if it is only the end of a pass.

@@ -254,6 +254,7 @@ impl World {
         if !self.submitter.is_up {
             return self.check_nothing_saved_is_lost();
         }
+        self.recall_records();
         let dawdles = self.setup.bug == Some(Bug::LateStall)
             && !self.now.as_millis().is_multiple_of(15_000)
             && self.saved() > 0;
@@ -262,7 +263,7 @@ impl World {
             if self.ends_pass(&event) {
                 continue;
             }
-            self.checker.check_event(self.now, &event, self.setup.save_every)?;
+            self.checker.check_event(self.now, &self.in_own_numbers(&event), self.setup.save_every)?;
             self.events.push((self.now, event));
         }
         self.check_nothing_saved_is_lost()?;

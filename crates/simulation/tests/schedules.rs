@@ -1,7 +1,7 @@
 //! A slice of the seeded schedules, and proof that the checks can fail.
 
 use rayon::prelude::*;
-use stratum_simulation::{Bug, simulate, simulate_lasting, simulate_saving_every};
+use stratum_simulation::{Bug, simulate, simulate_commands, simulate_lasting, simulate_saving_every};
 
 #[test]
 fn no_schedule_breaks_a_promise() {
@@ -21,6 +21,13 @@ fn nor_does_any_when_only_some_epochs_are_saved() {
 fn training_goes_on_through_faults_that_are_never_healed() {
     (0..400).into_par_iter().chain([469, 595, 605, 2015, 2445, 3666, 6287]).for_each(|seed| {
         simulate_lasting(seed, None, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    });
+}
+
+#[test]
+fn no_fault_in_a_restart_a_pass_or_a_change_of_plan_breaks_one() {
+    (0..300).into_par_iter().for_each(|seed| {
+        simulate_commands(seed, None, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     });
 }
 

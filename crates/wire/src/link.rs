@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use rustix::event::PollFlags;
 use stratum_base::lock;
+use stratum_base::timeouts::HEARTBEAT;
 
 use crate::connection::{Connection, Interest, unless_blocked, wait};
 use crate::frame::invalid;
@@ -52,15 +53,40 @@ impl Link {
         Outgoing::new(tag, payload)?.write(&mut *lock(&self.0), payload)
     }
 
+    /// The same, but while the other end takes nothing, `gives_up` is asked now and then, with how long that has lasted.
+    pub fn send_unless(
+        &self,
+        tag: u64,
+        payload: &[u8],
+        gives_up: impl Fn(Duration) -> bool,
+    ) -> io::Result<()> {
+        let Blocking { connection, timeout } = &mut *lock(&self.0);
+        let (mut frame, mut moved_at) = (Outgoing::new(tag, payload)?, Instant::now());
+        while unless_blocked(frame.write(&mut *connection, payload))?.is_none() {
+            let queued = connection.unacknowledged_bytes();
+            wait(None, &[connection.interest(PollFlags::OUT)], HEARTBEAT)?;
+            if connection.unacknowledged_bytes() < queued {
+                moved_at = Instant::now();
+            } else if moved_at.elapsed() >= *timeout || gives_up(moved_at.elapsed()) {
+                return Err(io::Error::new(ErrorKind::TimedOut, "the other end takes nothing"));
+            }
+        }
+        Ok(())
+    }
+
     /// Receives one frame of up to `most_bytes`, and returns its tag and payload.
     ///
     /// A frame that is damaged or too long gives `InvalidData`, and a closed connection `UnexpectedEof`.
     pub fn recv(&self, most_bytes: usize) -> io::Result<(u64, Vec<u8>)> {
-        self.recv_noting(most_bytes, || ())
+        self.recv_noting(most_bytes, |_| Ok(()))
     }
 
-    /// The same, and calls `on_progress` for each part of the frame that arrives. On a slow link a frame takes long.
-    pub fn recv_noting(&self, most_bytes: usize, on_progress: impl FnMut()) -> io::Result<(u64, Vec<u8>)> {
+    /// The same, and gives `on_progress` the length of each part of the frame that arrives. On a slow link a frame takes long.
+    pub fn recv_noting(
+        &self,
+        most_bytes: usize,
+        on_progress: impl FnMut(usize) -> io::Result<()>,
+    ) -> io::Result<(u64, Vec<u8>)> {
         let (mut payload, source) = (Vec::new(), &mut *lock(&self.0));
         let tag = Incoming::default().read_vec(&mut Noting(source, on_progress), most_bytes, &mut payload)?;
         Ok((tag, payload))
@@ -116,15 +142,15 @@ impl Read for Blocking {
 
 struct Noting<'a, F>(&'a mut Blocking, F);
 
-impl<F: FnMut()> Read for Noting<'_, F> {
+impl<F: FnMut(usize) -> io::Result<()>> Read for Noting<'_, F> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         // A header comes even where large packets are lost.
         let is_payload = buffer.len() > 1 << 10;
-        self.0.read(buffer).inspect(|&count| {
-            if is_payload && count > 0 {
-                (self.1)()
-            }
-        })
+        let count = self.0.read(buffer)?;
+        if is_payload && count > 0 {
+            (self.1)(count)?;
+        }
+        Ok(count)
     }
 }
 

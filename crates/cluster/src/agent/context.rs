@@ -7,9 +7,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use stratum_base::lock;
+use stratum_base::timeouts::LATE;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
 use stratum_protocol::store::Store;
 use stratum_protocol::{Heartbeat, Machine, listed};
@@ -60,9 +62,16 @@ pub struct AgentContext {
     /// Where the submitter was last heard from.
     pub submitter: Mutex<Option<SocketAddr>>,
     pub heartbeat: Mutex<Heartbeat>,
+    /// When that was made, by a clock that skips no pause.
+    pub beat_at: Mutex<Instant>,
 }
 
 impl AgentContext {
+    /// Whether the loop has been away for long enough to be late, as in the instant after a thaw.
+    pub fn is_held_up(&self) -> bool {
+        lock(&self.beat_at).elapsed() >= LATE
+    }
+
     /// The assignment in force.
     pub fn assignment(&self) -> Option<Arc<Assignment>> {
         lock(&self.assignment).clone()

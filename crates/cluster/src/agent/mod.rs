@@ -15,6 +15,7 @@ mod tiles;
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
+use std::time::Instant;
 
 use anyhow::Result;
 use stratum_base::progress::{self, Pace};
@@ -148,6 +149,9 @@ impl Loop {
 
     /// One turn after the input. Returns whether to go on.
     fn turn(&mut self, now: Time) -> Result<bool> {
+        if self.context.is_held_up() {
+            self.agent.on_return(now);
+        }
         self.submitters.retain(|_, (heard, _)| now < *heard + IDLE_CONNECTION);
         let newer = self.read_etcd(now);
         self.discover(now, newer);
@@ -255,6 +259,7 @@ impl Loop {
             self.sender.publish(now, leader.coordinator.address, Message::Heartbeat(heartbeat));
         }
         *lock(&self.context.heartbeat) = self.agent.heartbeat(now, Epoch::MAX);
+        *lock(&self.context.beat_at) = Instant::now();
         if self.context.etcd.state().has_lost_its_name {
             return;
         }

@@ -328,7 +328,8 @@ fn fault(generation: Option<u64>, error: &anyhow::Error) -> NodeEvent {
 }
 
 fn translate(generation: Option<u64>, kind: FaultKind, reason: String) -> NodeEvent {
-    let disk_errors = [libc::ENOSPC, libc::EDQUOT, libc::EIO, libc::EROFS];
+    use libc::{EDQUOT, EIO, ENODEV, ENOSPC, ENXIO, EROFS, ESTALE, EUCLEAN};
+    let disk_errors = [ENOSPC, EDQUOT, EIO, EROFS, ENODEV, ENXIO, ESTALE, EUCLEAN];
     let cause = match kind {
         FaultKind::HungUp => return NodeEvent::PeerLeft(generation.unwrap_or_default()),
         FaultKind::Link(_) => Cause::Network,

@@ -23,7 +23,11 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
         Query::To(machine, query) if machine == context.name => answer(context, *query),
         Query::To(machine, _) => Err(io::Error::other(format!("this is {}, not {machine}", context.name))),
         Query::Assignment => json_answer(&context.assignment()),
-        Query::Heartbeat => json_answer(&*lock(&context.heartbeat)),
+        Query::Heartbeat => {
+            let (is_held_up, mut heartbeat) = (context.is_held_up(), lock(&context.heartbeat).clone());
+            heartbeat.is_just_back |= is_held_up;
+            json_answer(&heartbeat)
+        }
         Query::Directory => {
             let assignment = context.assignment().map_or(Default::default(), |assignment| assignment.spec.id);
             let etcd = context.etcd.state().endpoints();

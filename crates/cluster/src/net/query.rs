@@ -1,5 +1,6 @@
 //! Asking another process for something, and getting a stream of bytes back.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::io::{self, Cursor, ErrorKind, Read, Write};
 use std::net::SocketAddr;
@@ -8,13 +9,13 @@ use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stratum_base::timeouts::{HEARTBEAT, IDLE_CONNECTION, STALL_DEADLINE};
+use stratum_base::timeouts::{HEARTBEAT, IDLE_CONNECTION, LATE, RECONNECT, SILENCE, STALL_DEADLINE};
 use stratum_base::{NodeId, lock, progress};
 use stratum_protocol::Machine;
 use stratum_protocol::agent::Wanted;
 use stratum_wire::{Credentials, Link};
 
-use super::turns::Turns;
+use super::turns::{Turn, Turns};
 
 const CHUNK_BYTES: usize = 256 << 10;
 
@@ -85,18 +86,20 @@ pub(super) fn serve(
     link.set_timeout(2 * IDLE_CONNECTION);
     loop {
         let query = serde_json::from_slice(&link.recv(CHUNK_BYTES)?.1)?;
-        let _turn = turns.take(&query, || link.send(WORKING, &[]))?;
-        let mut chunk = Vec::new();
-        let sent = while_working(link, || answer(query)).and_then(|mut bytes| {
-            while bytes.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut chunk)? > 0 {
-                link.send(DATA, &chunk)?;
-                chunk.clear();
+        let turn = turns.take(&query, || link.send(WORKING, &[]))?;
+        // An asker that is frozen or cut off keeps its turn only for as long as nobody else needs it.
+        let gives_up = |blocked| blocked >= LATE && turn.as_ref().is_some_and(Turn::is_wanted);
+        let (mut bytes, mut chunk) = (while_working(link, || answer(query)), Vec::new());
+        loop {
+            chunk.clear();
+            match bytes
+                .and_then(|mut it| it.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut chunk).map(|_| it))
+            {
+                Err(error) => return link.send_unless(FAILED, error.to_string().as_bytes(), gives_up),
+                Ok(_) if chunk.is_empty() => break link.send_unless(END, &[], gives_up)?,
+                Ok(rest) => bytes = Ok(rest),
             }
-            Ok(())
-        });
-        match sent {
-            Ok(()) => link.send(END, &[])?,
-            Err(error) => return link.send(FAILED, error.to_string().as_bytes()),
+            link.send_unless(DATA, &chunk, gives_up)?;
         }
     }
 }
@@ -112,6 +115,25 @@ fn while_working<T>(link: &Link, work: impl FnOnce() -> T) -> T {
         drop(done);
         outcome
     })
+}
+
+/// Which connection a query goes over, and how slowly its answer may come.
+#[derive(Clone, Copy, PartialEq)]
+enum Attempt {
+    /// Any, however slowly.
+    Only,
+    /// Any. It fails with [`Trickle`] if a chunk's worth of the answer takes longer than [`RECONNECT`].
+    First,
+    /// A new one, however slowly.
+    Second,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the answer trickles")]
+struct Trickle;
+
+fn is_trickle(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|inner| inner.is::<Trickle>())
 }
 
 /// Asks queries. Links are reused, since short epochs would otherwise use up the host's ports.
@@ -158,8 +180,18 @@ impl Client {
 
     /// Writes the answer into `sink`.
     pub fn stream(&self, address: SocketAddr, query: &Query, sink: &mut impl Write) -> io::Result<()> {
+        self.attempt(Attempt::Only, address, query, sink)
+    }
+
+    fn attempt(
+        &self,
+        attempt: Attempt,
+        address: SocketAddr,
+        query: &Query,
+        sink: &mut impl Write,
+    ) -> io::Result<()> {
         *lock(&self.under_way).entry(address).or_default() += 1;
-        let outcome = self.ask(address, query, sink);
+        let outcome = self.ask(attempt, address, query, sink);
         let mut under_way = lock(&self.under_way);
         let others = under_way.entry(address).or_default();
         *others -= 1;
@@ -175,15 +207,22 @@ impl Client {
     /// The inner error is the server's refusal, which is a sign of life like any answer.
     fn ask(
         &self,
+        attempt: Attempt,
         address: SocketAddr,
         query: &Query,
         sink: &mut impl Write,
     ) -> io::Result<Result<(), String>> {
         let query = serde_json::to_vec(&self.addressee.iter().fold(query.clone(), Query::to))?;
         lock(&self.awaited).entry(address).or_insert_with(Instant::now);
+        // When the present chunk's worth began to come, and how much of it has.
+        let arrived = Cell::new(None);
         let receive = |link: &Link| {
-            link.recv_noting(CHUNK_BYTES, || {
+            link.recv_noting(CHUNK_BYTES, |more| {
                 lock(&self.awaited).insert(address, Instant::now());
+                let (since, bytes) = arrived.get().unwrap_or((Instant::now(), 0));
+                arrived.set(Some((since, bytes + more)).filter(|&(_, bytes)| bytes < CHUNK_BYTES));
+                let trickles = attempt == Attempt::First && since.elapsed() >= RECONNECT;
+                if trickles { Err(io::Error::other(Trickle)) } else { Ok(()) }
             })
         };
         let begin = |link: Link| {
@@ -191,8 +230,9 @@ impl Client {
             Ok((receive(&link)?, link))
         };
         // An idle link may be to a process that has since been replaced at the same address.
-        let reused = self.take_idle(address).and_then(|link| begin(link).ok());
-        let (mut frame, link) = reused.map_or_else(|| self.connect(address).and_then(begin), Ok)?;
+        let reused = self.take_idle(address).filter(|_| attempt != Attempt::Second).map(begin);
+        let reused = reused.filter(|begun| begun.as_ref().err().is_none_or(is_trickle));
+        let (mut frame, link) = reused.unwrap_or_else(|| self.connect(attempt, address).and_then(begin))?;
         while frame.0 != END {
             lock(&self.awaited).remove(&address);
             match frame {
@@ -211,11 +251,17 @@ impl Client {
         Ok(Ok(()))
     }
 
-    /// The whole answer.
+    /// The whole answer. After a cut TCP may send one packet a second for long, when a new connection would be fast.
     pub fn bytes(&self, address: SocketAddr, query: &Query) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
-        self.stream(address, query, &mut bytes)?;
-        Ok(bytes)
+        match self.attempt(Attempt::First, address, query, &mut bytes) {
+            Err(error) if is_trickle(&error) => {
+                bytes.clear();
+                self.attempt(Attempt::Second, address, query, &mut bytes)
+            }
+            outcome => outcome,
+        }
+        .map(|()| bytes)
     }
 
     /// The answer, parsed.
@@ -224,8 +270,11 @@ impl Client {
             .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
     }
 
-    fn connect(&self, address: SocketAddr) -> io::Result<Link> {
-        Link::connect(address, &self.credentials, b"null", self.timeout)
+    /// A server that was sending a moment ago is not waited for as long as one that may be starting.
+    fn connect(&self, attempt: Attempt, address: SocketAddr) -> io::Result<Link> {
+        let patience = if attempt == Attempt::Second { self.timeout.min(SILENCE) } else { self.timeout };
+        Link::connect(address, &self.credentials, b"null", patience)
+            .inspect(|link| link.set_timeout(self.timeout))
     }
 
     fn take_idle(&self, address: SocketAddr) -> Option<Link> {
@@ -282,7 +331,6 @@ mod tests {
 
     /// As TCP may after a cut, where a new connection would be fast.
     #[test]
-    #[should_panic(expected = "the trickle is waited for")] // Expected to fail: see the README's known issues.
     fn a_connection_that_sends_one_large_packet_a_second_is_given_up() {
         let folder = tempfile::tempdir().unwrap();
         let credentials = Credentials::create(&folder.path().join("credentials")).unwrap();
@@ -296,6 +344,28 @@ mod tests {
             thread::sleep(Duration::from_secs(1));
         }
         assert!(asker.is_finished(), "the trickle is waited for");
+    }
+
+    #[test]
+    fn an_answer_that_trickles_on_a_new_connection_too_is_waited_for() -> anyhow::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let credentials = Credentials::create(&folder.path().join("credentials"))?;
+        let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), credentials.clone())?;
+        let (address, client) = (listener.local_addr(), Client::new(credentials));
+        let asker = thread::spawn(move || client.bytes(address, &Query::Directory));
+        for fill in [1, 2] {
+            let (link, _) = listener.accept(STALL_DEADLINE)?.expect("a caller");
+            link.recv(CHUNK_BYTES)?;
+            thread::spawn(move || {
+                for _ in 0..8 {
+                    link.send(DATA, &[fill; 2000])?;
+                    thread::sleep(HEARTBEAT);
+                }
+                link.send(END, &[])
+            });
+        }
+        assert!(asker.join().expect("no panic")? == [2; 16_000]);
+        Ok(())
     }
 
     #[test]

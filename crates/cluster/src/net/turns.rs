@@ -1,6 +1,7 @@
 //! Large answers are held in memory until they are sent, so only some are made at a time, however many machines ask.
 
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Condvar, Mutex, PoisonError};
 
 use stratum_base::lock;
@@ -24,6 +25,7 @@ pub(super) struct Turns {
 struct Kind {
     taken: Mutex<usize>,
     freed: Condvar,
+    waiting: AtomicUsize,
 }
 
 /// The right to hold one large answer.
@@ -44,16 +46,32 @@ impl Turns {
             Query::Epoch(Wanted::FreshShard(..)) => &self.fresh_shards,
             _ => return Ok(None),
         };
+        kind.waiting.fetch_add(1, SeqCst);
+        let turn = kind.take(still_waiting);
+        kind.waiting.fetch_sub(1, SeqCst);
+        turn.map(Some)
+    }
+}
+
+impl Kind {
+    fn take(&self, still_waiting: impl Fn() -> io::Result<()>) -> io::Result<Turn<'_>> {
         loop {
-            let waited = kind.freed.wait_timeout_while(lock(&kind.taken), HEARTBEAT, |it| *it == AT_ONCE);
+            let waited = self.freed.wait_timeout_while(lock(&self.taken), HEARTBEAT, |it| *it == AT_ONCE);
             let (mut taken, _) = waited.unwrap_or_else(PoisonError::into_inner);
             if *taken < AT_ONCE {
                 *taken += 1;
-                return Ok(Some(Turn(kind)));
+                return Ok(Turn(self));
             }
             drop(taken);
             still_waiting()?;
         }
+    }
+}
+
+impl Turn<'_> {
+    /// Whether another asker waits for one.
+    pub fn is_wanted(&self) -> bool {
+        self.0.waiting.load(SeqCst) > 0 && *lock(&self.0.taken) == AT_ONCE
     }
 }
 
@@ -66,7 +84,6 @@ impl Drop for Turn<'_> {
 
 #[test]
 fn a_crowd_is_answered_a_few_at_a_time_and_holds_up_nothing_else() -> anyhow::Result<()> {
-    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
     use std::sync::{Arc, RwLock};
 
     let folder = tempfile::tempdir()?;
@@ -102,7 +119,6 @@ fn a_crowd_is_answered_a_few_at_a_time_and_holds_up_nothing_else() -> anyhow::Re
 }
 
 #[test]
-#[should_panic(expected = "the frozen ones are waited for")] // Expected to fail: see the README's known issues.
 fn frozen_askers_hold_up_nobody() {
     let folder = tempfile::tempdir().unwrap();
     let credentials = stratum_wire::Credentials::create(&folder.path().join("credentials")).unwrap();

@@ -14,6 +14,7 @@ mod names;
 mod new_graph;
 mod newcomers;
 mod pass;
+mod port_watch;
 mod predict;
 mod probe;
 mod recall;

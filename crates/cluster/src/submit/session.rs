@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use stratum_base::progress::{self, Pace};
-use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, LATE, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE};
 use stratum_base::{BadInput, lock};
 use stratum_job::{ClusterSpec, Job, Launcher, Ports};
 use stratum_protocol::etcd_members::{self, Host};
@@ -27,6 +27,7 @@ use super::ids::Ids;
 use super::initial::InitialShard;
 use super::launcher::{FormerHosts, Launch, Shutdown};
 use super::losses::Losses;
+use super::port_watch::PortWatch;
 use super::recall::Recall;
 use super::restore::{Estate, Restorer};
 use super::split::Split;
@@ -76,6 +77,7 @@ pub struct Session<'a> {
     /// Tells of a standstill while the agents are not heard, and `muster` while there is no monitor yet.
     pub watchdog: Arc<Watchdog>,
     muster: Muster,
+    port_watch: PortWatch,
     /// When the command's own work was last looked at.
     looked_at: Time,
     /// What they also carry of lost machines and epochs.
@@ -154,6 +156,7 @@ impl<'a> Session<'a> {
             verdicts: folder.verdicts()?,
             watchdog: Arc::default(),
             muster: Muster::default(),
+            port_watch: PortWatch::default(),
             looked_at: Time::ZERO,
             losses,
             split: Split::default(),
@@ -187,10 +190,6 @@ impl<'a> Session<'a> {
 
     /// Has the job's launcher start agents.
     pub fn launch(&mut self, job: &Job, emulated: &[Machine]) -> Result<()> {
-        // Nothing shows how far a launcher is with agents that are not running yet.
-        if job.cluster.launcher != Launcher::Manual && self.roster().contacts().is_empty() {
-            self.muster.patience = FIRST_ELECTION;
-        }
         let is_lasting = self.log.is_some() && job.training.epochs > 0;
         if job.cluster.launcher == Launcher::Ray && !is_lasting && self.roster().contacts().is_empty() {
             self.agents_last = false;
@@ -462,6 +461,7 @@ impl<'a> Session<'a> {
         self.watch_progress(now);
         let Some(monitor) = &mut self.monitor else { return Ok(Vec::new()) };
         self.recall.serve(now, monitor, &self.client, &lock(&self.offer).directory.roster);
+        self.port_watch.serve(now, monitor, &self.statuses);
         let events = monitor.poll(now);
         let ending = events.iter().find(|event| matches!(event, Event::Finished(_) | Event::Failed(_)));
         self.ending = ending.cloned().or(self.ending.take());

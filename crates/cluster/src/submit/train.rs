@@ -27,7 +27,7 @@ use crate::archive::{Place, Salvage};
 use crate::arithmetic::Arithmetic;
 use crate::assignment::{Assignment, Subject, training};
 use crate::disk::{self, store_at};
-use crate::events::{self, Log};
+use crate::events::{self, Log, LogState};
 use crate::process::give_back_memory;
 use crate::run_folder::{ASSIGNMENT, DATASET, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder, SLURM};
 
@@ -48,11 +48,7 @@ pub struct Recovery {
 
 /// Trains `job` to its end, and returns its commit log.
 pub fn train(job: &Job, recovery: Recovery, user: &User) -> Result<CommitLog> {
-    match sbatch::is_needed(&job.cluster) {
-        // The job that is submitted runs this command again, and has its own.
-        true => train_under(&Arc::default(), job, recovery, user),
-        false => Watchdog::guard(user, |watchdog| train_under(watchdog, job, recovery, user)),
-    }
+    Watchdog::guard(user, |watchdog| train_under(watchdog, job, recovery, user))
 }
 
 fn train_under(
@@ -61,6 +57,7 @@ fn train_under(
     mut recovery: Recovery,
     user: &User,
 ) -> Result<CommitLog> {
+    watchdog.log_for(Some(job).filter(|_| !sbatch::is_needed(&job.cluster)));
     let dataset = stratum_supply::open(&job.dataset, Need::Structure)?;
     let mut subject = Subject::new(job, dataset.meta())?;
     let (folder, goal) = (RunFolder(job.run.clone()), Goal::Train(training(job)));
@@ -75,22 +72,24 @@ fn train_under(
     if !may_have_a_batch_job {
         check_dataset()?;
     }
-    let salvaged = recovery.salvage.take().map_or(Ok(0), |old| salvage(old, &folder, &subject, user))?;
+    let salvaged =
+        recovery.salvage.take().map_or(Ok(0), |old| salvage(old, watchdog, &folder, &subject, user))?;
     if sbatch::is_needed(&job.cluster) {
+        // The job that is submitted runs this command again.
+        watchdog.retire();
         let check = || if may_have_a_batch_job { check_dataset() } else { Ok(()) };
         sbatch::train(&subject, &recovery, check, user)?;
         return Ok(store_at(folder.path(KEPT)).survey(0).commit_log);
     }
     // A job that is refused leaves no folder behind, and one that cannot resume is not planned in vain.
-    let early_lock = folder.path(EVENTS).exists().then(|| claim(&folder, &subject)).transpose()?;
-    watchdog.log_to(early_lock.as_ref().map(|_| folder.path(EVENTS)));
+    folder.path(EVENTS).exists().then(|| claim(watchdog, &folder, &subject)).transpose()?;
     let planned = (job.cluster.launcher == Launcher::Local).then(|| -> Result<_> {
         job.cluster.etcd.as_ref().map_or_else(|| crate::etcd::binary().map(drop), |_| Ok(()))?;
         plan(&subject, &dataset, Resources::local(job, folder.disk(Launcher::Local)?)?, goal)
     });
-    watchdog.log_to(None);
+    watchdog.log_for(None);
     let planned = planned.transpose()?;
-    let _lock = early_lock.map_or_else(|| claim(&folder, &subject), Ok)?;
+    claim(watchdog, &folder, &subject)?;
     leave_earlier_machines(&folder, job, &recovery, user)?;
     // A job that the machines may yet refuse does not replace one that they have accepted.
     if !folder.path(ASSIGNMENT).exists() {
@@ -111,11 +110,7 @@ fn train_under(
         now.warn_unless_comparable(&earlier.subject);
     }
     // Machines that may not have heard of a wrong epoch are stopped first.
-    let may_be_training = job.cluster.launcher.outlives_the_command()
-        && earlier
-            .as_ref()
-            .is_some_and(|it| it.etcd.is_some() || (it.spec.site_etcd && log.state().ending.is_none()));
-    if !may_be_training {
+    if !may_be_training(job, earlier.as_ref(), log.state()) {
         folder.verdicts()?.require_trusted(Epoch::MAX)?;
     }
     recovery.redo_lost &= recovery.redo_up_to.is_none_or(|epoch| log.state().told.epoch <= epoch);
@@ -153,13 +148,19 @@ fn train_under(
 
 /// Begins a new run with the good epochs of the `old` one, and returns the last. A run that has begun is left alone, so
 /// that the same command resumes it.
-fn salvage(old: PathBuf, folder: &RunFolder, subject: &Subject, user: &User) -> Result<Epoch> {
+fn salvage(
+    old: PathBuf,
+    watchdog: &Watchdog,
+    folder: &RunFolder,
+    subject: &Subject,
+    user: &User,
+) -> Result<Epoch> {
     let has_begun = || [KEPT, ASSIGNMENT].iter().any(|name| folder.path(name).exists());
     if has_begun() {
         return Ok(0);
     }
     let salvage = Salvage::open(Place { run: old.clone(), join: None }, subject)?;
-    let _lock = claim(folder, subject)?;
+    claim(watchdog, folder, subject)?;
     ensure!(!has_begun(), "another `stratum` command has begun this run meanwhile");
     folder.write_durably(JOB, &subject.job)?;
     let draft = disk::scratch_in(&folder.0, ".weights-")?;
@@ -180,9 +181,14 @@ fn check_folder(folder: &RunFolder, subject: &Subject) -> Result<()> {
 }
 
 /// Locks the folder, and checks it again, as another command may have had it meanwhile.
-fn claim(folder: &RunFolder, subject: &Subject) -> Result<[std::fs::File; 2]> {
-    let lock = folder.lock_to_train()?;
-    check_folder(folder, subject).map(|()| lock)
+fn claim(watchdog: &Watchdog, folder: &RunFolder, subject: &Subject) -> Result<()> {
+    watchdog.lock(folder).and_then(|()| check_folder(folder, subject))
+}
+
+/// Whether machines may be at work on the `earlier` assignment, with no command to follow them.
+pub(super) fn may_be_training(job: &Job, earlier: Option<&Assignment>, log: &LogState) -> bool {
+    job.cluster.launcher.outlives_the_command()
+        && earlier.is_some_and(|it| it.etcd.is_some() || (it.spec.site_etcd && log.ending.is_none()))
 }
 
 struct Run<'a> {

@@ -7,7 +7,7 @@
 mod coarsen;
 mod refine;
 
-use stratum_base::Partition;
+use stratum_base::{Partition, progress};
 
 use refine::Deal;
 
@@ -37,6 +37,7 @@ impl TileGraph {
             ties[b as usize].push((a, strength / 2.0));
         }
         for list in &mut ties {
+            progress::note();
             list.sort_by_key(|&(other, _)| other);
             list.dedup_by(|next, kept| {
                 kept.1 += if next.0 == kept.0 { next.1 } else { 0.0 };

@@ -3,7 +3,7 @@
 //! One cost covers both aims: the ties that are cut, plus a weighted square of each partition's
 //! distance from its share of each kind of load.
 
-use stratum_base::Partition;
+use stratum_base::{Partition, progress};
 
 use super::{Load, ROWS, TileGraph, plus};
 
@@ -109,6 +109,7 @@ impl<'a> Deal<'a> {
 
     /// Moves a member to where it costs least, and says whether that was elsewhere.
     fn improve(&mut self, member: usize, sweep: usize) -> bool {
+        progress::note();
         let (ties, partitions) = (&self.graph.ties[member], self.loads.len());
         let mut choices = Vec::with_capacity(ties.len() + STRANGERS);
         for &(other, strength) in ties {
@@ -146,6 +147,7 @@ impl<'a> Deal<'a> {
     }
 
     fn shift(&mut self, member: usize, to: usize) {
+        progress::note();
         let (from, load) = (self.owners[member] as usize, self.graph.loads[member]);
         self.loads[from] = plus(self.loads[from], load.map(|part| -part));
         self.loads[to] = plus(self.loads[to], load);

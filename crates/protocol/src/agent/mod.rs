@@ -89,6 +89,8 @@ pub struct Agent {
     /// When work last moved on the machine, and when data last did on its nodes' links.
     moved_at: Time,
     exchanged_at: Option<Time>,
+    /// When the agent or a node last came back from a pause that made it late.
+    returned_at: Option<Time>,
     /// When the agent itself last worked on tiles or checkpoints, which is all that the run waits for of a spare.
     served_at: Option<Time>,
     /// The epochs that it has fetched since the run last got anywhere. To fetch one again is no progress.
@@ -124,6 +126,7 @@ impl Agent {
             has_found_etcd: false,
             moved_at: now,
             exchanged_at: None,
+            returned_at: None,
             served_at: None,
             fetched: BTreeSet::new(),
             etcd_member: None,
@@ -153,6 +156,11 @@ impl Agent {
             self.issuer_heard = now;
             (self.has_found_etcd, self.moved_at, self.fetched) = (false, now, BTreeSet::new());
         }
+    }
+
+    /// The agent has been held up for [`LATE`] or longer, which its own clock does not show.
+    pub fn on_return(&mut self, now: Time) {
+        self.returned_at = Some(now);
     }
 
     /// The command that issued the assignment is still there.
@@ -238,6 +246,9 @@ impl Agent {
             | NodeEvent::Acked(..)
             | NodeEvent::Predicted(_) => self.moved_at = now,
             _ => {}
+        }
+        if self.nodes.heard_at(node).is_some_and(|at| now >= at + LATE) {
+            self.on_return(now);
         }
         self.nodes.on(now, node, event, &mut self.work);
     }
@@ -450,6 +461,7 @@ impl Agent {
                 .collect(),
             still_for: self.still_for(now),
             is_exchanging: self.exchanged_at.is_some_and(|at| now < at + LATE),
+            is_just_back: self.returned_at.is_some_and(|at| now < at + SILENCE),
             etcd_member: self.etcd_member,
             etcd_is_changing: self.etcd_is_changing,
             nodes: self.nodes_state(),

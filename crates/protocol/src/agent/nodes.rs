@@ -308,6 +308,10 @@ impl Nodes {
         own.chain(files).chain(peers.into_iter().filter_map(link))
     }
 
+    pub fn heard_at(&self, id: NodeId) -> Option<Time> {
+        self.nodes.get(&id)?.process.as_ref()?.heard
+    }
+
     pub fn addresses(&self) -> Vec<(NodeId, SocketAddr)> {
         self.processes().filter_map(|(id, process)| Some((id, process.address?))).collect()
     }

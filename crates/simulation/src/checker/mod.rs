@@ -71,6 +71,12 @@ impl Checker {
         self.excuse_silence(now);
     }
 
+    /// The plan has changed, so the nodes that were yet to be named are no more.
+    pub fn forget_nodes(&mut self) {
+        self.victims.clear();
+        self.dead.clear();
+    }
+
     pub fn note_claim(&mut self, generation: GenerationId) {
         self.floors.insert(generation, self.saved);
     }

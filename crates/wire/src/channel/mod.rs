@@ -129,10 +129,11 @@ impl Channel {
         }
     }
 
-    /// How many bytes have been sent and received.
+    /// How many bytes have been sent and received. The peer's first greeting counts as one.
     pub fn bytes_moved(&self) -> u64 {
         let sent = lock(&self.sender).taken;
-        sent + lock(&self.receiver).delivered
+        let receiver = lock(&self.receiver);
+        sent + receiver.delivered + receiver.newest_dial.min(1)
     }
 
     /// Sends as much more of a frame as there is room for, and returns whether that was all of it.

@@ -21,7 +21,7 @@ pub(crate) struct Receiver {
     /// The offset up to which bytes have been given to the caller.
     pub delivered: u64,
     /// Which of the sender's dials made the newest source.
-    newest_dial: u64,
+    pub newest_dial: u64,
     /// Whether most heartbeats that would say nothing new are left out.
     pub rests: bool,
     /// The most memory that the kernel may give to what has come on a connection.

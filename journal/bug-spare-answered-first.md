@@ -12,6 +12,21 @@ Both fail with the old judgement (seen). A short audit with clients then held (t
 
 **Cost.** Such a reader may wait up to 3 s for a silent machine, but only while the coordinator says that nodes run.
 
-**Still open.** A reader that cannot reach the coordinator, or reaches only spares, must take the committed epoch, as it may have been announced. If it was not, a later reader that reaches them gives
-the one before, until it is. No fix was tried: the first reader would have to refuse, or all would have to take committed epochs, and either changes what `status` says in a stall.
-`an_answer_given_without_the_coordinator_stands_when_it_is_back` is expected to fail.
+**The rest.** A reader that cannot reach the coordinator, or reaches only spares, must take the committed epoch, as it may have been announced. If it was not, a later
+reader that reached them gave the one before. Reading the rule again showed three siblings: a new coordinator was believed although the old one's machine was silent, a reader
+beside `train` never took the committed epoch, and the base of a running generation did not count.
+
+Two simpler rules were worked through and dropped. If all readers took committed epochs, `status` would give an epoch whose record is on one disk. If all refused
+instead, so would `export` for as long as the coordinator's machine is away.
+
+**Its fix** is that of any register that is read by quorum: the reader writes back. Before it gives an epoch that is not declared, it has `copies` agents remember it
+(`Query::Give`), and every later reader hears one of them. If it reaches too few, it refuses. The coordinator knows nothing of this, so saving is unchanged.
+
+**Its tests.** `no_answer_goes_back_whichever_machines_two_calls_reach` tries every two sets of machines in six states. `an_answer_given_without_the_coordinator_stands_when_it_is_back`
+now makes whole calls. `test_an_epoch_that_was_given_while_a_machine_was_away_stands_when_it_is_back` does it with processes, and fails without the fix (seen).
+The audit no longer forgives a `status` that goes back.
+
+**Its cost.** The first such reader waits 1.5 to 3 s. One machine of a pair whose other is cut off in that instant refuses, until its nodes stop or the other is back.
+
+**Where it ends.** The agents remember in memory, and the survivor of a pair answers alone once its nodes have stopped. So an answer can still be one too low for a moment if a second
+fault meets the same undeclared epoch: a blackout before any disk has its record, or a node's crash on one side of a pair that is cut in two.

@@ -16,13 +16,10 @@ what they know. `Answers::are_enough` then says whether nothing later can have b
 
 Otherwise the command names the silent machines and exits 1.
 
-**The one exception.** A stall must be told by `status` within 10 s, and the audit requires an answer while `train` runs. So in the run's
-own folder `status` then exits 0 with `stalled`, "at least epoch N" and a `doubt`. If `train` is cut off from machines that go on, that N can
-be below what `--join` gives on the other side. A reader of the JSON must heed `doubt`; Python and the metrics do.
-
-**What remains.** While nodes run, the answer is the epoch last declared to the agents that answer. If the coordinator's machine is cut off,
-with `train`, in the instant between its declaration and their hearing of it, `--join` on the other side is one epoch behind. Counting
-committed records there too was tried on paper and dropped: it made a later answer lower than an earlier one far more often.
+**No exception.** At first `status` in the run's own folder exited 0 with `stalled`, "at least epoch N" and a `doubt`, so that a stall was told within 10 s. Beside a
+`train` that was cut off, N could be far below what the machines had. It now prints the same and exits 1, and Python raises. The audit reads the state from what is
+printed, takes no epoch from a call that failed, and still counts any failure outside a fault. `test_status_fails_beside_a_train_that_is_cut_off_from_machines_that_go_on`
+failed before. An epoch that is committed and not yet declared is N6.
 
 **Tests.** `roll_call`'s unit tests, and `test_answers.py::test_a_damaged_or_lost_log_hides_no_epoch`.
 The Python tests were run against the earlier build, and none passed.

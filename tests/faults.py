@@ -87,6 +87,14 @@ def status(lab: Lab, *place) -> dict:
     return json.loads(lab.stratum("status", *place, "--json").stdout)
 
 
+def status_in_doubt(lab: Lab, run: Run) -> dict:
+    """What `stratum status` still tells of a run whose latest epoch it cannot know."""
+    done = lab.stratum("status", run, "--json", code=1)
+    found = json.loads(done.stdout)
+    assert found["doubt"] in done.stderr and "cannot be reached" in found["doubt"]
+    return found
+
+
 def await_status(lab: Lab, epoch: int, *place) -> None:
     """Waits until `stratum status` tells of `epoch`, for a run whose log nobody is writing."""
     wait_until(f"epoch {epoch}", lambda: status(lab, *place)["epoch"] >= epoch)

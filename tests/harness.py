@@ -1,6 +1,7 @@
 """Drives the `stratum` binary from outside, as a user would."""
 
 import contextlib
+import hashlib
 import json
 import os
 import re
@@ -30,6 +31,14 @@ SMALL_JOB = {
     "optimizer": {"kind": "adam", "lr": 0.01},
     "training": {"epochs": 6, "eval_every": 2},
 }
+
+
+def rewrite(path: Path, text: str) -> None:
+    """Forges one of a run's small files: it and its spare get `text`, under a good checksum."""
+    content = text.rstrip().encode()
+    bits = (byte >> bit & 1 for byte in hashlib.sha256(content).digest()[:8] for bit in range(8))
+    for copy in (path.with_name(f".{path.name}.spare"), path):
+        copy.write_bytes(content + b"\n" + bytes(b" \t"[bit] for bit in bits) + b"\n")
 
 
 def wait_until(what: str, probe: Callable[[], T], seconds: float = PATIENCE_SECONDS) -> T:

@@ -1,6 +1,7 @@
 """What `status`, `export`, `verify` and Python say of a run is true, or they refuse."""
 
 import json
+import os
 import re
 import shutil
 import signal
@@ -10,11 +11,13 @@ import pytest
 
 import graphs
 import stratum
-from faults import Underway, await_status, status
-from harness import grid, wait_until
+from faults import Underway, await_status, status, status_in_doubt
+from harness import grid, rewrite, wait_until
 from sites import MANUAL, Site
 
-# Opening a stored epoch's file fails, or is slow, or waits while a file exists.
+PATIENT = MANUAL | {"replace_after_seconds": 600}
+
+# Opening a stored epoch or a commit log fails, or is slow, or waits while a file exists.
 SHIM = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -27,6 +30,8 @@ int open64(const char *path, int flags, ...) {
     int (*real)(const char *, int, ...) = dlsym(RTLD_NEXT, "open64");
     va_list rest; va_start(rest, flags); int mode = va_arg(rest, int); va_end(rest);
     const char *gate = getenv("GATE");
+    const char *ledger = getenv("LEDGER");
+    while (ledger && strstr(path, "/ledger") && (flags & 3) && !access(ledger, F_OK)) usleep(10000);
     if (strstr(path, "/machines/") && strstr(path, "/epochs/")) {
         if (getenv("FAIL")) return errno = EIO, -1;
         if (getenv("SLOW")) usleep(700000);
@@ -119,8 +124,8 @@ def test_a_run_that_went_on_alone_is_known_by_its_machines_or_not_at_all(lab):
     for name in set("abc") - {holders[0]}:
         site.agents[name].terminate()
         site.agents[name].finish()
-    wait_until("etcd to be missed", lambda: status(lab, site.run)["doubt"])
-    stalled = status(lab, site.run)
+    wait_until("etcd to be missed", lambda: lab.start("status", site.run).wait())
+    stalled = status_in_doubt(lab, site.run)
     assert stalled["state"] == "stalled" and stalled["epoch"] >= logged + 40
     for command in ("status", "export", "verify"):
         assert "cannot be reached" in refusal(lab, command, *alone)
@@ -216,7 +221,6 @@ def test_epochs_that_an_earlier_stop_collected_do_not_pass_for_the_run(lab):
         assert "cannot be reached" in refusal(lab, command, site.run)
 
 
-@pytest.mark.xfail(strict=True, reason="beside `train`, `status` tells of a stall rather than fail")
 def test_status_fails_beside_a_train_that_is_cut_off_from_machines_that_go_on(lab):
     site = Site(lab)
     elsewhere = [site.credentials, "--join", site.agent_address("a")]
@@ -224,5 +228,39 @@ def test_status_fails_beside_a_train_that_is_cut_off_from_machines_that_go_on(la
     await_status(lab, site.run.latest_epoch() + 20, *elsewhere)
     # From the run's folder, no machine can be reached any more.
     roster = site.run.folder / "roster.json"
-    roster.write_text(re.sub(r'(127\.0\.0\.1):\d+"', r'\1:1"', roster.read_text().rstrip()))
-    lab.stratum("status", site.run, code=1)
+    rewrite(roster, re.sub(r'(127\.0\.0\.1):\d+"', r'\1:1"', roster.read_text()))
+    assert "a, b and c cannot be reached" in status_in_doubt(lab, site.run)["doubt"]
+    assert "as far as this host can see" in lab.stratum("status", site.run, code=1).stdout
+    lab.stratum("report", site.run, "--metrics", code=1)
+    with pytest.raises(stratum.StratumError, match="cannot be reached"):
+        stratum.Run(site.run.folder, "", None).status()
+
+
+def test_an_epoch_that_was_given_while_a_machine_was_away_stands_when_it_is_back(lab, shim):
+    job = lab.job(lab.dataset(graphs.messy()), **grid(3, 1, machines=3, **PATIENT))
+    underway, gate = Underway(lab, job), lab.fresh("gate")
+    join = [
+        "--join",
+        underway.train.join_address(),
+        "--credentials",
+        job.run.folder / "credentials",
+    ]
+    for name in "abc":
+        lab.start("agent", *join, "--name", name, "--dir", name, env=shim | {"LEDGER": str(gate)})
+    underway.save_more()
+    # Records are committed, but none is synced, and so none is declared.
+    gate.touch()
+    underway.wait_for("the stall", lambda: job.run.events("stalled"))
+    services = job.run.events("service_started")
+    leader = [it["machine"] for it in services if it["role"] == "coordinator"][-1]
+    [agent] = [it["pid"] for it in services if (it["role"], it["machine"]) == ("agent", leader)]
+    answers = [status(lab, job.run)["epoch"]]
+    place = [job.run.folder / "credentials", "--join"]
+    place += [job.run.address_of("agent", min(set("abc") - {leader}))]
+    os.kill(agent, signal.SIGSTOP)
+    wait_until("a later epoch", lambda: status(lab, *place)["epoch"] > answers[0], 30)
+    answers += [status(lab, *place)["epoch"]]
+    os.kill(agent, signal.SIGCONT)
+    answers += [status(lab, *place)["epoch"], status(lab, job.run)["epoch"], exported(lab, *place)]
+    gate.unlink()
+    assert answers == sorted(answers)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use serde::Serialize;
 use serde_json::Value;
 use stratum_base::NodeId;
@@ -72,9 +72,9 @@ pub struct Status {
     pub reason: Option<String>,
     /// Whether its machines are emulated, so that its copies share one physical host.
     pub emulated: bool,
-    /// Whether the doubt is such that not even a stall can be vouched for.
+    /// Whether there is anything to tell but the doubt.
     #[serde(skip)]
-    is_guess: bool,
+    pub is_worth_telling: bool,
 }
 
 /// The best epoch, as its `epoch_saved` event has it.
@@ -94,12 +94,7 @@ pub struct Best {
 impl Status {
     /// Fails unless this is how the run is known to stand.
     pub fn require_known(&self) -> Result<()> {
-        ensure!(
-            !self.is_guess,
-            "{}; try again, or --join another machine",
-            self.doubt.as_deref().unwrap_or_default()
-        );
-        Ok(())
+        self.doubt.as_ref().map_or(Ok(()), |doubt| bail!("{doubt}; try again, or --join another machine"))
     }
 }
 
@@ -151,7 +146,7 @@ pub fn status(place: &Place) -> Result<Status> {
         unreachable: stall.as_ref().map(|stall| stall.unreachable.clone()).unwrap_or_default(),
         reason: stall.map(|stall| stall.reason).or_else(|| doubt.clone().filter(|_| state == State::Stalled)),
         emulated: is_local && archive.folder.has_cluster_machines(),
-        is_guess: !archive.is_latest && !is_worth_telling(&archive),
+        is_worth_telling: archive.is_latest || is_worth_telling(&archive),
         is_best_known: !lacks_record,
         doubt,
     })
@@ -167,6 +162,7 @@ fn has_heard_the_workers(archive: &Archive) -> bool {
 }
 
 /// Whether a run whose latest epoch is in doubt is still told of, with the last that is known, so that no stall is hidden.
+/// The command fails all the same.
 ///
 /// `stratum train` tells of the stall that it sees, and so does this beside it. With no such command, the silent
 /// machines must be too few to go on by themselves. Machines that are just back, perhaps with old disks, prove nothing.

@@ -185,6 +185,9 @@ pub struct Heartbeat {
     /// Whether `saved` takes in the run's log, which has every epoch that was announced.
     #[serde(default)]
     pub knows_log: bool,
+    /// The latest epoch that a command has given as saved before it was declared so. Only commands read this.
+    #[serde(default)]
+    pub given: Epoch,
     /// The highest generation that it has heard of, under any assignment.
     pub highest_generation: GenerationId,
     /// The records that it remembers from `records_from` on, which the receiver lacks.

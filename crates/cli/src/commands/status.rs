@@ -17,17 +17,19 @@ pub struct Args {
 /// Runs the command.
 pub fn run(Args { inquiry }: Args) -> Result<()> {
     let status = status(&inquiry.run.into())?;
-    status.require_known()?;
-    print(if inquiry.json { serde_json::to_string(&status)? } else { in_words(status) })
+    let outcome = status.require_known();
+    if status.is_worth_telling {
+        print(if inquiry.json { serde_json::to_string(&status)? } else { in_words(status) })?;
+    }
+    outcome
 }
 
 fn in_words(status: Status) -> String {
     let of = status.epochs.map_or(String::new(), |epochs| format!(" of {epochs}"));
-    let at_least = if status.doubt.is_some() { "at least " } else { "" };
-    let mut lines = vec![format!("{}, with {at_least}epoch {}{of} saved", status.state.name(), status.epoch)];
+    let hedge = if status.doubt.is_some() { " as far as this host can see, with at least" } else { ", with" };
+    let mut lines = vec![format!("{}{hedge} epoch {}{of} saved", status.state.name(), status.epoch)];
     lines.extend(status.seconds_left.map(|seconds| format!("{} left", stratum_planner::duration(seconds))));
-    lines.extend(status.reason.into_iter().chain(status.doubt));
-    lines.dedup();
+    lines.extend(status.reason.filter(|reason| Some(reason) != status.doubt.as_ref()));
     if !status.unreachable.is_empty() {
         lines.push(format!("unreachable nodes: {}", listed(&status.unreachable)));
     }

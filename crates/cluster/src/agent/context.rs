@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
@@ -64,6 +64,8 @@ pub struct AgentContext {
     pub heartbeat: Mutex<Heartbeat>,
     /// When that was made, by a clock that skips no pause.
     pub beat_at: Mutex<Instant>,
+    /// See [`Heartbeat::given`].
+    pub given: AtomicU64,
 }
 
 impl AgentContext {

@@ -3,15 +3,16 @@
 use std::fs::File;
 use std::io::{self, Cursor, ErrorKind, Read};
 use std::path::Path;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use stratum_base::lock;
 use stratum_base::progress::watched;
 use stratum_base::timeouts::{LATE, ONE_READ, SILENCE};
-use stratum_protocol::Part;
 use stratum_protocol::agent::Wanted;
 use stratum_protocol::store::Store;
+use stratum_protocol::Part;
 
 use super::context::AgentContext;
 use crate::disk::Folder;
@@ -26,7 +27,12 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
         Query::Heartbeat => {
             let (is_held_up, mut heartbeat) = (context.is_held_up(), lock(&context.heartbeat).clone());
             heartbeat.is_just_back |= is_held_up;
+            heartbeat.given = context.given.load(Ordering::SeqCst);
             json_answer(&heartbeat)
+        }
+        Query::Give(epoch) => {
+            context.given.fetch_max(epoch, Ordering::SeqCst);
+            json_answer(&())
         }
         Query::Directory => {
             let assignment = context.assignment().map_or(Default::default(), |assignment| assignment.spec.id);

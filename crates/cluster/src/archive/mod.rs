@@ -22,7 +22,7 @@ use stratum_base::timeouts::{HEARTBEAT, LATE, STALL_DEADLINE};
 use stratum_base::{BadInput, bad_input};
 use stratum_protocol::agent::Wanted;
 use stratum_protocol::store::{Contents, Store};
-use stratum_protocol::{Epoch, Goal, Heartbeat, Machine, Part, Phase, Record, listed};
+use stratum_protocol::{Epoch, Goal, Heartbeat, Machine, Part, Phase, Record, RunSpec, listed};
 use stratum_wire::Credentials;
 
 pub use self::export::export;
@@ -43,6 +43,9 @@ use crate::verdicts::Verdicts;
 
 /// How many machines are asked at once for what any one of them can give.
 const FEW: usize = 3;
+
+/// By then a run that is well has declared what it had committed, and its agents have heard the coordinator.
+const DECLARING: Duration = HEARTBEAT.saturating_mul(3);
 
 /// Where to find a run.
 #[derive(Clone, Debug)]
@@ -97,9 +100,11 @@ pub(crate) struct Archive {
     pub is_whole: bool,
     /// The latest epoch that anyone has called saved. Unlike `saved`, more answers can only raise it.
     declared: Epoch,
+    /// What was committed when enough machines had first answered. Nothing later was told before the call began.
+    committed: Option<Epoch>,
     /// The latest epoch that is known to be saved.
     pub saved: Epoch,
-    /// Whether no later one can have been announced before the call began.
+    /// Whether no later one can have been announced or given before the call began.
     pub is_latest: bool,
 }
 
@@ -140,7 +145,7 @@ impl Archive {
         // Saved epochs can be had without it, from stores that are all here or from agents that have it too.
         let assignment = folder.assignment().unwrap_or_default();
         let is_home = assignment.is_some() || [JOB, EVENTS].iter().any(|name| folder.path(name).exists());
-        let (silent, answers, is_whole, declared, saved, is_latest) = Default::default();
+        let (silent, answers, is_whole, declared, committed, saved, is_latest) = Default::default();
         let mut archive = Self {
             folder,
             holders,
@@ -152,6 +157,7 @@ impl Archive {
             is_home,
             is_whole,
             declared,
+            committed,
             saved,
             is_latest,
         };
@@ -208,12 +214,18 @@ impl Archive {
             self.learn_assignment(&call.answers, |name| agent(&call.answers, name));
             std::mem::swap(&mut self.answers, &mut call.answers);
             self.judge();
-            goes_on &= self.awaits_word() || !(self.is_latest && has_heard_enough(self));
+            goes_on &= self.awaits_word(call.age()) || !(self.is_latest && has_heard_enough(self));
             if goes_on {
                 std::mem::swap(&mut self.answers, &mut call.answers);
             }
         }
-        self.saved = self.last_word().unwrap_or(self.saved);
+        if let Some(spec) = self.assignment.as_ref().map(|it| it.spec.clone()).filter(|_| !self.is_whole) {
+            let agents =
+                Vec::from_iter(self.answers.heartbeats.keys().filter_map(|it| agent(&self.answers, it)));
+            self.make_it_stand(&spec, |epoch| {
+                ask_at_once::<_, ()>(agents, Query::Give(epoch), PROMPT).count()
+            });
+        }
         for (name, agent) in self.answers.heartbeats.keys().filter_map(|name| agent(&self.answers, name)) {
             // An earlier launcher may have left a folder of the same name.
             let folder = self.holders.insert(name.clone(), agent);
@@ -222,16 +234,21 @@ impl Archive {
         Ok(())
     }
 
-    /// Whether it would give an epoch that is only committed, while a machine that may know better has yet to answer.
-    fn awaits_word(&self) -> bool {
+    /// Whether it would give an epoch that is only committed, while it may yet hear better.
+    fn awaits_word(&self, waited: Duration) -> bool {
         let may_run = self.answers.run().is_some_and(|run| matches!(run.phase, Phase::Running { .. }));
-        let is_unsure = self.last_word().is_some() || (may_run && self.saved > self.declared);
-        is_unsure && !self.answers.awaited.is_empty()
+        let is_unsure = may_run && self.saved > self.declared.max(self.answers.given());
+        is_unsure && (waited < DECLARING || !self.answers.awaited.is_empty())
     }
 
-    /// See [`Answers::last_word`]. A command that trains from this folder has logged what it was told.
-    fn last_word(&self) -> Option<Epoch> {
-        self.answers.last_word().filter(|&epoch| epoch > self.saved && self.follower.is_none())
+    /// A later command that reaches other machines may find that the latest epoch was never declared. So the agents are
+    /// told that it is given: `tell` returns how many have heard. If those are too few, the latest epoch is not known.
+    fn make_it_stand(&mut self, spec: &RunSpec, tell: impl FnOnce(Epoch) -> usize) {
+        let needed = self.answers.witnesses_needed(spec);
+        let witnesses = self.answers.heartbeats.values().filter(|it| it.given >= self.saved).count();
+        if self.is_latest && self.saved > self.declared && witnesses < needed {
+            self.is_latest = self.answers.heartbeats.len() >= needed && tell(self.saved) >= needed;
+        }
     }
 
     fn client(&self) -> Result<Arc<Client>> {
@@ -255,10 +272,9 @@ impl Archive {
 
     /// Works out the latest epoch from all that has been heard so far.
     fn judge(&mut self) {
-        let spec = self.assignment.as_ref().map(|assignment| &assignment.spec);
-        let reported = spec.and_then(|spec| spec.reported).unwrap_or(0);
-        self.declared = self.declared.max(self.log.told.epoch).max(reported).max(self.answers.declared());
-        self.saved = self.declared.max(self.answers.saved());
+        let assignment = self.assignment.take();
+        let spec = assignment.as_ref().map(|assignment| &assignment.spec);
+        let are_enough = self.reckon(spec.unwrap_or(&RunSpec::default()));
         let expects_agents = !self.is_whole || !self.answers.roster.contacts().is_empty();
         self.silent = if expects_agents { self.answers.silent(spec) } else { Vec::new() };
         let is_behind = self
@@ -266,12 +282,34 @@ impl Archive {
             .heartbeats
             .values()
             .any(|it| it.assignment > spec.map(|it| it.id).unwrap_or_default());
+        self.committed.take_if(|_| is_behind || spec.is_none());
         self.is_latest = match spec {
             _ if is_behind => false,
-            Some(spec) => self.is_whole || self.answers.are_enough(spec, self.is_home),
+            Some(_) => self.is_whole || are_enough,
             // Nothing has been issued yet, or this is a reference.
             None => self.is_home && (self.silent.is_empty() || !self.folder.path(ASSIGNMENT).exists()),
         };
+        self.assignment = assignment;
+    }
+
+    /// Sets [`Self::saved`], and returns whether enough machines have answered to know it.
+    ///
+    /// It is the epoch last declared or given, unless a later one that is committed may have been, unheard.
+    fn reckon(&mut self, spec: &RunSpec) -> bool {
+        let are_enough = self.answers.are_enough(spec, self.is_home);
+        self.declared = self
+            .declared
+            .max(self.log.told.epoch)
+            .max(spec.reported.unwrap_or(0))
+            .max(self.answers.declared());
+        self.committed = are_enough.then(|| self.committed.unwrap_or(self.answers.committed()));
+        let has_caught_up = !self.is_whole && self.committed.is_some_and(|epoch| epoch <= self.declared);
+        self.saved = self.declared.max(match has_caught_up {
+            true => 0,
+            false if self.answers.may_have_missed_word(spec) => self.answers.committed(),
+            false => self.answers.given(),
+        });
+        are_enough
     }
 
     /// Raises the latest epoch to the last record in the folder. A command that trains has a log to fall back on,

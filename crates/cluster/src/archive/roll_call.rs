@@ -53,6 +53,11 @@ impl RollCall {
         call
     }
 
+    /// How long ago it began.
+    pub fn age(&self) -> Duration {
+        self.began.elapsed()
+    }
+
     /// Waits a moment for more answers. Returns false once the call has lasted for `patience`.
     pub fn listen(&mut self, patience: Duration) -> bool {
         let first = self.channel.1.recv_timeout(POLL).ok();
@@ -145,29 +150,49 @@ impl Answers {
         self.heartbeats.values().filter_map(|it| it.saved).max().unwrap_or(0)
     }
 
-    /// The latest epoch that they know to be saved. It falls if a further answer shows that nodes still run.
-    ///
-    /// While nodes run, their agents remember all that was declared saved. Once they have stopped, any epoch that was
-    /// committed may have been announced, and the run will go on from it.
-    pub fn saved(&self) -> Epoch {
-        let remembers_all = self.run().is_some_and(|run| {
+    /// The latest epoch that they know a command to have given, or the nodes to have gone on from.
+    pub fn given(&self) -> Epoch {
+        let base = match self.run().map(|run| run.phase) {
+            Some(Phase::Running { base, .. }) => base,
+            _ => 0,
+        };
+        self.heartbeats.values().map(|it| it.given).fold(base, Epoch::max)
+    }
+
+    /// The latest epoch that they know to be committed. It has all its copies, and the run will go on from it.
+    pub fn committed(&self) -> Epoch {
+        self.heartbeats.values().map(|it| it.stored.known.saturating_sub(1)).fold(self.given(), Epoch::max)
+    }
+
+    /// While nodes run, their agents remember all that they were told. Otherwise any may have been started again.
+    fn have_running_nodes(&self) -> bool {
+        self.run().is_some_and(|run| {
             let runs = |it: &Heartbeat| it.generation() == run.generation && it.nodes == NodesState::Running;
             matches!(run.phase, Phase::Running { .. }) && self.heartbeats.values().any(runs)
-        });
-        let committed = |it: &Heartbeat| it.stored.known.checked_sub(1).filter(|_| !remembers_all);
-        self.heartbeats.values().filter_map(|it| it.saved.max(committed(it))).max().unwrap_or(0)
+        })
     }
 
-    /// A committed epoch after [`Self::saved`] that the coordinator, whose machine has not answered, may have declared
-    /// to its own side just before it was cut off. The run will go on from it in any case.
-    pub fn last_word(&self) -> Option<Epoch> {
-        let (coordinator, _) = self.run()?.coordinator.as_ref()?;
-        let committed = self.heartbeats.values().filter_map(|it| it.stored.known.checked_sub(1)).max()?;
-        let is_unheard = self.led.is_empty() && !self.heartbeats.contains_key(coordinator);
-        (is_unheard && committed > self.saved()).then_some(committed)
+    /// Whether a committed epoch may have been declared or given without their knowing.
+    ///
+    /// A silent machine knows no more than they do if the run has had one coordinator, they still hear it, and the
+    /// silent are too few to be all that a command has told.
+    pub fn may_have_missed_word(&self, spec: &RunSpec) -> bool {
+        let silent = self.silent(Some(spec)).len();
+        let hear_all =
+            !self.led.is_empty() && self.run().is_some_and(|run| run.term == 0) && silent < spec.copies;
+        !self.have_running_nodes() || (silent > 0 && !hear_all)
     }
 
-    /// Whether no epoch after [`Self::last_word`] or [`Self::saved`] can have been announced before the call began.
+    /// How many agents must remember an epoch that is given before it is declared, so that every later command hears
+    /// of it. The survivor of a pair will do once its nodes have stopped, as then the other's have too.
+    pub fn witnesses_needed(&self, spec: &RunSpec) -> usize {
+        match self.have_running_nodes() || self.silent(Some(spec)).len() >= spec.copies {
+            true => spec.copies,
+            false => spec.copies.min(self.heartbeats.len()),
+        }
+    }
+
+    /// Whether no epoch after [`Self::committed`] can have been announced or given before the call began.
     ///
     /// An announced epoch's record is in etcd and on `copies` machines. So it is enough to have heard, since the call
     /// began, from etcd's coordinator, or from every machine, or from all but fewer than `copies` if those have
@@ -230,17 +255,27 @@ mod tests {
         }
     }
 
+    /// A reader that has heard nobody yet.
+    fn reader() -> Archive {
+        Archive::of_folder(RunFolder(tempfile::tempdir().unwrap().path().into())).unwrap()
+    }
+
     fn latest(machines: &str, asked: Duration, heartbeats: &[(&str, Heartbeat)]) -> Option<Epoch> {
-        let mut answers = Answers::default();
-        heartbeats.iter().for_each(|(name, it)| answers.hear(&(*name).into(), it.clone(), asked));
-        answers.are_enough(&spec(machines), false).then(|| answers.saved())
+        let mut archive = reader();
+        heartbeats.iter().for_each(|(name, it)| archive.answers.hear(&(*name).into(), it.clone(), asked));
+        archive.reckon(&spec(machines)).then_some(archive.saved)
+    }
+
+    /// All that is committed has been declared.
+    fn in_an_epoch(saved: Epoch, seconds: u64) -> Heartbeat {
+        Heartbeat { stored: restarted(saved).stored, ..training(saved, seconds) }
     }
 
     #[test]
     fn one_machine_is_believed_only_if_it_has_heard_etcd_since_the_call_began() {
-        assert_eq!(latest("a b c", Duration::ZERO, &[("a", training(7, 0))]), None);
-        assert_eq!(latest("a b c", PROMPT, &[("a", training(7, 0))]), Some(7));
-        assert_eq!(latest("a b c", PROMPT, &[("a", training(7, 4))]), None);
+        assert_eq!(latest("a b c", Duration::ZERO, &[("a", in_an_epoch(7, 0))]), None);
+        assert_eq!(latest("a b c", PROMPT, &[("a", in_an_epoch(7, 0))]), Some(7));
+        assert_eq!(latest("a b c", PROMPT, &[("a", in_an_epoch(7, 4))]), None);
     }
 
     #[test]
@@ -254,25 +289,36 @@ mod tests {
     fn a_record_counts_where_nobody_can_remember_that_it_was_announced() {
         let after_blackout = Heartbeat { nodes: NodesState::Preparing, ..training(7, 0) };
         assert_eq!(latest("a b c", PROMPT, &[("a", after_blackout)]), Some(8));
-        assert_eq!(latest("a b c", PROMPT, &[("b", training(7, 4)), ("c", training(7, 4))]), Some(7));
+        assert_eq!(latest("a b c", PROMPT, &[("b", training(7, 0)), ("c", training(7, 0))]), Some(7));
     }
 
     #[test]
     fn a_coordinator_that_is_cut_off_may_have_declared_what_was_committed() {
-        let mut answers = Answers::default();
-        ["a", "c"].into_iter().for_each(|name| answers.hear(&name.into(), training(7, 4), PROMPT));
-        assert_eq!(answers.last_word(), Some(8));
-        answers.hear(&"b".into(), training(7, 4), PROMPT);
-        assert_eq!((answers.last_word(), answers.saved()), (None, 7));
+        let [a, b, c] = ["a", "b", "c"].map(|name| (name, training(7, 4)));
+        assert_eq!(latest("a b c", PROMPT, &[a.clone(), c.clone()]), Some(8));
+        assert_eq!(latest("a b c", PROMPT, &[a, b, c]), Some(7));
+    }
+
+    /// As [`training`], under the coordinator that has followed `b`'s.
+    fn under_a_successor(saved: Epoch) -> Heartbeat {
+        let first = training(saved, 0);
+        let run =
+            RunState { term: 1, coordinator: Some(("a".into(), 1)), ..(*first.run.clone().unwrap()).clone() };
+        Heartbeat { run: Some(run.into()), ..first }
+    }
+
+    #[test]
+    fn so_may_one_that_has_been_succeeded() {
+        assert_eq!(latest("a b c", PROMPT, &["a", "c"].map(|name| (name, under_a_successor(7)))), Some(8));
     }
 
     /// A reader that has heard a spare, and awaits `a` and the coordinator's `b`.
     fn having_heard_a_spare() -> Archive {
-        let mut archive = Archive::of_folder(RunFolder(tempfile::tempdir().unwrap().path().into())).unwrap();
+        let mut archive = reader();
         archive.answers.awaited = ["a".into(), "b".into()].into();
         let spare = Heartbeat { nodes: Heartbeat::default().nodes, ..training(7, 0) };
         archive.answers.hear(&"spare".into(), spare, PROMPT);
-        archive.judge();
+        archive.reckon(&spec("a b"));
         archive
     }
 
@@ -280,35 +326,79 @@ mod tests {
     fn a_spare_that_answers_first_does_not_make_a_committed_epoch_the_latest() {
         let mut archive = having_heard_a_spare();
         archive.answers.hear(&"a".into(), training(7, 0), PROMPT);
-        archive.judge();
-        assert_eq!((archive.saved, archive.last_word()), (7, None));
-        assert!(!archive.awaits_word());
+        archive.reckon(&spec("a b"));
+        assert_eq!(archive.saved, 7);
+        assert!(!archive.awaits_word(Duration::ZERO));
     }
 
     #[test]
     fn a_committed_epoch_is_not_taken_while_answers_are_awaited() {
         let mut archive = having_heard_a_spare();
-        assert!(archive.awaits_word());
+        assert!(archive.awaits_word(PROMPT));
         archive.answers.awaited.clear();
-        assert!(!archive.awaits_word());
+        assert!(!archive.awaits_word(PROMPT));
     }
 
-    /// A known issue, and so expected to fail.
     #[test]
-    #[should_panic(expected = "went back")]
+    fn a_reader_does_not_chase_a_run_that_is_always_one_commit_ahead() {
+        let mut archive = reader();
+        for saved in [7, 8] {
+            archive.answers.hear(&"a".into(), training(saved, 0), PROMPT);
+            assert!(archive.reckon(&spec("a b c")));
+        }
+        assert_eq!((archive.saved, archive.awaits_word(Duration::ZERO)), (8, false));
+    }
+
+    /// A whole call that reaches only these `agents`.
+    fn answer(spec: &RunSpec, agents: &mut BTreeMap<&str, Heartbeat>, reached: &[&str]) -> Option<Epoch> {
+        let mut archive = reader();
+        reached.iter().for_each(|&name| archive.answers.hear(&name.into(), agents[name].clone(), PROMPT));
+        archive.is_latest = archive.reckon(spec);
+        archive.make_it_stand(spec, |epoch| {
+            reached.iter().for_each(|name| agents.get_mut(*name).unwrap().given = epoch);
+            reached.len()
+        });
+        archive.is_latest.then_some(archive.saved)
+    }
+
+    #[test]
     fn an_answer_given_without_the_coordinator_stands_when_it_is_back() {
-        let answer = |machines: &[&str]| {
-            let mut answers = Answers::default();
-            machines.iter().for_each(|&name| answers.hear(&name.into(), training(7, 4), PROMPT));
-            let is_known = answers.are_enough(&spec("a b c"), false);
-            is_known.then(|| answers.last_word().unwrap_or(answers.saved()))
-        };
-        assert!(answer(&["a", "c"]) <= answer(&["a", "b", "c"]), "the latest epoch went back");
+        let (spec, mut agents) = (spec("a b c"), ["a", "b", "c"].map(|name| (name, training(7, 4))).into());
+        assert_eq!(answer(&spec, &mut agents, &["a", "c"]), Some(8));
+        assert_eq!(answer(&spec, &mut agents, &["a", "b", "c"]), Some(8), "the latest epoch went back");
+    }
+
+    #[test]
+    fn no_answer_goes_back_whichever_machines_two_calls_reach() {
+        let is_spare = |it: Heartbeat| Heartbeat { nodes: NodesState::Preparing, ..it };
+        let declared_on_b = [training(7, 4), training(8, 4), training(7, 4), is_spare(training(7, 4))];
+        let declared_on_b = declared_on_b.map(|it| Heartbeat { stored: restarted(8).stored, ..it });
+        let mut succeeded =
+            [under_a_successor(7), in_an_epoch(8, 4), under_a_successor(7), under_a_successor(7)];
+        succeeded[3].nodes = NodesState::Preparing;
+        let held_up = |seconds| [0, 1, 2, 3].map(|_| training(7, seconds));
+        let known_to_b = [in_an_epoch(7, 4), training(7, 4), in_an_epoch(7, 4), is_spare(in_an_epoch(7, 4))];
+        let with_a_spare = [training(7, 0), training(7, 0), training(7, 0), is_spare(training(7, 0))];
+        for state in [declared_on_b, succeeded, held_up(0), held_up(4), known_to_b, with_a_spare] {
+            for machines in ["a b", "a b c", "a b c d"] {
+                let (spec, names) = (spec(machines), Vec::from_iter(machines.split(' ')));
+                let some = |bits: usize| {
+                    Vec::from_iter((0..names.len()).filter(|at| bits >> at & 1 == 1).map(|at| names[at]))
+                };
+                let sets = || (1..1 << names.len()).map(some);
+                for (first, second) in sets().flat_map(|first| sets().map(move |it| (first.clone(), it))) {
+                    let mut agents = BTreeMap::from_iter(names.iter().copied().zip(state.clone()));
+                    let (earlier, later) =
+                        (answer(&spec, &mut agents, &first), answer(&spec, &mut agents, &second));
+                    assert!(later.is_none() || earlier <= later, "{first:?}, then {second:?}, of {state:?}");
+                }
+            }
+        }
     }
 
     #[test]
     fn one_of_a_pair_is_believed_until_it_may_have_been_replaced() {
-        assert_eq!(latest("a b", PROMPT, &[("a", training(7, 10))]), Some(7));
-        assert_eq!(latest("a b", PROMPT, &[("a", training(7, 30))]), None);
+        assert_eq!(latest("a b", PROMPT, &[("a", in_an_epoch(7, 10))]), Some(7));
+        assert_eq!(latest("a b", PROMPT, &[("a", in_an_epoch(7, 30))]), None);
     }
 }

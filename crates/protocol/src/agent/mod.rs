@@ -474,6 +474,7 @@ impl Agent {
             saved: self.saved,
             knows_latest: self.knows_latest,
             knows_log: self.knows_log,
+            given: 0,
             location: self.location,
             room: self.room,
             highest_generation: self.highest_generation,

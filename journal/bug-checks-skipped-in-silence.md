@@ -10,5 +10,12 @@ One pause makes all the checks whose starting epochs are still kept. Each check 
 
 **Cost.** A `train` that comes back may have many checks to make, if `keep_epochs` is large.
 
-**What is left.** Checks are still off by default, and each vouches for one epoch. Only `train` makes them, since it needs the dataset to plan. Holding the
-training at an unchecked epoch would let a lost submitter stop the run, so it trains on, and what is no longer kept by then is named and not checked.
+**The rest.** A check whose starting epoch had gone past `keep_epochs` was only told of, so with the default of 3 almost none survived an absence of `train`. Holding the training
+would let a lost submitter stop the run. Instead each record says which checks are not made yet (`Unchecked`), and the two epochs that each needs count as kept, for removal, collection and
+`verify` alike. `train` tells the agents how far it has checked. `status` says of a finished run that checks are missing.
+`test_checks_that_fall_due_without_train_are_all_made_when_it_is_back` fails without the fix (seen), and `what_a_check_needs_is_kept_until_it_is_made_and_no_longer` covers `save_every`.
+
+**Its cost.** Two checkpoints on disk for each waiting check, which no plan counts, and a pause for all those checks when `train` is back.
+
+**Where it ends.** Once a disk refuses writes the waiting checks are given up, since training comes first, and each is then told of. So are those whose copies are all lost. Checks are
+off by default, and each vouches for one epoch.

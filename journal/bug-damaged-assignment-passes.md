@@ -8,12 +8,18 @@ from the old job's weights (`saving/unchecked_assignment_file.py`).
 **Fix.** Every such file ends with 64 bits of its SHA-256, written as a line of tabs and spaces, so it stays plain JSON of the same
 shape for Python, `jq` and older builds. Each file that the run depends on has a second copy, `.NAME.spare`, written first. `read` gives
 the file, or else the spare, or else an error that names the file. The assignment is also rebuilt from emulated machines' own copies.
-A file with no checksum is an older build's, or was rewritten by a JSON tool, and is taken on trust until it is next written.
 
 **Tests.** `sealed_json`'s unit test flips every bit and cuts at every byte. `test_small_files.py` fails without the fix (seen).
 
 **Cost.** Four syncs instead of two for each write of such a file, which happens when a plan is issued.
 
 **Tried again.** A file that was cut short of its checksum was trusted, and so was any later damage to it. Its spare now shows that it had one, and
-is read instead (`test_a_file_that_is_cut_short_of_its_checksum_is_not_believed`). Python reads the spare first. A file that a tool has rewritten is still trusted, and has a test that
-is expected to fail. Distrusting it is one line, but forging `assignment.json` is how `test_recompute.py` and `known/wrong_epoch_is_served.py` make a wrong epoch.
+is read instead (`test_a_file_that_is_cut_short_of_its_checksum_is_not_believed`). Python reads the spare first.
+
+**The rest.** A file that a tool had rewritten passed for an older build's. Only a build that writes checksums writes spares, so beside a spare a file without a checksum is now
+damaged, and the spare is read. So is a spare without one, and a missing file is read from its spare too. Older runs have no spares, and are read as before.
+`test_a_file_that_is_rewritten_without_its_checksum_is_not_believed` and `test_a_rewritten_assignment_changes_no_prediction_and_lets_no_other_job_in` fail without the fix (seen).
+
+**One edit is still taken up, with a warning:** another optimizer in `assignment.json`, by `verify --recompute`, or by a `train` whose job file states the same and sets `recompute_every`.
+That is how `known/wrong_epoch_is_served.py` and `saving/status_finished_too_early.py` make a wrong epoch, and without it neither could judge. No accident gives a silent answer that
+way: the first command can only fail, and the second needs the same change in two files. `RunFolder::as_edited` can go when no reproduction needs it. The tests forge the checksum instead.

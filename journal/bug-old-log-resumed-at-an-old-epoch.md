@@ -13,6 +13,10 @@ behind an earlier answer eight times, which looks like N6. That build did not ha
 
 **Cost.** That `resumed` comes after the missed epochs, and not before them.
 
-**What remains.** If the log ends in a stall, or one begins before it has caught up, `resumed` still carries the log's last epoch. No epoch may be told inside a
-stall, and `resumed` must be the last that was told, so one of those rules would have to change. That was not tried.
-`an_old_log_that_ends_in_a_stall_catches_up_before_it_says_resumed` is expected to fail.
+**The rest.** If the log ended in a stall, or one began before it had caught up, `resumed` still carried the log's last epoch: no epoch may be told inside a stall, and `resumed`
+had to be the last that was told. The second rule now gives way, and only where the log may be old: that `resumed` carries the epoch that the run has reached, and the missing epochs follow it.
+A log is known to be whole if it lies with the stores, or if agents remember what was reported and it has all that. A sibling: machines that had finished before a blackout start no
+generation, so the log had no base to catch up to. The records that they held when first heard now count too.
+
+`an_old_log_that_ends_in_a_stall_catches_up_before_it_says_resumed` failed before. `so_does_one_whose_machines_had_finished_before_they_lost_power` was not run without the fix.
+The cost is that a reader may see `epoch_saved` for 7 to 40 after `resumed` at 40.

@@ -23,10 +23,12 @@ instead, so would `export` for as long as the coordinator's machine is away.
 (`Query::Give`), and every later reader hears one of them. If it reaches too few, it refuses. The coordinator knows nothing of this, so saving is unchanged.
 
 **Its tests.** `no_answer_goes_back_whichever_machines_two_calls_reach` tries every two sets of machines in six states. `an_answer_given_without_the_coordinator_stands_when_it_is_back`
-now makes whole calls. `test_an_epoch_that_was_given_while_a_machine_was_away_stands_when_it_is_back` does it with processes, and fails without the fix (seen).
-The audit no longer forgives a `status` that goes back.
+now makes whole calls. `test_an_epoch_that_was_given_while_a_machine_was_away_stands_when_it_is_back` does it with processes, and fails without the fix (seen),
+though at its first step, where a new coordinator is believed. The audit no longer forgives a `status` that goes back.
 
 **Its cost.** The first such reader waits 1.5 to 3 s. One machine of a pair whose other is cut off in that instant refuses, until its nodes stop or the other is back.
 
 **Where it ends.** The agents remember in memory, and the survivor of a pair answers alone once its nodes have stopped. So an answer can still be one too low for a moment if a second
 fault meets the same undeclared epoch: a blackout before any disk has its record, or a node's crash on one side of a pair that is cut in two.
+
+**Found by that test.** `export` called such an epoch corrupt, as no disk had its record yet. Agents now give the records that they have not synced with their heartbeat.

@@ -264,3 +264,17 @@ def test_an_epoch_that_was_given_while_a_machine_was_away_stands_when_it_is_back
     answers += [status(lab, *place)["epoch"], status(lab, job.run)["epoch"], exported(lab, *place)]
     gate.unlink()
     assert answers == sorted(answers)
+
+
+def test_a_batch_job_that_has_lost_only_the_host_of_train_is_not_called_stopped(lab):
+    site = Site(lab, replace_after_seconds=600)
+    site.underway.train.kill()
+    site.underway.train.wait()
+    path = site.run.folder / "assignment.json"
+    rewrite(path, path.read_text().replace('"launcher":"manual"', '"launcher":"slurm"'))
+    site.destroy("a")
+    wait_until("the stall", lambda: status(lab, site.run)["state"] == "stalled", 30)
+    assert status(lab, site.run)["unreachable"]
+    site.destroy("b")
+    site.destroy("c")
+    assert status(lab, site.run)["state"] == "stopped"

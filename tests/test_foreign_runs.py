@@ -11,7 +11,7 @@ import pytest
 
 import graphs
 from faults import Underway
-from harness import Run, grid
+from harness import Run, grid, rewrite
 from sites import Site
 
 
@@ -23,7 +23,7 @@ def job(lab):
 def edit_assignment(run: Run, change) -> None:
     assignment = json.loads((run.folder / "assignment.json").read_text())
     change(assignment)
-    (run.folder / "assignment.json").write_text(json.dumps(assignment))
+    rewrite(run.folder / "assignment.json", json.dumps(assignment))
 
 
 def copy_of_the_build(lab) -> Path:

@@ -8,7 +8,7 @@ import pytest
 
 import graphs
 from faults import Underway, status
-from harness import grid, wait_until
+from harness import grid, rewrite, wait_until
 from sites import MANUAL, Site
 
 REDO = "--redo-lost-epochs"
@@ -35,6 +35,24 @@ def stop(*processes) -> None:
         process.finish(code=None)
 
 
+def without_its_last_epoch(lab):
+    job = small_job(lab, {"epochs": 6})
+    for copy in lab.train(job).folder.glob("machines/*/epochs/000006"):
+        shutil.rmtree(copy)
+    return job
+
+
+def only_on_stopped_machines(lab):
+    """A job whose six epochs are on `a` and `b`, and not in the run's folder."""
+    job = small_job(lab, {"epochs": 6}, **MANUAL)
+    train = lab.start("train", job)
+    old = [join(lab, job, train, name) for name in "ab"]
+    train.finish()
+    stop(*old)
+    shutil.rmtree(job.run.folder / "kept")
+    return job
+
+
 def await_stall(train, run, words: str) -> dict:
     def told():
         return [stall for stall in run.events("stalled") if words in stall["reason"]]
@@ -58,9 +76,7 @@ def test_a_record_that_has_rotted_in_every_log_costs_no_epoch(lab):
 
 
 def test_a_redo_with_too_few_epochs_is_refused(lab):
-    job = small_job(lab, {"epochs": 6})
-    for copy in lab.train(job).folder.glob("machines/*/epochs/000006"):
-        shutil.rmtree(copy)
+    job = without_its_last_epoch(lab)
     refusal = lab.stratum("train", job.update(training={"epochs": 5}), REDO, code=1).stderr
     assert "set `epochs` to at least 6" in refusal
     lab.stratum("train", job.update(training={"epochs": 6}), REDO)
@@ -79,9 +95,7 @@ def test_a_redo_keeps_no_more_epochs_than_training_does(lab):
 
 
 def test_a_batch_job_that_is_run_again_has_no_leave_for_a_later_loss(lab):
-    job = small_job(lab, {"epochs": 6})
-    for copy in lab.train(job).folder.glob("machines/*/epochs/000006"):
-        shutil.rmtree(copy)
+    job = without_its_last_epoch(lab)
     assert "every copy" in lab.stratum("train", job, REDO, "--redo-up-to=5", code=1).stderr
     lab.stratum("train", job, REDO, "--redo-up-to=6")
 
@@ -115,12 +129,8 @@ def test_new_machines_wait_for_those_that_went_on_unseen(lab):
 
 
 def test_leave_to_go_back_is_only_for_machines_that_the_user_was_shown(lab):
-    job = small_job(lab, {"epochs": 6}, **MANUAL)
-    train, run = lab.start("train", job), job.run
-    old = [join(lab, job, train, name) for name in "ab"]
-    train.finish()
-    stop(*old)
-    shutil.rmtree(job.run.folder / "kept")
+    job = only_on_stopped_machines(lab)
+    run = job.run
 
     train = lab.start("train", job.update(training={"epochs": 8}), REDO)
     for name in "cd":
@@ -133,12 +143,7 @@ def test_leave_to_go_back_is_only_for_machines_that_the_user_was_shown(lab):
 
 
 def test_machines_that_are_named_as_gone_are_not_waited_for(lab):
-    job = small_job(lab, {"epochs": 6}, **MANUAL)
-    train = lab.start("train", job)
-    old = [join(lab, job, train, name) for name in "ab"]
-    train.finish()
-    stop(*old)
-    shutil.rmtree(job.run.folder / "kept")
+    job = only_on_stopped_machines(lab)
     train = lab.start("train", job.update(training={"epochs": 8}), "--gone", "a,b")
     for name in "cd":
         join(lab, job, train, name)
@@ -177,17 +182,12 @@ def test_no_agent_answers_for_another_machine_whose_calls_reach_it(lab):
     path = job.run.folder / "roster.json"
     roster = json.loads(path.read_text())
     roster["b"] = roster["a"] | {"started": roster["b"]["started"] + 1}
-    path.write_text(json.dumps(roster))
+    rewrite(path, json.dumps(roster))
     assert "b cannot be read" in lab.start("verify", job.run).finish(code=1)
 
 
 def test_a_machine_whose_disk_cannot_be_read_can_be_named_as_gone(lab):
-    job = small_job(lab, {"epochs": 6}, **MANUAL)
-    train = lab.start("train", job)
-    old = [join(lab, job, train, name) for name in "ab"]
-    train.finish()
-    stop(*old)
-    shutil.rmtree(job.run.folder / "kept")
+    job = only_on_stopped_machines(lab)
     # A link to itself gives an error of reading, which is no verdict.
     for manifest in lab.folder.glob("[ab]/*/epochs/000006/manifest"):
         manifest.unlink()

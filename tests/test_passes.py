@@ -47,7 +47,7 @@ def test_the_machines_train_on_if_train_goes_in_a_check(lab, way):
     underway = Underway(lab, job)
     underway.wait_for("a later check", lambda: checked(job, "recomputed")[-1:] >= [goal - 3])
     assert "already training" in underway.train.log.read_text()
-    assert 4 in checked(job, "recomputed") + checked(job, "not_recomputed")
+    assert 4 in checked(job, "recomputed")
     underway.interrupt()
     lab.stratum("verify", job.run, "--recompute", job.run.latest_epoch())
     assert status(lab, job.run).items() >= {"state": "stopped", "epochs": ENDLESS}.items()
@@ -76,6 +76,24 @@ def test_checks_that_are_added_to_a_running_job_are_made_and_caught_up_with(lab)
     underway.wait_for("those checks", lambda: goal in checked(job, "recomputed"))
     epochs = checked(job, "recomputed")
     assert epochs == list(range(epochs[0], epochs[-1] + 1, 10))
+
+
+def test_checks_that_fall_due_without_train_are_all_made_when_it_is_back(lab):
+    job = job_by_hand(lab, batches_per_epoch=40, keep_epochs=2, recompute_every=8, epochs=30)
+    train = lab.start("train", job.update(training={"eval_every": 0}))
+    join(lab, job, train, "ab")
+    train.wait_for("an epoch", job.run.latest_epoch)
+    train.kill()
+    train.wait()
+    wait_until("the end", lambda: status(lab, job.run)["state"] == "finished")
+    remark = status(lab, job.run)["reason"]
+    lab.stratum("verify", job.run)
+    lab.train(job)
+    assert checked(job, "recomputed") == [8, 16, 24] and not checked(job, "not_recomputed")
+    assert "have not been made" in remark and status(lab, job.run)["reason"] is None
+    lab.train(job.update(training={"epochs": 31}))
+    held = {int(path.name) for path in lab.folder.glob("[ab]/*/epochs/*")}
+    assert not held & set(range(1, 25))
 
 
 def test_a_check_that_cannot_be_made_is_told_of_and_made_later(lab):

@@ -11,7 +11,7 @@ import pytest
 
 import graphs
 from faults import assert_no_epoch_inside_a_stall
-from harness import Job, grid, wait_until
+from harness import Job, grid, rewrite, wait_until
 
 
 def recomputed(lab, job: Job, epoch: int, *options, code: int = 0) -> dict:
@@ -24,7 +24,7 @@ def forge(job: Job, **optimizer) -> None:
     path = job.run.folder / "assignment.json"
     assignment = json.loads(path.read_text())
     assignment["subject"]["job"]["optimizer"] |= optimizer
-    path.write_text(json.dumps(assignment))
+    rewrite(path, json.dumps(assignment))
     job.update(optimizer=optimizer)
 
 

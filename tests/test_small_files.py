@@ -63,10 +63,34 @@ def test_a_file_that_is_cut_short_of_its_checksum_is_not_believed(lab):
     assert stratum.Run(run.folder, "", None)._recorded("job")["training"]["epochs"] == 6
 
 
-@pytest.mark.xfail(strict=True, reason="a file that a tool has rewritten passes for an old build's")
 def test_a_file_that_is_rewritten_without_its_checksum_is_not_believed(lab):
     run = lab.reference(lab.job(lab.dataset(graphs.messy())))
     path = run.folder / "job.json"
     path.write_text(json.dumps(json.loads(path.read_text())))
     damage(path, b'"epochs": 6', b'"epochs": 7')
     assert status(lab, run)["epochs"] == 6
+    spare = run.folder / ".job.json.spare"
+    spare.write_bytes(spare.read_bytes().rstrip())
+    assert "job.json is damaged" in lab.stratum("status", run, code=1).stderr
+    with pytest.raises(stratum.BadInputError, match="fails its checksum"):
+        stratum.Run(run.folder, "", None)._recorded("job")
+
+
+def test_a_rewritten_assignment_changes_no_prediction_and_lets_no_other_job_in(lab):
+    run = lab.train(job := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    lab.stratum("predict", run, "right.npy")
+    path = run.folder / "assignment.json"
+    assignment = json.loads(path.read_text())
+    assignment["subject"]["job"]["optimizer"]["lr"] = 0.05
+    job.update(optimizer={"lr": 0.05}, training={"epochs": 8})
+    path.write_text(json.dumps(assignment))
+    assert "`optimizer.lr` was 0.01" in lab.stratum("train", job, code=2).stderr
+    path.write_text(json.dumps(assignment).replace("0.9", "0.1"))
+    lab.stratum("predict", run, "later.npy")
+    assert np.array_equal(np.load(lab.folder / "right.npy"), np.load(lab.folder / "later.npy"))
+
+    # Only a command that puts the edit to the test takes it up.
+    path.write_text(json.dumps(assignment))
+    told = lab.stratum("train", job.update(training={"recompute_every": 8, "epochs": 6})).stderr
+    assert "was edited" in told
+    assert "DIFFERS" in lab.stratum("verify", run, "--recompute", 6, code=1).stderr

@@ -26,11 +26,12 @@ Which = int | Literal["latest", "best"]
 _TAB = "\N{SYMBOL FOR HORIZONTAL TABULATION}"
 
 
-def _unsealed(content: bytes) -> Any:
-    """JSON whose last line, if it has one, is 64 bits of its SHA-256 as tabs and spaces."""
+def _unsealed(content: bytes, may_be_old: bool) -> Any:
+    """JSON whose last line is 64 bits of its SHA-256 as tabs and spaces. An old file has none."""
     text = content.rstrip()
     bits = (byte >> bit & 1 for byte in hashlib.sha256(text).digest()[:8] for bit in range(8))
-    if content[len(text) :] not in (b"", b"\n", b"\n" + bytes(b" \t"[bit] for bit in bits) + b"\n"):
+    endings = [b"\n" + bytes(b" \t"[bit] for bit in bits) + b"\n", *[b"", b"\n"] * may_be_old]
+    if content[len(text) :] not in endings:
         raise ValueError("it fails its checksum")
     return json.loads(text)
 
@@ -261,9 +262,10 @@ class Run:
     def _recorded(self, name: str) -> dict[str, Any]:
         """What the run itself says of its `job` or `dataset`, whatever the caller's say now."""
         # The spare is written first, so it is never the older, and it has always had a checksum.
-        for path in (self.path / f".{name}.json.spare", self.path / f"{name}.json"):
+        spare = self.path / f".{name}.json.spare"
+        for path in (spare, self.path / f"{name}.json"):
             try:
-                return dict(_unsealed(path.read_bytes()))
+                return dict(_unsealed(path.read_bytes(), may_be_old=not spare.exists()))
             except (OSError, ValueError) as error:
                 why = str(error)
         raise BadInputError(

@@ -104,7 +104,7 @@ class Observer:
         asked, done = time.time(), self.bed.stratum("status", self.bed.run, "--json")
         reply = json.loads(done.stdout or "{}")
         if done.returncode:
-            # One that cannot know the latest epoch gives none, but must still tell how the run stands.
+            # One that cannot know the latest epoch gives none, but must still tell the state.
             reply |= {"epoch": None, "error": done.stderr[-300:]}
         kept = {key: reply.get(key) for key in ("state", "epoch", "unreachable", "error")}
         self.note("status", asked=asked, reply=kept)

@@ -119,11 +119,10 @@ def commands_answer(record: Record) -> Iterator[str]:
     for note in record.notes["status"]:
         trains = [n for n in record.notes["train"] if n["time"] <= note["time"] + 1][-1:]
         followed = trains and trains[0]["running"] and trains[0]["time"] < note["asked"] - 10
-        if followed and note["reply"].get("error") and note["reply"]["state"] is None:
+        # In a fault it may be unable to know the latest epoch, but it must still tell the state.
+        struck = any(f.began <= note["time"] and note["asked"] <= f.over for f in record.faults)
+        if followed and note["reply"].get("error") and not (struck and note["reply"]["state"]):
             yield f"status at {note['asked']:.1f} failed: {note['reply']['error']!r}"
-        elif followed and note["reply"].get("error"):
-            if not any(f.began <= note["time"] and note["asked"] <= f.over for f in record.faults):
-                yield f"status at {note['asked']:.1f}, with no fault: {note['reply']['error']!r}"
         told, epoch = bisect_right(times, note["asked"]), note["reply"].get("epoch")
         if told and epoch is not None and epoch < highest[told - 1]:
             yield f"status at {note['asked']:.1f}: epoch {epoch}, after {highest[told - 1]}"

@@ -6,6 +6,7 @@ import pytest
 from torch_geometric.nn import GAT, GCN
 
 import stratum
+from harness import rewrite
 
 pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
 
@@ -22,7 +23,8 @@ def test_a_run_whose_bits_have_changed_is_refused_and_left_alone(imported, lab, 
     path = folder / "assignment.json"
     assignment = json.loads(path.read_text())
     del assignment["subject"]["arithmetic"]
-    path.write_text(text := json.dumps(assignment))
+    rewrite(path, json.dumps(assignment))
+    text = path.read_text()
     if resumes:
         assert job(3).train().status()["epoch"] == 3
         return
@@ -41,6 +43,6 @@ def test_a_traced_model_is_tried_where_its_initial_weights_are_not(imported, lab
     assert assignment["subject"]["arithmetic"]["trial"].startswith("own")
     assignment["subject"]["arithmetic"]["weights_sha256"] = "other"
     assignment["subject"]["job"]["model"]["initial_weights"] = str(lab.fresh("elsewhere"))
-    path.write_text(json.dumps(assignment))
+    rewrite(path, json.dumps(assignment))
     refusal = lab.stratum("verify", folder, "--recompute", 2, code=2).stderr
     assert "computes this job otherwise" in refusal

@@ -10,7 +10,7 @@ import pytest
 
 import graphs
 from faults import Underway
-from harness import grid
+from harness import grid, rewrite
 from schedulers.slurm_site import SlurmSite
 
 pytestmark = pytest.mark.skipif(not shutil.which("slurmctld"), reason="needs slurm-wlm and munge")
@@ -81,7 +81,7 @@ def test_a_runs_folder_supplies_neither_a_batch_script_nor_a_file_to_write(lab, 
     assignment = json.loads((run / "assignment.json").read_text())
     words = ["-p", "usual", f"--output={mark}", str(run / "notes.txt")]
     assignment["subject"]["job"]["cluster"]["sbatch"] = words
-    (run / "assignment.json").write_text(json.dumps(assignment))
+    rewrite(run / "assignment.json", json.dumps(assignment))
     assert "not taken from a run's folder" in lab.stratum("predict", run, "logits.npy").stderr
     (run / "slurm-3.log").symlink_to(mark)
     lab.stratum("predict", run, "logits.npy", code=2)

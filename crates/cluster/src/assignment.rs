@@ -75,7 +75,8 @@ pub fn training(job: &Job) -> Training {
         KeepEpochs::Latest(count) => Some(count),
     };
     let best_by_score = job.training.best_by == BestBy::ValScore;
-    Training { cadence: job.training.cadence(), patience: job.training.patience, best_by_score, keep }
+    let TrainingSpec { patience, recompute_every, .. } = job.training;
+    Training { cadence: job.training.cadence(), patience, best_by_score, keep, recompute_every }
 }
 
 /// Identifies the job's file of initial weights as it is now, if it names one that can be read.

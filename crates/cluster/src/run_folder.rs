@@ -44,8 +44,11 @@ use crate::agent::ASSIGNMENT_FILE;
 use crate::assignment::Assignment;
 use crate::disk::{self, store_at};
 use crate::events::LogState;
-use crate::sealed_json::{has_lost_its_seal, seal, unseal};
+use crate::sealed_json::{has_seal, seal, unseal};
 use crate::verdicts::Verdicts;
+
+pub(crate) const EDITED: &str =
+    "assignment.json was edited to state another optimizer, and the saved epochs are held to that";
 
 /// The log of events.
 pub const EVENTS: &str = "events.jsonl";
@@ -242,11 +245,16 @@ impl RunFolder {
         matches!(sign.try_lock_shared(), Err(TryLockError::WouldBlock)).then(|| logged_bytes().unwrap_or(0))
     }
 
-    /// A JSON file, or `None` if there is none. A damaged one is read from its spare, and else is an error.
+    /// A JSON file, or `None` if there is none. A damaged or missing one is read from its spare, and else is an error.
+    ///
+    /// Only a build that writes checksums writes spares. So beside a spare, a file without a checksum has lost it.
     pub fn read<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
-        let path = self.path(name);
-        read_sealed(&path)
-            .or_else(|error| read_sealed(&spare_of(&path)).ok().flatten().map(Some).ok_or(error))
+        let (path, spare) = (self.path(name), spare_of(&self.path(name)));
+        match read_json(&path, || !spare.exists()) {
+            Ok(None) => read_json(&spare, || false),
+            Err(error) => read_json(&spare, || false).ok().flatten().map(Some).ok_or(error),
+            found => found,
+        }
     }
 
     /// Replaces a JSON file and its spare, and leaves both whole even if the power is lost.
@@ -274,7 +282,7 @@ impl RunFolder {
     /// Removes a JSON file and its spare.
     pub(crate) fn remove(&self, name: &str) -> Result<()> {
         let path = self.path(name);
-        Ok([&path, &spare_of(&path)].into_iter().try_for_each(|path| disk::remove(path))?)
+        Ok([&spare_of(&path), &path].into_iter().try_for_each(|path| disk::remove(path))?)
     }
 
     /// What the agents were last given. Emulated machines have it too, should this folder's file be lost.
@@ -301,8 +309,17 @@ impl RunFolder {
         }
         let from_machine = |name: Machine| store_at(self.machine(name.as_str())).load(ASSIGNMENT_FILE).ok();
         let theirs = self.machines().into_iter().filter_map(from_machine);
-        let spare = read_sealed(&spare_of(&self.path(ASSIGNMENT))).ok().flatten();
-        theirs.chain(spare).max_by_key(|it: &Assignment| it.spec.id).map_or(own, |found| Ok(Some(found)))
+        theirs.max_by_key(|it: &Assignment| it.spec.id).map_or(own, |found| Ok(Some(found)))
+    }
+
+    /// The run's `assignment` with the optimizer that `assignment.json` states, if that was edited to another.
+    ///
+    /// The edit is a claim about the saved epochs, and only a command that puts it to the test may take it up.
+    pub(crate) fn as_edited(&self, assignment: &Assignment) -> Option<Assignment> {
+        let stated: Assignment = read_json(&self.path(ASSIGNMENT), || true).ok()??;
+        let mut edited = assignment.clone();
+        edited.subject.job.optimizer = stated.subject.job.optimizer;
+        (edited.subject != assignment.subject).then_some(edited)
     }
 
     /// The marks on wrong epochs, as far as this folder knows. Earlier builds left them in the log alone.
@@ -326,17 +343,18 @@ fn spare_of(path: &Path) -> PathBuf {
     path.with_file_name(format!(".{}.spare", path.file_name().unwrap_or_default().display()))
 }
 
-fn read_sealed<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+/// One copy of a file. Without a checksum it is believed only if it `may_be_old`.
+fn read_json<T: DeserializeOwned>(path: &Path, may_be_old: impl FnOnce() -> bool) -> Result<Option<T>> {
     let bytes = match fs::read(path) {
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
             return Ok(None);
         }
         outcome => outcome.with_context(|| format!("cannot read {}", path.display()))?,
     };
-    if has_lost_its_seal(&bytes, || fs::read(spare_of(path)).ok()) {
-        bail!(Corrupt(format!("{} has lost its checksum; restore it from a backup", path.display())));
-    }
     let damaged = |why| Corrupt(format!("{} is damaged ({why}); restore it from a backup", path.display()));
+    if !has_seal(&bytes) && !may_be_old() {
+        bail!(damaged("it has lost its checksum".into()));
+    }
     Ok(Some(unseal(&bytes).map_err(damaged)?))
 }
 

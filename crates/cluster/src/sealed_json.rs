@@ -2,7 +2,7 @@
 //!
 //! The checksum follows the value as a line of white space: the first 64 bits of the text's SHA-256, a tab for each
 //! one and a space for each zero. A key would not do, as some values are lists, and others have the user's names for
-//! keys. A value with no such line is from an earlier release, and is taken on trust.
+//! keys. A value with no such line may be from an earlier release, which is for the caller to judge.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -19,18 +19,15 @@ pub fn seal(value: &impl Serialize) -> serde_json::Result<Vec<u8>> {
 /// What was sealed, or what is wrong with it.
 pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
     let (text, line) = bytes.split_at(bytes.trim_ascii_end().len());
-    if !matches!(line, b"" | b"\n") && line != checksum_line(text) {
+    if has_seal(bytes) && line != checksum_line(text) {
         return Err("it fails its checksum".into());
     }
     serde_json::from_slice(text).map_err(|error| error.to_string())
 }
 
-/// Whether `bytes` are a sealed `copy` whose checksum was cut off. A tool that rewrites JSON gives another length.
-pub fn has_lost_its_seal(bytes: &[u8], copy: impl FnOnce() -> Option<Vec<u8>>) -> bool {
-    let length = bytes.trim_ascii_end().len();
-    let is_sealed =
-        |copy: Vec<u8>| copy.split_at_checked(length).is_some_and(|(text, line)| line == checksum_line(text));
-    bytes.len() <= length + 1 && copy().is_some_and(is_sealed)
+/// Whether anything follows the value that could be a checksum, right or wrong.
+pub fn has_seal(bytes: &[u8]) -> bool {
+    !matches!(&bytes[bytes.trim_ascii_end().len()..], b"" | b"\n")
 }
 
 fn checksum_line(text: &[u8]) -> Vec<u8> {

@@ -9,7 +9,7 @@ use stratum_base::{ByteSize, Refused, bad_input, peak_resident_bytes, warn};
 use stratum_job::{ClusterSpec, Job, Precision};
 use stratum_model::{Model, Reference, shard};
 use stratum_protocol::store::{Checksum, Manifest, Store};
-use stratum_protocol::{CommitLog, Facts, Record};
+use stratum_protocol::{CommitLog, Facts, Record, Training};
 use stratum_supply::Need;
 
 use crate::assignment::training;
@@ -40,7 +40,8 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
     folder.write_durably(JOB, &Job { cluster, ..job.clone() })?;
     folder.write_durably(DATASET, dataset.meta())?;
     disk::create_private(&store.0.root)?;
-    let (mut log, training) = (Log::open(&folder.path(EVENTS))?, training(job));
+    let (mut log, training) =
+        (Log::open(&folder.path(EVENTS))?, Training { recompute_every: 0, ..training(job) });
     let (mut commit_log, mut epoch, mut facts) = (CommitLog::default(), 0, Facts::default());
     loop {
         let weights_sha256 = store_epoch(&store, epoch, &model, &reference)?;

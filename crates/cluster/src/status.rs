@@ -15,7 +15,7 @@ use stratum_protocol::{
 };
 
 use crate::archive::{Archive, PROMPT, Place};
-use crate::assignment::training;
+use crate::assignment::{Assignment, training};
 use crate::events::{Event, LogState};
 use crate::process::unix_time;
 use crate::run_folder::{EVENTS, JOB, PLACEMENT, PLAN};
@@ -68,7 +68,7 @@ pub struct Status {
     pub seconds_left: Option<f64>,
     /// The nodes that hold up a stalled run.
     pub unreachable: Vec<NodeId>,
-    /// Why it is stalled, or why it failed.
+    /// Why it is stalled, or why it failed, or what a finished run still lacks.
     pub reason: Option<String>,
     /// Whether its machines are emulated, so that its copies share one physical host.
     pub emulated: bool,
@@ -130,6 +130,11 @@ pub fn status(place: &Place) -> Result<Status> {
         known => known,
     };
     let doubt = (!archive.is_latest).then(|| archive.doubt());
+    let remark = match state {
+        State::Stalled => doubt.clone(),
+        State::Finished => unmade_checks(&archive),
+        _ => None,
+    };
     // Slurm's machines and a reference also keep their epochs in the run's folder.
     let is_local = job.as_ref().is_none_or(|job| job.cluster.launcher == Launcher::Local);
     Ok(Status {
@@ -144,12 +149,28 @@ pub fn status(place: &Place) -> Result<Status> {
         epochs: job.as_ref().map(|job| job.training.epochs),
         seconds_left: job.and_then(|job| seconds_left(&archive, &job)),
         unreachable: stall.as_ref().map(|stall| stall.unreachable.clone()).unwrap_or_default(),
-        reason: stall.map(|stall| stall.reason).or_else(|| doubt.clone().filter(|_| state == State::Stalled)),
+        reason: stall.map(|stall| stall.reason).or(remark),
         emulated: is_local && archive.folder.has_cluster_machines(),
         is_worth_telling: archive.is_latest || is_worth_telling(&archive),
         is_best_known: !lacks_record,
         doubt,
     })
+}
+
+/// Machines may reach the last epoch without `stratum train`, which alone makes the checks and logs them.
+fn unmade_checks(archive: &Archive) -> Option<String> {
+    let every = archive
+        .assignment
+        .as_ref()
+        .filter(|_| archive.is_home)?
+        .standing()
+        .subject
+        .job
+        .training
+        .recompute_every;
+    let checked = archive.log.recomputed.map_or(0, |verdict| verdict.epoch);
+    (archive.saved.checked_div(every) > checked.checked_div(every))
+        .then(|| "some checks of `recompute_every` have not been made; `stratum train` makes them".into())
 }
 
 /// Whether a machine that has yet to answer could not change the state.
@@ -198,13 +219,19 @@ fn state(archive: &Archive, has_ended: bool) -> Result<(State, Option<Stall>)> {
             followed(archive, began)
         };
     }
-    let Some(assignment) = archive.assignment.as_ref().filter(|_| !archive.is_whole) else {
-        return Ok(at_rest());
+    let trains = |it: &&Assignment| matches!(it.standing().spec.goal, Goal::Train(_));
+    let Some(assignment) = archive.assignment.as_ref().filter(trains) else { return Ok(at_rest()) };
+    // Until Slurm finds that the command's host is lost, the job holds its other machines.
+    let may_be_orphaned = assignment.subject.job.cluster.launcher == Launcher::Slurm && log.ending.is_none();
+    let heartbeats = match archive.is_whole {
+        true if may_be_orphaned => archive.ask_announced_agents()?,
+        true => BTreeMap::new(),
+        false => archive.answers.heartbeats.clone(),
     };
-    if !matches!(assignment.standing().spec.goal, Goal::Train(_)) {
+    if archive.is_whole && heartbeats.is_empty() {
         return Ok(at_rest());
     }
-    Ok(match snapshot(archive, &assignment.spec, archive.answers.heartbeats.clone()) {
+    Ok(match snapshot(archive, &assignment.spec, heartbeats) {
         (Phase::Finished | Phase::Failed, _) if assignment.resumes.is_some() => (State::Training, None),
         (Phase::Finished, _) => (State::Finished, None),
         (Phase::Failed, stall) => (State::Stopped, stall),

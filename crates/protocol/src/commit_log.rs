@@ -100,6 +100,34 @@ pub struct Record {
     pub best_scheduled: Option<(Epoch, f64)>,
     /// Epochs before this may be removed once this record is safe, but for epoch 0 and the best.
     pub kept_from: Epoch,
+    /// And but for those that checks still need.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unchecked: Option<Unchecked>,
+}
+
+/// The checks that `recompute_every` has yet to make. Only `stratum train` can, and it may be away for days.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unchecked {
+    /// One is due at each multiple of this after `after`.
+    every: u64,
+    save_every: u64,
+    after: Epoch,
+}
+
+impl Unchecked {
+    /// What is due from the `previous` record on. Epochs that it did not keep for this cannot be had back.
+    fn after(previous: &Record, training: &Training) -> Option<Self> {
+        let (every, save_every) = (training.recompute_every, training.cadence.save_every);
+        let same = previous.unchecked.filter(|it| (it.every, it.save_every) == (every, save_every));
+        same.or((every > 0).then_some(Self { every, save_every, after: previous.epoch }))
+    }
+
+    /// Whether a check starts from this saved epoch, or is compared with it.
+    pub fn needs(self, epoch: Epoch) -> bool {
+        let before = (epoch.saturating_sub(1) / self.save_every * self.save_every).max(self.after);
+        epoch >= self.after
+            && (epoch + 1).next_multiple_of(self.save_every) / self.every > before / self.every
+    }
 }
 
 impl Record {
@@ -123,7 +151,13 @@ impl Record {
         let scheduled_loss = loss.filter(|_| training.cadence.schedules_evaluation(epoch));
         let best_scheduled = least(previous.and_then(|previous| previous.best_scheduled), scheduled_loss);
         let kept_from = training.kept_from(epoch).max(previous.map_or(0, |previous| previous.kept_from));
-        Self { epoch, skipped, weights_sha256, machines, facts, best, best_scheduled, kept_from }
+        let unchecked = previous.and_then(|previous| Unchecked::after(previous, training));
+        Self { epoch, skipped, weights_sha256, machines, facts, best, best_scheduled, kept_from, unchecked }
+    }
+
+    /// The same, keeping nothing for the checks up to `epoch`.
+    pub fn checked_up_to(self, epoch: Epoch) -> Self {
+        Self { unchecked: self.unchecked.map(|it| Unchecked { after: it.after.max(epoch), ..it }), ..self }
     }
 
     /// The first epoch after the record before it. Where a log has no gap, that is its [`CommitLog::next_epoch`].
@@ -138,7 +172,10 @@ impl Record {
 
     /// Whether `epoch` must stay while this is the latest saved epoch.
     pub fn keeps(&self, epoch: Epoch) -> bool {
-        epoch == 0 || epoch >= self.kept_from || Some(epoch) == self.best_epoch()
+        epoch == 0
+            || epoch >= self.kept_from
+            || Some(epoch) == self.best_epoch()
+            || self.unchecked.is_some_and(|it| it.needs(epoch))
     }
 
     /// Whether training ends here, by count or for want of progress. Only an evaluation can show that.
@@ -194,8 +231,8 @@ impl CommitLog {
         let Some(latest) = self.latest() else { return };
         let oldest_recent = self.0[self.0.len().saturating_sub(recent.max(1) as usize)].epoch;
         let before = before.min(latest.kept_from).min(oldest_recent);
-        let (old, best) = (self.0.len() - self.since(before).len(), latest.best_epoch());
-        self.0.extract_if(..old, |record| record.epoch > 0 && Some(record.epoch) != best).for_each(drop);
+        let (old, latest) = (self.0.len() - self.since(before).len(), latest.clone());
+        self.0.extract_if(..old, |record| !latest.keeps(record.epoch)).for_each(drop);
     }
 
     /// The epoch after the latest record.

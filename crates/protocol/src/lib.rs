@@ -32,7 +32,7 @@ pub mod tenure;
 
 pub use agent::Agent;
 pub use clock::Clock;
-pub use commit_log::{CommitLog, Facts, Record, Scores};
+pub use commit_log::{CommitLog, Facts, Record, Scores, Unchecked};
 pub use coordinator::Coordinator;
 pub use failure_detector::FailureDetector;
 pub use message::*;

@@ -188,6 +188,9 @@ pub struct Heartbeat {
     /// The latest epoch that a command has given as saved before it was declared so. Only commands read this.
     #[serde(default)]
     pub given: Epoch,
+    /// The epoch up to which a submitter has said that `recompute_every` needs nothing more.
+    #[serde(default)]
+    pub checked: Epoch,
     /// The highest generation that it has heard of, under any assignment.
     pub highest_generation: GenerationId,
     /// The records that it remembers from `records_from` on, which the receiver lacks.

@@ -2,7 +2,7 @@
 //!
 //! The monitor runs in the submitter, and hears every agent directly. It decides nothing about the run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -76,6 +76,10 @@ pub struct Monitor {
     /// What was saved when it found the run under way, or 0 if it saw the start. An earlier command may have told of
     /// all that, in a log that this disk no longer has.
     found: Option<Epoch>,
+    /// The latest record that a machine had before any coordinator spoke to it.
+    held: Epoch,
+    /// Whether the user may have been told of more than `told` says, until it has said that the run has resumed.
+    log_may_be_old: bool,
     /// Until then etcd and the coordinator are not missed, unless they have been heard.
     starting_until: Time,
     /// When the submitter's own work for the run last moved.
@@ -107,6 +111,8 @@ impl Monitor {
             run,
             saved: 0,
             found: None,
+            held: 0,
+            log_may_be_old: true,
             starting_until: now,
             moved_at: now,
             failures,
@@ -123,7 +129,7 @@ impl Monitor {
     /// Turns to the next assignment. What is silent has been so for as long as it was, so that no change of assignment
     /// puts off a report.
     pub fn succeed(self, now: Time, spec: RunSpec, told: Told) -> Self {
-        let Self { mut detector, commit_log, last_report, .. } = self;
+        let Self { mut detector, commit_log, last_report, log_may_be_old, .. } = self;
         detector.heartbeats_mut().for_each(forget_assignment);
         let paused = match (self.spec.goal, spec.goal) {
             (Goal::Predict(_), Goal::Predict(_)) => self.paused.map(PausedRun::again),
@@ -131,7 +137,20 @@ impl Monitor {
             _ => None,
         };
         let found = self.running.map(|_| 0);
-        Self { detector, commit_log, last_report, paused, found, ..Self::new(now, spec, told) }
+        Self {
+            detector,
+            commit_log,
+            last_report,
+            paused,
+            found,
+            log_may_be_old,
+            ..Self::new(now, spec, told)
+        }
+    }
+
+    /// The log is known to have all that the user was ever told.
+    pub fn trust_log(&mut self) {
+        self.log_may_be_old = false;
     }
 
     /// etcd has only just been founded, so it and the coordinator get time to start.
@@ -201,6 +220,7 @@ impl Monitor {
         });
         if heartbeat.run.is_none() && self.placement.contains(machine) {
             self.found.get_or_insert(0);
+            self.held = self.held.max(heartbeat.stored.known.saturating_sub(1));
         }
         if let Some(run) = &heartbeat.run {
             let is_fresh = heartbeat.silence_of(&Part::Coordinator).is_zero();
@@ -337,7 +357,7 @@ impl Monitor {
             Some(Phase::Running { base, .. }) => base,
             _ => 0,
         };
-        base.max(self.found.unwrap_or(0)).min(self.saved)
+        base.max(self.found.unwrap_or(0)).max(self.held).min(self.saved)
     }
 
     /// Whether records of the backlog have yet to come. No epoch is told inside a stall, so its end waits for none.
@@ -485,11 +505,19 @@ impl Monitor {
                 false => format!("etcd has no quorum among the machines that answer. {}", self.new_etcd()),
             };
         }
-        if self.detector.present().next().is_none()
-            && !self.placement.is_empty()
-            && self.placement.iter().all(|it| self.detector.unheard_for(it) >= patience)
-        {
-            return "If it is this host that is cut off, they may be training, as `stratum status --join` would show".into();
+        // Nothing tells machines that are lost from those that go on beyond a cut, so the very first report says so.
+        let known =
+            BTreeSet::from_iter(self.detector.known().chain(&self.placement).chain(&self.spec.others));
+        let unheard = Vec::from_iter(
+            known
+                .into_iter()
+                .filter(|it| self.detector.unheard_for(it) >= LATE && !self.spec.gone.contains(it)),
+        );
+        if !self.placement.is_empty() && self.spec.could_run_on(unheard.len()) && !self.is_led(LATE) {
+            return format!(
+                "If it is this host that is cut off, {} may be training, as `stratum status --join` would show",
+                listed(unheard)
+            );
         }
         // The coordinator may have yet to hear that a machine is back.
         let overdue = Vec::from_iter(self.overdue().iter().filter(|it| !self.detector.has_just_returned(it)));
@@ -535,6 +563,11 @@ impl Monitor {
 
     /// The machines that the coordinator would replace if it had a spare. It says so only while etcd answers it.
     pub fn overdue(&self) -> &[Machine] {
+        self.run.as_ref().filter(|_| self.is_led(SILENCE)).map_or(&[], |run| &run.overdue)
+    }
+
+    /// Whether a machine that was heard `within` so long hears both etcd and the coordinator. Nothing is then saved beyond a cut.
+    fn is_led(&self, within: Duration) -> bool {
         let is_led = |(_, it): (_, &Heartbeat)| {
             it.run.is_some()
                 && it
@@ -542,7 +575,7 @@ impl Monitor {
                     .iter()
                     .all(|(part, length)| *length < LATE || !matches!(part, Part::Etcd | Part::Coordinator))
         };
-        self.run.as_ref().filter(|_| self.detector.present().any(is_led)).map_or(&[], |run| &run.overdue)
+        self.detector.present().any(|it| self.detector.unheard_for(it.0) < within && is_led(it))
     }
 
     /// Whether every node runs, work moves and nothing is late. An epoch that was saved meanwhile shows as much.
@@ -574,6 +607,10 @@ impl Monitor {
                 format!("no good copy of epoch {lost} is left, so the run goes back to epoch {base}");
             events.push(Event::Stalled(Stall::new(Cause::Machine, reason)));
             (epoch, self.told.stalled, self.has_rolled_back) = (base, true, true);
+        }
+        // The epochs that an old log lacks can only follow the stall, but the run has not gone back behind them.
+        if std::mem::take(&mut self.log_may_be_old) && rollback.is_none() {
+            epoch = epoch.max(self.backlog());
         }
         let generation = Some(generation.unwrap_or(0));
         if self.told.stalled || (self.told.anything && self.running != generation) {

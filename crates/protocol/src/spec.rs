@@ -80,6 +80,9 @@ pub struct Training {
     pub best_by_score: bool,
     /// How many of the latest saved epochs stay, or `None` for all.
     pub keep: Option<u64>,
+    /// The multiples of this are trained again as a check, and what that needs stays until then. 0 is never.
+    #[serde(default)]
+    pub recompute_every: u64,
 }
 
 impl Training {

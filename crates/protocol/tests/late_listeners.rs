@@ -40,8 +40,7 @@ fn running_from(base: Epoch) -> Heartbeat {
     in_phase(Phase::Running { base, released: SAVED })
 }
 
-/// Where a command whose log ends at epoch 6 says that the run resumed. The records reach it a page at a time.
-fn resumed_by_an_old_log(heartbeat: &Heartbeat, stalled: bool) -> Vec<Epoch> {
+fn records() -> Vec<Record> {
     let mut records = Vec::new();
     for _ in 0..=SAVED {
         records.push(Record::after(
@@ -52,9 +51,14 @@ fn resumed_by_an_old_log(heartbeat: &Heartbeat, stalled: bool) -> Vec<Epoch> {
             Facts::default(),
         ));
     }
+    records
+}
+
+/// Where a command whose log ends at epoch 6 says that the run resumed. The records reach it a page at a time.
+fn resumed_by_an_old_log(heartbeat: &Heartbeat, stalled: bool) -> Vec<Epoch> {
     let mut monitor = Monitor::new(Time::ZERO, spec(), Told { anything: true, epoch: 6, stalled });
     let (mut resumed, mut saved) = (Vec::new(), Vec::new());
-    for (beat, page) in (0..).zip(records.chunks(10)) {
+    for (beat, page) in (0..).zip(records().chunks(10)) {
         spec().machines.iter().for_each(|machine| monitor.hear(HEARTBEAT * beat, machine, heartbeat.clone()));
         monitor.recall(&"a".into(), page[0].epoch, page);
         for event in monitor.poll(HEARTBEAT * beat) {
@@ -77,9 +81,54 @@ fn an_old_log_catches_up_before_it_says_resumed() {
 }
 
 #[test]
-#[should_panic(expected = "resumed at an old epoch")] // Expected to fail: see the README's known issues.
 fn an_old_log_that_ends_in_a_stall_catches_up_before_it_says_resumed() {
     assert_eq!(resumed_by_an_old_log(&running_from(30), true), [SAVED], "resumed at an old epoch");
+}
+
+#[test]
+fn so_does_one_whose_machines_had_finished_before_they_lost_power() {
+    for stalled in [false, true] {
+        let mut monitor = Monitor::new(Time::ZERO, spec(), Told { anything: true, epoch: 6, stalled });
+        let stored = Stored { known: SAVED + 1, ..Stored::default() };
+        let restarted = Heartbeat { run: None, stored, ..running_from(0) };
+        for heartbeat in [restarted, Heartbeat { records: records(), ..in_phase(Phase::Finished) }] {
+            spec().machines.iter().for_each(|machine| monitor.hear(Time::ZERO, machine, heartbeat.clone()));
+        }
+        assert!(monitor.poll(Time::ZERO).contains(&Event::Resumed(SAVED)));
+    }
+}
+
+#[test]
+fn a_log_that_has_all_that_was_told_resumes_where_it_ends() {
+    let mut monitor = Monitor::new(Time::ZERO, spec(), Told { anything: true, epoch: 6, stalled: true });
+    monitor.trust_log();
+    spec().machines.iter().for_each(|machine| monitor.hear(Time::ZERO, machine, running_from(30)));
+    assert_eq!(monitor.poll(Time::ZERO), [Event::Resumed(6)]);
+}
+
+/// The first stall of a command that hears only these of the two machines and their two spares from now on.
+fn first_stall_hearing(heard: &[&str], is_led: bool) -> Stall {
+    let spec = RunSpec { others: ["c", "d"].map(Machine::from).into(), ..spec() };
+    let mut monitor = Monitor::new(Time::ZERO, spec, Told::default());
+    ["a", "b", "c", "d"].iter().for_each(|&name| monitor.hear(Time::ZERO, &name.into(), running_from(0)));
+    let events = (0..).map(|beat| HEARTBEAT * beat).take_while(|&now| now < STALL_DEADLINE).flat_map(|now| {
+        let silences = Vec::from_iter((!is_led).then_some((Part::Etcd, now)));
+        let heartbeat = Heartbeat { silences, ..running_from(0) };
+        heard.iter().for_each(|&name| monitor.hear(now, &name.into(), heartbeat.clone()));
+        monitor.poll(now)
+    });
+    events
+        .filter_map(|it| if let Event::Stalled(stall) = it { Some(stall) } else { None })
+        .next()
+        .expect("a stall")
+}
+
+#[test]
+fn a_command_that_may_be_cut_off_says_at_once_who_may_be_training() {
+    assert!(first_stall_hearing(&[], false).reason.contains("a, b, c and d may be training"));
+    assert!(first_stall_hearing(&["a"], false).reason.contains("b, c and d may be training"));
+    assert!(!first_stall_hearing(&["a", "c"], true).reason.contains("may be training"));
+    assert!(!first_stall_hearing(&["a", "c", "d"], false).reason.contains("may be training"));
 }
 
 fn link_to(node: u32) -> Part {

@@ -61,6 +61,7 @@ impl World {
         let newest = self.submitter.held.iter().copied().max().unwrap_or_default();
         self.turn_to(self.submitter.resumes(newest).unwrap_or(newest));
         self.monitor = Monitor::new(self.now, self.spec.clone(), self.monitor.told());
+        self.monitor.trust_log();
         (self.submitter.is_up, self.submitter.knows_latest) = (true, false);
         self.checker.note_return(self.now);
     }

@@ -67,6 +67,8 @@ struct Loop {
     renewed: (u64, Option<Time>),
     /// Those who get the machine's status for as long as they keep writing, and when each last did.
     submitters: HashMap<SocketAddr, (Time, Follow)>,
+    /// See [`Status::reported`].
+    reported: Option<Epoch>,
     discovery: Discovery,
     rounds_due: Time,
     /// When the machine's room is next measured, unless that is under way.
@@ -93,6 +95,8 @@ impl Loop {
                         if follow.has_log {
                             self.agent.on_log();
                         }
+                        self.agent.on_checked(follow.checked);
+                        self.reported = self.reported.max(follow.reported);
                         *lock(&self.context.submitter) = Some(from.contact.address);
                     }
                     self.submitters.insert(from.contact.address, (now, follow));
@@ -258,7 +262,8 @@ impl Loop {
             let heartbeat = self.agent.heartbeat_for_coordinator(now);
             self.sender.publish(now, leader.coordinator.address, Message::Heartbeat(heartbeat));
         }
-        *lock(&self.context.heartbeat) = self.agent.heartbeat(now, Epoch::MAX);
+        // A command reads the other records from the disk.
+        *lock(&self.context.heartbeat) = self.agent.heartbeat(now, self.agent.first_unsynced(now));
         *lock(&self.context.beat_at) = Instant::now();
         if self.context.etcd.state().has_lost_its_name {
             return;
@@ -282,6 +287,7 @@ impl Loop {
                 processes: services.into_iter().flatten().chain(self.nodes.processes()).collect(),
                 usage: self.nodes.usage(now),
                 exits_when_done: self.context.options.exit_when_done,
+                reported: self.reported,
             };
             self.sender.publish(now, address, Message::Status(status));
         }

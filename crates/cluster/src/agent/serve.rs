@@ -10,9 +10,9 @@ use std::time::Instant;
 use stratum_base::lock;
 use stratum_base::progress::watched;
 use stratum_base::timeouts::{LATE, ONE_READ, SILENCE};
+use stratum_protocol::Part;
 use stratum_protocol::agent::Wanted;
 use stratum_protocol::store::Store;
-use stratum_protocol::Part;
 
 use super::context::AgentContext;
 use crate::disk::Folder;

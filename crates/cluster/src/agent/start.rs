@@ -70,6 +70,7 @@ pub fn run(options: Options) -> Result<()> {
         leader: None,
         renewed: (0, None),
         submitters: Default::default(),
+        reported: None,
         discovery: Discovery::new(context.clone(), input.clone()),
         rounds_due: now,
         room_due: None,

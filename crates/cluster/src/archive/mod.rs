@@ -366,6 +366,10 @@ impl Archive {
 
     /// The record that stands for `epoch`, which `save_every` may have skipped, if any holder has it.
     pub fn record_covering(&self, epoch: Epoch, patience: Duration) -> Option<Record> {
+        let mut unsynced = self.answers.heartbeats.values().flat_map(|it| &it.records);
+        if let Some(record) = unsynced.find(|it| (it.first_epoch()..=it.epoch).contains(&epoch)) {
+            return Some(record.clone());
+        }
         let began = Instant::now();
         let ask = |holders: Vec<(Machine, Holder)>, patience| {
             let pages =

@@ -48,7 +48,7 @@ impl Salvage {
         {
             oldest = saved_record(&self.archive, before)?;
         }
-        last.kept_from = oldest.epoch;
+        (last.kept_from, last.unchecked) = (oldest.epoch, None);
         if let Some(best) = last.best_epoch().filter(|&best| best < oldest.epoch)
             && let Err(error) = copy(best)
         {

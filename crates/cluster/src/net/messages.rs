@@ -47,6 +47,9 @@ pub struct Follow {
     pub reported: Option<Epoch>,
     /// Whether no later one can have been saved unseen.
     pub knows_latest: bool,
+    /// The epoch up to which `recompute_every` needs nothing more.
+    #[serde(default)]
+    pub checked: Epoch,
     /// Whether it has all that it wants of the agents.
     pub done: bool,
     /// What this machine is to fetch from it.
@@ -69,6 +72,9 @@ pub struct Status {
     pub usage: Vec<Usage>,
     /// Whether its agent ends once the submitter is done.
     pub exits_when_done: bool,
+    /// The last epoch that any submitter has told the user of, since the agent started.
+    #[serde(default)]
+    pub reported: Option<Epoch>,
 }
 
 /// What a process that cannot reach etcd asks any other for, to find its way into the run.

@@ -1,6 +1,7 @@
 //! Which epochs `recompute_every` has yet to check, and when to try. This decides without I/O.
 //!
-//! A check that could not be made stays due. One that can no longer be made is named, so that it can be told of.
+//! A check that could not be made stays due, and the machines keep what it needs (`Unchecked`). If they have lost that or
+//! had no room for it, the check is named, so that it can be told of.
 
 use stratum_protocol::{CommitLog, Epoch, Record};
 
@@ -47,13 +48,20 @@ impl Checks {
         (self.settled / self.every + 1) * self.every
     }
 
-    /// All that is due. Short epochs may have pushed the last of those off the disks, and then the latest stands in.
-    pub fn agenda(&self, commit_log: &CommitLog) -> Agenda {
+    /// Nothing is due up to this epoch.
+    pub fn settled(&self) -> Epoch {
+        self.settled
+    }
+
+    /// All that is due, of the epochs that are `held`. If the last check cannot be made, the latest epoch stands in.
+    pub fn agenda(&self, commit_log: &CommitLog, is_held: impl Fn(Epoch) -> bool) -> Agenda {
         let (Some(latest), mut agenda) = (commit_log.latest(), Agenda::default()) else {
             return Agenda::default();
         };
         for due in (self.next_due()..=latest.epoch).step_by(self.every as usize) {
-            match commit_log.covering(due).filter(|record| latest.keeps(record.first_epoch() - 1)) {
+            // Older epochs are not waited for like the latest, so one may be lost.
+            let is_there = |base| latest.keeps(base) && (base >= latest.kept_from || is_held(base));
+            match commit_log.covering(due).filter(|record| is_there(record.first_epoch() - 1)) {
                 Some(record) => agenda.records.push(record.clone()),
                 None => agenda.missed.push(due),
             }
@@ -98,7 +106,7 @@ mod tests {
                 Facts::default(),
             )]);
         }
-        let Agenda { records, missed } = checks.agenda(&log);
+        let Agenda { records, missed } = checks.agenda(&log, |_| true);
         [records.iter().map(|record| record.epoch).collect(), missed]
     }
 
@@ -109,6 +117,32 @@ mod tests {
         assert_eq!(agenda(&checks, 1, Some(4), 22), [vec![20], vec![10, 15]]);
         assert_eq!(agenda(&checks, 1, Some(2), 22), [vec![22], vec![10, 15, 20]]);
         assert_eq!(agenda(&checks, 16, None, 22), [vec![16, 22], vec![]]);
+    }
+
+    #[test]
+    fn what_a_check_needs_is_kept_until_it_is_made_and_no_longer() {
+        for (every, save_every) in [(1, 1), (5, 1), (5, 4), (3, 16), (50, 7)] {
+            let cadence = Cadence { epochs: 5000, save_every, eval_every: 0 };
+            let training = Training { cadence, keep: Some(1), recompute_every: every, ..Training::default() };
+            let (mut log, mut saved) = (CommitLog::default(), Vec::new());
+            while log.next_epoch() <= cadence.epochs {
+                let next =
+                    Record::after(log.latest(), &training, String::new(), Vec::new(), Facts::default());
+                saved.push(next.epoch);
+                log.extend(&[next.checked_up_to(112)]);
+                log.forget(CommitLog::RECENT, Epoch::MAX);
+            }
+            let checks = Checks::new(every, false, 112, 112);
+            let Agenda { records, missed } = checks.agenda(&log, |_| true);
+            assert_eq!(missed, [0; 0]);
+            let mut needed = Vec::from_iter(records.iter().flat_map(|it| [it.first_epoch() - 1, it.epoch]));
+            needed.insert(0, 0);
+            needed.dedup();
+            saved.retain(|&epoch| log.latest().unwrap().keeps(epoch));
+            assert_eq!(saved, needed);
+            let lost = checks.agenda(&log, |epoch| epoch != needed[1]);
+            assert_eq!((lost.missed[0], lost.records.len()), (checks.next_due(), records.len() - 1));
+        }
     }
 
     #[test]

@@ -27,7 +27,7 @@ use super::session::Session;
 use crate::archive::{Place, digest_of, latest_saved, record_of};
 use crate::arithmetic::Arithmetic;
 use crate::assignment::{Assignment, Subject};
-use crate::run_folder::SLURM;
+use crate::run_folder::{EDITED, SLURM};
 use crate::verdicts::Recomputed;
 use crate::{disk, events};
 
@@ -42,6 +42,7 @@ pub fn recompute(
     user: &User,
 ) -> Result<Recomputed> {
     let (folder, assignment) = find_run(run, dataset)?;
+    let assignment = folder.as_edited(&assignment).inspect(|_| user.warn(EDITED)).unwrap_or(assignment);
     let job = assignment.subject.job.clone();
     let verdict_file = format!("{SLURM}/recomputed.json");
     let record = recomputable(run, epoch)?;
@@ -111,8 +112,15 @@ impl Session<'_> {
         ensure!(original.spec.machines == self.placement(), "a machine was replaced");
         self.issue(original.errand(Goal::Rest, None))?;
         self.await_rest(RECONNECT)?;
+        let folder = self.folder.clone();
+        let collected = move || Ok(folder.kept().map(|(_, path)| disk::store_at(path).epochs()));
+        let collected = self.meanwhile(collected)?;
+        let is_held = |epoch| {
+            self.statuses.values().any(|status| status.heartbeat.stored.copies.contains(&epoch))
+                || collected.iter().any(|epochs| epochs.contains(&epoch))
+        };
         let monitor = self.monitor.as_ref().context("nothing is followed")?;
-        let Agenda { records, mut missed } = checks.agenda(monitor.commit_log());
+        let Agenda { records, mut missed } = checks.agenda(monitor.commit_log(), is_held);
         ensure!(!records.is_empty(), "the machines have not told of their epochs");
         for record in records {
             let verdict = self.recompute(&original, dataset, &record, other.clone())?;

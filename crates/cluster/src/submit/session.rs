@@ -74,6 +74,8 @@ pub struct Session<'a> {
     pub stalled_since: Option<Time>,
     /// The marks on wrong epochs, which every assignment carries on.
     pub verdicts: Verdicts,
+    /// The epoch up to which the machines need keep nothing for `recompute_every`.
+    pub checked: Epoch,
     /// Tells of a standstill while the agents are not heard, and `muster` while there is no monitor yet.
     pub watchdog: Arc<Watchdog>,
     muster: Muster,
@@ -154,6 +156,7 @@ impl<'a> Session<'a> {
             ending: None,
             stalled_since: None,
             verdicts: folder.verdicts()?,
+            checked: 0,
             watchdog: Arc::default(),
             muster: Muster::default(),
             port_watch: PortWatch::default(),
@@ -358,6 +361,11 @@ impl<'a> Session<'a> {
             None => {
                 let mut first = Monitor::new(now, spec, told);
                 self.statuses.iter().for_each(|(machine, it)| first.hear(now, machine, it.heartbeat.clone()));
+                // A log that lies with the stores is as old as they are. Agents know how far any other had got.
+                let reported = self.statuses.values().filter_map(|status| status.reported).max();
+                if !self.agents_last || reported.is_some_and(|reported| reported <= told.epoch) {
+                    first.trust_log();
+                }
                 first
             }
         };
@@ -572,6 +580,7 @@ impl<'a> Session<'a> {
             has_log: self.log.is_some() && self.monitor.is_some(),
             reported,
             knows_latest,
+            checked: self.checked,
             done: self.done,
             inheritance: None,
         };

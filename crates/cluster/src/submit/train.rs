@@ -29,7 +29,9 @@ use crate::assignment::{Assignment, Subject, training};
 use crate::disk::{self, store_at};
 use crate::events::{self, Log, LogState};
 use crate::process::give_back_memory;
-use crate::run_folder::{ASSIGNMENT, DATASET, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder, SLURM};
+use crate::run_folder::{
+    ASSIGNMENT, DATASET, EDITED, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder, SLURM,
+};
 
 /// What the user allows a run that cannot go on by itself.
 #[derive(Clone, Debug, Default)]
@@ -65,6 +67,7 @@ fn train_under(
     subject.check_initial_weights()?;
     subject.arithmetic = Some(Arithmetic::of(&subject));
     check_names(&folder, &dataset)?;
+    take_up_edit(&folder, &subject, user)?;
     check_folder(&folder, &subject)?;
     let is_under_way = job.cluster.launcher != Launcher::Local && folder.path(ASSIGNMENT).exists();
     let check_dataset = || user.check_dataset(&job.dataset, is_under_way);
@@ -171,6 +174,19 @@ fn salvage(
     Ok(salvage.epoch)
 }
 
+/// Accepts an edit of the run's record that the job file repeats, and so is no accident, if the job checks itself.
+fn take_up_edit(folder: &RunFolder, subject: &Subject, user: &User) -> Result<()> {
+    let edited = || {
+        folder.as_edited(&folder.assignment().ok()??).filter(|it| subject.check_resumes(&it.subject).is_ok())
+    };
+    if subject.job.training.recompute_every == 0 || edited().is_none() {
+        return Ok(());
+    }
+    let _lock = folder.lock()?;
+    user.warn(EDITED);
+    edited().map_or(Ok(()), |edited| folder.write_durably(ASSIGNMENT, &edited))
+}
+
 /// Fails unless the folder is free, or the run in it is this job's.
 fn check_folder(folder: &RunFolder, subject: &Subject) -> Result<()> {
     folder.check_is_ours()?;
@@ -250,7 +266,7 @@ impl Run<'_> {
                 self.session
                     .user
                     .note("the machines are already training this job, and are followed from here");
-                // What differs, such as `recompute_every`, is for this command alone.
+                // What differs is for this command alone.
                 self.session.follow(Assignment { subject: subject.clone(), ..theirs })?;
                 self.session.file(JOB, subject.job.clone());
                 self.session.file_assignment();
@@ -280,6 +296,7 @@ impl Run<'_> {
     fn follow(&mut self) -> Result<CommitLog> {
         let mut usage_due = Time::ZERO;
         while !self.session.user.has_interrupted() {
+            self.session.checked = self.checks.settled();
             self.session.pump()?.iter().for_each(|event| self.replanner.hear(event, &self.session));
             let has_finished = matches!(self.session.ending, Some(Event::Finished(_)));
             let Told { epoch, stalled, .. } = self.session.told();

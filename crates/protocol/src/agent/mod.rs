@@ -78,6 +78,7 @@ pub struct Agent {
     saved: Option<Epoch>,
     knows_latest: bool,
     knows_log: bool,
+    checked: Epoch,
     location: Option<Location>,
     room: Option<stratum_base::Room>,
     coordinator_heard: Time,
@@ -118,6 +119,7 @@ impl Agent {
             saved: None,
             knows_latest: false,
             knows_log: false,
+            checked: 0,
             location: None,
             room: None,
             coordinator_heard: now,
@@ -188,6 +190,11 @@ impl Agent {
     /// What was reported is all that the run's log has.
     pub fn on_log(&mut self) {
         self.knows_log = true;
+    }
+
+    /// The submitter has made the checks up to `epoch`, so what was kept for them may go.
+    pub fn on_checked(&mut self, epoch: Epoch) {
+        self.checked = self.checked.max(epoch);
     }
 
     /// Takes in a directive, unless it is for another agent, another assignment or an earlier generation.
@@ -425,6 +432,12 @@ impl Agent {
         self.storage.commit_log()
     }
 
+    /// The first epoch whose record may be only in memory, of the latest few.
+    pub fn first_unsynced(&self, now: Time) -> Epoch {
+        let latest_few = self.commit_log().since(0).iter().rev().take(8).next_back();
+        self.storage.stored(now).synced.max(latest_few.map_or(0, |it| it.epoch))
+    }
+
     /// Whether its disk takes writes, as far as it knows.
     pub fn has_sound_disk(&self, now: Time) -> bool {
         now < self.storage.last_sign(now) + SILENCE
@@ -475,6 +488,7 @@ impl Agent {
             knows_latest: self.knows_latest,
             knows_log: self.knows_log,
             given: 0,
+            checked: self.checked,
             location: self.location,
             room: self.room,
             highest_generation: self.highest_generation,

@@ -27,7 +27,8 @@ impl Coordinator {
                 (Some(previous), Some((sum, holders)))
                     if !has_gap && training.cadence.next_saved(previous.epoch) == epoch =>
                 {
-                    records.push(Record::after(Some(previous), training, sum, holders, facts));
+                    let record = Record::after(Some(previous), training, sum, holders, facts);
+                    records.push(record.checked_up_to(self.checked));
                 }
                 _ => has_gap = true,
             }

@@ -122,6 +122,8 @@ pub struct Coordinator {
     recovered: Vec<Record>,
     /// The latest epoch of the running generation that is committed and has its copies.
     reached: Epoch,
+    /// Up to here nothing more is kept for checks, as they are made or a disk has been full.
+    checked: Epoch,
     roll_call: RollCall,
     rolls_called: u64,
     hosts: Hosts,
@@ -159,6 +161,7 @@ impl Coordinator {
             commit_log: CommitLog::default(),
             recovered: Vec::new(),
             reached: 0,
+            checked: 0,
             roll_call: RollCall::default(),
             rolls_called: 0,
             hosts: Hosts::default(),
@@ -176,6 +179,8 @@ impl Coordinator {
         self.commit_log.adopt(heartbeat.records_from, &heartbeat.records);
         self.commit_log.extend(&self.recovered);
         self.run.saved = self.run.saved.max(heartbeat.saved);
+        let given_up = heartbeat.stored.error.as_ref().and(self.run.saved);
+        self.checked = self.checked.max(heartbeat.checked).max(given_up.unwrap_or(0));
         let earlier = heartbeat.run.as_ref().filter(|run| run.coordinator != self.run.coordinator);
         self.run.knows_latest |= heartbeat.knows_latest;
         self.run.rollback = self.run.rollback.take().or_else(|| earlier?.rollback.clone());

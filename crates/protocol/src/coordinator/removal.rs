@@ -4,7 +4,7 @@
 //! own epoch has all its copies without it. So the last copy of a kept epoch stays, even a bad one.
 
 use super::Coordinator;
-use crate::{Epoch, Goal, Heartbeat, Machine, Phase};
+use crate::{Epoch, Goal, Heartbeat, Machine, Phase, Unchecked};
 
 /// Which epochs stay.
 #[derive(Clone, Copy, Debug)]
@@ -13,11 +13,15 @@ pub(super) struct Keeping {
     safe: Epoch,
     from: Epoch,
     best: Option<Epoch>,
+    unchecked: Option<Unchecked>,
 }
 
 impl Keeping {
     pub(super) fn keeps(self, epoch: Epoch) -> bool {
-        epoch == 0 || epoch >= self.from || Some(epoch) == self.best
+        epoch == 0
+            || epoch >= self.from
+            || Some(epoch) == self.best
+            || self.unchecked.is_some_and(|it| it.needs(epoch))
     }
 }
 
@@ -70,6 +74,7 @@ impl Coordinator {
             safe,
             from,
             best: record.best_epoch(),
+            unchecked: record.unchecked.filter(|_| !lacks_room),
         })
     }
 

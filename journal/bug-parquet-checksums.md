@@ -17,5 +17,10 @@ Keeping the vertices' arrays on disk was not tried: mapped pages count as reside
 Nine kinds of source with about a million vertices, each given the least that was accepted, peaked at 67 to 89% of it. That margin is the
 **cost**: a cap that would just have done is refused. **Test:** `test_import_fits_its_memory_or_refuses`, in place of the test of the warning. It fails without the fix.
 
+A Parquet table of 200 columns then still took 106 MB of 50, as the reader holds a dictionary and a page of each, and 1,024 rows of every list.
+Batches now follow the width of a row, and under a cap the pages are measured first, which **costs** one more read of the file. That figure is an
+estimate, held against five shapes of file.
+**Test:** `test_a_wide_parquet_table_fits_the_memory_or_is_refused`. It fails without the fix.
+
 **Tried again.** 420 flipped bits, in Parquet with dictionaries, lists, version 2 pages and several codecs, in `.npz` and in gzipped CSV. Each was refused or
 changed nothing.

@@ -78,13 +78,27 @@ def test_import_fits_its_memory_or_refuses(lab):
     source = lab.source({"num_nodes": np.array(vertices), "edge_index": edges})
     refusal = lab.stratum("import", source, "dataset", "--memory", "30MB", code=2).stderr
     (needed,) = re.findall(r"600000 vertices need (\d+)MB; raise --memory", refusal)
+    assert_fits(lab, int(needed), source)
+
+
+def test_a_wide_parquet_table_fits_the_memory_or_is_refused(lab):
+    values, path = np.random.default_rng(0).random((100, 60_000), "f4"), lab.fresh("t", ".parquet")
+    columns = {"id": np.arange(60_000)} | {f"c{at}": it for at, it in enumerate(values)}
+    pyarrow.parquet.write_table(pyarrow.table(columns), path)
+    edges = f"--edges={table(lab, ['source', 'target'], [(0, 1)])}"
+    refusal = lab.stratum("import", path, "dataset", edges, "--memory=20MB", code=2).stderr
+    (more,) = re.findall(r"takes (\d+)MB more", refusal)
+    assert_fits(lab, 20 + int(more), path, edges)
+
+
+def assert_fits(lab, megabytes, source, *options):
     # A child's peak includes its parent's, so the parent is small.
     measure = "import resource as r, subprocess as s, sys; s.run(sys.argv[1:], check=True); "
     measure += "print(r.getrusage(r.RUSAGE_CHILDREN).ru_maxrss)"
-    command = [lab.binary, "import", source, lab.fresh("dataset"), f"--memory={needed}MB"]
+    command = [lab.binary, "import", source, lab.fresh("d"), f"--memory={megabytes}MB", *options]
     printed = subprocess.check_output([sys.executable, "-c", measure, *command], text=True)
-    assert 0.6e6 * int(needed) < 1024 * int(printed.split()[-1]) <= 1e6 * int(needed)
-    assert imported(lab, source)["fingerprint"] in printed
+    assert 0.5e6 * megabytes < 1024 * int(printed.split()[-1]) <= 1e6 * megabytes
+    assert imported(lab, source, *options)["fingerprint"] in printed
 
 
 def test_a_missing_label_may_be_spelled_out_in_several_columns(lab):

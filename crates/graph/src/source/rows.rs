@@ -7,7 +7,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use parquet::basic::Repetition;
+use parquet::basic::{Compression, Repetition, Type};
+use parquet::column::page::Page;
+use parquet::data_type::ByteArray;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::Field;
 use stratum_base::{BadInput, bad_input};
@@ -17,6 +19,12 @@ use super::quotes::CheckedQuotes;
 use crate::workspace::Workspace;
 
 const ROWS_BETWEEN_REPORTS: u64 = 1 << 14;
+/// About how many of a Parquet file's values are decoded at once.
+const BATCH_VALUES: i64 = 1 << 16;
+/// What reading a column takes besides its pages.
+const COLUMN_READER_BYTES: usize = 1 << 15;
+/// And the most that Zstandard keeps for it.
+const ZSTD_BYTES: usize = 3 << 16;
 
 /// One value of a table.
 #[derive(Clone, Copy)]
@@ -154,6 +162,30 @@ impl Rows {
         (0..self.columns.len()).filter(|at| !taken.contains(at) && is_data(at)).collect()
     }
 
+    /// How many rows it has, if it says so.
+    pub fn count(&self) -> Option<u64> {
+        let Reader::Parquet(reader) = &self.reader else { return None };
+        Some(reader.metadata().file_metadata().num_rows() as u64)
+    }
+
+    /// Refuses a table that cannot be read within the cap on memory, beside the ids of so many `vertices`.
+    pub fn check_room(&self, workspace: &Workspace, vertices: u64) -> Result<()> {
+        let (Reader::Parquet(reader), Some(left)) = (&self.reader, workspace.room_beside(vertices, None)?)
+        else {
+            return Ok(());
+        };
+        let needed = guarded(&self.path, || reading_bytes(reader))?;
+        if needed > left {
+            bad_input!(
+                "{} is read a page of every column at a time, which takes {}MB more than there is; raise --memory, \
+                 leave it out, or write the file with fewer rows in a group",
+                self.path.display(),
+                (needed - left).div_ceil(1_000_000)
+            );
+        }
+        Ok(())
+    }
+
     /// Visits every row. A [`BadInput`] from `visit` is given the file and the row's number.
     pub fn for_each(self, workspace: &Workspace, mut visit: impl FnMut(&[Cell]) -> Result<()>) -> Result<()> {
         let (path, mut row) = (&self.path, 0);
@@ -177,7 +209,11 @@ impl Rows {
             }
             Reader::Parquet(reader) => {
                 let total_rows = reader.metadata().file_metadata().num_rows() as u64;
-                let mut records = guarded(path, || reader.get_row_iter(None))?;
+                let chunks = reader.metadata().row_groups().iter().flat_map(|group| group.columns());
+                let values = chunks.fold(0i64, |sum, chunk| sum.saturating_add(chunk.num_values()));
+                let batch = (BATCH_VALUES.saturating_mul(total_rows as i64) / values.max(1)).clamp(1, 1024);
+                let mut records =
+                    guarded(path, || reader.get_row_iter(None))?.with_batch_size(batch as usize);
                 while let Some(record) = guarded(path, || records.next().transpose())? {
                     let cells: Vec<_> =
                         record.get_column_iter().map(|(_, field)| Cell::of_field(field)).collect();
@@ -187,6 +223,35 @@ impl Rows {
         }
         Ok(())
     }
+}
+
+/// The most that reading holds: each column's dictionary and a page, and a page more while that is unpacked.
+/// Only the pages themselves tell their sizes, so this reads the file through.
+fn reading_bytes(reader: &SerializedFileReader<File>) -> parquet::errors::Result<u64> {
+    let (mut most, mut previous) = (0, 0);
+    for group in 0..reader.num_row_groups() {
+        let (group, mut held, mut largest) = (reader.get_row_group(group)?, 0, 0);
+        for (column, chunk) in group.metadata().columns().iter().enumerate() {
+            let is_text = matches!(chunk.column_type(), Type::BYTE_ARRAY | Type::FIXED_LEN_BYTE_ARRAY);
+            let mut data = 0;
+            for page in group.get_column_page_reader(column)? {
+                let page = page?;
+                match page {
+                    Page::DictionaryPage { ref buf, num_values, .. } => {
+                        held +=
+                            buf.len() + usize::from(is_text) * num_values as usize * size_of::<ByteArray>();
+                    }
+                    _ => data = data.max(page.buffer().len()),
+                }
+                largest = largest.max(page.buffer().len());
+            }
+            let is_zstd = matches!(chunk.compression(), Compression::ZSTD(_));
+            held += data + COLUMN_READER_BYTES + usize::from(is_zstd) * largest.min(ZSTD_BYTES);
+        }
+        // A group of rows is let go only once the next has been opened.
+        most = most.max(std::mem::replace(&mut previous, held) + held + 2 * largest);
+    }
+    Ok((most + reader.metadata().memory_size()) as u64)
 }
 
 /// Runs a decoder. Its errors are the file's fault, and so are its panics: Parquet's has some for bad data.

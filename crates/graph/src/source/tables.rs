@@ -14,6 +14,7 @@ use super::features::{Features, side_by_side};
 use super::names::{Coding, Names};
 use super::rows::{Cell, Rows, Width};
 use super::{Array, ArrayWriter, PairList, Source, no_labels, warn_of_unused};
+use crate::meta::MAX_VERTICES;
 use crate::names::{
     CLASSES_FILE, COLUMNS_FILE, Columns, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, NODE_TYPES_FILE,
     PAIR_TYPES_FILE,
@@ -165,6 +166,7 @@ impl Tables {
             feature_names.extend(
                 features.iter().map(|&at| format!("{}\n", qualified(name.as_deref(), &rows.columns[at]))),
             );
+            rows.check_room(workspace, rows.count().unwrap_or(0).min(MAX_VERTICES) + u64::from(ids.count()))?;
             let mut x = Features::new(workspace, &rows, features, kind.is_some())?;
             // A table with no rows keeps its number too.
             name.as_deref().map(|name| kind_names.code(Cell::Text(name))).transpose()?;
@@ -252,6 +254,7 @@ impl Tables {
                 &[weight.as_slice(), &features].concat(),
                 "the weight column or the type column, or as an edge feature,",
             );
+            rows.check_room(workspace, ids.count().into())?;
             let mut attr = Features::new(workspace, &rows, features, false)?;
             links.number_own_type(&mut type_names)?;
             rows.for_each(workspace, |cells| {
@@ -299,6 +302,7 @@ impl Tables {
         for (rows, links) in tables {
             let split = rows.column(&self.split_column, "--split-column")?;
             links.warn_of_others(&rows, &[split], "the type column");
+            rows.check_room(workspace, ids.count().into())?;
             links.number_own_type(&mut type_names)?;
             rows.for_each(workspace, |cells| {
                 let Some(split) = parse_split(cells[split])? else {

@@ -86,7 +86,29 @@ impl State {
         optimizer: &OptimizerSpec,
         staleness: u64,
     ) -> Self {
-        let zeros = |count: usize| (0..count).map(|_| Weights::zeros(model, layers.clone(), &held));
+        Self::made_of(Weights::zeros, model, layers, held, optimizer, staleness)
+    }
+
+    /// The same for those rows alone.
+    pub fn empty_rows(
+        model: &Model,
+        layers: Range<usize>,
+        held: HeldRows,
+        optimizer: &OptimizerSpec,
+        staleness: u64,
+    ) -> Self {
+        Self::made_of(Weights::zero_rows, model, layers, held, optimizer, staleness)
+    }
+
+    fn made_of(
+        zeros: fn(&Model, Range<usize>, &HeldRows) -> Weights,
+        model: &Model,
+        layers: Range<usize>,
+        held: HeldRows,
+        optimizer: &OptimizerSpec,
+        staleness: u64,
+    ) -> Self {
+        let zeros = |count: usize| (0..count).map(|_| zeros(model, layers.clone(), &held));
         let mut state = Self {
             version: 0,
             versions: zeros(staleness as usize + 1).collect(),

@@ -1,8 +1,8 @@
 //! Tables: parameters with a row for each vertex, which [`Op::Embedding`] reads.
 //!
 //! All other parameters are replicated within their stage. A table is split with the graph: a vertex's row, its moments
-//! and its gradient are only where its tile is. That gradient is no sum over vertices, so it is plain float32 and
-//! never crosses the cut. Whoever holds some rows keeps them in the order of their vertices' original ids.
+//! and its gradient are only where its tile is, or a mirror of it. That gradient is no sum over vertices, so it is plain
+//! float32 and never crosses the cut. Whoever holds some rows keeps them in the order of their vertices' original ids.
 
 use std::ops::Range;
 
@@ -102,6 +102,13 @@ impl HeldRows {
                 checksum::words(row)
             });
         rows.fold(0, u32::wrapping_add)
+    }
+
+    /// The checksum of the rows of `vertices`.
+    pub fn checksum<'v>(&self, table: &[f32], vertices: impl Iterator<Item = &'v Vertex>) -> u32 {
+        vertices
+            .map(|vertex| checksum::words(&table[self.span(vertex, table.len())]))
+            .fold(0, u32::wrapping_add)
     }
 
     /// Adds `dy` to the rows of `vertices` in a table's gradient, and returns what that added to its checksum.

@@ -20,10 +20,16 @@ pub struct Weights(Vec<Vec<f32>>);
 impl Weights {
     /// Zeros for the parameters of `layers`, with the `held` rows of their tables.
     pub fn zeros(model: &Model, layers: Range<usize>, held: &HeldRows) -> Self {
-        let mut tensors = vec![Vec::new(); model.parameters.len()];
-        for (param, parameter) in model.replicated_of(layers.clone()) {
-            tensors[param.0] = vec![0.0; parameter.entries()];
+        let mut all = Self::zero_rows(model, layers.clone(), held);
+        for (param, parameter) in model.replicated_of(layers) {
+            all.0[param.0] = vec![0.0; parameter.entries()];
         }
+        all
+    }
+
+    /// The same for the tables alone.
+    pub fn zero_rows(model: &Model, layers: Range<usize>, held: &HeldRows) -> Self {
+        let mut tensors = vec![Vec::new(); model.parameters.len()];
         for table in model.tables_of(layers) {
             tensors[table.0] = vec![0.0; held.ids().len() * model.table_width(table)];
         }

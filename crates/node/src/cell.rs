@@ -28,6 +28,7 @@ use crate::seals::{Guarded, ensure_intact};
 use crate::sorting::Sorter;
 use crate::spill::Spill;
 use crate::sums::Sums;
+use crate::tables::MirrorRows;
 use crate::workers::Workers;
 
 /// The part of a cell that training only reads.
@@ -53,7 +54,8 @@ pub(crate) struct Memory {
     pub sums: Sums,
     /// Batches take these in turn.
     pub gradients: Vec<Weights>,
-    /// The checksum of the tables' gradients, which a backward pass adds to directly.
+    pub mirror_rows: MirrorRows,
+    /// The checksum of the tables' gradients, on both sides, which a backward pass adds to directly.
     pub table_checksum: u32,
     /// The means of the routine that ran last, and of its batch's forward pass.
     pub means: Guarded<Means>,
@@ -89,8 +91,21 @@ impl Cell {
         let layout = demand.layout();
 
         let has_tables = !model.tables_of(layers.clone()).is_empty();
-        let held = HeldRows::of(if has_tables { part.owned_vertices() } else { &[] });
+        let [held, mirrored] =
+            part.vertices_by_side().map(|side| HeldRows::of(if has_tables { side } else { &[] }));
         let memory = Memory {
+            mirror_rows: MirrorRows {
+                gradients: (0..layout.gradients)
+                    .map(|_| Weights::zero_rows(model, layers.clone(), &mirrored))
+                    .collect(),
+                state: State::empty_rows(
+                    model,
+                    layers.clone(),
+                    mirrored,
+                    &setup.optimizer,
+                    training.staleness,
+                ),
+            },
             gradients: (0..layout.gradients).map(|_| Weights::zeros(model, layers.clone(), &held)).collect(),
             table_checksum: 0,
             state: State::empty(model, layers.clone(), held, &setup.optimizer, training.staleness),
@@ -155,6 +170,7 @@ impl Cell {
     /// get the blame, and the bad machine none.
     pub fn verify_after_failure(&self, memory: &Memory) -> Result<()> {
         memory.state.verify(&self.setup.model)?;
+        memory.mirror_rows.state.verify(&self.setup.model)?;
         memory.packed.verify()?;
         self.verify_constants(memory)?;
         self.pool.unchecked().try_for_each(|matrix| matrix.verify(0..matrix.used_words()))

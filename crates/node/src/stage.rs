@@ -53,6 +53,9 @@ pub(crate) fn work(
 ) -> Result<()> {
     let version = start.epoch * cell.setup.training.batches_per_epoch;
     shard::load(&start.shards, &cell.setup.model, version, &mut memory.state)?;
+    let mirrors = &mut memory.mirror_rows.state;
+    let shards = if mirrors.held().ids().is_empty() { &[][..] } else { &start.shards };
+    shard::load(shards, &cell.setup.model, version, mirrors)?;
     memory.sums.clear_gradients();
     cell.workers.each().for_each(|mut worker| worker.workspace.has_sums = false);
     generation.reporter.send(&Report::Running { generation: generation.number });
@@ -276,9 +279,11 @@ impl<'a> Trainer<'a> {
         let model = &self.cell.setup.model;
         let run = self.batch_run(&self.cell.program.backward, "backward", batch)?;
         let (stash, means) = self.stashes.pop_front().context("a backward pass has no stash")?;
-        let Memory { state, gradients, table_checksum, .. } = &mut *self.memory;
+        let Memory { state, gradients, mirror_rows, table_checksum, .. } = &mut *self.memory;
         let lane = batch as usize % gradients.len();
-        state.tables().iter().for_each(|&table| gradients[lane][table].fill(0.0));
+        for gradient in [&mut gradients[lane], &mut mirror_rows.gradients[lane]] {
+            state.tables().iter().for_each(|&table| gradient[table].fill(0.0));
+        }
         (*table_checksum, self.memory.means) = (0, means);
         let mut squares = vec![0.0; if self.clips() { model.layers() } else { 0 }];
         let [outbound, _] = self.perform(run, Flow::Backward, &mut squares, stash)?;
@@ -311,14 +316,16 @@ impl<'a> Trainer<'a> {
     /// Adds up the replicas' sums, and returns which of the memory's gradients holds the result.
     fn finish_gradient(&mut self, batch: u64) -> Result<usize> {
         let _timer = self.timeline.time("reduce", batch);
-        let (setup, Memory { sums, gradients, table_checksum, means, .. }) =
+        let (setup, Memory { sums, gradients, mirror_rows, table_checksum, means, .. }) =
             (&self.cell.setup, &mut *self.memory);
         let lane = (batch % gradients.len() as u64) as usize;
         let summed = sums.finish_gradient(self.replicas, &mut gradients[lane])?;
         let tracked = means::track(&mut gradients[lane], &setup.model, means.read()?);
         self.gradient_checksums.push_back(summed.wrapping_add(tracked).wrapping_add(*table_checksum));
         self.timeline.add_wait("link", self.cell.workers.take_link_wait(), batch);
-        gradients[lane].check_finite(&setup.model, "gradient", self.cell.optimizer.epoch_of(batch))?;
+        for gradient in [&gradients[lane], &mirror_rows.gradients[lane]] {
+            gradient.check_finite(&setup.model, "gradient", self.cell.optimizer.epoch_of(batch))?;
+        }
         Ok(lane)
     }
 
@@ -336,13 +343,17 @@ impl<'a> Trainer<'a> {
             }
         };
         let _timer = self.timeline.time("step", batch);
-        let Memory { state, gradients, .. } = &mut *self.memory;
-        let stepped = state.step(&setup.model, optimizer, batch, &gradients[lane], clip);
-        ensure_intact(self.gradient_checksums.pop_front() == Some(gradients[lane].checksum()), "a gradient")?;
+        let Memory { state, gradients, mirror_rows, .. } = &mut *self.memory;
+        let [ours, theirs] = [&gradients[lane], &mirror_rows.gradients[lane]];
+        let stepped = (state.step(&setup.model, optimizer, batch, ours, clip))
+            .and_then(|()| mirror_rows.state.step(&setup.model, optimizer, batch, theirs, clip));
+        let found = ours.checksum().wrapping_add(theirs.checksum());
+        ensure_intact(self.gradient_checksums.pop_front() == Some(found), "a gradient")?;
         stepped?;
 
         let (epoch, digest) = (optimizer.epoch_of(batch), state.digests().replicated);
         if optimizer.epoch_of(batch + 1) > epoch && setup.training.cadence().saves(epoch) {
+            self.cell.peers(self.replicas).compare_mirrors(state, &mirror_rows.state)?;
             let name = format!("shard-{}-{epoch}-{}", self.replicas.generation.number, setup.node);
             let is_writer = setup.plan.shard_writer(*stage) == setup.node;
             let write = |path: PathBuf| {
@@ -365,6 +376,7 @@ impl<'a> Trainer<'a> {
         let run = Run { routine, name: "evaluate", version, batch: None, epoch, prediction };
         let [outbound, _] = self.perform(run, Flow::Forward, &mut [], Vec::new())?;
         self.memory.state.verify(&setup.model)?;
+        self.memory.mirror_rows.state.verify(&setup.model)?;
         self.send(Flow::Forward, version, Vec::new(), outbound)?;
         if !self.is_last() || prediction.is_some() {
             return Ok(None);

@@ -215,22 +215,25 @@ impl<'a> Steps<'a> {
 
     /// Reads a table, or adds to its gradient.
     fn use_table(&self, step: &Step, slots: &mut Slots, memory: &mut Memory) -> Result<()> {
-        let (Memory { state, gradients, table_checksum, .. }, peers) =
+        let (Memory { state, gradients, mirror_rows, table_checksum, .. }, peers) =
             (memory, self.cell.peers(self.replicas));
+        let [owned, mirrors] = [&*state, &mirror_rows.state];
         let slot = step.read().chain(step.written()).next().expect("it has an input or a result");
         let matrix = slots[slot].as_mut().expect("it was acquired");
         match (step.nodes().next().map(|node| &node.op), self.run.batch) {
             (Some(&Op::Embedding(table)), _) => {
-                peers.look_up(matrix, state.held(), &self.run.weights(state)?[table])?
+                let [ours, theirs] = [self.run.weights(owned)?, self.run.weights(mirrors)?];
+                peers.look_up(matrix, [(owned.held(), &ours[table]), (mirrors.held(), &theirs[table])])?
             }
             (Some(&Op::EmbeddingGradient(table)), Some(batch)) => {
                 let lane = batch as usize % gradients.len();
-                let added = state.held().add_gradient(
-                    &mut gradients[lane][table],
-                    &matrix.rows,
-                    peers.part.owned_vertices(),
-                );
-                *table_checksum = table_checksum.wrapping_add(added);
+                let parts = [(owned, &mut gradients[lane]), (mirrors, &mut mirror_rows.gradients[lane])];
+                for ((dy, vertices), (state, gradient)) in
+                    matrix.sides().iter().zip(peers.part.vertices_by_side()).zip(parts)
+                {
+                    let added = state.held().add_gradient(&mut gradient[table], dy.rows, vertices);
+                    *table_checksum = table_checksum.wrapping_add(added);
+                }
             }
             (other, _) => unreachable!("{other:?} uses no table"),
         }

@@ -388,12 +388,15 @@ impl Demand<'_> {
         State::sets(self.optimizer, self.training.staleness) + layout.gradients as u64
     }
 
-    /// The partition's rows of the stage's tables, and their ids.
+    /// The partition's rows of the stage's tables and its mirrors', with their ids.
     fn table_bytes(&self, layout: &Layout) -> u64 {
-        let (rows, tables) =
-            (self.counts.tiles * self.meta.tile_rows as u64, self.model.tables_of(self.layers.clone()));
-        let each = tables.iter().map(|&table| heap_bytes(4 * rows * self.model.table_width(table) as u64));
-        self.copies(layout) * each.sum::<u64>() + u64::from(!tables.is_empty()) * heap_bytes(4 * rows)
+        let tables = self.model.tables_of(self.layers.clone());
+        let side = |rows: u64| {
+            let each =
+                tables.iter().map(|&table| heap_bytes(4 * rows * self.model.table_width(table) as u64));
+            self.copies(layout) * each.sum::<u64>() + u64::from(!tables.is_empty()) * heap_bytes(4 * rows)
+        };
+        side(self.counts.tiles * self.meta.tile_rows as u64) + side(self.counts.mirrors)
     }
 
     /// The curves whose scores this stage sorts.

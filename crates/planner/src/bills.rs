@@ -75,6 +75,9 @@ pub(crate) fn edge(node: &OpNode, told: usize) -> Bill {
         true => (Unit::ColumnFactor, factors as f64),
         false => (Unit::EdgeFactor, (factors as f64).powf(MANY_FACTORS)),
     };
+    // Only a plain sum that fills whole registers is not made twice.
+    let is_plain = factors == 0 && column != Unit::ComparedEdgeColumn && !edges.column_scales;
+    let turns = if is_plain && node.width.is_multiple_of(16) { 1.0 } else { 2.0 };
     // A message is made once for its grids, and again to be summed.
     formula(node) * 2.0
         + Bill::of([
@@ -83,5 +86,5 @@ pub(crate) fn edge(node: &OpNode, told: usize) -> Bill {
             factor,
             (column, width),
             (Unit::ScaledEdgeColumn, if edges.column_scales { width } else { 0.0 }),
-        ])
+        ]) * turns
 }

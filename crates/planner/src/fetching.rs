@@ -44,9 +44,8 @@ impl Fetches {
         self.sweeps += times;
     }
 
-    /// Adds the reading of a table, whose rows only mirrors are sent.
-    pub fn add_look_up(&mut self, node: &OpNode, times: f64) {
-        self.finished_words += times * node.width as f64;
+    /// Adds the reading of a table. That sends nothing, but mirrors' rows are compared, at most as often.
+    pub fn add_look_up(&mut self, times: f64) {
         self.look_ups += times;
     }
 

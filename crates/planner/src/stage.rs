@@ -70,7 +70,7 @@ pub(crate) struct Work {
     /// The optimizer's matrix products, which every replica takes on one thread.
     pub step_flops: f64,
     pub fetches: Fetches,
-    /// The columns of the stage's tables. A node steps its own vertices' rows.
+    /// The columns of the stage's tables. A node steps its own vertices' rows, and its mirrors'.
     pub table_words: f64,
     /// The held-out scores that are sorted, and how often.
     pub curves: Curves,
@@ -93,8 +93,8 @@ impl Work {
             if let Some((node, words)) = step.nodes().next().zip(routine.fetched_words(step)) {
                 self.fetches.add_messages(node, words, times);
             }
-            for node in step.nodes().filter(|node| matches!(node.op, Op::Embedding(_))) {
-                self.fetches.add_look_up(node, times);
+            for _ in step.nodes().filter(|node| matches!(node.op, Op::Embedding(_))) {
+                self.fetches.add_look_up(times);
             }
         }
         let (delta_width, mut follows) = (routine.delta_width(), false);

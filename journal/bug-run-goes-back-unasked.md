@@ -26,9 +26,10 @@ the last start, and that could fill the plan, still need `--gone`.
 waited for, unless `train` is there: its log has every announced epoch, and with it the earlier rule holds. Whom to wait for was known only as of
 the last start of the nodes, so a spare that had joined or come back since was left out, though it held copies. The coordinator now keeps that in etcd, as
 spares come and go. `most_disks_being_old_takes_no_run_below_a_saved_epoch` failed before (seen), and
-`any_machine_that_was_there_when_the_old_disks_were_written_is_waited_for` has the other cases.
+`any_machine_that_was_there_when_the_old_disks_were_written_is_waited_for` has the other cases. A single witness was believed too, though it
+may have been cut off long ago. Now it takes all machines with slots, or more than have restarted. `a_machine_that_was_cut_off_does_not_vouch_for_old_disks` failed before (seen).
 
-That costs availability. A blackout that takes both `train` and a machine for good now stalls the run, and says so, until either is back.
+That costs availability. A loss of power to most machines that takes both `train` and a machine for good now stalls the run, and says so, until either is back.
 No flag is needed. Each spare that comes or goes costs one write to etcd.
 
 **What remains, and why it must.** Suppose that every machine which the run had at the time of a backup is back with that backup, and that the

@@ -308,7 +308,7 @@ impl World {
                             Some(self.monitor.told().epoch).filter(|&epoch| epoch > 0),
                             self.submitter.knows_latest,
                         );
-                        up.agent.on_log();
+                        up.agent.on_log(up.clock.read(now));
                     }
                     up.agent.obey(up.clock.read(now), directive);
                 }

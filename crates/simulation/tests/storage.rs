@@ -349,6 +349,24 @@ fn disks_from_before_a_holder_came_take_no_run_below_a_saved_epoch() {
     with_most_disks_old(false).and_then(|mut world| world.run(seconds(30.0))).unwrap();
 }
 
+/// `m2` keeps its power, and knows the latest epoch only as of when it was cut off. `m3` then takes its slot.
+#[test]
+fn a_machine_that_was_cut_off_does_not_vouch_for_old_disks() -> Outcome {
+    let mut world = training(Setup { machines: 3, spares: 1, machines_per_kernel: 3, ..Setup::default() })?;
+    world.back_up(&[0, 1]);
+    world.strike(Unplug(2));
+    world.run_to_epoch(60)?;
+    world.kill_train();
+    let faults = [PowerLoss(3), OldDisk(0), OldDisk(1), OldEtcd];
+    faults.into_iter().for_each(|fault| world.strike(fault));
+    world.heal(Unplug(2));
+    faults[1..].iter().for_each(|&fault| world.heal(fault));
+    let starts = world.starts();
+    world.run(seconds(90.0))?;
+    assert_eq!(world.starts(), starts);
+    Ok(())
+}
+
 #[test]
 fn nodes_that_are_behind_what_was_saved_elsewhere_start_again_from_there() -> Outcome {
     let mut world = with_most_disks_old(false)?;

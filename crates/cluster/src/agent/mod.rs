@@ -93,7 +93,7 @@ impl Loop {
                         self.agent.on_issuer(now);
                         self.agent.on_reported(follow.reported, follow.knows_latest);
                         if follow.has_log {
-                            self.agent.on_log();
+                            self.agent.on_log(now);
                         }
                         self.agent.on_checked(follow.checked);
                         self.reported = self.reported.max(follow.reported);

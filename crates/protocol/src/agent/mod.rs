@@ -77,7 +77,8 @@ pub struct Agent {
     highest_generation: GenerationId,
     saved: Option<Epoch>,
     knows_latest: bool,
-    knows_log: bool,
+    /// When a submitter that keeps the run's log last wrote.
+    log_heard: Option<Time>,
     checked: Epoch,
     location: Option<Location>,
     room: Option<stratum_base::Room>,
@@ -118,7 +119,7 @@ impl Agent {
             highest_generation: 0,
             saved: None,
             knows_latest: false,
-            knows_log: false,
+            log_heard: None,
             checked: 0,
             location: None,
             room: None,
@@ -188,8 +189,8 @@ impl Agent {
     }
 
     /// What was reported is all that the run's log has.
-    pub fn on_log(&mut self) {
-        self.knows_log = true;
+    pub fn on_log(&mut self, now: Time) {
+        self.log_heard = Some(now);
     }
 
     /// The submitter has made the checks up to `epoch`, so what was kept for them may go.
@@ -486,7 +487,7 @@ impl Agent {
             stored: self.storage.stored(now),
             saved: self.saved,
             knows_latest: self.knows_latest,
-            knows_log: self.knows_log,
+            knows_log: self.log_heard.is_some_and(|heard| now < heard + SILENCE),
             given: 0,
             checked: self.checked,
             location: self.location,

@@ -40,7 +40,18 @@ impl Coordinator {
         }
     }
 
-    /// No process has lived through the last save, and any disk may be old, etcd's too. Old disks agree with each other
+    /// Whether enough agents have lived through the last save. One that was cut off before it would say so too, so it
+    /// takes all that have slots, or more than have started from their disks.
+    pub(super) fn has_witnesses(&self) -> bool {
+        let is_witness = |machine| self.detector.get(machine).is_some_and(|it| it.knows_latest);
+        let witnesses = self.detector.present().filter(|(_, it)| it.knows_latest).count();
+        let restarted = self.detector.present().filter(|(_, it)| !it.knows_latest && it.stored.known > 0);
+        let unheard = if self.now < self.born + SILENCE { self.absent().count() } else { 0 };
+        witnesses > restarted.count() + unheard
+            || (witnesses > 0 && self.run.placement.iter().all(is_witness))
+    }
+
+    /// Too few processes have lived through the last save, and any disk may be old, etcd's too. Old disks agree with each other
     /// however many they are, so every machine is waited for. Only the run's log shows that none which is missing has
     /// an announced epoch. With that, and after as long as before a replacement, half are enough if the rest could not
     /// have saved by themselves. One with an empty disk has no vote.

@@ -182,7 +182,6 @@ impl Coordinator {
         let given_up = heartbeat.stored.error.as_ref().and(self.run.saved);
         self.checked = self.checked.max(heartbeat.checked).max(given_up.unwrap_or(0));
         let earlier = heartbeat.run.as_ref().filter(|run| run.coordinator != self.run.coordinator);
-        self.run.knows_latest |= heartbeat.knows_latest;
         self.run.rollback = self.run.rollback.take().or_else(|| earlier?.rollback.clone());
         self.run.term = self.run.term.max(earlier.map_or(0, |run| run.term + 1));
         self.detector.hear(now, machine, heartbeat);
@@ -240,6 +239,7 @@ impl Coordinator {
     pub fn decide(&mut self, now: Time) -> Option<(FencingToken, Request)> {
         self.now = now;
         self.detector.observe(now, &self.run.placement);
+        self.run.knows_latest = self.run.knows_latest || self.has_witnesses();
         let request = match self.stored.clone() {
             None => Some(Request::Load),
             Some(stored) => {

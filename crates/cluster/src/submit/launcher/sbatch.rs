@@ -9,13 +9,14 @@ use std::io::{self, BufRead, BufReader};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::Command;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
-use stratum_base::timeouts::{POLL, SCHEDULER_POLL};
+use stratum_base::timeouts::{HEARTBEAT, POLL, SCHEDULER_POLL, SILENCE};
 use stratum_base::{BadInput, Corrupt, Diverged, Refused, bad_input};
 use stratum_job::{ClusterSpec, Job, Launcher};
 use stratum_protocol::{Epoch, REDO};
@@ -23,11 +24,13 @@ use stratum_wire::Credentials;
 
 use super::machines_with_spares;
 use super::slurm::{ask, is_in_allocation};
+use crate::archive::Place;
 use crate::assignment::Subject;
 use crate::disk;
 use crate::events::LogState;
 use crate::process::executable;
 use crate::run_folder::{CREDENTIALS, EVENTS, RunFolder, SLURM};
+use crate::status;
 use crate::submit::{Recovery, User};
 
 const TRAIN: &str = "train";
@@ -226,7 +229,45 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
         std::thread::sleep(SCHEDULER_POLL);
         ensure!(!user.has_interrupted(), "interrupted");
     };
-    follow(&id, &folder.path(format!("slurm-{id}.log")), user)
+    let (log, is_running) = (folder.path(format!("slurm-{id}.log")), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        let (_following, ended) = mpsc::channel::<()>();
+        let (id, is_running) = (&id, &is_running);
+        if verb == TRAIN {
+            scope.spawn(move || tell_untold_stalls(id, folder, is_running, &ended, user));
+        }
+        follow(id, &log, is_running, user)
+    })
+}
+
+/// The job's own command tells of stalls, unless its host is the one that is lost. Slurm takes minutes to notice that.
+fn tell_untold_stalls(
+    id: &str,
+    folder: &RunFolder,
+    is_running: &AtomicBool,
+    ended: &Receiver<()>,
+    user: &User,
+) {
+    let (place, events) = (Place { run: folder.0.clone(), join: None }, folder.path(EVENTS));
+    let logged_bytes = || fs::metadata(&events).map_or(0, |log| log.len());
+    let (mut bytes, mut due, mut is_told) = (logged_bytes(), Instant::now() + SILENCE, false);
+    while ended.recv_timeout(HEARTBEAT) == Err(RecvTimeoutError::Timeout) {
+        if logged_bytes() != bytes || !is_running.load(Ordering::Relaxed) {
+            (bytes, due, is_told) = (logged_bytes(), Instant::now() + SILENCE, false);
+        } else if !is_told && Instant::now() >= due {
+            due = Instant::now() + SCHEDULER_POLL;
+            is_told = LogState::read(&events).is_ok_and(|log| log.told.stalled);
+            let status = (!is_told).then(|| status::status(&place).ok()).flatten();
+            let reason = status.filter(|it| it.state == status::State::Stalled).and_then(|it| it.reason);
+            if let Some(reason) = reason.filter(|_| logged_bytes() == bytes) {
+                user.note(format!(
+                    "stalled: {reason}. The command in Slurm job {id} is silent too. If its host is lost, Slurm queues \
+                     the job again once it notices, and `scontrol requeue {id}` does so now"
+                ));
+                is_told = true;
+            }
+        }
+    }
 }
 
 /// The id of this user's job of that name, if one is waiting or running.
@@ -236,7 +277,7 @@ fn queued_as(name: &str) -> Result<Option<String>> {
 }
 
 /// Ctrl-C cancels the job and waits for it to go. Any other signal leaves it running.
-fn follow(id: &str, log: &Path, user: &User) -> Result<()> {
+fn follow(id: &str, log: &Path, is_running: &AtomicBool, user: &User) -> Result<()> {
     let (mut relay, mut last_state, mut due, mut cancelled) =
         (Relay::default(), String::new(), Instant::now(), false);
     while !user.leave.load(Ordering::Relaxed) {
@@ -248,6 +289,9 @@ fn follow(id: &str, log: &Path, user: &User) -> Result<()> {
             (state, due) = (state_of(id)?, Instant::now() + SCHEDULER_POLL);
         }
         relay.pass_on(log, user)?;
+        if let State::Queued(state) = &state {
+            is_running.store(state.starts_with("running"), Ordering::Relaxed);
+        }
         match state {
             State::Ended(0) => return Ok(()),
             State::Ended(code) => return Err(relay.failure(id, code)),

@@ -18,7 +18,8 @@ EACH_ON_ITS_GRAPHS = [(name, graph) for name, case in CASES.items() for graph in
 pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
 
 
-@pytest.mark.parametrize(("name", "graph"), EACH_ON_ITS_GRAPHS)
+# On that graph a ReLU of GIN's sits on its kink, so torch's float32 is no measure of its gradient.
+@pytest.mark.parametrize(("name", "graph"), [*EACH_ON_ITS_GRAPHS, ("gin", "messy")])
 def test_five_epochs_of_sgd_match_pyg_in_float64(twins, name, graph):
     case = CASES[name]
     optimizer = stratum.SGD(lr=case.lr, weight_decay=0.01 * (name in ARRANGEMENTS))

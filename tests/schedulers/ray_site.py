@@ -20,9 +20,10 @@ WORKERS = ["10.0.0.2", "10.0.0.3"]
 class RaySite:
     """A head that takes no work, and the workers that are added to it."""
 
-    def __init__(self, lab: Lab, folder: Path):
+    def __init__(self, lab: Lab, folder: Path, *head_options: str):
         self.lab, self.folder, self.scratch = lab, folder, lab.folder / "scratch"
-        lab.environment |= PACKAGE_PATH | {
+        lab.environment |= {
+            "PYTHONPATH": f"{PACKAGE_PATH['PYTHONPATH']}:{Path(__file__).parents[1]}",
             "RAY_ADDRESS": ADDRESS,
             "RAY_health_check_initial_delay_ms": "0",
             "RAY_health_check_period_ms": "500",
@@ -30,13 +31,13 @@ class RaySite:
             "RAY_USAGE_STATS_ENABLED": "0",
             "RAY_AUTH_TOKEN": secrets.token_hex(),
         }
-        self.start_head()
+        self.start_head(*head_options)
 
-    def start_head(self) -> None:
+    def start_head(self, *more: str) -> None:
         """It knows nothing of an earlier one."""
         (self.folder / "ray_current_cluster").unlink(missing_ok=True)
         options = "--num-cpus=0", "--include-dashboard=false", f"--temp-dir={self.folder}"
-        self._start(HEAD, "--head", *options)
+        self._start(HEAD, "--head", *options, *more)
 
     def add_worker(self, ip: str) -> None:
         self._start(ip, f"--address={ADDRESS}", "--num-cpus=1", "--memory=4000000000")

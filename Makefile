@@ -24,6 +24,7 @@ audit: $(VENV)/test.installed $(BIN)/stratum
 	rm -rf build/audit
 	STRATUM_BIN=$(BIN)/stratum PYTHONPATH=tests $(BIN)/python -m audit run build/audit \
 		--seed $(or $(SEED),1) --scenario $(or $(SCENARIO),grid) --minutes $(or $(MINUTES),10) \
+		$(if $(LAUNCHER),--launcher $(LAUNCHER)) \
 		$(if $(findstring soak,$(SCENARIO)),,--clients)
 
 # Runs on any Linux with glibc 2.17 or later. The trial installs it and trains with nothing on PATH.

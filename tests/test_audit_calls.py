@@ -10,7 +10,7 @@ import pytest
 from audit.checker import breaches
 from audit.faults import splits
 from audit.record import Record
-from test_audit import FREEZE, RESUME, STALL, breaches_of, committed, saved
+from test_audit import FREEZE, RESUME, STALL, breaches_of, committed, resumed, saved
 
 SETUP = {"time": 0, "note": "setup", "machines": 2}
 
@@ -30,6 +30,7 @@ def status(time: float, epoch: int, state: str = "stalled", **reply) -> dict:
 
 def broken_by(folder: Path, calls: list[dict], notes: list[dict] = FREEZE) -> set[str]:
     (folder / "calls.jsonl").write_text("".join(f"{json.dumps(line)}\n" for line in calls))
+    notes = [{"time": -30, "note": "train", "running": True}, *notes]
     notes = sorted([SETUP, *notes, *committed(2, 21.2, "m0", "m1")], key=lambda it: it["time"])
     return set(breaches_of(folder, [STALL, RESUME, saved(2, 22)], notes))
 
@@ -38,6 +39,18 @@ def broken_by(folder: Path, calls: list[dict], notes: list[dict] = FREEZE) -> se
 ANSWERS = {
     "as promised": ([export(5, 1), status(15, 1), export(23, 2)], None),
     "a refusal": ([call(5, code=1, stderr="error: m1 cannot be reached")], None),
+    "a healthy machine called silent": (
+        [call(5, code=1, stderr="error: m1 and m2 cannot be reached")],
+        "only struck machines are silent",
+    ),
+    "a healthy agent that does not answer": (
+        [call(5, code=1, join="m2", stderr="error: nobody with this run's credentials answers")],
+        "only struck machines are silent",
+    ),
+    "a freeze called a cut": (
+        [status(5, 1, reason="the network is cut between m0 and m1")],
+        "status tells the true reason",
+    ),
     "an old epoch": ([export(23, 1)], "never older than an announced epoch"),
     "one epoch back": ([export(21.3, 2), export(21.6, 1)], "never older than an earlier answer"),
     "one back, in doubt": (
@@ -69,6 +82,20 @@ def test_the_checker_tells_answers_apart(tmp_path, calls, promise):
     assert broken_by(tmp_path, calls) == ({promise} if promise else set())
 
 
+@pytest.mark.parametrize(("stall", "is_excused"), [("may", True), ("never", False)])
+def test_ordinary_slowness_excuses_no_refusal(tmp_path, stall, is_excused):
+    notes = [FREEZE[0] | {"stall": stall}, *FREEZE[1:]]
+    found = broken_by(tmp_path, [call(5, code=1, stderr="error: m1 cannot be reached")], notes)
+    assert ("a healthy run answers" not in found) == is_excused
+
+
+@pytest.mark.parametrize(("kind", "is_true"), [("corrupt_files", True), ("empty_disk", False)])
+def test_a_copy_that_is_only_missing_is_not_corrupt(tmp_path, kind, is_true):
+    calls = [call(5, "verify", code=1, stderr="error (corrupt): epoch 1 has one good copy")]
+    found = broken_by(tmp_path, calls, [FREEZE[0] | {"kind": kind}, *FREEZE[1:]])
+    assert ("only harmed data is called corrupt" not in found) == is_true
+
+
 @pytest.mark.parametrize(("typed_at", "is_true"), [(10, True), (35, False)])
 def test_a_run_that_goes_on_without_train_is_not_stopped(tmp_path, typed_at, is_true):
     trains = [{"time": 3, "running": False}, {"time": typed_at, "running": True}]
@@ -88,6 +115,49 @@ def test_a_run_that_goes_on_without_train_is_not_stopped(tmp_path, typed_at, is_
 def test_one_epoch_committed_into_a_freeze_is_found(tmp_path, at, broken):
     notes = [SETUP, *FREEZE, *committed(2, at, "m0", "m2")]
     assert set(breaches_of(tmp_path, [STALL, RESUME, saved(2, 22)], notes)) == broken
+
+
+@pytest.mark.parametrize(("written", "is_late"), [(2.4, False), (3.5, True)])
+def test_a_commit_is_timed_by_its_writing_and_from_when_the_fault_took_hold(
+    tmp_path, written, is_late
+):
+    notes = [SETUP, *FREEZE, {"time": 2.1, "note": "struck", "id": 1}]
+    notes += [note | {"written": written} for note in committed(2, 4.5, "m0", "m2")]
+    found = breaches_of(tmp_path, [STALL, RESUME, saved(2, 22)], notes)
+    assert ("nothing committed without a node" in found) == is_late
+
+
+@pytest.mark.parametrize(
+    ("host", "epochs", "announced_at", "is_sound"),
+    [
+        pytest.param("m1", [2], 22, True, id="left by the struck coordinator"),
+        pytest.param("m0", [2], 22, False, id="the coordinator was not struck"),
+        pytest.param("m1", [2, 3], 22, False, id="and one more"),
+        pytest.param("m1", [2], 7.9, False, id="and announced"),
+    ],
+)
+def test_a_new_coordinator_may_hand_on_a_record_but_not_save_it(
+    tmp_path, host, epochs, announced_at, is_sound
+):
+    start = {"event": "service_started", "role": "coordinator"}
+    history = [start | {"time": 1, "machine": host}, start | {"time": 7, "machine": "m2"}]
+    history += [STALL, RESUME, saved(2, announced_at)]
+    notes = [SETUP, *FREEZE, *(it for epoch in epochs for it in committed(epoch, 7.5, "m0", "m2"))]
+    found = breaches_of(tmp_path, sorted(history, key=lambda it: it["time"]), notes)
+    assert ("nothing committed without a node" not in found) == is_sound
+
+
+def test_a_record_that_was_handed_on_is_given_to_no_client(tmp_path):
+    notes = [*FREEZE, *committed(2, 7.5, "m0", "m2")]
+    assert "no epoch is given without a node" in broken_by(tmp_path, [export(9, 2)], notes)
+
+
+@pytest.mark.parametrize(("began_at", "is_a_pause"), [(-5, True), (1.4, False)])
+def test_a_pause_is_measured_by_the_pace_just_before_it(tmp_path, began_at, is_a_pause):
+    history = [saved(2, began_at, seconds=1), saved(3, 1.9, seconds=1), STALL, resumed(3, 21)]
+    history += [saved(4, 27, seconds=25), *(saved(n, 23 + n, seconds=1) for n in (5, 6))]
+    found = breaches_of(tmp_path, history, FREEZE)
+    assert ("a pause costs only its length" not in found) == is_a_pause
 
 
 def test_a_frozen_machine_is_not_a_cut_network(tmp_path):

@@ -11,6 +11,7 @@ from pathlib import Path
 from . import checker, flips, pauses
 from .clients import BedWithClients
 from .faults import KINDS
+from .launchers import BEDS
 from .machines import sh
 from .scenarios import SCENARIOS
 from .schedule import HARSH, PAUSING, USUAL, Audit, AuditWithClients
@@ -28,6 +29,7 @@ def parse() -> argparse.Namespace:
     run.add_argument("--rounds", type=int, help="stop after this many rounds of faults")
     run.add_argument("--faults", nargs="+", choices=KINDS, metavar="KIND")
     run.add_argument("--clients", action="store_true", help="ask throughout, and judge the answers")
+    run.add_argument("--launcher", choices=BEDS, help="in place of agents by hand; has --clients")
     run.add_argument("--harsh", action="store_true", help="more kinds, and most faults in pairs")
     run.add_argument("--pauses", action="store_true", help="only faults that must redo no work")
     run.add_argument("--hold", type=float, nargs=2, metavar="SECONDS", help="least and most")
@@ -83,14 +85,16 @@ def run_faults(options: argparse.Namespace) -> int:
     folder.mkdir(parents=True)
     environment = without_fsync(options.binary, folder) if options.sabotage == "skip-fsync" else {}
     place = (options.binary, folder, SCENARIOS[options.scenario], environment)
-    bed = BedWithClients(*place, options.seed) if options.clients else Testbed(*place)
+    has_clients = options.clients or options.launcher
+    with_clients = BEDS.get(options.launcher, BedWithClients)
+    bed = with_clients(*place, options.seed) if has_clients else Testbed(*place)
     cluster = {"copies": 1} if options.sabotage == "one-copy" else {}
     deck = [k for k in KINDS if not KINDS[k].aimed and (options.harsh or not KINDS[k].harsh)]
     kinds = options.faults or (list(pauses.PAUSES) if options.pauses else deck)
     temper = PAUSING if options.pauses else HARSH if options.harsh else USUAL
     if options.hold:
         temper = dataclasses.replace(temper, hold_seconds=[tuple(options.hold)])
-    schedule = AuditWithClients if options.clients else Audit
+    schedule = AuditWithClients if has_clients else Audit
     audit = schedule(bed, options.seed, kinds, temper, options.patience)
     audit.run(60 * options.minutes, options.rounds, **cluster)
     code = checker.report([folder])

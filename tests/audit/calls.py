@@ -15,8 +15,11 @@ from .record import Fault, Record, read_lines
 #: The default of `keep_epochs`.
 KEPT = 3
 SPOILING = ("corrupt_copies", "corrupt_files")
-#: What is in the name of a fault that damages or destroys something on a disk.
-HARMING = (*SPOILING, "empty_disk", "old_disk", "disk_loss", "late_holder", "lose_m", "predict_")
+#: A machine that is back may take this long to answer.
+SETTLING_SECONDS = 5
+#: Where a refusal names machines, and where one names the agent that it was told to ask.
+SILENT = re.compile(r"((?:m\d+(?:, | and )?)+) cannot be (?:reached|read)")
+NOBODY = "nobody with this run's credentials answers"
 
 #: The call that broke a promise, if one did, and how.
 Breaches = Iterator[tuple[dict | None, str]]
@@ -48,6 +51,16 @@ class Calls(Record):
 
     def during(self, call: dict) -> list[Fault]:
         return [f for f in self.faults if f.began <= call["returned"] and call["called"] <= f.over]
+
+    def troubles(self, call: dict) -> list[Fault]:
+        """The faults that may excuse a refusal. Ordinary slowness and strangers do not."""
+        return [
+            fault
+            for fault in self.faults
+            if fault.began <= call["returned"]
+            and call["called"] - SETTLING_SECONDS <= fault.over + 60 * (fault.kind in SPOILING)
+            and (fault.stall != "never" or "desk" in fault.machines)
+        ]
 
     def describe(self, call: dict) -> str:
         way = f" --join {call['join']}" if call["join"] else ""
@@ -110,6 +123,15 @@ def only_saved(record: Calls) -> Breaches:
             yield None, f"epoch {commit.epoch} was given, and committed again at {commit.time:.1f}"
 
 
+def none_saved_without_a_node(record: Calls) -> Breaches:
+    """A record that reaches the commit logs while a node is held away is not given as saved."""
+    written = ledgers._first_seen(record)
+    for _, since, until in ledgers.held_away(record):
+        for call in record.answers:
+            if since < written.get(call["epoch"], 0) < until and call["returned"] < until:
+                yield call, f"gave epoch {call['epoch']}, with no node replaced"
+
+
 def right_bits(record: Calls) -> Breaches:
     expected = {epoch: event["weights_sha256"] for epoch, event in record.reference.items()}
     for note in record.notes["initial"]:
@@ -157,25 +179,43 @@ def denies_nothing_saved(record: Calls) -> Breaches:
 def healthy_run_answers(record: Calls) -> Breaches:
     """While no fault is dealt and the run trains, `verify` and `export` find nothing wrong."""
     for call in record.calls:
-        since = call["called"] - 5
-        troubled = any(
-            f.began <= call["returned"] and since <= f.over + 60 * (f.kind in SPOILING)
-            for f in record.faults
-        )
-        if (
-            call["code"] == 1
-            and call["command"] != "predict"
-            and not troubled
-            and _trains(record, call)
-        ):
+        if _is_refused(record, call) and not record.troubles(call):
             yield call, f"{call['stderr'].strip()!r}"
 
 
+def refusals_are_grounded(record: Calls) -> Breaches:
+    """A caller that no fault has struck finds only struck machines silent, and gets an answer
+    from any other. A scheduler may end or move the agents of healthy machines too."""
+    for call in record.calls if record.setup.get("launcher", "manual") == "manual" else []:
+        troubles = record.troubles(call)
+        gone = [f for f in record.faults if "lose_m" in f.kind and f.began <= call["returned"]]
+        struck = {machine for fault in troubles + gone for machine in fault.machines}
+        if troubles and _is_refused(record, call) and call["at"] not in struck:
+            named = {*re.findall(r"m\d+", " ".join(SILENT.findall(call["stderr"])))}
+            named |= {call["join"] or "desk"} if NOBODY in call["stderr"] else set()
+            # The far side of a split is known by its sides, and not by its first victim.
+            if named - struck and not any("split" in fault.kind for fault in troubles):
+                yield call, f"found {sorted(named - struck)} silent: {call['stderr'].strip()!r}"
+
+
+def _is_refused(record: Calls, call: dict) -> bool:
+    return call["code"] == 1 and call["command"] != "predict" and _trains(record, call)
+
+
+def reasons_are_true(record: Calls) -> Breaches:
+    """`status` tells of a cut in the network only when a fault of that sort was dealt."""
+    for call in record.answers:
+        if "the network is cut" in (reason := call.get("reply", {}).get("reason") or ""):
+            dealt = [fault.kind for fault in record.during(call)]
+            if not any(sort in kind for kind in dealt for sort in stalls.GROUNDS["network"]):
+                yield call, f"said {reason!r}"
+
+
 def corrupt_is_true(record: Calls) -> Breaches:
-    """Whatever else is amiss, only stored data that a fault has harmed may be called corrupt."""
+    """Whatever else is amiss, only stored data that a fault has spoilt may be called corrupt."""
     for call in record.calls:
         if "error (corrupt)" in call["stderr"]:
-            harms = [f for f in record.faults if any(word in f.kind for word in HARMING)]
+            harms = [f for f in record.faults if f.kind in SPOILING]
             since, until = call["called"] - REPAIR_SECONDS, call["returned"]
             if not any(fault.began <= until and since <= fault.over for fault in harms):
                 yield call, repr(call["stderr"].strip())
@@ -265,10 +305,13 @@ PROMISES = {
     "never older than an announced epoch": never_older,
     "never older than an earlier answer": never_back,
     "only saved epochs": only_saved,
+    "no epoch is given without a node": none_saved_without_a_node,
     "clients get the reference's bits": right_bits,
     "no hang and no crash": no_hang_or_crash,
     "a saved epoch is not denied": denies_nothing_saved,
     "a healthy run answers": healthy_run_answers,
+    "only struck machines are silent": refusals_are_grounded,
+    "status tells the true reason": reasons_are_true,
     "only harmed data is called corrupt": corrupt_is_true,
     "only lost epochs are called lost": losses_are_true,
     "verify vouches for the latest epoch": verify_is_current,

@@ -7,20 +7,25 @@ for every commit that it knows of. A line holds the epoch's duration, so no two 
 import contextlib
 import json
 import os
+import time
 import zlib
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise
+from math import inf
+from pathlib import Path
 
 from .machines import Machine
-from .record import Notebook, Record
+from .record import Fault, Notebook, Record
 from .stalls import EPOCHS_THAT_PROVE_RECOVERY, REPORT_SECONDS, RESTARTED
 
 #: Far more than is written between two looks, except by a machine that is catching up.
 TAIL_BYTES = 20_000
 #: Ledgers are read twice a second, so a commit is seen that much late, and more on a busy host.
 LEDGER_SECONDS = 3
+#: From a fault until a commit that was on its way has been written.
+IN_FLIGHT_SECONDS = 1
 #: Faults in which `train` may not hear machines that go on.
 UNHEARD = ("split", "desk", "blackout", "no_train", "predict_", "lose_most", "erase")
 
@@ -34,7 +39,7 @@ class Reader:
 
     def look(self, machines: list[Machine]) -> None:
         for machine in list(machines):
-            known, new = self._known[machine.name], []
+            known, new = self._known[machine.host], []
             for line in _last_lines(machine):
                 if (mark := zlib.crc32(line)) not in known:
                     known.add(mark)
@@ -42,16 +47,30 @@ class Reader:
                         entry = json.loads(line.partition(b" ")[2])
                         new.append([entry["epoch"], mark, entry["machines"]])
             if new:
-                self._notebook.write("ledger", machine=machine.name, lines=new)
+                written = _written(machine)
+                self._notebook.write("ledger", machine=machine.name, lines=new, written=written)
+
+
+def _paths(machine: Machine) -> list[Path]:
+    """A scheduler's agent has a folder of its own under `scratch`."""
+    folder = machine.disk.folder
+    return [*folder.glob("agent/*/ledger"), *folder.glob("agent/*/*/ledger")]
 
 
 def _last_lines(machine: Machine) -> Iterator[bytes]:
     with contextlib.suppress(OSError):
-        for path in machine.disk.folder.glob("agent/*/ledger"):
+        for path in _paths(machine):
             with path.open("rb") as file:
                 if file.seek(max(0, os.fstat(file.fileno()).st_size - TAIL_BYTES)):
                     file.readline()
                 yield from file.read().split(b"\n")[:-1]
+
+
+def _written(machine: Machine) -> float:
+    """When its last line was written, which does not depend on when the audit looks."""
+    with contextlib.suppress(OSError, ValueError):
+        return max(path.stat().st_mtime for path in _paths(machine))
+    return time.time()
 
 
 @dataclass
@@ -100,7 +119,7 @@ def none_saved_twice(record: Record) -> Iterator[str]:
 
 def none_in_a_stall(record: Record) -> Iterator[str]:
     """The log holds epochs back until `resumed`. The disks show when they were committed."""
-    words, firsts = record.seen("stalled", "resumed"), _first_seen(record)
+    words, firsts = record.seen("stalled", "resumed"), _committed(record)
     for before, start in pairwise([{"event": "resumed"}, *words]):
         if (before["event"], start["event"]) != ("resumed", "stalled"):
             continue
@@ -116,15 +135,45 @@ def none_in_a_stall(record: Record) -> Iterator[str]:
 
 def none_without_a_node(record: Record) -> Iterator[str]:
     """Not even an epoch in hand is committed once a node is held away, until one is started."""
-    starts, firsts = [e["time"] for e in record.seen("node_started")], _first_seen(record)
+    firsts, saves = _committed(record), record.events("epoch_saved")
+    written = _first_seen(record)
+    for fault, since, until in held_away(record):
+        if late := [e for e, at in firsts.items() if since < at < until]:
+            yield f"{fault}: epochs {late} were committed, with no node replaced"
+        told = (e["epoch"] for e in saves if e["time"] < until and e["epoch"] not in firsts)
+        if late := [epoch for epoch in told if since < written.get(epoch, 0) < until]:
+            yield f"{fault}: epochs {late} were announced, with no node replaced"
+
+
+def held_away(record: Record) -> Iterator[tuple[Fault, float, float]]:
+    """Each fault that holds a node away, and between which times nothing can be on its way."""
+    starts = [event["time"] for event in record.seen("node_started")]
     for fault in record.faults:
-        if fault.stall == "must" and fault.nodes and fault.kind not in RESTARTED:
-            # A desk that is split from the machines hears of no start.
-            if "split" in fault.kind or fault.kind.endswith("_unseen"):
-                continue
-            until = min([fault.healed, *(time for time in starts if time > fault.began)])
-            if late := [e for e, at in firsts.items() if fault.began + LEDGER_SECONDS < at < until]:
-                yield f"{fault}: epochs {late} were committed, with no node replaced"
+        # A desk that is split from the machines hears of no start.
+        is_unseen = "split" in fault.kind or fault.kind.endswith("_unseen")
+        if fault.stall == "must" and fault.nodes and fault.kind not in RESTARTED and not is_unseen:
+            # Some faults go on to wait for what follows, and are noted as struck only then.
+            struck = [n["time"] for n in record.notes["struck"] if n["id"] == fault.id]
+            since = min([fault.began + LEDGER_SECONDS, *(at + IN_FLIGHT_SECONDS for at in struck)])
+            yield fault, since, min([fault.healed, *(at for at in starts if at > fault.began)])
+
+
+def _committed(record: Record) -> dict[int, float]:
+    """When each epoch was committed, but for one that a lost coordinator left in etcd.
+
+    Its successor hands that record to the agents as it starts. It is not saved by that.
+    """
+    firsts = _first_seen(record)
+    starts = [e for e in record.events("service_started") if e["role"] == "coordinator"]
+    for old, new in pairwise(starts):
+        was_struck = any(
+            old["machine"] in fault.machines and fault.began < new["time"] < fault.over
+            for fault in record.faults
+        )
+        soon = [e for e, at in firsts.items() if abs(at - new["time"]) < IN_FLIGHT_SECONDS]
+        if was_struck and soon:
+            del firsts[min(soon)]
+    return firsts
 
 
 def _first_seen(record: Record) -> dict[int, float]:
@@ -132,7 +181,7 @@ def _first_seen(record: Record) -> dict[int, float]:
     firsts: dict[int, float] = {}
     for note in record.notes["ledger"]:
         for epoch, _, _ in note["lines"]:
-            firsts.setdefault(epoch, note["time"])
+            firsts[epoch] = min(firsts.get(epoch, inf), note.get("written", note["time"]))
     return firsts
 
 

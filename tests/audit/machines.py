@@ -6,6 +6,7 @@ All of it lives in namespaces that the audit makes for itself, and is gone when 
 import contextlib
 import fcntl
 import os
+import re
 import signal
 import struct
 import subprocess
@@ -15,12 +16,17 @@ from pathlib import Path
 
 import psutil
 
+SWITCH = "192.0.2.254"
 DISK_BYTES = 1 << 30
 # Nothing reaches the device unless a program asks for it, for as long as the kernel allows.
 MOUNT_OPTIONS = "loop,data=writeback,noauto_da_alloc,commit=600"
 # Slow links stay full, so faults land mid-exchange, and the reference can keep up with the run.
 LINK = ("rate", "150mbit", "burst", "128kb", "latency", "50ms")
 ETCD_FILES = "member/*/*"
+#: The first words of a command of Ray's or Slurm's.
+SCHEDULER = re.compile(
+    r"ray::|slurm|\S*\bsrun |\S*/raylet |\S*python\S* (-\w )*(\S*/ray\b|\S*\._ray)"
+)
 QUEUE = ("burst", "32kb", "latency", "130ms")
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
 
@@ -42,7 +48,7 @@ def lay_network() -> None:
     """Makes the switch that all machines plug into."""
     sh("mount", "-t", "tmpfs", "tmpfs", "/run")
     sh("ip", "link", "add", "switch", "up", "type", "bridge")
-    sh("ip", "address", "add", "192.0.2.254/24", "dev", "switch")
+    sh("ip", "address", "add", f"{SWITCH}/24", "dev", "switch")
 
 
 class Disk:
@@ -123,7 +129,9 @@ class Machine:
     """A host with one address and one disk."""
 
     def __init__(self, name: str, number: int, folder: Path):
-        self.name, self.address = name, f"192.0.2.{number}"
+        self.host, self.address = name, f"192.0.2.{number}"
+        #: What the run calls it, which a scheduler may change.
+        self.name = name
         self.disk = Disk(folder / "disks" / name)
         self.log = folder / f"{name}.log"
         #: The command that the user started here, while it is meant to run.
@@ -137,10 +145,10 @@ class Machine:
         self._namespace = os.stat(f"/run/netns/{name}").st_ino
 
     def remove(self) -> None:
-        sh("ip", "link", "delete", self.name)
+        sh("ip", "link", "delete", self.host)
 
     def inside(self, *command) -> list[str]:
-        return ["nsenter", f"--net=/run/netns/{self.name}", *map(str, command)]
+        return ["nsenter", f"--net=/run/netns/{self.host}", *map(str, command)]
 
     def start(self, *command, environment: dict) -> None:
         with self.log.open("a") as log:
@@ -196,20 +204,10 @@ class Machine:
     @contextlib.contextmanager
     def capped(self, rate_mbit: int) -> Iterator[None]:
         """Narrows the way in, at the switch, where senders learn of it only by their losses."""
-        sh(
-            "tc",
-            "qdisc",
-            "add",
-            "dev",
-            self.name,
-            "root",
-            "tbf",
-            "rate",
-            f"{rate_mbit}mbit",
-            *QUEUE,
-        )
+        limit = ("tbf", "rate", f"{rate_mbit}mbit", *QUEUE)
+        sh("tc", "qdisc", "add", "dev", self.host, "root", *limit)
         yield
-        sh("tc", "qdisc", "delete", "dev", self.name, "root")
+        sh("tc", "qdisc", "delete", "dev", self.host, "root")
 
     def unplugged(self, table: str) -> contextlib.AbstractContextManager:
         return self.firewall(table, 'iifname "eth0" drop', 'oifname "eth0" drop')
@@ -220,7 +218,10 @@ class Machine:
 
 def role_of(process: psutil.Process) -> str | None:
     """What a process is to the run, or None for the audit's own tools."""
-    program, command, option = (process.cmdline() + ["", "", ""])[:3]
+    words = process.cmdline()
+    program, command, option = (words + ["", "", ""])[:3]
+    if SCHEDULER.match(" ".join(words)):
+        return "scheduler"
     if command == "agent" and option != "--supervised":
         return "supervisor"
     if program.endswith("etcd"):

@@ -95,7 +95,7 @@ class Observer:
                 if json.dumps(event) not in self._events_seen:
                     self._events_seen.add(json.dumps(event))
                     self.note("seen", event=event)
-                    self.bed.told.append(event)
+                    self.bed.hear(event)
         for line in self._terminal.new_lines():
             if "stall" in line.lower():
                 self.note("terminal", line=line)
@@ -112,16 +112,17 @@ class Observer:
     def _ask_kernel(self) -> None:
         machines = [self.bed.desk, *self.bed.machines]
         rows = [row for machine in machines for row in _describe(machine)]
+        rows = [row for row in rows if row["role"] != "scheduler"]
         free_bytes = psutil.virtual_memory().available
         self.note("processes", all=rows, host_load=os.getloadavg()[0], host_free_bytes=free_bytes)
         with contextlib.suppress(OSError):
             mounted = [machine for machine in machines if machine.disk.is_present()]
-            etcd = {m.name: _stored_bytes(m.etcd_files()) for m in mounted}
+            etcd = {m.host: _stored_bytes(m.etcd_files()) for m in mounted}
             # Where etcd's files are in memory, they count as if they were on the disk.
             own = {
                 m: m.disk.used_bytes() - _stored_bytes(m.disk.files(ETCD_FILES)) for m in mounted
             }
-            used = {m.name: own[m] + etcd[m.name] for m in mounted}
+            used = {m.host: own[m] + etcd[m.host] for m in mounted}
             self.note("disks", used_bytes=used, etcd_bytes=etcd)
 
 

@@ -32,7 +32,7 @@ def cost_only_their_length(record: Record) -> Iterator[str]:
         for move in record.seen("replanned") if not fault.slows else []:
             if fault.began < move["time"] < fault.over and _is_laid_to(fault, move, saves):
                 yield f"{fault}: it was taken for slowness: {move['reason']}"
-        usual = record.usual_seconds()
+        usual = max(record.usual_seconds(), _pace_before(record, fault))
         ended = _lifted(record, fault)
         after = next((event["time"] for event in saves if event["time"] > ended), None)
         if after and after - ended > usual + EXTRA_SECONDS:
@@ -71,9 +71,18 @@ def redo_nothing(record: Record) -> Iterator[str]:
             yield f"{fault}: {lost:.1f} s belong to no epoch"
         if record.setup.get("has_long_epochs") and fault.kind in HOLDING:
             *others, longest = sorted(b["time"] - a["time"] for a, b in pairwise(spell))
-            extra = longest - max(others) - (_lifted(record, fault) - fault.began)
+            other = max(*others, _pace_before(record, fault))
+            extra = longest - other - (_lifted(record, fault) - fault.began)
             if extra > EXTRA_SECONDS:
                 yield f"{fault}: its epoch took {extra:.1f} s more than the fault and any other"
+
+
+def _pace_before(record: Record, fault: Fault) -> float:
+    """By the clock, the epoch before the fault, if no other touched it. A host's load varies."""
+    times = [e["time"] for e in record.seen("epoch_saved") if e["time"] <= fault.began][-2:]
+    if len(times) < 2 or any(f.began < times[1] and times[0] < f.healed for f in record.faults):
+        return 0
+    return times[1] - times[0]
 
 
 def _is_laid_to(fault: Fault, move: dict, saves: list[dict]) -> bool:

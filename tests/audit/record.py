@@ -11,8 +11,9 @@ run on real machines.
 | note | fields |
 |---|---|
 | `setup` | `seed`, `staleness`, `cap_bytes`, `spill_bytes`, and how many `machines` |
-| | and perhaps `save_every` and `has_long_epochs` |
+| | and perhaps `save_every`, `has_long_epochs` and `launcher` |
 | `fault` | `id`, `kind`, `machines`, `nodes`, `stall` (must, may, never), `slows` |
+| `struck` | `id`: the fault, which was announced just before, has taken hold |
 | `healed` | `id` |
 | `lifted` | `id`: the healing, which began at `healed`, is done |
 | `recovered` | `ok`: whether new epochs came in time, once all faults were healed |
@@ -21,6 +22,7 @@ run on real machines.
 | `leave` | the user gave the `flag` that the `last_word` asked for; a disk still held `floor` |
 | `new_etcd` | the user founded a new etcd, having had the run's `last_word` |
 | `ledger` | `machine`, and the `lines` new on its disk: epoch, checksum and holders |
+| | and perhaps when the last was `written` |
 | `train` | `running` |
 | `seen` | `event`: a line of the log, when it first could be read |
 | `terminal` | `line` that `stratum train` printed |

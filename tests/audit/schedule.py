@@ -15,6 +15,7 @@ from safetensors.numpy import load_file
 from .clients import BedWithClients
 from .faults import KINDS
 from .observer import Observer, Reference
+from .pauses import UNSAVED_EPOCHS
 from .scenarios import SPILL_BYTES
 from .stalls import EPOCHS_THAT_PROVE_RECOVERY
 from .strike import NoTarget, Strike
@@ -51,6 +52,9 @@ class Audit:
         self.kinds = [kind for kind in kinds if not (spared and KINDS[kind].kills_elders)]
         if not hasattr(bed, "clients"):
             self.kinds = [kind for kind in self.kinds if not KINDS[kind].needs_clients]
+        if bed.launcher == "manual":
+            self.kinds = [kind for kind in self.kinds if not KINDS[kind].needs_scheduler]
+        self.kinds = [kind for kind in self.kinds if kind not in bed.unsuited]
         self._ids = itertools.count(1)
 
     def run(self, seconds: float, rounds: int | None, **cluster) -> None:
@@ -65,7 +69,7 @@ class Audit:
         limits["machines"] = bed.scenario.machines + bed.scenario.spares
         traits = ("staleness", "save_every", "has_long_epochs")
         limits |= {name: getattr(bed.scenario, name) for name in traits}
-        self.note("setup", seed=self.seed, **limits)
+        self.note("setup", seed=self.seed, launcher=bed.launcher, **limits)
         observer, reference = (
             Observer(bed),
             Reference(bed.binary, bed.job, bed.folder / "reference"),
@@ -129,6 +133,7 @@ class Audit:
         with contextlib.ExitStack() as stack:
             with contextlib.suppress(NoTarget):
                 stack.enter_context(KINDS[kind].strike(strike))
+            self.note("struck", id=strike.id)
             yield
             self.note("healed", id=strike.id)
         self.note("lifted", id=strike.id)
@@ -136,14 +141,16 @@ class Audit:
     def _recovers(self) -> bool:
         """Waits until the run is plainly training again."""
         before = self.bed.saved_epoch()
+        # Beyond those that the nodes had in hand, so that work which is redone shows.
+        needed = max(EPOCHS_THAT_PROVE_RECOVERY, UNSAVED_EPOCHS + self.bed.scenario.staleness + 2)
 
         def training() -> bool:
             self._restart_the_fallen()
             kinds = ("epoch_saved", "stalled", "resumed")
             last = [event for event in self.bed.told[-500:] if event["event"] in kinds]
-            last = last[-EPOCHS_THAT_PROVE_RECOVERY:]
+            last = last[-needed:]
             fresh = [e for e in last if e["event"] == "epoch_saved" and e["epoch"] > before]
-            return len(fresh) == EPOCHS_THAT_PROVE_RECOVERY
+            return len(fresh) == needed
 
         ok = wait_for(training, self.patience_seconds)
         self.note("recovered", ok=ok)

@@ -157,9 +157,19 @@ def never_false(record: Record) -> Iterator[str]:
     if not record.faults and not record.notes:
         return
     for stall in record.events("stalled"):
-        if not any(fault.began <= stall["time"] <= fault.over for fault in excuses):
+        is_excused = any(fault.began <= stall["time"] <= fault.over for fault in excuses)
+        if not is_excused and not _awaits_scheduler(record, stall):
             last = [fault for fault in record.faults if fault.began <= stall["time"]][-1:]
             yield f"at {stall['time']:.1f}, after {', '.join(map(str, last))}: {stall['reason']}"
+
+
+def _awaits_scheduler(record: Record, stall: dict) -> bool:
+    """Whether Ray or Slurm had yet to start the agents of a command that was just typed."""
+    typed = [n["time"] for n in record.notes["train"] if n["time"] <= stall["time"]][-1:]
+    if not typed or record.setup.get("launcher", "manual") == "manual":
+        return False
+    started = (e for e in record.events("node_started") if typed[0] <= e["time"] <= stall["time"])
+    return "waits for machines" in stall["reason"] and not any(started)
 
 
 def report_seconds(record: Record) -> Iterator[tuple[Fault, float]]:

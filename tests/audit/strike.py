@@ -99,6 +99,7 @@ def powered_off(strike: Strike, *machines: Machine, restarts: bool = True) -> It
             cables.enter_context(machine.unplugged(strike.table))
         for machine in machines:
             strike.bed.crash(machine)
+        for machine in machines:
             machine.disk.unmount()
         yield
     for machine in machines:

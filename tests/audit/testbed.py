@@ -40,6 +40,10 @@ def weights_sha256(tensors: dict) -> str:
 
 
 class Testbed:
+    launcher, host_prefix, extra_machines = "manual", "m", 0
+    #: The kinds of fault that make no sense under this launcher.
+    unsuited: tuple[str, ...] = ()
+
     def __init__(self, binary: Path, folder: Path, scenario: Scenario, environment: dict):
         self.binary, self.folder, self.scenario = binary, folder, scenario
         self.environment = os.environ | environment
@@ -58,25 +62,34 @@ class Testbed:
 
     def write_job(self, epochs: int = ENDLESS_EPOCHS, **cluster) -> None:
         tables = self.scenario.tables(epochs)
-        tables["cluster"] |= {"launcher": "manual", "listen": f"{self.desk.address}:{PORT}"}
-        tables["cluster"] |= cluster
+        tables["cluster"] |= self._placement() | cluster
         self.job.write_text(tomli_w.dumps({"dataset": "dataset", "run": str(self.run)} | tables))
+
+    def _placement(self) -> dict:
+        return {"launcher": self.launcher, "listen": f"{self.desk.address}:{PORT}"}
 
     def planned_peak_bytes(self) -> int:
         return json.loads(sh(self.binary, "plan", self.job, "--json"))["peak_node_bytes"]
 
     def launch(self) -> None:
         """Starts the run, hands out its credentials and starts the agents."""
+        self._start_run()
+        self._buy_machines()
+
+    def _start_run(self) -> None:
         self.start(self.desk)
         assert wait_for((self.run / "credentials").exists, COMMAND_SECONDS), "no credentials"
         time.sleep(0.5)
         shutil.copytree(self.run / "credentials", self.credentials)
-        for _ in range(self.scenario.machines + self.scenario.spares):
+
+    def _buy_machines(self) -> None:
+        for _ in range(self.scenario.machines + self.scenario.spares + self.extra_machines):
             self.start(self.buy_machine())
 
     def buy_machine(self) -> Machine:
         self._bought += 1
-        self.machines.append(Machine(f"m{self._bought - 1}", self._bought + 1, self.folder))
+        host = f"{self.host_prefix}{self._bought - 1}"
+        self.machines.append(Machine(host, self._bought + 1, self.folder))
         return self.machines[-1]
 
     def start(self, machine: Machine, *options: str) -> None:
@@ -140,6 +153,9 @@ class Testbed:
     def _agent_address(self, machine: Machine) -> str:
         agents = (event for event in reversed(self.told) if event.get("role") == "agent")
         return next(event["address"] for event in agents if event["machine"] == machine.name)
+
+    def hear(self, event: dict) -> None:
+        self.told.append(event)
 
     def latest(self, *kinds: str) -> dict:
         return next((event for event in reversed(self.told) if event["event"] in kinds), {})

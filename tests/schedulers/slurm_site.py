@@ -8,7 +8,7 @@ from harness import Lab, wait_until
 
 CONFIG = """
 ClusterName=test
-SlurmctldHost={host}(127.0.0.1)
+SlurmctldHost={controller}
 SlurmUser=root
 AuthInfo=socket={folder}/munge.socket,cred_expire=5
 StateSaveLocation={folder}/state
@@ -31,6 +31,13 @@ PartitionName=urgent Nodes=ALL PriorityTier=2 PreemptMode=OFF
 """
 
 
+def munged(folder: Path) -> list[str]:
+    """Makes a key, and returns the command of the daemon that vouches for Slurm's messages."""
+    (folder / "munge.key").write_bytes(os.urandom(128))
+    files = [f"--{kind}-file={folder}/munge.{kind}" for kind in ("key", "pid", "seed")]
+    return ["munged", "--foreground", "--force", f"--socket={folder}/munge.socket", *files]
+
+
 class SlurmSite:
     """Machines m1, m2, ..., on which jobs of the partition `urgent` preempt all others."""
 
@@ -40,16 +47,12 @@ class SlurmSite:
         lines = [
             f"NodeName=m{n} NodeHostname=m{n} NodeAddr=127.0.0.1 Port={7000 + n}" for n in numbers
         ]
-        host = socket.gethostname().partition(".")[0]
-        config = CONFIG.format(host=host, folder=folder, machines="\n".join(lines))
+        controller = f"{socket.gethostname().partition('.')[0]}(127.0.0.1)"
+        config = CONFIG.format(controller=controller, folder=folder, machines="\n".join(lines))
         (folder / "slurm.conf").write_text(config)
         lab.environment["SLURM_CONF"] = str(folder / "slurm.conf")
 
-        (folder / "munge.key").write_bytes(os.urandom(128))
-        files = [f"--{kind}-file={folder}/munge.{kind}" for kind in ("key", "pid", "seed")]
-        munge = lab.spawn(
-            "munged", "--foreground", "--force", f"--socket={folder}/munge.socket", *files
-        )
+        munge = lab.spawn(*munged(folder))
         munge.wait_for("it listened", (folder / "munge.socket").exists)
         lab.spawn("slurmctld", "-D")
         for number in numbers:

@@ -4,7 +4,18 @@ A fault announces itself just before it strikes, with what the promises then dem
 `must` be reported, `may` be, or must `never` be.
 """
 
-from . import commands, disks, lasting, network, nuisances, processes, replanning, returns, splits
+from . import (
+    commands,
+    disks,
+    lasting,
+    network,
+    nuisances,
+    processes,
+    replanning,
+    returns,
+    scheduling,
+    splits,
+)
 from .kinds import KINDS
 
 __all__ = [
@@ -17,5 +28,6 @@ __all__ = [
     "processes",
     "replanning",
     "returns",
+    "scheduling",
     "splits",
 ]

@@ -22,6 +22,8 @@ class Kind:
     aimed: bool = False
     #: It is dealt only while clients ask.
     needs_clients: bool = False
+    #: It is dealt only under Ray or Slurm.
+    needs_scheduler: bool = False
 
 
 KINDS: dict[str, Kind] = {}

@@ -74,7 +74,7 @@ def reported(record: Record) -> Iterator[str]:
         stalls = [event for event in timely if event["event"] == "stalled"]
         lasted = fault.healed > deadline or fault.kind.startswith(LASTING)
         if not stalls:
-            if fault.stall == "must" and lasted:
+            if fault.stall == "must" and lasted and not _is_told_without_the_log(record, fault):
                 yield f"{fault}: no `stalled` within {REPORT_SECONDS} s"
             continue
         if lasted and not any(_names(stall, fault) for stall in stalls):
@@ -88,6 +88,8 @@ def reported(record: Record) -> Iterator[str]:
         answers = [n for n in record.notes["status"] if fault.began <= n["time"] <= deadline]
         stood = all(e["event"] == "stalled" for e in news if fault.began <= e["time"] <= deadline)
         agreed = any(note["reply"]["state"] == "stalled" for note in answers)
+        # A batch job that waits to start again is not running, and `status` says that.
+        agreed |= any(_is_requeued(record, fault.began, n["time"]) for n in answers)
         if record.notes["status"] and stood and not agreed:
             yield f"{fault}: `status` did not say so within {REPORT_SECONDS} s"
 
@@ -115,13 +117,14 @@ def blames_rightly(record: Record) -> Iterator[str]:
             struck = {node for other in since if _harms_nodes(other) for node in other.nodes}
             struck |= _ended_nodes(record, fault, timely[-1]["time"])
             innocent = set(timely[-1].get("unreachable", [])) - struck
-            if innocent:
+            if innocent and not _is_requeued(record, fault.began, timely[-1]["time"]):
                 yield f"{fault}: nodes {sorted(innocent)} are blamed too: {timely[-1]['reason']}"
 
 
 def never_silent(record: Record) -> Iterator[str]:
     """Except while a machine is slowed, ten seconds never pass without a saved epoch or a stall."""
     marks = record.seen("epoch_saved", "stalled", "resumed") + record.notes["train"]
+    marks += _told_on_the_login_machine(record)
     marks.sort(key=lambda mark: mark["time"])
     allowed = REPORT_SECONDS + record.usual_seconds() * record.setup.get("has_long_epochs", 0)
     for before, after in pairwise(marks) if record.faults else []:
@@ -161,6 +164,26 @@ def never_false(record: Record) -> Iterator[str]:
         if not is_excused and not _awaits_scheduler(record, stall):
             last = [fault for fault in record.faults if fault.began <= stall["time"]][-1:]
             yield f"at {stall['time']:.1f}, after {', '.join(map(str, last))}: {stall['reason']}"
+
+
+def _told_on_the_login_machine(record: Record) -> list[dict]:
+    return [note for note in record.notes["terminal"] if "in Slurm job" in note["line"]]
+
+
+def _is_told_without_the_log(record: Record, fault: Fault) -> bool:
+    """Slurm's first machine writes the log. Its loss is for the terminal and `status` to tell."""
+    deadline = fault.began + REPORT_SECONDS
+    lines = [n for n in _told_on_the_login_machine(record) if fault.began <= n["time"] <= deadline]
+    answers = [n for n in record.notes["status"] if fault.began <= n["time"] <= deadline]
+    is_told = any("m0" in note["line"] for note in lines)
+    is_told &= any(note["reply"]["state"] == "stalled" for note in answers)
+    return "m0" in fault.machines and (is_told or _is_requeued(record, fault.began, deadline))
+
+
+def _is_requeued(record: Record, since: float, until: float) -> bool:
+    """Whether Slurm ended the job between those times, and with it every machine's agent."""
+    ends = (n for n in record.notes["train"] if since <= n["time"] <= until and not n["running"])
+    return record.setup.get("launcher") == "slurm" and any(ends)
 
 
 def _awaits_scheduler(record: Record, stall: dict) -> bool:

@@ -29,7 +29,9 @@ def job(lab, site):
 def test_a_cancelled_run_resumes_from_the_mirrors_of_machines_that_it_no_longer_has(lab, job):
     underway = Underway(lab, job)
     underway.save_more()
+    before = len(job.run.events())
     underway.interrupt()
+    assert "stalled" not in [event["event"] for event in job.run.events()[before:]]
     shutil.rmtree(lab.folder / "scratch")
     for old, new in [("m0", "m6"), ("m1", "m7")]:
         (job.run.folder / "machines" / old).rename(job.run.folder / "machines" / new)

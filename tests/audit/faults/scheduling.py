@@ -3,8 +3,9 @@
 import psutil
 
 from ..machines import sh
-from ..strike import frozen
+from ..strike import frozen, powered_off
 from .kinds import fault
+from .lasting import await_epochs
 
 
 @fault(alone=True, needs_scheduler=True)
@@ -25,3 +26,13 @@ def preempt_job(strike):
     job = sh("sbatch", "--parsable", *urgent, "--wrap=sleep 3600").strip()
     yield
     sh("scancel", job)
+
+
+@fault(alone=True, aimed=True, kills_elders=True, needs_scheduler=True)
+def lose_batch_host(strike):
+    """The machine on which Slurm runs `train` has no power until the run goes on without it."""
+    host = strike.choose([m for m in strike.bed.machines if m.processes("train")])
+    strike.announce("must", host)
+    with powered_off(strike, host):
+        await_epochs(strike)
+        yield

@@ -393,8 +393,9 @@ impl Run<'_> {
                 "interrupted; the machines go on training, and the same command follows them again"
             ));
         }
-        // Epochs that were saved in the last instant are still told.
-        let is_over = self.session.rest(if launcher == Launcher::Local { RECONNECT } else { SILENCE })?;
+        // Epochs that were saved in the last instant are still told. Agents that end with the command may have had
+        // the same signal, and their silence is no stall.
+        let is_over = self.session.rest(if launcher.outlives_the_command() { SILENCE } else { RECONNECT })?;
         self.session.files.flush()?;
         if is_over {
             self.session.retire_etcd()?;

@@ -140,7 +140,9 @@ def right_bits(record: Calls) -> Breaches:
     for call in record.answers:
         if call["asked"] not in (None, call["epoch"]):
             yield call, f"gave epoch {call['epoch']}"
-        if call["command"] == "export" and call["sha256"] != expected.get(call["epoch"]):
+        if call["command"] == "export" and call["epoch"] not in expected:
+            yield call, f"wrote epoch {call['epoch']}, to which the reference did not get"
+        elif call["command"] == "export" and call["sha256"] != expected[call["epoch"]]:
             yield call, f"wrote epoch {call['epoch']} with other bits than the reference's"
         if call["command"] == "predict":
             twin = predictions.get(call["epoch"], {})

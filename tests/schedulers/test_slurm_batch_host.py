@@ -45,3 +45,23 @@ def test_its_loss_is_told_before_slurm_notices(isolated, short_folder, request, 
     assert time.monotonic() - struck < 10
     assert status(lab, underway.run)["state"] == "stalled"
     assert site.ask("squeue", "-h", "-o%T") == "RUNNING"
+
+
+def test_a_job_with_a_spare_is_queued_again_without_it(isolated, short_folder, request):
+    lab, site = isolated, SlurmSite(isolated, short_folder, machines=4)
+    tables = grid(2, 1, spares=1, launcher="slurm", scratch="scratch")
+    underway = Underway(lab, lab.job(lab.dataset(graphs.messy()), **tables))
+    underway.save_more()
+    underway.train.kill()
+    # It is only held, as the end of a connection would tell the other hosts what no power cut does.
+    own = [it for it in lab.processes() if it.info["environ"].get("SLURMD_NODENAME") == "m1"]
+    steps = [it.parent() for it in own if it.parent().name() == "slurmstepd"]
+    request.addfinalizer(lambda: send(steps, signal.SIGKILL))
+    send(steps + own, signal.SIGSTOP)
+    send([it for it in lab.processes() if it.cmdline()[-2:] == ["-N", "m1"]], signal.SIGKILL)
+    site.ask("scontrol", "update", "nodename=m1", "state=down", "reason=test")
+    wait_until("the requeue", lambda: "Restarts=1" in site.ask("scontrol", "show", "job", "1"), 60)
+    send(steps + own, signal.SIGKILL)
+    underway = Underway(lab, underway.job)
+    underway.save_more(20)
+    underway.conclude()

@@ -219,6 +219,9 @@ impl Launch {
                     let site = site.clone();
                     launch.keep(move |handle| slurm::keep_agent(&site, &host, &name, handle));
                 }
+                if let Some(host) = slurm::batch_host().filter(|_| site.cluster.spares > 0) {
+                    launch.keep(move |handle| slurm::keep_watchdog(&host, handle));
+                }
             }
         }
         Ok(launch)

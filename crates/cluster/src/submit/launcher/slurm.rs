@@ -8,13 +8,16 @@ use std::sync::mpsc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use stratum_base::timeouts::{SCHEDULER_PATIENCE, SCHEDULER_POLL};
+use stratum_base::timeouts::{SCHEDULER_PATIENCE, SCHEDULER_POLL, STALL_DEADLINE};
 use stratum_base::{BadInput, bad_input};
 use stratum_job::ClusterSpec;
 use stratum_protocol::Machine;
 
 use super::{LaunchHandle, Site, apart, machines_with_spares};
 use crate::process::{Exit, Output, Process, executable, gather, host_name};
+
+/// The options of `srun` for a step that runs beside the others.
+const ONE_TASK: [&str; 4] = ["--nodes=1", "--ntasks=1", "--overlap", "--cpu-bind=none"];
 
 /// Whether this process is part of a Slurm job.
 pub fn is_in_allocation() -> bool {
@@ -64,10 +67,44 @@ pub fn keep_agent(site: &Site, host: &str, name: &Machine, handle: &LaunchHandle
     Ok(())
 }
 
+/// The host of the job's script, if the job has one.
+pub fn batch_host() -> Option<String> {
+    std::env::var("SLURMD_NODENAME").ok()
+}
+
+/// Has the job queued again once Slurm has taken host `$0` out of it. `$1` is the pause between looks, in seconds.
+const WATCHDOG: &str = r#"while sleep "$1"; do
+    list=$(squeue --noheader --format=%N --job "$SLURM_JOB_ID") && [ -n "$list" ] || continue
+    hosts=$(scontrol show hostnames "$list") || continue
+    echo "$hosts" | grep -qxF "$0" || scontrol requeue "$SLURM_JOB_ID"
+done"#;
+
+/// Keeps [`WATCHDOG`] running on any other host.
+///
+/// A job with spares outlives its machines (`--no-kill`). Some versions of Slurm let it outlive that of its script too, and
+/// no command would then write the run's log, change its plan or end the job.
+pub fn keep_watchdog(batch_host: &str, handle: &LaunchHandle) -> Result<()> {
+    let ((sender, outputs), mut running, mut due) = (mpsc::channel(), None, Instant::now());
+    while handle.shutdown().is_none() {
+        if running.is_none() && Instant::now() >= due {
+            let mut command = Command::new("srun");
+            command.args(ONE_TASK).arg(format!("--exclude={batch_host}"));
+            command.args(["sh", "-c", WATCHDOG, batch_host, &STALL_DEADLINE.as_secs().to_string()]);
+            let sender = sender.clone();
+            let step = Process::spawn(apart(command), None, move |output| drop(sender.send(output)));
+            running = Some(step.context("cannot run srun")?);
+        }
+        if let Some(Output::Exit(_)) = gather(&outputs).pop() {
+            (running, due) = (None, Instant::now() + STALL_DEADLINE);
+        }
+    }
+    Ok(())
+}
+
 fn step(site: &Site, host: &str, name: &Machine) -> Command {
     let join = format!("{}:{}", site.host().unwrap_or_else(host_name), site.address.port());
     let mut command = Command::new("srun");
-    command.args(["--nodes=1", "--ntasks=1", "--overlap", "--cpu-bind=none", &format!("--nodelist={host}")]);
+    command.args(ONE_TASK).arg(format!("--nodelist={host}"));
     command.arg(executable()).args(["agent", "--exit-when-done", "--join", &join, "--name", name.as_str()]);
     command.arg("--credentials").arg(site.credentials()).arg("--dir").arg(site.scratch().join(name.as_str()));
     command.arg("--mirror").arg(site.folder.machine(name.as_str()));

@@ -1,0 +1,13 @@
+# N14: A Slurm job with spares outlived its script, and never ended
+
+**How it showed.** In an audit with `spares = 1`, the host of the batch script lost power. Slurm 22.05 took the host out of the job, and left the job running.
+The spare took over, and the machines trained on. But the log stayed at epoch 27, the terminal still said `stalled`, and nothing was left to end the job.
+
+**Cause.** Such a job is submitted with `--no-kill`, so that a lost machine does not requeue it. That Slurm makes no exception for the script's host.
+
+**Fix.** A job with spares keeps a step on another host, which looks at the job's hosts every 10 s and requeues it if the script's is not among them.
+The command on the login machine could not do that, as it may be gone. Leaving out `--no-kill` would have made spares useless.
+
+**Test.** `schedulers/test_slurm_batch_host.py::test_a_job_with_a_spare_is_queued_again_without_it`. It fails without the fix (seen). The audit's fault is `lose_batch_host`.
+
+**Cost.** One step, and one `squeue` every 10 s, for each job with spares. If the step's host and the script's are lost together, the job stays as it was.

@@ -24,3 +24,13 @@ On short disks training waits for each save, and says so.
 
 **Tried again.** Runs that the old build had trained on disks of 140 to 300 MB resumed on them. It filled those of 80 and 100 MB.
 On 120 MB it trained, and the resumption is now refused with advice, since the worst case of 111 MB reaches into the tenth that is left free.
+
+**The rest, narrowed.** A job that may stop early was given the fastest plan even where another had the disks for all its epochs. It now gets that other
+one, at the cost of a second search. With `patience` it must have room until its earliest possible stop. A refusal also suggests the most `epochs` that fit,
+and no longer `keep_epochs = 1` beside `recompute_every`. The tests of the first two failed on the build before.
+
+What remains cannot be decided at planning time. Two runs of one job file differ only in when the user or the validation loss stops them, and one fits while the
+other fills its disks. Refusing both turns away what works, and `saving/lower_keep_epochs_on_full_disk.py` and `saving/status_finished_too_early.py` rely on such
+jobs being accepted. Thinning the kept epochs would lose saved ones. Ending the run at the plan's last epoch with room is a late refusal too, and would end runs
+that finish today, since that epoch is a worst case. None of these was built. `OPEN_ENDED_EPOCHS` moves the line. A run that moves to another plan later is
+held only to the lenient count.

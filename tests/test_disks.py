@@ -120,6 +120,19 @@ def test_a_stale_run_fits_the_least_disks_that_it_is_accepted_on(lab, disks, tab
     train_on(lab, job, **folders)
 
 
+@pytest.mark.parametrize("more", [{"batches_per_epoch": 2}, {"save_every": 2}])
+def test_a_stale_pipeline_that_waits_for_each_save_gets_through_an_evaluation(lab, disks, more):
+    training = {"epochs": 20, "staleness": 1, "eval_every": 2} | more
+    job = lab.job(dataset(lab), model=TABLE, training=training, **grid(1, 3, **RATES))
+    disks.move(job, disk := disks.new(20e6))
+    disks.resize(disk, needed(lab.stratum("train", job, code=3).stderr))
+    train = lab.start("train", job)
+    train.wait_for("the end", lambda: train.poll() is not None or job.run.events("resumed"))
+    assert not job.run.events("resumed")
+    assert "only one unsaved epoch" in train.finish()
+    assert job.run.history() == lab.reference(job).history()
+
+
 @pytest.mark.parametrize("seed", range(RANDOM_JOBS // 7))
 def test_a_random_job_trains_and_resumes_on_the_least_disk(lab, disks, seed):
     draw = random.Random(seed)
@@ -186,9 +199,27 @@ def test_keeping_all_epochs_is_refused_or_told_where_it_ends(lab, disks):
     job = endless_and_all_kept(lab, disks)
     plan = json.loads(lab.stratum("plan", job, "--json").stdout)
     assert 15 < plan["last_epoch_with_room"] < 32
-    assert (
-        "keep_epochs = " in lab.stratum("train", job.update(training={"epochs": 60}), code=3).stderr
-    )
+    refusal = lab.stratum("train", job.update(training={"epochs": 60}), code=3).stderr
+    assert "keep_epochs = " in refusal
+    most = int(re.search(r"\] epochs = (\d+)", refusal)[1])
+    lab.stratum("plan", job.update(training={"epochs": most}))
+    lab.stratum("plan", job.update(training={"epochs": most + 1}), code=3)
+
+
+def test_patience_that_cannot_end_a_run_before_its_disks_are_full_is_refused(lab, disks):
+    job = endless_and_all_kept(lab, disks)
+    lab.stratum("plan", job.update(training={"patience": 10}))
+    lab.stratum("plan", job.update(training={"patience": 50}), code=3)
+
+
+def test_a_long_run_that_keeps_all_its_epochs_is_given_the_disks_that_hold_them(lab, disks):
+    training = {"epochs": 1000, "save_every": 50, "keep_epochs": "all"}
+    job = lab.job(dataset(lab), model=TABLE, training=training, **grid(1, 1, nodes=3, machines=3))
+    train = lab.start("train", job.update(cluster=MANUAL | {"cores": 1}))
+    join(lab, job, train, a=disks.new(120e6), b=disks.new(1e9), c=disks.new(1e9))
+    train.wait_for("a node", lambda: job.run.events("node_started"))
+    assert "cannot keep all" not in train.log.read_text()
+    assert job.run.events("node_started")[0]["machine"] != "a"
 
 
 @pytest.mark.xfail(

@@ -419,7 +419,7 @@ impl<'a> Trainer<'a> {
             // Later stages acknowledge an epoch only once the batches now in flight have reached them.
             let Setup { plan, training, .. } = &self.cell.setup;
             let vouched = epoch.saturating_sub(epochs_in_flight(plan.stages(), training));
-            generation.saved.wait_for(cadence.saved_before(vouched, plan.unsaved_epochs - 1), generation)?;
+            generation.saved.wait_for(cadence.saved_before(vouched + 1, plan.unsaved_epochs), generation)?;
         }
         Ok(())
     }

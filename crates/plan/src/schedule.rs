@@ -31,8 +31,12 @@ pub fn in_flight(stage: Stage, stages: u32, staleness: u64) -> usize {
 
 /// How many whole epochs the batches in flight amount to. The last stage steps up to so many ahead of the first, and
 /// vouches for an epoch only once they have reached it.
+///
+/// Part of an epoch counts as one if the job evaluates. A stage evaluates only once its last gradient has been taken,
+/// and the stage before takes that after a forward pass of the next epoch.
 pub fn epochs_in_flight(stages: u32, training: &TrainingSpec) -> u64 {
-    (in_flight(Stage(0), stages, training.staleness) as u64 - 1) / training.batches_per_epoch
+    let batches = in_flight(Stage(0), stages, training.staleness) as u64 - 1;
+    (batches / training.batches_per_epoch).max(u64::from(batches > 0 && training.eval_every > 0))
 }
 
 /// A stage's actions for some batches, which begin and end on an epoch's boundary.

@@ -8,7 +8,7 @@ use stratum_plan::epochs_in_flight;
 const HEADER_BYTES: u64 = 128;
 const FILE_BYTES: u64 = 4096;
 
-/// A job with this many epochs, or with `patience`, is taken to be one that may be stopped long before its last.
+/// A job with this many epochs may be meant to be stopped by hand, long before its last.
 const OPEN_ENDED_EPOCHS: u64 = 1000;
 
 /// How many epochs are counted for such a job if it keeps them all. It is told when the disks will be full.
@@ -58,14 +58,17 @@ pub(crate) struct Checkpoints {
     launcher: Launcher,
 }
 
-/// How many epochs a job saves, and how many of the latest a plan has room for.
+/// How many epochs a job saves, and how many of the latest a plan must have room for.
 pub(crate) fn saved_and_kept(Job { training, .. }: &Job) -> [u64; 2] {
     let saved = training.epochs.div_ceil(training.save_every);
-    let is_open_ended = training.patience.is_some() || training.epochs >= OPEN_ENDED_EPOCHS;
-    let kept = match training.keep_epochs {
-        KeepEpochs::All if is_open_ended => OPEN_ENDED_KEPT,
-        KeepEpochs::All => saved,
-        KeepEpochs::Latest(count) => count,
+    let kept = match (training.keep_epochs, training.patience) {
+        (KeepEpochs::Latest(count), _) => count,
+        // It stops soonest if its first evaluation stays the best.
+        (_, Some(patience)) if patience < OPEN_ENDED_EPOCHS => {
+            training.eval_every.saturating_add(patience).div_ceil(training.save_every)
+        }
+        _ if training.epochs >= OPEN_ENDED_EPOCHS => OPEN_ENDED_KEPT,
+        _ => saved,
     };
     [saved, kept.min(saved)]
 }

@@ -90,20 +90,33 @@ pub fn imagine(job: &Job, model: &Model, graph: &Description, resources: &Resour
 fn choose(job: &Job, model: &Model, graph: &Splits, resources: &Resources) -> Result<Planned> {
     let search = Search { job, programs: &Programs::new(model.clone(), &graph.meta, job)?, graph, resources };
     grids::check_pins(&search)?;
+    let planned = best_of(&search, |closest| Err(refusal::explain(&search, closest)?.into()))?
+        .expect("a job that does not fit is refused");
+    if planned.prediction.last_epoch_with_room.is_none() {
+        return Ok(planned);
+    }
+    // A job that may stop early is accepted as if it did, but a plan with room for all its epochs comes first.
+    let mut whole = job.clone();
+    whole.training.keep_epochs = KeepEpochs::Latest(checkpoints::saved_and_kept(job)[0]);
+    Ok(best_of(&Search { job: &whole, ..search }, |_| Ok(()))?.unwrap_or(planned))
+}
+
+/// The fastest plan that fits. If there is none, `refuse` is shown the closest.
+fn best_of(search: &Search, refuse: impl Fn(&Candidate) -> Result<()>) -> Result<Option<Planned>> {
     let candidates = search.run()?;
     let (first, others) = candidates.split_first().expect("possible pins leave a grid");
     if first.fits() {
-        return Planned::new(&search, first, others);
+        return Planned::new(search, first, others).map(Some);
     }
-    if let Some(resources) = &without_small_disks(resources, first)
-        && let search = (Search { resources, ..search })
+    if let Some(resources) = &without_small_disks(search.resources, first)
+        && let search = (Search { resources, ..*search })
         && grids::check_pins(&search).is_ok()
         && let [first, others @ ..] = &search.run()?[..]
         && first.fits()
     {
-        return Planned::new(&search, first, others);
+        return Planned::new(&search, first, others).map(Some);
     }
-    Err(refusal::explain(&search, first)?.into())
+    refuse(first).map(|()| None)
 }
 
 /// Nodes go to the fastest machines, whatever their disks. This offers none on those whose disks could not hold what

@@ -36,6 +36,7 @@ enum Knob {
     Disk,
     SpareTiles,
     KeptEpochs,
+    Epochs,
     Width,
     Staleness,
     Precision,
@@ -49,7 +50,7 @@ struct Change {
 }
 
 impl Knob {
-    const ALL: [Self; 11] = [
+    const ALL: [Self; 12] = [
         Self::Nodes,
         Self::Machines,
         Self::Memory,
@@ -57,6 +58,7 @@ impl Knob {
         Self::Disk,
         Self::SpareTiles,
         Self::KeptEpochs,
+        Self::Epochs,
         Self::Width,
         Self::Staleness,
         Self::Precision,
@@ -77,12 +79,18 @@ impl Knob {
             Self::MachineMemory => job.cluster.machine_memory.map_or(0, |size| more_bytes(size.0)),
             Self::Disk => resources.spill_bytes.map_or(0, more_bytes),
             Self::SpareTiles => u64::from(resources.cache == Cache::NeededAndSpare),
-            Self::KeptEpochs => saved_and_kept(job)[1].saturating_sub(1),
+            // A recomputation starts from the epoch before the latest.
+            Self::KeptEpochs => {
+                saved_and_kept(job)[1].saturating_sub(1 + job.training.recompute_every.min(1))
+            }
+            Self::Epochs if job.training.keep_epochs == KeepEpochs::All => {
+                saved_and_kept(job)[1].saturating_sub(1)
+            }
             Self::Width if job.model.graph.is_none() => job.model.hidden_channels as u64 - 1,
             Self::Staleness => job.training.staleness,
             Self::Precision => u64::from(job.training.precision != Precision::Int8),
             Self::Pins => u64::from(job.plan != PlanSpec::default()),
-            Self::Machines | Self::Width => 0,
+            Self::Machines | Self::Epochs | Self::Width => 0,
         }
     }
 
@@ -115,6 +123,10 @@ impl Knob {
                 let kept = saved_and_kept(search.job)[1] - steps;
                 job.training.keep_epochs = KeepEpochs::Latest(kept);
                 format!("[training] keep_epochs = {kept}")
+            }
+            Self::Epochs => {
+                job.training.epochs = (saved_and_kept(search.job)[1] - steps) * job.training.save_every;
+                format!("[training] epochs = {}", job.training.epochs)
             }
             Self::Width => {
                 job.model.hidden_channels -= steps as usize;

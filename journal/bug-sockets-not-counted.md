@@ -14,4 +14,18 @@ The limit that the kernel enforces is still on address space. etcd now has a sof
 that died at a cap would stall the run for nothing. They and the agent live in the tenth of a machine that a plan leaves. Slurm's cgroup limits remain untried.
 
 **Tried again.** Both builds planned the demo, `examples/halvard` and 20 other jobs of up to 1,000 nodes. None was refused, and all but one kept their grid.
-Nodes need up to 11 MB more with few partitions, and up to 63 MB with about 128. The missing caps have a test in `tests/test_agent_memory.py` that is expected to fail.
+Nodes need up to 11 MB more with few partitions, and up to 63 MB with about 128.
+
+**etcd and the supervisor, capped.** etcd maps 10 GB of its database to read it, and Go reserves ranges that it never touches, so no cap on address space suits it.
+`RLIMIT_DATA` counts only what can be written. Both now have 2 GB of that, as agents have of address space. The agent lifts the supervisor's limit for its nodes.
+One member, with the run's flags and TLS, was given what 1,000 machines could ask of it at worst:
+
+| | writable MB |
+|---|---|
+| idle | 84 |
+| 1,000 clients connected | 127 |
+| each has registered | 177 |
+| all read all 1,000 registrations at once, three times | 368 |
+
+Under a cap of 200 MB the last step ended it with "cannot allocate memory", so the kernel does enforce it. The clients were synthetic: no run of 1,000 machines was made.
+`test_every_process_of_a_machine_is_capped` was expected to fail, and now passes.

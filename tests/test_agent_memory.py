@@ -36,7 +36,6 @@ def test_an_agent_keeps_none_of_the_pieces_that_it_has_passed_on(lab):
     assert max(min(heap_bytes(pid) for _ in range(2000)) for pid in agents) < 6e6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither has a hard cap")
 @pytest.mark.parametrize("role", ["etcd", "supervisor"])
 def test_every_process_of_a_machine_is_capped(lab, role):
     job = lab.job(lab.dataset(graphs.messy()), training={"epochs": 100_000})

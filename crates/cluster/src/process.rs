@@ -20,6 +20,9 @@ use stratum_protocol::Time;
 /// Threads here only wait and parse, and an agent's hundreds of them count against its cap.
 const STACK_BYTES: usize = 512 << 10;
 
+/// The cap on each process of a machine that is no node. None of them holds more than pieces of a checkpoint.
+pub const CAP_BYTES: u64 = 2_000_000_000;
+
 /// How many lines of a child's stderr are kept, to explain its death.
 const LAST_WORDS: usize = 4;
 
@@ -94,6 +97,15 @@ pub fn unix_time() -> Duration {
 pub fn limit_self(resource: Resource, soft: Option<u64>) -> io::Result<()> {
     let maximum = unix::getrlimit(resource).maximum;
     Ok(unix::setrlimit(resource, Rlimit { current: soft.into_iter().chain(maximum).min(), maximum })?)
+}
+
+/// Makes a command start under a hard cap on the memory that it can write to. Unlike a cap on address space, it
+/// leaves out files that are mapped to be read, and ranges that are only reserved.
+pub fn cap_data(command: &mut Command, cap_bytes: u64) {
+    let most = unix::getrlimit(Resource::Data).maximum.into_iter().chain([cap_bytes]).min();
+    let limit = Rlimit { current: most, maximum: most };
+    // SAFETY: between fork and exec the closure makes one system call.
+    unsafe { command.pre_exec(move || Ok(unix::setrlimit(Resource::Data, limit)?)) };
 }
 
 /// Gives freed memory back to the kernel, now and from here on.

@@ -9,13 +9,13 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::Result;
-use rustix::process::{self as unix, Pid, Signal, WaitOptions};
+use rustix::process::{self as unix, Pid, Resource, Signal, WaitOptions};
 use stratum_base::BadInput;
 use stratum_base::timeouts::{HEARTBEAT, POLL};
 use stratum_protocol::Time;
 
 use crate::agent::Options;
-use crate::process::{Clock, Exit, Output, Process, gather, itself};
+use crate::process::{CAP_BYTES, Clock, Exit, Output, Process, gather, itself, limit_self};
 
 const EXIT_CODE_OF_BAD_INPUT: i32 = BadInput::EXIT_CODE as i32;
 
@@ -23,6 +23,10 @@ const EXIT_CODE_OF_BAD_INPUT: i32 = BadInput::EXIT_CODE as i32;
 pub fn supervise(options: &Options, stop: &AtomicBool, note: &dyn Fn(String)) -> Result<()> {
     // The agent's orphans then become ours, so we can wait until the last is gone.
     unix::set_child_subreaper(Some(unix::getpid()))?;
+    // An emulated machine's supervisor is a thread of the submitter.
+    if !options.emulated {
+        limit_self(Resource::Data, Some(CAP_BYTES))?;
+    }
     let mut last_complaint = String::new();
     while let Some(exit) = one_life(options, stop, note)? {
         match exit.code {

@@ -7,12 +7,12 @@ use stratum_base::lock;
 use stratum_base::timeouts::{HEARTBEAT, SILENCE};
 use stratum_protocol::{AssignmentId, Machine, Time};
 
+use super::Input;
 use super::context::AgentContext;
-use super::{CAP_BYTES, Input};
 use crate::coordinator::Briefing;
 use crate::etcd::{Leader, Target};
 use crate::net::{Part, Reserved, Service, Started};
-use crate::process::{Output, Process, itself};
+use crate::process::{CAP_BYTES, Output, Process, itself};
 
 pub struct CoordinatorProcess {
     port: Reserved,

@@ -36,9 +36,6 @@ use crate::etcd::{Leader, SUBMITTER};
 use crate::net::{Follow, Message, Part, Received, Sender, Service, Started, Status};
 use crate::process::{Keepalive, Output, background};
 
-/// The cap on an agent's address space, and on a coordinator's. Neither holds more than pieces of a checkpoint.
-const CAP_BYTES: u64 = 2_000_000_000;
-
 /// What wakes the loop.
 enum Input {
     Message(Received),

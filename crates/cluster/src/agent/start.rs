@@ -20,11 +20,13 @@ use super::discovery::Discovery;
 use super::leader::CoordinatorProcess;
 use super::nodes::Nodes;
 use super::outbox::Outbox;
-use super::{CAP_BYTES, Input, Loop, serve};
+use super::{Input, Loop, serve};
 use crate::disk::{self, Folder};
 use crate::etcd::{Identity, Participant, SUBMITTER};
 use crate::net::{Caller, Client, Contact, Interface, Reserved, Roster, Sender, Server, resolve};
-use crate::process::{Clock, Keepalive, exit_on_panic, gather, host_name, limit_self, take_precedence};
+use crate::process::{
+    CAP_BYTES, Clock, Keepalive, exit_on_panic, gather, host_name, limit_self, take_precedence,
+};
 
 /// How to run an agent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,6 +57,8 @@ pub struct Options {
 pub fn run(options: Options) -> Result<()> {
     exit_on_panic();
     limit_self(Resource::Nofile, None)?;
+    // The supervisor's cap is not for the nodes, which may be larger.
+    limit_self(Resource::Data, None)?;
     limit_self(Resource::As, Some(CAP_BYTES))?;
     let node_niceness = take_precedence();
     let (input, inputs) = mpsc::channel();

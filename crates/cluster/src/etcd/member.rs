@@ -21,7 +21,7 @@ use super::client::member_name;
 use super::{Cluster, Etcd, Shared, Target, url};
 use crate::disk::{self, store_at};
 use crate::net::{Interface, Reserved};
-use crate::process::{Clock, Exit, Output, Process, executable};
+use crate::process::{CAP_BYTES, Clock, Exit, Output, Process, cap_data, executable};
 
 /// In the member's folder: its id, its ports, the cluster and members that it last knew, and etcd's own files.
 const ID_FILE: &str = "id";
@@ -281,9 +281,10 @@ impl Runner<'_> {
                 let _ = sender.send(exit);
             }
         };
-        // etcd maps gigabytes that it never touches, so it runs under no cap.
-        let process = Process::spawn(self.command(&members, cluster_state)?, None, on_output)
-            .context("cannot start etcd")?;
+        // etcd maps gigabytes that it never touches, so its cap cannot be on address space.
+        let mut command = self.command(&members, cluster_state)?;
+        cap_data(&mut command, CAP_BYTES);
+        let process = Process::spawn(command, None, on_output).context("cannot start etcd")?;
         let (pid, itself, well_at) =
             (process.pid(), self.client(&[self.ports[1].address])?, self.clock.now());
         self.started_at = well_at;

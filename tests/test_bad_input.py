@@ -1,6 +1,7 @@
 """Bad input gets exit code 2 and a message naming the place, and leaves nothing half written."""
 
 import math
+import os
 import re
 
 import numpy as np
@@ -61,6 +62,11 @@ def test_a_truncated_archive(lab):
         ({"optimizer": {"weight_decay": {"conv": 0.1}}}, ["weight_decay", "convs"]),
         ({"training": {"class_weights": [1.0, 2.0]}}, ["class_weights", "5"]),
         ({"cluster": {"memory": "2 gigs"}}, ["memory", "2GB"]),
+        ({"cluster": {"core_gflops": 1e-300}}, ["core_gflops"]),
+        ({"cluster": {"core_gflops": 1e300}}, ["core_gflops"]),
+        ({"cluster": {"disk_rate": 1e-300}}, ["disk_rate"]),
+        ({"cluster": {"etcd": {"endpoints": ["etcd:2379"]}}}, ["endpoints", "https://"]),
+        ({"cluster": {"etcd": {"endpoints": ["https://etcd"], "ca": "/nothing"}}}, ["/nothing"]),
         (grid(3, 2, nodes=4), ["nodes", "6"]),
         (grid(1, 9), ["stages"]),
         (grid(200, 1), ["partitions"]),
@@ -99,6 +105,34 @@ def test_files_and_folders_that_are_mixed_up(lab):
     assert "it is a file" in complaint(lab, "reference", job, "--run", job)
     assert "it is a folder" in complaint(lab, "export", run, run)
     assert "it is a folder" in complaint(lab, "predict", run, "logits/")
+
+
+def test_pipes_and_devices_that_would_be_read_for_ever(lab):
+    lab.prefix = ["timeout", "60", "prlimit", "--data=2000000000"]
+    for name in ("graph.npz", "table.parquet", "model.json"):
+        os.mkfifo(lab.folder / name)
+    assert "graph.npz" in complaint(lab, "import", "graph.npz", "dataset")
+    for table in ("table.parquet", "/dev/zero"):
+        assert table in complaint(lab, "import", table, "dataset", "--edges", table)
+    assert "it is a device" in complaint(lab, "plan", "/dev/zero")
+    job = lab.job(lab.dataset(graphs.directed()))
+    lab.run("sh", "-c", 'cat "$1" | "$0" plan /dev/stdin', lab.binary, job)
+    job.update(model={"kind": "custom", "graph": "model.json"})
+    assert "model.json" in complaint(lab, "plan", job)
+
+
+def test_a_schema_that_is_nested_without_end(lab):
+    group, leaf = b"\x35\x00\x18\x01a\x15\x02\x00", b"\x15\x02\x25\x00\x18\x01b\x00"
+    # In Thrift: a version, a list of 2^17 elements, no rows and no groups of rows.
+    footer = b"\x15\x02\x19\xfc\x80\x80\x08" + group * (2**17 - 1) + leaf + b"\x16\x00\x19\x0c\x00"
+    table = lab.fresh("table", ".parquet")
+    table.write_bytes(b"PAR1" + footer + len(footer).to_bytes(4, "little") + b"PAR1")
+    assert "too deeply" in complaint(lab, "import", table, "dataset", "--edges", table)
+
+
+def test_counts_that_no_machine_could_hold(lab):
+    assert "edges" in complaint(lab, "generate", "dataset", f"--edges={2**62}")
+    assert "hubs" in complaint(lab, "generate", "dataset", f"--vertices={2**31}", f"--hubs={2**31}")
 
 
 def test_a_run_folder_that_cannot_be_written(lab):

@@ -1,6 +1,7 @@
 //! The words that every part of Stratum shares: ids, sizes, and the kinds of failure that have an exit code.
 
 mod cadence;
+pub mod input;
 pub mod private;
 mod process;
 pub mod progress;

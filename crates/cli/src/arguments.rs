@@ -35,7 +35,7 @@ pub struct Inquiry {
 
 /// A folder, which need not exist yet.
 pub fn folder() -> impl TypedValueParser<Value = PathBuf> {
-    path_unless(Path::is_file, "it is a file; name the run's folder")
+    path_unless(Path::is_file, "it is a file; name a folder")
 }
 
 /// A file to write. It is replaced as a whole, which suits no pipe or device, and which must not befall a link to it.

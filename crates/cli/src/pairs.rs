@@ -94,7 +94,8 @@ impl<'a> Questions<'a> {
         let Some(pairs) = &meta.pairs else {
             bad_input!("the run's dataset has no pairs, so its model scores none")
         };
-        let text = std::fs::read_to_string(path)
+        let text = stratum_base::input::open_text(path)
+            .and_then(std::io::read_to_string)
             .map_err(|error| BadInput(format!("cannot read {place}: {error}")))?;
         let lines = Vec::from_iter(text.lines().map(|line| (line, Vec::from_iter(line.split('\t')))));
         let fields = || lines.iter().map(|(_, fields)| fields.iter().copied());

@@ -21,6 +21,8 @@ use crate::{Meta, Options};
 
 /// Random numbers that one task draws, roughly. It is fixed, so that threads and memory change nothing.
 const TASK_DRAWS: u64 = 1 << 19;
+/// The most edges that are drawn, for hubs or otherwise. Sorting them would take 70 TB.
+const MAX_DRAWS: u64 = 1 << 42;
 /// The share of all vertices that a giant hub is drawn to.
 const HUB_REACH: f64 = 0.6;
 /// The attraction of a few vertices. It is a power of two, so that dividing by it is exact.
@@ -64,7 +66,8 @@ impl Recipe {
             ("vertices", self.vertices, 2..=MAX_VERTICES),
             ("features", self.features as u64, 1..=MAX_WIDTH as u64),
             ("classes", self.classes as u64, 2..=MAX_WIDTH as u64),
-            ("hubs", self.hubs, 0..=self.vertices),
+            ("edges", self.edges, 0..=MAX_DRAWS),
+            ("hubs", self.hubs, 0..=self.vertices.min(MAX_DRAWS / self.vertices.max(1))),
         ] {
             if !allowed.contains(&value) {
                 bad_input!("{name} is {value}; choose from {} to {}", allowed.start(), allowed.end());

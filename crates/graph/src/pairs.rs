@@ -37,7 +37,7 @@ impl Pairs {
     pub(crate) fn is_possible(&self, vertices: u64) -> bool {
         self.types <= 1 << 16
             && self.kinds.len() as u64 <= MAX_KINDS
-            && self.kinds.iter().map(|&size| u64::from(size)).sum::<u64>() <= vertices
+            && (1..=vertices).contains(&self.kinds.iter().map(|&size| u64::from(size)).sum())
             && self.most_tile_ends.max(self.most_tile_partners) <= self.ends
     }
 

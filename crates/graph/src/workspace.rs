@@ -35,6 +35,8 @@ const LEAST_BUFFER_BYTES: u64 = 4_000_000;
 const LEAST_CAP_BYTES: u64 = 20_000_000;
 const MAX_TASK_BYTES: u64 = 256 << 20;
 
+const MAX_THREADS: u64 = 1024;
+
 /// Where in the hidden folder a dataset is built.
 const BUILT: &str = "new";
 /// Where in the hidden folder a dataset waits while it has lost its name, and its successor has not yet taken it.
@@ -85,7 +87,7 @@ impl<'a> Workspace<'a> {
         let memory_bytes = options.memory_bytes.min(address_space_limit());
         let wanted =
             options.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-        let threads = (wanted as u64).min(memory_bytes / BYTES_PER_THREAD).max(1);
+        let threads = (wanted as u64).min(memory_bytes / BYTES_PER_THREAD).clamp(1, MAX_THREADS);
         share_one_malloc_arena();
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads as usize).build()?;
 

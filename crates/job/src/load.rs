@@ -14,7 +14,8 @@ const TABLES: [&str; 5] = ["model", "optimizer", "training", "cluster", "plan"];
 impl Job {
     /// Reads and checks the job file at `path`. The job's paths come out absolute.
     pub fn load(path: &Path) -> Result<Job> {
-        let text = std::fs::read_to_string(path)
+        let text = stratum_base::input::open_text(path)
+            .and_then(std::io::read_to_string)
             .map_err(|error| BadInput(format!("cannot read the job file {}: {error}", path.display())))?;
         let mut job = Job::parse(&text, &path.display().to_string())?;
         job.resolve_paths(std::path::absolute(path)?.parent().unwrap_or(Path::new("/")));

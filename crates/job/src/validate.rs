@@ -192,7 +192,17 @@ impl Job {
         within("cluster.machines", cluster.machine_count() as u64, 1, MOST_MACHINES)?;
         within("cluster.spares", cluster.spares, 0, MOST_MACHINES)?;
         let speed = cluster.core_gflops;
-        require(speed.is_none_or(|it| it.is_normal() && it > 0.0), "cluster.core_gflops", "must be above 0")?;
+        let rule = "must be above 0, from a millionth to a billion";
+        require(speed.is_none_or(|it| (1e-6..=1e9).contains(&it)), "cluster.core_gflops", rule)?;
+        for (key, rate) in
+            [("cluster.disk_rate", cluster.disk_rate), ("cluster.link_rate", cluster.link_rate)]
+        {
+            require(
+                rate.is_none_or(|it| it.0.is_finite() && it.0 >= 1.0),
+                key,
+                "must be finite, and at least 1B/s",
+            )?;
+        }
         for (key, cost) in [
             ("cluster.link_round_trip_ms", cluster.link_round_trip_ms),
             ("cluster.link_core_seconds_per_gb", cluster.link_core_seconds_per_gb),
@@ -205,7 +215,10 @@ impl Job {
             "is too narrow; allow one for each of a machine's nodes, and a dozen more",
         )?;
         let Some(etcd) = &cluster.etcd else { return Ok(()) };
-        require(!etcd.endpoints.is_empty(), "cluster.etcd.endpoints", "must have at least one URL")?;
+        let is_url =
+            |it: &String| ["http://", "https://"].iter().any(|start| it.to_lowercase().starts_with(start));
+        let rule = "must have at least one URL, like \"https://etcd-1:2379\"";
+        require(etcd.endpoints.iter().any(is_url), "cluster.etcd.endpoints", rule)?;
         require(
             etcd.cert.is_some() == etcd.key.is_some(),
             "cluster.etcd",

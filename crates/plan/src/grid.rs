@@ -109,6 +109,19 @@ impl Plan {
         self.layers.len() as u32
     }
 
+    /// Whether its parts agree with each other, with a model of so many `layers`, and with a graph of this size.
+    pub fn is_well_formed(&self, layers: usize, tiles: u32, vertices: u64) -> bool {
+        let follows =
+            |end, stage: &Range<usize>| (stage.start == end && end < stage.end).then_some(stage.end);
+        self.layers.iter().try_fold(0, follows) == Some(layers)
+            && self.stash.len() == layers
+            && self.cells.len() == self.counts.len() * self.layers.len()
+            && self.owners.len() == tiles as usize
+            && self.owners.iter().all(|owner| owner.0 < self.partitions())
+            && self.listed.0.iter().flatten().all(|&vertex| u64::from(vertex) < vertices)
+            && self.counts.iter().all(|it| it.listed.max(it.mirrors).max(it.tiles) <= vertices)
+    }
+
     /// The node in a cell.
     pub fn node(&self, partition: Partition, stage: Stage) -> NodeId {
         NodeId(partition.0 * self.stages() + stage.0)

@@ -16,6 +16,8 @@ use rcgen::{
 };
 use ring::hmac;
 use ring::rand::{SystemRandom, generate};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use stratum_base::BadInput;
 
 use crate::tls::TlsConfigs;
@@ -75,8 +77,13 @@ impl Credentials {
             ensure!(token.len() == TOKEN_BYTES, "the token is cut short");
             let token = hmac::Key::new(hmac::HMAC_SHA256, &token);
             // Only a machine that runs etcd needs it, but any may come to, days into the run.
-            read_authority_key(dir)?;
-            let tls = TlsConfigs::load(&PemFiles::within(dir))?;
+            let (authority_key, files) = (read_authority_key(dir)?, PemFiles::within(dir));
+            let (ca, public) = (CertificateDer::from_pem_file(&files.ca)?, authority_key.public_key_raw());
+            ensure!(
+                ca.windows(public.len()).any(|it| it == public),
+                "{AUTHORITY_KEY_FILE} is not the key of ca.pem"
+            );
+            let tls = TlsConfigs::load(&files)?;
             Ok(Self(Arc::new(Secrets { dir: dir.to_owned(), token, tls })))
         };
         read().map_err(|error| {

@@ -8,6 +8,7 @@ use stratum_cluster::agent::{self, Options};
 use stratum_cluster::supervisor::supervise;
 use stratum_job::Ports;
 
+use crate::arguments::folder;
 use crate::signals::interruption;
 
 /// Joins this machine to a run, and keeps its processes alive until it is stopped.
@@ -20,7 +21,7 @@ pub struct Args {
     #[arg(long, value_name = "DIR", required_unless_present = "supervised")]
     credentials: Option<PathBuf>,
     /// A folder on this machine's own disk, for its saved epochs, tiles and spills.
-    #[arg(long, required_unless_present = "supervised")]
+    #[arg(long, required_unless_present = "supervised", value_parser = folder())]
     dir: Option<PathBuf>,
     /// Also write saved epochs to this folder, which serves this run and this machine name alone, and start from it.
     #[arg(long, hide = true)]

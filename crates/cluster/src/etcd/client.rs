@@ -2,7 +2,7 @@
 //!
 //! The gRPC clients need `protoc` to build and an async runtime to run, and a few blocking calls need neither.
 
-use std::fs;
+use std::io::Read;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -48,6 +48,15 @@ impl Target {
         });
         Self { spec, prefix: format!("/stratum/{}/", credentials.id()), is_bundled: site.is_none(), cluster }
     }
+}
+
+/// Refuses a site's etcd whose certificates cannot be read here, for which a run would otherwise wait.
+pub fn check_site(spec: &EtcdSpec) -> Result<()> {
+    let target =
+        Target { spec: spec.clone(), prefix: String::new(), is_bundled: false, cluster: Default::default() };
+    Etcd::new(target)
+        .map(drop)
+        .map_err(|error| stratum_base::BadInput(format!("[cluster.etcd]: {error:#}")).into())
 }
 
 /// What etcd calls the member of `cluster` on `host`.
@@ -218,7 +227,9 @@ fn decode(field: &Value) -> Result<String> {
 }
 
 fn read(path: &Path) -> Result<Vec<u8>> {
-    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+    let mut bytes = Vec::new();
+    let outcome = stratum_base::input::open_plain(path).and_then(|mut file| file.read_to_end(&mut bytes));
+    outcome.map(|_| bytes).with_context(|| format!("cannot read {}", path.display()))
 }
 
 fn certificates(path: &Path) -> Result<Vec<Certificate<'static>>> {

@@ -30,7 +30,7 @@ use stratum_protocol::etcd_members::Member;
 use stratum_protocol::{AssignmentId, Machine};
 use stratum_wire::Credentials;
 
-pub use self::client::{Etcd, Target};
+pub use self::client::{Etcd, Target, check_site};
 pub use self::fence::carry_out;
 pub use self::member::binary;
 use crate::assignment::Assignment;

@@ -24,7 +24,7 @@ use super::train::failure;
 use crate::assignment::{Assignment, Subject};
 use crate::events::LogState;
 use crate::net::{Client, Query};
-use crate::run_folder::{EVENTS, RunFolder};
+use crate::run_folder::{ASSIGNMENT, EVENTS, RunFolder};
 
 /// A run's folder and its last assignment, whose job names the dataset where it is now.
 pub fn find_run(run: &Path, dataset: Option<String>) -> Result<(RunFolder, Assignment)> {
@@ -43,6 +43,16 @@ pub fn open_run(run: &Path) -> Result<(RunFolder, Assignment)> {
             run.display()
         );
     };
+    // A file that was edited has no checksum, and nodes rely on what it says.
+    let Assignment { subject: Subject { model, dataset, .. }, plan, .. } = &assignment;
+    let flaw = model.check(dataset.features, model.nodes.last().map_or(0, |last| last.width)).err();
+    let misfit = || {
+        (!plan.is_well_formed(model.layers(), dataset.tiles(), dataset.vertices))
+            .then(|| "its plan does not suit its model".into())
+    };
+    if let Some(why) = flaw.map(|flaw| flaw.to_string()).or_else(misfit) {
+        bad_input!("{} is damaged ({why}); restore it from a backup", folder.path(ASSIGNMENT).display());
+    }
     Ok((folder, assignment))
 }
 

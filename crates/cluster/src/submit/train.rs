@@ -84,6 +84,7 @@ fn train_under(
         sbatch::train(&subject, &recovery, check, user)?;
         return Ok(store_at(folder.path(KEPT)).survey(0).commit_log);
     }
+    job.cluster.etcd.iter().try_for_each(crate::etcd::check_site)?;
     // A job that is refused leaves no folder behind, and one that cannot resume is not planned in vain.
     folder.path(EVENTS).exists().then(|| claim(watchdog, &folder, &subject)).transpose()?;
     let planned = (job.cluster.launcher == Launcher::Local).then(|| -> Result<_> {

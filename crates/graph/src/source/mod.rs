@@ -3,6 +3,7 @@
 mod array;
 mod features;
 mod names;
+mod nesting;
 mod npy;
 mod ogb;
 mod pairs;

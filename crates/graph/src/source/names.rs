@@ -26,8 +26,10 @@ pub(super) fn take_from(workspace: &Workspace, source: &Path) -> Result<()> {
         else {
             continue;
         };
-        let (mut given, mut copy) =
-            (BufReader::new(open_file(&path)?), BufWriter::new(workspace.create(name)?));
+        let (mut given, mut copy) = (
+            BufReader::new(open_file(&path, stratum_base::input::open_plain)?),
+            BufWriter::new(workspace.create(name)?),
+        );
         if name == COLUMNS_FILE {
             io::copy(&mut given, &mut copy)?;
         }

@@ -11,6 +11,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
+use stratum_base::input::open_plain;
 use stratum_base::{BadInput, bad_input};
 use zip::ZipArchive;
 use zip::result::ZipError;
@@ -34,7 +35,7 @@ impl<'a> Arrays<'a> {
         if path.is_dir() {
             return Ok(Self::Folder(path));
         }
-        match ZipArchive::new(open_file(path)?) {
+        match ZipArchive::new(open_file(path, open_plain)?) {
             Ok(archive) => Ok(Self::Archive(path, archive)),
             Err(error) => bad_input!(
                 "{} is truncated or is not an .npz file ({error}); write it again with numpy.savez, \
@@ -69,7 +70,7 @@ impl<'a> Arrays<'a> {
         let (file, place) = match self {
             Self::Folder(folder) => {
                 let path = folder.join(file_name);
-                (path.exists().then(|| open_file(&path)).transpose()?, path.display().to_string())
+                (path.exists().then(|| open_file(&path, open_plain)).transpose()?, path.display().to_string())
             }
             Self::Archive(path, archive) => {
                 let place = format!("{}: {name}", path.display());
@@ -94,9 +95,8 @@ impl<'a> Arrays<'a> {
 }
 
 /// Opens a file that the user named.
-pub(crate) fn open_file(path: &Path) -> Result<File, BadInput> {
-    File::open(path)
-        .map_err(|error| BadInput(format!("cannot open {}: {error}; check the path", path.display())))
+pub(crate) fn open_file(path: &Path, open: fn(&Path) -> io::Result<File>) -> Result<File, BadInput> {
+    open(path).map_err(|error| BadInput(format!("cannot open {}: {error}; check the path", path.display())))
 }
 
 /// Copies a member to a scratch file, where it can be read by position. This also checks its CRC.

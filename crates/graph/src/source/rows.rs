@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::Read;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
+use std::sync::Once;
 
 use anyhow::Result;
 use parquet::basic::{Compression, Repetition, Type};
@@ -12,6 +13,7 @@ use parquet::column::page::Page;
 use parquet::data_type::ByteArray;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::Field;
+use stratum_base::input::{open_plain, open_text};
 use stratum_base::{BadInput, bad_input};
 
 use super::npy::open_file;
@@ -105,12 +107,19 @@ pub(super) struct Rows {
 
 impl Rows {
     pub fn open(path: &Path, has_header: bool) -> Result<Self> {
-        let (file, name) = (open_file(path)?, path.to_string_lossy());
+        let name = path.to_string_lossy();
         let (columns, reader) = if name.ends_with(".parquet") || name.ends_with(".pq") {
+            let file = open_file(path, open_plain)?;
+            if super::nesting::is_too_deep(&file) {
+                bad_input!(
+                    "{name} nests its columns too deeply; write it again with plain columns and lists"
+                );
+            }
             let reader = guarded(path, || SerializedFileReader::new(file))?;
             let fields = reader.metadata().file_metadata().schema().get_fields();
             (fields.iter().map(|field| field.name().to_owned()).collect(), Reader::Parquet(reader))
         } else {
+            let file = open_file(path, open_text)?;
             let text: Box<dyn Read> = if name.ends_with(".gz") {
                 Box::new(flate2::read::MultiGzDecoder::new(file))
             } else {
@@ -259,7 +268,20 @@ fn guarded<T, E: std::fmt::Display>(
     path: &Path,
     decode: impl FnOnce() -> Result<T, E>,
 ) -> Result<T, BadInput> {
-    let problem = match catch_unwind(AssertUnwindSafe(decode)) {
+    thread_local!(static IS_DECODING: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+    static HUSHED: Once = Once::new();
+    HUSHED.call_once(|| {
+        let report = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            if !IS_DECODING.get() {
+                report(panic);
+            }
+        }));
+    });
+    IS_DECODING.set(true);
+    let outcome = catch_unwind(AssertUnwindSafe(decode));
+    IS_DECODING.set(false);
+    let problem = match outcome {
         Ok(Ok(decoded)) => return Ok(decoded),
         Ok(Err(error)) => error.to_string(),
         Err(_) => "its data cannot be decoded".to_owned(),

@@ -5,9 +5,9 @@
 **Cause.** A link's silence counts from its first dial, and a node with 127 handshakes to make on a sliver of a core needs more than 5 s for them.
 Nor was a handshake progress to the backstop.
 
-**Fix.** A peer's first greeting counts as data on the link. The monitor misses no link while either of its machines is connecting and has had such data
-in the last 2.5 s. Each link greets once, so a real cut shows as soon as the others are made.
+**Fix.** A peer's first greeting counts as data on the link. The monitor misses no link until neither of its machines, while connecting, has had such data
+for 5 s. Each link greets once, so a real cut shows once the others are made.
 
 **Test.** `a_link_that_waits_for_its_turn_is_no_cut_until_neither_end_makes_any_other` in `protocol/tests/late_listeners.rs`. It was not run without the fix.
 
-**Cost.** A cut at a start is told only 2.5 s after both machines have made their other links, if that is later than 5 s.
+**Cost.** A cut at a start is told 5 s after both machines have made their other links, and not 5 s after it began.

@@ -123,6 +123,21 @@ def test_a_thread_that_spins_is_told(lab):
     wait_until("the stall", lambda: standstills(underway.run), 12)
 
 
+def test_a_long_step_of_the_optimizer_is_no_spin(lab):
+    lab.environment["STRATUM_ISA"] = "portable"
+    job = lab.job(
+        lab.dataset(graphs.messy()),
+        model={"num_layers": 3, "hidden_channels": 1024},
+        optimizer={"kind": "muon", "ns_steps": 50},
+        training={"epochs": 1},
+        **grid(2, 1),
+    )
+    lab.start("train", job)
+    wait_until("the nodes", lambda: len(job.run.events("node_started")) == 2)
+    time.sleep(15)
+    assert not standstills(job.run)
+
+
 def test_agents_that_hang_as_they_are_launched_are_told_in_ten_seconds(lab):
     switch = hang_reads(lab, "/credentials/", HANG_ONLY="agent")
     switch.touch()

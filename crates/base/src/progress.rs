@@ -2,8 +2,8 @@
 //!
 //! Threads that do what the run waits for are *watched*. Work moves while one of them pages, reads or writes, so few
 //! loops need to say so, and a wait that nobody foresaw shows like any other. Time on a processor proves nothing, as a
-//! thread may spin. So it counts only for a moment, and loops that compute for seconds must [note](note) their steps.
-//! So must work that comes in moments between waits, as over a network.
+//! thread may spin. So it counts only for a moment, and loops that compute for seconds must [note](note) their steps
+//! or be [`bounded`]. Work that comes in moments between waits, as over a network, must be noted too.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -36,6 +36,8 @@ static IS_NOTED: AtomicBool = AtomicBool::new(false);
 static IS_NOTED_BY_ANY: AtomicBool = AtomicBool::new(false);
 /// How often the second was found set. Several may be looking.
 static NOTES_FOUND: AtomicU64 = AtomicU64::new(0);
+/// How many threads are in [`bounded`] work.
+static BOUNDED: AtomicU64 = AtomicU64::new(0);
 static WATCHED: Mutex<Vec<(ThreadId, Gauge)>> = Mutex::new(Vec::new());
 
 thread_local! {
@@ -86,6 +88,15 @@ pub fn note() {
     if !IS_NOTED.load(Relaxed) && IS_WATCHED.get() {
         IS_NOTED.store(true, Relaxed);
     }
+}
+
+/// Does `work` that only computes and always ends, such as a sort. Meanwhile time on a processor is progress.
+pub fn bounded<T>(work: impl FnOnce() -> T) -> T {
+    BOUNDED.fetch_add(1, Relaxed);
+    let outcome = work();
+    BOUNDED.fetch_sub(1, Relaxed);
+    note();
+    outcome
 }
 
 /// The process's pace. One thread calls this, once a heartbeat. It never waits for a disk.
@@ -223,7 +234,8 @@ impl Gauge {
             (now.state == 'R' && sleeps == 0) || now.ticks > then.ticks + 1 + sleeps / POLLS_PER_TICK;
         let has_shown = now.minor_faults >= then.minor_faults + POLLING_FAULTS
             || now.major_faults > then.major_faults
-            || now.file_bytes >= then.file_bytes + POLLING_BYTES;
+            || now.file_bytes >= then.file_bytes + POLLING_BYTES
+            || (computes && BOUNDED.load(Relaxed) > 0);
         self.idle_ticks = match (has_shown, computes) {
             (true, _) => 0,
             (_, true) => self.idle_ticks + (now.ticks - then.ticks).max(1),

@@ -8,7 +8,7 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-use stratum_base::{Corrupt, Partition, TileId};
+use stratum_base::{Corrupt, Partition, TileId, progress};
 use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
 use stratum_model::rows::{Rows, Stored};
 use stratum_plan::{ListedMirrors, MirrorWidths, Plan};
@@ -105,7 +105,7 @@ impl Part {
                 });
                 // The next checksum would hide a bit that flipped while the edges were awaited.
                 self.verify()?;
-                self.routes[way].adopt(meta, &adopted)?;
+                progress::bounded(|| self.routes[way].adopt(meta, &adopted))?;
                 self.checksum = self.measure();
             }
         }
@@ -138,7 +138,7 @@ impl Part {
         for rows in [&self.mirror_features, &self.mirror_labels] {
             hasher.update(bytemuck::cast_slice(rows));
         }
-        self.routes.iter().for_each(|routes| routes.hash(&mut hasher));
+        progress::bounded(|| self.routes.iter().for_each(|routes| routes.hash(&mut hasher)));
         hasher.finish()
     }
 
@@ -166,7 +166,7 @@ impl Part {
             })?;
         }
         for rows in &mut mirrored {
-            rows.sort_unstable();
+            progress::bounded(|| rows.sort_unstable());
             rows.dedup();
             rows.shrink_to_fit();
         }

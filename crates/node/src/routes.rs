@@ -5,7 +5,7 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-use stratum_base::Partition;
+use stratum_base::{Partition, progress};
 use stratum_graph::{Direction, Meta, TileEdges};
 use stratum_kernels::neighbours::NARROW_TERMS;
 use stratum_model::Loops;
@@ -175,7 +175,7 @@ impl Routes {
         let mut routes =
             Self { local, remote, longest, first_lists, awaited, delegation, positions, planned: *planned };
         if planned.adopted_edges == 0 {
-            routes.adopt(part.dataset.meta(), &[])?;
+            progress::bounded(|| routes.adopt(part.dataset.meta(), &[]))?;
         }
         Ok(routes)
     }

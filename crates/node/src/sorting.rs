@@ -5,7 +5,7 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use bytemuck::{Pod, Zeroable};
-use stratum_base::lock;
+use stratum_base::{lock, progress};
 use stratum_kernels::{Pages, checksum};
 use stratum_model::curves::{Areas, Curves, Key, Start};
 use stratum_model::twice::{digest, twice};
@@ -60,9 +60,9 @@ impl Sorter {
         let (curves, Keys { room, len, checksum }) = (self.curves, &mut *lock(&self.own));
         let keys = &mut room[..*len];
         let areas = if curves.is_empty() || peers.replicas.partitions().len() == 1 {
-            swept_twice(|| curves.sweep_all(keys))?
+            progress::bounded(|| swept_twice(|| curves.sweep_all(keys)))?
         } else {
-            keys.sort_unstable();
+            progress::bounded(|| keys.sort_unstable());
             let own = sweep_own_range(peers, curves, keys, &mut self.range)?;
             gather(peers, &own)?
         };
@@ -108,7 +108,7 @@ fn sweep_own_range(peers: Peers, curves: Curves, keys: &[Key], room: &mut [Key])
     let share = |to: stratum_base::Partition| shares[to.index()].1;
     peers.replicas.deliver(1, |to| share(to).len(), |to, at| &share(to)[at..=at], from, |_| ())?;
 
-    range.sort_unstable();
+    progress::bounded(|| range.sort_unstable());
     let start = headers.iter().map(|header| header.start).fold(Start::default(), Start::merge);
     let areas =
         swept_twice(|| first_ranks.get(me).map_or(Vec::new(), |&first| curves.sweep(first, start, range)))?;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use stratum_base::{Stage, peak_resident_bytes};
+use stratum_base::{Stage, peak_resident_bytes, progress};
 use stratum_kernels::{binned, checksum};
 use stratum_model::means::{self, Means};
 use stratum_model::twice::made_twice;
@@ -345,8 +345,10 @@ impl<'a> Trainer<'a> {
         let _timer = self.timeline.time("step", batch);
         let Memory { state, gradients, mirror_rows, .. } = &mut *self.memory;
         let [ours, theirs] = [&gradients[lane], &mirror_rows.gradients[lane]];
-        let stepped = (state.step(&setup.model, optimizer, batch, ours, clip))
-            .and_then(|()| mirror_rows.state.step(&setup.model, optimizer, batch, theirs, clip));
+        let stepped = progress::bounded(|| {
+            (state.step(&setup.model, optimizer, batch, ours, clip))
+                .and_then(|()| mirror_rows.state.step(&setup.model, optimizer, batch, theirs, clip))
+        });
         let found = ours.checksum().wrapping_add(theirs.checksum());
         ensure_intact(self.gradient_checksums.pop_front() == Some(found), "a gradient")?;
         stepped?;

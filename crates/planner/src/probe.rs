@@ -122,7 +122,7 @@ fn cgroup_limit_bytes(mount: &Path, membership: &str) -> Option<u64> {
 fn least_seconds(trials: usize, mut work: impl FnMut()) -> f64 {
     let timed = |_| {
         let start = Instant::now();
-        work();
+        stratum_base::progress::bounded(&mut work);
         start.elapsed().as_secs_f64()
     };
     (0..trials).map(timed).fold(f64::INFINITY, f64::min)

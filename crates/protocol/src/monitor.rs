@@ -82,6 +82,8 @@ pub struct Monitor {
     log_may_be_old: bool,
     /// Until then etcd and the coordinator are not missed, unless they have been heard.
     starting_until: Time,
+    /// When each machine was last heard to be making its nodes' links.
+    joining_at: BTreeMap<Machine, Time>,
     /// When the submitter's own work for the run last moved.
     moved_at: Time,
     /// Failures and repairs that have been heard of, and not yet told.
@@ -114,6 +116,7 @@ impl Monitor {
             held: 0,
             log_may_be_old: true,
             starting_until: now,
+            joining_at: BTreeMap::new(),
             moved_at: now,
             failures,
             repairs,
@@ -206,18 +209,7 @@ impl Monitor {
             forget_assignment(&mut heartbeat);
             heartbeat.still_for = now.saturating_sub(self.born);
         }
-        // On a crowded network one connection may starve for seconds while others flow, and that is no cut. Nor is it
-        // one if a link waits for its turn while either end is making others.
-        let (is_exchanging, is_joining) = (heartbeat.is_exchanging, heartbeat.is_joining());
-        let peer_joins = |node| {
-            let peer = self.spec.host_of(&self.placement, node).and_then(|host| self.detector.get(host));
-            peer.is_some_and(Heartbeat::is_joining)
-        };
-        heartbeat.silences.retain(|(part, length)| match *part {
-            Part::Link(node, _) if is_joining || peer_joins(node) => false,
-            Part::Link(..) | Part::Peer(_) => !is_exchanging || *length >= STANDSTILL,
-            _ => true,
-        });
+        self.excuse_busy_links(now, machine, &mut heartbeat);
         if heartbeat.run.is_none() && self.placement.contains(machine) {
             self.found.get_or_insert(0);
             self.held = self.held.max(heartbeat.stored.known.saturating_sub(1));
@@ -252,6 +244,27 @@ impl Monitor {
         let repairs = heartbeat.stored.repaired.iter().filter(|&&(count, _)| count > repairs);
         self.repairs.extend(repairs.map(|&(_, epoch)| Event::Repaired(epoch, machine.clone())));
         self.detector.hear(now, machine, heartbeat);
+    }
+
+    /// A link that waits for its turn is not cut. At a start, its silence counts from when either end last made another.
+    /// Later, on a crowded network, one connection may starve for seconds while others flow.
+    fn excuse_busy_links(&mut self, now: Time, machine: &Machine, heartbeat: &mut Heartbeat) {
+        self.joining_at.extend(heartbeat.is_joining().then(|| (machine.clone(), now)));
+        heartbeat.silences.retain_mut(|(part, length)| {
+            if let Part::Link(node, _) = *part {
+                let ends = self.spec.host_of(&self.placement, node).into_iter().chain([machine]);
+                let since = ends.filter_map(|end| self.joining_at.get(end)).max();
+                // A machine says that it is joining for this long after its last link was made.
+                match since.map(|&at| now.saturating_sub(at)) {
+                    Some(ago) if ago < LATE => return false,
+                    Some(ago) => *length = (*length).min(ago + LATE),
+                    None => {}
+                }
+            }
+            !matches!(part, Part::Link(..) | Part::Peer(_))
+                || !heartbeat.is_exchanging
+                || *length >= STANDSTILL
+        });
     }
 
     fn hear_coordinator(&mut self, run: &Arc<RunState>, is_fresh: bool) {

@@ -237,6 +237,6 @@ fn a_link_that_waits_for_its_turn_is_no_cut_until_neither_end_makes_any_other() 
             }
             monitor.poll(now).iter().any(|event| matches!(event, Event::Stalled(_)))
         });
-        assert!(told_at.is_some_and(|at| (ends..=ends + HEARTBEAT).contains(&at)), "{told_at:?}");
+        assert!(told_at.is_some_and(|at| (ends..=ends + SILENCE / 2).contains(&at)), "{told_at:?}");
     }
 }

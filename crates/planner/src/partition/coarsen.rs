@@ -1,5 +1,7 @@
 //! Merges tiles in pairs, level by level, while there are pairs tied far more strongly than by chance.
 
+use stratum_base::progress;
+
 use super::{ROWS, TileGraph, plus};
 
 /// A tie counts if it is this many times what two groups of those sizes would have at random.
@@ -41,7 +43,7 @@ fn mates(graph: &TileGraph, largest_rows: f64) -> Vec<u32> {
         let rated = fitting.map(|&(b, strength)| (f64::from(strength) / (rows(a) * rows(b)), a, b));
         pairs.extend(rated.filter(|&(density, ..)| density > least_density));
     }
-    pairs.sort_by(|x, y| y.0.total_cmp(&x.0));
+    progress::bounded(|| pairs.sort_by(|x, y| y.0.total_cmp(&x.0)));
     let mut mates: Vec<u32> = (0..graph.loads.len() as u32).collect();
     for (_, a, b) in pairs {
         if mates[a as usize] == a && mates[b as usize] == b {

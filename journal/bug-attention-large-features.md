@@ -25,3 +25,16 @@ It costs a softmax of slope 1 one more exchange. The test is `test_nor_does_one_
 
 **Open.** Of 32 more GATs of one head, on features from 1e4 to 3e5, one was 13 to 16 times as far from float64 as torch, and in a dozen torch was over ten times as far as Stratum.
 That looks like the luck of rounding, which we did not prove. The case at 5e-4 was not found again. The new one is `test_a_softmax_that_is_nearly_saturated_keeps_five_digits`, expected to fail.
+
+**Its cause.** It is no luck. With the features' columns in 40 other orders torch was at most 1.4e-5 off, and Stratum in ten orders always 6e-5 to 8e-5. The threshold zeroes a winner's real gradient while that is under about
+11 roundings. We tried others:
+
+| features, seed | torch | as it is | half | a quarter | a tenth | none |
+|---|---|---|---|---|---|---|
+| 1e4, 1 | 6e-6 | 8e-5 | 7e-5 | 2e-5 | 2e-5 | 3e-5 |
+| 1e4, 2 | 1e-5 | 9e-6 | 9e-6 | 9e-6 | 2e-5 | 2e-4 |
+| 1e5, 0 | 1e-7 | 6e-8 | 6e-8 | 6e-8 | 6e-4 | 5e-4 |
+| 1e7, 0 | 1e-2 | 6e-8 | 6e-8 | 6e-8 | 2e-2 | 4e-2 |
+
+None reaches five digits, and a quarter is too near the cliff to be worth other bits for every model with attention. A real fix would give the winner minus the sum of the losers' gradients. That takes sums
+that leave the winner out, and about two more exchanges in every layer of attention. We did not build it.

@@ -11,3 +11,6 @@ bounds are within 0 and 1, or if the loss gives it to `binary_cross_entropy`.
 `::test_probabilities_are_refused_however_they_are_spelled`, seen to fail without the fix.
 
 **Cost.** None.
+
+**Attacked.** A head that is a block of a matrix gave embeddings padded with zeros, and ten other spellings of probabilities passed. Blocks are now joined. Probabilities are known by staying within 0 and 1 on the piece
+under five very different sets of weights. The tests are in `tests/oracle/test_last_steps.py`. Logarithms of probabilities are still taken for logits.

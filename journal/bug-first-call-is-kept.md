@@ -13,3 +13,5 @@ bias, which PyG draws only then, and the run diverged. A module that uses someth
 fail without the fix.
 
 **Cost.** Two more calls in a trace. An earlier run has the mark only once Python has resumed it.
+
+**Attacked.** Of twelve siblings one was wrong: a parameter that the first call made from the features was made from the made-up ones. Those are now NaN, and such a module is refused (`tests/oracle/test_last_steps.py`).

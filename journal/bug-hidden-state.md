@@ -22,3 +22,6 @@ files, and objects of other installed packages are not watched.
 The stand-in now takes the place of whatever number is stored, before the next instruction, and answers only in statements that do nothing but write a message (`logs.py`).
 `test_a_count_in_a_message_or_a_stored_time_changes_nothing` was seen to fail without that. A count that goes to a logger of the user's own, or whose source
 cannot be read, is still refused; the first has a test that is expected to fail.
+
+**Attacked.** Of 18 more sources that decide a result rarely or late, 12 passed. The clock, BatchNorm's count, scipy's distributions, bit generators and an unseeded `random.Random()` are now followed, and
+[counts are judged by behaviour](bug-count-passes-for-a-message.md), which also lists what is still not seen.

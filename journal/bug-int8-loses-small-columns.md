@@ -13,3 +13,9 @@
 **Open.** The types are fixed before training, so columns that only grow apart later are still zeroed. Eight bits cannot give a regression more than two or three digits (`test_regression_has_four_digits`,
 expected to fail). For Cora's higher loss we only looked for the cause, with one seed of GCNII 32 x 64. After 500 epochs the validation loss was 0.883 in float32 and 0.895 in int8, and int8's weights
 gave 0.890 when evaluated in float32. So evaluating in float32 would close less than half of the gap, and we did not build it. Stochastic rounding, which [halves the gradient's error there](int8.md), was not tried again.
+
+**Regression.** It is now scored and predicted in float32 (`precision::for_results`), so its results are those of `to_pyg()`, and `test_regression_has_four_digits` passes. Training is as it was: its rows carry the same noise,
+and its weights keep their bits. Evaluation takes float32's time and matrices. Since the first test above now measures float32, `test_small_columns_outlast_a_large_one_in_training_too` takes its place.
+
+**Still open.** Columns that grow apart in training (`test_and_one_that_no_single_tensor_makes_large`, expected to fail, 98% off), and Cora's loss. A scale for each column must follow the data and be the same on every plan. That takes a
+maximum over all machines before each rounding, and would change the bits of every int8 run. We did not build it.

@@ -12,3 +12,5 @@ warning says that the user's step is skipped, in PyG too.
 without the fix.
 
 **Cost.** A layer that also overrides `propagate` is refused.
+
+**Attacked.** Sixteen more layers, with hooks, methods of the instance and other aggregations, trained as in PyG or were refused.

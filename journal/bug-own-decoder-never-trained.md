@@ -17,4 +17,7 @@ a square matrix that only the script applies, cannot be told from a spare layer,
 **Tried again.** Decoders with other names were only warned of. One is now also known by its shape: it takes two tensors
 or two embeddings side by side, makes one number of an embedding, or is a table with the embeddings' width.
 
-**Open.** Refusing the square one would refuse spare layers that train rightly. `test_so_is_a_square_one_that_only_the_script_applies` is expected to fail.
+**The square one.** From the module alone it cannot be told from a spare layer, which trains rightly, so it is now known by its use. A line like `model.judge(z)` in a file that
+is running refuses the job, and is quoted. If it is applied only later, as in a notebook, the copy from `to_pyg()` raises an error when the part evaluates with its first weights. The test that was expected
+to fail had no script, and asked to refuse the very module that its neighbour asked to accept. `tests/oracle/test_unused_decoders.py` replaces it. A script that calls another object's
+method of the same name is refused too, until the part is frozen. Reading the part's weights from an export is not stopped.

@@ -1,4 +1,4 @@
-# K8: Tied maxima and repeated weighted loops (partly open)
+# K8: Tied maxima and repeated weighted loops
 
 **How it showed.** Weights were 4e-4 and 1e-3 from PyG's after five epochs.
 
@@ -19,3 +19,14 @@ without the fix.
 **Tried again.** The check never saw weighted ties, since its shaking parted equal weights and so explained the difference
 away. It now shakes equal weights alike. `test_neighbours_that_tie_for_a_weighted_maximum_share_its_gradient` was expected
 to fail, and passes. The loops had no new attempt.
+
+**The rest of the ties.** Each set of edges now gives its maximum and the number that tie, and these are shared across sets, so added loops count. Formulas may run against the edges.
+int8 shares too. Whether to share no longer depends on the piece's data alone. Under drawn weights, equal values are equal functions of the weights, and either winner gives the same gradient. So ties are shared
+if a matrix before the maximum repeats a row or a column, or if a second check differs, on features of zeros and ones, with a shaking that keeps equal numbers equal. That is an argument and a probe, and no proof.
+We did not share always: it sends a row of every remote target, so that large jobs with a maximum would no longer fit. With `adj_t` torch itself has one winner, and so have we.
+
+**The loops.** Import finds the vertices whose loops differ in weight, stores the source's last one last, and marks the dataset. On such a dataset `gcn_norm` follows only that loop (`Loops::Last`), in built-in
+models too. Other datasets keep their fingerprints and bits. The order of such loops is thus part of a dataset, as it is of torch's result, and
+`test_the_same_graph_gives_the_same_dataset_however_it_is_stored` no longer reverses them. An existing one must be imported again, since it has lost the order. A model that takes the mean is refused a new graph with such loops.
+
+**Tests and cost.** `tests/oracle/test_ties.py`. A module with a maximum is checked once more before its job. Import reads the edges once more if a vertex has several weighted loops, and holds about 25 bytes for each such vertex and type.

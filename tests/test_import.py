@@ -49,11 +49,14 @@ def test_the_same_graph_gives_the_same_dataset_however_it_is_stored(lab):
     expected = imported(lab, lab.source(graph))
     narrow = {"edge_index": "u2", "x": "f2", "y": "i1", "edge_type": "u1", "val_mask": "i4"}
     wide = {"edge_index": ">u8", "x": ">f8", "y": ">i2", "edge_weight": "f8"}
+    # Of loops that differ in weight the last one counts, as in PyG, so only those keep their order.
+    is_loop = np.equal(*graph["edge_index"])
+    order = np.hstack([np.flatnonzero(is_loop), np.flatnonzero(~is_loop)[::-1]])
     for variant in (
         {name: graph[name].astype(dtype) for name, dtype in narrow.items()},
         {name: graph[name].astype(dtype) for name, dtype in wide.items()},
         {"y": graph["y"][:, None], "edge_weight": graph["edge_weight"][:, None]},
-        {name: graph[name][..., ::-1] for name in ("edge_index", "edge_weight", "edge_type")},
+        {name: graph[name][..., order] for name in ("edge_index", "edge_weight", "edge_type")},
     ):
         assert imported(lab, lab.source(graph | variant)) == expected
     fortran = lab.source({name: np.asfortranarray(array) for name, array in graph.items()})
@@ -62,6 +65,14 @@ def test_the_same_graph_gives_the_same_dataset_however_it_is_stored(lab):
     for save in (np.savez, np.savez_compressed):
         save(archive := lab.fresh("graph", ".npz"), **graph)
         assert imported(lab, archive) == expected
+
+
+@pytest.mark.parametrize(("name", "is_same"), [("weighted_loops", True), ("weighted", False)])
+def test_the_order_of_loops_counts_only_if_their_weights_differ(lab, name, is_same):
+    graph = graphs.MAKERS[name]()
+    turned = {key: it[..., ::-1] for key, it in graph.items() if key.startswith("edge_")}
+    first, second = (imported(lab, lab.source(it)) for it in (graph, graph | turned))
+    assert (first == second) == is_same
 
 
 def test_labels_tell_the_task(lab):

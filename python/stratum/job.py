@@ -149,14 +149,13 @@ class Job:
         if is_ours:
             learning = guard.Learning(_plain(self.optimizer) | clipping, self.loss)
         else:
-            module.materialize(self.model, graph)
+            model.prepare(self.model, graph)
             is_links = graph.task == "links"
             table = _plain(optimizer.table(self.optimizer, self.scheduler, self.model, is_links))
             learning = guard.Learning(
                 table | clipping, self.loss, self.optimizer, self.scheduler, self.clip_grad_norm
             )
-        is_float32 = self.training.precision == "float32"
-        return model.trace(self.model, self.dataset, meta, learning, is_float32), learning.table
+        return model.trace(self.model, self.dataset, meta, learning), learning.table
 
     def _write(self, model: Model | TracedModel, optimizer: dict[str, Any], path: PathLike) -> Path:
         path = Path(path).absolute()

@@ -229,7 +229,6 @@ def test_so_is_a_time_that_marks_the_first_call_or_that_the_loss_reads(bench, mo
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a function of the user's own might read the message")
 def test_a_count_may_be_formatted_for_a_logger_of_ones_own(bench):
     def note(message):
         print(message)

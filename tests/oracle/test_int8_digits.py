@@ -47,6 +47,46 @@ def test_small_columns_outlast_one_that_the_first_weights_make_large(bench):
     assert error_of(1e4, bench) < 0.05
 
 
-@pytest.mark.xfail(strict=True, reason="an 8-bit row has two or three digits")
 def test_regression_has_four_digits(bench):
     assert error_of(1, bench) < 1e-4
+
+
+def test_and_so_have_its_predictions_on_any_plan_and_graph(bench):
+    graph = graphs.regression()
+    training = stratum.Training(epochs=3, eval_every=1, precision="int8")
+    grid = {"cluster": {"nodes": 4, "machines": 2}, "pin": {"partitions": 2, "stages": 2}}
+    model, folder = stratum.SAGE(4, WIDTH, dropout=0.1), next(bench.places)
+    job = stratum.Job(bench.dataset(graph), folder, model, training=training, **grid)
+    run, alone = job.train(progress=False), job.reference(next(bench.places))
+    for ours, theirs in zip(run.history, alone.history, strict=True):
+        assert (ours.weights_sha256, ours.val_loss) == (theirs.weights_sha256, theirs.val_loss)
+    unlabelled = bench.dataset({name: graph[name] for name in ("x", "edge_index")})
+    for found in (run.predict(), run.predict(new_graph=unlabelled)):
+        np.testing.assert_allclose(found.values, call(run.to_pyg(), graph).detach(), atol=1e-5)
+
+
+def error_in_training(module, bench):
+    """The same, from the loss of the first step."""
+    graph = graphs.messy()
+    y = call(module, graph).detach().numpy()
+    training = stratum.Training(epochs=1, eval_every=0, precision="int8")
+    dataset, folder = bench.dataset(graph | {"y": y}), next(bench.places)
+    run = stratum.Job(dataset, folder, module, training=training).reference(folder)
+    return np.sqrt(run.history[0].loss / y.var(0).mean())
+
+
+def test_small_columns_outlast_a_large_one_in_training_too(bench):
+    torch.manual_seed(0)
+    assert error_in_training(InUnits(1e4), bench) < 0.05
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row has one scale")
+def test_and_one_that_no_single_tensor_makes_large(bench):
+    """As a column may become in training."""
+    torch.manual_seed(0)
+    module = InUnits(30)
+    module.first = nn.Sequential(module.first, nn.Linear(WIDTH, WIDTH, bias=False))
+    module.first[1].weight.data = torch.diag(torch.tensor([30.0] + [1.0] * (WIDTH - 1)))
+    for layer in (module.convs[0].lin_l, module.convs[0].lin_r):
+        layer.weight.data[:, 0] = 0
+    assert error_in_training(module, bench) < 0.05

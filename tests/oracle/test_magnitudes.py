@@ -134,10 +134,7 @@ class Relative(nn.Module):
         {"aggr": "sum"},
         {"aggr": "max"},
         {"aggr": "min", "add_self_loops": False},
-        pytest.param(
-            {"aggr": "max", "flow": "target_to_source"},
-            marks=pytest.mark.xfail(strict=True, reason="it is multiplied out"),
-        ),
+        {"aggr": "max", "flow": "target_to_source"},
         {"aggr": "mean", "flow": "target_to_source"},
     ],
     ids=str,

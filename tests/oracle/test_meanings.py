@@ -269,13 +269,6 @@ def test_a_decoder_that_would_never_be_trained_is_refused(bench, recwarn):
         bench.run(partial(Linker, spare=linear), links)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="it cannot be told from a spare layer, and is only warned of"
-)
-def test_so_is_a_square_one_that_only_the_script_applies(bench):
-    bench.assert_refused("never trained", partial(Linker, judge=linear), graphs.linked())
-
-
 def tying(aggregate):
     """Rows that are equal at first, though each is its own function of the weights."""
 
@@ -313,9 +306,6 @@ def test_neighbours_that_tie_for_a_weighted_maximum_share_its_gradient(bench):
     bench.assert_trains_as_in_torch(Net, graph)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="their mean is kept, and torch keeps whichever it writes last"
-)
 def test_gcn_keeps_the_last_of_a_vertexs_weighted_loops(bench):
     bench.assert_trains_as_in_torch(partial(pyg.GCNConv, FEATURES, CLASSES), graphs.weighted())
 

@@ -40,7 +40,8 @@ impl Direction {
     }
 }
 
-/// The neighbour lists of one tile, each sorted by neighbour, type and the weight's bits.
+/// The neighbour lists of one tile, each sorted by neighbour, type and the weight's bits. Among loops that differ in
+/// weight, the source's last of each type come later, and its very last at the end.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct TileEdges {
     /// Row `r` has the edges `offsets[r]..offsets[r + 1]`.

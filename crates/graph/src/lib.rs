@@ -29,7 +29,7 @@ pub use digests::{DIGESTS_FILE, Digests};
 pub use fingerprint::Stamp;
 pub use generate::{Recipe, generate};
 pub use import::{Observer, Options, Task, import, import_tables};
-pub use meta::{Labels, Meta, Preparation};
+pub use meta::{Labels, Meta, Preparation, Uneven};
 pub use names::{
     CLASSES_FILE, Columns, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, NAME_FILES, NAME_LIST_FILE,
     NODE_TYPES_FILE, PAIR_TYPES_FILE, Span,

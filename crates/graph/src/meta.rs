@@ -87,6 +87,22 @@ impl Preparation {
     }
 }
 
+/// Which of a dataset's arrays have columns so far apart in scale that sums must keep each on a scale of its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Uneven {
+    /// The features of vertices or of edges.
+    pub features: bool,
+    /// The targets of a regression.
+    pub targets: bool,
+}
+
+impl Uneven {
+    /// Whether neither has.
+    pub fn is_none(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 /// A dataset's sizes and identity.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meta {
@@ -119,6 +135,12 @@ pub struct Meta {
     /// Whether some multi-label rows in the masks hold NaN for a label that is not known.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_missing_labels: bool,
+    /// Whether some vertex has loops of different weights. The one that the source lists last is then stored last.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unequal_loops: bool,
+    /// Where columns are far apart in scale.
+    #[serde(default, skip_serializing_if = "Uneven::is_none")]
+    pub uneven: Uneven,
     /// The pairs, if the labels are [`Labels::Links`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pairs: Option<Pairs>,

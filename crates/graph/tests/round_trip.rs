@@ -44,7 +44,14 @@ fn assert_holds(dataset: &Dataset, graph: &InMemoryGraph) {
             (new_id(row), new_id(neighbour), *kind, weight.to_bits())
         };
         let mut expected: Vec<_> = graph.edges.iter().enumerate().map(as_stored).collect();
-        expected.sort_unstable();
+        // Of loops that differ in weight, the last of each type come later, and the very last at the end.
+        let loops = Vec::from_iter(expected.iter().copied().filter(|edge| edge.0 == edge.1));
+        expected.sort_by_cached_key(|&edge| {
+            let own = || loops.iter().filter(|it| (it.0, it.1) == (edge.0, edge.1));
+            let lasts = [own().next_back(), own().rfind(|it| it.2 == edge.2)];
+            let differ = own().any(|it| it.3 != edge.3);
+            (edge.0, edge.1, lasts.map(|last| differ && last == Some(&edge)), edge)
+        });
         assert_eq!(stored_edges(dataset, direction), expected);
     }
 

@@ -5,17 +5,17 @@
 //! whole input row. So one scale costs no accuracy where the terms come from a product, and nothing afterwards
 //! magnifies a small column. Everywhere else, such as after `exp` or before `log`, each column gets its own.
 //!
-//! Columns may also be in different units. That comes from a parameter whose values say so, or from putting separate
-//! values side by side. Then each column gets its own scale too, and so does each entry of a weight's gradient.
+//! Columns may also be in different units. That comes from a dataset or a parameter whose values say so, or from
+//! putting separate values side by side. Then each column gets its own scale too, and so does each entry of a weight's gradient.
 //!
 //! An operation that is not named here is taken to need them, which is slower but never wrong.
 
-use crate::graph::Parameter;
+use crate::graph::Model;
 use crate::ops::{Op, OpNode, Unary, Value};
 
 /// Sets [`OpNode::uneven`], and [`Edges::column_scales`](crate::Edges::column_scales) on the sums that need it.
-pub(crate) fn choose_scales(nodes: &mut [OpNode], parameters: &[Parameter]) {
-    mark_uneven(nodes, parameters);
+pub(crate) fn choose_scales(nodes: &mut [OpNode], model: &Model) {
+    mark_uneven(nodes, model);
     let (balanced, magnified) = (balanced(nodes), magnified(nodes));
     for at in 0..nodes.len() {
         let needs = nodes[at].width > 1 && (!balanced[at] || magnified[at]);
@@ -29,7 +29,7 @@ pub(crate) fn choose_scales(nodes: &mut [OpNode], parameters: &[Parameter]) {
     }
 }
 
-fn mark_uneven(nodes: &mut [OpNode], parameters: &[Parameter]) {
+fn mark_uneven(nodes: &mut [OpNode], Model { parameters, uneven: data, .. }: &Model) {
     let mut padded: Vec<bool> = Vec::with_capacity(nodes.len());
     for at in 0..nodes.len() {
         let node = &nodes[at];
@@ -42,6 +42,8 @@ fn mark_uneven(nodes: &mut [OpNode], parameters: &[Parameter]) {
         let by_parameter = node.op.parameter().is_some_and(|param| parameters[param.0].uneven);
         nodes[at].uneven = match node.op {
             _ if node.width == 1 => false,
+            Op::Features => data.features,
+            Op::LossGradient if data.targets => true,
             Op::MatMul { .. } => by_parameter,
             Op::Positive | Op::Less | Op::Equal => false,
             Op::Constants(_) | Op::Concat => true,
@@ -50,6 +52,9 @@ fn mark_uneven(nodes: &mut [OpNode], parameters: &[Parameter]) {
             _ if node.op.crosses_edges() => input(&node.inputs[0]),
             _ => by_parameter || node.inputs.iter().any(input),
         };
+        if let Op::MessagesGradient(formula) = &mut nodes[at].op {
+            formula.nodes.iter_mut().for_each(|inner| inner.uneven = !data.is_none());
+        }
     }
 }
 

@@ -14,6 +14,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use stratum_base::{bad_input, progress};
 use stratum_graph::{Meta, TileEdges};
+use stratum_kernels::binned::Block;
 use stratum_kernels::entries;
 
 use crate::rows;
@@ -59,7 +60,8 @@ pub enum EdgeInput {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Formula {
-    /// Which edges count. They are followed forward, and are not weighed unless the formula does that.
+    /// Which edges count. They are not weighed unless the formula does that. If they are reversed, so are the words
+    /// source and target.
     pub edges: Edges,
     /// Whether each column's greatest message is taken, and not their sum. No gradient flows back from that.
     pub greatest: bool,
@@ -119,6 +121,11 @@ impl Formula {
         self.nodes.iter().filter_map(|node| node.op.gradient_of())
     }
 
+    /// Adds what a piece of edges has brought for one of those to its `sums`.
+    pub fn add_piece(&self, sums: &mut [Block], piece: &[f32]) {
+        rows::add_tile_sum(&self.nodes[0], sums, piece);
+    }
+
     /// Whether an edge counts.
     pub fn follows(&self, edge: &Edge, is_loop: bool) -> bool {
         !(is_loop && self.edges.loops == Loops::Drop)
@@ -127,7 +134,7 @@ impl Formula {
 
     /// Whether it is well formed for inputs of these widths and a result of `width`, apart from its operations' shapes.
     pub(crate) fn suits(&self, inputs: &[usize], width: usize) -> bool {
-        let Edges { reversed, loops, weighted, .. } = self.edges;
+        let Edges { loops, weighted, .. } = self.edges;
         let fits = |node: &OpNode| match node.op {
             Op::Edge(EdgeInput::Source(start)) => start.saturating_add(node.width) <= inputs[0],
             Op::Edge(EdgeInput::Target(start)) => {
@@ -138,8 +145,7 @@ impl Formula {
             Op::Edge(_) | Op::MatMul { .. } | Op::Bias(_) | Op::Gain(_) => true,
             ref op => op.is_arithmetic(),
         };
-        !reversed
-            && !weighted
+        !weighted
             && matches!(loops, Loops::Keep | Loops::Drop)
             && (1..=2).contains(&inputs.len())
             && self.nodes.iter().all(fits)
@@ -197,7 +203,7 @@ impl Bound<'_> {
         in_strips(edges.map(|edge| (edge, 0)), |strip, _| self.run(strip, |_, _| (), &mut visit));
     }
 
-    /// Goes back along a `piece` of a tile's outgoing `lists`. It adds to `out`, the gradient of the tile's rows of
+    /// Goes back along a `piece` of the `lists` that lead from a tile. It adds to `out`, the gradient of the tile's rows of
     /// the first input, `sources`, and fills `sums` for each of [`Formula::gradients`]. `at` finds a target's
     /// incoming gradient and its row of the second input.
     pub fn differentiate<'r>(

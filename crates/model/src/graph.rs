@@ -6,7 +6,7 @@ use std::ops::Range;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use stratum_base::bad_input;
-use stratum_graph::Meta;
+use stratum_graph::{Meta, Uneven};
 use stratum_job::ModelSpec;
 
 use crate::formula::EdgeInput;
@@ -117,6 +117,9 @@ pub struct Model {
     /// Whether the module keeps something of the first graph that it meets, which the operations compute anew.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub keeps_its_graph: bool,
+    /// As the dataset that it is trained on says.
+    #[serde(default, skip_serializing_if = "Uneven::is_none")]
+    pub uneven: Uneven,
     /// What scores pairs from the output, on a dataset that has them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub decoder: Option<Decoder>,
@@ -142,6 +145,12 @@ impl Model {
     /// Whether the optimizer moves a parameter.
     pub fn learns(&self, param: Param) -> bool {
         self.parameters[param.0].role == Role::Learned
+    }
+
+    /// Whether it takes the mean of a vertex's weighted loops, which stands for the last only while they are equal.
+    pub fn averages_loops(&self) -> bool {
+        let mut edges = self.evaluated().iter().filter_map(|node| node.op.edges());
+        edges.any(|it| it.weighted && it.loops == Loops::Only)
     }
 
     /// The logits, or the predicted numbers.
@@ -255,7 +264,7 @@ impl Model {
     fn shapes_agree(&self, node: &OpNode, nodes: &[OpNode], features: usize) -> bool {
         let widths: Vec<usize> = node.inputs.iter().map(|input| nodes[input.0].width).collect();
         let width = node.width;
-        if let Some(edges) = node.op.edges().filter(|edges| edges.loops == Loops::Only) {
+        if let Some(edges) = node.op.edges().filter(|edges| edges.loops.are_all()) {
             let is_plain = !edges.weighted && edges.edge_type.is_none();
             return !is_plain && matches!(node.op, Op::Aggregate(_)) && widths == [1] && width == 1;
         }
@@ -280,6 +289,7 @@ impl Model {
             }
             (Op::Multiply, &[a, b]) => a == width && a.is_multiple_of(b),
             (Op::Power | Op::Less | Op::Equal | Op::Quotient, &[a, b]) => a == width && b == width,
+            (Op::Mask { chance }, &[1, 1]) => (0.0..1.0).contains(chance),
             (Op::Select, &[a, b, bits]) => a == width && b == width && bits == width.div_ceil(32),
             (Op::Dropout { chance, .. }, &[x]) => x == width && (0.0..1.0).contains(chance),
             (Op::Map(_) | Op::Detach | Op::Mean | Op::Aggregate(_), &[x]) => x == width,

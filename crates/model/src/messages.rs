@@ -60,12 +60,18 @@ impl Attention {
         }
         for (weights, &source) in weights.chunks_exact_mut(heads).zip(sources).filter(|_| shorter > heads) {
             let (a, target) = scalars(source);
-            let stream = Stream::new(a[heads].to_bits().into()).split(target[2 * heads].to_bits().into());
-            let threshold = (f64::from(self.dropout) * (1u64 << 32) as f64) as u32;
-            for (weight, head) in weights.iter_mut().zip(0..) {
-                *weight *= if stream.bits(head) >= threshold { 1.0 / (1.0 - self.dropout) } else { 0.0 };
-            }
+            drop_heads(weights, self.dropout, [a[heads], target[2 * heads]]);
         }
+    }
+}
+
+/// Dropout on an edge's weights, which the draws of its source and its target decide.
+#[inline]
+pub(crate) fn drop_heads(weights: &mut [f32], chance: f32, [source, target]: [f32; 2]) {
+    let stream = Stream::new(source.to_bits().into()).split(target.to_bits().into());
+    let threshold = (f64::from(chance) * (1u64 << 32) as f64) as u32;
+    for (weight, head) in weights.iter_mut().zip(0..) {
+        *weight *= if stream.bits(head) >= threshold { 1.0 / (1.0 - chance) } else { 0.0 };
     }
 }
 

@@ -5,7 +5,7 @@
 //! same result.
 
 use serde::{Deserialize, Serialize};
-use stratum_graph::Vertex;
+use stratum_graph::{Direction, Vertex};
 
 use crate::formula::{EdgeInput, Formula};
 use crate::loss::Given;
@@ -86,6 +86,15 @@ pub enum Loops {
     One,
     /// They are followed, and no other edges are. This is for summing their weights.
     Only,
+    /// Only the one that is stored last is followed: see [`Meta::has_unequal_loops`](stratum_graph::Meta).
+    Last,
+}
+
+impl Loops {
+    /// Whether no other edges are followed.
+    pub fn are_all(self) -> bool {
+        matches!(self, Self::Only | Self::Last)
+    }
 }
 
 /// Which edges an aggregation follows, and how it weighs them.
@@ -109,6 +118,11 @@ impl Edges {
     /// The same edges, followed the other way.
     pub fn back(self) -> Self {
         Self { reversed: !self.reversed, ..self }
+    }
+
+    /// The lists from which a vertex gathers.
+    pub fn direction(self) -> Direction {
+        if self.reversed { Direction::Out } else { Direction::In }
     }
 
     /// How many edges of any type bring rows to a vertex.
@@ -196,6 +210,11 @@ pub enum Op {
         chance: f32,
         /// Tells this dropout from the model's others.
         key: u64,
+    },
+    /// For each head, what [`Attention`]'s dropout multiplies an edge's weight by. The inputs are its ends' draws.
+    Mask {
+        /// The chance that it is zero.
+        chance: f32,
     },
     /// The input, with no gradient flowing back.
     Detach,
@@ -312,7 +331,7 @@ impl Op {
         ) || matches!(
             self,
             GroupMax | GroupSum | Spread | Slice(_) | Pad(_) | Concat | Positive | Gate(_) | Detach
-        ) || matches!(self, Fold(_) | Unfold(_) | Quotient)
+        ) || matches!(self, Fold(_) | Unfold(_) | Quotient | Mask { .. })
     }
 
     /// Whether a row of the result needs no other vertex's.

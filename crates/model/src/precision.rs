@@ -4,6 +4,8 @@
 //! With `precision = "int8"`, products and sums over neighbours round their operand, and a value that outlives
 //! its pass is rounded once for all of its readers. Whatever is not named here stays float32.
 
+use stratum_graph::Labels;
+use stratum_job::Precision;
 use stratum_kernels::int8;
 
 use crate::balance::{balanced, magnified};
@@ -52,6 +54,12 @@ impl Types {
     pub fn input(self, position: usize) -> Type {
         if position == 0 { self.operand } else { Type::Float32 }
     }
+}
+
+/// The precision of a job's scores and predictions. Rounding averages out of a gradient, and seldom changes a class,
+/// but it would leave each number of a regression two or three digits.
+pub fn for_results(precision: Precision, labels: Labels) -> Precision {
+    if matches!(labels, Labels::Regression(_)) { Precision::Float32 } else { precision }
 }
 
 /// Gives 8-bit types to a tape whose first `forward` nodes are the model's.
@@ -195,7 +203,7 @@ fn residual(nodes: &[OpNode], forward: usize, learned: &[bool]) -> Vec<bool> {
 
 #[cfg(test)]
 mod tests {
-    use stratum_job::{ModelSpec, Precision};
+    use stratum_job::ModelSpec;
 
     use super::*;
     use crate::{Builder, Edges, Model, Tape};

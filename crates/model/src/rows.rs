@@ -262,6 +262,12 @@ pub(crate) fn compute_arithmetic(node: &OpNode, out: &mut [f32], inputs: &[&[f32
         Op::Less => entries::zip(out, x, inputs[1], |a, b| f32::from(a < b)),
         Op::Equal => entries::zip(out, x, inputs[1], |a, b| f32::from(a == b)),
         Op::Select => signs::select(out, [x, inputs[1]], bytemuck::cast_slice(inputs[2]), width),
+        &Op::Mask { chance } => {
+            out.fill(1.0);
+            for ((out, &source), &target) in out.chunks_exact_mut(width).zip(x).zip(inputs[1]) {
+                crate::messages::drop_heads(out, chance, [source, target]);
+            }
+        }
         Op::GroupMax => entries::group_maxima(out, x),
         Op::GroupSum => entries::sum_groups(out, x),
         Op::Spread => out.chunks_exact_mut(width / x_width).zip(x).for_each(|(group, &x)| group.fill(x)),

@@ -3,6 +3,7 @@
 //! The gradient is written in the same operations as the model. The order of every addition is fixed
 //! here, before any plan exists, so a value that crosses stages is summed alike wherever they are cut.
 
+use stratum_graph::Labels;
 use stratum_job::Precision;
 
 use crate::balance;
@@ -46,6 +47,18 @@ impl Tape {
         }
     }
 
+    /// The same for a job that trains in `precision`, and is evaluated as its `labels` need.
+    pub fn for_labels(model: &Model, precision: Precision, labels: Labels) -> Self {
+        let (mut tape, evaluated_in) =
+            (Self::new(model, precision), precision::for_results(precision, labels));
+        if evaluated_in != precision {
+            let nodes = model.evaluated().to_vec();
+            let forward = nodes.len();
+            tape.evaluation = Some(Self::typed(model, nodes, forward, evaluated_in, model.embedding).into());
+        }
+        tape
+    }
+
     fn typed(
         model: &Model,
         mut nodes: Vec<OpNode>,
@@ -53,7 +66,7 @@ impl Tape {
         precision: Precision,
         embedding: Value,
     ) -> Self {
-        balance::choose_scales(&mut nodes, &model.parameters);
+        balance::choose_scales(&mut nodes, model);
         if precision == Precision::Int8 {
             precision::choose_int8(&mut nodes, &model.parameters, forward, embedding);
         }
@@ -108,7 +121,7 @@ impl<'a> Writer<'a> {
             let passes = !matches!(
                 node.op,
                 Op::Positive | Op::Peak | Op::GroupMax | Op::Less | Op::Equal | Op::Quotient | Op::Detach
-            );
+            ) && !matches!(node.op, Op::Mask { .. });
             let inherits = passes && node.inputs.iter().any(|input| writer.learned[input.0]);
             let is_given = matches!(node.op, Op::Given(Given::Output) | Op::Edge(EdgeInput::Source(_)));
             let is_shift = node.op.formula().is_some_and(|formula| formula.greatest);

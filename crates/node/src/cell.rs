@@ -77,12 +77,13 @@ impl Cell {
         let Setup { plan, model, training, .. } = &setup;
         let (partition, stage) = plan.cell_of(setup.node);
         let (layers, threads) = (plan.layers[stage.index()].clone(), plan.cells[setup.node.index()].threads);
-        let program =
-            Program::compile(model, &Tape::new(model, training.precision), layers.clone(), &plan.stash);
         let dataset = Dataset::open(&setup.dataset).map_err(NoDataset)?;
         let is_same = dataset.meta().fingerprint == setup.fingerprint;
         ensure!(is_same, "{} is no longer the dataset that the run began with", setup.dataset.display());
         setup.stamp.iter().try_for_each(|stamp| dataset.hold_to(stamp)).map_err(NoDataset)?;
+        let tape = Tape::for_labels(model, training.precision, dataset.meta().labels);
+        let program = Program::compile(model, &tape, layers.clone(), &plan.stash);
+        drop(tape);
         let held = MirrorWidths::of(dataset.meta(), &program);
         let part = Part::load(dataset, plan, partition, held)?;
         let meta = part.dataset.meta();

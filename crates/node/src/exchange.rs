@@ -453,7 +453,7 @@ impl Exchange<'_> {
     }
 
     pub fn local_terms(&self, row: usize) -> Range<usize> {
-        self.routes().local_terms(row, self.part.vertices[row].self_loops, self.edges.loops)
+        self.routes().local_terms(row, self.part.vertices[row].self_loops, self.edges)
     }
 
     /// Whether an owned row's total, with an added self loop, may not fit 32 bits.

@@ -6,8 +6,8 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use stratum_base::lock;
-use stratum_graph::{Direction, TileEdges};
-use stratum_kernels::{binned, checksum};
+use stratum_graph::TileEdges;
+use stratum_kernels::checksum;
 use stratum_model::formula::{Bound, Edge, pieces};
 use stratum_model::twice::{digest, twice};
 
@@ -83,7 +83,8 @@ pub(crate) fn return_messages(
     (fetcher, sums): (&mut Fetcher, &mut Sums),
     out: &mut Matrix,
 ) -> Result<()> {
-    let edges_of = |block: usize| part.dataset.tile_edge_count(part.tiles[block], Direction::Out) as usize;
+    let direction = bound.formula.edges.back().direction();
+    let edges_of = |block: usize| part.dataset.tile_edge_count(part.tiles[block], direction) as usize;
     let all = Vec::from_iter(
         (0..part.tiles.len()).flat_map(|block| pieces(edges_of(block)).map(move |piece| (block, piece))),
     );
@@ -91,7 +92,7 @@ pub(crate) fn return_messages(
     let wants = |at: usize, want: &mut dyn FnMut(u32)| {
         let (block, piece) = all[at].clone();
         if listed.replace(block) != Some(block) {
-            part.dataset.read_edges(part.tiles[block], Direction::Out, &mut lists)?;
+            part.dataset.read_edges(part.tiles[block], direction, &mut lists)?;
         }
         lists.neighbours[piece].iter().copied().for_each(want);
         Ok(())
@@ -118,14 +119,14 @@ pub(crate) fn return_messages(
             let mut trial = out.to_vec();
             let before = checksum::words(&trial);
             twice("the gradient of messages", |is_last| {
-                part.dataset.read_edges(part.tiles[block], Direction::Out, &mut lists)?;
+                part.dataset.read_edges(part.tiles[block], direction, &mut lists)?;
                 let (out, mut made) = (if is_last { &mut *out } else { &mut trial[..] }, 0);
                 for (_, piece) in pieces {
                     let at = |vertex| [0, 1].map(fetched.rows(vertex));
                     bound.differentiate((first, &lists, piece.clone()), (sources, out), at, &mut own);
                     for (param, own) in bound.formula.gradients().zip(&own) {
                         if is_last {
-                            binned::add(lock(&sums).gradient(param), own);
+                            bound.formula.add_piece(lock(&sums).gradient(param), own);
                         }
                         made = digest(made, own);
                     }

@@ -12,7 +12,7 @@ use stratum_kernels::maximum;
 use stratum_kernels::neighbours::Scale;
 use stratum_kernels::scaled::{self, Terms};
 use stratum_model::formula::STRIP_EDGES;
-use stratum_model::{Attention, Loops, Op, Type};
+use stratum_model::{Attention, Op, Type};
 
 use crate::exchange::{Exchange, Scales};
 use crate::pool::Matrix;
@@ -112,7 +112,7 @@ impl Exchange<'_> {
         let filter = self.edges.edge_type.zip(lists.types.as_ref());
         let weights = lists.weights.as_ref().filter(|_| self.edges.weighted);
         // A self loop is always in its owner's list.
-        let has_none = self.edges.loops == Loops::Only && !std::ptr::eq(lists, &self.routes().local);
+        let has_none = self.edges.loops.are_all() && !std::ptr::eq(lists, &self.routes().local);
         (terms.start..if has_none { terms.start } else { terms.end })
             .filter(move |&term| {
                 filter.is_none_or(|(wanted, types)| [wanted, EVERY_TYPE].contains(&types[term]))

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use stratum_base::{Partition, progress};
 use stratum_graph::{Direction, Meta, TileEdges};
 use stratum_kernels::neighbours::NARROW_TERMS;
-use stratum_model::Loops;
+use stratum_model::{Edges, Loops};
 use stratum_plan::{Choices, Cover, Flow, MOST_LONG_LISTS};
 
 use crate::collective::Replicas;
@@ -32,7 +32,7 @@ pub(crate) struct Lists {
     /// Beside `sources`, if the dataset has them.
     pub weights: Option<Vec<f32>>,
     pub types: Option<Vec<u16>>,
-    /// A row of the dataset's `edge_attr` for each. Only the lists along the edges are read for it.
+    /// A row of the dataset's `edge_attr` for each.
     pub attrs: Vec<f32>,
 }
 
@@ -234,13 +234,18 @@ impl Routes {
     }
 
     /// The terms of an owned row that has `own_loops` self loops.
-    pub fn local_terms(&self, row: usize, own_loops: u32, loops: Loops) -> Range<usize> {
+    pub fn local_terms(&self, row: usize, own_loops: u32, edges: Edges) -> Range<usize> {
         let Range { start, end } = self.local.terms(row);
-        match loops {
+        match edges.loops {
             Loops::Keep => start..end - 1,
             Loops::Drop => start + own_loops as usize..end - 1,
             Loops::One => start + own_loops as usize..end,
             Loops::Only => start..start + own_loops as usize,
+            Loops::Last => {
+                let filter = edges.edge_type.zip(self.local.types.as_ref());
+                let counts = |&term: &usize| filter.is_none_or(|(wanted, types)| types[term] == wanted);
+                (start..start + own_loops as usize).rfind(counts).map_or(start..start, |term| term..term + 1)
+            }
         }
     }
 

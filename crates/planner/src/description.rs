@@ -63,6 +63,8 @@ impl Description {
             val: self.vertices / 10,
             test: self.vertices / 10,
             has_missing_labels: false,
+            has_unequal_loops: false,
+            uneven: Default::default(),
             preparation: Default::default(),
             pairs: None,
             edge_features: 0,

@@ -181,7 +181,7 @@ impl Programs {
         let mass_blocks = score_blocks.max(binned::blocks_for(batches as usize));
         let layers_kept = (OPERATIONS_KEPT * model.layers() / model.nodes.len()) as u64;
         Ok(Self {
-            tape: Tape::new(&model, training.precision),
+            tape: Tape::for_labels(&model, training.precision, meta.labels),
             set_bytes: SetBytes::of(&model),
             optimizer: optimizer.clone(),
             usual: epoch(training.eval_every == 1, 0),

@@ -73,6 +73,8 @@ def _unpack(layer: Any, args: Any, kwargs: Any) -> tuple[Any, Any] | None:
             "Write its `message`, and take `edge_index`"
         )
     recorder = getattr(matrix.edge_index, "recorder", None)
+    if recorder and layer.fuse:
+        recorder.tensors.ops.given_a_matrix.add(recorder.tensors.ops.module)
     if recorder and getattr(layer, "add_self_loops", False) is True:
         recorder.doubts.add(
             "a vertex that has a self loop gets no second one, as with `edge_index`; given a "

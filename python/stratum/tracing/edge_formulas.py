@@ -5,6 +5,7 @@ When it is scattered, those values are cut out of the recording and become the f
 that it reads is computed once a vertex, and given to the formula as its inputs.
 """
 
+import functools
 from typing import Any
 
 import numpy as np
@@ -30,29 +31,47 @@ def at_target(ops: Operations, x: Columns) -> Columns:
     is_maximum = (it.kind == "messages" and it.argument["greatest"] for it in needed(ops.owners(x)))
     if ops.is_learned(x) or ops.by_edge(x) or not any(is_maximum):
         raise Unsupported(NEEDS_THE_TARGET)
-    return ops.each(lambda x: ops.record("target", None, [x]), x)
+    return read_at_target(ops, x)
 
 
-def learned_maximum(
-    ops: Operations, x: Columns, edges: dict[str, Any], rival: Columns | None
-) -> Columns:
-    """Its gradient is shared by the edges on which `x` equals it, and a `rival` that does."""
+def read_at_target(ops: Operations, x: Columns) -> Columns:
+    """`x` of the end that an edge's row goes to, with no gradient."""
+    if not ops.by_vertex(x):
+        return x
+    return ops.each(lambda x: ops.record("target", None, [x]), ops.detach(x))
+
+
+def on_loop(ops: Operations, x: Columns) -> Columns:
+    """What `x` is on a vertex's own loop, if it reads nothing of the edge but its ends."""
+
+    @functools.cache
+    def own(value: Value) -> Value:
+        if value.kind == "target":
+            return value.inputs[0]
+        if not value.by_edge:
+            return value
+        if not value.inputs or value.kind in _AT_TARGET:
+            raise Unsupported(NEEDS_THE_TARGET)
+        return ops.record(value.kind, value.argument, list(map(own, value.inputs)), value.width)
+
+    return ops.each(own, x) if ops.by_edge(x) else x
+
+
+def shared_maximum(ops: Operations, x: Columns, edges: dict[str, Any]) -> tuple[Columns, Columns]:
+    """Its gradient is shared by the edges on which `x` equals it. Their number comes second."""
     level = ops.detach(x)
     top = ops.each(lambda it: send(ops, it, edges, greatest=True), level)
     # This is 1 on each of those edges, and has the gradient of `x`.
-    one = ops.add(ops.add(x, ops.scale(level, -1)), ops.constant(1))
-    won = ops.multiply(one, ops.binary("equal", level, at_target(ops, top)))
+    one = ops.with_gradient(ops.constant(1), x, ops.constant(1))
+    won = ops.multiply(one, ops.binary("equal", level, read_at_target(ops, top)))
     winners = ops.each(lambda it: send(ops, it, edges), won)
     count = ops.detach(winners)
-    nothing = ops.add(winners, ops.scale(count, -1))
-    count = count if rival is None else ops.add(count, ops.binary("equal", top, rival))
-    share = ops.map("reciprocal", ops.where(count, count, ops.constant(1)))
-    return ops.add(top, ops.multiply(nothing, share))
+    return ops.with_gradient(top, winners, ops.reciprocal_or_one(count)), count
 
 
 def send(ops: Operations, message: Value, edges: dict[str, Any], greatest: bool = False) -> Value:
     """Each vertex's sum of `message` over its edges, or with no gradient their maximum."""
-    if edges["reversed"] or edges["loops"] not in ("keep", "drop"):
+    if edges["loops"] not in ("keep", "drop"):
         raise Unsupported(NEEDS_THE_TARGET)
     if greatest and message.learned:
         raise Unsupported(

@@ -307,9 +307,10 @@ def _index_put(
     values = values.expand(len(index), *x.shape[1:])
     if accumulate:
         return x.index_add(0, index, values)
-    # `add_remaining_self_loops` keeps a loop's weight. Of repeated loops torch keeps any one.
+    # `add_remaining_self_loops` keeps a loop's weight. Of repeated loops torch keeps the last.
     if [edges.loops for edges, _ in index.traced.parts] != ["only"]:
         raise Unsupported("it lets one of a vertex's edges overwrite the others. Sum them")
+    values = _call("on_last_loop", values) if _axis(values) is not None else values
     return x.scatter_reduce(0, _like(index, values, 0), values, "mean", include_self=False)
 
 

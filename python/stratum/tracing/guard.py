@@ -65,6 +65,8 @@ class Verdict:
     is_news: bool = False
     # A result that differs in only a few of the steps, or in a copy by only a little.
     passing: str = ""
+    # Whether the outputs for binary labels stay within 0 and 1, whatever the weights.
+    gives_probabilities: bool = False
 
     @property
     def is_of_gradients_alone(self) -> bool:
@@ -82,7 +84,7 @@ class Learning:
     clip_grad_norm: float | None = None
 
 
-class _Undecided(BaseException):
+class Undecided(BaseException):
     """torch did something that the engine cannot be made to repeat."""
 
 
@@ -106,6 +108,8 @@ class _Twin:
         self.extras = {it: self.inputs.pop(it) for it in made if it == "y" or it.endswith("mask")}
         self.y, self.mask = self.extras["y"], self.extras["train_mask"]
         self.y = self.y.flatten() if is_flat else self.y
+        self.keeps_ties = False
+        self.dropout: Callable[[], contextlib.AbstractContextManager[Any]] = _KeepingAll
         self.ones = torch.ones(arrays["edge_index"].shape[1], dtype=dtype)
 
     def weights(self) -> Arrays:
@@ -118,9 +122,7 @@ class _Twin:
     def call(self, training: bool, shake: Callable[[Any], Any] = lambda it: it) -> torch.Tensor:
         inputs = {name: shake(it.clone()) for name, it in self.inputs.items()}
         if "edge_weight" in inputs:
-            # Equal weights stay equal, or the shaking would explain away their ties for a maximum.
-            distinct, each = self.inputs["edge_weight"].unique(return_inverse=True)
-            inputs["edge_weight"] = shake(distinct)[each]
+            inputs["edge_weight"] = _alike(shake, self.inputs["edge_weight"])
         extras = dict(self.extras)
         if may_take_a_matrix(self.module):
             values = inputs.get("edge_weight", self.ones)
@@ -129,15 +131,18 @@ class _Twin:
         with torch.set_grad_enabled(training):
             return call_with(self.module, inputs, extras)
 
+    def _shaker(self, seed: int) -> Callable[[torch.Tensor], torch.Tensor]:
+        return functools.partial(_alike, _shaker(seed)) if self.keeps_ties else _shaker(seed)
+
     def predict(self, weights: Arrays, seed: int) -> Arrays:
-        self.load(weights, _shaker(seed))
-        return {_PREDICTIONS: _array(self.call(False, _shaker(seed and -seed)))}
+        self.load(weights, self._shaker(seed))
+        return {_PREDICTIONS: _array(self.call(False, self._shaker(seed and -seed)))}
 
     def train(self, weights: Arrays, loss: Any, learned: set[str], seed: int) -> Arrays:
         """In the order in which they are made. A `seed` other than 0 shakes all inputs."""
-        self.load(weights, _shaker(seed))
-        with _KeepingAll(), torch.enable_grad():
-            outputs = self.call(True, _shaker(seed and -seed))
+        self.load(weights, self._shaker(seed))
+        with self.dropout(), torch.enable_grad():
+            outputs = self.call(True, self._shaker(seed and -seed))
             results = {_OUTPUTS: _array(outputs)}
             # `checkpoint` updates statistics again on the way back, and is ignored.
             results |= {f"`{k}`": _array(it) for k, it in self.state.items() if k not in learned}
@@ -185,6 +190,12 @@ def _shaker(seed: int) -> Callable[[torch.Tensor], torch.Tensor]:
     return shake
 
 
+def _alike(shake: Callable[[Any], Any], x: torch.Tensor) -> Any:
+    """Equal numbers stay equal, or the shaking would explain away their ties for a maximum."""
+    distinct, each = x.unique(return_inverse=True)
+    return shake(distinct)[each]
+
+
 def _size(x: Any) -> float:
     return float(np.linalg.norm(np.ravel(x)))
 
@@ -193,7 +204,7 @@ def _differences(ours: Arrays, in_torch: Callable[[int], Arrays]) -> dict[str, f
     """Those results that differ, each with its distance as a share of its size."""
     theirs = in_torch(0)
     if not all(np.isfinite(it).all() for each in (ours, theirs) for it in each.values()):
-        raise _Undecided("its numbers are not finite there")
+        raise Undecided("its numbers are not finite there")
     sizes = {name: _size(it) for name, it in theirs.items()}
     largest = max((it for name, it in sizes.items() if name.startswith(_GRADIENT)), default=0)
     gaps = {}
@@ -232,7 +243,7 @@ def _on_one_thread() -> Iterator[None]:
 def _on_a_piece(module: Module, graph: GraphShape, *others: Any) -> Iterator[int]:
     """Lends the module and `others` for a graph of as many vertices as this gives."""
     if any(it.is_inference() or not it.is_leaf for it in state_of(module).values()):
-        raise _Undecided("its tensors cannot be borrowed")
+        raise Undecided("its tensors cannot be borrowed")
     has_tables = bool(tables_of(module, graph))
     is_small = graph.vertices <= (MOST_WITH_A_TABLE if has_tables else MOST_VERTICES)
     vertices = graph.vertices if is_small else VERTICES
@@ -268,7 +279,7 @@ def _on_a_piece(module: Module, graph: GraphShape, *others: Any) -> Iterator[int
 def _judged(compare: Callable[[], Verdict], graph: GraphShape) -> Verdict:
     try:
         return compare()
-    except (_Undecided, BadInputError) as error:
+    except (Undecided, BadInputError) as error:
         # What is wrong with the job itself, the command that gets it will say.
         return Verdict(doubt=str(error))
     except (Exception, Unsupported) as error:
@@ -290,6 +301,7 @@ def check_training(
     learned: set[str],
     calls: tuple[Call, Call],
     program_for: Callable[[int], Mapping[str, Any]],
+    provokes_ties: bool = False,
 ) -> Verdict:
     """`calls` train and evaluate, and `program_for` writes them for a number of vertices."""
     graph, (training, _) = GraphShape.of(meta), calls
@@ -300,23 +312,67 @@ def check_training(
             unprepare(module)
             arrays = piece.sampled(dataset, meta, vertices)
             width, simple = training.output.width, may_take_a_matrix(module)
+            arrays = piece.coarse(arrays) if provokes_ties else arrays
             arrays = piece.finished(arrays, meta, task, width, simple)
             twin = _Twin(module, arrays, task, training.is_flat)
+            twin.keeps_ties = provokes_ties
             options, program = {"task": task.replace("_", "-")}, program_for(vertices)
             # Steps are then only taken to leave the first weights, which may be zeros.
             table = learning.table if learning.optimizer else {"kind": "adam", "lr": 0.01}
             told = piece.rehearsed(program, twin.weights(), arrays, options, table, STEPS)
             with kept(module):
+                if task == "multi_label" and _gives_probabilities(
+                    twin, told[0]["weights"], learned
+                ):
+                    return Verdict(gives_probabilities=True)
+            with kept(module):
                 difference, is_lasting = _first_difference(twin, learning, learned, told)
-            if not is_lasting:
+            if provokes_ties or not is_lasting:
                 return Verdict(passing=difference)
             small = _shape_of(arrays, graph)
             again = record(module, small, learned, True, False, shares_ties=training.shares_ties)
             if [it.outline() for it in again] != [it.outline() for it in calls]:
-                raise _Undecided("it computes something else on a small graph")
+                raise Undecided("it computes something else on a small graph")
             return Verdict(difference, _parting(twin, small, _PREDICTIONS not in difference))
 
     return _judged(compare, graph)
+
+
+@contextlib.contextmanager
+def in_torch(
+    module: Module, dataset: PathLike, meta: Mapping[str, Any], loss: Any, call: Call
+) -> Iterator[Callable[[], Arrays]]:
+    """A function that trains and evaluates on a piece, always with the same weights and dropout.
+
+    It gives all results. Weights that are zero, and would hide what comes before them, are not.
+    """
+    graph, learned = GraphShape.of(meta), set(call.reached)
+    with _on_a_piece(module, graph, loss) as vertices:
+        unprepare(module)
+        shape = _task(graph), call.output.width, may_take_a_matrix(module)
+        arrays = piece.finished(piece.sampled(dataset, meta, vertices), meta, *shape)
+        twin, dice = _Twin(module, arrays, shape[0], call.is_flat), np.random.default_rng(0)
+        weights, twin.dropout = twin.weights(), contextlib.nullcontext
+        for name in sorted(learned):
+            it = weights[name]
+            weights[name] = np.where(it == 0, dice.uniform(0, 0.1, it.shape), it)
+
+        def results() -> Arrays:
+            torch.default_generator.manual_seed(0)
+            return twin.train(weights, loss, learned, 0)
+
+        yield results
+
+
+def _gives_probabilities(twin: _Twin, weights: Arrays, learned: set[str]) -> bool:
+    dice, most = np.random.default_rng(0), 0.0
+    for size in (0, 1, -1, 30, -30):
+        moved = {it: weights[it] + size * dice.random(weights[it].shape) for it in sorted(learned)}
+        outputs = twin.predict(weights | moved, 0)[_PREDICTIONS]
+        if (abs(outputs - 0.5) > 0.5 + SHAKING).any():
+            return False
+        most = max(most, np.nan_to_num(outputs).max())
+    return most > 0.5
 
 
 def _shape_of(arrays: Arrays, graph: GraphShape) -> GraphShape:
@@ -338,7 +394,7 @@ def _first_difference(
             found = _differences(
                 ours, functools.partial(twin.train, weights, learning.loss, learned)
             )
-        except _Undecided:
+        except Undecided:
             break
         if learning.optimizer is not None:
             stepped = twin.step(learning, weights, now["gradient"])
@@ -346,7 +402,7 @@ def _first_difference(
             found |= _step_differences(weights, after["weights"], stepped)
         each.append(found)
     if not each:
-        raise _Undecided("its numbers are not finite there")
+        raise Undecided("its numbers are not finite there")
     if not any(each):
         return "", False
     step, found = next((at, it) for at, it in enumerate(each, 1) if it)
@@ -409,7 +465,7 @@ def check_copy(module: Module, meta: Mapping[str, Any], program: Mapping[str, An
             options = {"task": "regression"} | {it: done.get(it) for it in OPTIONS}
             weights = twin.weights()
             if weights.keys() != {it["name"] for it in program["parameters"]}:
-                raise _Undecided("the record of the run's operations is another module's")
+                raise Undecided("the record of the run's operations is another module's")
             (told,) = piece.rehearsed({**program, "loss": None}, weights, arrays, options, {}, 0)
             ours = {_PREDICTIONS: told["predictions"]}
             found = _differences(ours, functools.partial(twin.predict, weights))
@@ -417,7 +473,7 @@ def check_copy(module: Module, meta: Mapping[str, Any], program: Mapping[str, An
             is_clear = found.get(_PREDICTIONS, 0) > TOLERANCE_OF_A_COPY
             on_the_piece = is_clear and outline(_shape_of(arrays, graph))
         if on_the_piece and on_the_piece != outline(graph):
-            raise _Undecided("it computes something else on a small graph")
+            raise Undecided("it computes something else on a small graph")
         return Verdict(what) if is_clear else Verdict(passing=what)
 
     return _judged(compare, graph)

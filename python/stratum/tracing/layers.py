@@ -26,10 +26,10 @@ def needed(roots: Iterable[Value]) -> list[Value]:
 
 
 def head_input(ops: Operations, output: Value) -> Value | None:
-    """The rows that the last matrix is applied to, if that is done entry by entry.
+    """The rows that the last matrix is applied to, if that is done in blocks or entry by entry.
 
-    It is for a matrix that is computed, as in a normalised head. Each entry of a row then meets
-    several weights, which tells it from a gain.
+    The latter is for a matrix that is computed, as in a normalised head. Each entry of a row then
+    meets several weights, which tells it from a gain.
     """
 
     def reads_a_matrix(value: Value) -> bool:
@@ -42,9 +42,13 @@ def head_input(ops: Operations, output: Value) -> Value | None:
         joined = np.concatenate([sources(it) for it in value.inputs])
         return joined.repeat(value.width // len(joined))
 
-    for value in reversed(needed([output])):
+    for value in reversed(values := needed([output])):
         if value.kind == "mat_mul" and value.by_vertex:
-            break
+            alike = (it.inputs[0] for it in values if it.op() == value.op())
+            blocks = {it.argument: it.inputs[0].columns for it in alike if it.kind == "pad"}
+            if value.inputs[0].kind != "pad":
+                break
+            return ops.side_by_side(np.concatenate([blocks[at] for at in sorted(blocks)]))
         rows = [it for it in value.inputs if it.by_vertex]
         if len(rows) != 1 or value.kind not in ("multiply", "combine", "gain", "bias"):
             continue

@@ -15,7 +15,7 @@ from stratum.tracing.module import Call, GraphShape, without_randomness
 from stratum.tracing.operations import Columns, Operations, Value
 from stratum.tracing.recorder import Recorder
 from stratum.tracing.refusal import Unsupported, explained
-from stratum.tracing.state import Watch, despite_tallies, kept
+from stratum.tracing.state import Changed, changes, kept, settings
 from stratum.tracing.tensors import Tensors, Traced
 
 Loss = Callable[[torch.Tensor, torch.Tensor], torch.Tensor]
@@ -39,20 +39,18 @@ class _Average:
     power: int = 0
 
 
-def trace(loss: Loss, module: torch.nn.Module, graph: GraphShape, is_flat: bool) -> dict[str, Any]:
-    """`is_flat` says that the model's one output has no dimension of its own."""
+def trace(loss: Loss, graph: GraphShape, is_flat: bool) -> tuple[dict[str, Any], str]:
+    """And the name of anything that it changes from call to call.
 
-    def twice() -> tuple[tuple[Value, Value, Value], ...]:
-        with kept(loss):
-            first, watch = _record(loss, graph, is_flat), Watch(loss)
-            second = _record(loss, graph.larger(), is_flat)
-            watch.check()
-        return first, second
-
-    with explained("`loss`", loss, {}), without_randomness():
-        first, second = despite_tallies(loss, twice, module)
+    `is_flat` says that the model's one output has no dimension of its own.
+    """
+    with explained("`loss`", loss, {}), without_randomness(), kept(loss):
+        first, before = _record(loss, graph, is_flat), settings(loss)
+        second = _record(loss, graph.larger(), is_flat)
+        changed = next(iter(changes(before, settings(loss))), "")
         if [Call(it, []).outline() for it in first] != [Call(it, []).outline() for it in second]:
-            raise Unsupported("it computes with the number of vertices. Use `mean()`")
+            counts = "it computes with the number of vertices. Use `mean()`"
+            raise Changed(changed) if changed else Unsupported(counts)
     output, terms, mass = first
     has_mass = mass.kind != "constant"
     values = list(dict.fromkeys([output, *needed([mass] * has_mass), *needed([terms])]))
@@ -61,7 +59,7 @@ def trace(loss: Loss, module: torch.nn.Module, graph: GraphShape, is_flat: bool)
         {"op": it.op(), "inputs": [numbers[x] for x in it.inputs], "width": it.width, "layer": 0}
         for it in values
     ]
-    return {"nodes": nodes, "mass": numbers[mass] if has_mass else None}
+    return {"nodes": nodes, "mass": numbers[mass] if has_mass else None}, changed
 
 
 def _record(loss: Loss, graph: GraphShape, is_flat: bool) -> tuple[Value, Value, Value]:

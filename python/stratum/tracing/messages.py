@@ -8,10 +8,13 @@ sums between machines, so it keeps an edge's row as a formula of its two ends:
 `f` and `g` are computed once a vertex. Scattered to `v`, each term is `g(v)` times one of the
 engine's aggregations of `f`. A step that leaves this form is refused. `f` may also read the edge's
 own features and type, and is then computed for each edge: see `edge_formulas.py`.
+
+A difference of data between the two ends would lose its digits in that form, so a row that holds
+one is kept in a second, exact form too.
 """
 
-import contextlib
 import functools
+import operator
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, Literal, NamedTuple
@@ -95,9 +98,12 @@ class Score:
     ends: Pair
     slope: float
     shifts: Pair
+    # If a difference went into it, the same with that taken edge by edge, for rows to either end.
+    exact: tuple["Score", ...] = ()
 
     def arranged(self, arrange: Arrangement) -> "Score":
-        return Score(_both(arrange, self.ends), self.slope, _both(arrange, self.shifts))
+        exact = tuple(it.arranged(arrange) for it in self.exact)
+        return Score(_both(arrange, self.ends), self.slope, _both(arrange, self.shifts), exact)
 
 
 @dataclass(frozen=True, eq=False)
@@ -157,20 +163,26 @@ class Sum:
 
     terms: tuple[Term, ...]
     # If there are any differences, these three are the same sum, in a better form. Those that are
-    # `weighed`, each edge's by a factor of its own, are subtracted edge by edge.
+    # `weighed`, each edge's by a factor of its own, or that are in a score, are subtracted edge by
+    # edge. Such terms are listed for either end that they may go to, and read it at the other.
     differences: tuple[Difference, ...] = ()
-    weighed: tuple[Term, ...] = ()
+    weighed: tuple[tuple[Term, ...], ...] = ((), ())
     rest: tuple[Term, ...] = ()
 
     @property
     def has_differences(self) -> bool:
-        return bool(self.differences or self.weighed)
+        return bool(self.differences or self.weighed[0])
+
+    @property
+    def others(self) -> tuple[Term, ...]:
+        """The terms that hold no difference."""
+        return self.rest if self.has_differences else self.terms
 
     def mapped(self, on_terms: Callable[[Term], Term], on_rows: Arrangement) -> "Sum":
         """Applies a linear function, which is given for terms and for plain rows."""
-        each = (tuple(map(on_terms, it)) for it in (self.terms, self.weighed, self.rest))
-        terms, weighed, rest = each
-        return Sum(terms, tuple(it.then(on_rows) for it in self.differences), weighed, rest)
+        each = (tuple(map(on_terms, it)) for it in (self.terms, self.rest, *self.weighed))
+        terms, rest, *weighed = each
+        return Sum(terms, tuple(it.then(on_rows) for it in self.differences), tuple(weighed), rest)
 
     def arranged(self, arrange: Arrangement) -> "Sum":
         return self.mapped(lambda term: term.arranged(arrange), arrange)
@@ -252,13 +264,16 @@ class Messages:
             if any(map(self.ops.is_learned, more)):
                 raise Unsupported(NEEDS_BOTH_ENDS)
             at_source, at_target = map(self.ops.add, a.shifts, more)
-            return replace(a, shifts=(at_source, at_target))
+            shifts = at_source, at_target
+            return replace(
+                a, shifts=shifts, exact=tuple(replace(it, shifts=shifts) for it in a.exact)
+            )
         first, second = self._sum(a), self._sum(b)
         terms = self._merged(first.terms, second.terms)
         if first.has_differences or second.has_differences:
-            rests = (it.rest if it.has_differences else it.terms for it in (first, second))
-            differences = first.differences + second.differences
-            return Sum(terms, differences, first.weighed + second.weighed, self._merged(*rests))
+            weighed = tuple(map(operator.add, first.weighed, second.weighed))
+            rest = self._merged(first.others, second.others)
+            return Sum(terms, first.differences + second.differences, weighed, rest)
         return Sum(terms, self._difference(first, second) or self._difference(second, first))
 
     def _difference(self, plus: Sum, minus: Sum) -> tuple[Difference, ...]:
@@ -330,17 +345,27 @@ class Messages:
                 lambda x: self.ops.multiply(x, self.ops.multiply(*factor.ends)),
             )
 
-        def times(terms: Sequence[Term]) -> tuple[Term, ...]:
-            return tuple(self._product(one, other) for one in few for other in terms)
+        def times(some: Sequence[Term], others: Sequence[Term]) -> tuple[Term, ...]:
+            return tuple(self._product(one, other) for one in some for other in others)
 
-        return Sum(times(many), (), times(self._by_edge(larger)), times(larger.rest))
+        def weighed(end: int) -> tuple[Term, ...]:
+            some, others = (self._by_edge(it, end) for it in (smaller, larger))
+            return times(smaller.others + some, others) + times(some, larger.others)
 
-    def _by_edge(self, row: Sum) -> tuple[Term, ...]:
-        """The differences in it, as terms that read their edge."""
-        ops, terms = self.ops, row.weighed
+        if not larger.has_differences:
+            return Sum(times(few, many))
+        terms = times(few, many)
+        return Sum(terms, (), (weighed(0), weighed(1)), times(smaller.others, larger.rest))
+
+    def _by_edge(self, row: Sum, end: int) -> tuple[Term, ...]:
+        """The terms that hold its differences, for rows that go to that `end`."""
+        ops, terms = self.ops, row.weighed[end]
         for it in row.differences:
-            near = ops.each(lambda x: ops.record("target", None, [x]), it.x[1])
-            terms += self.gathered(it.function(ops.add(it.x[0], ops.scale(near, -1)))).terms
+            x = [
+                edge_formulas.read_at_target(ops, it.x[at]) if at == end else it.x[at]
+                for at in (0, 1)
+            ]
+            terms += self.gathered(it.function(ops.add(x[0], ops.scale(x[1], -1))), 1 - end).terms
         return terms
 
     def _product(self, a: Term, b: Term) -> Term:
@@ -353,11 +378,17 @@ class Messages:
         ends = self._addends(content)
         if slope < 0:
             raise Unsupported("attention's `negative_slope` is below 0. Use 0 or more")
-        return Score(ends, slope, (self._filled(0, ends[0]),) * 2)
+        score, row = Score(ends, slope, (self._filled(0, ends[0]),) * 2), self._sum(content)
+        each = (Sum(row.rest + self._by_edge(row, end)) for end in (0, 1) if row.has_differences)
+        return replace(score, exact=tuple(replace(score, ends=self._addends(it)) for it in each))
 
     def exp(self, content: Content) -> Sum:
         score = content if isinstance(content, Score) else self.leaky_relu(content, 1.0)
-        return Sum((Term((self._filled(1, score.ends[0]),) * 2, score=score),))
+        one = self._filled(1, score.ends[0])
+        terms, *weighed = (
+            (Term((one, one), score=it),) for it in (replace(score, exact=()), *score.exact)
+        )
+        return Sum(terms, weighed=tuple(weighed)) if weighed else Sum(terms)
 
     def detach(self, content: Content) -> Content:
         if isinstance(content, Sum):
@@ -377,9 +408,22 @@ class Messages:
                 "it drops out messages that are sums, were dropped out before, have `edge_weight` "
                 f"in them or have over {MOST_HEADS} columns. Drop out the vertices' rows instead"
             )
-        term = replace(term, score=term.score or Score(zeros, 1.0, zeros))
-        heads = np.arange(term.ends[0].size).reshape(shape)
-        return Sum((replace(term, dropout=(chance, key), heads=heads),))
+        heads, level = np.arange(term.ends[0].size).reshape(shape), Score(zeros, 1.0, zeros)
+        return self._sum(content).mapped(
+            lambda it: replace(it, score=it.score or level, dropout=(chance, key), heads=heads),
+            lambda x: x,
+        )
+
+    def on_last_loop(self, content: Content, edges: EdgeSet) -> Sum:
+        """For rows of loops, with the weight of the vertex's last one in place of their own."""
+        ops, last = self.ops, _argument(edges, 1, True) | {"loops": "last"}
+        weight = ops.each(lambda x: ops.record("aggregate", last, [x]), ops.constant(1))
+
+        def on_term(it: Term) -> Term:
+            near = ops.multiply(it.ends[1], weight)
+            return replace(it.with_end(1, near), weighted=False) if it.weighted else it
+
+        return self._sum(content).mapped(on_term, lambda x: x)
 
     def linear(self, content: Content, function: Arrangement, dim: int) -> Sum:
         """Applies a linear `function` that mixes the entries along `dim`."""
@@ -428,16 +472,21 @@ class Messages:
         for edges, content, end, looped in self._with_loops(parts):
             row = self._sum(content)
             sums += [it.function(self._differences(it.x, edges, end)) for it in row.differences]
-            terms = row.rest if row.has_differences else row.terms
-            if row.weighed and edges.loops not in ("only", "added"):
-                try:
-                    sums += [self._sum_of(term, edges, end, False) for term in row.weighed]
-                except Unsupported:
-                    # No formula can send them, so all is multiplied out.
-                    del sums[len(sums) - len(row.differences) :]
-                    terms = row.terms
-            sums += [self._sum_of(term, edges, end, looped) for term in terms]
+            for term in row.weighed[end]:
+                sums += self._exact_sums(term, edges, end, looped)
+            sums += [self._sum_of(term, edges, end, looped) for term in row.others]
         return functools.reduce(self.ops.add, sums or [self._filled(0, row.terms[0].ends[0])])
+
+    def _exact_sums(self, term: Term, edges: EdgeSet, end: int, looped: bool) -> list[Columns]:
+        """Of a term that holds a difference: over edges, and over loops, on which that is zero."""
+        ops, are_loops = self.ops, edges.loops in ("only", "added")
+        sums = [] if are_loops else [self._send(term, edges, end, is_exact=True)]
+        if (looped or are_loops) and term.score and ops.by_edge(*term.score.ends):
+            own = replace(term, heads=None).arranged(functools.partial(edge_formulas.on_loop, ops))
+            own = replace(own, dropout=None)
+            total = self._sum_of(own, EdgeSet("added") if looped else edges, end, False)
+            sums.append(ops.multiply(total, self._mask(term, end, is_loop=True)))
+        return sums
 
     def _differences(self, x: Pair, edges: EdgeSet, end: int) -> Columns:
         """The sum of `x(u) - x(v)`.
@@ -476,7 +525,9 @@ class Messages:
     def _sum_of(self, term: Term, edges: EdgeSet, end: int, looped: bool) -> Columns:
         ops, far, near = self.ops, term.ends[1 - end], term.ends[end]
         if ops.by_edge(*term.ends, *(term.score.ends if term.score else ())):
-            return self._send(term, _argument(edges, end, False, looped))
+            if looped or term.dropout or not end:
+                raise Unsupported(edge_formulas.NEEDS_THE_TARGET)
+            return self._send(term, edges, end)
         if edges.loops in ("only", "added") or not ops.by_vertex(far):
             far, near = self._filled(1, far), ops.multiply(far, near)
         argument = _argument(edges, end, term.weighted, looped)
@@ -496,20 +547,51 @@ class Messages:
             total = ops.each(lambda x: ops.record("aggregate", argument, [x]), far)
         return ops.multiply(total, near)
 
-    def _send(self, term: Term, edges: dict[str, Any]) -> Columns:
-        """The sum of a term that reads its edge."""
-        ops, (message, near) = self.ops, term.ends
-        if term.dropout or ops.by_edge(near):
+    def _send(self, term: Term, edges: EdgeSet, end: int, is_exact: bool = False) -> Columns:
+        """The sum of a term that reads its edge. An exact one may learn at both ends."""
+        ops, message, near = self.ops, term.ends[1 - end], term.ends[end]
+
+        def total(message: Columns) -> Columns:
+            argument = _argument(edges, end, False)
+            return ops.each(lambda x: edge_formulas.send(ops, x, argument), message)
+
+        if ops.by_edge(near):
             raise Unsupported(edge_formulas.NEEDS_THE_TARGET)
         if term.weighted:
             message = ops.multiply(message, self.of_edge("weight"))
-        if score := term.score:
-            ends, shifts = (
-                (a, edge_formulas.at_target(ops, b)) for a, b in (score.ends, score.shifts)
+        if not (score := term.score):
+            return ops.multiply(total(message), near)
+        read = edge_formulas.read_at_target if is_exact else edge_formulas.at_target
+        ends, shifts = ((it[1 - end], read(ops, it[end])) for it in (score.ends, score.shifts))
+        weight = ops.map("exp", self._on_loops(Score(ends, score.slope, shifts)))
+        message = ops.multiply(message, ops.multiply(weight, self._mask(term, end)))
+        result, own = total(message), score.ends[end]
+        if ops.is_learned(own) and ops.by_vertex(own):
+            # A formula gives its target no gradient, so the derivative is summed for it.
+            slopes = ops.where(ops.add(*ends), ops.constant(1), ops.constant(score.slope))
+            bent = result if score.slope == 1 else total(ops.detach(ops.multiply(message, slopes)))
+            result = ops.with_gradient(result, own, bent)
+        return ops.multiply(result, near)
+
+    def _draw(self, key: int, end: int) -> Columns:
+        """Each vertex's share in a dropout of the edges whose rows go to that `end`."""
+        if self._dropped_towards.setdefault((self.ops.call, key), end) != end:
+            raise Unsupported(
+                "it sends rows that were dropped out once to both ends of their edges, and "
+                "each way would get a mask of its own. Call `F.dropout` for each"
             )
-            exponent = self._on_loops(Score(ends, score.slope, shifts))
-            message = ops.multiply(message, ops.map("exp", exponent))
-        return ops.multiply(ops.each(lambda x: edge_formulas.send(ops, x, edges), message), near)
+        return self.ops.source("draw", key)
+
+    def _mask(self, term: Term, end: int, is_loop: bool = False) -> Columns:
+        """What dropout multiplies the term by, just as the engine's attention does."""
+        ops = self.ops
+        if term.dropout is None or term.heads is None:
+            return ops.constant(1)
+        far = self._draw(term.dropout[1], end)
+        near = far if is_loop else edge_formulas.read_at_target(ops, far)
+        draws = [ops.side_by_side(it.ravel()) for it in (far, near)]
+        mask = ops.record("mask", {"chance": term.dropout[0]}, draws, int(term.heads.max()) + 1)
+        return np.asarray(mask.columns[term.heads])
 
     def _on_loops(self, score: Score) -> Columns:
         ops = self.ops
@@ -531,12 +613,7 @@ class Messages:
         if term.dropout:
             if not np.array_equal(heads[0], np.arange(len(a))):
                 raise Unsupported("it rearranges attention's heads after dropout. Do so before")
-            if self._dropped_towards.setdefault((ops.call, term.dropout[1]), end) != end:
-                raise Unsupported(
-                    "it sends rows that were dropped out once to both ends of their edges, and "
-                    "each way would get a mask of its own. Call `F.dropout` for each"
-                )
-            chance, draws = term.dropout[0], [ops.source("draw", term.dropout[1])]
+            chance, draws = term.dropout[0], [self._draw(term.dropout[1], end)]
         argument = {"edges": edges, "slope": score.slope, "dropout": chance}
         sums = []
         for first in range(0, len(a), MOST_HEADS):
@@ -548,31 +625,40 @@ class Messages:
 
     def scatter_max(self, parts: Sequence[tuple[EdgeSet, Content, int]], empty: Columns) -> Columns:
         """A vertex with no edges gets its row of `empty`."""
-        if any(isinstance(it, Sum) and it.has_differences for _, it, _ in parts):
-            with contextlib.suppress(Unsupported):
-                exact = [(at, self._subtracted(it, at), end, False) for at, it, end in parts]
-                return self._max_of_all(exact, empty, may_learn_by_edge=True)
-        return self._max_of_all(self._with_loops(parts), empty, may_learn_by_edge=False)
+        ops, exact = self.ops, [(at, self._subtracted(it, at, end), end) for at, it, end in parts]
+        is_exact = any(new[1] is not old[1] for new, old in zip(exact, parts, strict=True))
+        # Given `adj_t`, torch itself gives all of the gradient to one winner.
+        if is_exact or (ops.shares_ties and ops.module not in ops.given_a_matrix):
+            each = [self._max_of(it, at, end, False, shares=True) for at, it, end in exact]
+            if is_exact or any(ops.is_learned(top) for top, _ in each):
+                return self._shared_among(
+                    each, [self.count(at, end) for at, _, end in parts], empty
+                )
+        return self._max_of_all(self._with_loops(parts), empty)
 
-    def _subtracted(self, content: Content, edges: EdgeSet) -> Content:
-        """With its differences taken edge by edge. On a loop they are zero."""
-        if not (isinstance(content, Sum) and content.has_differences):
+    def _subtracted(self, content: Content, edges: EdgeSet, end: int) -> Content:
+        """With its differences taken edge by edge."""
+        exact: Content
+        if isinstance(content, Score) and content.exact:
+            exact = content.exact[end]
+        elif isinstance(content, Sum) and content.has_differences:
+            exact = Sum(self._merged(content.rest, self._by_edge(content, end)))
+        else:
             return content
-        more = () if edges.loops in ("only", "added") else self._by_edge(content)
-        terms = self._merged(content.rest, more)
-        return Sum(terms) if terms else self.gathered(self._filled(0, content.terms[0].ends[0]))
+        if edges.loops in ("only", "added"):
+            return exact.arranged(functools.partial(edge_formulas.on_loop, self.ops))
+        return exact
 
     def _max_of_all(
-        self,
-        parts: Sequence[tuple[EdgeSet, Content, int, bool]],
-        empty: Columns,
-        may_learn_by_edge: bool,
+        self, parts: Sequence[tuple[EdgeSet, Content, int, bool]], empty: Columns
     ) -> Columns:
+        """One winner gets the whole gradient."""
         ops, best, seen = self.ops, empty, None
         for edges, content, end, looped in parts:
             count = self.count(edges, end) if len(parts) > 1 and not looped else None
-            top, is_zero_if_none = self._max_of(
-                content, edges, end, looped, empty, may_learn_by_edge
+            top, _ = self._max_of(content, edges, end, looped, shares=False)
+            is_zero_if_none = (
+                edges.loops not in ("only", "added") and self._far(content, end) is not None
             )
             if seen is not None:
                 top = ops.where(ops.multiply(seen, ops.binary("less", top, best)), best, top)
@@ -584,74 +670,82 @@ class Messages:
                 seen = count if seen is None else ops.add(seen, count)
         return best
 
-    def _max_of(
-        self,
-        content: Content,
-        edges: EdgeSet,
-        end: int,
-        looped: bool,
-        empty: Columns,
-        may_learn_by_edge: bool,
-    ) -> tuple[Columns, bool]:
-        ops, on_loops = self.ops, edges.loops in ("only", "added")
+    def _shared_among(self, each: Sequence[Pair], counts: list[Columns], empty: Columns) -> Columns:
+        """The greatest of the maxima of some sets of edges. Each comes with the number that tie.
 
-        def greatest(x: Columns, weighted: bool = False, rival: Columns | None = None) -> Columns:
+        torch gives a share of the gradient to `empty` too, if that ties.
+        """
+        ops = self.ops
+        best, seen = ops.detach(each[0][0]), counts[0]
+        for (top, _), count in zip(each[1:], counts[1:], strict=True):
+            level = ops.detach(top)
+            level = ops.where(ops.multiply(seen, ops.binary("less", level, best)), best, level)
+            best, seen = ops.where(count, level, best), ops.add(seen, count)
+        ties = [ops.multiply(it, ops.binary("equal", top, best)) for top, it in each]
+        all_ties = functools.reduce(ops.add, ties, ops.binary("equal", best, empty))
+        for (top, _), tied in zip(each, ties, strict=True):
+            best = ops.with_gradient(best, top, ops.multiply(tied, ops.reciprocal_or_one(all_ties)))
+        return ops.where(seen, best, empty)
+
+    def _far(self, content: Content, end: int) -> Columns | None:
+        """The content but for the edge's weight, if that depends on the other end alone."""
+        if isinstance(content, Score):
+            return None
+        term, *others = self._terms(content)
+        return None if others else self.at_end(Sum((replace(term, weighted=False),)), 1 - end)
+
+    def _max_of(
+        self, content: Content, edges: EdgeSet, end: int, looped: bool, shares: bool
+    ) -> Pair:
+        """The maximum, and how many edges share its gradient."""
+        ops, on_loops, one = self.ops, edges.loops in ("only", "added"), self.ops.constant(1)
+
+        def greatest(x: Columns, weighted: bool = False) -> Pair:
             def maximum(x: Value) -> Value:
-                names, argument = (
-                    ops.record("name", None, [], 1),
-                    _argument(edges, end, weighted, looped),
-                )
+                names = ops.record("name", None, [], 1)
+                argument = _argument(edges, end, weighted, looped)
                 and_winners = ops.record("maximum", argument, [x, names], 2 * x.width)
                 return ops.record("slice", 0, [and_winners], x.width)
 
-            shares = ops.shares_ties and ops.is_learned(x) and not on_loops
-            if ops.by_edge(x) or (shares and weighted and end and not looped):
+            if ops.by_edge(x) or (shares and weighted):
                 x = ops.multiply(x, self.of_edge("weight")) if weighted else x
+                if not (shares or end):
+                    raise Unsupported(edge_formulas.NEEDS_THE_TARGET)
                 argument = _argument(edges, end, False, looped)
-                if ops.is_learned(x) and (shares or may_learn_by_edge):
-                    return edge_formulas.learned_maximum(ops, x, argument, rival)
-                return ops.each(lambda x: edge_formulas.send(ops, x, argument, greatest=True), x)
-            if shares and not weighted:
-                return self._shared(x, greatest(ops.detach(x)), rival, edges, end, looped)
-            return x if on_loops else ops.each(maximum, x)
+                if shares:
+                    return edge_formulas.shared_maximum(ops, x, argument)
+                return ops.each(
+                    lambda x: edge_formulas.send(ops, x, argument, greatest=True), x
+                ), one
+            if on_loops:
+                return x, self.count(edges, end) if shares else one
+            if shares:
+                return self._shared(x, ops.each(maximum, ops.detach(x)), edges, end)
+            return ops.each(maximum, x), one
 
         if not isinstance(content, Score):
-            term, *others = self._terms(content)
-            x = self.at_end(Sum((replace(term, weighted=False),)), 1 - end)
-            if x is not None and not others and not (on_loops and term.weighted):
-                return greatest(x, term.weighted, empty), not on_loops
+            x, weighted = self._far(content, end), self._terms(content)[0].weighted
+            if x is not None and not (on_loops and weighted):
+                return greatest(x, weighted)
             content = self.leaky_relu(content, 1.0)
         if ops.by_vertex(content.shifts[1 - end]):
             raise Unsupported(NEEDS_BOTH_ENDS)
-        ends = greatest(content.ends[1 - end]), content.ends[end]
-        return self._on_loops(replace(content, ends=ends)), False
+        top, ties = greatest(content.ends[1 - end])
+        return self._on_loops(replace(content, ends=(top, content.ends[end]))), ties
 
-    def _shared(
-        self,
-        x: Columns,
-        top: Columns,
-        rival: Columns | None,
-        edges: EdgeSet,
-        end: int,
-        looped: bool,
-    ) -> Columns:
-        """`top`, whose gradient is shared by the edges on which `x` equals it.
+    def _shared(self, x: Columns, top: Columns, edges: EdgeSet, end: int) -> Pair:
+        """`top`, whose gradient is shared by the edges on which `x` equals it, and their number.
 
-        They are those that a softmax keeps whose scores are scaled beyond all rounding. torch gives
-        a share to the `rival` too, which is what a vertex without edges would get.
+        They are those that a softmax keeps whose scores are scaled beyond all rounding.
         """
         ops, one, zero = self.ops, self._filled(1, x), self._filled(0, x)
         way = 1 if end else -1
         ends = ops.scale(ops.detach(x), 2.0**64), ops.scale(top, -(2.0**64))
         ties = Term((one, one), score=Score((ends[::way][0], ends[::way][1]), 1.0, (zero, zero)))
         total, count = (
-            self._sum_of(it, edges, end, looped) for it in (ties.with_end(1 - end, x), ties)
+            self._sum_of(it, edges, end, False) for it in (ties.with_end(1 - end, x), ties)
         )
-        count = count if rival is None else ops.add(count, ops.binary("equal", top, rival))
-        nothing = ops.add(total, ops.scale(ops.detach(total), -1))
-        return ops.add(
-            top, ops.multiply(nothing, ops.map("reciprocal", ops.where(count, count, one)))
-        )
+        return ops.with_gradient(top, total, ops.reciprocal_or_one(count)), count
 
 
 def _argument(edges: EdgeSet, end: int, weighted: bool, looped: bool = False) -> dict[str, Any]:

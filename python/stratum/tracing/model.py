@@ -1,11 +1,9 @@
 """A module as the JSON form of the engine's `Model`, or the reason why it cannot be."""
 
-import inspect
 import itertools
 import math
-import re
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Mapping
 from contextlib import AbstractContextManager, suppress
 from typing import Any
 
@@ -16,7 +14,7 @@ from torch.nn import Module
 from stratum._command import PathLike, warn
 from stratum.errors import BadInputError, UnsupportedOperationError
 from stratum.models import TracedModel
-from stratum.tracing import guard
+from stratum.tracing import counts, decoders, guard
 from stratum.tracing.bounds import bounds
 from stratum.tracing.layers import Line, needed
 from stratum.tracing.loss import LOGITS_WANTED
@@ -35,11 +33,11 @@ from stratum.tracing.operations import Value
 from stratum.tracing.optimizer import optimized
 from stratum.tracing.prepared import OPTIONS, preparations
 from stratum.tracing.recorder import Statistic
-from stratum.tracing.refusal import Unsupported, caller, definition, explained, is_users_module
-from stratum.tracing.state import names_in
+from stratum.tracing.refusal import Unsupported, caller, definition, explained
+from stratum.tracing.state import Changed
 
+_PROBABILITIES = f"it ends in a sigmoid or is otherwise within 0 and 1, {LOGITS_WANTED}"
 _EARLIER_CALLS = "what it computes depends on earlier calls. Keep no state but parameters"
-_NAMED_AS_A_DECODER = re.compile(r"decod|predictor|scor|link|(^|[._])rel(s|ations?)?([._]|$)")
 
 
 def trace(
@@ -47,10 +45,19 @@ def trace(
     dataset: PathLike,
     meta: Mapping[str, Any],
     learning: guard.Learning,
-    is_float32: bool,
 ) -> TracedModel:
     """The module's operations and weights, once they are seen to train as it does in torch."""
     graph, loss = GraphShape.of(meta), learning.loss
+    decides: list[bool | None] = []
+
+    def judge(changed: str, call: Call, is_seen: bool = True) -> None:
+        """Refuses what changes from call to call, unless no result depends on it."""
+        if changed and not decides:
+            lent = guard.in_torch(module, dataset, meta, loss, call)
+            decides.append(counts.decide_a_result([module, loss], lent))
+        if changed and (is_seen if decides[0] is None else decides[0]):
+            raise Changed(changed)
+
     with _explained(module):
         _check(module, meta)
         materialize(module, graph)
@@ -61,10 +68,10 @@ def trace(
             for name, tensor in module.named_parameters()
             if tensor.requires_grad and (stepped is None or id(tensor) in stepped)
         }
-        training, evaluation, keeps_its_graph = _steady(module, graph, learned)
+        training, evaluation, keeps_its_graph = _steady(module, graph, learned, judge)
         _check_calls(training, evaluation, graph)
         if graph.task == "links":
-            _check_has_no_decoder(module, learned, training)
+            decoders.check_has_none(module, learned, training)
         state = state_of(module)
         weights = {name: it.detach().float().cpu().numpy().copy() for name, it in state.items()}
         written = _written(state, learned, training, evaluation, graph.vertices)
@@ -81,30 +88,36 @@ def trace(
             "a `loss` of your own takes labels: for pairs, choose `Training(loss=)`"
         )
     with as_left_by(training):
-        rest: dict[str, Any] = {
-            "loss": None if loss is None else trace_loss(loss, module, graph, training.is_flat)
-        }
+        traced_loss, changed = (
+            trace_loss(loss, graph, training.is_flat) if loss is not None else (None, "")
+        )
+    with explained("`loss`", loss, {}):
+        judge(changed, training)
+    with _explained(module):
+        judge(counts.unseen_in([module, loss]), training, is_seen=False)
+    rest: dict[str, Any] = {"loss": traced_loss}
 
-    def checked(training: Call) -> guard.Verdict:
+    def checked(training: Call, provokes_ties: bool = False) -> guard.Verdict:
         def program_for(vertices: int) -> dict[str, Any]:
             return _written(state, learned, training, evaluation, vertices) | rest
 
-        calls = training, evaluation
-        return guard.check_training(module, dataset, meta, learning, learned, calls, program_for)
+        given = learning, learned, (training, evaluation), program_for
+        return guard.check_training(module, dataset, meta, *given, provokes_ties)
 
     verdict = checked(training)
-    if verdict.is_of_gradients_alone and _learns_through_a_maximum(training):
+    if before_maxima := _learned_before_maxima(training) & learned:
         with _explained(module):
             (sharing,) = record(module, graph, learned, True, shares_ties=True)
-        if checked(sharing) != guard.Verdict():
-            warn(
-                f"on a piece of the graph, {type(module).__name__} differs from torch in "
-                f"{verdict.difference or verdict.passing}. Neighbours may tie for a weighted "
-                "maximum or one of `adj_t`; one of them then gets the whole gradient"
-            )
-        elif is_float32:
+        # Sharing costs exchanges. With weights that were drawn, neighbours only tie if they compute
+        # the same, and then it does not matter which of them gets the gradient.
+        agree = guard.Verdict()
+        if sharing.outline() != training.outline() and (
+            any(_repeats_itself(weights[name]) for name in before_maxima)
+            or (verdict.is_of_gradients_alone and checked(sharing) == agree)
+            or (checked(training, True).is_of_gradients_alone and checked(sharing, True) == agree)
+        ):
             written = _written(state, learned, sharing, evaluation, graph.vertices)
-        verdict = guard.Verdict()
+            verdict = checked(sharing)
     _heed(verdict, module)
     return TracedModel(
         written
@@ -117,6 +130,9 @@ def trace(
 
 def _heed(verdict: guard.Verdict, module: Module) -> None:
     name = type(module).__name__
+    if verdict.gives_probabilities:
+        with _explained(module):
+            raise Unsupported(_PROBABILITIES)
     if verdict.difference:
         why = (
             "Its code goes another way when it is traced, from this line on. Do not ask what kind "
@@ -132,8 +148,24 @@ def _heed(verdict: guard.Verdict, module: Module) -> None:
         warn(f"{name} could not be checked against torch on a small graph ({verdict.doubt})")
 
 
-def _learns_through_a_maximum(call: Call) -> bool:
-    return any(it.kind == "maximum" and it.learned for it in needed([call.output]))
+def _learned_before_maxima(call: Call) -> set[str]:
+    maxima = (it for it in needed([call.output]) if it.kind == "maximum" and it.learned)
+    return {name for it in needed(maxima) for name in it.parameters}
+
+
+def _repeats_itself(weight: np.ndarray[Any, Any]) -> bool:
+    """Whether two rows or two columns of a matrix begin alike, as drawn ones never do."""
+    if weight.ndim < 2:
+        return False
+    matrix = weight.reshape(-1, weight.shape[-1]).view("u4")
+    for starts in (it[:, :4] for it in (matrix, matrix.T)):
+        keys = np.zeros(len(starts), "u8")
+        for column in starts.T:
+            keys = keys * np.uint64(0x9E3779B97F4A7C15) + column
+        keys.sort()
+        if (keys[1:] == keys[:-1]).any():
+            return True
+    return False
 
 
 def _draws(weights: Mapping[str, Any], parameters: list[dict[str, Any]]) -> dict[str, Any]:
@@ -152,6 +184,12 @@ def _draws(weights: Mapping[str, Any], parameters: list[dict[str, Any]]) -> dict
         elif role == "learned":
             draws[name] = {"uniform": math.sqrt(3 * np.square(some).mean())}
     return draws
+
+
+def prepare(module: Module, graph: GraphShape) -> None:
+    """Gives lazy parameters their shapes, so that an optimizer's can be read."""
+    with _explained(module):
+        materialize(module, graph)
 
 
 def signature(module: Module, graph: GraphShape) -> str:
@@ -229,80 +267,18 @@ def _check_calls(training: Call, evaluation: Call, graph: GraphShape) -> None:
         raise Unsupported("it updates running statistics while it is evaluated. Call `eval()`")
     least, most = bounds([evaluation.output])
     if graph.task == "multi_label" and least > -0.01 and most < 1.01:
-        raise Unsupported(f"it ends in a sigmoid or is otherwise within 0 and 1, {LOGITS_WANTED}")
+        raise Unsupported(_PROBABILITIES)
 
 
-def _check_has_no_decoder(module: Module, learned: set[str], training: Call) -> None:
-    """Only `forward` is trained, so weights with which the user scores pairs would never be."""
-    used = training.reached.union(*(it.parameters for it in needed([training.output])))
-    for name, members, is_evident in _unused(module, "", used, training.output.width):
-        what = f"`forward` does not use `{name}`, so it is never trained"
-        if is_evident and not learned.isdisjoint(members):
-            raise Unsupported(
-                f"{what}: pairs are scored by `Job(decoder=...)`, and not by a decoder of the "
-                "module's own. Remove it, or if it is none, call `requires_grad_(False)` on it"
-            )
-        if is_evident or not learned.isdisjoint(members):
-            warn(f"{what}. If it is a decoder, the run's scores are not its: see `Job(decoder=)`")
-
-
-def _unused(
-    owner: Module, prefix: str, used: frozenset[str], width: int
-) -> Iterator[tuple[str, set[str], bool]]:
-    """The parts that are wholly unused, their parameters, and whether they evidently score pairs.
-
-    A spare norm or graph layer cannot.
-    """
-    others = (
-        it
-        for base in type(owner).__mro__
-        for name, it in vars(base).items()
-        if is_users_module(base.__module__) and inspect.isfunction(it)
-        if not re.search("init|reset|^forward$|^train$", name)
-    )
-    mentioned = {name for it in others for name in names_in(inspect.unwrap(it).__code__)[1]}
-    names = {id(it): prefix + name for name, it in owner.named_parameters()}
-    for name, part in (*owner.named_parameters(recurse=False), *owner.named_children()):
-        inside = part.modules() if isinstance(part, Module) else ()
-        spare = (it for it in inside if hasattr(it, "propagate") or "Norm" in type(it).__name__)
-        tensors = part.parameters() if isinstance(part, Module) else [part]
-        every = {id(it) for it in tensors if it.numel()}
-        members = {names[it] for it in every - {id(p) for it in spare for p in it.parameters()}}
-        if members and used.isdisjoint(map(names.get, every)):
-            is_evident = name in mentioned or _NAMED_AS_A_DECODER.search(name.lower())
-            yield prefix + name, members, bool(is_evident or _is_built_to_score(part, width))
-        elif members and isinstance(part, Module):
-            yield from _unused(part, f"{prefix}{name}.", used, width)
-
-
-def _is_built_to_score(part: Module | torch.Tensor, width: int) -> bool:
-    """Whether it has a decoder's shape, for embeddings of that `width`.
-
-    That is a table of relations, or layers that take two embeddings or make one number of them.
-    """
-    if isinstance(part, torch.nn.Embedding):
-        part = part.weight
-    if isinstance(part, torch.Tensor):
-        return part.dim() > 1 and part.shape[-1] == width
-    if any(hasattr(it, "propagate") for it in part.modules()):
-        return False
-    taken = inspect.signature(part.forward).parameters.values()
-    needs = [it for it in taken if it.default is it.empty and it.kind <= it.POSITIONAL_OR_KEYWORD]
-    shapes = [it.shape for it in part.parameters() if it.dim() == 2]
-    if len(needs) > 1 or not shapes:
-        return len(needs) > 1
-    return shapes[0][1] in (2 * width, 3 * width, 4 * width) or (shapes[0][1], shapes[-1][0]) == (
-        width,
-        1,
-    )
-
-
-def _steady(module: Module, graph: GraphShape, learned: set[str]) -> tuple[Call, Call, bool]:
+def _steady(
+    module: Module, graph: GraphShape, learned: set[str], judge: Callable[[str, Call], None]
+) -> tuple[Call, Call, bool]:
     """A call that trains and one that evaluates, once others have shown that they stand for all.
 
     And whether later calls use something of the first one's graph.
     """
     training, again, afterwards = record(module, graph, learned, True, True, False)
+    judge(again.changed, training)
     (evaluation,) = record(module, graph, learned, False)
     if (again.outline(), afterwards.outline()) != (training.outline(), evaluation.outline()):
         raise Unsupported(_EARLIER_CALLS)
@@ -316,6 +292,7 @@ def _steady(module: Module, graph: GraphShape, learned: set[str]) -> tuple[Call,
         )
     outlines = [training.outline(), evaluation.outline()]
     larger = record(module, graph.larger(), learned, True, False, True, False, with_caches=False)
+    judge(larger[2].changed or larger[3].changed, training)
     if [it.outline() for it in larger[:2]] != [it.outline() for it in larger[2:]]:
         raise Unsupported(_EARLIER_CALLS)
     if [it.outline() for it in larger[:2]] != outlines:

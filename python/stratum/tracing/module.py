@@ -14,6 +14,7 @@ import types
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import torch
@@ -32,12 +33,12 @@ from stratum.tracing.refusal import Unsupported, is_users
 from stratum.tracing.state import (
     Changed,
     Snapshot,
-    Watch,
     again,
     borrowed,
-    despite_tallies,
+    changes,
     kept,
     restore,
+    settings,
     snapshot,
 )
 from stratum.tracing.tensors import Tensors, Traced
@@ -69,6 +70,7 @@ class GraphShape:
     # The rows of a table of vertices' embeddings, which `larger` leaves alone.
     table_rows: int
     edge_features: int
+    has_unequal_loops: bool
 
     @classmethod
     def of(cls, meta: Mapping[str, Any]) -> "GraphShape":
@@ -87,6 +89,7 @@ class GraphShape:
             "has_missing_labels" in meta,
             meta["vertices"],
             meta.get("edge_features", 0),
+            "has_unequal_loops" in meta,
         )
 
     def larger(self) -> "GraphShape":
@@ -110,6 +113,8 @@ class Call:
     # See `layers.head_input` and `Operations.shares_ties`.
     head_input: Value | None = None
     shares_ties: bool = False
+    # The name of something that is not as it was after the first such call.
+    changed: str = ""
 
     def outline(self, without: str = "") -> list[Any]:
         """Equal for calls that compute the same, once operations of one kind are skipped."""
@@ -162,7 +167,8 @@ def forget_caches(module: Module, graph: GraphShape) -> list[tuple[Module, str]]
 def materialize(module: Module, graph: GraphShape) -> None:
     """Gives lazy parameters, as of `GCNConv(-1, 16)`, their shapes and first values.
 
-    That takes a call on a made-up graph, of which the module keeps nothing else.
+    That takes a call on a made-up graph, of which the module keeps nothing else. Its features are
+    NaN, which shows in any weights that are made from them.
     """
     lazy = [
         part
@@ -180,6 +186,8 @@ def materialize(module: Module, graph: GraphShape) -> None:
     inputs |= {"edge_type": torch.zeros(2, dtype=torch.int64)} if graph.typed else {}
     inputs |= {"edge_attr": torch.ones(2, graph.edge_features)} if graph.edge_features else {}
 
+    inputs |= {name: inputs[name] * torch.nan for name in inputs.keys() & {"x", "edge_attr"}}
+
     def members(part: Module) -> list[str]:
         return [name for name, it in (part._modules | part._parameters).items() if it is not None]
 
@@ -192,6 +200,12 @@ def materialize(module: Module, graph: GraphShape) -> None:
         afterwards = [(dict(vars(part)), dict(part._forward_pre_hooks)) for part in lazy]
         grown = [it for it in before if members(it) != before[it]]
         made = again([(it, None) for p in grown for it in (vars(p), p._modules, p._parameters)])
+        fresh = [*drawn, *(it for part in grown for it in part.parameters())]
+        if any(it.isnan().any() for it in fresh if not is_lazy(it)):
+            raise Unsupported(
+                "it makes weights from the features of its first call. Make the module anew, and "
+                "call it once on your graph before the job"
+            )
     # A part that makes its layers in its first call is lazy in its own way.
     restore(made)
     for part in grown:
@@ -270,26 +284,22 @@ def _call_with(module: Module, inputs: dict[str, Any], extras: dict[str, Any]) -
 
 
 def record(
-    module: Module, graph: GraphShape, learned: set[str], *modes: bool, **options: bool
-) -> list[Call]:
-    """Calls the module once for each of `modes`, which say whether it is training."""
-    return despite_tallies(module, lambda: _record(module, graph, learned, modes, **options))
-
-
-def _record(
     module: Module,
     graph: GraphShape,
     learned: set[str],
-    modes: tuple[bool, ...],
+    *modes: bool,
     with_gradients: bool = True,
     with_matrix: bool = True,
     with_caches: bool = True,
     shares_ties: bool = False,
 ) -> list[Call]:
-    """Without `with_caches`, PyG's layers forget between the calls what `cached=True` keeps."""
+    """Calls the module once for each of `modes`, which say whether it is training.
+
+    Without `with_caches`, PyG's layers forget between the calls what `cached=True` keeps.
+    """
     state = state_of(module)
     ops = Operations({name: tuple(it.shape) for name, it in state.items()}, learned)
-    ops.shares_ties = shares_ties
+    ops.shares_ties, ops.has_unequal_loops = shares_ties, graph.has_unequal_loops
     recorder = Recorder(Tensors(ops, graph.vertices, graph.edges), with_gradients)
     tables = tables_of(module, graph)
     bits = {name: it.requires_grad << at for at, (name, it) in enumerate(state.items())}
@@ -305,7 +315,7 @@ def _record(
         twin.__dict__ = own | twin.__dict__
     recorder.watch(it for it in state.values() if it.requires_grad)
     results = []
-    watches: dict[bool, Watch] = {}
+    watches: dict[bool, dict[str, Any]] = {}
     with _lent(module, recorder), without_randomness(), _plain_pyg():
         state, emptied = state_of(module), forget_caches(module, graph)
         for ops.call, training in enumerate(modes):
@@ -332,9 +342,10 @@ def _record(
                 if state.get(name) is not it:
                     raise Changed(name)
             if training in watches:
-                watches[training].check()
+                changed = changes(watches[training], settings(module))
+                results[-1] = replace(results[-1], changed=next(iter(changed), ""))
             elif modes.count(training) > 1:
-                watches[training] = Watch(module)
+                watches[training] = settings(module)
             if training and (unfilled := [it for part, it in emptied if vars(part)[it] is None]):
                 raise Unsupported(
                     f"`{unfilled[0]}` has a row for each vertex or edge. Put such data into the "
@@ -448,19 +459,29 @@ def without_randomness() -> Iterator[None]:
     def generators() -> bytes:
         return pickle.dumps((random.getstate(), np.random.get_state()))
 
-    def entropy(count: int) -> bytes:
-        """An unseeded generator, which no call outlives, comes here for its seed."""
-        frame: Any = sys._getframe(1)
+    def refuse_the_user() -> None:
+        """An unseeded generator, which no call outlives, is known by how it gets its seed."""
+        frame: Any = sys._getframe(2)
         while frame and frame.f_globals.get("__name__", "").split(".")[0] in _SEEDERS:
             frame = frame.f_back
         if frame and is_users(frame) and threading.get_ident() == thread:
             raise Unsupported(_DRAWS)
+
+    def entropy(count: int) -> bytes:
+        refuse_the_user()
         return os.urandom(count)
 
+    def seed(self: random.Random, a: Any = None, version: int = 2) -> None:
+        if a is None:
+            refuse_the_user()
+        real_seed(self, a, version)
+
+    real_seed = random.Random.seed
     before, thread = generators(), threading.get_ident()
     vars(random)["_urandom"] = entropy
     try:
-        yield
+        with mock.patch.object(random.Random, "seed", seed):
+            yield
     finally:
         vars(random)["_urandom"], is_drawn = os.urandom, generators() != before
         if is_drawn:

@@ -29,7 +29,7 @@ _BY_VERTEX = ("features", "type_counts", "embedding", "given", "degree", "name",
 _BY_EDGE = ("edge", "table", "target", "target_by_type")
 _ARITHMETIC = ("multiply", "combine", "slice", "concat", "spread", "detach")
 EXCHANGES = ("aggregate", "maximum", "attend", "messages")
-_WITHOUT_GRADIENT = ("detach", "positive", "less", "equal", "quotient", "group_max")
+_WITHOUT_GRADIENT = ("detach", "positive", "less", "equal", "quotient", "group_max", "mask")
 
 
 @dataclass(frozen=True, eq=False)
@@ -125,6 +125,9 @@ class Operations:
         self.label_bounds, self.takes_probabilities = (-math.inf, math.inf), False
         # Whether neighbours that tie for a maximum share its gradient, which costs exchanges.
         self.shares_ties = False
+        # The message-passing modules that multiply by `adj_t`, and the dataset's flag of that name.
+        self.given_a_matrix: set[str] = set()
+        self.has_unequal_loops = False
         # The numbers that were divided by, each under its reciprocal in float32.
         self.divisors: dict[float, float] = {}
         self._known: dict[tuple[Any, ...], Value] = {}
@@ -345,6 +348,16 @@ class Operations:
 
     def detach(self, x: Columns) -> Columns:
         return self.each(lambda x: self.record("detach", None, [x]), x) if self.is_learned(x) else x
+
+    def with_gradient(self, result: Columns, x: Columns, derivative: Columns) -> Columns:
+        """The numbers of `result`, whose gradient also goes to `x`, times `derivative`."""
+        if not self.is_learned(x):
+            return result
+        zeros = self.add(x, self.scale(self.detach(x), -1))
+        return self.add(result, self.multiply(zeros, self.detach(derivative)))
+
+    def reciprocal_or_one(self, count: Columns) -> Columns:
+        return self.map("reciprocal", self.where(count, count, self.constant(1)))
 
     def dropout(self, x: Columns, chance: float) -> Columns:
         """Unlike the others, it gives each copy of a broadcast column a result of its own."""

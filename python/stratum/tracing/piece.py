@@ -33,6 +33,15 @@ def made_up(meta: Mapping[str, Any], vertices: int) -> Arrays:
     }
 
 
+def coarse(piece: Arrays) -> Arrays:
+    """With few ones among zeros for features, and equal weights, so that whatever can tie does."""
+    random, made = np.random.default_rng(2), {}
+    for name in sorted(piece.keys() & {"x", "edge_attr"}):
+        chance = min(0.5, 2 / max(piece[name].shape[1], 1))
+        made[name] = (random.random(piece[name].shape) < chance).astype("f4")
+    return piece | made | {"edge_weight": np.ones_like(piece["edge_weight"])}
+
+
 def sampled(dataset: PathLike, meta: Mapping[str, Any], vertices: int) -> Arrays:
     """Real vertices, and real edges into them. A source that is not among them becomes one that is.
 

@@ -441,6 +441,13 @@ def _scatter_add(t: Tensors, into: Any, dim: int, index: Any, rows: Any) -> Trac
     return t.scatter(into, dim, index, rows, "sum")
 
 
+@primitive("on_last_loop")
+def _on_last_loop(t: Tensors, x: Traced) -> Traced:
+    if not t.ops.has_unequal_loops:
+        return x
+    return replace(x, content=tuple((at, t.messages.on_last_loop(it, at)) for at, it in x.parts))
+
+
 @primitive("scatter_max")
 def _scatter_max(t: Tensors, into: Any, dim: int, index: Any, rows: Any) -> Traced:
     return t.scatter(t.lift(into), dim, t.lift(index), t.lift(rows), "max")

@@ -8,7 +8,6 @@ import contextlib
 import dis
 import functools
 import inspect
-import itertools
 import operator
 import pickle
 import random
@@ -18,37 +17,33 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from numbers import Number
-from typing import Any, TypeVar
+from typing import Any
 
 import numpy as np
 import torch
 from torch.nn import Module
 from torch.nn.parameter import is_lazy
 
-from stratum.tracing.logs import is_logging
-from stratum.tracing.refusal import Unsupported, is_users, is_users_module
+from stratum.tracing.refusal import Unsupported, is_users_module
 
 # Anything larger is data, and no counter.
 _MOST_ENTRIES = 10_000
 _CONTAINERS = (dict, list, set, deque)
-_GENERATORS = (random.Random, np.random.Generator, np.random.RandomState)
+_GENERATORS = (random.Random, np.random.Generator, np.random.RandomState, np.random.BitGenerator)
 _LIBRARY_HOLDERS = (
     *(Module, types.SimpleNamespace, argparse.Namespace),
     *(torch.optim.Optimizer, torch.optim.lr_scheduler.LRScheduler),
 )
 _TENSOR_TABLES = ("_parameters", "_buffers")
-_COUNTS = (int, float)
 _ITERATOR_MODULES = ("builtins", "itertools")
 _EMPTY = object()
-
-_Result = TypeVar("_Result")
 
 # Things that can change, each with a copy of what it held.
 Snapshot = Sequence[tuple[Any, Any]]
 
 
 @dataclass(frozen=True, eq=False)
-class _Slot:
+class Slot:
     """A place for one value: a global, a closure's cell, a class's attribute or a slot."""
 
     owner: Any
@@ -97,7 +92,7 @@ class _Walk:
         return is_open and not isinstance(thing, type | torch.Tensor)
 
     def within(self, path: str, thing: Any) -> Iterator[tuple[str, Any]]:
-        if isinstance(thing, _Slot):
+        if isinstance(thing, Slot):
             yield path, thing.get()
         elif isinstance(thing, (*_CONTAINERS, tuple)):
             if len(thing) <= _MOST_ENTRIES:
@@ -114,10 +109,12 @@ class _Walk:
         elif isinstance(thing, type):
             for base in thing.__mro__ if self.into_classes else ():
                 for name in list(vars(base)) if self.is_own(base.__module__) else ():
-                    yield f"{base.__name__}.{name}", _Slot(base, name)
+                    yield f"{base.__name__}.{name}", Slot(base, name)
         elif inspect.isroutine(thing):
             yield path, getattr(thing, "__func__", None)
             yield path, getattr(thing, "__self__", None)
+        elif str(type(thing).__module__).startswith("scipy.stats"):
+            yield f"{path}.random_state", getattr(thing, "random_state", None)
         if self.is_holder(thing):
             yield from self._within_holder(f"{path}." if path else "", thing)
 
@@ -131,23 +128,23 @@ class _Walk:
             yield "", type(thing)
             for base in (it for it in type(thing).__mro__ if "__slots__" in vars(it)):
                 slots = (k for k, it in vars(base).items() if inspect.ismemberdescriptor(it))
-                yield from ((prefix + name, _Slot(thing, name)) for name in slots)
+                yield from ((prefix + name, Slot(thing, name)) for name in slots)
 
     def _within_function(self, path: str, function: Any) -> Iterator[tuple[str, Any]]:
         code, prefix = function.__code__, f"{path or function.__name__}."
         for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
-            yield prefix + name, _Slot(cell, "cell_contents")
+            yield prefix + name, Slot(cell, "cell_contents")
         for name in ("__defaults__", "__kwdefaults__", "__dict__"):
             yield prefix + name, getattr(function, name)
         if not self.is_own(function.__globals__.get("__name__")):
             return
         named, attributes = names_in(code)
         for name in named:
-            yield name, _Slot(function.__globals__, name)
+            yield name, Slot(function.__globals__, name)
             found = function.__globals__.get(name)
             if self.into_classes and inspect.ismodule(found) and self.is_own(found.__name__):
                 inside = (it for it in attributes if it in vars(found))
-                yield from ((f"{name}.{it}", _Slot(vars(found), it)) for it in inside)
+                yield from ((f"{name}.{it}", Slot(vars(found), it)) for it in inside)
 
     def __call__(self, root: Any) -> Iterator[tuple[str, Any]]:
         seen, waiting = {}, deque([("", root)])
@@ -184,18 +181,25 @@ def _reading(thing: Any) -> Any:
     if isinstance(thing, (*_CONTAINERS, tuple)):
         entries = thing.values() if isinstance(thing, dict) else thing
         is_small = len(thing) <= _MOST_ENTRIES
-        return repr([it for it in entries if isinstance(it, Number)]) if is_small else len(thing)
+        return len(thing), repr(
+            [it for it in entries if isinstance(it, Number)] if is_small else []
+        )
     if type(thing) is torch.Tensor and thing.layout == torch.strided:
         return repr(thing.tolist()) if thing.numel() <= _MOST_ENTRIES else None
     if isinstance(thing, types.GeneratorType):
         frame = thing.gi_frame
         return frame and (frame.f_lasti, [_reading(it) for it in frame.f_locals.values()])
-    is_iterator = isinstance(thing, Iterator) and type(thing).__module__ in _ITERATOR_MODULES
-    if is_iterator or isinstance(thing, _GENERATORS) or _is_small_array(thing):
+    if is_source(thing) or _is_small_array(thing):
         with contextlib.suppress(Exception):
             return pickle.dumps(thing)
         return repr(thing), operator.length_hint(thing)
     return None
+
+
+def is_source(thing: Any) -> bool:
+    """Whether it is an iterator, or draws random numbers."""
+    is_iterator = isinstance(thing, Iterator) and type(thing).__module__ in _ITERATOR_MODULES
+    return is_iterator or isinstance(thing, _GENERATORS)
 
 
 def _is_small_array(thing: Any) -> bool:
@@ -204,135 +208,18 @@ def _is_small_array(thing: Any) -> bool:
 
 
 class Changed(Unsupported):
-    """Something changes from call to call. `places` hold the numbers and lists among that."""
+    """Something changes from call to call, and may decide the result."""
 
-    def __init__(self, name: str, places: Sequence[tuple[Any, Any]] = ()) -> None:
+    def __init__(self, name: str) -> None:
         super().__init__(
             f"`{name}` changes from call to call, and a trace is made once. Keep it fixed, and "
             "draw random numbers with `F.dropout`; only BatchNorm's statistics are followed"
         )
-        self.places = places
 
 
-class Watch:
-    """What `root` holds after one call, to be compared after later ones."""
-
-    def __init__(self, root: Any) -> None:
-        self.root, self.settings, self.snapshot = root, settings(root), snapshot(root)
-
-    def check(self) -> None:
-        now = settings(self.root)
-        for name, it in self.settings.items():
-            if now.get(name, it) != it:
-                raise Changed(name, list(self._places()))
-
-    def _places(self) -> Iterator[tuple[Any, Any]]:
-        grown = {id(it) for it, held in self.snapshot if type(it) is list and len(it) > len(held)}
-        for thing, held in self.snapshot:
-            entries: list[tuple[Any, Any, Any]]
-            if isinstance(thing, _Slot):
-                entries = [(None, held, thing.get())]
-            elif isinstance(thing, dict):
-                pairs = zip(held[: len(held) // 2], held[len(held) // 2 :], strict=True)
-                entries = [(key, it, thing.get(key)) for key, it in pairs]
-            elif isinstance(thing, list):
-                entries = list(zip(itertools.count(), held, thing))
-            else:
-                continue
-            for key, old, new in entries:
-                if id(new) in grown or (
-                    type(old) in _COUNTS and type(new) in _COUNTS and old != new
-                ):
-                    yield thing, key
-
-
-def _for_a_message(read: Callable[..., Any]) -> Any:
-    """A method that reads a made-up number for a message, and refuses any other reader."""
-
-    def method(_: Any, *others: Any) -> Any:
-        if not is_logging(sys._getframe(1)):
-            raise Unsupported("it reads a count of calls, and a trace is made once. Keep it fixed")
-        return read(1, *others)
-
-    return method
-
-
-class _Tally:
-    """Stands for a counter, a time or a log. Only a message can learn anything from it."""
-
-    def _add(self, *_: Any) -> "_Tally":
-        return self
-
-    __add__ = __radd__ = __sub__ = __rsub__ = append = extend = _add
-    __mul__ = __rmul__ = __truediv__ = __floordiv__ = __mod__ = __round__ = _add
-    __bool__ = __eq__ = __ne__ = __lt__ = __le__ = __gt__ = __ge__ = _for_a_message(
-        lambda *_: False
-    )
-    __hash__ = __len__ = __index__ = _for_a_message(int)
-    __repr__, __format__, __float__ = map(_for_a_message, (repr, format, float))
-
-
-@contextlib.contextmanager
-def _tallied(places: Sequence[tuple[Any, Any]]) -> Iterator[None]:
-    """Meanwhile a number or list in one of the `places` is a tally before the user can read it."""
-
-    def cover() -> None:
-        for thing, key in places:
-            if isinstance(thing, _Slot):
-                if type(thing.get()) in (*_COUNTS, list):
-                    thing.set(_Tally())
-            else:
-                with contextlib.suppress(IndexError):
-                    held = thing.get(key) if isinstance(thing, dict) else thing[key]
-                    if type(held) in (*_COUNTS, list):
-                        thing[key] = _Tally()
-
-    def listen(frame: types.FrameType, event: str, argument: Any) -> Any:
-        if not is_users(frame):
-            return None
-        if event == "exception" and argument[0] not in (StopIteration, GeneratorExit):
-            errors.append(argument[0])
-        frame.f_trace_opcodes = True
-        cover()
-        return listen
-
-    errors: list[type] = []
-    before = sys.gettrace()
-    cover()
-    sys.settrace(listen)
-    try:
-        yield
-    finally:
-        sys.settrace(before)
-    if errors:
-        raise Unsupported("it caught an error, which may have come from reading a tally")
-
-
-def despite_tallies(
-    root: Any,
-    run: Callable[[], _Result],
-    reader: Any = None,
-    tries: int = 2,
-    known: Sequence[tuple[Any, Any]] = (),
-) -> _Result:
-    """Runs a trace, in which numbers may change that nothing reads but a message.
-
-    None of them may be within reach of a `reader` that takes no part in the trace.
-    """
-
-    def place(thing: Any) -> Any:
-        return (id(thing.owner), thing.name) if isinstance(thing, _Slot) else id(thing)
-
-    try:
-        return run()
-    except Changed as change:
-        if {place(it) for it, _ in change.places} & {place(it) for it, _ in snapshot(reader)}:
-            raise
-        if change.places and tries:
-            places = [*known, *change.places]
-            with kept(root), contextlib.suppress(Unsupported, Exception), _tallied(places):
-                return despite_tallies(root, run, reader, tries - 1, places)
-        raise
+def changes(before: dict[str, Any], after: dict[str, Any]) -> list[str]:
+    """The names of the `settings` that differ."""
+    return [name for name, it in before.items() if after.get(name, it) != it]
 
 
 # Putting it back.
@@ -342,7 +229,7 @@ def snapshot(root: Any, with_tensors: bool = True) -> Snapshot:
     """`with_tensors` also notes which tensors are a module's parameters and buffers."""
     walk, changeable = _Walk(root, True), []
     for _, thing in walk(root):
-        if isinstance(thing, (_Slot, *_GENERATORS)) or _is_small_array(thing):
+        if isinstance(thing, (Slot, *_GENERATORS)) or _is_small_array(thing):
             changeable += [thing] * (not isinstance(thing, random.SystemRandom))
         elif isinstance(thing, _CONTAINERS) and len(thing) <= _MOST_ENTRIES:
             changeable.append(thing)
@@ -361,12 +248,14 @@ def again(earlier: Snapshot) -> Snapshot:
 def _contents(thing: Any) -> Any:
     if isinstance(thing, _CONTAINERS):
         return [*thing, *thing.values()] if isinstance(thing, dict) else list(thing)
-    if isinstance(thing, _Slot):
+    if isinstance(thing, Slot):
         return thing.get()
     if isinstance(thing, np.ndarray):
         return thing.copy()
     if isinstance(thing, np.random.Generator):
         return thing.bit_generator.state
+    if isinstance(thing, np.random.BitGenerator):
+        return thing.state
     return thing.getstate() if isinstance(thing, random.Random) else thing.get_state(legacy=False)
 
 
@@ -374,13 +263,15 @@ def restore(earlier: Snapshot) -> None:
     for thing, held in earlier:
         if isinstance(thing, _CONTAINERS):
             _refill(thing, held)
-        elif isinstance(thing, _Slot):
+        elif isinstance(thing, Slot):
             if thing.get() is not held:
                 thing.set(held)
         elif isinstance(thing, np.ndarray):
             thing[...] = held
         elif isinstance(thing, np.random.Generator):
             thing.bit_generator.state = held
+        elif isinstance(thing, np.random.BitGenerator):
+            thing.state = held
         else:
             (thing.setstate if isinstance(thing, random.Random) else thing.set_state)(held)
 

@@ -85,6 +85,12 @@ pub(super) fn check_new_graph(folder: &RunFolder, trained: &Subject, location: &
     }
     let dataset = stratum_supply::open(location, Need::Structure)?;
     check_preparation(location, dataset.meta(), &trained.dataset)?;
+    if dataset.meta().has_unequal_loops && trained.model.averages_loops() {
+        bad_input!(
+            "a vertex of {location} has loops of different weights, which the run's model was not made for: keep \
+             only each vertex's last loop, as PyG's `GCNConv` does, and import it again"
+        );
+    }
     let own_dataset = || {
         let found = stratum_supply::open(&trained.job.dataset, Need::Structure).ok();
         found.filter(|it| it.meta().fingerprint == trained.dataset.fingerprint)

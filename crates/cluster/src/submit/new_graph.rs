@@ -33,6 +33,7 @@ pub(super) fn predict_on(
     fs::write(&graph, serde_json::to_vec(&trained.model.for_new_graph())?)?;
     let epoch = export(&Place { run: run.into(), join: None }, &weights, epoch)?;
     let Job { ref cluster, training: TrainingSpec { precision, seed, .. }, .. } = trained.job;
+    let precision = stratum_model::precision_for_results(precision, trained.dataset.labels);
     let job = Job {
         dataset: location,
         run: scratch.path().join("run"),

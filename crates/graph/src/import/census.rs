@@ -18,6 +18,8 @@ pub(crate) struct Census {
     pub symmetric: bool,
     pub edge_types: u32,
     pub has_negative_weights: bool,
+    /// For each vertex of a weighted graph, its loops up to 255. It is empty unless some vertex has several.
+    pub repeated_loops: Vec<u8>,
 }
 
 /// What one task has read.
@@ -50,12 +52,16 @@ impl Census {
         let mut degrees = vec![[0u32; 2]; source.vertices() as usize];
         let (mut edges, mut imbalance, mut last_kind) = (0, 0u128, 0);
         let mut has_negative_weights = false;
+        let mut loops = vec![0u8; if source.edge_weight.is_some() { degrees.len() } else { 0 }];
         // One thread counts: with atomic counters, all threads fight over the hubs'.
         let count = |tally: Tally| {
             for &(from, to) in &tally.ends {
                 for (vertex, direction) in [(to, Direction::In), (from, Direction::Out)] {
                     let degree = &mut degrees[vertex as usize][direction as usize];
                     *degree = degree.wrapping_add(1);
+                }
+                if let Some(count) = loops.get_mut(to as usize).filter(|_| from == to) {
+                    *count = count.saturating_add(1);
                 }
             }
             has_negative_weights |= tally.has_negative_weights;
@@ -71,7 +77,15 @@ impl Census {
             bad_input!("a vertex has over {} edges in one direction; remove repeated edges", u32::MAX);
         }
         let edge_types = if source.edge_type.is_some() { last_kind + 1 } else { 0 };
-        Ok(Self { degrees, edges, symmetric: imbalance == 0, edge_types, has_negative_weights })
+        let repeated_loops = if loops.iter().any(|&count| count > 1) { loops } else { Vec::new() };
+        Ok(Self {
+            degrees,
+            edges,
+            symmetric: imbalance == 0,
+            edge_types,
+            has_negative_weights,
+            repeated_loops,
+        })
     }
 
     /// The in-degree and out-degree of a vertex.

@@ -86,11 +86,12 @@ pub(super) fn read_splits(workspace: &Workspace, source: &Source) -> Result<Vec<
     Ok(splits)
 }
 
-/// Decides what the labels are, and checks those of the vertices that are in a mask. Says too if some are missing.
-pub(super) fn infer(workspace: &Workspace, source: &Source, splits: &[u8]) -> Result<(Labels, bool)> {
+/// Decides what the labels are, and checks those of the vertices that are in a mask. Says too if some are missing,
+/// and if targets are far apart in scale.
+pub(super) fn infer(workspace: &Workspace, source: &Source, splits: &[u8]) -> Result<(Labels, bool, bool)> {
     if source.masks[0].is_none() {
         warn("the graph has no labels and no split, so it can be predicted on but not trained on");
-        return Ok((Labels::Classes(1), false));
+        return Ok((Labels::Classes(1), false, false));
     }
     let (y, width) = (&source.y, source.y.width() as usize);
     let survey = Survey::take(workspace, y, splits)?;
@@ -118,12 +119,9 @@ pub(super) fn infer(workspace: &Workspace, source: &Source, splits: &[u8]) -> Re
     let labels = match task {
         Task::Classes => Labels::Classes(survey.count_classes(y)?),
         Task::MultiLabel => Labels::MultiLabel(width),
-        Task::Regression => {
-            survey.peaks.warn_if_far_apart(&y.place);
-            Labels::Regression(width)
-        }
+        Task::Regression => Labels::Regression(width),
     };
-    Ok((labels, survey.missing > 0))
+    Ok((labels, survey.missing > 0, task == Task::Regression && survey.peaks.are_far_apart(&y.place)))
 }
 
 /// A label as it is stored: 0 stands for whatever marks an unlabelled vertex in the source.

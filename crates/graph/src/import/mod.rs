@@ -6,6 +6,7 @@
 mod census;
 mod labels;
 mod leaks;
+mod loops;
 mod pairs;
 mod reverses;
 mod scales;
@@ -21,7 +22,7 @@ pub use labels::Task;
 
 use crate::source::{Source, Tables};
 use crate::workspace::Workspace;
-use crate::{Labels, Meta, Preparation, Progress, Vertex, order};
+use crate::{Labels, Meta, Preparation, Progress, Uneven, Vertex, order};
 
 /// Is told of an import's progress.
 pub type Observer<'a> = dyn Fn(Progress) -> Result<()> + Sync + 'a;
@@ -100,13 +101,13 @@ fn convert(workspace: &mut Workspace, mut source: Source) -> Result<Meta> {
         source.reverses = reverses::choose(workspace, &source)?;
     }
     let pairs = pairs::PairCensus::take(workspace, &source)?;
-    let (splits, (labels, has_missing_labels)) = if let Some(pairs) = &pairs {
+    let (splits, (labels, has_missing_labels, targets)) = if let Some(pairs) = &pairs {
         if workspace.options.disjoint_train_ratio.is_some() {
             workspace.make_room_for(source.vertices(), Some(pairs.counts[0]))?;
             source.hidden = pairs.hidden(workspace, &source)?;
         }
         leaks::warn_of_leaks(workspace, &source)?;
-        (vec![0; source.vertices() as usize], (Labels::Links, false))
+        (vec![0; source.vertices() as usize], (Labels::Links, false, false))
     } else {
         let splits = labels::read_splits(workspace, &source)?;
         let labels = labels::infer(workspace, &source, &splits)?;
@@ -119,10 +120,8 @@ fn convert(workspace: &mut Workspace, mut source: Source) -> Result<Meta> {
             "some of `edge_weight` is negative; gcn and gcnii diverge if a vertex's weights add up to less than 0",
         );
     }
-    [&source.x]
-        .into_iter()
-        .chain(&source.edge_attr)
-        .try_for_each(|it| scales::check_features(workspace, it))?;
+    let check = |features| scales::check_features(workspace, features);
+    let features = check(&source.x)? | source.edge_attr.as_ref().map_or(Ok(false), check)?;
 
     let count = |flag: u8| splits.iter().filter(|&&split| split & flag != 0).count() as u64;
     let [train, val, test] =
@@ -141,6 +140,8 @@ fn convert(workspace: &mut Workspace, mut source: Source) -> Result<Meta> {
         val,
         test,
         has_missing_labels,
+        has_unequal_loops: false,
+        uneven: Uneven { features, targets },
         pairs: None,
         preparation: Preparation {
             normalize_features: workspace.options.normalize_features,
@@ -153,6 +154,18 @@ fn convert(workspace: &mut Workspace, mut source: Source) -> Result<Meta> {
     } else {
         order::by_communities(workspace, source, &census, meta.tile_rows as u32)?
     };
-    write::Writer { workspace, source, census: &census, pairs, splits: &splits, order: &order, meta: &meta }
-        .write()
+    // This takes the memory that ordering has given back.
+    let last_loops = &loops::LastLoops::find(workspace, source, &census)?;
+    let meta = Meta { has_unequal_loops: !last_loops.is_empty(), ..meta };
+    write::Writer {
+        workspace,
+        source,
+        census: &census,
+        last_loops,
+        pairs,
+        splits: &splits,
+        order: &order,
+        meta: &meta,
+    }
+    .write()
 }

@@ -1,7 +1,8 @@
-//! Columns whose scales lie too far apart to be trained together.
+//! Columns whose scales lie too far apart to share one.
 //!
 //! Neighbouring entries of a gradient are summed on one scale, which keeps at least 39 bits under the largest.
-//! A column of features or targets that is far smaller than another gets a gradient with few digits, or none.
+//! A column of features or targets that is far smaller than another would get a gradient with few digits, or none,
+//! so such a dataset is marked as [`Uneven`](crate::Uneven).
 
 use std::ops::Range;
 
@@ -11,8 +12,8 @@ use stratum_base::warn;
 use crate::source::{Array, read_finite};
 use crate::workspace::Workspace;
 
-/// Up to this ratio, the smaller column's gradient keeps 16 bits.
-const WIDEST_RATIO: f32 = 1e7;
+/// Up to this ratio, the smaller column's gradient keeps 15 bits at worst.
+const WIDEST_RATIO: f32 = (1 << 24) as f32;
 
 /// The greatest magnitude in each column.
 #[derive(Default)]
@@ -28,7 +29,8 @@ impl Peaks {
         self.raise(&other.0);
     }
 
-    pub fn warn_if_far_apart(&self, place: &str) {
+    /// The user is told if they are.
+    pub fn are_far_apart(&self, place: &str) -> bool {
         let nonzero = || self.0.iter().enumerate().filter(|&(_, &peak)| peak > 0.0);
         let ends = [nonzero().min_by(|a, b| a.1.total_cmp(b.1)), nonzero().max_by(|a, b| a.1.total_cmp(b.1))];
         if let [Some((small, least)), Some((large, most))] = ends
@@ -36,14 +38,16 @@ impl Peaks {
         {
             warn(format_args!(
                 "{place} reaches {most:.1e} in column {large} and only {least:.1e} in column {small}, so the \
-                 gradients of the small columns lose digits; standardise each column"
+                 large columns will drown the small ones, as they would in torch; standardise each column"
             ));
+            return true;
         }
+        false
     }
 }
 
-/// Checks that all features are finite, and of scales that go together.
-pub(super) fn check_features(workspace: &Workspace, x: &Array) -> Result<()> {
+/// Checks that all features are finite, and tells whether their scales are far apart.
+pub(super) fn check_features(workspace: &Workspace, x: &Array) -> Result<bool> {
     let peaks_of = |rows: &Range<u64>| {
         let mut peaks = Peaks::default();
         read_finite(x, rows)?.chunks(x.width() as usize).for_each(|row| peaks.raise(row));
@@ -54,6 +58,5 @@ pub(super) fn check_features(workspace: &Workspace, x: &Array) -> Result<()> {
         peaks.merge(&more);
         Ok(())
     })?;
-    peaks.warn_if_far_apart(&x.place);
-    Ok(())
+    Ok(peaks.are_far_apart(&x.place))
 }

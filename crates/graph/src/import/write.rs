@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 use stratum_base::TileId;
 
+use super::loops::LastLoops;
 use super::pairs::PairCensus;
 use super::{Census, labels};
 use crate::adjacency::{INDEX_FILE, IndexEntry};
@@ -28,6 +29,7 @@ pub(super) struct Writer<'a> {
     pub workspace: &'a Workspace<'a>,
     pub source: &'a Source,
     pub census: &'a Census,
+    pub last_loops: &'a LastLoops,
     pub pairs: Option<&'a PairCensus>,
     /// By original id.
     pub splits: &'a [u8],
@@ -97,12 +99,12 @@ impl Writer<'_> {
         let sorter =
             Sorter::new(self.workspace, self.meta.vertices as u32, self.meta.tile_rows as u32, degree)?;
         let new_id = inverse(self.order);
-        let record = |Edge { from, to, kind, weight_bits, position }| {
+        let record = |edge @ Edge { from, to, weight_bits, position, .. }| {
             let (row, neighbour) = if direction == Direction::In { (to, from) } else { (from, to) };
             let words = [
                 new_id[row as usize],
                 new_id[neighbour as usize],
-                kind,
+                self.last_loops.sort_key(&edge),
                 weight_bits,
                 (position >> 32) as u32,
                 position as u32,

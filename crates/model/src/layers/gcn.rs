@@ -20,9 +20,9 @@ pub(super) fn layer(net: &mut Builder, inputs: &Inputs) -> Value {
 }
 
 /// `P X`. Scaling rows before and after the sum leaves the edges' own weights as they are.
-pub(super) fn propagate(net: &mut Builder, &Inputs { x, weighted, .. }: &Inputs) -> Value {
+pub(super) fn propagate(net: &mut Builder, &Inputs { x, weighted, has_unequal_loops, .. }: &Inputs) -> Value {
     if let Some(norm) = weighted {
-        return norm.get_or_init(|| WeightedNorm::new(net)).propagate(net, x);
+        return norm.get_or_init(|| WeightedNorm::new(net, has_unequal_loops)).propagate(net, x);
     }
     let (incoming, loops) = (net.degree(Degree::In), net.degree(Degree::Loops));
     let others = net.combine(&[(1.0, incoming), (-1.0, loops)]);
@@ -35,7 +35,7 @@ pub(super) fn propagate(net: &mut Builder, &Inputs { x, weighted, .. }: &Inputs)
 }
 
 /// PyG's `gcn_norm` with `edge_weight`, as two columns. A vertex's own loop keeps its weight, and one without
-/// gets a loop of weight 1. Of repeated loops PyG keeps any one; here they count as their mean.
+/// gets a loop of weight 1. Of repeated loops PyG keeps the last, which is their mean if they are equal.
 pub(super) struct WeightedNorm {
     /// `D^-1/2`. It is zero where the degree is, and NaN where that is negative.
     scale: Value,
@@ -46,16 +46,17 @@ impl WeightedNorm {
     const OTHERS: Edges =
         Edges { reversed: false, loops: Loops::Drop, weighted: true, edge_type: None, column_scales: false };
 
-    fn new(net: &mut Builder) -> Self {
+    fn new(net: &mut Builder, has_unequal_loops: bool) -> Self {
         let one = net.push(Op::Constant(1.0), &[], 1);
-        let own = net.aggregate(one, Edges { loops: Loops::Only, ..Self::OTHERS });
+        let kept = if has_unequal_loops { Loops::Last } else { Loops::Only };
+        let own = net.aggregate(one, Edges { loops: kept, ..Self::OTHERS });
         let others = net.aggregate(one, Self::OTHERS);
         let loops = net.degree(Degree::Loops);
         let at_least_one = net.map(Unary::AtLeast(1.0), loops);
         let added = net.combine(&[(1.0, at_least_one), (-1.0, loops)]);
         let total = net.combine(&[(1.0, own), (1.0, added)]);
-        let share = net.map(Unary::Reciprocal, at_least_one);
-        let loop_weight = net.multiply(total, share);
+        let share = (kept == Loops::Only).then(|| net.map(Unary::Reciprocal, at_least_one));
+        let loop_weight = share.map_or(total, |share| net.multiply(total, share));
 
         let degree = net.combine(&[(1.0, others), (1.0, loop_weight)]);
         let nonzero = net.map(Unary::Shift(f32::MIN_POSITIVE), degree);

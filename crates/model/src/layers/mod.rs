@@ -32,6 +32,7 @@ struct Shape {
     /// The width of the labels, unless pairs are predicted.
     outputs: Option<usize>,
     weighted: bool,
+    has_unequal_loops: bool,
 }
 
 /// What a graph layer is given.
@@ -45,6 +46,7 @@ struct Inputs<'a> {
     x0: Value,
     /// GCN's normalisation on a graph with edge weights, which the first layer to need it makes for all.
     weighted: Option<&'a OnceCell<gcn::WeightedNorm>>,
+    has_unequal_loops: bool,
 }
 
 type Layer = fn(&mut Builder, &Inputs) -> Value;
@@ -128,9 +130,12 @@ impl Model {
     /// The model that `spec` means on a dataset.
     pub fn for_graph(spec: &ModelSpec, meta: &Meta) -> Result<Self> {
         let outputs = meta.pairs.is_none().then(|| meta.labels.outputs());
-        let Meta { vertices, features, weighted, .. } = *meta;
-        let mut model =
-            Self::build(spec, Shape { vertices: vertices as usize, features, outputs, weighted })?;
+        let Meta { vertices, features, weighted, has_unequal_loops, .. } = *meta;
+        let mut model = Self::build(
+            spec,
+            Shape { vertices: vertices as usize, features, outputs, weighted, has_unequal_loops },
+        )?;
+        model.uneven = meta.uneven;
         model.check_tables(meta)?;
         ends::add_decoder(&mut model, spec, meta)?;
         Ok(model)
@@ -138,7 +143,16 @@ impl Model {
 
     /// The same on any dataset with `features` columns, `outputs` labels and no edge weights.
     pub fn new(spec: &ModelSpec, features: usize, outputs: usize) -> Result<Self> {
-        Self::build(spec, Shape { vertices: 1, features, outputs: Some(outputs), weighted: false })
+        Self::build(
+            spec,
+            Shape {
+                vertices: 1,
+                features,
+                outputs: Some(outputs),
+                weighted: false,
+                has_unequal_loops: false,
+            },
+        )
     }
 
     fn build(spec: &ModelSpec, shape: Shape) -> Result<Self> {
@@ -165,7 +179,17 @@ fn stack(spec: &ModelSpec, layer: Layer, shape: Shape) -> Model {
     let embedding = (1..=spec.num_layers).fold(x0, |x, depth| {
         net.begin_layer(&format!("convs.{}", depth - 1));
         let x = net.dropout(x, spec.dropout);
-        let x = layer(&mut net, &Inputs { spec, depth, x, x0, weighted: norm.as_ref() });
+        let x = layer(
+            &mut net,
+            &Inputs {
+                spec,
+                depth,
+                x,
+                x0,
+                weighted: norm.as_ref(),
+                has_unequal_loops: shape.has_unequal_loops,
+            },
+        );
         net.relu(x)
     });
 
@@ -226,6 +250,8 @@ mod tests {
             val: 0,
             test: 0,
             has_missing_labels: false,
+            has_unequal_loops: false,
+            uneven: Default::default(),
             preparation: Default::default(),
             pairs: None,
             edge_features: 0,

@@ -4,8 +4,8 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use stratum_base::lock;
-use stratum_graph::{Direction, TileEdges};
-use stratum_kernels::binned::{self, Block};
+use stratum_graph::TileEdges;
+use stratum_kernels::binned::Block;
 use stratum_kernels::maximum;
 
 use super::{Reference, sum_by_column};
@@ -17,7 +17,7 @@ impl Reference<'_> {
         let (width, targets) = (out.len() / self.vertices.len(), inputs.get(1).copied().unwrap_or_default());
         self.fill_tiles(out, |tile, out| {
             let mut lists = TileEdges::default();
-            self.dataset.read_edges(tile, Direction::In, &mut lists)?;
+            self.dataset.read_edges(tile, bound.formula.edges.direction(), &mut lists)?;
             for ((row, vertex), out) in
                 self.dataset.meta().tile_range(tile).enumerate().zip(out.chunks_mut(width))
             {
@@ -52,7 +52,7 @@ impl Reference<'_> {
         let (sums, targets) = (Mutex::new(sums), inputs.get(2).copied().unwrap_or_default());
         self.fill_tiles(out, |tile, out| {
             let (mut lists, first) = (TileEdges::default(), self.dataset.meta().tile_range(tile).start);
-            self.dataset.read_edges(tile, Direction::Out, &mut lists)?;
+            self.dataset.read_edges(tile, bound.formula.edges.back().direction(), &mut lists)?;
             let mut own =
                 Vec::from_iter(bound.formula.gradients().map(|param| vec![0.0; bound.weights[param].len()]));
             let mut own = Vec::from_iter(own.iter_mut().map(Vec::as_mut_slice));
@@ -63,7 +63,7 @@ impl Reference<'_> {
                     .formula
                     .gradients()
                     .zip(&own)
-                    .for_each(|(param, own)| binned::add(&mut lock(&sums)[param.0], own));
+                    .for_each(|(param, own)| bound.formula.add_piece(&mut lock(&sums)[param.0], own));
             }
             Ok(())
         })

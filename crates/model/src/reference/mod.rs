@@ -12,7 +12,7 @@ use anyhow::Result;
 use bytemuck::Zeroable;
 use rayon::prelude::*;
 use stratum_base::{TileId, lock};
-use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
+use stratum_graph::{Dataset, TileEdges, Vertex};
 use stratum_job::{Job, Precision, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::neighbours::{Scale, round};
@@ -57,7 +57,8 @@ impl<'a> Reference<'a> {
         dataset.read_vertices(0..meta.vertices as u32, &mut vertices)?;
         let objective = Objective::new(meta.labels, &training)?.for_model(model);
         let optimizer = Optimizer::new(&job.optimizer, model, training.batches_per_epoch)?;
-        let (tape, state) = (Tape::new(model, training.precision), shard::initial_state(model, job)?);
+        let tape = Tape::for_labels(model, training.precision, meta.labels);
+        let state = shard::initial_state(model, job)?;
         let links = Links::new(model, meta, &training)?;
         let mut this = Self { dataset, vertices, model, tape, objective, links, optimizer, training, state };
 
@@ -368,20 +369,19 @@ impl<'a> Reference<'a> {
         let width = out.len() / self.vertices.len();
         self.fill_tiles(out, |tile, out| {
             let mut lists = TileEdges::default();
-            let direction = if edges.reversed { Direction::Out } else { Direction::In };
-            self.dataset.read_edges(tile, direction, &mut lists)?;
+            self.dataset.read_edges(tile, edges.direction(), &mut lists)?;
             let rows = self.dataset.meta().tile_range(tile).zip(out.chunks_mut(width));
             for ((vertex, out), ends) in rows.zip(lists.offsets.windows(2)) {
                 let terms: Vec<(u32, f32)> = (ends[0] as usize..ends[1] as usize)
                     .filter(|&e| {
-                        edges.loops == Loops::Keep
-                            || (lists.neighbours[e] == vertex) == (edges.loops == Loops::Only)
+                        edges.loops == Loops::Keep || (lists.neighbours[e] == vertex) == edges.loops.are_all()
                     })
                     .filter(|&e| edges.edge_type.is_none_or(|wanted| lists.types[e] == wanted))
                     .map(|e| (lists.neighbours[e], if edges.weighted { lists.weights[e] } else { 1.0 }))
                     .chain((edges.loops == Loops::One).then_some((vertex, 1.0)))
                     .collect();
-                fill(vertex, &terms, out);
+                let skipped = if edges.loops == Loops::Last { terms.len().saturating_sub(1) } else { 0 };
+                fill(vertex, &terms[skipped..], out);
             }
             Ok(())
         })

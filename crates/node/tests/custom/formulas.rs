@@ -16,6 +16,7 @@ pub fn random_model(dice: &mut Dice, meta: &Meta) -> Model {
         let edges = Edges {
             loops: dice.pick(&[Loops::Keep, Loops::Drop]),
             edge_type: dice.pick(&[None, None, Some(1)]),
+            reversed: layer % 2 == 0,
             ..Edges::default()
         };
         let weight = net.parameter("weight", &[width, meta.edge_features], Init::Uniform(1.0));
@@ -44,7 +45,8 @@ pub fn random_model(dice: &mut Dice, meta: &Meta) -> Model {
             }
             1 => {
                 push(Op::Edge(EdgeInput::TargetByType(0)), &[], 1);
-                push(Op::Map(Unary::Reciprocal), &[8], 1);
+                // A vertex may have no edge of a type coming in, and one going out.
+                push(Op::Map(if edges.reversed { Unary::Sigmoid } else { Unary::Reciprocal }), &[8], 1);
                 push(Op::Multiply, &[7, 9], width);
                 Some(net.push(Op::TypeCounts, &[], types))
             }

@@ -1,0 +1,394 @@
+"""Tells whether anything that changes from call to call, such as a count, decides a result.
+
+The user's code is run in torch as it would be later on, and must give the same results. The clock,
+and each count or log that is seen to change, is moved ahead: to round numbers, to the numbers that
+the code names, and to wherever a comparison with it would come out otherwise. What the code does
+with it besides, such as handing it to any kind of logger, is of no concern.
+"""
+
+import builtins
+import contextlib
+import functools
+import io
+import itertools
+import logging
+import operator
+import os
+import re
+import sys
+import threading
+import time
+import types
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from numbers import Integral, Real
+from typing import Any
+from unittest import mock
+
+import numpy as np
+import torch
+
+from stratum.tracing.guard import Undecided
+from stratum.tracing.piece import Arrays
+from stratum.tracing.refusal import is_users
+from stratum.tracing.state import (
+    Slot,
+    Snapshot,
+    changes,
+    is_source,
+    names_in,
+    reachable,
+    restore,
+    settings,
+    snapshot,
+)
+
+# The steps ahead at which a comparison is looked at.
+_AHEAD = np.unique(np.concatenate([np.arange(1 << 17), np.geomspace(1, 1e18, 1801).round()]))
+# Those that are tried in any case. The code may well make a list that long.
+_ROUND = (1, 2, 3, 4, 5, 6, 7, 10, 100, 1000, 10_000, 100_000, 1_000_000)
+_LONGEST_LOG = 10_001
+_MOST_NAMED, _MOST_COMBINATIONS, _MOST_TRIALS = 24, 48, 400
+_CHANGING_FILES = [(torch, "save"), *((os, it) for it in ("remove", "unlink", "rename", "replace"))]
+_CLOCKS = {
+    name + unit: getattr(time, name + unit)
+    for name in ("time", "perf_counter", "monotonic")
+    for unit in ("", "_ns")
+}
+_LOGS = (dict, list, set, deque)
+_BATCHES = "num_batches_tracked"
+
+# How many steps each place is moved ahead.
+Steps = tuple[float, ...]
+
+
+@dataclass(frozen=True, eq=False)
+class _Place:
+    """What `holder` has under `key`. Without a `step`, the holder itself grows or counts."""
+
+    holder: Any
+    key: Any = None
+    step: Any = None
+
+    @property
+    def identity(self) -> Any:
+        if isinstance(self.holder, Slot):
+            return id(self.holder.owner), self.holder.name
+        return id(self.holder), self.key, self.step is None
+
+    def get(self) -> Any:
+        with contextlib.suppress(IndexError):
+            if isinstance(self.holder, dict):
+                return dict.get(self.holder, self.key)
+            return self.holder.get() if isinstance(self.holder, Slot) else self.holder[self.key]
+
+    def set(self, value: Any) -> None:
+        if isinstance(self.holder, Slot):
+            self.holder.set(value)
+        else:
+            self.holder[self.key] = value
+
+    def steps_to(self, number: int) -> int:
+        """So many that the next calls meet that number, if it is a count that goes up by one."""
+        is_log = isinstance(self.holder, _LOGS) and self.step is None
+        now = len(self.holder) if is_log else self.step and self.get()
+        is_count = isinstance(now, Integral) and self.step in (None, 1) and now < number
+        return max(number - 2 - int(now), 0) if is_count else number
+
+
+def _is_number(thing: Any) -> bool:
+    return isinstance(thing, Real) and not isinstance(thing, bool)
+
+
+def _plain(number: Any) -> Any:
+    return int(number) if isinstance(number, Integral) else float(number)
+
+
+def _places(earlier: Snapshot) -> Iterator[_Place]:
+    """Those that have changed since."""
+    for thing, held in earlier:
+        entries: Any = ()
+        if isinstance(thing, Slot):
+            entries = [(None, held)]
+        elif isinstance(thing, dict):
+            held, entries = held[: len(held) // 2], zip(held, held[len(held) // 2 :], strict=False)
+        elif isinstance(thing, list | np.ndarray):
+            entries = np.ndenumerate(held) if isinstance(thing, np.ndarray) else enumerate(held)
+        if isinstance(thing, _LOGS) and len(thing) > len(held):
+            yield _Place(thing)
+        if isinstance(thing, list) and set(map(id, thing)) <= set(map(id, held)):
+            # It may be a schedule that is gone through, whose entries are no counts.
+            continue
+        for key, old in entries:
+            new = _Place(thing, key).get()
+            if type(new) is itertools.count:
+                yield _Place(thing, key, 1)
+            elif _is_number(old) and _is_number(new) and abs(step := _plain(new) - _plain(old)) > 0:
+                # A small step depends on how often the module is evaluated.
+                is_small = isinstance(step, int) and abs(step) < 10
+                yield _Place(thing, key, step // abs(step) if is_small else step)
+
+
+class _Count:
+    """A number that knows what it would be with each of the places further `ahead`."""
+
+    trial: "_Trial"
+    ahead: dict[int, Any]
+
+
+class _Whole(_Count, int):
+    __hash__ = int.__hash__
+
+
+class _Fraction(_Count, float):
+    __hash__ = float.__hash__
+
+
+def _operation(function: Any, is_reflected: bool = False) -> Any:
+    def method(self: Any, *others: Any) -> Any:
+        given = (self, *others)[:: -1 if is_reflected else 1]
+        if not all(isinstance(it, int | float) for it in given):
+            return NotImplemented
+        now, each = list(map(_plain, given)), [getattr(it, "ahead", {}) for it in given]
+        result = function(*now)
+        ahead = {
+            place: function(*(it.get(place, float(x)) for it, x in zip(each, now, strict=True)))
+            for place in {place for it in each for place in it}
+        }
+        if isinstance(result, bool):
+            frame, plain = sys._getframe(1), [it for it in given if type(it) is int]
+            self.trial.compared((frame.f_code, frame.f_lasti, *plain), result, ahead)
+            return result
+        return self.trial.count(result, ahead) if _is_number(result) else result
+
+    return method
+
+
+for _name in ("add", "sub", "mul", "truediv", "floordiv", "mod", "pow"):
+    setattr(_Count, f"__{_name}__", _operation(getattr(operator, _name)))
+    setattr(_Count, f"__r{_name}__", _operation(getattr(operator, _name), is_reflected=True))
+for _name in ("neg", "abs", "eq", "ne", "lt", "le", "gt", "ge"):
+    setattr(_Count, f"__{_name}__", _operation(getattr(operator, _name)))
+setattr(_Count, "__bool__", _operation(lambda it: it != 0))  # noqa: B010
+
+
+class _Trial:
+    """One run of the user's code, with the `places` so many `steps` ahead."""
+
+    def __init__(self, places: Sequence[_Place], steps: Steps) -> None:
+        self.places, self.steps, self.is_on = places, steps, True
+        # The comparisons so far, and for each place, the steps with which they come out alike.
+        self.path: tuple[Any, ...] = ()
+        self.alike: dict[int, Any] = {}
+        # Other paths, each with steps that should lead to it.
+        self.turns: list[tuple[tuple[Any, ...], Steps]] = []
+
+    def count(self, number: Any, ahead: dict[int, Any]) -> Any:
+        count = _Whole(number) if isinstance(number, int) else _Fraction(number)
+        count.trial, count.ahead = self, ahead
+        return count
+
+    def compared(self, site: Any, outcome: bool, ahead: dict[int, Any]) -> None:
+        for place, outcomes in ahead.items():
+            differs, alike = outcomes != outcome, self.alike.get(place, True)
+            if differs.any():
+                first = _AHEAD[np.argmax(differs & alike if (differs & alike).any() else differs)]
+                steps = (*self.steps[:place], first, *self.steps[place + 1 :])
+                self.turns.append(((*self.path, (site, not outcome)), steps))
+            self.alike[place] = alike & ~differs
+        self.path += ((site, outcome),)
+
+    def _moved(self, at: int, number: Any) -> Any:
+        number, step = _plain(number), self.places[at].step
+        return self.count(number + step * int(self.steps[at]), {at: number + step * _AHEAD})
+
+    def _counting(self, at: int, first: int, step: int = 1) -> Iterator[Any]:
+        return (self._moved(at, it) for it in itertools.count(first, step))
+
+    def _read(self, at: int, name: str) -> Any:
+        """A clock, on which a step is a second."""
+        now, second = _CLOCKS[name](), 10**9 if name.endswith("_ns") else 1
+        if not (self.is_on and is_users(sys._getframe(1))):
+            return now
+        return self.count(now + second * int(self.steps[at]), {at: now + second * _AHEAD})
+
+    @contextlib.contextmanager
+    def moved(self, start: Snapshot) -> Iterator[None]:
+        """Whatever this leaves moved, `restore` puts back."""
+        with contextlib.ExitStack() as stack:
+            for at, place in enumerate(self.places):
+                if place.holder is time:
+                    for name, clock in _CLOCKS.items():
+                        stand_in = functools.partial(self._read, at, name)
+                        stack.enter_context(mock.patch.object(time, name, stand_in))
+                        for slot in (it for it, held in start if held is clock):
+                            slot.set(stand_in)
+                elif isinstance(place.holder, torch.Tensor):
+                    stack.callback(place.holder.copy_, place.holder.clone())
+                    place.holder.add_(int(self.steps[at]))
+                elif place.step is None:
+                    _lengthen(place.holder, int(min(self.steps[at], _LONGEST_LOG)))
+                elif type(now := place.get()) is itertools.count:
+                    place.set(self._counting(at, *map(int, re.findall(r"-?\d+", repr(now))[:2])))
+                elif _is_number(now):
+                    place.set(self._moved(at, now))
+            stack.callback(setattr, self, "is_on", False)
+            yield
+
+
+def _lengthen(log: Any, more: int) -> None:
+    if isinstance(log, dict):
+        log.update(dict.fromkeys(range(-more, 0), next(reversed(log.values()), 0)))
+    elif isinstance(log, set):
+        log.update(range(-more, 0))
+    elif log:
+        log.extend([log[-1]] * more)
+
+
+def _named(root: Any) -> list[int]:
+    """The whole numbers in the user's code and data, of which tables and sets may be made."""
+
+    def within(thing: Any) -> Iterator[Any]:
+        if isinstance(thing, types.CodeType | tuple | frozenset):
+            for it in thing.co_consts if isinstance(thing, types.CodeType) else thing:
+                yield from within(it)
+        yield thing
+
+    found: list[Any] = []
+    for _, thing in reachable(root):
+        if isinstance(thing, types.FunctionType) and "-packages" not in thing.__code__.co_filename:
+            found += within(thing.__code__)
+        elif isinstance(thing, dict | set | frozenset):
+            found += itertools.islice(thing, _MOST_NAMED)
+    numbers = (it for it in found if type(it) is int and _ROUND[-1] >= it > 10)
+    return list(dict.fromkeys(numbers))[:_MOST_NAMED]
+
+
+@contextlib.contextmanager
+def _unheard() -> Iterator[None]:
+    """Meanwhile what this thread prints, logs or saves goes nowhere, since it is made up."""
+    thread, level, real_open = threading.get_ident(), logging.root.manager.disable, io.open
+
+    def opened(file: Any, mode: str = "r", *args: Any, **kwargs: Any) -> Any:
+        if threading.get_ident() == thread and set(mode) & set("wax+") and type(file) is not int:
+            file, mode = os.devnull, mode.replace("x", "w")
+        return real_open(file, mode, *args, **kwargs)
+
+    def skipped(real: Any, *args: Any, **kwargs: Any) -> Any:
+        return None if threading.get_ident() == thread else real(*args, **kwargs)
+
+    with real_open(os.devnull, "w") as nowhere, contextlib.ExitStack() as stack:
+        stack.enter_context(contextlib.redirect_stdout(nowhere))
+        stack.enter_context(contextlib.redirect_stderr(nowhere))
+        for owner in (builtins, io):
+            stack.enter_context(mock.patch.object(owner, "open", opened))
+        for owner, name in _CHANGING_FILES:
+            stand_in = functools.partial(skipped, getattr(owner, name))
+            stack.enter_context(mock.patch.object(owner, name, stand_in))
+        stack.callback(logging.disable, level)
+        logging.disable()
+        yield
+
+
+class _Search:
+    """Starts from the state after a first call, which `root` is put back into for each trial."""
+
+    def __init__(self, root: Any, results: Callable[[], Arrays]) -> None:
+        self.root, self.results, self.wanted = root, results, results()
+        self.start, self.named = snapshot(root), _named(root)
+        batches = (it for path, it in reachable(root) if path.endswith(_BATCHES))
+        self.places = [_Place(it) for it in (time, *batches) if it is time or torch.is_tensor(it)]
+
+    def is_right(self) -> bool:
+        found = self.results()
+        return all(np.allclose(found[name], it, 1e-6, 0, True) for name, it in self.wanted.items())
+
+    def has_more_places(self) -> bool:
+        known = {it.identity for it in self.places}
+        more = {it.identity: it for it in _places(self.start) if it.identity not in known}
+        self.places += more.values()
+        return bool(more)
+
+    def passes(self, trial: _Trial) -> bool:
+        """A trial in which the code fails has no result that could differ."""
+        restore(self.start)
+        with contextlib.suppress(Exception, SystemExit), trial.moved(self.start):
+            return self.is_right() and self.is_right()
+        return True
+
+    def moves_all_that_changes(self) -> bool:
+        """Dice and iterators cannot be moved. Anything else must follow what can, or be a flag."""
+        things, before = dict(reachable(self.root)), settings(self.root)
+        if not (self.is_right() and self.is_right()):
+            return False
+        self.has_more_places()
+        changed = changes(before, usual := settings(self.root))
+        counters = {id(it.get()) for it in self.places if it.step is not None}
+        restore(self.start)
+        lost = changes(before, settings(self.root))
+        if any(
+            id(things[it]) not in counters for it in changed if it in lost or is_source(things[it])
+        ):
+            return False
+        passes = self.passes(_Trial(self.places, (7,) * len(self.places)))
+        after = settings(self.root)
+        stuck = (it for it in changed if after.get(it) == usual[it])
+        return passes and all(isinstance(things[it], bool) for it in stuck)
+
+    def finds_no_difference(self) -> bool:
+        """Begins anew whenever a trial makes something else change, such as a count of epochs."""
+        while True:
+            waiting = deque([(0.0,) * len(self.places)])
+            for number in (*_ROUND, *self.named):
+                restore(self.start)
+                waiting.append(tuple(it.steps_to(number) for it in self.places))
+            tried, outcomes, paths = set[Steps](), set[Any](), set[Any]()
+            while waiting:
+                if (steps := waiting.popleft()) in tried:
+                    continue
+                tried.add(steps)
+                if len(tried) > _MOST_TRIALS or not self.passes(
+                    trial := _Trial(self.places, steps)
+                ):
+                    return False
+                if self.has_more_places():
+                    break
+                for path, steps in trial.turns:
+                    is_new_path = path not in paths and len(paths) < _MOST_COMBINATIONS
+                    if is_new_path or path[-1] not in outcomes:
+                        paths.add(path)
+                        outcomes.add(path[-1])
+                        waiting.appendleft(steps)
+            else:
+                return True
+
+
+def unseen_in(root: Any) -> str:
+    """What the user's code names that changes without a trace seeing it, if anything."""
+    for path, thing in reachable(root):
+        if any(thing is it for it in _CLOCKS.values()):
+            return path
+        if isinstance(thing, types.FunctionType) and "-packages" not in thing.__code__.co_filename:
+            named, every = names_in(thing.__code__)
+            if _BATCHES in every:
+                return _BATCHES
+            has_time = any(thing.__globals__.get(it) is time for it in named)
+            if has_time and (clocks := _CLOCKS.keys() & every):
+                return f"time.{max(clocks, key=len)}()"
+    return ""
+
+
+def decide_a_result(
+    root: Any, lent: contextlib.AbstractContextManager[Callable[[], Arrays]]
+) -> bool | None:
+    """`lent` gives a function that runs the code of `root`, and afterwards puts all of it back.
+
+    There is no answer if that fails.
+    """
+    with contextlib.suppress(Exception, Undecided), lent as results, _unheard():
+        results()
+        search = _Search(root, results)
+        if any(np.isfinite(it).any() for it in search.wanted.values()):
+            return not (search.moves_all_that_changes() and search.finds_no_difference())
+    return None

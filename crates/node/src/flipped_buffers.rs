@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use bytemuck::cast_slice;
 use stratum_base::{NodeId, Partition, lock};
-use stratum_graph::Meta;
 use stratum_graph::testing::InMemoryGraph;
+use stratum_graph::{Labels, Meta};
 use stratum_job::Job;
 use stratum_kernels::random::Stream;
 use stratum_kernels::{binned, checksum, int8};
@@ -291,7 +291,10 @@ fn model_that_reads_edges(_: &Job, meta: &Meta) -> Result<Model> {
 
 #[test]
 fn no_bit_that_flips_in_messages_that_read_their_edge_changes_the_gradient_unseen() -> Result<()> {
-    let (folder, graph) = (tempfile::tempdir()?, InMemoryGraph::awkward(0).with_edge_features(3, 0));
+    // Each list fills a strip, so that most of the scratch is in use.
+    let edges = Vec::from_iter((0..32).flat_map(|from| (0..32).map(move |to| (from, to))));
+    let graph = InMemoryGraph::with_edges(32, edges, 5, Labels::Classes(3), 0).with_edge_features(3, 0);
+    let folder = tempfile::tempdir()?;
     let (cell, mut memory) = noted_cell(folder.path(), graph, "", model_that_reads_edges)?;
     assert_all_caught("messages", Strike::Flip, || run(&cell, &mut memory, Some(0)));
     Ok(())
@@ -300,7 +303,7 @@ fn no_bit_that_flips_in_messages_that_read_their_edge_changes_the_gradient_unsee
 #[test]
 fn no_bit_that_flips_in_a_tiles_labels_changes_the_loss_or_the_scores_unseen() -> Result<()> {
     let mut graph = InMemoryGraph::awkward(0);
-    (graph.labels, graph.y) = (stratum_graph::Labels::Regression(13), graph.x.clone());
+    (graph.labels, graph.y) = (Labels::Regression(13), graph.x.clone());
     let folder = tempfile::tempdir()?;
     let (cell, mut memory) =
         noted_cell(folder.path(), graph, "kind = 'gcn'\nhidden_channels = 4", Model::for_job)?;

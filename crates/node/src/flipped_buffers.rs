@@ -34,7 +34,7 @@ use crate::steps::{Run, Steps};
 use crate::timeline::Timeline;
 use crate::workers::Workers;
 
-const STRIKES: u32 = 300;
+const STRIKES: u32 = 1000;
 const MOST_BUFFERS: usize = 64;
 
 /// A bit of the register that controls floating-point arithmetic.

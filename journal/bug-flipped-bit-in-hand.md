@@ -24,12 +24,54 @@ after an operation would bless a flip that came during it, so:
 
 Both together took about a tenth more processor time. The planner's prices were not measured again.
 
-**What is left (K4).** A product that a processor gets wrong in its registers has a right checksum. Only computing it again can show that exactly, since a float32 invariant
-holds only up to rounding, and a wrong last bit grows into another run. So it would double the products' time, which is what `recompute_every = 1` does on request.
-`a_processor_that_errs_for_a_whole_batch_and_then_recovers_is_caught` shows it, and is expected to fail.
-
-Muon's orthogonalisation is now made twice, which doubles its time. No test aims a flip at it, as its buffers live only for that moment.
-Two kinds of work keep their own buffers and have no such guard yet, and running each piece twice is still to be tried: messages that read their edge, and the decoder of links.
-So do the rounded copies of an 8-bit gradient's operands, which are 20 kB on the stack.
-
 **Tried again.** 46 random jobs of odd widths and sizes, in both precisions, with every kind of stash, on AVX-512, AVX2 and portable instructions, raised no false alarm and had the reference's bits. The unit tests of flips pass on AVX2 and on portable instructions too.
+
+## The other buffers
+
+The decoder of links, messages that read their edge and an 8-bit gradient's operands still had no guard. Going through every other buffer found more.
+
+| buffer | guard |
+|---|---|
+| the decoder's tile; a formula's scratch, edges and gradient; attention's factors; a sum or maximum that builds up in memory; a tile's labels, loss, scores and share of a mean; clipping's norms | new: made twice, and compared by a hash (`model/src/twice.rs`). A sum of words would miss one flip that negates two results |
+| an 8-bit gradient's operands, weights packed in 8 bits, a total as it becomes a row | new: filled twice, with the first filling's checksum |
+| a frame of rows, scales or maxima, before the link's checksum is taken and after it is checked | new: a checksum from the source until the link's is taken, and the link's again after use |
+| the negatives, lists of rows to fetch, a hand-off's note, tallies after their last reduction | new: checksums from where they are made to their last use |
+| embeddings' rows, moments and gradients | had them. Each step is now made twice too, as a row has no replica, and mirrors' copies are compared with their owners' |
+| Muon's buffers | ran twice, and are now compared by a hash |
+| running statistics, dropout's masks, hand-offs' matrices, spilled tiles | had them |
+| delta coding's references | need none: a sum would disagree with the checksum that it came with |
+| a shard in an agent's hands | its checksum is taken first, and then its digest is held to the node's |
+
+| flips aimed from outside at floats that have just changed, on two partitions | before | after |
+|---|---|---|
+| links | a wrong epoch within 4 | none in 91, of which 40 were caught |
+| `GINEConv` | a wrong epoch within 44 | none in 177, of which 73 were caught |
+| learned embeddings | not run | none in 197, of which 84 were caught |
+| int8 | not run | none in 228, of which 51 were caught |
+
+**Tests.** `node/src/flipped_buffers.rs` strikes a thread by a signal, in whatever lists of floats it holds at that moment: the decoder, messages, labels, Muon, and the stack of an 8-bit
+gradient. None of 9,000 flips passed unseen. Another test flips a frame. Each test failed when its comparison was taken out. The guards of attention, means, norms, notes and lists have no test that aims at them.
+Jobs that overflow, with links, edges' features, attention and Muon, still end as `diverged`, and one with subnormal features raises no alarm.
+
+**Cost.** No bit changes. Processor seconds an epoch, for 20,000 vertices of 256 columns on two partitions, in one turn on a loaded host with AVX-512:
+
+| GCNII | in int8 | GCN with embeddings | links | `GINEConv` | GAT |
+|---|---|---|---|---|---|
+| 0.58 to 0.61 | 0.39 to 0.45 | 0.41 to 0.45 | 0.83 to 1.15 | 0.64 to 0.86 | 1.49 to 2.74 |
+
+The planner counts that work twice, and the copies: a tally for each thread, and a tile's rows for a formula's gradient.
+
+## A processor that errs and recovers (K4)
+
+Known bits were computed only as an epoch ended. Each thread now computes them after its first task in every routine, and every 10 ms while it works (`node/src/arithmetic.rs`).
+`a_processor_that_errs_for_a_whole_batch_and_then_recovers_is_caught` was expected to fail, and passes.
+
+**What is left** is a shorter slip, or a flip in a register or in a few words of the stack. `a_processor_that_errs_for_a_moment_within_a_product_is_caught` rounds wrongly for 20 µs, and is expected to fail.
+
+- **An invariant cannot show it.** The sum of a product's row equals `x (W 1)` only up to rounding, which is hundreds of last places. A wrong last bit is inside that, and grows into another run.
+  In int8 the integers do have an exact invariant, but the scaling that follows has none.
+- **Making products and plain sums twice was tried.** It took an epoch from 0.54 to 1.12 processor seconds, and from 0.38 to 0.87 in int8, and still 25 of 300 slips passed, against about 150.
+  A slip can cover both runs of a short operation, and sums over tiles were still made once.
+- **No check on the same processor can be complete.** One that errs on certain numbers errs alike both times, and passes any test on other numbers.
+
+Only another machine can tell. That is `recompute_every = 1`, which trains each epoch again on another plan.

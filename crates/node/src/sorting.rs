@@ -74,6 +74,7 @@ impl Sorter {
 fn swept_twice(mut sweep: impl FnMut() -> Vec<Areas>) -> Result<Vec<Areas>> {
     let mut areas = Vec::new();
     twice("the areas under curves", |_| {
+        drop(std::mem::take(&mut areas));
         areas = sweep();
         Ok(digest(0, &areas))
     })?;

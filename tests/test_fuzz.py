@@ -24,7 +24,7 @@ import tomli_w
 import torch
 
 import graphs
-from harness import PATIENCE_SECONDS, Lab, grid
+from harness import PATIENCE_SECONDS, Lab, grid, rewrite
 from test_import import table_arguments, tables_of
 from test_plans import RATES, Deep, OnEdges, traced_job
 
@@ -191,9 +191,10 @@ def test_a_spoilt_run_starts_no_machines(lab):
 
     def refuses(name: str, spoilt: str) -> bool:
         good = (path := run.folder / name).read_text()
-        path.write_text(spoilt)
+        write = rewrite if path.suffix == ".json" else Path.write_text
+        write(path, spoilt)
         said = lab.stratum("predict", run, "out.npy", code=2).stderr
-        path.write_text(good)
+        write(path, good)
         return path.name in said and run.started() == started
 
     others = lab.train(lab.job(lab.dataset(graphs.messy()), training={"epochs": 1})).folder

@@ -43,7 +43,7 @@ pub fn open_run(run: &Path) -> Result<(RunFolder, Assignment)> {
             run.display()
         );
     };
-    // A file that was edited has no checksum, and nodes rely on what it says.
+    // The file of an earlier build has no checksum, and nodes rely on what it says.
     let Assignment { subject: Subject { model, dataset, .. }, plan, .. } = &assignment;
     let flaw = model.check(dataset.features, model.nodes.last().map_or(0, |last| last.width)).err();
     let misfit = || {

@@ -9,5 +9,7 @@ Nor was a handshake progress to the backstop.
 for 5 s. Each link greets once, so a real cut shows once the others are made.
 
 **Test.** `a_link_that_waits_for_its_turn_is_no_cut_until_neither_end_makes_any_other` in `protocol/tests/late_listeners.rs`. It was not run without the fix.
+By hand, 128 nodes on two cores of a busy host told two false stalls before the fix, and none in a start of 35 s after it. That is one run of each. A first
+version, which counted a link's whole silence once 2.5 s had passed with no greeting, still told one. 1,000 nodes were not tried.
 
 **Cost.** A cut at a start is told 5 s after both machines have made their other links, and not 5 s after it began.

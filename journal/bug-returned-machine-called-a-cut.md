@@ -9,6 +9,6 @@ that the machine was late, and takes those for echoes. `status` has one heartbea
 whose process is no longer there, and not to the network.
 
 **Tests.** `a_machine_that_has_just_come_back_is_no_cut_in_a_snapshot` in `protocol/tests/late_listeners.rs` was expected to fail until then. The
-test after it covers a thaw. Neither uses real processes.
+test after it covers a thaw. `tests/test_thaws.py` asks `status` around real ones, and its case of a whole machine was seen to fail without the fix.
 
 **Cost.** One more field in a heartbeat.

@@ -410,7 +410,8 @@ fn explain_cuts<'a>(
     let ((listener, _), unheard) = cuts.iter().max_by_key(|((_, speaker), _)| blamed.contains(speaker))?;
     let between = match others[..] {
         [] => listed(&blamed),
-        _ => format!("{} and {}", listed(&blamed), listed(&others)),
+        [other] if blamed.len() == 1 => format!("{} and {other}", blamed[0]),
+        _ => format!("{} on one side and {} on the other", listed(&blamed), listed(&others)),
     };
     let reason = format!("the network is cut between {between}: {unheard} cannot be reached from {listener}");
     Some((Stall::new(Cause::Network, reason), blamed))

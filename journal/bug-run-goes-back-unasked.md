@@ -30,7 +30,7 @@ spares come and go. `most_disks_being_old_takes_no_run_below_a_saved_epoch` fail
 may have been cut off long ago. Now it takes all machines with slots, or more than have restarted. `a_machine_that_was_cut_off_does_not_vouch_for_old_disks` failed before (seen).
 
 That costs availability. A loss of power to most machines that takes both `train` and a machine for good now stalls the run, and says so, until either is back.
-No flag is needed. Each spare that comes or goes costs one write to etcd.
+No flag is needed. `tests/test_blackouts.py` shows that on real processes, and found that `status` kept the advice to itself, which is mended. Each spare that comes or goes costs one write to etcd.
 
 **What remains, and why it must.** Suppose that every machine which the run had at the time of a backup is back with that backup, and that the
 machines which came later, and `train`, are away. Every byte that can be read is then as after a plain blackout at that time, from which all came back. That

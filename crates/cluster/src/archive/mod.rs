@@ -361,7 +361,10 @@ impl Archive {
             saved => format!(" (it is {saved} or later)"),
         };
         let reasons = Vec::from_iter(reasons.into_iter().flatten()).join(", and ");
-        format!("the latest saved epoch is not known{floor}, as {reasons}")
+        // A run that does not know it either says whom it waits for, and how to go on without them.
+        let wait = self.answers.run().filter(|run| !run.knows_latest).and_then(|run| run.obstacle.as_ref());
+        let wait = wait.map_or(String::new(), |stall| format!(". The run is stalled: {}", stall.reason));
+        format!("the latest saved epoch is not known{floor}, as {reasons}{wait}")
     }
 
     /// The record that stands for `epoch`, which `save_every` may have skipped, if any holder has it.

@@ -1,0 +1,24 @@
+"""After a blackout any disk may be old, and only the run's log shows that they are not."""
+
+from faults import Underway
+from harness import wait_until
+from sites import Site
+from test_etcd_recovery import await_spares
+
+
+def test_a_machine_that_a_blackout_took_is_waited_for_until_train_is_back(lab):
+    site = Site(lab)
+    await_spares(site, "d", site.address)
+    site.underway.save_more(10)
+    lab.close()
+    for name in "abd":
+        site.join(name, site.address)
+
+    def is_told() -> bool:
+        told = lab.start("status", site.run).finish(code=None)
+        return "waiting for c. Only if they are gone for good: `stratum train` goes on" in told
+
+    wait_until("the advice", is_told)
+    underway = Underway(lab, site.underway.job)
+    underway.save_more(10)
+    underway.conclude()

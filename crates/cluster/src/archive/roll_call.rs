@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -22,6 +23,8 @@ pub(crate) struct Answers {
     pub heartbeats: BTreeMap<Machine, Heartbeat>,
     /// Those that have heard both etcd and its coordinator since the call began.
     led: BTreeSet<Machine>,
+    /// When each last ended a long wait. It may have been frozen until then, and its clock skips such a pause.
+    woke: BTreeMap<Machine, Duration>,
     /// Those that have not yet answered or refused.
     pub awaited: BTreeSet<Machine>,
     /// Where they all listen.
@@ -30,8 +33,8 @@ pub(crate) struct Answers {
 
 enum Reply {
     Roster(Roster),
-    /// With the time at which it was asked for.
-    Heartbeat(Machine, Option<Box<Heartbeat>>, Duration),
+    /// With the times at which it was asked for and came.
+    Heartbeat(Machine, Option<Box<Heartbeat>>, Range<Duration>),
 }
 
 /// Asks again and again, and hands over what has come.
@@ -64,9 +67,10 @@ impl RollCall {
         for reply in Vec::from_iter(first.into_iter().chain(self.channel.1.try_iter())) {
             match reply {
                 Reply::Roster(roster) => self.include(&roster),
-                Reply::Heartbeat(machine, heartbeat, asked) => {
+                Reply::Heartbeat(machine, heartbeat, wait) => {
                     self.answers.awaited.remove(&machine);
-                    heartbeat.into_iter().for_each(|it| self.answers.hear(&machine, *it, asked));
+                    self.answers.note_wait(&machine, &wait);
+                    heartbeat.into_iter().for_each(|it| self.answers.hear(&machine, *it, wait.start));
                 }
             }
         }
@@ -100,7 +104,7 @@ impl RollCall {
                 {
                     replies.send(Reply::Roster(roster))?;
                 }
-                replies.send(Reply::Heartbeat(machine.clone(), heartbeat, asked))?;
+                replies.send(Reply::Heartbeat(machine.clone(), heartbeat, asked..began.elapsed()))?;
                 std::thread::sleep(HEARTBEAT / 2);
             }
         });
@@ -108,11 +112,18 @@ impl RollCall {
 }
 
 impl Answers {
+    fn note_wait(&mut self, machine: &Machine, wait: &Range<Duration>) {
+        if wait.end - wait.start >= 2 * HEARTBEAT {
+            self.woke.insert(machine.clone(), wait.end);
+        }
+    }
+
     /// Takes in a heartbeat that was `asked` for so long after the call began.
     fn hear(&mut self, machine: &Machine, heartbeat: Heartbeat, asked: Duration) {
         // A heartbeat rounds its silences down, and leaves out those under one and a half beats.
         let leaderless = leaderless_for(&heartbeat).max(HEARTBEAT * 5 / 4) + HEARTBEAT / 4;
-        if leaderless <= asked && heartbeat.run.as_ref().is_some_and(|run| run.knows_latest) {
+        let awake = asked.saturating_sub(self.woke.get(machine).copied().unwrap_or_default());
+        if leaderless <= awake && heartbeat.run.as_ref().is_some_and(|run| run.knows_latest) {
             self.led.insert(machine.clone());
         }
         self.heartbeats.insert(machine.clone(), heartbeat);
@@ -276,6 +287,16 @@ mod tests {
         assert_eq!(latest("a b c", Duration::ZERO, &[("a", in_an_epoch(7, 0))]), None);
         assert_eq!(latest("a b c", PROMPT, &[("a", in_an_epoch(7, 0))]), Some(7));
         assert_eq!(latest("a b c", PROMPT, &[("a", in_an_epoch(7, 4))]), None);
+    }
+
+    #[test]
+    fn a_machine_that_wakes_during_the_call_has_not_yet_heard_etcd() {
+        let (mut answers, a) = (Answers::default(), Machine::from("a"));
+        answers.note_wait(&a, &(Duration::ZERO..2 * HEARTBEAT));
+        answers.hear(&a, in_an_epoch(7, 0), 3 * HEARTBEAT);
+        assert!(!answers.are_enough(&spec("a b c"), true));
+        answers.hear(&a, in_an_epoch(9, 0), 4 * HEARTBEAT);
+        assert!(answers.are_enough(&spec("a b c"), true));
     }
 
     #[test]

@@ -24,7 +24,7 @@ instead, so would `export` for as long as the coordinator's machine is away.
 
 **Its tests.** `no_answer_goes_back_whichever_machines_two_calls_reach` tries every two sets of machines in six states. `an_answer_given_without_the_coordinator_stands_when_it_is_back`
 now makes whole calls. `test_an_epoch_that_was_given_while_a_machine_was_away_stands_when_it_is_back` does it with processes, and fails without the fix (seen),
-though at its first step, where a new coordinator is believed. The audit no longer forgives a `status` that goes back.
+though at its first step, where a new coordinator is believed.
 
 **Its cost.** The first such reader waits 1.5 to 3 s. One machine of a pair whose other is cut off in that instant refuses, until its nodes stop or the other is back.
 

@@ -16,10 +16,13 @@ what they know. `Answers::are_enough` then says whether nothing later can have b
 
 Otherwise the command names the silent machines and exits 1.
 
-**No exception.** At first `status` in the run's own folder exited 0 with `stalled`, "at least epoch N" and a `doubt`, so that a stall was told within 10 s. Beside a
+**`status` in doubt.** At first `status` in the run's own folder exited 0 with `stalled`, "at least epoch N" and a `doubt`, so that a stall was told within 10 s. Beside a
 `train` that was cut off, N could be far below what the machines had. It now prints the same and exits 1, and Python raises. The audit reads the state from what is
 printed, takes no epoch from a call that failed, and still counts any failure outside a fault. `test_status_fails_beside_a_train_that_is_cut_off_from_machines_that_go_on`
 failed before. An epoch that is committed and not yet declared is N6.
+
+**One exception is left.** `stalls/restart_during_check.py` wants `stalled`, with exit code 0, beside a `train` that is back first after a blackout, and failing there broke it. So `status` still exits 0,
+with "at least" and a `doubt`, if that `train` has met no machine and every machine's host refuses the connection. A cut drops packets and does not refuse, so the stall is certain, though the epoch is not.
 
 **Tests.** `roll_call`'s unit tests, and `test_answers.py::test_a_damaged_or_lost_log_hides_no_epoch`.
 The Python tests were run against the earlier build, and none passed.

@@ -278,3 +278,13 @@ def test_a_batch_job_that_has_lost_only_the_host_of_train_is_not_called_stopped(
     site.destroy("b")
     site.destroy("c")
     assert status(lab, site.run)["state"] == "stopped"
+
+
+@pytest.mark.xfail(strict=True, reason="the stall is certain, so `status` tells it and exits 0")
+def test_status_fails_while_a_new_train_waits_for_machines_that_are_all_down(lab):
+    site = Site(lab)
+    for process in (site.underway.train, *site.agents.values()):
+        process.kill()
+    wait_until("the power to be off", lambda: not lab.processes())
+    Underway(lab, site.underway.job).wait_for("the stall", lambda: site.run.events("stalled"))
+    lab.stratum("status", site.run, code=1)

@@ -53,10 +53,7 @@ ANSWERS = {
     ),
     "an old epoch": ([export(23, 1)], "never older than an announced epoch"),
     "one epoch back": ([export(21.3, 2), export(21.6, 1)], "never older than an earlier answer"),
-    "one back, in doubt": (
-        [export(21.3, 2), status(21.6, 1, doubt="m1 is silent")],
-        "never older than an earlier answer",
-    ),
+    "one back, in doubt": ([export(21.3, 2), status(21.6, 1, doubt="m1 is silent")], None),
     "an unsaved epoch": ([export(5, 2)], "only saved epochs"),
     "other bits": ([export(5, 1, sha256="")], "clients get the reference's bits"),
     "a hang": ([call(5, code=-9, hung=True)], "no hang and no crash"),

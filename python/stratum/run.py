@@ -106,7 +106,7 @@ class Run:
     @property
     def best(self) -> Epoch:
         """The best of the evaluated epochs, by the job's `best_by`. Its weights are always kept."""
-        status = self.status()
+        status = self._known_status()
         if not status["is_best_known"]:
             raise StratumError(f"the records of {self.path} cannot be read: see `stratum verify`")
         if (best := status["best"]) is None:
@@ -116,9 +116,16 @@ class Run:
     def status(self) -> dict[str, Any]:
         """The run's `state`, its latest `epoch`, its `best`, and who is `unreachable`.
 
-        It raises `StratumError` if machines that cannot be reached may have saved a later epoch.
+        It raises `StratumError` if machines that cannot be reached may be saving later epochs.
+        While `train` waits for machines that are all down, it has a `doubt` instead.
         """
         return dict(json.loads(execute("status", self.path, "--json")))
+
+    def _known_status(self) -> dict[str, Any]:
+        status = self.status()
+        if status["doubt"]:
+            raise StratumError(f"{status['doubt']}. Try again, or name an `epoch`")
+        return status
 
     def verify(self, recompute: int | None = None) -> None:
         """Checks every stored copy of every kept epoch, and raises `CorruptError` if one is bad.
@@ -274,7 +281,7 @@ class Run:
 
     def _number(self, epoch: Which) -> int:
         if epoch == "latest":
-            return int(self.status()["epoch"])
+            return int(self._known_status()["epoch"])
         return self.best.epoch if epoch == "best" else epoch
 
     def _choose(self, epoch: Which) -> list[str]:

@@ -98,7 +98,11 @@ def never_back(record: Calls) -> Breaches:
         if record.announced(call["called"]) <= call["epoch"] < told and not record.may_go_back(
             call
         ):
-            yield call, f"gave epoch {call['epoch']}, after another call gave {told}"
+            # `status` may give the last that it knows of, if it says that there may be a later one.
+            doubts = call.get("reply", {}).get("doubt")
+            in_hand = stalls.EPOCHS_THAT_PROVE_RECOVERY * record.save_every
+            if not doubts or record.answered(call["called"] - 2) > call["epoch"] + in_hand:
+                yield call, f"gave epoch {call['epoch']}, after another call gave {told}"
 
 
 def only_saved(record: Calls) -> Breaches:

@@ -75,6 +75,9 @@ pub struct Status {
     /// Whether there is anything to tell but the doubt.
     #[serde(skip)]
     pub is_worth_telling: bool,
+    /// Whether the state is certain in spite of the doubt.
+    #[serde(skip)]
+    is_vouched_for: bool,
 }
 
 /// The best epoch, as its `epoch_saved` event has it.
@@ -94,7 +97,10 @@ pub struct Best {
 impl Status {
     /// Fails unless this is how the run is known to stand.
     pub fn require_known(&self) -> Result<()> {
-        self.doubt.as_ref().map_or(Ok(()), |doubt| bail!("{doubt}; try again, or --join another machine"))
+        self.doubt
+            .as_ref()
+            .filter(|_| !self.is_vouched_for)
+            .map_or(Ok(()), |doubt| bail!("{doubt}; try again, or --join another machine"))
     }
 }
 
@@ -152,6 +158,7 @@ pub fn status(place: &Place) -> Result<Status> {
         reason: stall.map(|stall| stall.reason).or(remark),
         emulated: is_local && archive.folder.has_cluster_machines(),
         is_worth_telling: archive.is_latest || is_worth_telling(&archive),
+        is_vouched_for: state == State::Stalled && waits_for_dead_machines(&archive),
         is_best_known: !lacks_record,
         doubt,
     })
@@ -183,7 +190,6 @@ fn has_heard_the_workers(archive: &Archive) -> bool {
 }
 
 /// Whether a run whose latest epoch is in doubt is still told of, with the last that is known, so that no stall is hidden.
-/// The command fails all the same.
 ///
 /// `stratum train` tells of the stall that it sees, and so does this beside it. With no such command, the silent
 /// machines must be too few to go on by themselves. Machines that are just back, perhaps with old disks, prove nothing.
@@ -200,6 +206,14 @@ fn is_worth_telling(archive: &Archive) -> bool {
         }
         None => stands_still && has_witness,
     }
+}
+
+/// Whether a `train` that has just been started has yet to meet any machine, and each one's host says that its agent is
+/// not running. No cut looks like that, so nothing trains, and nothing is saved until they are back.
+fn waits_for_dead_machines(Archive { follower, log, answers, silent, .. }: &Archive) -> bool {
+    follower.is_some_and(|began| log.progress_bytes <= began)
+        && answers.heartbeats.is_empty()
+        && silent.iter().all(|machine| answers.down.contains(machine))
 }
 
 /// The state, and why it is stalled or has failed. `has_ended` says whether the latest epoch is the job's last.

@@ -29,7 +29,8 @@ fn in_words(status: Status) -> String {
     let hedge = if status.doubt.is_some() { " as far as this host can see, with at least" } else { ", with" };
     let mut lines = vec![format!("{}{hedge} epoch {}{of} saved", status.state.name(), status.epoch)];
     lines.extend(status.seconds_left.map(|seconds| format!("{} left", stratum_planner::duration(seconds))));
-    lines.extend(status.reason.filter(|reason| Some(reason) != status.doubt.as_ref()));
+    lines.extend(status.reason.into_iter().chain(status.doubt));
+    lines.dedup();
     if !status.unreachable.is_empty() {
         lines.push(format!("unreachable nodes: {}", listed(&status.unreachable)));
     }

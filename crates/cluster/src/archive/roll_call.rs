@@ -1,6 +1,7 @@
 //! Asking a run's agents how far it is, and judging whether enough of them have answered to know.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -27,12 +28,15 @@ pub(crate) struct Answers {
     woke: BTreeMap<Machine, Duration>,
     /// Those that have not yet answered or refused.
     pub awaited: BTreeSet<Machine>,
+    /// Those whose host has said that nothing listens there.
+    pub down: BTreeSet<Machine>,
     /// Where they all listen.
     pub roster: Roster,
 }
 
 enum Reply {
     Roster(Roster),
+    Down(Machine),
     /// With the times at which it was asked for and came.
     Heartbeat(Machine, Option<Box<Heartbeat>>, Range<Duration>),
 }
@@ -67,6 +71,7 @@ impl RollCall {
         for reply in Vec::from_iter(first.into_iter().chain(self.channel.1.try_iter())) {
             match reply {
                 Reply::Roster(roster) => self.include(&roster),
+                Reply::Down(machine) => drop(self.answers.down.insert(machine)),
                 Reply::Heartbeat(machine, heartbeat, wait) => {
                     self.answers.awaited.remove(&machine);
                     self.answers.note_wait(&machine, &wait);
@@ -95,6 +100,9 @@ impl RollCall {
             loop {
                 let (asked, heartbeat) =
                     (began.elapsed(), client.json::<Box<Heartbeat>>(address, &Query::Heartbeat.to(&machine)));
+                if heartbeat.as_ref().is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused) {
+                    replies.send(Reply::Down(machine.clone()))?;
+                }
                 // An agent listens a moment before it has read its disk.
                 let heartbeat = heartbeat.ok().filter(|it| it.incarnation.agent != 0);
                 if heartbeat.is_some()

@@ -32,5 +32,5 @@ and no longer `keep_epochs = 1` beside `recompute_every`. The tests of the first
 What remains cannot be decided at planning time. Two runs of one job file differ only in when the user or the validation loss stops them, and one fits while the
 other fills its disks. Refusing both turns away what works, and `saving/lower_keep_epochs_on_full_disk.py` and `saving/status_finished_too_early.py` rely on such
 jobs being accepted. Thinning the kept epochs would lose saved ones. Ending the run at the plan's last epoch with room is a late refusal too, and would end runs
-that finish today, since that epoch is a worst case. None of these was built. `OPEN_ENDED_EPOCHS` moves the line. A run that moves to another plan later is
-held only to the lenient count.
+that finish today, since that epoch is a worst case. None of these was built. `OPEN_ENDED_EPOCHS` moves the line. A run gives up that room only when it must
+move, as after a machine is lost, and never for speed (`speed_is_not_bought_with_the_room_for_kept_epochs`).

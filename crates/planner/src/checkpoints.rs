@@ -51,6 +51,7 @@ pub(crate) struct Checkpoints {
     /// How many of the latest stay, and how many others do: epoch 0 and the best.
     kept: u64,
     lasting: u64,
+    keeps_all: bool,
     /// [`epochs_in_flight`], in checkpoints.
     in_flight: u64,
     /// [`Plan::unsaved_epochs`](stratum_plan::Plan::unsaved_epochs).
@@ -87,6 +88,7 @@ impl Checkpoints {
             saved,
             kept,
             lasting: 1 + u64::from(job.training.eval_every > 0),
+            keeps_all: job.training.keep_epochs == KeepEpochs::All,
             in_flight: epochs_in_flight(stages, &job.training).div_ceil(job.training.save_every),
             unsaved: 1,
             launcher: job.cluster.launcher,
@@ -99,6 +101,11 @@ impl Checkpoints {
 
     pub fn with_kept(self, kept: u64) -> Self {
         Self { kept, ..self }
+    }
+
+    /// Those of a run that does not stop early.
+    pub fn at_the_end(self) -> Self {
+        if self.keeps_all { self.with_kept(self.saved) } else { self }
     }
 
     fn bytes(&self, count: u64) -> u64 {

@@ -339,3 +339,15 @@ fn survivors_that_cannot_hold_the_job_are_refused() {
     let lost = (1..11).map(|at| format!("m{at}")).collect();
     assert!(run.review(&Findings { lost, ..Findings::default() }, 10).unwrap_err().is::<Refused>());
 }
+
+#[test]
+fn speed_is_not_bought_with_the_room_for_kept_epochs() {
+    let mut run = Run::new("partitions = 1, stages = 1", HARDWARE, |it| {
+        it.machines[0].hardware = Hardware { disk_bytes: 1 << 30, core_flops: 80e9, ..HARDWARE };
+    });
+    (run.job.training.epochs, run.job.training.keep_epochs) = (1000, stratum_job::KeepEpochs::All);
+    run.planned = plan(&run.job, &run.model, &GRAPH, &run.resources).unwrap();
+    assert_eq!((run.tiles_on("m0"), run.planned.prediction.last_epoch_with_room), (0, None));
+    let moved = run.review(&run.epoch(|_| 10.0), 1000).unwrap();
+    assert_eq!(moved.and_then(|it| it.planned.prediction.last_epoch_with_room), None);
+}

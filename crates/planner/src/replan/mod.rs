@@ -192,6 +192,10 @@ pub fn replan(running: Running, findings: &Findings, witness: &mut impl Witness)
             // This explains the refusal.
             None => choose(&Job { plan: PlanSpec::default(), ..job.clone() }, model, graph, &offered)?,
         };
+        let loses_room = planned.prediction.last_epoch_with_room.is_some() && {
+            let present = Planned::new(&fitter.search(resources), &fitter.on(resources, plan), &[])?;
+            present.prediction.last_epoch_with_room.is_none()
+        };
         let choice = Choice { running, fitted: &fitted, planned, offered };
         let modelled = Comparison {
             epochs: 0.0,
@@ -206,6 +210,8 @@ pub fn replan(running: Running, findings: &Findings, witness: &mut impl Witness)
         let accepted = match motive {
             Motive::None => None,
             Motive::Need(_) => Some(first),
+            // No speed makes up for disks that fill before the end.
+            _ if loses_room => None,
             Motive::Growth => {
                 let is_negligible =
                     terms.move_seconds < NEGLIGIBLE * first.present_seconds * terms.epochs_left;

@@ -14,6 +14,6 @@ only for a message. Any error that reaches the user's code while a count is stoo
 
 **Replaced.** That list still refused a count that went to a logger of the user's own. `tracing/counts.py` now judges by behaviour, and `logs.py` is gone. The real module and loss run in torch on the piece, with each count, log and
 the clock moved ahead, and must give the same outputs, loss and gradients. A moved number is a real `int` or `float` that also knows its future, so each comparison tells which step would turn it, and that is tried too.
-What changes and cannot be moved, such as dice, is refused. `tests/oracle/test_counts.py` has the cases. Such a module's trace takes a second or two longer, and a logging service hears made-up steps.
+What changes and cannot be moved, such as dice, is refused. `tests/oracle/test_counts.py` has the cases, and all of its harmless ones were refused before. Such a module's trace takes a second or two longer, and a logging service hears made-up steps.
 
-**Not seen.** A result that depends on a count only beyond a million calls and by no comparison, or only in a call that also fails; a string or a large array as the state; `os.urandom`, `datetime` and files.
+**Not seen.** A result that depends on a count only beyond a million calls and by no comparison, or only in a call that also fails; a string or a large array as the state; `os.urandom`, `datetime` and files. Two of these have a test that is expected to fail.

@@ -14,4 +14,4 @@ fail without the fix.
 
 **Cost.** Two more calls in a trace. An earlier run has the mark only once Python has resumed it.
 
-**Attacked.** Of twelve siblings one was wrong: a parameter that the first call made from the features was made from the made-up ones. Those are now NaN, and such a module is refused (`tests/oracle/test_last_steps.py`).
+**Attacked.** Of twelve siblings one was wrong: a parameter that the first call made from the features was made from the made-up ones. Those are now NaN, and such a module is refused (`tests/oracle/test_last_steps.py`, seen to fail without the fix).

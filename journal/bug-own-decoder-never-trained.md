@@ -19,5 +19,5 @@ or two embeddings side by side, makes one number of an embedding, or is a table 
 
 **The square one.** From the module alone it cannot be told from a spare layer, which trains rightly, so it is now known by its use. A line like `model.judge(z)` in a file that
 is running refuses the job, and is quoted. If it is applied only later, as in a notebook, the copy from `to_pyg()` raises an error when the part evaluates with its first weights. The test that was expected
-to fail had no script, and asked to refuse the very module that its neighbour asked to accept. `tests/oracle/test_unused_decoders.py` replaces it. A script that calls another object's
+to fail had no script, and asked to refuse the very module that its neighbour asked to accept. `tests/oracle/test_unused_decoders.py` replaces it, and both of its tests fail without the fix. A script that calls another object's
 method of the same name is refused too, until the part is frozen. Reading the part's weights from an export is not stopped.

@@ -23,5 +23,5 @@ A maximum or a weighted sum costs a formula, and sends the targets' positions to
 **Tried again.** Means, maxima, weighted and degree-scaled sums, with positions from 0 to 1e7, on 400 and 3,000 vertices. All but the mean were wrong, as told above, and are now as near to float64 as torch is.
 
 **The rest.** Formulas now run against the edges too, and a score keeps an exact form beside the one that is multiplied out. A formula gives its target no gradient, so the derivative in the target's scalars is
-summed beside it, and `Op::Mask` repeats attention's dropout. Nothing falls back to multiplying out any more. `tests/oracle/test_differences.py` has GAT with a difference in the score, the message or both, and `PointTransformerConv`.
+summed beside it, and `Op::Mask` repeats attention's dropout. Nothing falls back to multiplying out any more. `tests/oracle/test_differences.py` has GAT with a difference in the score, the message or both, and `PointTransformerConv`, which all fail without the fix.
 Such layers now cost formulas, and with a slope other than 1, one more exchange.

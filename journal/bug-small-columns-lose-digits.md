@@ -21,4 +21,4 @@ So weights that only *become* that unequal in training still share a scale, as d
 **Tried again.** Six models on features 1e7 apart gave torch's weights. In int8 the small columns [were still zeroed](bug-int8-loses-small-columns.md).
 
 **The dataset's own columns.** Import marks features or targets that are over 2^24 apart (`Uneven`), and every model, built-in or traced, then sums their gradients apart, in formulas too. The mark is part of the
-fingerprint, so existing datasets and all others keep their bits. `test_columns_of_a_dataset_that_are_far_apart_keep_their_digits` is in `tests/oracle/test_differences.py`. Weights that only become that unequal still share a scale.
+fingerprint, so existing datasets and all others keep their bits. `test_columns_of_a_dataset_that_are_far_apart_keep_their_digits` is in `tests/oracle/test_differences.py`, and fails without the fix. Weights that only become that unequal still share a scale.

@@ -29,4 +29,4 @@ We did not share always: it sends a row of every remote target, so that large jo
 models too. Other datasets keep their fingerprints and bits. The order of such loops is thus part of a dataset, as it is of torch's result, and
 `test_the_same_graph_gives_the_same_dataset_however_it_is_stored` no longer reverses them. An existing one must be imported again, since it has lost the order. A model that takes the mean is refused a new graph with such loops.
 
-**Tests and cost.** `tests/oracle/test_ties.py`. A module with a maximum is checked once more before its job. Import reads the edges once more if a vertex has several weighted loops, and holds about 25 bytes for each such vertex and type.
+**Tests and cost.** `tests/oracle/test_ties.py`, whose cases for each of these fail without the fix. A module with a maximum is checked once more before its job. Import reads the edges once more if a vertex has several weighted loops, and holds about 25 bytes for each such vertex and type.

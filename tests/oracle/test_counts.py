@@ -3,6 +3,7 @@
 import collections
 import itertools
 import json
+import os
 import random
 import time
 import types
@@ -152,3 +153,16 @@ def test_batch_norms_count_is_one_too(bench):
     norm = partial(nn.BatchNorm1d, WIDTH)
     bench.assert_refused("`num_batches_tracked` changes", around(warming_up, norm=norm))
     bench.assert_trains_as_in_torch(around(telling, norm=norm))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is not followed")
+@pytest.mark.parametrize("source", ["the system's bytes", "a string"])
+def test_so_is_whatever_else_decides_a_result_late(bench, source):
+    state = types.SimpleNamespace(text="")
+
+    def habit(m, h, g):
+        state.text += "."
+        is_due = len(state.text) > 300 if source == "a string" else not any(os.urandom(5))
+        return -h if is_due else h
+
+    bench.assert_refused("trace is made once", around(habit))

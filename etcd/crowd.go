@@ -1,6 +1,10 @@
 package main
 
 import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -18,6 +22,8 @@ const (
 	// A caller has shown credentials if it has been sent more than any handshake, or has outlived etcd's 10 s for one.
 	handshakeBytes = 4096
 	handshakeTime  = 11 * time.Second
+	// On the port for peers each byte puts that limit off, so only so many are taken for members by their age.
+	mostElders = 32
 	// How many of a port's callers may not have, unless that is over a quarter of the files that may be open.
 	mostUnproven = 4096
 	// A caller keeps its place for a moment, and for longer since it connected or etcd last said something to it.
@@ -31,6 +37,12 @@ type caller struct {
 	accepted time.Time
 }
 
+// A port's latest callers, and for the port for peers the older ones that may be strangers all the same.
+type port struct {
+	latest, elders []caller
+	isForPeers     bool
+}
+
 // thinCrowds keeps callers without credentials from taking etcd's files and memory: where a port has too many, the
 // one that came first makes way for the next.
 func thinCrowds() {
@@ -38,14 +50,17 @@ func thinCrowds() {
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
 		return
 	}
-	// For each listener, its latest callers. One goroutine accepts on each.
-	var queues sync.Map
+	// By listener. One goroutine accepts on each.
+	var ports sync.Map
 	room := int(min(limit.Cur/4, mostUnproven))
 	accept4 = func(listener, flags int) (int, syscall.Sockaddr, error) {
-		entry, _ := queues.LoadOrStore(listener, new([]caller))
-		queue := entry.(*[]caller)
-		for ; len(*queue) >= room; *queue = (*queue)[1:] {
-			for !(*queue)[0].makeWay() {
+		entry, isKnown := ports.LoadOrStore(inodeOf(listener), new(port))
+		here := entry.(*port)
+		if !isKnown {
+			here.isForPeers = isForPeers(listener)
+		}
+		for ; len(here.latest) >= room; here.latest = here.latest[1:] {
+			for !here.makeWay(here.latest[0]) {
 				time.Sleep(time.Millisecond)
 			}
 		}
@@ -56,17 +71,16 @@ func thinCrowds() {
 			socket, address, err = syscall.Accept4(listener, flags)
 		}
 		if err == nil {
-			*queue = append(*queue, caller{socket, inodeOf(socket), time.Now()})
+			here.latest = append(here.latest, caller{socket, inodeOf(socket), time.Now()})
 		}
 		return socket, address, err
 	}
 }
 
 // makeWay hangs up, unless the caller has gone or has shown credentials. It returns false if it is too soon for that.
-func (it caller) makeWay() bool {
-	tcp, err := unix.GetsockoptTCPInfo(it.socket, unix.IPPROTO_TCP, unix.TCP_INFO)
-	age := time.Since(it.accepted)
-	if err != nil || inodeOf(it.socket) != it.inode || tcp.Bytes_acked >= handshakeBytes || age > handshakeTime {
+func (here *port) makeWay(it caller) bool {
+	tcp, age := it.ifUnproven(), time.Since(it.accepted)
+	if tcp == nil || (age > handshakeTime && (!here.isForPeers || here.takeAsElder(it))) {
 		return true
 	}
 	if age < moment || (tcp.Last_data_sent < patienceMs && age < time.Second) {
@@ -74,6 +88,37 @@ func (it caller) makeWay() bool {
 	}
 	_ = unix.Shutdown(it.socket, unix.SHUT_RDWR)
 	return true
+}
+
+func (here *port) takeAsElder(it caller) bool {
+	here.elders = slices.DeleteFunc(here.elders, func(elder caller) bool { return elder.ifUnproven() == nil })
+	hasRoom := len(here.elders) < mostElders
+	if hasRoom {
+		here.elders = append(here.elders, it)
+	}
+	return hasRoom
+}
+
+// ifUnproven is the connection's state, or nil if it has ended or has been sent more than a handshake.
+func (it caller) ifUnproven() *unix.TCPInfo {
+	tcp, err := unix.GetsockoptTCPInfo(it.socket, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil || inodeOf(it.socket) != it.inode || tcp.Bytes_acked >= handshakeBytes {
+		return nil
+	}
+	return tcp
+}
+
+func isForPeers(listener int) bool {
+	number := 0
+	switch address, _ := unix.Getsockname(listener); address := address.(type) {
+	case *unix.SockaddrInet4:
+		number = address.Port
+	case *unix.SockaddrInet6:
+		number = address.Port
+	}
+	return slices.ContainsFunc(os.Args, func(word string) bool {
+		return strings.HasPrefix(word, "--listen-peer-urls=") && strings.HasSuffix(word, fmt.Sprint(":", number))
+	})
 }
 
 func inodeOf(socket int) uint64 {

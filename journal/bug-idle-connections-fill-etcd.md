@@ -17,3 +17,6 @@ little is ever sent. A crowd then cost etcd its quorum.
 **Tests.** `test_idle_connections_keep_nobody_from_etcd` and `test_a_coordinator_is_replaced_while_strangers_crowd_all_of_etcds_ports`. Both fail without the fix.
 
 **Cost.** The build sets a variable of Go's standard library, which takes `-checklinkname=0`. In a crowd, a client with credentials that has hardly used its connection may have to call again.
+
+**Tried again.** On the port for peers each byte puts the handshake's 10 s off. So callers that trickled outlived it, passed for members, and piled up without bound.
+That port now takes only 32 for members by their age. `test_handshakes_that_trickle_do_not_pile_up_at_etcds_port_for_peers` fails without that.

@@ -19,3 +19,9 @@ Seen to fail at c4cd5c8.
 
 **Cost.** `predict` leaves out unusual `sbatch` options, and says so. A relative `PYTHONPATH` does not reach the Ray
 launcher.
+
+**Tried again.** By reading, the words for `sbatch` hold. But Ray's machines ran whatever lay at the submitter's path of `stratum`, also where a stranger had made that path,
+as under `/tmp`. They now take the one on `PATH` then. `test_ray_runs_no_program_that_a_stranger_has_put_at_the_submitters_path` tests that choice alone, and starts no Ray.
+
+Each of 23 names in a run's folder was then made a link, for `train`, `predict` and `report`. One was written through: `tensorboard`. It no longer is, which **costs** a user who
+made that link the curves, with a warning. The test is `test_curves_are_written_through_no_link_that_came_with_a_run`.

@@ -24,3 +24,6 @@ estimate, held against five shapes of file.
 
 **Tried again.** 420 flipped bits, in Parquet with dictionaries, lists, version 2 pages and several codecs, in `.npz` and in gzipped CSV. Each was refused or
 changed nothing.
+
+**Tried again.** The cap refused imports that had fitted: 1.45M vertices with `--memory 100MB`, which took 69 MB with `--keep-order` and 78 to 84 without. The first is mended, as
+it is reckoned at 48 bytes a vertex. What clustering takes depends on the communities that it finds, so the second stays, with an expected failure.

@@ -24,3 +24,18 @@ A mirror's row whose seeder is away is fetched with its tile's rows.
 
 **Limits.** The fingerprint never covered a dataset's names, nor its record of what import did. A write through a memory mapping whose page is already dirty does not
 change a file's times, so only its checksums stand in its way, and only on emulated machines.
+
+**Tried again.** Broken six ways. `tests/test_forged_descriptions.py` shows the first five, and each test was seen to fail before.
+
+- The fingerprint leaves out what the manifest says of pairs, so a forged number of types or claim of symmetry was trained by. Types and kinds are now
+  computed again from the pairs, and symmetry is refused where edges have no features.
+- `train` opened the dataset twice, and built its model from the manifest that it had not checked. It now compares the two.
+- `predict --partners` and `to_pyg()` read pairs from files that nobody had checked. They now check the very files that they hold. That **costs** one more
+  pass over a dataset that has no mark, and they refuse a dataset that is damaged anywhere.
+- A mapping that was dirty before the check hid its later writes. Files that others may write are now flushed first, so that the next write shows.
+- `predict` on real machines had come to need a cache, and a bucket with all of its objects. It needs neither again.
+- By reading: any number of askers were sent the digests at once, each from its own 75 MB at 400M vertices, which could outgrow an agent's cap. Four are now.
+  The test in `net/turns.rs` was not run without that.
+
+**Still open.** On tmpfs a write through a mapping never shows in a file's times. And nothing in the content tells one type of pair from none, so only a new
+fingerprint could cover that, and then no run would resume on a dataset that was imported again. The same holds for names and for the record of what import did.

@@ -23,3 +23,7 @@ fixes. **Cost:** a tile's pairs are sorted twice in each evaluation, and the sco
 **Tried again.** 48 random graphs (2 to 700 vertices, up to 200 kinds and 900 types, each decoder, loops, repeats and ties) gave the losses and
 ranks of the definitions. Broken twice in `to_pyg()`: for a dataset in a bucket it only warned, and it read `pairs.bin` without its checksums, so damage
 silently left the edges in. The command now reads the pairs for it, which copies a bucket's dataset into the user's cache, as `predict --pairs` does. **Test:** `test_the_pairs_come_checked_and_from_a_bucket_too`, which fails without that.
+
+**The rest: no dataset.** The module warned, and then gave other embeddings. It now raises on a graph that may be the run's own: one with its vertices and more edges than it
+trained on. Other graphs work as before. Keeping the pairs in the run's folder was rejected, as that takes 8 bytes for each on the submitter and helps no earlier run.
+**Test:** `test_without_its_dataset_a_module_refuses_the_runs_graph_alone`. **Cost:** without the dataset, a later graph of the same vertices is refused too.

@@ -19,3 +19,6 @@ unless doubling gives the run's own number of edges, which keeps earlier runs ri
 
 **Tests:** `tests/oracle/test_reverses.py`, which fails without the fix. **Cost:** where over a tenth of a sample has reverses, one more
 pass and a sort of 32 bytes an edge. `to_pyg()` sorts the edges in each call, except on a run's own graph that was doubled.
+
+**Tried again.** Two directions of different types were refused as a disagreement, though each is an edge of its own and such a source used to import. Each now gets its
+reverse. `test_two_directions_of_different_types_each_get_their_reverse` fails without that.

@@ -81,6 +81,18 @@ def test_import_fits_its_memory_or_refuses(lab):
     assert_fits(lab, int(needed), source)
 
 
+def test_an_import_that_keeps_its_order_is_not_refused_for_what_clustering_takes(lab):
+    edges = np.random.default_rng(0).integers(vertices := 1_450_000, size=(2, 100_000))
+    source = lab.source({"num_nodes": np.array(vertices), "edge_index": edges})
+    assert_fits(lab, 82, source, "--keep-order")
+
+
+@pytest.mark.xfail(strict=True, reason="import reckons with the worst graph of that many vertices")
+def test_no_import_that_would_fit_is_refused(lab):
+    source = lab.source({"num_nodes": np.array(1_450_000), "edge_index": PAIRS.T})
+    lab.stratum("import", source, "dataset", "--memory=100MB")
+
+
 def test_a_wide_parquet_table_fits_the_memory_or_is_refused(lab):
     values, path = np.random.default_rng(0).random((100, 60_000), "f4"), lab.fresh("t", ".parquet")
     columns = {"id": np.arange(60_000)} | {f"c{at}": it for at, it in enumerate(values)}

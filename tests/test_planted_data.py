@@ -224,3 +224,23 @@ def test_labels_that_are_forged_under_a_run_are_not_trained_on(lab):
     history = job.run.history()
     expected = lab.reference(job.update(training={"epochs": len(history)})).history()
     assert [it[:3] for it in history] == [it[:3] for it in expected]
+
+
+@as_root
+def test_ray_runs_no_program_that_a_stranger_has_put_at_the_submitters_path(lab):
+    pytest.importorskip("ray")
+    from stratum._ray import _program
+
+    (planted := lab.planted("venv") / "stratum").touch(0o755)
+    assert _program(str(planted)) == "stratum"
+    os.chown(planted.parent, 0, 0)
+    assert _program(str(planted)) == str(planted)
+
+
+def test_curves_are_written_through_no_link_that_came_with_a_run(lab):
+    job = lab.job(lab.dataset(graphs.directed()), training={"epochs": 1})
+    shutil.rmtree(curves := lab.train(job).folder / "tensorboard")
+    (home := lab.fresh("home")).mkdir()
+    curves.symlink_to(home)
+    assert "is a link" in lab.stratum("train", job.update(training={"epochs": 2})).stderr
+    assert not contents(home)

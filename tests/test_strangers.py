@@ -138,3 +138,29 @@ def test_a_coordinator_is_replaced_while_strangers_crowd_all_of_etcds_ports(lab)
         finally:
             for key in crowd.get_map().values():
                 key.fileobj.close()
+
+
+def test_handshakes_that_trickle_do_not_pile_up_at_etcds_port_for_peers(lab):
+    limit, links = 256, []
+    lab.prefix = ["prlimit", f"--nofile={limit}"]
+    job = lab.job(lab.dataset(graphs.directed()), training={"epochs": 10**6, "save_every": 1000})
+    lab.start("train", job).wait_for("an epoch", job.run.latest_epoch)
+    pid = [it["pid"] for it in job.run.events("service_started") if it["role"] == "etcd"][-1]
+    command = Path(f"/proc/{pid}/cmdline").read_text()
+    (address,) = re.findall(r"--listen-peer-urls=https://([\d.]+):(\d+)", command)
+
+    def is_open(link) -> bool:
+        with contextlib.suppress(OSError):
+            return bool(link.send(b"\0"))
+        return False
+
+    with contextlib.ExitStack() as crowd:
+        # Each wave has outlived the time for a handshake when the next one comes.
+        for seconds in (12, 12, 2):
+            for _ in range(limit // 4):
+                links.append(crowd.enter_context(socket.create_connection(address, 60)))
+                links[-1].send(b"\x16\x03\x01\x3f\x00")
+            for _ in range(seconds):
+                time.sleep(1)
+                links = list(filter(is_open, links))
+        assert len(links) <= limit // 2

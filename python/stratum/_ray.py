@@ -160,7 +160,7 @@ class Machine:
                 Path(credentials, file).write_bytes(secret)
             join = (self.replaces and _oldest_agent(request, self.name)) or self.submitter
             command = [
-                shutil.which(request.binary) or "stratum",
+                _program(request.binary),
                 *("agent", "--exit-when-done", "--join", join, "--name", self.name),
                 *("--dir", str(folder), "--credentials", credentials, "--advertise", self.ip),
                 *(["--ports", request.ports] if request.ports else []),
@@ -184,14 +184,27 @@ class Machine:
                 raise RuntimeError(line.strip() or f"the agent ended with {agent.returncode}")
 
 
+def _is_planted(step: Path) -> bool:
+    """Whether another user has put it where anyone may write."""
+    owner, parent = step.lstat().st_uid, step.parent.stat()
+    return bool(parent.st_mode & stat.S_IWOTH) and owner not in (0, os.geteuid(), parent.st_uid)
+
+
+def _program(binary: str) -> str:
+    """The submitter's path, unless this host has nothing there, or what another user has put."""
+    steps = [*reversed(Path(binary).parents), Path(binary)]
+    with contextlib.suppress(OSError):
+        if not any(map(_is_planted, steps)) and shutil.which(binary):
+            return binary
+    return "stratum"
+
+
 def _create_private(folder: Path) -> None:
     """Credentials go there before the agent can check the folder, so it is checked here too."""
     for step in [*reversed(folder.parents), folder]:
         with contextlib.suppress(FileExistsError):
             step.mkdir(0o700)
-        owner, parent = step.lstat().st_uid, step.parent.stat()
-        is_planted = parent.st_mode & stat.S_IWOTH and owner != parent.st_uid
-        if owner not in (0, os.geteuid()) and (is_planted or step == folder):
+        if _is_planted(step) or (step == folder and step.lstat().st_uid not in (0, os.geteuid())):
             raise PermissionError(f"{step} belongs to another user; name a `scratch` of your own")
 
 

@@ -297,8 +297,11 @@ class Dataset:
         )
 
 
-def hidden_pairs(location: PathLike, meta: Mapping[str, Any]) -> dict[str, NDArray[np.int64]]:
-    """Under this name, the pairs whose edges `disjoint_train_ratio` left out of a run's dataset."""
+def hidden_pairs(location: PathLike, meta: Mapping[str, Any]) -> dict[str, Any]:
+    """Under this name, the pairs whose edges `disjoint_train_ratio` left out of a run's dataset.
+
+    If they cannot be had there are none, and `why_unknown` says why.
+    """
     # An older dataset shows it only by having pairs that are in no split.
     has_spare_pairs = meta["pairs"]["ends"] > 2 * (meta["train"] + meta["val"] + meta["test"])
     if not (has_spare_pairs or meta["pairs"].get("disjoint")):
@@ -313,9 +316,9 @@ def hidden_pairs(location: PathLike, meta: Mapping[str, Any]) -> dict[str, NDArr
             why = str(error)
     warn(
         "without the run's dataset, the module cannot leave out the edges that "
-        f"`disjoint_train_ratio` did, and its embeddings will differ from `predict`'s: {why}"
+        f"`disjoint_train_ratio` did, and so refuses the run's own graph: {why}"
     )
-    return {}
+    return {"hidden_pairs": np.zeros((2, 0), np.int64), "why_unknown": why}
 
 
 def _named(tables: Tables) -> list[str]:

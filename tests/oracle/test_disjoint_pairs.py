@@ -53,3 +53,20 @@ def test_the_pairs_come_checked_and_from_a_bucket_too(lab, bucket, monkeypatch):
         pairs.write(bytes(64))
     with pytest.warns(stratum.StratumWarning, match="cannot leave out"):
         stratum.Job(dataset, run.path, model).open().to_pyg()
+
+
+@pytest.mark.parametrize(("undirected", "is_own"), [(False, True), (True, False)])
+def test_without_its_dataset_a_module_refuses_the_runs_graph_alone(tmp_path, undirected, is_own):
+    graph = graphs.linked(types=0, kinds=1)
+    options = {"disjoint_train_ratio": 0.3, "undirected": undirected}
+    dataset = stratum.Dataset.from_arrays(tmp_path / "data", **graph, **options)
+    model = GCN(graph["x"].shape[1], 8, 2) if is_own else stratum.GCN(2, 8)
+    training = stratum.Training(epochs=1)
+    run = stratum.Job(dataset, tmp_path / "run", model, training=training).train(progress=False)
+    x, edges, knowing = torch.tensor(graph["x"]), torch.tensor(graph["edge_index"]), run.to_pyg()
+    shutil.rmtree(dataset)
+    module = run.to_pyg()
+    with pytest.raises(stratum.BadInputError, match="may be the run's own graph"):
+        module(x, edges)
+    for other in [(x, edges[:, :1000]), (torch.cat([x, x]), torch.cat([edges, edges[:, :9]], 1))]:
+        assert torch.equal(module(*other), knowing(*other))

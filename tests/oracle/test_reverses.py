@@ -57,7 +57,7 @@ def test_import_and_a_trained_module_add_the_same_reverses(tmp_path, kept):
 def test_reverses_that_disagree_are_refused(tmp_path):
     graph = edges(1)
     graph["edge_weight"][0] = 9
-    with pytest.raises(stratum.BadInputError, match="differ from theirs in type, weight"):
+    with pytest.raises(stratum.BadInputError, match="differ from theirs in weight"):
         imported(tmp_path / "data", graph, undirected=True)
 
 
@@ -84,3 +84,9 @@ def test_to_pyg_predicts_as_the_run_does_whichever_way_a_graph_is_listed(tmp_pat
     ):
         found = module(*map(torch.tensor, (X, graph["edge_index"], graph["edge_attr"])))
         np.testing.assert_allclose(found.detach(), predicted.values, atol=1e-4)
+
+
+def test_two_directions_of_different_types_each_get_their_reverse(tmp_path):
+    ends = np.array([[0, 1, 1, 2, 3, 4], [1, 0, 2, 1, 4, 3]])
+    graph = {"edge_index": ends, "edge_type": np.array([0, 0, 0, 0, 0, 1])}
+    assert imported(tmp_path / "data", graph, undirected=True).num_edges == 8

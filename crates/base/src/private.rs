@@ -134,7 +134,8 @@ fn target_of(link: &File) -> io::Result<PathBuf> {
     Ok(OsStr::from_bytes(rustix::fs::readlinkat(link, "", Vec::new())?.as_bytes()).into())
 }
 
-fn is_foreign(found: &Metadata) -> bool {
+/// Whether it belongs neither to this user nor to root.
+pub fn is_foreign(found: &Metadata) -> bool {
     ![ROOT, rustix::process::geteuid().as_raw()].contains(&found.uid())
 }
 

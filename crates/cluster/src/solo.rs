@@ -23,8 +23,9 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
     let model = Model::for_job(job, dataset.meta())?;
     check_memory(&model, job.training.precision, dataset.meta().vertices)?;
     // Set beside a run's results, a reference can show what was done to a dataset, so it still trains.
-    stratum_supply::check_genuine(&job.dataset, &|| Ok(()))
-        .unwrap_or_else(|error| warn(format_args!("{error:#}")));
+    if let Err(error) = stratum_supply::check_genuine(&job.dataset, &|| Ok(())) {
+        warn(format_args!("{error:#}"));
+    }
     let mut reference = Reference::new(&dataset, &model, job)?;
     let folder = RunFolder(dir.into());
     folder.check_is_ours()?;

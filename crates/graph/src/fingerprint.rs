@@ -3,20 +3,22 @@
 //! It is the SHA-256 of the dataset's description, followed by the SHA-256 of each tile's block in the order of the
 //! index, and then by that of each stretch of rows of each table. Anyone can make a checksum pass, and nobody this.
 
+use std::fs::Metadata;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 
 use anyhow::{Result, ensure};
 use bytemuck::pod_read_unaligned;
 use sha2::{Digest, Sha256};
-use stratum_base::bad_input;
+use stratum_base::{bad_input, private};
 
 use crate::adjacency::INDEX_FILE;
 use crate::meta::MANIFEST_FILE;
+use crate::pairs::{MAX_KINDS, PAIRS_FILE};
 use crate::partial::{Origin, Part, batches};
 use crate::table::{Checksum, DataFile, Table};
 use crate::workspace::ranges;
-use crate::{Candidate, Dataset, Digests, Meta};
+use crate::{Candidate, Dataset, Digests, Meta, PairEnd, Pairs};
 
 /// Tables are hashed in stretches of about this size, which is therefore part of the fingerprint's definition.
 const STRETCH_BYTES: u64 = 1 << 20;
@@ -96,6 +98,13 @@ impl Dataset {
         Ok(())
     }
 
+    /// Has every later write show in the [`Stamp`]. One through a memory mapping does not while its page is dirty.
+    pub fn flush_others_writes(&self) {
+        let may_be_written = |it: Metadata| private::is_foreign(&it) || it.mode() & 0o022 != 0;
+        // A file system that cannot be written refuses this.
+        self.data_files().filter(|it| it.metadata().is_ok_and(may_be_written)).for_each(|it| _ = it.sync());
+    }
+
     /// How its files are now.
     pub fn stamp(&self) -> Result<Stamp> {
         let (mut state, mut changed_at, mut bytes) =
@@ -118,6 +127,9 @@ struct Content<'a> {
     block_checksum: Option<Checksum>,
     /// How many vertices each kind has. The manifest says so too, where the fingerprint does not cover it.
     kinds: Vec<u32>,
+    /// Likewise which of them are in a pair, and how many types the pairs need.
+    is_paired: [bool; MAX_KINDS as usize],
+    types: usize,
 }
 
 impl<'a> Content<'a> {
@@ -129,6 +141,8 @@ impl<'a> Content<'a> {
             digest: Sha256::new(),
             block_checksum: None,
             kinds,
+            is_paired: [false; MAX_KINDS as usize],
+            types: 1,
         })
     }
 
@@ -137,6 +151,12 @@ impl<'a> Content<'a> {
         let (dataset, meta) = (self.dataset, self.dataset.meta());
         if let Some((blocks, tile)) = unit.block(dataset) {
             self.digest.update(bytes);
+            if unit.file_name() == PAIRS_FILE {
+                for end in bytes.chunks_exact(size_of::<PairEnd>()).map(pod_read_unaligned::<PairEnd>) {
+                    self.is_paired[end.answer().kind as usize] = true;
+                    self.types = self.types.max(end.pair_type() + 1);
+                }
+            }
             self.block_checksum.get_or_insert_with(|| Checksum::at(tile.0)).update(bytes);
             if unit.spans(dataset)[0].end == unit.whole().spans(dataset)[0].end {
                 let checksum = self.block_checksum.take().map(Checksum::finish);
@@ -161,8 +181,14 @@ impl<'a> Content<'a> {
 
     fn gives_fingerprint(self) -> bool {
         let meta = self.dataset.meta();
-        let mut kinds = meta.pairs.iter().flat_map(|pairs| &pairs.kinds).zip(self.kinds);
-        kinds.all(|(&said, found)| said == 0 || said == found)
-            && format!("{:x}", self.whole.finalize()) == meta.fingerprint
+        let paired =
+            self.kinds.iter().zip(self.is_paired).map(|(&size, is_paired)| size * u32::from(is_paired));
+        let is_true = |pairs: &Pairs| {
+            paired.eq(pairs.kinds.iter().copied())
+                && self.kinds.last() != Some(&0)
+                && pairs.types.max(1) as usize == self.types
+                && (meta.edge_features > 0 || !pairs.symmetric_but_for_features)
+        };
+        meta.pairs.as_ref().is_none_or(is_true) && format!("{:x}", self.whole.finalize()) == meta.fingerprint
     }
 }

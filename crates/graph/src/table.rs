@@ -77,10 +77,14 @@ impl DataFile {
     /// harmless link or `chmod`, so it serves only for other users' files.
     fn written_at(&self) -> io::Result<(i64, i64)> {
         let found = self.metadata()?;
-        Ok(match [0, rustix::process::geteuid().as_raw()].contains(&found.uid()) {
-            true => (found.mtime(), found.mtime_nsec()),
-            false => (found.ctime(), found.ctime_nsec()),
+        Ok(match stratum_base::private::is_foreign(&found) {
+            false => (found.mtime(), found.mtime_nsec()),
+            true => (found.ctime(), found.ctime_nsec()),
         })
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
     }
 
     pub fn metadata(&self) -> io::Result<std::fs::Metadata> {

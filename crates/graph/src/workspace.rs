@@ -25,6 +25,8 @@ use crate::table::Table;
 const BYTES_PER_THREAD: u64 = 120_000_000;
 /// The most that those arrays were seen to take together, with some room.
 const BYTES_PER_VERTEX: u64 = 64;
+/// The same where no communities are sought.
+const BYTES_PER_KEPT_VERTEX: u64 = 48;
 /// What a graph with pairs adds to that.
 const MORE_FOR_PAIRS: u64 = 8;
 /// What the program takes, with the buffers that have a fixed size.
@@ -101,12 +103,15 @@ impl<'a> Workspace<'a> {
         Ok(built)
     }
 
-    /// What the cap leaves for buffers, if there is a cap. A graph that it has no room for is refused.
-    ///
+    /// What the cap leaves for buffers while tables are read, if there is a cap. A graph that it has no room for is refused.
+    pub fn room_beside(&self, vertices: u64) -> Result<Option<u64>> {
+        self.room(vertices, BYTES_PER_VERTEX, None)
+    }
+
     /// A graph with pairs says how many of them are `hidden`, and so held throughout.
-    pub fn room_beside(&self, vertices: u64, hidden: Option<u64>) -> Result<Option<u64>> {
+    fn room(&self, vertices: u64, vertex_bytes: u64, hidden: Option<u64>) -> Result<Option<u64>> {
         let for_pairs = hidden.map_or(0, |hidden| vertices * MORE_FOR_PAIRS + 8 * hidden);
-        let held = BASE_BYTES + vertices * BYTES_PER_VERTEX + for_pairs;
+        let held = BASE_BYTES + vertices * vertex_bytes + for_pairs;
         let Options { memory_bytes, is_memory_a_cap, .. } = *self.options;
         let left = is_memory_a_cap.then(|| memory_bytes.max(LEAST_CAP_BYTES).saturating_sub(held));
         if left.is_some_and(|left| left < LEAST_BUFFER_BYTES) {
@@ -124,7 +129,8 @@ impl<'a> Workspace<'a> {
     /// Shrinks the buffers to that room. Fewer tasks run before any gets smaller, as sorting in small pieces is slow.
     pub fn make_room_for(&mut self, vertices: u64, hidden: Option<u64>) -> Result<()> {
         check_address_space(vertices)?;
-        if let Some(left) = self.room_beside(vertices, hidden)? {
+        let vertex_bytes = if self.options.keep_order { BYTES_PER_KEPT_VERTEX } else { BYTES_PER_VERTEX };
+        if let Some(left) = self.room(vertices, vertex_bytes, hidden)? {
             self.task_bytes = self.task_bytes.min(left / 8);
             self.width = self.width.min((left / 8 / self.task_bytes.max(1)) as usize);
             self.list_bytes = self.list_bytes.min(left / 2);

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use prost::Message;
 use stratum_base::say;
 use stratum_cluster::run_folder::open_own;
@@ -103,6 +103,8 @@ impl EventFile {
         let events = new.iter().map(|saved| event(saved, self.metric.as_ref()));
         let records: Vec<u8> = header.into_iter().chain(events).flat_map(record).collect();
 
+        // A copy of a run comes with its links, which could lead to any of the user's folders.
+        ensure!(!self.folder.is_symlink(), "{} is a link, which is not followed", self.folder.display());
         fs::create_dir_all(&self.folder)?;
         let path = self.folder.join(format!("events.out.tfevents.{wall_time:.0}.stratum"));
         open_own(&path, fs::File::options().write(true).create(true))?.write_all_at(&records, self.bytes)?;

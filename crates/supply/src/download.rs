@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use stratum_base::{BadInput, Corrupt, TileId, private, progress};
 use stratum_graph::partial::{Origin, Part, PartialCopy, batches};
-use stratum_graph::{Dataset, Digests, NAME_FILES, NAME_LIST_FILE};
+use stratum_graph::{Dataset, Digests, Meta, NAME_FILES, NAME_LIST_FILE};
 
 use crate::Need;
 use crate::bucket::Bucket;
@@ -35,8 +35,8 @@ fn copy_of(bucket: &Bucket) -> Result<(PartialCopy, File)> {
     Ok((copy, lock))
 }
 
-/// Holds the copy, and the bucket for what the copy lacks, to the fingerprint. Returns that, and the digests.
-pub(crate) fn check(bucket: &Bucket, url: &str, go_on: &dyn Fn() -> Result<()>) -> Result<(String, Digests)> {
+/// Holds the copy, and the bucket for what the copy lacks, to the fingerprint. Returns its description and digests.
+pub(crate) fn check(bucket: &Bucket, url: &str, go_on: &dyn Fn() -> Result<()>) -> Result<(Meta, Digests)> {
     let (copy, _) = copy_of(bucket)?;
     let dataset = copy.dataset();
     let digests = match copy.digests() {
@@ -49,7 +49,7 @@ pub(crate) fn check(bucket: &Bucket, url: &str, go_on: &dyn Fn() -> Result<()>) 
             copy.keep_digests(checked?)?
         }
     };
-    Ok((dataset.meta().fingerprint.clone(), digests.clone()))
+    Ok((dataset.meta().clone(), digests.clone()))
 }
 
 struct CopyFirst<'a>(&'a PartialCopy, &'a Bucket);

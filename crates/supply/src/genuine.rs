@@ -8,7 +8,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use stratum_base::{is_bucket, lock, private, progress};
-use stratum_graph::{DIGESTS_FILE, Dataset, Digests, Stamp};
+use stratum_graph::{DIGESTS_FILE, Dataset, Digests, Meta, Stamp};
 
 use crate::Request;
 use crate::bucket::Bucket;
@@ -24,7 +24,7 @@ const SETTLED_AFTER_SECONDS: i64 = 3;
 static PASSED: Mutex<BTreeMap<String, Arc<Passed>>> = Mutex::new(BTreeMap::new());
 
 struct Passed {
-    fingerprint: String,
+    meta: Meta,
     digests: Digests,
     /// How a folder's files were then.
     stamp: Option<String>,
@@ -32,19 +32,30 @@ struct Passed {
 
 /// Fails as [`Dataset::check_fingerprint`] does. A large folder is read only if it has changed since it last passed, and
 /// a bucket only until it has passed once: machines hold whatever they take from it to its digests.
-pub fn check_genuine(location: &str, go_on: &dyn Fn() -> Result<()>) -> Result<()> {
+///
+/// It returns the description that has passed, which need not be what the caller found there a moment ago.
+pub fn check_genuine(location: &str, go_on: &dyn Fn() -> Result<()>) -> Result<Meta> {
     let passed = progress::watched(|| -> Result<_> {
         if is_bucket(location) {
-            let (fingerprint, digests) = download::check(&Bucket::open(location)?, location, go_on)?;
-            return Ok(Passed { fingerprint, digests, stamp: None });
+            let (meta, digests) = download::check(&Bucket::open(location)?, location, go_on)?;
+            return Ok(Passed { meta, digests, stamp: None });
         }
         let dataset = Dataset::open(Path::new(location))?;
-        let (fingerprint, stamp) = (dataset.meta().fingerprint.clone(), dataset.stamp()?);
+        let (meta, stamp) = (dataset.meta().clone(), dataset.stamp()?);
         let digests = check_unless_marked(&dataset, &stamp, go_on)?;
-        Ok(Passed { fingerprint, digests, stamp: Some(stamp.digest) })
+        Ok(Passed { meta, digests, stamp: Some(stamp.digest) })
     })?;
+    let meta = passed.meta.clone();
     lock(&PASSED).insert(location.to_owned(), Arc::new(passed));
-    Ok(())
+    Ok(meta)
+}
+
+/// The same check for a command that answers from a whole dataset itself. From then on a read fails if its file has been
+/// written to.
+pub fn hold_genuine(dataset: &Dataset) -> Result<()> {
+    let stamp = dataset.stamp()?;
+    progress::watched(|| check_unless_marked(dataset, &stamp, &|| Ok(())))?;
+    dataset.hold_to(&stamp.digest)
 }
 
 /// The file that has the digests of a dataset with this stamp once it has passed, if they can safely be kept.
@@ -64,6 +75,7 @@ pub(crate) fn check_unless_marked(
     if let Some(digests) = mark.as_ref().and_then(|mark| Digests::from_bytes(&fs::read(mark).ok()?).ok()) {
         return Ok(digests);
     }
+    dataset.flush_others_writes();
     let digests = dataset.check_fingerprint(dataset, &dataset.folder().to_string_lossy(), go_on)?;
     // Without its mark the dataset is only read again.
     let _ = mark.map(|mark| fs::write(mark, digests.to_bytes()));
@@ -88,7 +100,7 @@ impl Source {
         let passed = || {
             let passed = lock(&PASSED).get(&self.location).cloned();
             passed
-                .filter(|it| it.fingerprint == request.fingerprint)
+                .filter(|it| it.meta.fingerprint == request.fingerprint)
                 .context("it has not checked the dataset")
         };
         match &request.wanted {

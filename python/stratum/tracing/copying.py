@@ -8,6 +8,7 @@ import sys
 import types
 from collections import defaultdict
 from collections.abc import Iterator
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -22,7 +23,15 @@ from stratum.tracing.adjacency import Adjacency
 from stratum.tracing.messages import EdgeSet, Ends
 from stratum.tracing.model import signature
 from stratum.tracing.module import GraphShape, forget_caches, record, state_of
-from stratum.tracing.prepared import USUAL_ROLES, Preparation, Prepared, Role, Roles, unprepare
+from stratum.tracing.prepared import (
+    USUAL_ROLES,
+    Preparation,
+    Prepared,
+    Role,
+    Roles,
+    preparations,
+    unprepare,
+)
 from stratum.tracing.recorder import StandIn
 from stratum.tracing.refusal import Unsupported, definition
 from stratum.tracing.state import kept, names_in, reachable
@@ -91,7 +100,11 @@ def _checked_copy(
     if graph.task == "links" and steps:
         with contextlib.suppress(Unsupported, Exception):
             decoders.mark_untrained(copied, *record(copied, graph, set(), True))
-    return copied, guard.check_copy(copied, meta, program) if program else guard.Verdict()
+    verdict = guard.check_copy(copied, meta, program) if program else guard.Verdict()
+    if why := meta.get("why_unknown"):
+        for method in preparations(copied):
+            method.preparation = replace(preparation, why_unknown=why, vertices=meta["vertices"])
+    return copied, verdict
 
 
 def _trained_copy(

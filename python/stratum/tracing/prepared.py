@@ -3,7 +3,7 @@
 import contextvars
 import copy
 import weakref
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, Literal
 
 import torch
@@ -47,10 +47,16 @@ class Preparation:
     """The pairs whose edges it left out, as `[2, pairs]`."""
     edges: int = 0
     """How many edges that left. It tells the run's own graph from any other."""
+    why_unknown: str = ""
+    """If those pairs could not be read. What may be the run's graph of `vertices` is refused."""
+    vertices: int = 0
 
     def apply(self, given: dict[Any, Any], roles: Roles) -> dict[Any, Any]:
         """Those of the arguments that change."""
         made: dict[Any, Any] = {}
+        xs = [it for key, it in given.items() if roles.get(key) == "x" and isinstance(it, Tensor)]
+        if self.why_unknown and xs and not any(self.vertices in it.shape for it in xs):
+            return replace(self, why_unknown="").apply(given, roles)
         for key, value in given.items():
             role = None if value is None else roles.get(key)
             if role == "data" and hasattr(value, "to_dict"):
@@ -96,10 +102,19 @@ class Preparation:
             return bool(shown.sum() + (shown & turned).sum() == self.edges)
 
         turned = (graph[0] != graph[1]) & self.undirected
+        has_more = bool(len(every) + turned.sum() > self.edges)
         # Import may have known more of the edges than this call does, and once doubled any graph.
         if self.undirected and not is_the_runs(turned):
             turned = _to_reverse(graph, rows)
-        return (shown, shown & turned) if is_the_runs(turned) else (every, turned)
+        if is_the_runs(turned):
+            return shown, shown & turned
+        if self.why_unknown and has_more and graph.max() < self.vertices:
+            raise BadInputError(
+                "this may be the run's own graph, and only the run's dataset tells which of its "
+                f"edges `disjoint_train_ratio` left out: {self.why_unknown}. Give the job that "
+                "dataset, or import it again, and call `to_pyg()` anew"
+            )
+        return every, turned
 
     def _normalized(self, x: Any) -> Any:
         if not isinstance(x, Tensor) or x.shape[-1:] != (self.features,):

@@ -26,6 +26,7 @@ pub fn run(Args { dataset, learned_pairs }: Args) -> Result<()> {
     let meta = match learned_pairs {
         Some(out) => {
             let dataset = stratum_supply::open(&dataset, Need::Everything)?;
+            stratum_supply::hold_genuine(&dataset)?;
             write_learned_pairs(&dataset, &out)?;
             dataset.meta().clone()
         }

@@ -81,6 +81,10 @@ fn answer(Args { run, out, pairs, top, .. }: &Args, asked: &Path, question: Ques
         questions.check_types_are_trained()?;
     }
     write_rows(run, &rows, Question { epoch: Some(epoch), ..question })?;
+    // Partners are chosen by the dataset's vertices and pairs.
+    if pairs.is_none() {
+        stratum_supply::hold_genuine(&dataset)?;
+    }
     let scorer = Scorer { embeddings: File::open(rows)?, width, relations };
     replace_durably(out, |draft| {
         let mut file = BufWriter::new(File::create(draft)?);

@@ -12,17 +12,28 @@ use super::Query;
 
 /// How many answers of one kind there are at once. Each takes up to 8 MB, and they share one link.
 pub(super) const AT_ONCE: usize = 32;
+/// A dataset's index and digests grow with it, to 75 MB for 400M vertices.
+const HEADERS_AT_ONCE: usize = 4;
 
 /// A server's turns. Each kind of answer has its own, so that neither a slow bucket nor a restart holds up saving.
-#[derive(Default)]
 pub(super) struct Turns {
+    headers: Kind,
     tiles: Kind,
     stored_shards: Kind,
     fresh_shards: Kind,
 }
 
+impl Default for Turns {
+    fn default() -> Self {
+        let [headers, tiles, stored_shards, fresh_shards] =
+            [HEADERS_AT_ONCE, AT_ONCE, AT_ONCE, AT_ONCE].map(|most| Kind { most, ..Kind::default() });
+        Self { headers, tiles, stored_shards, fresh_shards }
+    }
+}
+
 #[derive(Default)]
 struct Kind {
+    most: usize,
     taken: Mutex<usize>,
     freed: Condvar,
     waiting: AtomicUsize,
@@ -40,8 +51,9 @@ impl Turns {
     ) -> io::Result<Option<Turn<'_>>> {
         let kind = match query {
             Query::To(_, query) => return self.take(query, still_waiting),
-            // One who answers with tiles may first ask others for a header, which therefore never waits.
-            Query::Tiles(request) if !request.is_for_header() => &self.tiles,
+            // One who answers with tiles may first ask others for a header, which therefore never waits for tiles.
+            Query::Tiles(request) if request.is_for_header() => &self.headers,
+            Query::Tiles(_) => &self.tiles,
             Query::Epoch(Wanted::StoredShard(..)) => &self.stored_shards,
             Query::Epoch(Wanted::FreshShard(..)) => &self.fresh_shards,
             _ => return Ok(None),
@@ -56,9 +68,9 @@ impl Turns {
 impl Kind {
     fn take(&self, still_waiting: impl Fn() -> io::Result<()>) -> io::Result<Turn<'_>> {
         loop {
-            let waited = self.freed.wait_timeout_while(lock(&self.taken), HEARTBEAT, |it| *it == AT_ONCE);
+            let waited = self.freed.wait_timeout_while(lock(&self.taken), HEARTBEAT, |it| *it == self.most);
             let (mut taken, _) = waited.unwrap_or_else(PoisonError::into_inner);
-            if *taken < AT_ONCE {
+            if *taken < self.most {
                 *taken += 1;
                 return Ok(Turn(self));
             }
@@ -71,7 +83,7 @@ impl Kind {
 impl Turn<'_> {
     /// Whether another asker waits for one.
     pub fn is_wanted(&self) -> bool {
-        self.0.waiting.load(SeqCst) > 0 && *lock(&self.0.taken) == AT_ONCE
+        self.0.waiting.load(SeqCst) > 0 && *lock(&self.0.taken) == self.0.most
     }
 }
 
@@ -136,4 +148,13 @@ fn frozen_askers_hold_up_nobody() {
     let _frozen = Vec::from_iter((0..AT_ONCE).map(|_| (ask(), begun.recv().unwrap())));
     let _healthy = ask();
     begun.recv_timeout(stratum_base::timeouts::SILENCE).expect("the frozen ones are waited for");
+}
+
+#[test]
+fn only_a_few_copies_of_a_datasets_digests_are_held_at_once() -> io::Result<()> {
+    let request = serde_json::from_str(r#"{"fingerprint": "f", "wanted": {"HeaderFile": "digests.bin"}}"#)?;
+    let (turns, query) = (Turns::default(), Query::Tiles(request));
+    let take = |_| turns.take(&query, || Err(io::ErrorKind::TimedOut.into())).ok();
+    assert_eq!(Vec::from_iter((0..128).map_while(take)).len(), HEADERS_AT_ONCE);
+    Ok(())
 }

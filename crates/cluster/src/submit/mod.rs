@@ -30,6 +30,7 @@ mod writer;
 
 use std::sync::atomic::AtomicBool;
 
+use stratum_graph::Meta;
 use stratum_planner::Prediction;
 use stratum_protocol::monitor::Event;
 
@@ -71,10 +72,10 @@ impl User<'_> {
         self.note(format!("warning: {text}"));
     }
 
-    /// Refuses a dataset that is not what its fingerprint says.
+    /// Refuses a dataset that is not what its fingerprint says, or not what the command has `seen` there.
     ///
     /// Damage is only told of if `machines_have_tiles`, since they may never ask for the damaged part.
-    fn check_dataset(&self, location: &str, machines_have_tiles: bool) -> anyhow::Result<()> {
+    fn check_dataset(&self, location: &str, seen: &Meta, machines_have_tiles: bool) -> anyhow::Result<()> {
         let (began, told) = (std::time::Instant::now(), std::sync::Once::new());
         let go_on = || {
             if began.elapsed() > stratum_base::timeouts::SILENCE {
@@ -87,7 +88,12 @@ impl User<'_> {
         };
         let checked = stratum_supply::check_genuine(location, &go_on);
         let Some(damage) = checked.as_ref().err().filter(|it| it.is::<stratum_base::Corrupt>()) else {
-            return checked;
+            if checked? != *seen {
+                stratum_base::bad_input!(
+                    "the dataset at {location} has changed while it was being checked; try again"
+                );
+            }
+            return Ok(());
         };
         let text = format!("the dataset at {location} is damaged: {damage:#}; import or copy it again");
         if !machines_have_tiles {

@@ -59,7 +59,7 @@ pub fn open_dataset(run: &Path, given: Option<String>) -> Result<(Dataset, usize
 pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Result<Epoch> {
     let Question { epoch, embeddings, dataset, new_graph } = question;
     if let Some(location) = new_graph {
-        user.check_dataset(&location, false)?;
+        user.check_dataset(&location, &stratum_supply::meta(&location)?, false)?;
         return predict_on(location, run, epoch, embeddings, out, user);
     }
     let (folder, assignment) = find_run(run, dataset)?;
@@ -67,10 +67,10 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
     let epoch = latest_saved(&Place { run: run.into(), join: None }, epoch)?.epoch;
     folder.verdicts()?.require_trusted(epoch)?;
     check_room(&assignment.subject, embeddings, &folder, out)?;
-    // Real machines that have their tiles need no dataset to be there.
-    let fingerprint = &assignment.subject.dataset.fingerprint;
-    if stratum_supply::meta(&job.dataset).is_ok_and(|it| it.fingerprint == *fingerprint) {
-        user.check_dataset(&job.dataset, job.cluster.launcher != Launcher::Local)?;
+    // Real machines that have their tiles need no dataset to be there, nor a cache of it here.
+    let found = stratum_supply::open(&job.dataset, Need::Tiles(&[], 0)).map(|it| it.meta().clone());
+    if let Some(meta) = found.ok().filter(|it| it.fingerprint == assignment.subject.dataset.fingerprint) {
+        user.check_dataset(&job.dataset, &meta, job.cluster.launcher != Launcher::Local)?;
     }
     if sbatch::is_needed(&job.cluster) {
         return sbatch::predict(&job, &folder, epoch, embeddings, out, user).map(|()| epoch);

@@ -65,7 +65,7 @@ pub fn recompute(
             job.dataset
         );
     }
-    user.check_dataset(&job.dataset, job.cluster.launcher != stratum_job::Launcher::Local)?;
+    user.check_dataset(&job.dataset, dataset.meta(), job.cluster.launcher != stratum_job::Launcher::Local)?;
     let (mut session, assignment) = borrow_machines(folder, assignment, user)?;
     let other = match pins {
         Some(pins) => on_next_machines(&assignment, &dataset, pins)?,

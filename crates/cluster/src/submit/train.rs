@@ -70,7 +70,7 @@ fn train_under(
     take_up_edit(&folder, &subject, user)?;
     check_folder(&folder, &subject)?;
     let is_under_way = job.cluster.launcher != Launcher::Local && folder.path(ASSIGNMENT).exists();
-    let check_dataset = || user.check_dataset(&job.dataset, is_under_way);
+    let check_dataset = || user.check_dataset(&job.dataset, dataset.meta(), is_under_way);
     let may_have_a_batch_job = sbatch::is_needed(&job.cluster) && folder.path(SLURM).exists();
     if !may_have_a_batch_job {
         check_dataset()?;

@@ -67,7 +67,7 @@ pub(super) fn choose(workspace: &Workspace, source: &Source) -> Result<Reverses>
     }
     if let Some([a, b]) = clash {
         bad_input!(
-            "most edges have their reverse already, but those between vertices {a} and {b} differ from theirs in type, \
+            "most edges have their reverse already, but those between vertices {a} and {b} differ from theirs in \
              weight or features; make both directions agree, list each edge once, or drop --undirected"
         );
     }
@@ -125,7 +125,7 @@ struct Tally {
     matched: u64,
     /// The others.
     single: u64,
-    /// The first two vertices that have such others in both directions.
+    /// The first two vertices that have such others of one type in both directions.
     clash: Option<[u32; 2]>,
 }
 
@@ -136,8 +136,8 @@ struct Matcher {
     first: Record,
     /// How many of the group start at the lesser end, and at the greater.
     counts: [u64; 2],
-    /// The ends of the latest reverse that was lacking.
-    latest: [u32; 2],
+    /// The ends and type of the latest reverse that was lacking.
+    latest: [u32; 3],
 }
 
 impl Matcher {
@@ -165,7 +165,7 @@ impl Matcher {
         self.tally.matched += 2 * up.min(down);
         self.tally.single += up.abs_diff(down);
         let [from, to] = if up > down { [b, a] } else { [a, b] };
-        if up != down && std::mem::replace(&mut self.latest, [from, to]) == [to, from] {
+        if up != down && std::mem::replace(&mut self.latest, [from, to, kind]) == [to, from, kind] {
             self.tally.clash.get_or_insert([a, b]);
         }
         let position = u64::from(high & !(1 << 31)) << 32 | u64::from(low);

@@ -179,8 +179,7 @@ impl Rows {
 
     /// Refuses a table that cannot be read within the cap on memory, beside the ids of so many `vertices`.
     pub fn check_room(&self, workspace: &Workspace, vertices: u64) -> Result<()> {
-        let (Reader::Parquet(reader), Some(left)) = (&self.reader, workspace.room_beside(vertices, None)?)
-        else {
+        let (Reader::Parquet(reader), Some(left)) = (&self.reader, workspace.room_beside(vertices)?) else {
             return Ok(());
         };
         let needed = guarded(&self.path, || reading_bytes(reader))?;

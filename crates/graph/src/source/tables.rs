@@ -172,7 +172,7 @@ impl Tables {
             name.as_deref().map(|name| kind_names.code(Cell::Text(name))).transpose()?;
             rows.for_each(workspace, |cells| {
                 add_id(ids, name.as_deref(), cells[id])?;
-                workspace.room_beside(ids.count().into(), None)?;
+                workspace.room_beside(ids.count().into())?;
                 if let Some(kind) = kind.map(|column| cells[column]).or(name.as_deref().map(Cell::Text)) {
                     kinds.extend(&[parse_type(kind, &mut kind_names)?])?;
                 }

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -24,8 +25,9 @@ const (
 	handshakeTime  = 11 * time.Second
 	// On the port for peers each byte puts that limit off, so only so many are taken for members by their age.
 	mostElders = 32
-	// How many of a port's callers may not have, unless that is over a quarter of the files that may be open.
-	mostUnproven = 4096
+	// How many of a port's callers may not have, unless that is over a quarter of the files that may be open. Each can
+	// take 140 kB with half a hello.
+	mostUnprovenClients, mostUnprovenPeers = 2048, 512
 	// A caller keeps its place for a moment, and for longer since it connected or etcd last said something to it.
 	moment     = 25 * time.Millisecond
 	patienceMs = 200
@@ -40,6 +42,7 @@ type caller struct {
 // A port's latest callers, and for the port for peers the older ones that may be strangers all the same.
 type port struct {
 	latest, elders []caller
+	room           int
 	isForPeers     bool
 }
 
@@ -52,14 +55,18 @@ func thinCrowds() {
 	}
 	// By listener. One goroutine accepts on each.
 	var ports sync.Map
-	room := int(min(limit.Cur/4, mostUnproven))
 	accept4 = func(listener, flags int) (int, syscall.Sockaddr, error) {
 		entry, isKnown := ports.LoadOrStore(inodeOf(listener), new(port))
 		here := entry.(*port)
 		if !isKnown {
-			here.isForPeers = isForPeers(listener)
+			here.room = int(min(limit.Cur/4, mostUnprovenClients))
+			if here.isForPeers = isForPeers(listener); here.isForPeers {
+				here.room = min(here.room, mostUnprovenPeers)
+			}
 		}
-		for ; len(here.latest) >= room; here.latest = here.latest[1:] {
+		// Handshakes take the processor, so the next begins only once those who wait for it have had their turn.
+		runtime.Gosched()
+		for ; len(here.latest) >= here.room; here.latest = here.latest[1:] {
 			for !here.makeWay(here.latest[0]) {
 				time.Sleep(time.Millisecond)
 			}

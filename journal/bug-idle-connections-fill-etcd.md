@@ -6,7 +6,7 @@ When its coordinator was killed, no successor could reach etcd. The stall was to
 **Cause.** etcd gives any caller 10 s for its handshake, and stops accepting clients 150 short of its limit on descriptors. Its port for peers has no bound at all,
 and once descriptors have run out it never accepts there again.
 
-**Fix.** `etcd/crowd.go` takes the place of Go's `accept`. A port has room for a quarter of the limit, or 4,096, of callers that may be strangers: those that the kernel says
+**Fix.** `etcd/crowd.go` takes the place of Go's `accept`. A port has room for a quarter of the limit, or 2,048 (512 for peers), of callers that may be strangers: those that the kernel says
 have been sent less than any handshake's 4 kB, and are under 11 s old. When it is full the oldest is hung up on, but not within 200 ms of etcd's last word to it.
 
 **A failed attempt.** Looking for such connections five times a second was too late to keep the port for peers alive, and also hit the members' own calls, on which
@@ -20,3 +20,9 @@ little is ever sent. A crowd then cost etcd its quorum.
 
 **Tried again.** On the port for peers each byte puts the handshake's 10 s off. So callers that trickled outlived it, passed for members, and piled up without bound.
 That port now takes only 32 for members by their age. `test_handshakes_that_trickle_do_not_pile_up_at_etcds_port_for_peers` fails without that.
+
+With room for 4,096 at each port, hellos of 64 kB that never ended took a member to 1.1 GB. With less room it peaks at 280 MB. The test is `test_long_hellos_that_never_end_take_little_of_etcds_memory`.
+
+**Still open.** 12,000 callers who each sent a whole hello, and called again when hung up on, kept three members on a busy host too busy to answer, and the run stalled and said so.
+Less room, and accepting only after other work has had its turn, let it save again in one try, with stalls. A hello looks the same whoever sends it, so a real fix
+needs a secret in it, which etcd's members have no way to send. `test_strangers_who_say_hello_keep_nobody_from_etcd` is expected to fail.

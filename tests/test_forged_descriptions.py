@@ -82,7 +82,9 @@ def test_partners_and_hidden_pairs_come_from_no_forged_dataset(lab):
     assert FORGED in lab.stratum("describe", forged, "--learned-pairs", "pairs", code=2).stderr
 
 
-IN_MEMORY = pytest.mark.xfail(strict=True, reason="tmpfs shows no write through a mapping")
+IN_MEMORY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="tmpfs shows no write through a mapping"
+)
 
 
 @pytest.mark.parametrize("parent", [None, pytest.param("/dev/shm", marks=IN_MEMORY)])
@@ -101,13 +103,18 @@ def test_labels_that_are_forged_through_a_mapping_are_not_trained_on(lab, parent
             train = lab.start("train", job)
             train.wait_for("an epoch", job.run.latest_epoch)
             labels[:] = (forged / "labels.bin").read_bytes()
-            goal = job.run.latest_epoch() + 50
 
             def is_refused():
                 return any(FORGED in it["reason"] for it in job.run.events("stalled"))
 
-            train.wait_for("the outcome", lambda: is_refused() or job.run.latest_epoch() > goal)
-            assert is_refused()
+            def is_learned():
+                return job.run.events("epoch_saved")[-1]["loss"] < 0.01
+
+            train.wait_for("the outcome", lambda: is_refused() or is_learned())
+            lab.close()
+    history = [it[:3] for it in job.run.history()]
+    job = lab.job(lab.dataset(graphs.directed()), training={"epochs": len(history)})
+    assert history == [it[:3] for it in lab.reference(job).history()]
 
 
 def test_a_run_outlives_a_touch_of_its_dataset(lab):

@@ -14,6 +14,8 @@ import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import pytest
+
 import graphs
 from harness import grid
 
@@ -140,14 +142,21 @@ def test_a_coordinator_is_replaced_while_strangers_crowd_all_of_etcds_ports(lab)
                 key.fileobj.close()
 
 
-def test_handshakes_that_trickle_do_not_pile_up_at_etcds_port_for_peers(lab):
-    limit, links = 256, []
-    lab.prefix = ["prlimit", f"--nofile={limit}"]
+def member_of_a_run(lab, side: str, limit: int | None = None):
+    """Starts a run. Returns it, a member's process, and that member's port for this `side`."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    lab.prefix = ["prlimit", f"--nofile={limit}"] if limit else []
     job = lab.job(lab.dataset(graphs.directed()), training={"epochs": 10**6, "save_every": 1000})
     lab.start("train", job).wait_for("an epoch", job.run.latest_epoch)
     pid = [it["pid"] for it in job.run.events("service_started") if it["role"] == "etcd"][-1]
     command = Path(f"/proc/{pid}/cmdline").read_text()
-    (address,) = re.findall(r"--listen-peer-urls=https://([\d.]+):(\d+)", command)
+    (address,) = re.findall(rf"--listen-{side}-urls=https://([\d.]+):(\d+)", command)
+    return job.run, pid, address
+
+
+def test_handshakes_that_trickle_do_not_pile_up_at_etcds_port_for_peers(lab):
+    limit, links = 256, []
+    _, _, address = member_of_a_run(lab, "peer", limit)
 
     def is_open(link) -> bool:
         with contextlib.suppress(OSError):
@@ -164,3 +173,34 @@ def test_handshakes_that_trickle_do_not_pile_up_at_etcds_port_for_peers(lab):
                 time.sleep(1)
                 links = list(filter(is_open, links))
         assert len(links) <= limit // 2
+
+
+def test_long_hellos_that_never_end_take_little_of_etcds_memory(lab):
+    _, pid, address = member_of_a_run(lab, "peer")
+    record = b"\x16\x03\x01\x3e\x80" + b"\x01\x00\xff\xff".ljust(16_000, b"\0")
+    with contextlib.ExitStack() as crowd:
+        for _ in range(3000):
+            link = crowd.enter_context(socket.create_connection(address, 60))
+            with contextlib.suppress(ConnectionError):
+                link.sendall(4 * record)
+        time.sleep(3)
+        (peak,) = re.findall(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{pid}/status").read_text())
+        assert int(peak) < 280_000
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="a stranger's hello is answered in its turn, as any"
+)
+def test_strangers_who_say_hello_keep_nobody_from_etcd(lab):
+    run, _, address = member_of_a_run(lab, "client", 256)
+    credentials, hello = run.folder / "credentials", ssl.MemoryBIO()
+    tls = ssl.create_default_context(cafile=credentials / "ca.pem")
+    with contextlib.suppress(ssl.SSLWantReadError):
+        tls.wrap_bio(ssl.MemoryBIO(), hello, server_hostname="stratum").do_handshake()
+    tls.load_cert_chain(credentials / "cert.pem", credentials / "key.pem")
+    with contextlib.ExitStack() as crowd:
+        for words in [hello.read()] * 3600:
+            crowd.enter_context(socket.create_connection(address, 60)).send(words)
+        # Machines give a member a second.
+        with socket.create_connection(address, 1) as link:
+            tls.wrap_socket(link, server_hostname="stratum").close()

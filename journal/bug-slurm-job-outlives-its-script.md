@@ -8,6 +8,9 @@ The spare took over, and the machines trained on. But the log stayed at epoch 27
 **Fix.** A job with spares keeps a step on another host, which looks at the job's hosts every 10 s and requeues it if the script's is not among them.
 The command on the login machine could not do that, as it may be gone. Leaving out `--no-kill` would have made spares useless.
 
+**A first version broke runs.** Slurm did not end that step, whose `srun` was lost. It lived on, and requeued each later start that lacked the old host, as the audit
+showed when its case was run again. The step now ends once it has requeued the job, or sees another start or none.
+
 **Test.** `schedulers/test_slurm_batch_host.py::test_a_job_with_a_spare_is_queued_again_without_it`. It fails without the fix (seen). The audit's fault is `lose_batch_host`.
 
 **Cost.** One step, and one `squeue` every 10 s, for each job with spares. If the step's host and the script's are lost together, the job stays as it was.

@@ -194,6 +194,9 @@ def test_a_pause_must_cost_only_its_length(tmp_path, later, is_a_pause):
     ("before", "reason", "is_a_pause"),
     [
         pytest.param([], "m2 is available; an epoch takes 900 ms", True, id="by choice"),
+        pytest.param([], "machine m2 is available; the plan fits again", True, id="grown back"),
+        pytest.param([], "machine m1 is available; the plan fits again", False, id="given up"),
+        pytest.param([], "machine m2 is gone", False, id="another given up"),
         pytest.param([], "an epoch takes 5.2 s", False, id="misled by the pause"),
         pytest.param([], "m1's cores run at 5%; an epoch takes 900 ms", False, id="blamed"),
         pytest.param([stalled(22.5, 2)], "an epoch takes 900 ms", False, id="forced"),

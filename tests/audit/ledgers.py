@@ -17,6 +17,7 @@ from math import inf
 from pathlib import Path
 
 from .machines import Machine
+from .pauses import REPLACE_AFTER_SECONDS
 from .record import Fault, Notebook, Record
 from .stalls import EPOCHS_THAT_PROVE_RECOVERY, REPORT_SECONDS, RESTARTED
 
@@ -155,7 +156,11 @@ def held_away(record: Record) -> Iterator[tuple[Fault, float, float]]:
             # Some faults go on to wait for what follows, and are noted as struck only then.
             struck = [n["time"] for n in record.notes["struck"] if n["id"] == fault.id]
             since = min([fault.began + LEDGER_SECONDS, *(at + IN_FLIGHT_SECONDS for at in struck)])
-            yield fault, since, min([fault.healed, *(at for at in starts if at > fault.began)])
+            until = min([fault.healed, *(at for at in starts if at > fault.began)])
+            # Slurm's first machine writes the log, so nobody tells of a spare that takes its place.
+            if record.setup.get("launcher") == "slurm" and "m0" in fault.machines:
+                until = min(until, fault.began + REPLACE_AFTER_SECONDS)
+            yield fault, since, until
 
 
 def _committed(record: Record) -> dict[int, float]:

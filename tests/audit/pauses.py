@@ -89,6 +89,9 @@ def _is_laid_to(fault: Fault, move: dict, saves: list[dict]) -> bool:
     """Whether a move's reason names the paused machine, or a pace that no epoch had just before."""
     before = [e["seconds"] for e in saves if e["time"] <= fault.began][-EPOCHS_THAT_PROVE_RECOVERY:]
     pace = re.search(r"an epoch takes ([\d.]+) (ms|s)\b", move["reason"])
+    # A machine that was lost earlier has come back, which has nothing to do with any pace.
+    if back := re.fullmatch(r"machines? (.+) (?:is|are) available; .* fits again", move["reason"]):
+        return bool({*fault.machines} & {*re.findall(r"[\w-]+", back[1])})
     is_new = not pace or float(pace[1]) / {"ms": 1000, "s": 1}[pace[2]] > max(before, default=0)
     return is_new or any(f"{machine}'s" in move["reason"] for machine in fault.machines)
 

@@ -1,5 +1,6 @@
 """The batch script's host has the command that tells of stalls, and can be lost as any other."""
 
+import contextlib
 import shutil
 import signal
 import time
@@ -47,6 +48,14 @@ def test_its_loss_is_told_before_slurm_notices(isolated, short_folder, request, 
     assert site.ask("squeue", "-h", "-o%T") == "RUNNING"
 
 
+def watched_hosts(lab) -> set[str]:
+    commands = []
+    for process in lab.processes():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            commands.append(process.cmdline())
+    return {words[-2] for words in commands if "scontrol requeue" in "".join(words)}
+
+
 def test_a_job_with_a_spare_is_queued_again_without_it(isolated, short_folder, request):
     lab, site = isolated, SlurmSite(isolated, short_folder, machines=4)
     tables = grid(2, 1, spares=1, launcher="slurm", scratch="scratch")
@@ -64,4 +73,7 @@ def test_a_job_with_a_spare_is_queued_again_without_it(isolated, short_folder, r
     send(steps + own, signal.SIGKILL)
     underway = Underway(lab, underway.job)
     underway.save_more(20)
+    # The step that asked for it is gone, and so cannot do the same to a later start.
+    wait_until("one watchdog", lambda: watched_hosts(lab) == {"m2"}, 30)
+    assert "Restarts=1" in site.ask("scontrol", "show", "job", "1")
     underway.conclude()

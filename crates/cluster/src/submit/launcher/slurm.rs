@@ -73,10 +73,16 @@ pub fn batch_host() -> Option<String> {
 }
 
 /// Has the job queued again once Slurm has taken host `$0` out of it. `$1` is the pause between looks, in seconds.
-const WATCHDOG: &str = r#"while sleep "$1"; do
-    list=$(squeue --noheader --format=%N --job "$SLURM_JOB_ID") && [ -n "$list" ] || continue
-    hosts=$(scontrol show hostnames "$list") || continue
-    echo "$hosts" | grep -qxF "$0" || scontrol requeue "$SLURM_JOB_ID"
+///
+/// Slurm may fail to end a step whose `srun` is lost. So it ends by itself with this start of the job, and never
+/// judges a later one, which has other hosts.
+const WATCHDOG: &str = r#"set -f
+while sleep "$1"; do
+    job=$(squeue --noheader --Format=RestartCnt:12,NodeList:65535 --job "$SLURM_JOB_ID") || continue
+    set -- "$1" $job
+    [ "$2" = "${SLURM_RESTART_COUNT:-0}" ] && [ -n "$3" ] || exit
+    hosts=$(scontrol show hostnames "$3") || continue
+    if ! echo "$hosts" | grep -qxF "$0"; then scontrol requeue "$SLURM_JOB_ID" && exit; fi
 done"#;
 
 /// Keeps [`WATCHDOG`] running on any other host.

@@ -19,13 +19,12 @@ test: lint $(BIN)/stratum
 	cargo test --workspace --quiet
 	STRATUM_BIN=$(BIN)/stratum $(BIN)/pytest -n auto --dist worksteal --durations 10
 
-# Needs root. docs/promises.md says what it checks. A soak has no clients, whose queries would look like growth.
+# Needs root. docs/promises.md says what it checks.
 audit: $(VENV)/test.installed $(BIN)/stratum
 	rm -rf build/audit
 	STRATUM_BIN=$(BIN)/stratum PYTHONPATH=tests $(BIN)/python -m audit run build/audit \
 		--seed $(or $(SEED),1) --scenario $(or $(SCENARIO),grid) --minutes $(or $(MINUTES),10) \
-		$(if $(LAUNCHER),--launcher $(LAUNCHER)) \
-		$(if $(findstring soak,$(SCENARIO)),,--clients)
+		--clients $(if $(LAUNCHER),--launcher $(LAUNCHER))
 
 # Runs on any Linux with glibc 2.17 or later. The trial installs it and trains with nothing on PATH.
 wheel: $(VENV)/wheel.installed

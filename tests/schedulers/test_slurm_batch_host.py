@@ -48,12 +48,14 @@ def test_its_loss_is_told_before_slurm_notices(isolated, short_folder, request, 
     assert site.ask("squeue", "-h", "-o%T") == "RUNNING"
 
 
-def watched_hosts(lab) -> set[str]:
-    commands = []
+def watchdogs(lab) -> dict[psutil.Process, str]:
+    """With the host that each watches."""
+    found = {}
     for process in lab.processes():
         with contextlib.suppress(psutil.NoSuchProcess):
-            commands.append(process.cmdline())
-    return {words[-2] for words in commands if "scontrol requeue" in "".join(words)}
+            if process.name() == "sh" and "scontrol requeue" in "".join(words := process.cmdline()):
+                found[process] = words[-2]
+    return found
 
 
 def test_a_job_with_a_spare_is_queued_again_without_it(isolated, short_folder, request):
@@ -62,11 +64,14 @@ def test_a_job_with_a_spare_is_queued_again_without_it(isolated, short_folder, r
     underway = Underway(lab, lab.job(lab.dataset(graphs.messy()), **tables))
     underway.save_more()
     underway.train.kill()
+    watchdog = next(iter(wait_until("the watchdog", lambda: watchdogs(lab))))
     # It is only held, as the end of a connection would tell the other hosts what no power cut does.
     own = [it for it in lab.processes() if it.info["environ"].get("SLURMD_NODENAME") == "m1"]
     steps = [it.parent() for it in own if it.parent().name() == "slurmstepd"]
     request.addfinalizer(lambda: send(steps, signal.SIGKILL))
     send(steps + own, signal.SIGSTOP)
+    # Slurm may lose track of a step whose `srun` is lost.
+    send([it for it in watchdog.parents() if it.name() == "slurmstepd"], signal.SIGKILL)
     send([it for it in lab.processes() if it.cmdline()[-2:] == ["-N", "m1"]], signal.SIGKILL)
     site.ask("scontrol", "update", "nodename=m1", "state=down", "reason=test")
     wait_until("the requeue", lambda: "Restarts=1" in site.ask("scontrol", "show", "job", "1"), 60)
@@ -74,6 +79,6 @@ def test_a_job_with_a_spare_is_queued_again_without_it(isolated, short_folder, r
     underway = Underway(lab, underway.job)
     underway.save_more(20)
     # The step that asked for it is gone, and so cannot do the same to a later start.
-    wait_until("one watchdog", lambda: watched_hosts(lab) == {"m2"}, 30)
+    wait_until("one watchdog", lambda: set(watchdogs(lab).values()) == {"m2"}, 30)
     assert "Restarts=1" in site.ask("scontrol", "show", "job", "1")
     underway.conclude()

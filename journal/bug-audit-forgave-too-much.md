@@ -1,4 +1,4 @@
-# G7: The audit forgave too much (partly open)
+# G7: The audit forgave too much
 
 **How it showed.** Reading the records found bugs that the checker had passed, and the clients that found the rest were no part of the project.
 
@@ -6,18 +6,19 @@
 
 | what passed | now |
 |---|---|
-| any refusal during a fault | `corrupt` needs a fault that harmed a disk in the last minute |
-| any `reason` from `status` | no client is offered `--redo-lost-epochs` unless most machines were destroyed |
+| any refusal during a fault | `corrupt` needs a fault that flipped stored bits in the last minute. Ordinary slowness excuses no refusal, and a caller that was not struck may find only struck machines silent |
+| any `reason` from `status` | no client is offered `--redo-lost-epochs` unless most machines were destroyed, or told of a cut unless there is one |
 | `stopped` while `train` is away | not if epochs are committed afterwards |
-| an answer that went back by six epochs | not by one, unless `status` gives its `doubt` |
-| five epochs saved into a cut | none reaches a commit log later than 3 s into it |
+| an answer that went back by six epochs | not by one |
+| five epochs saved into a cut | none reaches a commit log later than 1 s after the cut has taken hold, by the time of the file |
 | a lost roster, as `train` was typed again at once | `desk_back_without_train` asks without it |
 | weights alone after a blackout | two disks must have the same moments for every parameter |
 | the cause `network` | it needs a fault of the network |
+| Ray and Slurm | `--launcher` runs their real daemons, each machine with its own network and disk, and adds faults of the scheduler |
 | lists of scores, and all but a node's last sample of its spill files | all are judged |
 
 **Tests.** `test_audit_calls.py` gives the checker a false history for each, but for the roster and the lists of scores.
 
-**What remains** is at the foot of [the list](../tests/audit/PROMISES.md). The audit has neither Ray nor Slurm.
+**What remains** is at the foot of [the list](../tests/audit/PROMISES.md).
 
-**Cost.** `make audit` now fails when it meets N6, N7 or N8 of [the third check](promise-checks.md). None to a run. The tests take a second.
+**Cost.** None to a run. The tests take a second.

@@ -321,8 +321,14 @@ impl FailureDetector {
         if 2 * deaf.len() > placement.len() {
             stalls.push(Stall::new(cause, format!("{missed} does not answer")));
         } else if !deaf.is_empty() && self.is_calm_for(at_least) {
-            let reason = format!("{missed} cannot be reached from {}", listed(&deaf));
-            stalls.push(Stall::new(Cause::Network, reason).blaming(deaf));
+            // etcd's members write to the machines' disks, so slow ones make it miss some callers and not others.
+            let has_slow_disk = self.present().any(|(_, it)| it.silence_of(&Part::Disk) >= LATE / 2);
+            let stall = if is_for_user && cause == Cause::Etcd && has_slow_disk {
+                Stall::new(cause, format!("etcd does not answer {}, and a disk is slow", listed(&deaf)))
+            } else {
+                Stall::new(Cause::Network, format!("{missed} cannot be reached from {}", listed(&deaf)))
+            };
+            stalls.push(stall.blaming(deaf));
         }
         // A port that only this listener misses holds nothing up, but it will once the rest has passed.
         for machine in placement.iter().filter(|it| !stalls.is_empty() && self.unheard_for(it) < LATE) {
@@ -415,4 +421,21 @@ fn explain_cuts<'a>(
     };
     let reason = format!("the network is cut between {between}: {unheard} cannot be reached from {listener}");
     Some((Stall::new(Cause::Network, reason), blamed))
+}
+
+#[test]
+fn an_etcd_on_slow_disks_is_no_cut_in_the_network() {
+    let cause_beside = |disk: Duration| {
+        let (placement, now) = (["a", "b", "c"].map(Machine::from), 10 * SILENCE);
+        let mut detector = FailureDetector::new(Time::ZERO);
+        let silences = [vec![(Part::Etcd, SILENCE)], vec![(Part::Disk, disk)], Vec::new()];
+        for beat in 0..=100 {
+            for (machine, silences) in placement.iter().zip(silences.clone()) {
+                detector.hear(now * beat / 100, machine, Heartbeat { silences, ..Heartbeat::default() });
+            }
+        }
+        Vec::from_iter(detector.explain(&RunSpec::default(), &placement, SILENCE).iter().map(|it| it.cause))
+    };
+    assert_eq!(cause_beside(Duration::ZERO), [Cause::Network]);
+    assert_eq!(cause_beside(LATE), [Cause::Etcd]);
 }

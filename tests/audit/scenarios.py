@@ -115,7 +115,7 @@ SCENARIOS = {
         training={"recompute_every": 8},
     ),
     "thousand": Scenario(
-        25, 40, machines=20, spares=1, vertices=4_000, layers=40, width=8, has_long_epochs=True
+        25, 40, machines=20, spares=1, vertices=2_000, layers=40, width=8, has_long_epochs=True
     ),
     "small": Scenario(3, 2, machines=3, vertices=2_000),
 }

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import itertools
+import math
 import random
 import shutil
 import signal
@@ -24,6 +25,8 @@ from .testbed import ENDLESS_EPOCHS, Testbed, wait_for, weights_sha256
 
 #: Blips, outages that outlast the ten seconds, and those long enough to lose a machine its place.
 HOLD_SECONDS = [(0.1, 4)] * 4 + [(11, 14)] * 5 + [(25, 35)]
+#: The tiles of a small dataset.
+MOST_PARTITIONS = 32
 
 
 @dataclasses.dataclass(frozen=True)
@@ -173,7 +176,8 @@ class Audit:
         bed.desk.main.send_signal(signal.SIGINT)
         self._await_train("Ctrl-C", expected=[0, 1, 130])
         grid = bed.scenario
-        stages = min(grid.partitions, grid.layers)
+        fewest = math.ceil(grid.partitions * grid.stages / MOST_PARTITIONS)
+        stages = max(min(grid.partitions, grid.layers), fewest)
         partitions = grid.partitions * grid.stages // stages
         bed.scenario = dataclasses.replace(grid, partitions=partitions, stages=stages)
         saves = 5 if grid.has_long_epochs else 20

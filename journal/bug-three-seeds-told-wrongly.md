@@ -13,3 +13,8 @@ The seeds, and one test of each of the first two, were seen to fail without the 
 The test of a slow etcd also showed that "no work moves" could be told in the instant after a long obstacle had gone. It no longer is.
 
 **Cost.** An etcd that renews leases and answers no write is told of about 2 s later, still within 10 s.
+
+**After the fixes,** on cb914f4, seeds 0 to 99,999 all passed, and so did 2,000 each with `--lasting` and `--commands`.
+
+`--commands` is new. Until then only scripted scenarios had faults in a restart of `train`, a pass or a change of plan. It found no bug in the system, and three gaps
+in the simulation: the checker did not know a pass's numbers for nodes, it kept victims across a change of plan, and `train` could not read old records from a disk.

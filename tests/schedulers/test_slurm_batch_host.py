@@ -28,9 +28,9 @@ def blind_slurm(lab, request) -> list[psutil.Process]:
     return [process for process in job if hosts[process] == "m1"]
 
 
-@pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=["dead", "frozen"])
-def test_its_loss_is_told_before_slurm_notices(isolated, short_folder, request, blow):
-    lab, site = isolated, SlurmSite(isolated, short_folder, machines=3)
+def lose_it(lab, folder, request, blow: signal.Signals) -> Underway:
+    """Returns once the terminal and `status` have told of it, as they must before Slurm notices."""
+    site = SlurmSite(lab, folder, machines=3)
     tables = grid(3, 1, machines=3, launcher="slurm", scratch="scratch")
     underway = Underway(lab, lab.job(lab.dataset(graphs.messy()), **tables))
     underway.save_more()
@@ -46,6 +46,18 @@ def test_its_loss_is_told_before_slurm_notices(isolated, short_folder, request, 
     assert time.monotonic() - struck < 10
     assert status(lab, underway.run)["state"] == "stalled"
     assert site.ask("squeue", "-h", "-o%T") == "RUNNING"
+    return underway
+
+
+@pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=["dead", "frozen"])
+def test_its_loss_is_told_before_slurm_notices(isolated, short_folder, request, blow):
+    lose_it(isolated, short_folder, request, blow)
+
+
+@pytest.mark.xfail(strict=True, reason="the log's one writer is on that host")
+def test_its_loss_is_in_the_log(isolated, short_folder, request):
+    underway = lose_it(isolated, short_folder, request, signal.SIGKILL)
+    assert underway.run.events()[-1]["event"] == "stalled"
 
 
 def watchdogs(lab) -> dict[psutil.Process, str]:

@@ -6,3 +6,5 @@ and an id with a line break became two questions. A list of numpy's integers or 
 
 **Fix:** one string is one id, arrays become Python's values, and a field that is not one line is refused.
 **Test:** `test_each_answer_is_to_its_own_question`, which fails without the fix. **Cost:** none.
+
+**Tried again.** By reading, and by running its tests on the merged code. Nothing was found.

@@ -4,3 +4,5 @@
 whose output is the embedding when there are pairs.
 
 **Fix:** it includes the head for such a run. **Test:** `test_a_built_in_model_embeds_as_the_run_does`, which fails without the fix. **Cost:** none.
+
+**Tried again.** By reading, and by running its tests on the merged code. Nothing was found.

@@ -5,3 +5,5 @@ were tables without pairs if they had a `--kind-column` or no features. **Cause:
 
 **Fix:** they are accepted where nothing is labelled. A mask without `y` is still refused. **Tests:** the first two in
 `tests/oracle/test_questions.py`, which fail without the fix. **Cost:** none.
+
+**Tried again.** By reading, and by running its tests on the merged code. Nothing was found.

@@ -22,8 +22,7 @@ A new fingerprint over tiles would have left existing datasets uncovered, and no
 user's cache. A machine keeps up to 56 bytes a tile. A node that reads in place makes one `fstat` a read, and a write to its folder costs the epoch in progress even if it changes nothing.
 A mirror's row whose seeder is away is fetched with its tile's rows.
 
-**Limits.** The fingerprint never covered a dataset's names, nor its record of what import did. A write through a memory mapping whose page is already dirty does not
-change a file's times, so only its checksums stand in its way, and only on emulated machines.
+**Limits.** The fingerprint never covered a dataset's names, nor its record of what import did.
 
 **Tried again.** Broken six ways. `tests/test_forged_descriptions.py` shows the first five, and each test was seen to fail before.
 
@@ -33,9 +32,10 @@ change a file's times, so only its checksums stand in its way, and only on emula
 - `predict --partners` and `to_pyg()` read pairs from files that nobody had checked. They now check the very files that they hold. That **costs** one more
   pass over a dataset that has no mark, and they refuse a dataset that is damaged anywhere.
 - A mapping that was dirty before the check hid its later writes. Files that others may write are now flushed first, so that the next write shows.
+  On tmpfs it never does, so emulated machines keep copies of such a dataset, which **costs** the disk that real machines need.
 - `predict` on real machines had come to need a cache, and a bucket with all of its objects. It needs neither again.
 - By reading: any number of askers were sent the digests at once, each from its own 75 MB at 400M vertices, which could outgrow an agent's cap. Four are now.
   The test in `net/turns.rs` was not run without that.
 
-**Still open.** On tmpfs a write through a mapping never shows in a file's times. And nothing in the content tells one type of pair from none, so only a new
+**Still open.** Nothing in the content tells one type of pair from none, so only a new
 fingerprint could cover that, and then no run would resume on a dataset that was imported again. The same holds for names and for the record of what import did.

@@ -82,12 +82,7 @@ def test_partners_and_hidden_pairs_come_from_no_forged_dataset(lab):
     assert FORGED in lab.stratum("describe", forged, "--learned-pairs", "pairs", code=2).stderr
 
 
-IN_MEMORY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="tmpfs shows no write through a mapping"
-)
-
-
-@pytest.mark.parametrize("parent", [None, pytest.param("/dev/shm", marks=IN_MEMORY)])
+@pytest.mark.parametrize("parent", [None, "/dev/shm"])
 def test_labels_that_are_forged_through_a_mapping_are_not_trained_on(lab, parent):
     kind = lab.run("stat", "--file-system", "--format=%T", parent or lab.folder).stdout
     if ("tmpfs" in kind) != bool(parent):
@@ -103,14 +98,12 @@ def test_labels_that_are_forged_through_a_mapping_are_not_trained_on(lab, parent
             train = lab.start("train", job)
             train.wait_for("an epoch", job.run.latest_epoch)
             labels[:] = (forged / "labels.bin").read_bytes()
+            goal = job.run.latest_epoch() + 50
 
             def is_refused():
                 return any(FORGED in it["reason"] for it in job.run.events("stalled"))
 
-            def is_learned():
-                return job.run.events("epoch_saved")[-1]["loss"] < 0.01
-
-            train.wait_for("the outcome", lambda: is_refused() or is_learned())
+            train.wait_for("the outcome", lambda: is_refused() or job.run.latest_epoch() > goal)
             lab.close()
     history = [it[:3] for it in job.run.history()]
     job = lab.job(lab.dataset(graphs.directed()), training={"epochs": len(history)})

@@ -134,6 +134,21 @@ fn target_of(link: &File) -> io::Result<PathBuf> {
     Ok(OsStr::from_bytes(rustix::fs::readlinkat(link, "", Vec::new())?.as_bytes()).into())
 }
 
+/// Whether another user may write to it.
+pub fn is_open_to_others(found: &Metadata) -> bool {
+    is_foreign(found) || found.mode() & WRITABLE_BY_OTHERS != 0
+}
+
+/// Whether another user may write to a file of `folder` and leave its times as they were, as a mapping does on tmpfs.
+pub fn hides_others_writes(folder: &Path) -> bool {
+    const TMPFS: rustix::fs::FsWord = 0x0102_1994;
+    let hides = |file: PathBuf| {
+        fs::metadata(&file).is_ok_and(|it| is_open_to_others(&it))
+            && rustix::fs::statfs(&file).is_ok_and(|it| it.f_type == TMPFS)
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()).any(hides)
+}
+
 /// Whether it belongs neither to this user nor to root.
 pub fn is_foreign(found: &Metadata) -> bool {
     ![ROOT, rustix::process::geteuid().as_raw()].contains(&found.uid())

@@ -3,7 +3,6 @@
 //! It is the SHA-256 of the dataset's description, followed by the SHA-256 of each tile's block in the order of the
 //! index, and then by that of each stretch of rows of each table. Anyone can make a checksum pass, and nobody this.
 
-use std::fs::Metadata;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 
@@ -100,9 +99,9 @@ impl Dataset {
 
     /// Has every later write show in the [`Stamp`]. One through a memory mapping does not while its page is dirty.
     pub fn flush_others_writes(&self) {
-        let may_be_written = |it: Metadata| private::is_foreign(&it) || it.mode() & 0o022 != 0;
+        let is_open = |file: &&DataFile| file.metadata().is_ok_and(|it| private::is_open_to_others(&it));
         // A file system that cannot be written refuses this.
-        self.data_files().filter(|it| it.metadata().is_ok_and(may_be_written)).for_each(|it| _ = it.sync());
+        self.data_files().filter(is_open).for_each(|it| _ = it.sync());
     }
 
     /// How its files are now.

@@ -42,6 +42,11 @@ impl Job {
         stratum_base::is_bucket(&self.dataset)
     }
 
+    /// Whether emulated machines read the dataset's own folder. Otherwise they keep copies, as real ones do.
+    pub fn can_read_in_place(&self) -> bool {
+        !self.reads_a_bucket() && !stratum_base::private::hides_others_writes(self.dataset.as_ref())
+    }
+
     /// The most versions by which any weights that a batch reads are behind it: the job file's `staleness`.
     pub fn staleness_bound(&self) -> u64 {
         self.training.oldest_age(u64::MAX, &self.optimizer)

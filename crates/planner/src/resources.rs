@@ -127,7 +127,7 @@ impl Resources {
         let dealt = Self::deal_nodes(job, machines, &memories);
         let cap_bytes =
             job.cluster.memory.map_or(host.memory_bytes / u64::from(dealt.nodes().max(1)), |cap| cap.0);
-        let cache = if job.reads_a_bucket() { Cache::of(job) } else { Cache::Nothing };
+        let cache = if job.can_read_in_place() { Cache::Nothing } else { Cache::of(job) };
         Self { host: Some(shared), cap_bytes, cache, ..dealt }
     }
 

@@ -26,7 +26,7 @@ pub fn prepare(
     node: NodeId,
 ) -> Result<(PathBuf, Option<String>)> {
     let (job, plan) = (&assignment.subject.job, &assignment.plan);
-    if context.options.emulated && !job.reads_a_bucket() {
+    if context.options.emulated && job.can_read_in_place() {
         let stamp = context.tile_cache.check_in_place(sources(context, assignment))?;
         return Ok((job.dataset.clone().into(), Some(stamp)));
     }

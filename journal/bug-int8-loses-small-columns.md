@@ -19,3 +19,5 @@ and its weights keep their bits. Evaluation takes float32's time and matrices. S
 
 **Still open.** Columns that grow apart in training (`test_and_one_that_no_single_tensor_makes_large`, expected to fail, 98% off), and Cora's loss. A scale for each column must follow the data and be the same on every plan. That takes a
 maximum over all machines before each rounding, and would change the bits of every int8 run. We did not build it.
+
+**Tried again.** A regression of e483d90 resumed to its own weights. But it needs a tenth more memory now, and [kept its old plan](bug-plan-of-an-earlier-build.md).

@@ -33,12 +33,16 @@ def copy_of_the_build(lab) -> Path:
     return folder
 
 
-def forge_trial(lab, machine: str, **change) -> None:
+def forge_assignment(lab, machine: str, change) -> None:
     [path] = lab.folder.glob(f"{machine}/*/assignment")
     assignment = json.loads(path.read_text().partition(" ")[2])
-    assignment["subject"]["arithmetic"] |= change
+    change(assignment)
     text = json.dumps(assignment)
     path.write_text(f"{zlib.crc32(text.encode()):08x} {text}\n")
+
+
+def forge_trial(lab, machine: str, **change) -> None:
+    forge_assignment(lab, machine, lambda it: it["subject"]["arithmetic"].update(change))
 
 
 def test_no_link_and_no_name_leads_out_of_the_folder(lab, job):
@@ -102,6 +106,26 @@ def test_an_agent_does_not_take_a_run_up_under_other_arithmetic(lab):
     other.wait_for("a word", other.log.read_text)
     assert "computes this job otherwise" in other.log.read_text()
     other.finish(code=2)
+
+
+def test_a_plan_that_an_upgrade_has_outgrown_is_made_anew(lab):
+    def outgrown(assignment: dict) -> None:
+        assignment["subject"]["arithmetic"]["executable"] = 1
+        assignment["resources"]["cap_bytes"] = 1 << 20
+
+    site = Site(lab)
+    site.underway.train.kill()
+    for name, agent in site.agents.items():
+        agent.terminate()
+        agent.finish()
+        forge_assignment(lab, name, outgrown)
+    edit_assignment(site.run, outgrown)
+    underway = Underway(lab, site.underway.job)
+    for name in site.agents:
+        site.join(name, underway.train.join_address())
+    underway.wait_for("a new plan", lambda: "plans anew" in underway.train.log.read_text())
+    underway.save_more()
+    underway.conclude()
 
 
 def test_the_trial_of_arithmetic_goes_through_what_the_job_uses(lab):

@@ -104,6 +104,11 @@ impl Arithmetic {
         })
     }
 
+    /// Whether this very build made the trial.
+    pub fn is_ours(&self) -> bool {
+        self.executable.is_some() && self.executable == *EXECUTABLE
+    }
+
     /// A setting that only one of the two builds knows does not make the trial another.
     fn is_comparable_with(&self, earlier: &Self) -> bool {
         let mut settings = self.optimizer.as_object().into_iter().flatten();
@@ -159,8 +164,7 @@ fn had_other_bits_before_trials(Subject { job, model, .. }: &Subject) -> bool {
 pub(crate) fn due_check(assignment: &Assignment) -> Option<(&Arithmetic, Training)> {
     let Assignment { spec, subject, .. } = assignment.standing();
     let Goal::Train(training) = spec.goal else { return None };
-    let is_ours = |it: &&Arithmetic| it.executable.is_some() && it.executable == *EXECUTABLE;
-    Some((subject.arithmetic.as_ref().filter(|it| !is_ours(it))?, training))
+    Some((subject.arithmetic.as_ref().filter(|it| !it.is_ours())?, training))
 }
 
 /// Refuses to start an agent that would train the run on its disk under other arithmetic.

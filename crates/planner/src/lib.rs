@@ -156,6 +156,24 @@ pub fn refit(
     })
 }
 
+/// Whether `plan` keeps every node under its cap in this build, which may need more than the one that made it.
+pub fn has_the_memory(
+    job: &Job,
+    model: &Model,
+    dataset: &Dataset,
+    resources: &Resources,
+    plan: &Plan,
+) -> Result<bool> {
+    pool(MOST_THREADS)?.install(|| {
+        let graph = &Splits::of(dataset, job.plan.random_tiles)?;
+        let search =
+            Search { job, programs: &Programs::new(model.clone(), &graph.meta, job)?, graph, resources };
+        let layout = Candidate::running(&search, resources, plan).layout;
+        let mut stages = plan.layers.iter().enumerate();
+        Ok(stages.all(|(stage, layers)| layout.needs(stage, layers, &plan.stash[layers.clone()]).fill <= 1.0))
+    })
+}
+
 /// The middle one of some values, or the upper of the two.
 fn median(values: impl Iterator<Item = f64>) -> f64 {
     let mut values = Vec::from_iter(values);

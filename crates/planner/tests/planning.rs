@@ -375,3 +375,18 @@ fn counts_beyond_32_bits_survive() {
     assert!((100 << 30..=256_000_000_000).contains(&prediction.peak_node_bytes), "{prediction}");
     assert!(prediction.bytes_between_nodes > 1 << 46 && prediction.share_of_naive() < 0.4, "{prediction}");
 }
+
+#[test]
+fn a_plan_is_held_against_the_memory_that_this_build_needs_for_it() {
+    let (_folder, dataset) = power_law(0.25);
+    let grid = "cluster.nodes = 4; cluster.machines = 2; plan.partitions = 2; plan.stages = 2";
+    let made = planned(&dataset, grid).unwrap();
+    let fits_in = |bytes: u64| {
+        let job = job(&format!("{grid}; cluster.memory = {bytes}"));
+        let (model, resources) =
+            (Model::for_job(&job, dataset.meta()).unwrap(), Resources::alike(&job, HARDWARE));
+        stratum_planner::has_the_memory(&job, &model, &dataset, &resources, &made.plan).unwrap()
+    };
+    let peak = made.prediction.peak_node_bytes;
+    assert!(fits_in(peak + peak / 20) && !fits_in(peak - peak / 10));
+}

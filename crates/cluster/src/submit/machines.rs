@@ -14,6 +14,7 @@ use stratum_protocol::{Goal, Machine, Phase, listed};
 use super::probe::probe;
 use super::session::Session;
 use super::split::Split;
+use crate::arithmetic::Arithmetic;
 use crate::assignment::{Assignment, Subject};
 use crate::net::{Directory, Query};
 use crate::process::host_name;
@@ -173,6 +174,28 @@ impl Session<'_> {
     /// What a machine had free when it last had no nodes.
     pub fn room_of(&self, machine: &Machine) -> Option<Room> {
         self.statuses.get(machine)?.heartbeat.room
+    }
+
+    /// `theirs`, unless another build planned it, and this one needs more memory for that plan than the nodes have.
+    pub fn unless_outgrown(
+        &mut self,
+        theirs: Assignment,
+        dataset: &Arc<Dataset>,
+    ) -> Result<Option<Assignment>> {
+        if theirs.subject.arithmetic.as_ref().is_some_and(Arithmetic::is_ours) {
+            return Ok(Some(theirs));
+        }
+        let dataset = dataset.clone();
+        let kept = self.meanwhile(move || {
+            let Assignment { subject: Subject { job, model, .. }, resources, plan, .. } = &theirs;
+            Ok(stratum_planner::has_the_memory(job, model, &dataset, resources, plan)?.then_some(theirs))
+        })?;
+        if kept.is_none() {
+            self.user.note(
+                "this build needs more memory for the run's plan than the nodes have, so it plans anew",
+            );
+        }
+        Ok(kept)
     }
 
     /// `theirs` for `subject`, which may save or keep more epochs, unless the disks that were measured cannot hold those.

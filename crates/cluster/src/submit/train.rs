@@ -262,7 +262,9 @@ impl Run<'_> {
             self.session.follow(theirs)?;
             return Err(self.stop_for_good(wrong));
         }
-        let carried = match found.assignment.filter(|theirs| theirs.subject.runs_like(subject)) {
+        let theirs = found.assignment.filter(|theirs| theirs.subject.runs_like(subject));
+        let theirs = theirs.map_or(Ok(None), |theirs| self.session.unless_outgrown(theirs, &self.dataset))?;
+        let carried = match theirs {
             Some(theirs) if found.is_live && theirs.spec.goal == goal && !has_news => {
                 self.session
                     .user

@@ -1,0 +1,11 @@
+# K9: A run kept a plan that was too small for the new build
+
+**How it showed.** On one plan, an int8 regression needs 10 to 12% more memory than it did at e483d90, since it is now evaluated in float32. Real machines went on with the plan that they had, whatever the cap. A run of e483d90 with a cap of 220 MB now gets another plan.
+
+**Cause.** A plan was held against memory only by the build that made it.
+
+**Fix.** If another build issued the assignment, `train` counts the plan's memory again, and plans anew if a node would exceed its cap.
+
+**Test.** `test_a_plan_that_an_upgrade_has_outgrown_is_made_anew` in `tests/test_foreign_runs.py`, seen to fail without the fix.
+
+**Cost.** One look at the graph's partitions in the first `train` after an upgrade. Agents that are upgraded with no `train` take the old plan up by themselves, and may stall at their caps until it is run.

@@ -17,3 +17,10 @@ the clock moved ahead, and must give the same outputs, loss and gradients. A mov
 What changes and cannot be moved, such as dice, is refused. `tests/oracle/test_counts.py` has the cases, and all of its harmless ones were refused before. Such a module's trace takes a second or two longer, and a logging service hears made-up steps.
 
 **Not seen.** A result that depends on a count only beyond a million calls and by no comparison, or only in a call that also fails; a string or a large array as the state; `os.urandom`, `datetime` and files. Two of these have a test that is expected to fail.
+
+**Tried again.** Judging by behaviour accepted modules that had been refused, and trained them wrongly: a count that thaws a layer, lowers the learning rate or changes a weight after its use, a window
+such as `0.3 * epochs <= n < 0.4 * epochs` or `int(n / 7) == 9`, and any global of a module that is installed as a package. A count that froze a layer left it frozen. Now the results include all that a call leaves for the optimizer,
+the job's first 300 steps are all taken and 40 more are spread over the rest, and a walk from the module and the loss enters the packages of both.
+The made-up steps also reached open files, TensorBoard, services and other programs, and `safetensors` overwrote a real checkpoint. `tracing/hush.py` silences the usual ones, and stops and refuses any other use of the network or of a program.
+`tests/oracle/test_count_trials.py` has these, each seen to fail without the fix, and scipy's dice. It costs up to 400 more runs on the piece, only for a module that counts.
+A narrow window after step 300 that no comparison shows is still missed, and an unknown library that writes from C or from its own thread is still heard.

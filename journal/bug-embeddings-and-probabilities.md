@@ -13,4 +13,7 @@ bounds are within 0 and 1, or if the loss gives it to `binary_cross_entropy`.
 **Cost.** None.
 
 **Attacked.** A head that is a block of a matrix gave embeddings padded with zeros, and ten other spellings of probabilities passed. Blocks are now joined. Probabilities are known by staying within 0 and 1 on the piece
-under five very different sets of weights. The tests are in `tests/oracle/test_last_steps.py`, and fail without the fix. Logarithms of probabilities are still taken for logits.
+under five very different sets of weights. The tests are in `tests/oracle/test_last_steps.py`, and fail without the fix.
+
+**Tried again.** Logarithms of probabilities were taken for logits, so that no label was ever predicted. They are known by never rising above 0, under 17 sets of weights, and are refused
+(`test_so_are_their_logarithms`, seen to fail without the fix).

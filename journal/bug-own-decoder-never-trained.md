@@ -19,5 +19,9 @@ or two embeddings side by side, makes one number of an embedding, or is a table 
 
 **The square one.** From the module alone it cannot be told from a spare layer, which trains rightly, so it is now known by its use. A line like `model.judge(z)` in a file that
 is running refuses the job, and is quoted. If it is applied only later, as in a notebook, the copy from `to_pyg()` raises an error when the part evaluates with its first weights. The test that was expected
-to fail had no script, and asked to refuse the very module that its neighbour asked to accept. `tests/oracle/test_unused_decoders.py` replaces it, and both of its tests fail without the fix. A script that calls another object's
-method of the same name is refused too, until the part is frozen. Reading the part's weights from an export is not stopped.
+to fail had no script, and asked to refuse the very module that its neighbour asked to accept. `tests/oracle/test_unused_decoders.py` replaces it, and both of its tests fail without the fix.
+Reading the part's weights from an export is not stopped.
+
+**Tried again.** Scripts that had trained rightly were refused: `table.head(rows)` beside a spare `head`, and a head that the script trains afterwards. Now the line must apply the module, a copy from `to_pyg()` or a `model`,
+and no loop or function may both apply it and call `backward`. The copy's own `forward` also raised if it called the part and dropped the result, or used it only to evaluate, so what `forward` calls is no longer marked.
+The tests are in `tests/oracle/test_unused_decoders.py`, and fail without the fix. A copy that is tuned without `train()` still gets the error, which says so.

@@ -25,3 +25,5 @@ A maximum or a weighted sum costs a formula, and sends the targets' positions to
 **The rest.** Formulas now run against the edges too, and a score keeps an exact form beside the one that is multiplied out. A formula gives its target no gradient, so the derivative in the target's scalars is
 summed beside it, and `Op::Mask` repeats attention's dropout. Nothing falls back to multiplying out any more. `tests/oracle/test_differences.py` has GAT with a difference in the score, the message or both, and `PointTransformerConv`, which all fail without the fix.
 Such layers now cost formulas, and with a slope other than 1, one more exchange.
+
+**Tried again.** Attention with differences against the edges, with dropout, in float32 and in int8 on uneven features, gave the reference's bits with split hubs and with two stages.

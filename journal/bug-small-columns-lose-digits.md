@@ -22,3 +22,5 @@ So weights that only *become* that unequal in training still share a scale, as d
 
 **The dataset's own columns.** Import marks features or targets that are over 2^24 apart (`Uneven`), and every model, built-in or traced, then sums their gradients apart, in formulas too. The mark is part of the
 fingerprint, so existing datasets and all others keep their bits. `test_columns_of_a_dataset_that_are_far_apart_keep_their_digits` is in `tests/oracle/test_differences.py`, and fails without the fix. Weights that only become that unequal still share a scale.
+
+**Tried again.** Uneven features and targets gave the reference's bits on two plans. A run of e483d90 on such data resumed to its own bits, and was refused once its dataset was imported again.

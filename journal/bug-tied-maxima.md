@@ -30,3 +30,5 @@ models too. Other datasets keep their fingerprints and bits. The order of such l
 `test_the_same_graph_gives_the_same_dataset_however_it_is_stored` no longer reverses them. An existing one must be imported again, since it has lost the order. A model that takes the mean is refused a new graph with such loops.
 
 **Tests and cost.** `tests/oracle/test_ties.py`, whose cases for each of these fail without the fix. A module with a maximum is checked once more before its job. Import reads the edges once more if a vertex has several weighted loops, and holds about 25 bytes for each such vertex and type.
+
+**Tried again.** Last loops by type, on an undirected graph and in int8, and weighted ties against the edges in int8, gave the reference's bits with split hubs and with two stages. Runs of e483d90 resumed to their own bits, and were refused once their dataset was imported again.

@@ -3,10 +3,12 @@
 import dataclasses
 import functools
 import json
+import math
 import os
 import tempfile
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass, field
+from numbers import Integral
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
 
@@ -155,6 +157,10 @@ class Job:
             learning = guard.Learning(
                 table | clipping, self.loss, self.optimizer, self.scheduler, self.clip_grad_norm
             )
+        # The command says what is wrong with any other value.
+        lengths = (self.training.epochs, self.training.batches_per_epoch)
+        steps = math.prod(int(it) for it in lengths if isinstance(it, Integral))
+        learning = dataclasses.replace(learning, steps=steps)
         return model.trace(self.model, self.dataset, meta, learning), learning.table
 
     def _write(self, model: Model | TracedModel, optimizer: dict[str, Any], path: PathLike) -> Path:

@@ -71,3 +71,28 @@ def test_probabilities_are_known_by_what_they_do(bench, name):
 def test_logits_that_only_begin_within_0_and_1_are_none(bench):
     make = ending_in(lambda z, _: 0.6 + 0.01 * z)
     bench.assert_trains_as_in_torch(make, graphs.multi_label(), loss=F.mse_loss)
+
+
+LOGARITHMS = {
+    "of a sigmoid": lambda z, _: F.logsigmoid(z),
+    "by hand": lambda z, _: (z.sigmoid() + 1e-6).log(),
+    "of a softmax": lambda z, _: z.log_softmax(1),
+}
+
+
+@pytest.mark.parametrize("name", LOGARITHMS)
+def test_so_are_their_logarithms(bench, name):
+    """As logits, they would never predict a label."""
+    make = ending_in(LOGARITHMS[name])
+    bench.assert_refused("for logits", make, graphs.multi_label(), loss=F.mse_loss)
+
+
+def test_nor_are_logits_that_begin_below_0_and_stay_so_while_all_weights_have_one_sign(bench):
+    def make():
+        module = around(lambda m, h, g: h)()
+        module.last.weight.data.zero_(), module.last.bias.data.fill_(-0.1)
+        return module
+
+    graph = graphs.multi_label()
+    graph["x"] = -1 - abs(graph["x"])
+    bench.run(make, graph, loss=F.mse_loss)

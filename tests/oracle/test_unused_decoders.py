@@ -2,6 +2,7 @@
 
 import copy
 import pickle
+import runpy
 from functools import partial
 
 import pytest
@@ -51,3 +52,36 @@ def test_one_that_is_applied_only_later_is_stopped_then(bench):
     part.eval()(z)
     copy.deepcopy(trained.other).requires_grad_(False)(z)
     call(bench.run(partial(OnTop, trained), graph).to_pyg(), graph)
+
+
+class WithAHead(Linker):
+    def forward(self, x, edge_index):
+        z = self.conv(x, edge_index)
+        _, z = self.classes(z), z if self.training else self.final(z)
+        return z
+
+
+def test_a_copy_still_evaluates_whatever_its_forward_calls(bench):
+    graph = graphs.linked()
+    trained = bench.run(partial(WithAHead, classes=square, final=square), graph).to_pyg()
+    assert call(trained, graph).shape == (len(graph["x"]), WIDTH)
+
+
+SCRIPTS = {
+    "def show(table, rows): table.head(rows)": False,
+    "def apply(x, w): torch.nn.functional.head(x, w)": False,
+    "def tune(z): net.head(z).sum().backward()": False,
+    "def score(z): net.head(z)": True,
+    "def score(run, z): best = run.to_pyg(); best.head(z)": True,
+    "def score(run, z): run.to_pyg().head(z)": True,
+}
+
+
+@pytest.mark.parametrize("line", SCRIPTS)
+def test_a_script_that_means_something_else_or_trains_it_is_not_refused(bench, tmp_path, line):
+    job = bench.job(partial(Linker, head=square), graphs.linked())
+    (script := tmp_path / "script.py").write_text(f"{line}\njob.save(path)\n")
+    given = {"job": job, "net": job.model, "path": tmp_path / "job.toml"}
+    refused = pytest.raises(stratum.UnsupportedOperationError, match="never trained")
+    with refused if SCRIPTS[line] else pytest.warns(stratum.StratumWarning, match="never trained"):
+        runpy.run_path(str(script), given)

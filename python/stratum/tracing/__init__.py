@@ -8,6 +8,7 @@ Read from the bottom up:
 - `primitives.py` and `formulas.py` say what each of torch's operators does to those.
 - `recorder.py` hears the operators from torch, and `module.py` makes the model call them.
 - `state.py` finds what the user's code keeps between calls, and `counts.py` whether that matters.
+- `hush.py` keeps the calls that this takes from being heard.
 - `layers.py` cuts the result into layers, and `model.py` writes it down.
 - `loss.py` and `optimizer.py` do the same for the rest of a training loop.
 - `decoders.py` looks for a link decoder of the module's own.

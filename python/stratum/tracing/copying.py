@@ -99,7 +99,7 @@ def _checked_copy(
         copied = _as_imported(_trained_copy(module, graph, state, steps), graph, preparation).eval()
     if graph.task == "links" and steps:
         with contextlib.suppress(Unsupported, Exception):
-            decoders.mark_untrained(copied, *record(copied, graph, set(), True))
+            decoders.mark_untrained(copied, graph)
     verdict = guard.check_copy(copied, meta, program) if program else guard.Verdict()
     if why := meta.get("why_unknown"):
         for method in preparations(copied):

@@ -2,21 +2,16 @@
 
 The user's code is run in torch as it would be later on, and must give the same results. The clock,
 and each count or log that is seen to change, is moved ahead: to round numbers, to the numbers that
-the code names, and to wherever a comparison with it would come out otherwise. What the code does
-with it besides, such as handing it to any kind of logger, is of no concern.
+the code names, across the job, and to wherever a comparison with it would come out otherwise. What
+the code does with it besides, such as handing it to any kind of logger, is of no concern.
 """
 
-import builtins
 import contextlib
 import functools
-import io
 import itertools
-import logging
 import operator
-import os
 import re
 import sys
-import threading
 import time
 import types
 from collections import deque
@@ -30,6 +25,7 @@ import numpy as np
 import torch
 
 from stratum.tracing.guard import Undecided
+from stratum.tracing.hush import confined, unheard
 from stratum.tracing.piece import Arrays
 from stratum.tracing.refusal import is_users
 from stratum.tracing.state import (
@@ -50,7 +46,8 @@ _AHEAD = np.unique(np.concatenate([np.arange(1 << 17), np.geomspace(1, 1e18, 180
 _ROUND = (1, 2, 3, 4, 5, 6, 7, 10, 100, 1000, 10_000, 100_000, 1_000_000)
 _LONGEST_LOG = 10_001
 _MOST_NAMED, _MOST_COMBINATIONS, _MOST_TRIALS = 24, 48, 400
-_CHANGING_FILES = [(torch, "save"), *((os, it) for it in ("remove", "unlink", "rename", "replace"))]
+# A job's first steps are all taken, and so many are spread over the rest.
+_FIRST_STEPS, _SPREAD = 300, 40
 _CLOCKS = {
     name + unit: getattr(time, name + unit)
     for name in ("time", "perf_counter", "monotonic")
@@ -265,36 +262,11 @@ def _named(root: Any) -> list[int]:
     return list(dict.fromkeys(numbers))[:_MOST_NAMED]
 
 
-@contextlib.contextmanager
-def _unheard() -> Iterator[None]:
-    """Meanwhile what this thread prints, logs or saves goes nowhere, since it is made up."""
-    thread, level, real_open = threading.get_ident(), logging.root.manager.disable, io.open
-
-    def opened(file: Any, mode: str = "r", *args: Any, **kwargs: Any) -> Any:
-        if threading.get_ident() == thread and set(mode) & set("wax+") and type(file) is not int:
-            file, mode = os.devnull, mode.replace("x", "w")
-        return real_open(file, mode, *args, **kwargs)
-
-    def skipped(real: Any, *args: Any, **kwargs: Any) -> Any:
-        return None if threading.get_ident() == thread else real(*args, **kwargs)
-
-    with real_open(os.devnull, "w") as nowhere, contextlib.ExitStack() as stack:
-        stack.enter_context(contextlib.redirect_stdout(nowhere))
-        stack.enter_context(contextlib.redirect_stderr(nowhere))
-        for owner in (builtins, io):
-            stack.enter_context(mock.patch.object(owner, "open", opened))
-        for owner, name in _CHANGING_FILES:
-            stand_in = functools.partial(skipped, getattr(owner, name))
-            stack.enter_context(mock.patch.object(owner, name, stand_in))
-        stack.callback(logging.disable, level)
-        logging.disable()
-        yield
-
-
 class _Search:
     """Starts from the state after a first call, which `root` is put back into for each trial."""
 
-    def __init__(self, root: Any, results: Callable[[], Arrays]) -> None:
+    def __init__(self, root: Any, results: Callable[[], Arrays], steps: int) -> None:
+        self.steps = steps
         self.root, self.results, self.wanted = root, results, results()
         self.start, self.named = snapshot(root), _named(root)
         batches = (it for path, it in reachable(root) if path.endswith(_BATCHES))
@@ -302,7 +274,10 @@ class _Search:
 
     def is_right(self) -> bool:
         found = self.results()
-        return all(np.allclose(found[name], it, 1e-6, 0, True) for name, it in self.wanted.items())
+        return bool(found) and all(
+            found[name].shape == it.shape and np.allclose(found[name], it, 1e-6, 0, True)
+            for name, it in self.wanted.items()
+        )
 
     def has_more_places(self) -> bool:
         known = {it.identity for it in self.places}
@@ -310,12 +285,17 @@ class _Search:
         self.places += more.values()
         return bool(more)
 
-    def passes(self, trial: _Trial) -> bool:
+    def passes(self, trial: _Trial, times: int = 2) -> bool:
         """A trial in which the code fails has no result that could differ."""
         restore(self.start)
         with contextlib.suppress(Exception, SystemExit), trial.moved(self.start):
-            return self.is_right() and self.is_right()
+            return all(self.is_right() for _ in range(times))
         return True
+
+    def passes_the_first_steps(self) -> bool:
+        """A count forgets its future in `int`, in numpy, and on the right of a plain float."""
+        is_counting = any(it.holder is not time for it in self.places)
+        return self.passes(_Trial((), ()), min(self.steps, _FIRST_STEPS) * is_counting)
 
     def moves_all_that_changes(self) -> bool:
         """Dice and iterators cannot be moved. Anything else must follow what can, or be a flag."""
@@ -343,6 +323,9 @@ class _Search:
             for number in (*_ROUND, *self.named):
                 restore(self.start)
                 waiting.append(tuple(it.steps_to(number) for it in self.places))
+            if self.steps > _FIRST_STEPS:
+                spread = np.linspace(0, 2 * self.steps, _SPREAD).round()
+                waiting += ((it,) * len(self.places) for it in spread)
             tried, outcomes, paths = set[Steps](), set[Any](), set[Any]()
             while waiting:
                 if (steps := waiting.popleft()) in tried:
@@ -380,15 +363,21 @@ def unseen_in(root: Any) -> str:
 
 
 def decide_a_result(
-    root: Any, lent: contextlib.AbstractContextManager[Callable[[], Arrays]]
+    root: Any, lent: contextlib.AbstractContextManager[Callable[[], Arrays]], steps: int
 ) -> bool | None:
     """`lent` gives a function that runs the code of `root`, and afterwards puts all of it back.
 
-    There is no answer if that fails.
+    The job has so many `steps`. There is no answer if the code fails, or cannot be kept quiet.
     """
-    with contextlib.suppress(Exception, Undecided), lent as results, _unheard():
+    with contextlib.suppress(Exception, Undecided), lent as results, unheard(root):
         results()
-        search = _Search(root, results)
-        if any(np.isfinite(it).any() for it in search.wanted.values()):
-            return not (search.moves_all_that_changes() and search.finds_no_difference())
+        search = _Search(root, results, steps)
+        if not search.wanted:
+            return None
+        with confined():
+            return not (
+                search.moves_all_that_changes()
+                and search.finds_no_difference()
+                and search.passes_the_first_steps()
+            )
     return None

@@ -13,10 +13,11 @@ from collections.abc import Iterator
 
 import torch
 from torch.nn import Module
+from torch.nn.modules.module import register_module_forward_pre_hook
 
 from stratum._command import warn
 from stratum.tracing.layers import needed
-from stratum.tracing.module import Call
+from stratum.tracing.module import Call, GraphShape, record
 from stratum.tracing.prepared import Untrained
 from stratum.tracing.refusal import Unsupported, is_users, is_users_module
 from stratum.tracing.state import names_in
@@ -27,7 +28,7 @@ _NAMED_AS_A_DECODER = re.compile(r"decod|predictor|scor|link|(^|[._])rel(s|ation
 def check_has_none(module: Module, learned: set[str], training: Call) -> None:
     for name, members, is_evident in _unused_in(module, training):
         what = f"`forward` does not use `{name}`, so it is never trained"
-        place = "" if is_evident else _applied_by_the_script(name.rpartition(".")[2])
+        place = "" if is_evident else _applied_by_the_script(module, name)
         if (is_evident or place) and not learned.isdisjoint(members):
             raise Unsupported(
                 f"{what}: pairs are scored by `Job(decoder=...)`, and not by a decoder of the "
@@ -38,33 +39,54 @@ def check_has_none(module: Module, learned: set[str], training: Call) -> None:
             warn(f"{what}. If it is a decoder, the run's scores are not its: see `Job(decoder=)`")
 
 
-def mark_untrained(copy: Module, training: Call) -> None:
-    """Makes those parts of a trained copy refuse to evaluate while they are as they began."""
-    parts = dict(copy.named_modules())
+def mark_untrained(copy: Module, graph: GraphShape) -> None:
+    """Makes those parts of a trained copy refuse to evaluate while they are as they began.
+
+    `forward` may call one all the same, and drop the result or use it only to evaluate.
+    """
+    parts, called = dict(copy.named_modules()), set()
+    with register_module_forward_pre_hook(lambda part, _: called.add(id(part))):
+        training, _ = record(copy, graph, set(), True, False)
     for name, _, _ in _unused_in(copy, training):
         for inner in parts[name].modules() if name in parts else ():
-            if next(inner.parameters(recurse=False), None) is not None:
+            if id(inner) not in called and next(inner.parameters(False), None) is not None:
                 inner.register_forward_pre_hook(Untrained(name, Untrained.sums_of(inner)))
 
 
-def _applied_by_the_script(name: str) -> str:
-    """A line like `model.name(z)`, in the user's files that are running now."""
-    frames = (it for it, _ in traceback.walk_stack(None) if is_users(it))
+def _applied_by_the_script(module: Module, name: str) -> str:
+    """A line like `model.name(z)`, in the files that are running now, unless they train it."""
+    *path, last = name.split(".")
+    frames = [it for it, _ in traceback.walk_stack(None) if is_users(it)]
+    spaces = (space for it in frames for space in (it.f_globals, it.f_locals))
+    known = {"model", *(key for space in spaces for key, it in space.items() if it is module)}
     for file, space in {it.f_code.co_filename: it.f_globals for it in frames}.items():
         lines = [] if "-packages" in file else linecache.getlines(file, space)
         try:
-            nodes = ast.walk(ast.parse("".join(lines)))
+            nodes = list(ast.walk(ast.parse("".join(lines))))
         except SyntaxError:
             continue
-        for node in nodes:
-            match node:
-                case ast.Call(func=ast.Attribute(value=ast.Name(id="self"))):
-                    pass
-                case ast.Call(func=ast.Attribute(attr=called), args=[first, *_]) if called == name:
-                    if not isinstance(first, ast.Constant):
-                        text = lines[node.lineno - 1].strip()
-                        return f'\n  File "{file}", line {node.lineno}\n    {text}'
+        copies = (it for it in nodes if isinstance(it, ast.Assign) and "to_pyg" in _last(it.value))
+        owners = {*path[-1:], *known, "to_pyg", *(_last(it.targets[0]) for it in copies)}
+        loops = (it for it in nodes if isinstance(it, ast.FunctionDef | ast.For | ast.While))
+        training = (it for it in loops if "backward" in map(_last, ast.walk(it)))
+        uses = [it for it in nodes if isinstance(it, ast.Call) and _applies(it, owners, last)]
+        if uses and not any(it in uses for loop in training for it in ast.walk(loop)):
+            line = uses[0].lineno
+            return f'\n  File "{file}", line {line}\n    {lines[line - 1].strip()}'
     return ""
+
+
+def _applies(call: ast.Call, owners: set[str], name: str) -> bool:
+    match call:
+        case ast.Call(func=ast.Attribute(value=owner, attr=called), args=[first, *_]):
+            return called == name and _last(owner) in owners and not isinstance(first, ast.Constant)
+    return False
+
+
+def _last(node: ast.AST) -> str:
+    """The `b` of `b`, `a.b` or `a.b(c)`."""
+    node = node.func if isinstance(node, ast.Call) else node
+    return str(getattr(node, "attr", getattr(node, "id", "")))
 
 
 def _unused_in(module: Module, training: Call) -> Iterator[tuple[str, set[str], bool]]:

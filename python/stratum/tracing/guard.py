@@ -20,6 +20,7 @@ import numpy as np
 import torch
 from torch.nn import Module, functional
 from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._pytree import tree_leaves
 
 from stratum._command import PathLike
 from stratum.errors import BadInputError, StratumError
@@ -48,6 +49,8 @@ TOLERANCE, SHAKING, SHAKES, TIMES_THE_SHAKING = 1e-4, 1e-6, 4, 10
 TOLERANCE_OF_A_COPY = 0.01
 # A gradient that is zero but for rounding is measured by this share of the largest.
 LEAST_SHARE = 0.03
+# As it is after a small number is added, to keep a logarithm finite.
+_LOG_OF_ONE = 1e-3
 
 _OUTPUTS, _PREDICTIONS = "the outputs in training", "the outputs in evaluation"
 _GRADIENT = "the gradient of "
@@ -65,7 +68,7 @@ class Verdict:
     is_news: bool = False
     # A result that differs in only a few of the steps, or in a copy by only a little.
     passing: str = ""
-    # Whether the outputs for binary labels stay within 0 and 1, whatever the weights.
+    # Whether the outputs for binary labels stay within 0 and 1, or under 0, whatever the weights.
     gives_probabilities: bool = False
 
     @property
@@ -82,6 +85,7 @@ class Learning:
     optimizer: Any = None
     scheduler: Any = None
     clip_grad_norm: float | None = None
+    steps: int = 0
 
 
 class Undecided(BaseException):
@@ -146,7 +150,7 @@ class _Twin:
             results = {_OUTPUTS: _array(outputs)}
             # `checkpoint` updates statistics again on the way back, and is ignored.
             results |= {f"`{k}`": _array(it) for k, it in self.state.items() if k not in learned}
-            value = (loss or self._usual_loss)(outputs[self.mask], self.y[self.mask]).mean()
+            value = (loss or self.usual_loss)(outputs[self.mask], self.y[self.mask]).mean()
             value.backward()
         gradients = {
             f"{_GRADIENT}`{name}`": np.zeros(it.shape) if it.grad is None else _array(it.grad)
@@ -156,7 +160,7 @@ class _Twin:
         self.reached = {name for name in learned if self.state[name].grad is not None}
         return results | {"the loss": _array(value)} | self.predict(weights, seed) | gradients
 
-    def _usual_loss(self, outputs: torch.Tensor, y: torch.Tensor) -> torch.Tensor:
+    def usual_loss(self, outputs: torch.Tensor, y: torch.Tensor) -> torch.Tensor:
         if self.task == "classes":
             return functional.cross_entropy(outputs.reshape(len(y), -1), y)
         is_binary = self.task == "multi_label"
@@ -340,14 +344,15 @@ def check_training(
 
 @contextlib.contextmanager
 def in_torch(
-    module: Module, dataset: PathLike, meta: Mapping[str, Any], loss: Any, call: Call
+    module: Module, dataset: PathLike, meta: Mapping[str, Any], learning: Learning, call: Call
 ) -> Iterator[Callable[[], Arrays]]:
     """A function that trains and evaluates on a piece, always with the same weights and dropout.
 
-    It gives all results. Weights that are zero, and would hide what comes before them, are not.
+    It gives all results, and all that the calls leave behind for the optimizer. Weights that are
+    zero, and would hide what comes before them, are not. It gives nothing if no result is finite.
     """
     graph, learned = GraphShape.of(meta), set(call.reached)
-    with _on_a_piece(module, graph, loss) as vertices:
+    with _on_a_piece(module, graph, learning.loss, learning.optimizer) as vertices:
         unprepare(module)
         shape = _task(graph), call.output.width, may_take_a_matrix(module)
         arrays = piece.finished(piece.sampled(dataset, meta, vertices), meta, *shape)
@@ -358,21 +363,42 @@ def in_torch(
             weights[name] = np.where(it == 0, dice.uniform(0, 0.1, it.shape), it)
 
         def results() -> Arrays:
+            left: Arrays = {}
+
+            def note(when: str) -> None:
+                groups = getattr(learning.optimizer, "param_groups", ())
+                rates = [it for group in groups for it in tree_leaves(group) if type(it) is float]
+                flags = [it.requires_grad for it in twin.state.values()]
+                left[when] = np.array([*flags, *rates], float)
+                left.update({f"{name} {when}": it for name, it in twin.weights().items()})
+
+            def loss(outputs: torch.Tensor, y: torch.Tensor) -> Any:
+                value = (learning.loss or twin.usual_loss)(outputs, y)
+                note("after the loss")
+                return value
+
             torch.default_generator.manual_seed(0)
-            return twin.train(weights, loss, learned, 0)
+            found = twin.train(weights, loss, learned, 0)
+            note("after evaluation")
+            return found | left if any(np.isfinite(it).any() for it in found.values()) else {}
 
         yield results
 
 
 def _gives_probabilities(twin: _Twin, weights: Arrays, learned: set[str]) -> bool:
-    dice, most = np.random.default_rng(0), 0.0
-    for size in (0, 1, -1, 30, -30):
-        moved = {it: weights[it] + size * dice.random(weights[it].shape) for it in sorted(learned)}
+    """Or their logarithms. In the later tries, each tensor is moved with a sign of its own."""
+    dice, least, most = np.random.default_rng(0), np.inf, -np.inf
+    for sizes in ([0], [1], [-1], [30], [-30], *[[30, 1, 0, -1, -30]] * 12):
+        moved = {
+            it: weights[it] + dice.choice(sizes) * dice.random(weights[it].shape)
+            for it in sorted(learned)
+        }
         outputs = twin.predict(weights | moved, 0)[_PREDICTIONS]
-        if (abs(outputs - 0.5) > 0.5 + SHAKING).any():
+        outputs = outputs[~np.isnan(outputs)]
+        least, most = outputs.min(initial=least), outputs.max(initial=most)
+        if most > (1 + SHAKING if least >= -SHAKING else _LOG_OF_ONE):
             return False
-        most = max(most, np.nan_to_num(outputs).max())
-    return most > 0.5
+    return bool(most > 0.5 if least >= -SHAKING else most > np.log(0.5))
 
 
 def _shape_of(arrays: Arrays, graph: GraphShape) -> GraphShape:

@@ -36,7 +36,9 @@ from stratum.tracing.recorder import Statistic
 from stratum.tracing.refusal import Unsupported, caller, definition, explained
 from stratum.tracing.state import Changed
 
-_PROBABILITIES = f"it ends in a sigmoid or is otherwise within 0 and 1, {LOGITS_WANTED}"
+_PROBABILITIES = (
+    f"it ends in a sigmoid or otherwise gives probabilities or their logarithms, {LOGITS_WANTED}"
+)
 _EARLIER_CALLS = "what it computes depends on earlier calls. Keep no state but parameters"
 
 
@@ -53,8 +55,8 @@ def trace(
     def judge(changed: str, call: Call, is_seen: bool = True) -> None:
         """Refuses what changes from call to call, unless no result depends on it."""
         if changed and not decides:
-            lent = guard.in_torch(module, dataset, meta, loss, call)
-            decides.append(counts.decide_a_result([module, loss], lent))
+            lent = guard.in_torch(module, dataset, meta, learning, call)
+            decides.append(counts.decide_a_result([module, loss], lent, learning.steps))
         if changed and (is_seen if decides[0] is None else decides[0]):
             raise Changed(changed)
 

@@ -78,13 +78,14 @@ def names_in(code: types.CodeType) -> tuple[tuple[str, ...], tuple[str, ...]]:
 
 class _Walk:
     def __init__(self, root: Any, into_classes: bool) -> None:
-        self.package = str(getattr(root, "__module__", "")).partition(".")[0]
+        roots = root[:_MOST_ENTRIES] if type(root) in (list, tuple) else [root]
+        self.packages = {str(getattr(it, "__module__", "")).partition(".")[0] for it in roots}
         self.into_classes, self.is_own = into_classes, functools.cache(self._is_own)
 
     def _is_own(self, module: Any) -> bool:
         """The state of other installed packages, such as a progress bar's, is not the model's."""
         file = str(getattr(sys.modules.get(module), "__file__", ""))
-        is_foreign = "-packages" in file and module.partition(".")[0] != self.package
+        is_foreign = "-packages" in file and module.partition(".")[0] not in self.packages
         return is_users_module(str(module)) and not is_foreign
 
     def is_holder(self, thing: Any) -> bool:
@@ -312,14 +313,14 @@ def borrowed(
         is_small = type(thing) is torch.Tensor and thing.numel() <= _MOST_ENTRIES
         for it in [thing] if is_small else own:
             if not (is_lazy(it) or it.is_inference()) and it.is_leaf and it.layout == torch.strided:
-                tensors[id(it)] = it, it.data, it.grad
+                tensors[id(it)] = it, it.data, it.grad, it.requires_grad
     for it in but:
         tensors.pop(id(it), None)
     try:
-        for tensor, data, _ in tensors.values():
+        for tensor, data, *_ in tensors.values():
             tensor.grad, tensor.data = None, copy(data)
         yield
     finally:
-        for tensor, data, gradient in tensors.values():
+        for tensor, data, gradient, is_learned in tensors.values():
             tensor.grad, tensor.data = None, data
-            tensor.grad = gradient
+            tensor.grad, tensor.requires_grad = gradient, is_learned

@@ -85,3 +85,12 @@ def test_a_script_that_means_something_else_or_trains_it_is_not_refused(bench, t
     refused = pytest.raises(stratum.UnsupportedOperationError, match="never trained")
     with refused if SCRIPTS[line] else pytest.warns(stratum.StratumWarning, match="never trained"):
         runpy.run_path(str(script), given)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a copy is marked")
+def test_nor_does_it_score_in_a_module_that_loads_the_weights(bench):
+    graph, make = graphs.linked(), partial(Linker, other=square)
+    weights, module = bench.run(make, graph).weights(), make().eval()
+    module.load_state_dict({name: torch.tensor(it) for name, it in weights.items()}, strict=False)
+    with pytest.raises(stratum.BadInputError, match="never trained"):
+        module.get_submodule("other")(call(module, graph))

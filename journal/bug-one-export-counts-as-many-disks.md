@@ -11,3 +11,8 @@ The server stands for the host where copies are placed, and the export for the d
 **Test.** `tests/test_file_servers.py`, in which two tmpfs mounts have the source of one export. Both tests fail on e483d90 (seen). No real NFS was tried.
 
 **Cost.** None where folders are local. A server with several addresses still counts as several, and so do different exports that share their room.
+
+**Tried again.** The server had replaced the host, so with all folders on one server both copies could go to two agents of one host. Its loss then stalled a run
+that had spares, which it did not at e483d90. So could a host with one folder on the server and one of its own (by reading). A heartbeat now tells both. Hosts are joined by
+their server only if that leaves more than one. `spares_take_over_from_a_host_whose_folders_are_on_a_file_server` in `simulation/tests/unattended.rs` failed before (seen).
+A server on a host's loopback, such as a tunnel's end, is no longer taken to be the same on all hosts (by reading). A host with folders on two servers is joined to one of them.

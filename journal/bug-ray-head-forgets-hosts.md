@@ -13,3 +13,6 @@ the run went on without it only if a quorum of etcd stayed, and it knows those. 
 
 **Cost.** One question a second from each host to the head. After the loss of a head, a run that has ever lost two hosts needs `--gone` for them, and says so.
 A host that is lost within a second of another's coming may not have noted it.
+
+**Tried again,** by reading and with the tests of `tests/schedulers`. Nothing broke. `--gone` holds for one command, so those hosts must be named again after each later blackout.
+Each host's question lists all hosts, so the head's work grows with their square; that was not measured.

@@ -37,3 +37,8 @@ machines which came later, and `train`, are away. Every byte that can be read is
 must go on with no command, so this does too. `disks_from_before_a_holder_came_take_no_run_below_a_saved_epoch` shows it, and is expected to fail.
 Likewise a log cannot tell of epochs that were saved while `train` was detached. In both cases the run gets the same bits again, removes
 nothing of those that are away, and jumps ahead when one of them is back.
+
+**Tried again.** A restarted `train` still believed a single witness, and passed its word on to all agents. With old disks, and enough machines away to fill the plan, the run then
+trained epochs again that were saved unattended. `train` now believes only an agent that hears a coordinator which knows, and has not just woken.
+`a_machine_that_was_away_does_not_vouch_for_old_disks_through_train` in `simulation/tests/unattended.rs` failed before (seen). Under Ray, one witness still spares `train` the wait for former hosts (by reading).
+`a_blackout_waits_for_no_machine_that_had_left_before_it` loses spares and machines around passes, new assignments and new coordinators, and then all power twice. 300 seeds found no needless wait.

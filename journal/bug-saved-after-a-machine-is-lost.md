@@ -46,3 +46,9 @@ nine in ten were under 21 ms. It cannot be zero. A run in which the machine dies
 lives, look the same to the coordinator until the next message is due. It must announce in the second, so it does in the first.
 A link that loses only large packets passes the call until it is late. Between two generations there are no links, so an epoch that was committed before
 a link was cut is declared saved once the generation has been given up. Silences under 5 s in 10 are still not told, but nothing is saved in them.
+
+**Tried again.** Pipelines of one and two partitions that diverge at staleness 1 and 2 save as many epochs before the overflow as at e483d90, though their nodes may hang up
+during a call. The two cases above are now pinned: `a_mark_crosses_no_link_that_loses_only_large_packets` in `wire/tests/cut.rs`, and
+`an_epoch_that_was_committed_before_a_link_was_cut_is_not_saved_during_the_cut` in `simulation/tests/unattended.rs`. Neither was mended. Marks would have to be padded beyond a jumbo frame,
+which is some 20 MB from a machine for each saved epoch at 128 partitions and 8 stages. Waiting for the data in flight instead would hold a save up behind a reader that is
+computing. And the second needs nodes to start from an epoch that is not yet declared saved, which the coordinator never lets them do now.

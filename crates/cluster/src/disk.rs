@@ -36,10 +36,10 @@ pub fn measure(folder: &Path, own: &[PathBuf]) -> io::Result<stratum_planner::Di
     Ok(stratum_planner::Disk { id, ..disk })
 }
 
-/// The host with which `folder` would be lost: its file server, or else this one.
+/// This host, and the file server that `folder` is on.
 pub fn location_of(folder: &Path) -> Option<Location> {
     let export = folder.metadata().ok().and_then(|found| Export::on(found.dev()));
-    export.map(|export| Location { kernel: export.server, network: 0 }).or_else(crate::process::location)
+    Some(Location { server: export.map(|export| export.server), ..crate::process::location()? })
 }
 
 /// The store in `path`.

@@ -42,13 +42,16 @@ pub struct Incarnation {
     pub failures: u64,
 }
 
-/// The host that a machine's disk is on. Copies that have the same are lost together.
+/// Where a machine and its disk are. Copies that share a host or a file server are lost together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Location {
-    /// Identifies the running kernel, or the file server.
+    /// Identifies the running kernel.
     pub kernel: u64,
     /// Identifies the network namespace in it.
     pub network: u64,
+    /// Identifies the file server, if the machine's folder is on one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub server: Option<u64>,
 }
 
 /// A node has died, or has given up on its generation.
@@ -203,6 +206,15 @@ impl Heartbeat {
     /// The generation that its nodes' state and acks are about.
     pub fn generation(&self) -> GenerationId {
         self.run.as_ref().map_or(0, |run| run.generation)
+    }
+
+    /// Whether it shows that nothing later than `epoch` is saved. An agent that was cut off or paused knows only what
+    /// was once the latest, so it must hear a coordinator that knows.
+    pub fn vouches_for(&self, epoch: Epoch) -> bool {
+        self.run.as_ref().is_some_and(|run| run.knows_latest)
+            && self.silence_of(&Part::Coordinator) < LATE
+            && !self.is_just_back
+            && epoch >= self.saved.unwrap_or(0)
     }
 
     /// Whether its nodes are making their links, and get on with it.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 
 use stratum_base::NodeId;
-use stratum_base::timeouts::{ETCD_REQUEST, HEARTBEAT, SILENCE};
+use stratum_base::timeouts::{ETCD_REQUEST, HEARTBEAT, LATE, SILENCE};
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted, Work};
 use stratum_protocol::coordinator::Answer;
 use stratum_protocol::store::{Checksum, Disk, Store, shard_path};
@@ -45,6 +45,8 @@ pub struct Up {
     pub coordinator: Option<CoordinatorProcess>,
     /// When the lease is next renewed.
     pub renew_at: Time,
+    /// When the agent last ran.
+    pub ran_at: Time,
 }
 
 #[derive(Debug)]
@@ -74,14 +76,27 @@ impl World {
     /// Starts an agent from what is on the disk.
     pub(crate) fn boot(&mut self, index: usize) {
         let (id, host) = (self.next_id(), &mut self.hosts[index]);
-        let location = Location { kernel: (index / self.setup.machines_per_kernel) as u64, network: 0 };
+        let server = (index < self.setup.on_file_server).then_some(u64::MAX);
+        let location =
+            Location { kernel: (index / self.setup.machines_per_kernel) as u64, network: 0, server };
         let mut agent =
             Agent::new(Time::ZERO, host.name.clone(), id, host.store.recover()).at(Some(location));
         agent.follow(Time::ZERO, self.submitter.spec_of(index).clone());
         let (nodes, outbox, disk_work, leader, tenure, coordinator) = Default::default();
-        let (clock, renew_at) = (Clock::new(self.now), self.now);
-        host.up =
-            Some(Up { id, agent, clock, nodes, outbox, disk_work, leader, tenure, coordinator, renew_at });
+        let (clock, renew_at, ran_at) = (Clock::new(self.now), self.now, self.now);
+        host.up = Some(Up {
+            id,
+            agent,
+            clock,
+            nodes,
+            outbox,
+            disk_work,
+            leader,
+            tenure,
+            coordinator,
+            renew_at,
+            ran_at,
+        });
         self.look_at_disk(index);
     }
 
@@ -93,6 +108,9 @@ impl World {
             (self.now, self.reaches_etcd(index), &mut self.hosts[index]);
         let Some(up) = up else { return Ok(()) };
         let time = up.clock.read(now);
+        if now >= std::mem::replace(&mut up.ran_at, now) + LATE {
+            up.agent.on_return(time);
+        }
         for (id, events) in said {
             events.into_iter().for_each(|event| up.agent.on_node(time, id, event));
         }

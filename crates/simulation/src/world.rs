@@ -36,6 +36,8 @@ pub struct Setup {
     pub newcomers: usize,
     /// How many machines in a row share a kernel.
     pub machines_per_kernel: usize,
+    /// How many machines, from the first on, have their folders on one file server.
+    pub on_file_server: usize,
     /// The one epoch that is evaluated, if any, and so is the best.
     pub best: Option<Epoch>,
     /// How long the nodes take from one saved epoch to the next.
@@ -59,6 +61,7 @@ impl Default for Setup {
             spares: 0,
             newcomers: 0,
             machines_per_kernel: 1,
+            on_file_server: 0,
             best: None,
             epoch: HEARTBEAT,
             save_every: 1,
@@ -291,8 +294,7 @@ impl World {
                 (self.now, self.hosts[from].name.clone(), to == self.submitter());
             match (self.hosts.get_mut(to).and_then(|host| host.up.as_mut()), message.clone()) {
                 (None, Message::Heartbeat(heartbeat)) if is_for_submitter => {
-                    self.submitter.knows_latest |=
-                        heartbeat.knows_latest && self.monitor.told().epoch >= heartbeat.saved.unwrap_or(0);
+                    self.submitter.knows_latest |= heartbeat.vouches_for(self.monitor.told().epoch);
                     self.monitor.hear(now, &name, heartbeat)
                 }
                 (Some(up), Message::Heartbeat(heartbeat)) => {
@@ -339,8 +341,10 @@ impl World {
                 }
                 (Request::Swap { from, to }, Answer::Done) => {
                     self.trace(format_args!("{to:?}"));
-                    if from.as_ref().is_none_or(|from| from.id != to.id) {
-                        self.checker.note_claim(to.id);
+                    match from.as_ref().filter(|from| from.id == to.id) {
+                        None => self.checker.note_claim(to.id),
+                        Some(from) if (&from.placement, &from.start) == (&to.placement, &to.start) => {}
+                        Some(_) => return Err(format!("generation {} was changed, and kept its id", to.id)),
                     }
                 }
                 _ => {}

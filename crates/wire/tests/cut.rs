@@ -170,6 +170,26 @@ fn a_mark_overtakes_unread_data_and_crosses_no_cut() {
     });
 }
 
+/// A known issue: a mark is a small packet.
+#[test]
+#[should_panic(expected = "a mark has crossed")]
+fn a_mark_crosses_no_link_that_loses_only_large_packets() {
+    in_a_namespace(|| {
+        let mut has_crossed = false;
+        Load::run(|load| {
+            load.recover();
+            with_rule("meta length > 1400 drop", || {
+                load.ends.iter().for_each(|end| end.say([1; 16]));
+                let deadline = Instant::now() + SILENCE;
+                has_crossed = load.ends.iter().any(|end| end.hears([1; 16], deadline));
+            });
+        });
+        assert!(!has_crossed, "a mark has crossed");
+    });
+    // The run in the namespace has failed as expected, so this one must too.
+    assert!(std::env::var_os(OUTER_NAMESPACE).is_some(), "a mark has crossed");
+}
+
 #[test]
 fn a_resting_channel_sends_little_and_still_shows_a_cut() {
     in_a_namespace(|| {

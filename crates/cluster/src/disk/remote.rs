@@ -1,5 +1,7 @@
 //! Network file systems. Each host numbers its mounts by itself, so only the name of what is mounted shows that two are one.
 
+use std::net::IpAddr;
+
 /// Kinds that are shared between hosts, and whose mounts are named without a server.
 const CLUSTERED: [&str; 2] = ["gpfs", "beegfs"];
 
@@ -29,6 +31,10 @@ impl Export {
         };
         // Hosts may call one server by different names.
         let server = options.split(',').find_map(|option| option.strip_prefix("addr=")).unwrap_or(name);
+        // Each host has a loopback of its own, and what is behind that cannot be seen.
+        if server == "localhost" || server.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback()) {
+            return None;
+        }
         let hash = |text: &str| {
             text.bytes().fold(0_u64, |sum, byte| sum.wrapping_mul(257).wrapping_add(byte.into()))
         };
@@ -50,12 +56,13 @@ mod tests {
 27 21 0:53 / /other rw - nfs4 second:/home rw,addr=10.0.0.2
 28 21 0:54 / /windows rw - cifs //filer/share rw,addr=10.0.0.1
 29 21 0:55 / /lustre rw - lustre 10.0.0.3@tcp:/fs rw
-30 21 0:56 / /gpfs rw - gpfs fs0 rw";
+30 21 0:56 / /gpfs rw - gpfs fs0 rw
+31 21 0:57 / /tunnel rw - nfs4 127.0.0.1:/ rw,port=20049,addr=127.0.0.1";
 
     #[test]
     fn mounts_are_one_if_their_server_and_path_are() {
         let on = |number| Export::among(MOUNTS, number);
-        assert!(["8:1", "0:40", "0:41", "0:5"].iter().all(|number| on(number).is_none()));
+        assert!(["8:1", "0:40", "0:41", "0:5", "0:57"].iter().all(|number| on(number).is_none()));
         let [home, again, scratch, other, share, lustre, gpfs] =
             ["0:50", "0:51", "0:52", "0:53", "0:54", "0:55", "0:56"].map(|number| on(number).unwrap());
         assert_eq!(home, again);

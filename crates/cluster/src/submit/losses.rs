@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use stratum_job::{Job, Launcher};
 use stratum_protocol::monitor::Event;
-use stratum_protocol::{Leave, Machine, REDO, RunSpec, listed};
+use stratum_protocol::{Leave, Location, Machine, REDO, RunSpec, listed};
 
 use super::session::Session;
 use crate::assignment::Assignment;
@@ -58,9 +58,11 @@ impl Session<'_> {
         for event in events {
             let Event::Saved(record) = event else { continue };
             let location = |machine| self.statuses.get(machine)?.heartbeat.location;
-            let hosts: Option<BTreeSet<_>> = record.machines.iter().map(location).collect();
-            if record.machines.len() > 1
-                && hosts.is_some_and(|hosts| hosts.len() == 1)
+            let locations: Option<Vec<Location>> = record.machines.iter().map(location).collect();
+            let Some([first, rest @ ..]) = locations.as_deref() else { continue };
+            if !rest.is_empty()
+                && (rest.iter().all(|it| (it.kernel, it.network) == (first.kernel, first.network))
+                    || rest.iter().all(|it| it.server.is_some() && it.server == first.server))
                 && !std::mem::replace(&mut self.losses.has_told_of_one_host, true)
             {
                 self.user.note(format!(

@@ -627,8 +627,7 @@ impl<'a> Session<'a> {
         if is_back && self.losses.gone.remove(&from.name) && self.monitor.is_some() && self.log.is_some() {
             self.file_assignment();
         }
-        self.losses.knows_latest |=
-            status.heartbeat.knows_latest && self.told().epoch >= status.heartbeat.saved.unwrap_or(0);
+        self.losses.knows_latest |= status.heartbeat.vouches_for(self.told().epoch);
         self.heard.insert(from.name.clone(), now);
         self.statuses.insert(from.name.clone(), status);
     }

@@ -16,7 +16,7 @@ const MOST_SOURCES: usize = 3;
 /// Which machines would be lost together.
 #[derive(Debug, Default)]
 pub(super) struct Hosts {
-    /// The host of each machine that has told it.
+    /// The host of each machine that has told it, or the file server that stands for that.
     of: BTreeMap<Machine, Location>,
     /// On how many an epoch must be: one for each copy, or all that there are.
     wanted: usize,
@@ -86,12 +86,15 @@ impl Coordinator {
     }
 
     /// Network namespaces count as hosts, unless the run has more than one kernel to choose from.
+    ///
+    /// A copy is lost with its file server, and out of reach without its host. If copies cannot differ in both, they
+    /// differ in their host, or else in their disk.
     pub(super) fn find_hosts(&self) -> Hosts {
         let location =
             |machine: &Machine| Some((machine.clone(), self.detector.last_heartbeat(machine)?.location?));
-        let mut of = BTreeMap::from_iter(self.detector.known().filter_map(location));
-        if of.values().zip(of.values().skip(1)).any(|(one, next)| one.kernel != next.kernel) {
-            of.values_mut().for_each(|host| host.network = 0);
+        let mut found = BTreeMap::from_iter(self.detector.known().filter_map(location));
+        if found.values().zip(found.values().skip(1)).any(|(one, next)| one.kernel != next.kernel) {
+            found.values_mut().for_each(|host| host.network = 0);
         }
         // A machine with a slot is waited for in any case, until it has been replaced.
         let counts = |machine: &&Machine| {
@@ -99,8 +102,19 @@ impl Coordinator {
                 || (!self.passed_over.contains_key(*machine)
                     && self.detector.get(machine).is_some_and(|it| self.is_dependable(machine, it)))
         };
-        let hosts = Hosts { of, wanted: 0 };
-        Hosts { wanted: hosts.count(self.detector.known().filter(counts)).min(self.spec.copies), ..hosts }
+        let by = |place: &dyn Fn(Location) -> Location| {
+            let hosts =
+                Hosts { of: found.iter().map(|(name, &it)| (name.clone(), place(it))).collect(), wanted: 0 };
+            Hosts { wanted: hosts.count(self.detector.known().filter(counts)).min(self.spec.copies), ..hosts }
+        };
+        let host = |it: Location| Location { server: None, ..it };
+        let disk =
+            |it: Location| if it.server.is_some() { Location { kernel: 0, network: 0, ..it } } else { it };
+        let served = found.values().filter(|it| it.server.is_some());
+        let servers = BTreeMap::from_iter(served.map(|&it| (host(it), disk(it))));
+        let both = |it: Location| servers.get(&host(it)).copied().unwrap_or(it);
+        let apart = |place| Some(by(place)).filter(|hosts| hosts.wanted > 1);
+        apart(&both).or_else(|| apart(&host)).unwrap_or_else(|| by(&disk))
     }
 
     /// Whether copies on these machines are as many, and as far apart, as an epoch's must be.

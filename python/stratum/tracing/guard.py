@@ -398,7 +398,7 @@ def _gives_probabilities(twin: _Twin, weights: Arrays, learned: set[str]) -> boo
         least, most = outputs.min(initial=least), outputs.max(initial=most)
         if most > (1 + SHAKING if least >= -SHAKING else _LOG_OF_ONE):
             return False
-    return bool(most > 0.5 if least >= -SHAKING else most > np.log(0.5))
+    return bool(most > 0.5 if least >= -SHAKING else least < np.log(0.5) < most)
 
 
 def _shape_of(arrays: Arrays, graph: GraphShape) -> GraphShape:

@@ -26,4 +26,6 @@ estimate, held against five shapes of file.
 changed nothing.
 
 **Tried again.** The cap refused imports that had fitted: 1.45M vertices with `--memory 100MB`, which took 69 MB with `--keep-order` and 78 to 84 without. The first is mended, as
-it is reckoned at 48 bytes a vertex. What clustering takes depends on the communities that it finds, so the second stays, with an expected failure.
+it is reckoned at 48 bytes a vertex. What clustering takes depends on the communities that it finds, so a cap between two thirds of the estimate and all of it is now tried. Import
+looks at its own peak at each step, and ends with the same refusal once that is over. **Cost:** such an import passes its cap for a moment before it stops.
+**Test:** `test_no_import_that_would_fit_is_refused`, which was expected to fail until then.

@@ -87,10 +87,17 @@ def test_an_import_that_keeps_its_order_is_not_refused_for_what_clustering_takes
     assert_fits(lab, 82, source, "--keep-order")
 
 
-@pytest.mark.xfail(strict=True, reason="import reckons with the worst graph of that many vertices")
 def test_no_import_that_would_fit_is_refused(lab):
     source = lab.source({"num_nodes": np.array(1_450_000), "edge_index": PAIRS.T})
-    lab.stratum("import", source, "dataset", "--memory=100MB")
+    assert_fits(lab, 100, source)
+
+
+def test_an_import_that_is_tried_and_does_not_fit_is_stopped(lab):
+    edges = np.random.default_rng(0).integers(vertices := 600_000, size=(2, 2 * vertices))
+    source = lab.source({"num_nodes": np.array(vertices), "edge_index": edges})
+    said = lab.stratum("import", source, "dataset", "--memory=31MB", code=2).stderr
+    assert "will stop if" in said and "need 51MB" in said
+    assert not (lab.folder / "dataset").exists()
 
 
 def test_a_wide_parquet_table_fits_the_memory_or_is_refused(lab):

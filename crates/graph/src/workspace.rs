@@ -7,11 +7,12 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use rustix::fs::{CWD, RenameFlags};
-use stratum_base::{BadInput, ByteSize, bad_input, private};
+use stratum_base::{BadInput, ByteSize, bad_input, lock, private, warn};
 
 use crate::Options;
 use crate::adjacency::{Direction, INDEX_FILE};
@@ -62,6 +63,8 @@ pub(crate) struct Workspace<'a> {
     pub list_bytes: u64,
     /// How many tasks run at once.
     width: usize,
+    /// What to say if the cap is passed, where only trying can tell whether it will be.
+    refusal: Mutex<Option<String>>,
     hidden: Hidden,
 }
 
@@ -96,9 +99,11 @@ impl<'a> Workspace<'a> {
         let hidden = Hidden::claim(&destination)?;
         let task_bytes = (memory_bytes / threads / 16).min(MAX_TASK_BYTES);
         let (list_bytes, width) = (memory_bytes / 4, threads as usize);
-        let mut workspace = Self { options, task_bytes, list_bytes, width, hidden };
+        let mut workspace =
+            Self { options, task_bytes, list_bytes, width, refusal: Mutex::default(), hidden };
         fs::create_dir(workspace.output())?;
         let built = pool.install(|| build(&mut workspace))?;
+        workspace.check_peak()?;
         workspace.publish().with_context(|| format!("cannot write {}", destination.display()))?;
         Ok(built)
     }
@@ -113,17 +118,36 @@ impl<'a> Workspace<'a> {
         let for_pairs = hidden.map_or(0, |hidden| vertices * MORE_FOR_PAIRS + 8 * hidden);
         let held = BASE_BYTES + vertices * vertex_bytes + for_pairs;
         let Options { memory_bytes, is_memory_a_cap, .. } = *self.options;
-        let left = is_memory_a_cap.then(|| memory_bytes.max(LEAST_CAP_BYTES).saturating_sub(held));
-        if left.is_some_and(|left| left < LEAST_BUFFER_BYTES) {
+        if !is_memory_a_cap {
+            return Ok(None);
+        }
+        let cap_bytes = memory_bytes.max(LEAST_CAP_BYTES);
+        if held + LEAST_BUFFER_BYTES > cap_bytes {
             let pairs =
                 hidden.filter(|&it| it > 0).map(|it| format!(", with {it} pairs kept out of the messages,"));
-            bad_input!(
+            let refusal = format!(
                 "{vertices} vertices{} need {}MB; raise --memory, or leave it out",
                 pairs.unwrap_or_default(),
                 (held + LEAST_BUFFER_BYTES).div_ceil(1_000_000)
             );
+            // That is for the worst graph of this size. The best were seen to take two thirds of it.
+            if held / 3 * 2 > cap_bytes {
+                bad_input!("{refusal}");
+            }
+            if lock(&self.refusal).replace(refusal).is_none() {
+                warn("this graph may need more than --memory, and import will stop if it does");
+            }
         }
-        Ok(left)
+        Ok(Some(cap_bytes.saturating_sub(held).max(LEAST_BUFFER_BYTES)))
+    }
+
+    /// Ends an import that might have fitted its cap, once it has not.
+    fn check_peak(&self) -> Result<()> {
+        let is_over = || peak_bytes() > self.options.memory_bytes.max(LEAST_CAP_BYTES);
+        match &*lock(&self.refusal) {
+            Some(refusal) if is_over() => bad_input!("{refusal}"),
+            _ => Ok(()),
+        }
     }
 
     /// Shrinks the buffers to that room. Fewer tasks run before any gets smaller, as sorting in small pieces is slow.
@@ -176,6 +200,7 @@ impl<'a> Workspace<'a> {
 
     /// Tells the user how far a step has come, and fails if they have asked to stop.
     pub fn report(&self, step: &str, done: u64, total: u64) -> Result<()> {
+        self.check_peak()?;
         let progress = Progress { step, done: done as f64 / total.max(1) as f64 };
         self.options.progress.map_or(Ok(()), |report| report(progress))
     }
@@ -377,6 +402,14 @@ fn is_part_of_a_dataset(name: &OsStr) -> bool {
 
 fn address_space_limit() -> u64 {
     rustix::process::getrlimit(rustix::process::Resource::As).current.unwrap_or(u64::MAX)
+}
+
+/// The most memory that the process has held.
+fn peak_bytes() -> u64 {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let kilobytes =
+        status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()?.parse().ok());
+    1024 * kilobytes.unwrap_or(0)
 }
 
 /// glibc reserves 64 MB of address space for each thread's arena, which a cap on address space counts.

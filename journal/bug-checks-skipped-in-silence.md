@@ -17,5 +17,10 @@ would let a lost submitter stop the run. Instead each record says which checks a
 
 **Its cost.** Two checkpoints on disk for each waiting check, which no plan counts, and a pause for all those checks when `train` is back.
 
-**Where it ends.** Once a disk refuses writes the waiting checks are given up, since training comes first, and each is then told of. So are those whose copies are all lost. Checks are
+**Tried again.** A detached run on disks of 150 MB filled them over and over, as nothing was given up before a write had failed. Nodes and etcd died of that, and the `train` that came
+back had no room for its first check, and so lost them all. It also collected every epoch that it had just checked into the run's folder, whose plan counts none of them. Now an agent
+gives the waiting checks up once its disk has less free than the plan's largest slot needs, and collection and `verify` leave out what the log shows to be checked.
+`test_unmade_checks.py` fails without that (seen). The cost is that disks which are more than half taken by the plan keep nothing for an absent `train`.
+
+**Where it ends.** Once a disk runs short the waiting checks are given up, since training comes first, and each is then told of. So are those whose copies are all lost. Checks are
 off by default, and each vouches for one epoch.

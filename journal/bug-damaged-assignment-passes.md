@@ -21,5 +21,9 @@ damaged, and the spare is read. So is a spare without one, and a missing file is
 `test_a_file_that_is_rewritten_without_its_checksum_is_not_believed` and `test_a_rewritten_assignment_changes_no_prediction_and_lets_no_other_job_in` fail without the fix (seen).
 
 **One edit is still taken up, with a warning:** another optimizer in `assignment.json`, by `verify --recompute`, or by a `train` whose job file states the same and sets `recompute_every`.
-That is how `known/wrong_epoch_is_served.py` and `saving/status_finished_too_early.py` make a wrong epoch, and without it neither could judge. No accident gives a silent answer that
-way: the first command can only fail, and the second needs the same change in two files. `RunFolder::as_edited` can go when no reproduction needs it. The tests forge the checksum instead.
+That is how `known/wrong_epoch_is_served.py` and `saving/status_finished_too_early.py` make a wrong epoch, and without it neither could judge. The first marks a sound epoch as wrong, and the second
+trains on with the edit, whether or not a check falls due. `RunFolder::as_edited` can go when no reproduction needs it. The tests forge the checksum instead.
+
+**Tried again.** A file that was cut short of its checksum and had one flipped bit passed for such an edit. Damage keeps the text's length, so a text as long as its spare's is now no edit
+(`test_no_damage_to_the_assignment_passes_for_an_edit`, seen to fail before). A flip in a file that a tool has reformatted is byte for byte what those scripts write, so it stays a known issue,
+and a test shows the way back. Runs of e483d90 resume and export, also with every checksum and spare taken away.

@@ -30,3 +30,6 @@ The Python tests were run against the earlier build, and none passed.
 **Cost.** A command in doubt takes 3 s and refuses where it used to answer. With two or more machines silent, a sure answer takes 0.75 s.
 
 **Tried again.** The code was read, and its scripts and tests were run with all other fixes merged. Nothing broke.
+
+**Tried again,** since `status` fails in doubt. About 900 calls were made through a start, a machine's death and return, a detachment, two stops, three resumptions and two finishes, and none failed.
+The audit had excused a failure during any fault. It now wants exit code 1, a state, a `doubt`, an epoch no older than the announced one, and a fault of the submitter or of two machines.

@@ -86,6 +86,26 @@ def test_ordinary_slowness_excuses_no_refusal(tmp_path, stall, is_excused):
     assert ("a healthy run answers" not in found) == is_excused
 
 
+@pytest.mark.parametrize(
+    ("fault", "code", "reply", "is_excused"),
+    [
+        ({"machines": ["m0", "m1"]}, 1, {}, True),
+        ({"machines": ["desk"]}, 1, {}, True),
+        ({"machines": ["m1"]}, 1, {}, False),
+        ({"machines": ["m0", "m1"], "stall": "never"}, 1, {}, False),
+        ({"machines": ["desk"]}, -9, {}, False),
+        ({"machines": ["desk"]}, 1, {"state": None}, False),
+        ({"machines": ["desk"]}, 1, {"doubt": None}, False),
+        ({"machines": ["desk"]}, 1, {"epoch": 0}, False),
+    ],
+)
+def test_status_may_fail_only_where_it_cannot_know(tmp_path, fault, code, reply, is_excused):
+    reply = {"state": "stalled", "epoch": 1, "doubt": "who knows", "error": "who knows"} | reply
+    asked = {"time": 9.1, "note": "status", "asked": 9, "code": code, "reply": reply}
+    found = broken_by(tmp_path, [], [FREEZE[0] | fault, *FREEZE[1:], asked])
+    assert ("commands answer rightly" not in found) == is_excused
+
+
 @pytest.mark.parametrize(("kind", "is_true"), [("corrupt_files", True), ("empty_disk", False)])
 def test_a_copy_that_is_only_missing_is_not_corrupt(tmp_path, kind, is_true):
     calls = [call(5, "verify", code=1, stderr="error (corrupt): epoch 1 has one good copy")]

@@ -94,3 +94,36 @@ def test_a_rewritten_assignment_changes_no_prediction_and_lets_no_other_job_in(l
     told = lab.stratum("train", job.update(training={"recompute_every": 8, "epochs": 6})).stderr
     assert "was edited" in told
     assert "DIFFERS" in lab.stratum("verify", run, "--recompute", 6, code=1).stderr
+
+
+def test_no_damage_to_the_assignment_passes_for_an_edit(lab):
+    run = lab.train(lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    path = run.folder / "assignment.json"
+    path.write_bytes(path.read_bytes().rstrip().replace(b'"lr":0.01', b'"lr":0.05'))
+    assert "edited" not in lab.stratum("verify", run, "--recompute", 6).stderr
+
+
+def claim_rate(run, lr: float) -> None:
+    """Rewrites `assignment.json` alone, as a user's program would."""
+    path = run.folder / "assignment.json"
+    assignment = json.loads(path.read_text())
+    assignment["subject"]["job"]["optimizer"]["lr"] = lr
+    path.write_text(json.dumps(assignment))
+
+
+def test_the_mark_that_an_edit_has_caused_goes_with_the_edit(lab):
+    run = lab.train(job := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    claim_rate(run, 0.05)
+    assert "was edited" in lab.stratum("verify", run, "--recompute", 6, code=1).stderr
+    claim_rate(run, 0.01)
+    lab.stratum("verify", run, "--recompute", 6)
+    job.update(training={"epochs": 8})
+    assert lab.train(job).history() == lab.reference(job).history()
+
+
+@pytest.mark.xfail(strict=True, reason="it cannot be told from an edit")
+def test_a_bit_that_flips_in_a_reformatted_assignment_marks_no_epoch_as_wrong(lab):
+    run = lab.train(lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    claim_rate(run, 0.01)
+    damage(run.folder / "assignment.json", b'"lr": 0.01', b'"lr": 0.05')
+    lab.stratum("verify", run, "--recompute", 6)

@@ -104,10 +104,9 @@ class Observer:
         asked, done = time.time(), self.bed.stratum("status", self.bed.run, "--json")
         reply = json.loads(done.stdout or "{}")
         if done.returncode:
-            # One that cannot know the latest epoch gives none, but must still tell the state.
-            reply |= {"epoch": None, "error": done.stderr[-300:]}
-        kept = {key: reply.get(key) for key in ("state", "epoch", "unreachable", "error")}
-        self.note("status", asked=asked, reply=kept)
+            reply["error"] = done.stderr[-300:] or f"exit {done.returncode}"
+        kept = {key: reply.get(key) for key in ("state", "epoch", "unreachable", "doubt", "error")}
+        self.note("status", asked=asked, code=done.returncode, reply=kept)
 
     def _ask_kernel(self) -> None:
         machines = [self.bed.desk, *self.bed.machines]

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import accumulate
 
-from .record import Record
+from .record import Fault, Record
 
 EXACT_FIELDS = ("weights_sha256", "loss", "val_loss", "val_score", "test_score")
 EXACT_FIELDS += ("val_scores", "test_scores")
@@ -119,13 +119,31 @@ def commands_answer(record: Record) -> Iterator[str]:
     for note in record.notes["status"]:
         trains = [n for n in record.notes["train"] if n["time"] <= note["time"] + 1][-1:]
         followed = trains and trains[0]["running"] and trains[0]["time"] < note["asked"] - 10
-        # In a fault it may be unable to know the latest epoch, but it must still tell the state.
-        struck = any(f.began <= note["time"] and note["asked"] <= f.over for f in record.faults)
-        if followed and note["reply"].get("error") and not (struck and note["reply"]["state"]):
+        if followed and note["reply"].get("error") and not _has_grounds_for_doubt(record, note):
             yield f"status at {note['asked']:.1f} failed: {note['reply']['error']!r}"
         told, epoch = bisect_right(times, note["asked"]), note["reply"].get("epoch")
         if told and epoch is not None and epoch < highest[told - 1]:
             yield f"status at {note['asked']:.1f}: epoch {epoch}, after {highest[told - 1]}"
+
+
+def _has_grounds_for_doubt(record: Record, note: dict) -> bool:
+    """Whether a `status` that failed told the state, and could not know the latest epoch.
+
+    One fault of one machine hides no epoch. It takes one of the submitter, or a second machine
+    that is struck or gone. A scheduler may end or move the agents of healthy machines too.
+    """
+    begun = [f for f in record.faults if f.began <= note["time"]]
+    troubles = [f for f in begun if note["asked"] <= f.over]
+    troubles = [f for f in troubles if f.stall != "never" or "desk" in f.machines]
+    struck = {m for f in begun if f in troubles or _is_for_good(f) for m in f.machines}
+    is_wide = "desk" in struck or any("split" in fault.kind for fault in troubles)
+    is_wide |= len(struck) > 1 or record.setup.get("launcher", "manual") != "manual"
+    told = note["code"] == 1 and note["reply"]["state"] and note["reply"]["doubt"]
+    return bool(told and troubles and is_wide)
+
+
+def _is_for_good(fault: Fault) -> bool:
+    return "lose_m" in fault.kind or "for_good" in fault.kind
 
 
 def caught_up_before_answering(record: Record) -> Iterator[str]:

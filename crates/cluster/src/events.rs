@@ -140,6 +140,11 @@ pub struct LogState {
 }
 
 impl LogState {
+    /// The epoch of the last check that was made, or 0.
+    pub(crate) fn checked(&self) -> Epoch {
+        self.recomputed.map_or(0, |verdict| verdict.epoch)
+    }
+
     /// Reads a log. One that is missing is empty.
     pub fn read(path: &Path) -> io::Result<Self> {
         let (mut state, mut line, mut last) = (Self::default(), Vec::new(), Vec::new());

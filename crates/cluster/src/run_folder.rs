@@ -314,9 +314,12 @@ impl RunFolder {
 
     /// The run's `assignment` with the optimizer that `assignment.json` states, if that was edited to another.
     ///
-    /// The edit is a claim about the saved epochs, and only a command that puts it to the test may take it up.
+    /// Only a program that has written the file anew, in a layout of its own, can have meant that. Damage keeps the layout.
     pub(crate) fn as_edited(&self, assignment: &Assignment) -> Option<Assignment> {
-        let stated: Assignment = read_json(&self.path(ASSIGNMENT), || true).ok()??;
+        let path = self.path(ASSIGNMENT);
+        let (bytes, spare) = (fs::read(&path).ok()?, fs::read(spare_of(&path)).ok()?);
+        let is_written_anew = bytes.trim_ascii_end().len() != spare.trim_ascii_end().len();
+        let stated: Assignment = unseal(&bytes).ok().filter(|_| is_written_anew)?;
         let mut edited = assignment.clone();
         edited.subject.job.optimizer = stated.subject.job.optimizer;
         (edited.subject != assignment.subject).then_some(edited)

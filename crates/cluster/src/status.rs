@@ -175,8 +175,7 @@ fn unmade_checks(archive: &Archive) -> Option<String> {
         .job
         .training
         .recompute_every;
-    let checked = archive.log.recomputed.map_or(0, |verdict| verdict.epoch);
-    (archive.saved.checked_div(every) > checked.checked_div(every))
+    (archive.saved.checked_div(every) > archive.log.checked().checked_div(every))
         .then(|| "some checks of `recompute_every` have not been made; `stratum train` makes them".into())
 }
 
@@ -209,7 +208,7 @@ fn is_worth_telling(archive: &Archive) -> bool {
 }
 
 /// Whether a `train` that has just been started has yet to meet any machine, and each one's host says that its agent is
-/// not running. No cut looks like that, so nothing trains, and nothing is saved until they are back.
+/// not running. Only a firewall that rejects calls looks the same.
 fn waits_for_dead_machines(Archive { follower, log, answers, silent, .. }: &Archive) -> bool {
     follower.is_some_and(|began| log.progress_bytes <= began)
         && answers.heartbeats.is_empty()

@@ -191,7 +191,7 @@ pub struct Heartbeat {
     /// The latest epoch that a command has given as saved before it was declared so. Only commands read this.
     #[serde(default)]
     pub given: Epoch,
-    /// The epoch up to which a submitter has said that `recompute_every` needs nothing more.
+    /// The epoch up to which `recompute_every` needs nothing more, by a submitter's word or for want of room.
     #[serde(default)]
     pub checked: Epoch,
     /// The highest generation that it has heard of, under any assignment.

@@ -47,6 +47,8 @@ enum Input {
     Disk(DiskEvent),
     /// The machine has been measured, perhaps in vain.
     Room(Option<Room>),
+    /// While it has nodes, only its disk's free bytes are.
+    FreeDisk(Option<u64>),
     /// From the coordinator with this serial number.
     Coordinator(u64, Output),
 }
@@ -122,6 +124,10 @@ impl Loop {
                 self.room_due = Some(now + RECONNECT);
                 room.filter(|_| self.nodes.is_empty()).into_iter().for_each(|room| self.agent.on_room(room));
             }
+            Input::FreeDisk(bytes) => {
+                self.room_due = Some(now + HEARTBEAT);
+                bytes.into_iter().for_each(|bytes| self.agent.on_free_disk(now, bytes));
+            }
             Input::Disk(event) => self.agent.on_disk(now, event),
             Input::Coordinator(serial, output) => {
                 self.coordinator
@@ -187,9 +193,14 @@ impl Loop {
                 work => self.nodes.carry_out(work),
             }
         }
-        if self.nodes.is_empty() && self.room_due.take_if(|due| now >= *due).is_some() {
-            let (context, inputs) = (self.context.clone(), self.inputs.clone());
-            background("room", move || inputs.send(Input::Room(probe::room(&context))).is_ok());
+        if self.room_due.take_if(|due| now >= *due).is_some() {
+            let (context, inputs, is_idle) =
+                (self.context.clone(), self.inputs.clone(), self.nodes.is_empty());
+            let measure = move || match is_idle {
+                true => Input::Room(probe::room(&context)),
+                false => Input::FreeDisk(stratum_planner::free_disk_bytes(&context.dir).ok()),
+            };
+            background("room", move || inputs.send(measure()).is_ok());
         }
         if now >= self.rounds_due {
             self.rounds_due = now + HEARTBEAT;

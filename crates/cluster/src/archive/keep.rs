@@ -17,9 +17,10 @@ use stratum_protocol::{CommitLog, Epoch, Machine, Record, Source};
 
 use super::Holder;
 use crate::disk::{self, Folder, store_at};
+use crate::events::LogState;
 use crate::net::Query;
 use crate::process::{background, within};
-use crate::run_folder::RunFolder;
+use crate::run_folder::{EVENTS, RunFolder};
 
 /// How long a holder may take over one piece. A disk that hangs has an agent that says for ever that it is working.
 const PIECE_PATIENCE: Duration = STALL_DEADLINE.saturating_mul(3);
@@ -102,8 +103,10 @@ impl Collection {
                 ..Collected::default()
             });
         };
+        // No record tells of the checks that were made after the last epoch.
+        let wanted = latest.clone().checked_up_to(LogState::read(&self.folder.path(EVENTS))?.checked());
         // One log may lack a record that another has.
-        let kept = logs.flat_map(|log| log.since(0)).filter(|record| latest.keeps(record.epoch));
+        let kept = logs.flat_map(|log| log.since(0)).filter(|record| wanted.keeps(record.epoch));
         let kept = BTreeMap::from_iter(kept.map(|record| (record.epoch, record)));
         let stores = self.folder.kept().map(|(_, path)| store_at(path));
         stores.iter().try_for_each(|store| disk::create_private(&store.0.root))?;
@@ -114,7 +117,7 @@ impl Collection {
                 let unlabelled = epochs.iter().filter(|&&epoch| store.label_of(epoch).is_none());
                 unlabelled.map(|epoch| kept[epoch]).try_for_each(|record| store.label(record))?;
             }
-            Ok(stores.iter().try_for_each(|store| disk::prune(store, latest))?)
+            Ok(stores.iter().try_for_each(|store| disk::prune(store, &wanted))?)
         };
         let mut failed = BTreeSet::new();
         for record in kept.values().rev() {

@@ -420,6 +420,9 @@ mod tests {
                     let (earlier, later) =
                         (answer(&spec, &mut agents, &first), answer(&spec, &mut agents, &second));
                     assert!(later.is_none() || earlier <= later, "{first:?}, then {second:?}, of {state:?}");
+                    let must_answer = second.len() >= spec.copies.max(names.len() - 1);
+                    assert!(later.is_some() || !must_answer, "{second:?} refused, of {state:?}");
+                    assert!(later.is_none_or(|epoch| (7..=8).contains(&epoch)));
                 }
             }
         }

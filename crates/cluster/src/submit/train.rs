@@ -125,7 +125,7 @@ fn train_under(
     });
     let every = job.training.recompute_every;
     let is_new = earlier.is_none_or(|earlier| earlier.subject.job.training.recompute_every != every);
-    let checked = log.state().recomputed.map_or(0, |verdict| verdict.epoch);
+    let checked = log.state().checked();
     let checks = Checks::new(every, is_new, checked.max(salvaged), log.state().told.epoch.max(salvaged));
     let (mut session, dataset) = (Session::open(job, folder, user)?, Arc::new(dataset));
     (session.log, session.watchdog) = (Some(log), watchdog.clone());

@@ -198,6 +198,23 @@ impl Agent {
         self.checked = self.checked.max(epoch);
     }
 
+    /// Takes in what its disk has free while nodes run.
+    ///
+    /// No plan counts what is kept for checks. So that is given up once the disk could not hold a slot's part again, which
+    /// leaves room for a check too. A submitter that is there is about to make the latest one.
+    pub fn on_free_disk(&mut self, now: Time, bytes: u64) {
+        if let Some(RunSpec { goal: Goal::Train(training), needs, .. }) = &self.spec
+            && needs.iter().any(|it| bytes < it.disk_bytes)
+        {
+            let spared = if self.knows_log(now) { training.recompute_every } else { 0 };
+            self.on_checked(self.saved.unwrap_or(0).saturating_sub(spared));
+        }
+    }
+
+    fn knows_log(&self, now: Time) -> bool {
+        self.log_heard.is_some_and(|heard| now < heard + SILENCE)
+    }
+
     /// Takes in a directive, unless it is for another agent, another assignment or an earlier generation.
     pub fn obey(&mut self, now: Time, directive: Directive) {
         let run = &directive.run;
@@ -487,7 +504,7 @@ impl Agent {
             stored: self.storage.stored(now),
             saved: self.saved,
             knows_latest: self.knows_latest,
-            knows_log: self.log_heard.is_some_and(|heard| now < heard + SILENCE),
+            knows_log: self.knows_log(now),
             given: 0,
             checked: self.checked,
             location: self.location,

@@ -12,3 +12,5 @@ could be made true only by having the machines stop without `train`, and losing 
 **Tests.** `a_command_that_may_be_cut_off_says_at_once_who_may_be_training` in `late_listeners.rs`, which was not run without the fix, and B4's.
 
 **Cost.** A longer reason when many machines are really lost.
+
+**Tried again.** The code was read, and nothing was found. No new fault was dealt.

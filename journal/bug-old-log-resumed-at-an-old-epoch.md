@@ -20,3 +20,5 @@ generation, so the log had no base to catch up to. The records that they held wh
 
 `an_old_log_that_ends_in_a_stall_catches_up_before_it_says_resumed` failed before. `so_does_one_whose_machines_had_finished_before_they_lost_power` was not run without the fix.
 The cost is that a reader may see `epoch_saved` for 7 to 40 after `resumed` at 40.
+
+**Tried again.** The code was read, and nothing was found. No new fault was dealt.

@@ -32,3 +32,6 @@ though at its first step, where a new coordinator is believed.
 fault meets the same undeclared epoch: a blackout before any disk has its record, or a node's crash on one side of a pair that is cut in two.
 
 **Found by that test.** `export` called such an epoch corrupt, as no disk had its record yet. Agents now give the records that they have not synced with their heartbeat.
+
+**Tried again.** Read for siblings, and B5 to B8 were run on the merged code. Nothing broke. The test of every two sets of machines would have passed had all calls refused,
+and now wants an answer from all machines but one.

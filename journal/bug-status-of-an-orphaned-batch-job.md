@@ -9,3 +9,5 @@
 **Test.** `test_a_batch_job_that_has_lost_only_the_host_of_train_is_not_called_stopped` fails without the fix (seen). Its agents are started by hand, and not by Slurm.
 
 **Cost.** Up to 3 s for `status` of a Slurm run that was killed, if its hosts drop the calls.
+
+**Tried again.** The code was read and its test run, and nothing was found.

@@ -346,7 +346,7 @@ impl Op {
             || matches!(self, Op::PairGradient | Op::MessagesGradient(_))
     }
 
-    /// Whether it reads a table or adds to its gradient, which only a vertex's owner can.
+    /// Whether it reads a table or adds to its gradient.
     pub fn is_on_table(&self) -> bool {
         matches!(self, Op::Embedding(_) | Op::EmbeddingGradient(_))
     }

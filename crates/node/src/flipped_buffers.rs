@@ -2,7 +2,7 @@
 //!
 //! The allocator notes the lists of floats that the thread holds, and the signal's handler flips a bit in one of them.
 
-use std::alloc::{GlobalAlloc, Layout, System};
+use std::alloc::{self, GlobalAlloc, System};
 use std::cell::Cell as Local;
 use std::path::Path;
 use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
@@ -10,29 +10,38 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use bytemuck::cast_slice;
-use stratum_base::{NodeId, Partition, lock};
+use bytemuck::{Zeroable, cast_slice};
+use stratum_base::{Corrupt, NodeId, Partition, lock};
 use stratum_graph::testing::InMemoryGraph;
 use stratum_graph::{Labels, Meta};
 use stratum_job::Job;
+use stratum_kernels::binned::Block;
 use stratum_kernels::random::Stream;
 use stratum_kernels::{binned, checksum, int8};
 use stratum_model::formula::{EdgeInput, Formula};
-use stratum_model::{Builder, Edges, Init, Model, Op, OpNode, Optimizer, Unary, Value, Weights, shard};
-use stratum_plan::Stash;
+use stratum_model::means::{self, Means};
+use stratum_model::{
+    Attention, Builder, Edges, HeldRows, Init, Loops, Model, Op, OpNode, Optimizer, State, Unary, Value,
+    Weights, shard,
+};
+use stratum_plan::{Layout, Stash};
 use stratum_wire::{Credentials, Listener};
 
 use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
 use crate::control::{FaultKind, Report, Start, Task};
 use crate::decoder::Decoder;
+use crate::fetch::{Fetcher, Peers};
 use crate::flipped_bits::{ModelMaker, cell_on};
 use crate::generation::{Generation, Reporter};
+use crate::handoff::{Flow, Note, StageLinks, carry_note};
 use crate::mesh::Mesh;
+use crate::messages::Columns;
 use crate::pool::Matrix;
+use crate::seals::Guarded;
 use crate::steps::{Run, Steps};
+use crate::sums::Sums;
 use crate::timeline::Timeline;
-use crate::workers::Workers;
 
 const STRIKES: u32 = 1000;
 const MOST_BUFFERS: usize = 64;
@@ -55,6 +64,9 @@ enum Strike {
 
 thread_local! {
     static IS_NOTING: Local<bool> = const { Local::new(false) };
+    /// The size of what is noted, unless any will do, and its alignment. Lists of pointers share that of `f64`.
+    static NOTED_BYTES: Local<Option<usize>> = const { Local::new(None) };
+    static NOTED_ALIGNMENT: Local<usize> = const { Local::new(align_of::<f32>()) };
     /// Each one's address, or zero, and its words.
     static BUFFERS: [[Local<usize>; 2]; MOST_BUFFERS] = const { [const { [const { Local::new(0) }; 2] }; MOST_BUFFERS] };
     static NEXT: Local<Strike> = const { Local::new(Strike::Nothing) };
@@ -70,10 +82,12 @@ static ALLOCATOR: Noting = Noting;
 
 // SAFETY: the system's allocator does the work.
 unsafe impl GlobalAlloc for Noting {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+    unsafe fn alloc(&self, layout: alloc::Layout) -> *mut u8 {
         // SAFETY: as the caller vouches.
         let address = unsafe { System.alloc(layout) };
-        if IS_NOTING.get() && layout.align() == align_of::<f32>() {
+        let suits =
+            layout.align() == NOTED_ALIGNMENT.get() && NOTED_BYTES.get().is_none_or(|it| it == layout.size());
+        if IS_NOTING.get() && suits {
             BUFFERS.with(|all| {
                 if let Some([start, words]) = all.iter().find(|[start, _]| start.get() == 0) {
                     words.set(layout.size() / 4);
@@ -85,8 +99,8 @@ unsafe impl GlobalAlloc for Noting {
         address
     }
 
-    unsafe fn dealloc(&self, address: *mut u8, layout: Layout) {
-        if layout.align() == align_of::<f32>() {
+    unsafe fn dealloc(&self, address: *mut u8, layout: alloc::Layout) {
+        if layout.align() == NOTED_ALIGNMENT.get() {
             BUFFERS.with(|all| {
                 all.iter().filter(|it| it[0].get() == address as usize).for_each(|it| it[0].set(0))
             });
@@ -300,6 +314,90 @@ fn no_bit_that_flips_in_messages_that_read_their_edge_changes_the_gradient_unsee
     Ok(())
 }
 
+const HEADS: usize = 8;
+const ATTENTION: Attention = Attention { edges: EVERY_EDGE, slope: 0.2, dropout: 0.0, derivative: false };
+const EVERY_EDGE: Edges =
+    Edges { reversed: false, loops: Loops::Keep, weighted: false, edge_type: None, column_scales: false };
+
+/// Attention whose scalars are all `SCALAR`, so that every edge has the same factor.
+const SCALAR: f32 = -0.3;
+
+fn model_that_attends_evenly(_: &Job, meta: &Meta) -> Result<Model> {
+    let mut net = Builder::default();
+    net.begin_layer("encoder");
+    let x = net.push(Op::Features, &[], meta.features);
+    let x = net.linear(x, "", 16 * HEADS);
+    net.begin_layer("conv");
+    let [source, target] = [HEADS, 2 * HEADS].map(|width| net.push(Op::Constant(SCALAR), &[], width));
+    let sums = net.apply(Op::Attend(ATTENTION), &[x, source, target]);
+    net.begin_layer("head");
+    net.linear(sums, "", meta.labels.outputs());
+    let model = net.finish(sums);
+    model.check(meta.features, meta.labels.outputs()).map(|()| model)
+}
+
+#[test]
+fn no_bit_that_flips_in_attentions_factors_changes_the_gradient_unseen() -> Result<()> {
+    let edges = Vec::from_iter((0..64).flat_map(|from| (0..64).map(move |to| (from, to))));
+    let (folder, graph) =
+        (tempfile::tempdir()?, InMemoryGraph::with_edges(64, edges, 5, Labels::Classes(3), 0));
+    let (cell, mut memory) = noted_cell(folder.path(), graph, "", model_that_attends_evenly)?;
+    let mut factor = [0.0];
+    ATTENTION.weigh(&mut factor, &[0], &[SCALAR], &[SCALAR; 2]);
+    let strike = |draws| Strike::FlipOnStack(draws, [factor[0].to_bits(); 2]);
+    assert_all_caught("attention", strike, || run(&cell, &mut memory, Some(0)));
+    Ok(())
+}
+
+#[test]
+fn no_bit_that_flips_in_a_tiles_share_of_a_mean_changes_it_unseen() {
+    let rows = Vec::from_iter((0..256 * 64).map(|at| 1.0 + (at % 7) as f32));
+    NOTED_ALIGNMENT.set(align_of::<f64>());
+    assert_all_caught("a share of a mean", Strike::Flip, || {
+        let mut sums = [Block::zeroed(); 64];
+        means::add_tile(&mut sums, &rows).map(|()| digest(0, &sums))
+    });
+}
+
+#[test]
+fn no_bit_that_flips_while_a_mean_is_finished_changes_it_unseen() -> Result<()> {
+    let (folder, width) = (tempfile::tempdir()?, 256);
+    let (cell, _) = noted_cell(folder.path(), InMemoryGraph::awkward(0), "kind = 'gcn'", Model::for_job)?;
+    let mut sums =
+        Sums::new(&cell.setup.model, 0..0, &Layout { tally_blocks: width, ..cell.layout.clone() })?;
+    let mesh = &Mesh { me: Partition(0), replicas: vec![None], previous: None, next: None };
+    let (known, row) = (Guarded::new(Means::new()), vec![0.7; width]);
+    assert_all_caught("a mean", Strike::Flip, || {
+        let replicas = Replicas { mesh, workers: &cell.workers, generation: &generation() };
+        binned::clear(&mut sums.tally);
+        means::add_tile(&mut sums.tally[..width], &row)?;
+        let all = sums.finish_mean(replicas, &known, (Value(0), width), 3)?;
+        // As a pass does, it checks them after their use.
+        let found = digest(0, &all.read()?[&Value(0)]);
+        all.read().map(|_| found)
+    });
+    Ok(())
+}
+
+#[test]
+fn no_bit_that_flips_while_a_norm_is_made_changes_it_unseen() -> Result<()> {
+    let job = Job::parse("dataset = 'd'\nrun = 'r'\n[model]\nnum_layers = 30\nhidden_channels = 32", "job")?;
+    let model = Model::new(&job.model, 3, 2)?;
+    let (gradient, layers) = (Weights::random(&model, 1), model.layers());
+    NOTED_ALIGNMENT.set(align_of::<f64>());
+    NOTED_BYTES.set(Some(size_of::<f64>() * layers));
+    assert_all_caught("a norm", Strike::Flip, || {
+        let squares = Note::made_twice("it", || Ok(gradient.squares_by_layer(&model, 0..layers, &[])))?;
+        let mut found = 0;
+        carry_note(&squares, |frame| {
+            found = digest(0, frame);
+            Ok(())
+        })?;
+        Ok(found)
+    });
+    Ok(())
+}
+
 #[test]
 fn no_bit_that_flips_in_a_tiles_labels_changes_the_loss_or_the_scores_unseen() -> Result<()> {
     let mut graph = InMemoryGraph::awkward(0);
@@ -361,61 +459,177 @@ fn a_processor_that_errs_for_a_moment_within_a_product_is_caught() {
     assert!(unseen == 0, "a slip passed");
 }
 
-/// A place in a frame, for a test to flip a bit of.
-struct InFrame(usize);
+/// A place in memory, for a test to flip a bit of.
+struct Place(usize);
 
-impl InFrame {
+impl Place {
     fn flip(&self) {
-        // SAFETY: the frame outlives the delivery. The write is the fault that is being made.
+        // SAFETY: the tests flip only what is in use. The write is the fault that is being made.
         unsafe { (self.0 as *mut u32).write_volatile((self.0 as *const u32).read_volatile() ^ 1) }
     }
+}
+
+/// One of two nodes that are linked. Each holds the whole graph.
+struct Linked {
+    cell: Cell,
+    memory: Memory,
+    mesh: Arc<Mesh>,
+    generation: Arc<Generation>,
+}
+
+impl Linked {
+    fn replicas(&self) -> Replicas<'_> {
+        Replicas { mesh: &self.mesh, workers: &self.cell.workers, generation: &self.generation }
+    }
+}
+
+/// Has two replicas, or else two stages, each do `work`, which is told whether it is the first. Returns whether that
+/// one found a flipped bit.
+fn first_of_two_catches(
+    are_stages: bool,
+    work: impl Fn(&mut Linked, bool) -> Result<()> + Sync,
+) -> Result<bool> {
+    let folder = tempfile::tempdir()?;
+    let credentials = Credentials::create(&folder.path().join("credentials"))?;
+    let listen = || Listener::bind(([127, 0, 0, 1], 0).into(), credentials.clone()).map(Arc::new);
+    let listeners = [listen()?, listen()?];
+    let peers = Vec::from_iter(listeners.iter().map(|it| it.local_addr()));
+    let start = Start { generation: 1, peers, epoch: 0, shards: Vec::new(), task: Task::Train };
+    let (mut nodes, reports) = (Vec::new(), [(); 2].map(|()| Arc::new(Mutex::new(Vec::new()))));
+    for ((listener, reports), node) in listeners.iter().zip(&reports).zip(0..) {
+        let (own, lines) = (folder.path().join(node.to_string()), "kind = 'gcn'\nembeddings = 'learned'");
+        std::fs::create_dir(&own)?;
+        let (mut cell, memory) = noted_cell(&own, InMemoryGraph::awkward(0), lines, Model::for_job)?;
+        let plan = &mut cell.setup.plan;
+        if are_stages {
+            plan.layers.extend_from_within(..)
+        } else {
+            plan.counts.extend_from_within(..)
+        }
+        plan.cells.extend_from_within(..);
+        cell.setup.node = NodeId(node);
+        let generation = Arc::new(Generation::new(1, Reporter(reports.clone())));
+        let mesh = Arc::new(Mesh::open(&cell, listener, &start, &generation)?.0);
+        cell.part.me = mesh.me;
+        nodes.push(Linked { cell, memory, mesh, generation });
+    }
+    std::thread::scope(|scope| {
+        for (node, is_first) in nodes.iter_mut().zip([true, false]) {
+            let work = &work;
+            scope.spawn(move || {
+                node.mesh.wait_until_connected();
+                work(node, is_first).unwrap_or_else(|error| node.generation.fail(&error));
+            });
+        }
+    });
+    let report = serde_json::from_slice(&lock(&reports[0]));
+    nodes.iter().for_each(|node| node.generation.end());
+    Ok(matches!(report, Ok(Report::Fault { kind: FaultKind::Corrupt, .. })))
 }
 
 /// Has two partitions deliver two rows to each other. The first flips a bit of the frame that it is filling, or of the
 /// one that it has just got, or neither. Returns whether it caught that.
 fn deliver_between_two(flips: [bool; 2]) -> Result<bool> {
-    let folder = tempfile::tempdir()?;
-    let credentials = Credentials::create(&folder.path().join("credentials"))?;
-    let (mut cell, _) = noted_cell(folder.path(), InMemoryGraph::awkward(0), "kind = 'gcn'", Model::for_job)?;
-    cell.setup.plan.counts.extend_from_within(..);
-    cell.setup.plan.cells.extend_from_within(..);
-    let listen = || Listener::bind(([127, 0, 0, 1], 0).into(), credentials.clone()).map(Arc::new);
-    let listeners = [listen()?, listen()?];
-    let peers = Vec::from_iter(listeners.iter().map(|it| it.local_addr()));
-    let start = Start { generation: 1, peers, epoch: 0, shards: Vec::new(), task: Task::Train };
-    let mut nodes = Vec::new();
-    for (listener, node) in listeners.iter().zip(0..) {
-        let (reports, workers) = (Arc::new(Mutex::new(Vec::new())), Workers::new(&cell.layout, 1)?);
-        let generation = Arc::new(Generation::new(1, Reporter(reports.clone())));
-        cell.setup.node = NodeId(node);
-        nodes.push((Mesh::open(&cell, listener, &start, &generation)?.0, workers, generation, reports));
-    }
-    std::thread::scope(|scope| {
-        for ((mesh, workers, generation, _), flips) in nodes.iter().zip([flips, [false; 2]]) {
-            scope.spawn(move || {
-                mesh.wait_until_connected();
-                let (ours, mut theirs) = ([[1u32; 4]; 2], [0; 8]);
-                let outbox = workers.each().next().expect("there is one").outbox.frame.as_ptr();
-                let places = [outbox, theirs.as_mut_ptr()].map(|it| InFrame(it as usize));
-                let mut from = vec![&mut [][..], &mut theirs[..]];
-                from.rotate_left(mesh.me.index());
-                let row_for = |_, row: usize| {
-                    (flips[0] && row == 1).then(|| places[0].flip());
-                    &ours[row][..]
-                };
-                let arrived = |_: &[u32]| _ = flips[1].then(|| places[1].flip());
-                _ = Replicas { mesh, workers, generation }.deliver(4, |_| 2, row_for, from, arrived);
-            });
-        }
-    });
-    nodes.iter().for_each(|(_, _, generation, _)| generation.end());
-    let report = serde_json::from_slice(&lock(&nodes[0].3));
-    Ok(matches!(report, Ok(Report::Fault { kind: FaultKind::Corrupt, .. })))
+    first_of_two_catches(false, |node, is_first| {
+        let (ours, mut theirs) = ([[1u32; 4]; 2], [0; 8]);
+        let outbox = node.cell.workers.each().next().expect("there is one").outbox.frame.as_ptr();
+        let places = [outbox, theirs.as_mut_ptr()].map(|it| Place(it as usize));
+        let mut from = vec![&mut [][..], &mut theirs[..]];
+        from.rotate_left(node.mesh.me.index());
+        let row_for = |_, row: usize| {
+            (is_first && flips[0] && row == 1).then(|| places[0].flip());
+            &ours[row][..]
+        };
+        let arrived = |_: &[u32]| _ = (is_first && flips[1]).then(|| places[1].flip());
+        node.replicas().deliver(4, |_| 2, row_for, from, arrived)
+    })
 }
 
 #[test]
 fn a_bit_that_flips_in_a_frame_before_it_is_sent_or_after_it_has_arrived_is_caught() -> Result<()> {
     assert!(!deliver_between_two([false, false])?);
     assert!(deliver_between_two([true, false])? && deliver_between_two([false, true])?);
+    Ok(())
+}
+
+#[test]
+fn a_bit_that_flips_in_a_note_before_it_has_gone_is_caught() -> Result<()> {
+    for (is_alone, flips) in [(false, false), (false, true), (true, false), (true, true)] {
+        let caught = first_of_two_catches(true, |node, is_first| {
+            let mut links = StageLinks::new(node.mesh.clone(), node.generation.clone());
+            let mut note = Note::new(vec![if is_first { 0.3 } else { 0.0 }]);
+            if !is_first {
+                links.receive_note(Flow::Forward, 0, &mut note)?;
+                assert_eq!(note.read()?, &[0.3], "a flipped note has arrived");
+                return Ok(());
+            }
+            let place = Place(note.read()?.as_ptr() as usize);
+            flips.then(|| place.flip());
+            if is_alone {
+                return links.send_note(0, &note);
+            }
+            links.send(node.replicas(), Flow::Forward, 0, note, Vec::new()).and_then(|()| links.finish())
+        })?;
+        assert_eq!(caught, flips);
+    }
+    let note = Note::new(vec![0.3]);
+    let flip_as_it_goes = |frame: &[u8]| {
+        Place(frame.as_ptr() as usize).flip();
+        Ok(())
+    };
+    assert!(carry_note(&note, flip_as_it_goes).unwrap_err().is::<Corrupt>());
+    Ok(())
+}
+
+#[test]
+fn a_bit_that_flips_in_a_list_of_rows_to_fetch_is_caught() -> Result<()> {
+    const WANTED: u32 = 12;
+    // A node has the vertices that it wants, their ids as sent, and the rows that it was asked for.
+    for victim in 0..=3 {
+        let caught = first_of_two_catches(false, |node, is_first| {
+            let part = &node.cell.part;
+            // Each takes the other for the owner of all.
+            let owners = &vec![Partition(is_first.into()); part.tiles.len()];
+            let (peers, rows) = (Peers { replicas: node.replicas(), part, owners }, vec![0.5; 32]);
+            let wants = |_, want: &mut dyn FnMut(u32)| {
+                (10..10 + WANTED).for_each(want);
+                Ok(())
+            };
+            let mut fetcher = Fetcher::new(WANTED as usize, WANTED as usize)?;
+            IS_NOTING.set(is_first);
+            fetcher.in_rounds(peers, &[Columns(&rows, 1)], 1, wants, |_, _| {
+                let noted =
+                    BUFFERS.with(|all| all.each_ref().map(|[start, words]| (start.get(), words.get())));
+                let mut lists =
+                    noted.iter().filter(|&&(start, words)| start != 0 && words >= WANTED as usize);
+                lists.nth(victim).into_iter().for_each(|(start, _)| Place(start + size_of::<u32>()).flip());
+                Ok(())
+            })
+        })?;
+        assert_eq!(caught, victim < 3, "list {victim}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_mirror_whose_embedding_is_not_its_owners_is_caught() -> Result<()> {
+    for has_drifted in [false, true] {
+        let caught = first_of_two_catches(false, |node, is_first| {
+            // Each mirrors the other's first row.
+            let (Cell { part, setup, .. }, me) = (&mut node.cell, usize::from(!is_first));
+            part.vertices.push(part.vertices[0]);
+            (part.mirrored, part.first_mirrors) = (vec![vec![0]; 2], vec![0, me, 1]);
+            part.mirrored[me].clear();
+            let (model, held, shards) =
+                (&setup.model, HeldRows::of(&part.vertices[..1]), [setup.outbox.join("s")]);
+            let mut mirrors = State::empty_rows(model, 0..model.layers(), held, &setup.optimizer, 0);
+            shard::write(&shards[0], model, &node.memory.state, true)?;
+            shard::load(&shards, model, 0, &mut mirrors)?;
+            let row = Place(mirrors.weights(0)?[model.tables()[0]].as_ptr() as usize);
+            (has_drifted && is_first).then(|| row.flip());
+            node.cell.peers(node.replicas()).compare_mirrors(&node.memory.state, &mirrors)
+        })?;
+        assert_eq!(caught, has_drifted);
+    }
     Ok(())
 }

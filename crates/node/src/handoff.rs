@@ -20,7 +20,10 @@ use crate::collective::Replicas;
 use crate::generation::Generation;
 use crate::mesh::{Mesh, Peer};
 use crate::pool::Matrix;
-use crate::seals::ensure_intact;
+use crate::seals::{Guarded, ensure_intact};
+
+/// The few numbers that come before a hand-off's matrices. Only clipping has any.
+pub(crate) type Note = Guarded<Vec<f64>>;
 
 /// Which way a hand-off travels.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -110,6 +113,12 @@ impl OutgoingMatrix {
     }
 }
 
+/// A note is checked again once it has gone, as the link's checksum would vouch for a bit that had just flipped.
+pub(crate) fn carry_note(note: &Note, send: impl FnOnce(&[u8]) -> Result<()>) -> Result<()> {
+    send(cast_slice(note.read()?))?;
+    note.read().map(drop)
+}
+
 impl StageLinks {
     pub fn new(mesh: Arc<Mesh>, generation: Arc<Generation>) -> Self {
         Self { mesh, generation, under_way: None }
@@ -121,12 +130,11 @@ impl StageLinks {
         replicas: Replicas,
         flow: Flow,
         tag: u64,
-        note: Vec<f64>,
+        note: Note,
         matrices: Vec<Matrix>,
     ) -> Result<()> {
         let Some(peer) = flow.receiver(&self.mesh) else { return Ok(()) };
-        let noted = checksum::words(&note);
-        peer.count(cast_slice(&note));
+        peer.count(cast_slice(note.read()?));
         let wrap = |matrix| {
             if peer.is_remote {
                 OutgoingMatrix::packed(matrix, replicas)
@@ -145,9 +153,8 @@ impl StageLinks {
             std::thread::Builder::new().name("hand-off".into()).stack_size(STACK_BYTES).spawn(move || {
                 let peer = flow.receiver(&mesh).expect("it was there above");
                 let send = |frame: &[u8]| peer.send_counted(tag, frame);
-                let sent = send(cast_slice(&note))
-                    .and_then(|()| ensure_intact(checksum::words(&note) == noted, "a hand-off"))
-                    .and_then(|()| outgoing.iter().try_for_each(|it| it.carry(send)));
+                let sent =
+                    carry_note(&note, send).and_then(|()| outgoing.iter().try_for_each(|it| it.carry(send)));
                 sent.unwrap_or_else(|error| generation.fail(&error));
             });
         self.under_way = Some((flow, thread?));
@@ -155,16 +162,21 @@ impl StageLinks {
     }
 
     /// Sends a note alone to the next stage, without waiting for gradients on their way to the previous one.
-    pub fn send_note(&mut self, tag: u64, note: &[f64]) -> Result<()> {
+    pub fn send_note(&mut self, tag: u64, note: &Note) -> Result<()> {
         if self.under_way() == Some(Flow::Forward) {
             self.finish()?;
         }
-        self.mesh.next.as_ref().map_or(Ok(()), |peer| peer.send(tag, cast_slice(note)))
+        self.mesh.next.as_ref().map_or(Ok(()), |peer| carry_note(note, |frame| peer.send(tag, frame)))
     }
 
     /// Waits for a hand-off's note. With no stage to send one, `note` stays as it is.
-    pub fn receive_note(&self, flow: Flow, tag: u64, note: &mut [f64]) -> Result<()> {
-        flow.sender(&self.mesh).map_or(Ok(()), |peer| peer.receive(tag, cast_slice_mut(note)))
+    pub fn receive_note(&self, flow: Flow, tag: u64, note: &mut Note) -> Result<()> {
+        let Some(peer) = flow.sender(&self.mesh) else { return Ok(()) };
+        let mut numbers = vec![0.0; note.read()?.len()];
+        let frame = peer.receive_vouched(tag, cast_slice_mut(&mut numbers))?;
+        // The link's checksum guards them until they have a digest.
+        *note = Note::new(numbers);
+        ensure_intact(frame.vouches_for(cast_slice(note.read()?)), "a hand-off")
     }
 
     /// Receives one of the matrices that follow a note.

@@ -67,7 +67,14 @@ impl Peer {
 
     /// Receives the next frame, which must have this tag and fill `into`.
     pub fn receive(&self, tag: u64, into: &mut [u8]) -> Result<()> {
-        self.expect(self.link.recv(into).map_err(|error| self.broke(error))?, (tag, into.len()))
+        self.receive_vouched(tag, into).map(drop)
+    }
+
+    /// The same, and returns what can vouch for the frame later.
+    pub fn receive_vouched(&self, tag: u64, into: &mut [u8]) -> Result<Incoming> {
+        let mut frame = Incoming::default();
+        let found = self.link.recv_frame(&mut frame, into).map_err(|error| self.broke(error))?;
+        self.expect(found, (tag, into.len())).map(|()| frame)
     }
 
     /// Goes on sending a frame to a replica, and returns whether it has gone.

@@ -12,6 +12,7 @@ use serde::Serialize;
 use stratum_base::Corrupt;
 use stratum_kernels::checksum::{self, Seal};
 use stratum_kernels::scaled;
+use stratum_model::twice::twice;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// How many rows ahead one that will be written over is asked for.
@@ -82,6 +83,7 @@ impl<T: Pod> Checksummed<'_, T> {
 }
 
 /// A few numbers that wait through other batches' work, with their digest.
+#[derive(Clone)]
 pub(crate) struct Guarded<T> {
     value: T,
     digest: u64,
@@ -92,8 +94,14 @@ impl<T: Serialize> Guarded<T> {
         Self { digest: xxh3_64(&serde_json::to_vec(&value).expect("it is plain data")), value }
     }
 
-    pub fn digest(&self) -> u64 {
-        self.digest
+    /// Makes the value [twice], so that it is guarded from before it has a digest.
+    pub fn made_twice(what: &str, mut make: impl FnMut() -> Result<T>) -> Result<Self> {
+        let mut made = None;
+        twice(what, |_| {
+            made = None;
+            Ok(made.insert(Self::new(make()?)).digest)
+        })?;
+        Ok(made.expect("it was made"))
     }
 
     pub fn take(self) -> Result<T> {

@@ -8,7 +8,6 @@ use anyhow::{Context, Result, ensure};
 use stratum_base::{Stage, peak_resident_bytes, progress};
 use stratum_kernels::{binned, checksum};
 use stratum_model::means::{self, Means};
-use stratum_model::twice::made_twice;
 use stratum_model::{Scores, diverged, shard};
 use stratum_plan::{Action, epochs_in_flight, schedule};
 
@@ -16,7 +15,7 @@ use crate::cell::{Cell, Memory};
 use crate::collective::{Replicas, add_twice, check_sums};
 use crate::control::{EpochDone, Report, Setup, Shard, Start, Task};
 use crate::generation::Generation;
-use crate::handoff::{Flow, StageLinks};
+use crate::handoff::{Flow, Note, StageLinks};
 use crate::mesh::Mesh;
 use crate::pass::Prediction;
 use crate::pool::Matrix;
@@ -34,7 +33,7 @@ pub(crate) struct Trainer<'a> {
     /// The stashes of the batches in flight, with their means, oldest first.
     stashes: VecDeque<(Vec<Matrix>, Guarded<Means>)>,
     /// With clipping, each unstepped batch's sums of squares for the layers from here on.
-    squares: VecDeque<Guarded<Vec<f64>>>,
+    squares: VecDeque<Note>,
     /// The checksums of the gradients that await their step, oldest first.
     gradient_checksums: VecDeque<u32>,
     /// Epochs that are not yet reported.
@@ -188,7 +187,7 @@ impl<'a> Trainer<'a> {
         &mut self,
         run: Run,
         flow: Flow,
-        note: &mut [f64],
+        note: &mut Note,
         stash: Vec<Matrix>,
     ) -> Result<[Vec<Matrix>; 2]> {
         binned::clear(&mut self.memory.sums.tally);
@@ -203,7 +202,6 @@ impl<'a> Trainer<'a> {
         let [sender, _] = self.neighbours(flow);
         let waiting = self.timeline.time_with("wait", tag, sender);
         self.stage_links.receive_note(flow, tag, note)?;
-        let noted = checksum::words(note);
         drop(waiting);
         let receiving = self.timeline.time_with("hand-off", tag, sender);
         for &slot in &routine.inbound {
@@ -218,7 +216,6 @@ impl<'a> Trainer<'a> {
             self.memory,
             self.timeline,
         )?;
-        ensure_intact(checksum::words(note) == noted, "a hand-off")?;
         Ok([&routine.outbound, &routine.to_stash]
             .map(|list| list.iter().filter_map(|&slot| slots[slot].take()).collect()))
     }
@@ -227,7 +224,7 @@ impl<'a> Trainer<'a> {
         flow.around(self.cell.stage, self.cell.setup.plan.stages())
     }
 
-    fn send(&mut self, flow: Flow, tag: u64, note: Vec<f64>, matrices: Vec<Matrix>) -> Result<()> {
+    fn send(&mut self, flow: Flow, tag: u64, note: Note, matrices: Vec<Matrix>) -> Result<()> {
         let [_, receiver] = self.neighbours(flow);
         let _timer = self.timeline.time_with("send", tag, receiver);
         self.stage_links.send(self.replicas, flow, tag, note, matrices)
@@ -261,10 +258,11 @@ impl<'a> Trainer<'a> {
     fn forward(&mut self, batch: u64) -> Result<()> {
         self.take_means();
         let run = self.batch_run(&self.cell.program.forward, "forward", batch)?;
-        let [outbound, stash] = self.perform(run, Flow::Forward, &mut [], Vec::new())?;
+        let mut note = Note::new(Vec::new());
+        let [outbound, stash] = self.perform(run, Flow::Forward, &mut note, Vec::new())?;
         let means = self.take_means();
         self.stashes.push_back((stash, means));
-        self.send(Flow::Forward, batch, Vec::new(), outbound)?;
+        self.send(Flow::Forward, batch, note, outbound)?;
         if self.has_labels() {
             let tally = &mut self.memory.sums.tally[..1];
             all_reduce(self.replicas, self.timeline, batch, tally)?;
@@ -285,9 +283,9 @@ impl<'a> Trainer<'a> {
             state.tables().iter().for_each(|&table| gradient[table].fill(0.0));
         }
         (*table_checksum, self.memory.means) = (0, means);
-        let mut squares = vec![0.0; if self.clips() { model.layers() } else { 0 }];
+        let layers = if self.clips() { model.layers() } else { 0 };
+        let mut squares = Note::made_twice("a gradient's norm", || Ok(vec![0.0; layers]))?;
         let [outbound, _] = self.perform(run, Flow::Backward, &mut squares, stash)?;
-        let later = Guarded::new(squares.clone());
         // The loss of pairs is found along with its gradient.
         if let Some(decoder) = &self.memory.decoder {
             let loss = decoder.links.mean_loss(&decoder.tally);
@@ -299,15 +297,12 @@ impl<'a> Trainer<'a> {
             let (state, gradient) = (&self.memory.state, &self.memory.gradients[lane]);
             let of_tables =
                 self.cell.peers(self.replicas).table_squares(state.held(), gradient, state.tables())?;
-            let add_own = || {
+            squares = Note::made_twice("a gradient's norm", || {
                 let layers = self.cell.setup.plan.layers[self.cell.stage.index()].clone();
                 let own = gradient.squares_by_layer(model, layers, &of_tables);
-                Ok(Vec::from_iter(later.read()?.iter().zip(own).map(|(square, own)| square + own)))
-            };
-            made_twice("a gradient's norm", add_own, |all| {
-                squares.copy_from_slice(all);
-                self.squares.push_back(Guarded::new(all.to_vec()));
+                Ok(Vec::from_iter(squares.read()?.iter().zip(own).map(|(later, own)| later + own)))
             })?;
+            self.squares.push_back(squares.clone());
             check_sums(&of_tables)?;
         }
         self.send(Flow::Backward, batch, squares, outbound)
@@ -335,11 +330,14 @@ impl<'a> Trainer<'a> {
             None => (self.finish_gradient(batch)?, 1.0),
             // The first stage has every layer's squares, and its factor is passed down the line.
             Some(squares) => {
-                let mut clip = [f64::from(optimizer.clip_factor(&squares.take()?))];
+                let factor = || Ok(vec![f64::from(optimizer.clip_factor(squares.read()?))]);
+                let mut clip = Note::made_twice("a clipping factor", factor)?;
                 let _timer = self.timeline.time_with("wait", batch, self.neighbours(Flow::Forward)[0]);
                 self.stage_links.receive_note(Flow::Forward, batch, &mut clip)?;
                 self.stage_links.send_note(batch, &clip)?;
-                ((batch % self.memory.gradients.len() as u64) as usize, clip[0] as f32)
+                let factor = clip.read()?[0] as f32;
+                clip.read()?;
+                ((batch % self.memory.gradients.len() as u64) as usize, factor)
             }
         };
         let _timer = self.timeline.time("step", batch);
@@ -376,10 +374,11 @@ impl<'a> Trainer<'a> {
         self.take_means();
         self.memory.sorter.clear();
         let run = Run { routine, name: "evaluate", version, batch: None, epoch, prediction };
-        let [outbound, _] = self.perform(run, Flow::Forward, &mut [], Vec::new())?;
+        let mut note = Note::new(Vec::new());
+        let [outbound, _] = self.perform(run, Flow::Forward, &mut note, Vec::new())?;
         self.memory.state.verify(&setup.model)?;
         self.memory.mirror_rows.state.verify(&setup.model)?;
-        self.send(Flow::Forward, version, Vec::new(), outbound)?;
+        self.send(Flow::Forward, version, note, outbound)?;
         if !self.is_last() || prediction.is_some() {
             return Ok(None);
         }

@@ -7,7 +7,6 @@ use anyhow::Result;
 use stratum_kernels::Pages;
 use stratum_kernels::binned::{self, Block};
 use stratum_model::means::{self, Means};
-use stratum_model::twice::twice;
 use stratum_model::{Model, Param, Value, Weights};
 use stratum_plan::{Layout, Work};
 
@@ -64,17 +63,16 @@ impl Sums {
         (mean, width): (Value, usize),
         vertices: u64,
     ) -> Result<Guarded<Means>> {
-        let (sums, mut all) = (&mut self.tally[..width], None);
+        let sums = &mut self.tally[..width];
         replicas.all_reduce(sums)?;
-        twice("a mean", |_| {
-            all = None;
+        let all = Guarded::made_twice("a mean", || {
             let mut more = known.read()?.clone();
             more.insert(mean, means::finish(sums, vertices));
-            Ok(all.insert(Guarded::new(more)).digest())
+            Ok(more)
         })?;
         check_sums(sums)?;
         binned::clear(sums);
-        Ok(all.expect("it was made"))
+        Ok(all)
     }
 
     /// Adds what one thread's `work` came to.

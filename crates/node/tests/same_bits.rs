@@ -185,6 +185,14 @@ enum Case {
     NotFinite,
 }
 
+/// What a custom model begins with.
+#[derive(Clone, Copy, PartialEq)]
+enum Input {
+    Features,
+    /// Its mirrors must then find their owners' gradients all the way back.
+    Table,
+}
+
 /// Several hubs have many thousands of repeated edges, and the greatest has little but loops.
 fn graph_of_long_lists(seed: u64) -> InMemoryGraph {
     let mut edges = InMemoryGraph::awkward(seed).edges;
@@ -241,7 +249,7 @@ fn call_the_roll(nodes: &mut [Node], generation: u64) -> Result<()> {
 }
 
 /// Trains, and starts a new generation from a saved epoch while later ones are under way.
-fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<()> {
+fn check(seed: u64, (case, input): (Case, Input), precision: Precision, folder: &Path) -> Result<()> {
     let dice = &mut Dice(Stream::new(seed), 0);
     let is_custom = matches!((case, seed % 2), (Case::Custom | Case::CustomStrips, _) | (Case::LongLists, 1));
     let has_strips = matches!(case, Case::Strips | Case::CustomStrips);
@@ -288,13 +296,16 @@ fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<(
         job.model.num_layers = job.model.num_layers.min(2);
         (job.training.epochs, job.training.batches_per_epoch) = (3, 1);
     }
-    let model = match case {
+    let mut model = match case {
         Case::CustomStrips => custom::wide_model(dice, dataset.meta()),
         Case::Formulas => custom::formulas::random_model(dice, dataset.meta()),
         Case::NotFinite => custom::cleaning_model(dice, dataset.meta()),
         _ if is_custom => custom::random_model(dice, dataset.meta()),
         _ => Model::for_job(&job, dataset.meta())?,
     };
+    if input == Input::Table {
+        custom::learn_features(&mut model, dataset.meta());
+    }
     let hub_degrees: &[u64] = if has_strips { &[8, 12] } else { &[0, 6, 100, u64::MAX] };
     let plan = random_plan(dice, &dataset, model.layers(), hub_degrees)?;
     Credentials::create(&folder.join("credentials"))?;
@@ -375,11 +386,15 @@ fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<(
 }
 
 fn check_many(case: Case, usual: u64) {
+    check_many_with(case, Input::Features, usual);
+}
+
+fn check_many_with(case: Case, input: Input, usual: u64) {
     let cases = std::env::var("STRATUM_RANDOM_GRIDS").map_or(usual, |cases| cases.parse().unwrap());
     for (seed, precision) in (0..cases).flat_map(|seed| [(seed, Precision::Float32), (seed, Precision::Int8)])
     {
         let folder = tempfile::tempdir().unwrap();
-        check(seed, case, precision, folder.path())
+        check(seed, (case, input), precision, folder.path())
             .unwrap_or_else(|error| panic!("seed {seed}, {precision:?}: {error:#}"));
     }
 }
@@ -412,6 +427,17 @@ fn so_it_does_for_pairs_and_embeddings() {
 #[test]
 fn so_it_does_for_tables_that_are_split_by_vertex() {
     check_many(Case::Tables, 16);
+}
+
+#[test]
+fn so_it_does_for_tables_under_maxima_attention_and_means() {
+    check_many_with(Case::Custom, Input::Table, 8);
+}
+
+#[test]
+fn so_it_does_for_tables_under_formulas_and_sums_that_are_not_finite() {
+    check_many_with(Case::Formulas, Input::Table, 3);
+    check_many_with(Case::NotFinite, Input::Table, 3);
 }
 
 #[test]

@@ -5,7 +5,7 @@ pub mod formulas;
 use stratum_graph::Meta;
 use stratum_job::Precision;
 use stratum_model::{
-    Attention, Builder, Edges, Init, Loops, Model, Op, OpNode, Parameter, Role, Tape, Unary, Value,
+    Attention, Builder, Edges, Init, Loops, Model, Op, OpNode, Param, Parameter, Role, Tape, Unary, Value,
 };
 
 use crate::Dice;
@@ -60,6 +60,21 @@ pub fn cleaning_model(dice: &mut Dice, meta: &Meta) -> Model {
     net.begin_layer("head");
     net.linear(hidden, "", meta.labels.outputs());
     net.finish(hidden)
+}
+
+/// Has a model read a table in the place of the features.
+pub fn learn_features(model: &mut Model, meta: &Meta) {
+    let table = Op::Embedding(Param(model.parameters.len()));
+    let nodes = model.nodes.iter_mut().chain(&mut model.evaluation);
+    nodes.filter(|node| node.op == Op::Features).for_each(|node| node.op = table.clone());
+    model.parameters.push(Parameter {
+        uneven: false,
+        name: "table".into(),
+        shape: vec![meta.vertices as usize, meta.features],
+        init: Init::Uniform(1.0),
+        layer: 0,
+        role: Role::Learned,
+    });
 }
 
 fn with_head_widths(dice: &mut Dice, meta: &Meta, head_widths: &[usize]) -> Model {

@@ -163,9 +163,13 @@ impl Channel {
     ///
     /// A frame that is damaged or too long gives `InvalidData`, and a channel that either end has closed `UnexpectedEof`.
     pub fn recv(&self, buffer: &mut [u8]) -> io::Result<(u64, usize)> {
-        let mut frame = Incoming::default();
+        self.recv_frame(&mut Incoming::default(), buffer)
+    }
+
+    /// The same, and leaves its header in `frame`.
+    pub fn recv_frame(&self, frame: &mut Incoming, buffer: &mut [u8]) -> io::Result<(u64, usize)> {
         loop {
-            if let Some(found) = self.try_recv(&mut frame, buffer)? {
+            if let Some(found) = self.try_recv(frame, buffer)? {
                 return Ok(found);
             }
             let (interest, timeout) = self.blocked_receiving();

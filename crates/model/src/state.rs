@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-use stratum_base::Corrupt;
+use stratum_base::{Corrupt, progress};
 use stratum_job::OptimizerSpec;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
 
@@ -255,8 +255,8 @@ impl State {
             if self.tables.contains(&param) {
                 let (rows, seed) =
                     (tensor.chunks(model.table_width(param)).zip(self.held.ids()), seed_of(&name));
-                digests.rows =
-                    rows.map(|(row, &id)| row_digest(seed, id, row)).fold(digests.rows, u64::wrapping_add);
+                let terms = rows.map(|(row, &id)| row_digest(seed, id, row));
+                digests.rows = progress::bounded(|| terms.fold(digests.rows, u64::wrapping_add));
             } else {
                 digests.replicated = digests.replicated.wrapping_add(tensor_digest(&name, tensor));
             }

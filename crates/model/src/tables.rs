@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use stratum_base::bad_input;
+use stratum_base::{bad_input, progress};
 use stratum_graph::{Meta, Vertex};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::{checksum, entries};
@@ -106,9 +106,8 @@ impl HeldRows {
 
     /// The checksum of the rows of `vertices`.
     pub fn checksum<'v>(&self, table: &[f32], vertices: impl Iterator<Item = &'v Vertex>) -> u32 {
-        vertices
-            .map(|vertex| checksum::words(&table[self.span(vertex, table.len())]))
-            .fold(0, u32::wrapping_add)
+        let rows = vertices.map(|vertex| checksum::words(&table[self.span(vertex, table.len())]));
+        progress::bounded(|| rows.fold(0, u32::wrapping_add))
     }
 
     /// Adds `dy` to the rows of `vertices` in a table's gradient, and returns what that added to its checksum.
@@ -118,7 +117,7 @@ impl HeldRows {
             let (dy, row) = (&dy[at * span.len()..][..span.len()], &mut gradient[span]);
             entries::add_rows(row, dy)
         });
-        rows.fold(0, u32::wrapping_add)
+        progress::bounded(|| rows.fold(0, u32::wrapping_add))
     }
 
     /// Adds the squares in a tile's rows of a table's gradient to `sum`, which clipping needs.
@@ -126,5 +125,44 @@ impl HeldRows {
         let entries = tile.iter().flat_map(|vertex| &gradient[self.span(vertex, gradient.len())]);
         let squares: f64 = entries.map(|&x| f64::from(x) * f64::from(x)).sum();
         binned::add_one(std::slice::from_mut(sum), 0, squares as f32);
+        progress::note();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytemuck::Zeroable;
+    use stratum_base::progress::Pace;
+    use stratum_job::Job;
+
+    use super::*;
+    use crate::{State, Weights};
+
+    /// On a large node one thread takes many seconds over each of these, while all others wait.
+    #[test]
+    fn no_walk_through_a_table_is_taken_for_a_spin() -> Result<()> {
+        let job = Job::parse("dataset = 'd'\nrun = 'r'\nmodel.embeddings = 'learned'", "job")?;
+        let (model, vertices) = (Model::new(&job.model, 3, 2)?, [Vertex::default()]);
+        let (layers, held) = (0..model.layers(), HeldRows::of(&vertices));
+        let gradient = Weights::zero_rows(&model, layers.clone(), &held);
+        let state = State::empty_rows(&model, layers, held.clone(), &job.optimizer, 0);
+        let table = &gradient[model.tables()[0]];
+        let walks: [&dyn Fn(); 6] = [
+            &|| _ = state.verify(&model),
+            &|| _ = gradient.checksum(),
+            &|| _ = gradient.check_finite(&model, "gradient", 1),
+            &|| _ = held.checksum(table, vertices.iter()),
+            &|| _ = held.add_gradient(&mut table.to_vec(), table, &vertices),
+            &|| held.add_squares(&mut Block::zeroed(), table, &vertices),
+        ];
+        // A thread's first look goes by notes alone.
+        let paces = walks.map(|walk| {
+            progress::watched(|| {
+                walk();
+                progress::look()
+            })
+        });
+        assert_eq!(paces, [Pace::Moving; 6]);
+        Ok(())
     }
 }

@@ -4,6 +4,7 @@ use std::ops::{Index, IndexMut, Range};
 
 use anyhow::Result;
 use stratum_base::Diverged;
+use stratum_base::progress;
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::checksum;
 use stratum_kernels::random::Stream;
@@ -65,7 +66,9 @@ impl Weights {
 
     /// The checksum of every entry.
     pub fn checksum(&self) -> u32 {
-        self.iter().fold(0, |sum, (_, tensor)| sum.wrapping_add(checksum::words(tensor)))
+        progress::bounded(|| {
+            self.iter().map(|(_, tensor)| checksum::words(tensor)).fold(0, u32::wrapping_add)
+        })
     }
 
     /// Rounds a parameter's summed gradient to float32. Returns the checksum of what it wrote.
@@ -95,7 +98,8 @@ impl Weights {
 
     /// Fails with [`Diverged`], calling the tensors `what`, if any entry is not finite.
     pub fn check_finite(&self, model: &Model, what: &str, epoch: u64) -> Result<()> {
-        match self.iter().filter(|(_, tensor)| !tensor.iter().all(|x| x.is_finite())).last() {
+        let overflown = self.iter().filter(|(_, tensor)| !tensor.iter().all(|x| x.is_finite()));
+        match progress::bounded(|| overflown.last()) {
             Some((param, _)) => {
                 let parameter = &model.parameters[param.0];
                 Err(diverged(model, &format!("the {what} of {}", parameter.name), parameter.layer, epoch)

@@ -280,7 +280,7 @@ impl<'a> Trainer<'a> {
         let Memory { state, gradients, mirror_rows, table_checksum, .. } = &mut *self.memory;
         let lane = batch as usize % gradients.len();
         for gradient in [&mut gradients[lane], &mut mirror_rows.gradients[lane]] {
-            state.tables().iter().for_each(|&table| gradient[table].fill(0.0));
+            progress::bounded(|| state.tables().iter().for_each(|&table| gradient[table].fill(0.0)));
         }
         (*table_checksum, self.memory.means) = (0, means);
         let layers = if self.clips() { model.layers() } else { 0 };

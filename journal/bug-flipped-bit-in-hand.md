@@ -50,7 +50,7 @@ The decoder of links, messages that read their edge and an 8-bit gradient's oper
 | int8 | not run | none in 228, of which 51 were caught |
 
 **Tests.** `node/src/flipped_buffers.rs` strikes a thread by a signal, in whatever lists of floats it holds at that moment: the decoder, messages, labels, Muon, and the stack of an 8-bit
-gradient. None of 9,000 flips passed unseen. Another test flips a frame. Each test failed when its comparison was taken out. The guards of attention, means, norms, notes and lists have no test that aims at them.
+gradient. None of 9,000 flips passed unseen. Another test flips a frame. Each test failed when its comparison was taken out.
 Jobs that overflow, with links, edges' features, attention and Muon, still end as `diverged`, and one with subnormal features raises no alarm.
 
 **Cost.** No bit changes. Processor seconds an epoch, for 20,000 vertices of 256 columns on two partitions, in one turn on a loaded host with AVX-512:
@@ -60,6 +60,17 @@ Jobs that overflow, with links, edges' features, attention and Muon, still end a
 | 0.58 to 0.61 | 0.39 to 0.45 | 0.41 to 0.45 | 0.83 to 1.15 | 0.64 to 0.86 | 1.49 to 2.74 |
 
 The planner counts that work twice, and the copies: a tally for each thread, and a tile's rows for a formula's gradient.
+
+**Tried again.** Reading found one buffer that the table above overstates. The clipping factor had no checksum, though a stage may wait long before it passes that on, and a note of squares had none
+between its making and its sending. A note now has a digest from before it is made until it has gone, and takes over from the link's checksum on arrival (`Note` in `node/src/handoff.rs`).
+What is left of the factor is one number on the stack during the step. More tests now aim at the other guards, and each failed with its comparison taken out:
+
+| of 1,000 strikes at | attention's factors | a tile's share of a mean | a mean | a norm |
+|---|---|---|---|---|
+| unseen without the comparison | 5 | 80 | 65 | 256 |
+| unseen with it | 0 | 0 | 0 | 0 |
+
+Three more flip one bit of a note, of each list of rows to fetch, and of a mirror's embedding. The tests of norms and notes call the guards directly, not through a training step.
 
 ## A processor that errs and recovers (K4)
 

@@ -20,6 +20,16 @@
 **Cost.** A mirror holds as many copies of its row as the owner does (four with Adam), and the plan counts them. A node with mirrors reads most shards at each start, not only its own.
 The mirror's machine still knows the row: it is computed there, and is in the checkpoint.
 
+**Tried again.** No bit differed from the reference's, and no alarm was raised, in:
+
+- 120 random models with a table under maxima, attention, means, formulas and NaNs, on random grids. `same_bits.rs` keeps 28 of them.
+- Ten random jobs at their tightest cap, half with a node killed, with four optimizers, weight decay, clipping, staleness up to 4 and predicted weights. Each node kept 6 MB to spare.
+- Six traced modules with two tables (R-GCN, GAT, GINE, `EdgeConv`, maxima, weighted GCN) on 3 x 2 nodes, with portable or AVX2 instructions.
+- Three runs of e483d90 at the cap that their plan had filled, which were predicted from, resumed and recomputed. Each got a plan that fits. A job whose pins leave no such plan would be refused.
+
+The walks through a table outside the optimizer's step noted no progress, so on a node with tens of gigabytes of rows they would have been told as a stall. That was found by reading, and was not run
+at such a size. They now count as work (`no_walk_through_a_table_is_taken_for_a_spin`).
+
 ## Mirrors' features
 
 A mirror repeats its vertex's row-wise work from the encoder on. These are the planner's counts for GCNII 8 x 256 on the stand-in at a tenth of its size, with links of 1 Gbit/s.

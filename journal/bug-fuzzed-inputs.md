@@ -17,8 +17,13 @@ more by hand or against `train` and `predict`, found these. Each now gets exit c
 | `agent --dir` naming a file | was started again for ever | refused |
 
 **Tests:** the first three of `tests/test_fuzz.py`, and the new cases of `tests/test_bad_input.py`. Each kind of input was seen to fail without its fix, most of them by
-the fuzzer and not through these tests. **Cost:** one check of a signature when credentials load. `/dev/null` is no longer a file of pairs.
+the fuzzer and not through these tests. **Cost:** one check of a signature when credentials load.
 
-**Left as it is:** text may come from a pipe, so a command waits for its writer, as `cat` does. A pipe in the place of `initial_weights` or of a run's own file acts as a hung
-disk, which tests rely on. An agent whose folder cannot be made keeps trying, and says why, as a disk may come back. The numbers of edges and rows in a hand-edited plan are not
-checked, and a node can still fail on them.
+**Tried again.** The fix had refused three things that worked: `/dev/null` as text, `[model] graph` from a pipe, and a file on which a file server holds a lease. All work
+again. Job files from `<(...)`, large rates and older credentials were not affected. A pipe or `/dev/zero` as `initial_weights`, and a pipe as a run's log, lock, JSON file or
+credential, are now refused. A plan with 2^62 edges made a node panic, and one with no threads made it hang: both are now refused. Counts that are possible but wrong end in a
+node's error that names them. Five broken lists of hosts from Slurm did no harm. Ray's were only read: names that are no addresses are dropped. The tests are in
+`tests/test_special_files.py`. The test of an early Ctrl-C under Slurm held its command with a pipe as `initial_weights`, and now holds it at the same call with a lease.
+
+**Left as it is:** text may come from a pipe, so a command waits for its writer, as `cat` does. A pipe inside a store acts as a hung disk, which tests of faults rely on, so
+`export` waits for it. That has a test that is expected to fail. An agent whose folder cannot be made keeps trying, and says why, as a disk may come back.

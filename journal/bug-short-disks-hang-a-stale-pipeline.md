@@ -12,3 +12,6 @@ for an epoch that is not saved, which only the present one could satisfy. Gradie
 **Test:** `test_a_stale_pipeline_that_waits_for_each_save_gets_through_an_evaluation`. Both its cases failed without the fix.
 
 **Cost:** such a job is counted one more checkpoint in the stores and two in the outboxes. With `save_every`, nodes may run one checkpoint further ahead, which plans already counted.
+
+**Tried again.** Four more stale pipelines ran on their least disks, with and without evaluations and clipping, with `save_every = 3`, `keep_epochs = 1` and `patience`.
+All ended with the reference's bits. `recompute_every` [did not fit](bug-checks-fill-the-disk.md).

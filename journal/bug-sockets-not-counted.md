@@ -29,3 +29,6 @@ One member, with the run's flags and TLS, was given what 1,000 machines could as
 
 Under a cap of 200 MB the last step ended it with "cannot allocate memory", so the kernel does enforce it. The clients were synthetic: no run of 1,000 machines was made.
 `test_every_process_of_a_machine_is_capped` was expected to fail, and now passes.
+
+**Tried again.** Under a user's own limits of 1 GB and 9 GB on writable memory, machines train, and their nodes have those limits and not the supervisor's.
+`tests/test_agent_memory.py` shows it. Ray and Slurm start the same command, and were not tried.

@@ -54,3 +54,16 @@ def test_every_process_of_a_machine_is_capped(lab, role):
         process = members()[0]
     limits = {process.rlimit(it)[0] for it in (psutil.RLIMIT_AS, psutil.RLIMIT_DATA)}
     assert limits != {psutil.RLIM_INFINITY}
+
+
+def test_the_supervisors_cap_is_not_the_nodes_and_a_users_own_is_kept(lab):
+    job = lab.job(lab.dataset(graphs.messy()), training={"epochs": 100_000}, **grid(2, 1))
+    train = lab.start("train", job.update(cluster={"launcher": "manual", "listen": "127.0.0.1:0"}))
+    place = ["--join", train.join_address(), "--credentials", job.run.folder / "credentials"]
+    limits = {"a": 1_000_000_000, "b": 9_000_000_000}
+    for name, limit in limits.items():
+        lab.prefix = ["prlimit", f"--data={limit}"]
+        lab.start("agent", *place, "--dir", name, "--name", name)
+    train.wait_for("an epoch", job.run.latest_epoch)
+    for name, node in {it["machine"]: it for it in job.run.events("node_started")}.items():
+        assert psutil.Process(node["pid"]).rlimit(psutil.RLIMIT_DATA)[0] == limits[name]

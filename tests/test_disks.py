@@ -133,6 +133,29 @@ def test_a_stale_pipeline_that_waits_for_each_save_gets_through_an_evaluation(la
     assert job.run.history() == lab.reference(job).history()
 
 
+def test_a_run_that_checks_its_epochs_fits_the_least_disk(lab, disks):
+    training = {"epochs": 7, "keep_epochs": 2, "eval_every": 0, "recompute_every": 4}
+    job = lab.job(dataset(lab), model=TABLE, training=training, **grid(2, 1, **RATES))
+    disks.move(job, disk := disks.new(20e6))
+    disks.resize(disk, needed(lab.stratum("train", job, code=3).stderr))
+    train = lab.start("train", job)
+    train.wait_for("the end", lambda: train.poll() is not None or was_full(job))
+    assert not was_full(job)
+    train.finish()
+    assert [check["epoch"] for check in job.run.events("recomputed")] == [4]
+
+
+def test_a_real_machine_keeps_no_predictions_once_it_trains_again(lab):
+    job = lab.job(dataset(lab), training={"epochs": 1}, **grid(2, 1)).update(cluster=MANUAL)
+    train = lab.start("train", job)
+    join(lab, job, train, a=lab.folder / "a", b=lab.folder / "b")
+    train.finish()
+    lab.stratum("predict", job.run, "rows.npy", "--embeddings")
+    assert list(lab.folder.glob("?/*/outbox/predictions-*"))
+    lab.train(job.update(training={"epochs": 3}))
+    assert not list(lab.folder.glob("?/*/outbox/predictions-*"))
+
+
 @pytest.mark.parametrize("seed", range(RANDOM_JOBS // 7))
 def test_a_random_job_trains_and_resumes_on_the_least_disk(lab, disks, seed):
     draw = random.Random(seed)

@@ -187,6 +187,7 @@ def test_a_panic_of_parquets_decoder_is_only_told_as_damage(lab):
 
 def test_a_spoilt_run_starts_no_machines(lab):
     run = lab.train(lab.job(lab.dataset(graphs.messy()), training={"epochs": 1}, **grid(2, 2)))
+    others = lab.train(lab.job(lab.dataset(graphs.messy()), training={"epochs": 1})).folder
     lab.prefix, started = ["timeout", "60"], run.started()
 
     def refuses(name: str, spoilt: str) -> bool:
@@ -197,7 +198,6 @@ def test_a_spoilt_run_starts_no_machines(lab):
         write(path, good)
         return path.name in said and run.started() == started
 
-    others = lab.train(lab.job(lab.dataset(graphs.messy()), training={"epochs": 1})).folder
     for name in ("credentials/ca.pem", "credentials/ca-key.pem"):
         assert refuses(name, (others / name).read_text())
     lines = (run.folder / "credentials/cert.pem").read_text().splitlines(keepends=True)

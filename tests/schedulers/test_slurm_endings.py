@@ -2,7 +2,6 @@
 
 import fcntl
 import json
-import os
 import shutil
 import signal
 
@@ -95,14 +94,13 @@ def test_ctrl_c_cancels_a_running_job_however_early_it_comes(lab, site, job):
     underway = Underway(lab, job.update(model={"initial_weights": str(initial)}))
     underway.save_more()
     underway.train.kill()
-    # The command is held as it reads the initial weights, which is soon after it heeds signals.
-    whole = initial.rename(lab.fresh("initial"))
-    os.mkfifo(initial)
-    again = lab.start("train", job)
-    with initial.open("wb") as held:
-        whole.rename(initial)
+    # A lease holds the command as it opens the initial weights, soon after it heeds signals.
+    with initial.open("rb") as held:
+        fcntl.fcntl(held, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(held, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        again = lab.start("train", job)
+        again.wait_for("its wait", lambda: fcntl.fcntl(held, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
         again.send_signal(signal.SIGINT)
-        held.write(initial.read_bytes())
     again.finish(code=1)
     assert site.ask("squeue", "-h", "-tRUNNING,PENDING") == ""
 

@@ -1,7 +1,6 @@
 //! All that a machine needs to know of a job, and the check that a run is only ever resumed by the same job.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -81,7 +80,7 @@ pub fn training(job: &Job) -> Training {
 
 /// Identifies the job's file of initial weights as it is now, if it names one that can be read.
 pub fn checksum_of_initial_weights(job: &Job) -> Option<Checksum> {
-    File::open(job.model.initial_weights.as_ref()?).and_then(Checksum::of_stream).ok()
+    stratum_base::input::open_plain(job.model.initial_weights.as_ref()?).and_then(Checksum::of_stream).ok()
 }
 
 impl Subject {

@@ -148,9 +148,12 @@ impl LogState {
     /// Reads a log. One that is missing is empty.
     pub fn read(path: &Path) -> io::Result<Self> {
         let (mut state, mut line, mut last) = (Self::default(), Vec::new(), Vec::new());
-        let mut log = match File::open(path) {
+        let mut log = match stratum_base::input::open_plain(path) {
+            Ok(file) => BufReader::new(file),
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(state),
-            file => BufReader::new(file?),
+            Err(error) => {
+                return Err(io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display())));
+            }
         };
         while log.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
             state.bytes += line.len() as u64;

@@ -34,7 +34,7 @@ use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_base::timeouts::{POLL, PROMPT};
-use stratum_base::{BadInput, Corrupt, bad_input, private, warn};
+use stratum_base::{BadInput, Corrupt, bad_input, input, private, warn};
 use stratum_job::{Job, Launcher};
 use stratum_planner::Disk;
 use stratum_protocol::Machine;
@@ -235,12 +235,12 @@ impl RunFolder {
 
     fn open_lock(&self, name: &str) -> Result<File> {
         let opened = open_own(&self.path(name), File::options().write(true).create(true));
-        Ok(opened.map_err(|error| self.unwritable(error))?)
+        Ok(opened.map_err(|error| self.unwritable(std::io::Error::other(format!("{name}: {error}"))))?)
     }
 
     /// While a command trains the run from here, how long the log was when it began.
     pub(crate) fn follower(&self) -> Option<u64> {
-        let sign = File::open(self.path(TRAINING)).ok()?;
+        let sign = input::open_plain(&self.path(TRAINING)).ok()?;
         let logged_bytes = || std::io::read_to_string(&sign).ok()?.trim().parse().ok();
         matches!(sign.try_lock_shared(), Err(TryLockError::WouldBlock)).then(|| logged_bytes().unwrap_or(0))
     }
@@ -338,6 +338,7 @@ impl RunFolder {
 
 /// Opens a file of a run's folder, but never through a link, which could lead to any of the user's files.
 pub fn open_own(path: &Path, options: &mut fs::OpenOptions) -> std::io::Result<File> {
+    input::check_plain(path)?;
     options.custom_flags(libc::O_NOFOLLOW).open(path)
 }
 
@@ -348,7 +349,7 @@ fn spare_of(path: &Path) -> PathBuf {
 
 /// One copy of a file. Without a checksum it is believed only if it `may_be_old`.
 fn read_json<T: DeserializeOwned>(path: &Path, may_be_old: impl FnOnce() -> bool) -> Result<Option<T>> {
-    let bytes = match fs::read(path) {
+    let bytes = match input::read_plain(path) {
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
             return Ok(None);
         }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stratum_base::{NodeId, Partition, Stage};
+use stratum_graph::Meta;
 use stratum_job::Stash;
 
 use crate::mirrors::ListedMirrors;
@@ -94,6 +95,9 @@ pub struct Plan {
 /// [`Plan::unsaved_epochs`] where the disks have room.
 pub const MOST_UNSAVED_EPOCHS: u64 = 4;
 
+/// Far more than any number in a partial sum takes.
+const MOST_BITS: u64 = 1024;
+
 fn most_unsaved_epochs() -> u64 {
     MOST_UNSAVED_EPOCHS
 }
@@ -110,7 +114,20 @@ impl Plan {
     }
 
     /// Whether its parts agree with each other, with a model of so many `layers`, and with a graph of this size.
-    pub fn is_well_formed(&self, layers: usize, tiles: u32, vertices: u64) -> bool {
+    pub fn is_well_formed(&self, layers: usize, graph: &Meta) -> bool {
+        let (tiles, vertices) = (graph.tiles(), graph.vertices);
+        // Nodes compare the counts with what they load, but first make room by them.
+        let most = graph.edges.saturating_add(vertices).saturating_mul(2);
+        let is_possible = |flow: Flow| {
+            [flow.local_edges, flow.remote_edges, flow.delegated_edges, flow.rows_out, flow.rows_in]
+                .iter()
+                .all(|&count| count <= most)
+                && flow.adopted_edges <= flow.remote_edges
+                && [flow.bits_out, flow.bits_in]
+                    .iter()
+                    .chain(&flow.byte_bits)
+                    .all(|&bits| bits / MOST_BITS <= most)
+        };
         let follows =
             |end, stage: &Range<usize>| (stage.start == end && end < stage.end).then_some(stage.end);
         self.layers.iter().try_fold(0, follows) == Some(layers)
@@ -120,6 +137,10 @@ impl Plan {
             && self.owners.iter().all(|owner| owner.0 < self.partitions())
             && self.listed.0.iter().flatten().all(|&vertex| u64::from(vertex) < vertices)
             && self.counts.iter().all(|it| it.listed.max(it.mirrors).max(it.tiles) <= vertices)
+            && self.counts.iter().all(|it| it.mirrored / u64::from(self.partitions()) <= vertices)
+            && self.counts.iter().all(|it| is_possible(it.forward) && is_possible(it.backward))
+            && self.largest_tile_edges <= most
+            && self.cells.iter().all(|cell| cell.threads > 0)
     }
 
     /// The node in a cell.

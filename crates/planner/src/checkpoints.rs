@@ -48,10 +48,12 @@ pub(crate) struct Checkpoints {
     pub copies: u64,
     /// How many are saved in all, without epoch 0.
     saved: u64,
-    /// How many of the latest stay, and how many others do: epoch 0 and the best.
+    /// How many of the latest stay, and how many others do: epoch 0, the best, and the two of a check that is due.
     kept: u64,
     lasting: u64,
     keeps_all: bool,
+    /// Whether `recompute_every` brings epochs to the run's folder, one at a time, to compare them.
+    is_checked: bool,
     /// [`epochs_in_flight`], in checkpoints.
     in_flight: u64,
     /// [`Plan::unsaved_epochs`](stratum_plan::Plan::unsaved_epochs).
@@ -80,6 +82,7 @@ impl Checkpoints {
         let (sets, [saved, kept]) =
             (State::sets(&job.optimizer, job.training.staleness), saved_and_kept(job));
         let table_files = u64::from(set.tables > 0) * u64::from(partitions) * u64::from(stages);
+        let is_checked = job.training.recompute_every > 0;
         Self {
             // The shards, their folder, the manifest and the record.
             replicated_bytes: sets * set.replicated + FILE_BYTES * (u64::from(stages) + 3),
@@ -87,7 +90,8 @@ impl Checkpoints {
             copies: job.cluster.copies().into(),
             saved,
             kept,
-            lasting: 1 + u64::from(job.training.eval_every > 0),
+            lasting: 1 + u64::from(job.training.eval_every > 0) + 2 * u64::from(is_checked),
+            is_checked,
             keeps_all: job.training.keep_epochs == KeepEpochs::All,
             in_flight: epochs_in_flight(stages, &job.training).div_ceil(job.training.save_every),
             unsaved: 1,
@@ -137,7 +141,7 @@ impl Checkpoints {
     pub fn run_folder_bytes(&self, machines: u64) -> u64 {
         // The latest epoch comes before what an earlier command collected can go.
         let collected = self.bytes(2 * (self.saved + 1).min(self.kept.saturating_add(self.lasting + 1)));
-        self.bytes(1).saturating_add(match self.launcher {
+        self.bytes(1 + u64::from(self.is_checked)).saturating_add(match self.launcher {
             Launcher::Local => 0,
             Launcher::Slurm => collected.saturating_add(self.store_bytes(machines, 1.0)),
             _ => collected,

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use stratum_base::input::read_plain;
 use stratum_cluster::status::Best;
 use stratum_model::Objective;
 use stratum_protocol::Facts;
@@ -96,7 +97,7 @@ impl Snapshot<'_> {
             name: String,
         }
         let graph = self.job.as_ref()?.model.graph.as_ref()?;
-        let text = std::fs::read(self.run.path("job/job.model.json")).or_else(|_| std::fs::read(graph));
+        let text = read_plain(&self.run.path("job/job.model.json")).or_else(|_| read_plain(graph));
         Some(serde_json::from_slice::<Traced>(&text.ok()?).ok()?.name)
     }
 }

@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::fs::File;
 use std::io::{BufRead, BufReader};
 
 use serde::Deserialize;
@@ -32,7 +31,7 @@ struct Arguments {
 
 /// The latest spans, each before those within it. The file has one event a line, so it is never held whole.
 pub(crate) fn latest_spans(run: &RunFolder) -> Vec<Span> {
-    let Ok(file) = File::open(run.path(TRACE)) else { return Vec::new() };
+    let Ok(file) = stratum_base::input::open_plain(&run.path(TRACE)) else { return Vec::new() };
     let mut latest = BinaryHeap::new();
     for line in BufReader::new(file).lines().map_while(Result::ok) {
         if let Ok(TraceEvent { ts, dur, pid, tid, cat, args }) =

@@ -73,11 +73,17 @@ impl Credentials {
     /// Loads the credentials in `dir`.
     pub fn load(dir: &Path) -> Result<Self> {
         let read = || -> Result<Self> {
+            let files = PemFiles::within(dir);
+            for path in
+                [&dir.join(TOKEN_FILE), &dir.join(AUTHORITY_KEY_FILE), &files.ca, &files.cert, &files.key]
+            {
+                stratum_base::input::check_plain(path).with_context(|| path.display().to_string())?;
+            }
             let token = hex::decode(fs::read_to_string(dir.join(TOKEN_FILE))?.trim())?;
             ensure!(token.len() == TOKEN_BYTES, "the token is cut short");
             let token = hmac::Key::new(hmac::HMAC_SHA256, &token);
             // Only a machine that runs etcd needs it, but any may come to, days into the run.
-            let (authority_key, files) = (read_authority_key(dir)?, PemFiles::within(dir));
+            let authority_key = read_authority_key(dir)?;
             let (ca, public) = (CertificateDer::from_pem_file(&files.ca)?, authority_key.public_key_raw());
             ensure!(
                 ca.windows(public.len()).any(|it| it == public),

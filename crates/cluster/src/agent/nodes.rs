@@ -72,8 +72,12 @@ impl Nodes {
                     Goal::Predict(_) => assignment.task.unwrap_or(Task::Predict { embeddings: false }),
                     _ => Task::Train,
                 };
-                if let Some(&node) = self.nodes.keys().next().filter(|_| matches!(task, Task::Train)) {
-                    super::tiles::remove_old(&self.context, &assignment, node);
+                if matches!(task, Task::Train) {
+                    let _ =
+                        self.outbox_tasks.send(Box::new(|context| drop(context.outbox.drop_predictions())));
+                    if let Some(&node) = self.nodes.keys().next() {
+                        super::tiles::remove_old(&self.context, &assignment, node);
+                    }
                 }
                 self.running = generation;
                 self.usage.clear();

@@ -91,6 +91,12 @@ impl Outbox {
         rows.map_or_else(|| fs::write(&path, []), |rows| fs::rename(rows, &path))
     }
 
+    /// Removes the results of earlier passes, for which no plan of training leaves room.
+    pub fn drop_predictions(&self) -> io::Result<()> {
+        let is_one = |entry: &fs::DirEntry| entry.file_name().to_string_lossy().starts_with("predictions-");
+        fs::read_dir(&self.dir)?.flatten().filter(is_one).try_for_each(|entry| fs::remove_file(entry.path()))
+    }
+
     /// Removes the shards that are saved or abandoned: all but those of `generation` after `epoch`.
     pub fn release(&self, generation: GenerationId, epoch: Epoch) -> io::Result<()> {
         for entry in fs::read_dir(&self.dir)? {

@@ -2,7 +2,6 @@
 //!
 //! The gRPC clients need `protoc` to build and an async runtime to run, and a few blocking calls need neither.
 
-use std::io::Read;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -227,9 +226,7 @@ fn decode(field: &Value) -> Result<String> {
 }
 
 fn read(path: &Path) -> Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    let outcome = stratum_base::input::open_plain(path).and_then(|mut file| file.read_to_end(&mut bytes));
-    outcome.map(|_| bytes).with_context(|| format!("cannot read {}", path.display()))
+    stratum_base::input::read_plain(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 fn certificates(path: &Path) -> Result<Vec<Certificate<'static>>> {

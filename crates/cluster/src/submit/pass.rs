@@ -47,8 +47,8 @@ pub fn open_run(run: &Path) -> Result<(RunFolder, Assignment)> {
     let Assignment { subject: Subject { model, dataset, .. }, plan, .. } = &assignment;
     let flaw = model.check(dataset.features, model.nodes.last().map_or(0, |last| last.width)).err();
     let misfit = || {
-        (!plan.is_well_formed(model.layers(), dataset.tiles(), dataset.vertices))
-            .then(|| "its plan does not suit its model".into())
+        (!plan.is_well_formed(model.layers(), dataset))
+            .then(|| "its plan does not suit its model and graph".into())
     };
     if let Some(why) = flaw.map(|flaw| flaw.to_string()).or_else(misfit) {
         bad_input!("{} is damaged ({why}); restore it from a backup", folder.path(ASSIGNMENT).display());

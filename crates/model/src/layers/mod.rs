@@ -207,7 +207,7 @@ fn custom(spec: &ModelSpec) -> Result<Model> {
         bad_input!("[model] kind = \"custom\" needs `graph`, the file that holds its operations");
     };
     let refuse = |error: String| BadInput(format!("[model] graph {}: {error}", path.display()));
-    let text = stratum_base::input::open_plain(path)
+    let text = stratum_base::input::open_named_text(path)
         .and_then(std::io::read_to_string)
         .map_err(|error| refuse(error.to_string()))?;
     let mut model = serde_json::from_str(&text).map_err(|error| refuse(error.to_string()))?;

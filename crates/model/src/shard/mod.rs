@@ -274,6 +274,7 @@ pub fn write_initial(path: &Path, model: &Model, job: &Job) -> Result<()> {
 }
 
 fn open_given(path: &Path, model: &Model, job: &Job) -> Result<TensorFile> {
+    stratum_base::input::check_plain(path)?;
     let (file, parts) = (TensorFile::open(path)?, &job.model.initial_weights_for);
     if let Some(stray) = parts.iter().flatten().find(|part| !model.parameters.iter().any(|it| it.is_in(part)))
     {

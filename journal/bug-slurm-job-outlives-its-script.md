@@ -13,4 +13,14 @@ showed when its case was run again. The step now ends once it has requeued the j
 
 **Test.** `schedulers/test_slurm_batch_host.py::test_a_job_with_a_spare_is_queued_again_without_it`. It fails without the fix (seen). The audit's fault is `lose_batch_host`.
 
+**Tried again.** With a real Slurm, the step went wrong in three ways. Each has a test in the same file, which failed before its fix (seen).
+
+| case | what happened | now |
+|---|---|---|
+| `scancel`, with the step's host slow to answer Slurm | An ending job lists only the hosts that have yet to end it, so the step queued the cancelled job again. | It judges only a job that is running. |
+| the last task of a job array | Its id names the whole array, so all the other tasks were ended and queued again too. | It names its own task. |
+| `--no-requeue` | Slurm refused, and the job ran on with no log and no end. | It cancels the job, as Slurm would without `--no-kill`. |
+
+It also acts only for the host that Slurm says has the script, so a `train` under `srun` or `salloc` cannot end a job whose script lives. That was not run.
+
 **Cost.** One step, and one `squeue` every 10 s, for each job with spares. If the step's host and the script's are lost together, the job stays as it was.

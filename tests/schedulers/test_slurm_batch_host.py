@@ -70,27 +70,91 @@ def watchdogs(lab) -> dict[psutil.Process, str]:
     return found
 
 
-def test_a_job_with_a_spare_is_queued_again_without_it(isolated, short_folder, request):
-    lab, site = isolated, SlurmSite(isolated, short_folder, machines=4)
-    tables = grid(2, 1, spares=1, launcher="slurm", scratch="scratch")
-    underway = Underway(lab, lab.job(lab.dataset(graphs.messy()), **tables))
-    underway.save_more()
-    underway.train.kill()
-    watchdog = next(iter(wait_until("the watchdog", lambda: watchdogs(lab))))
-    # It is only held, as the end of a connection would tell the other hosts what no power cut does.
-    own = [it for it in lab.processes() if it.info["environ"].get("SLURMD_NODENAME") == "m1"]
+def untrack(watchdog: psutil.Process) -> None:
+    """Slurm may lose track of a step, whose `srun` or whose host's daemon is lost."""
+    send([it for it in watchdog.parents() if it.name() == "slurmstepd"], signal.SIGKILL)
+
+
+def daemon_of(lab, host: str) -> list[psutil.Process]:
+    return [it for it in lab.processes() if it.cmdline()[-2:] == ["-N", host]]
+
+
+def hold(lab, request, host: str) -> list[psutil.Process]:
+    """Stops what runs there. The end of a connection would tell what no power cut does."""
+    own = [it for it in lab.processes() if it.info["environ"].get("SLURMD_NODENAME") == host]
     steps = [it.parent() for it in own if it.parent().name() == "slurmstepd"]
     request.addfinalizer(lambda: send(steps, signal.SIGKILL))
     send(steps + own, signal.SIGSTOP)
-    # Slurm may lose track of a step whose `srun` is lost.
-    send([it for it in watchdog.parents() if it.name() == "slurmstepd"], signal.SIGKILL)
-    send([it for it in lab.processes() if it.cmdline()[-2:] == ["-N", "m1"]], signal.SIGKILL)
-    site.ask("scontrol", "update", "nodename=m1", "state=down", "reason=test")
+    return steps + own
+
+
+def take_down(lab, site: SlurmSite, host: str) -> None:
+    send(daemon_of(lab, host), signal.SIGKILL)
+    site.ask("scontrol", "update", f"nodename={host}", "state=down", "reason=test")
+
+
+def spared_job(lab, **cluster):
+    tables = grid(2, 1, spares=1, launcher="slurm", scratch="scratch", **cluster)
+    return lab.job(lab.dataset(graphs.messy()), **tables)
+
+
+def test_a_job_with_a_spare_is_queued_again_without_it(isolated, short_folder, request):
+    lab, site = isolated, SlurmSite(isolated, short_folder, machines=4)
+    underway = Underway(lab, spared_job(lab))
+    underway.save_more()
+    underway.train.kill()
+    watchdog = next(iter(wait_until("the watchdog", lambda: watchdogs(lab))))
+    held = hold(lab, request, "m1")
+    untrack(watchdog)
+    take_down(lab, site, "m1")
     wait_until("the requeue", lambda: "Restarts=1" in site.ask("scontrol", "show", "job", "1"), 60)
-    send(steps + own, signal.SIGKILL)
+    send(held, signal.SIGKILL)
     underway = Underway(lab, underway.job)
     underway.save_more(20)
     # The step that asked for it is gone, and so cannot do the same to a later start.
     wait_until("one watchdog", lambda: set(watchdogs(lab).values()) == {"m2"}, 30)
     assert "Restarts=1" in site.ask("scontrol", "show", "job", "1")
     underway.conclude()
+
+
+def test_a_job_that_may_not_be_queued_again_ends_without_it(isolated, short_folder, request):
+    lab, site = isolated, SlurmSite(isolated, short_folder, machines=3)
+    underway = Underway(lab, spared_job(lab, sbatch=["--no-requeue"]))
+    underway.save_more()
+    wait_until("the watchdog", lambda: watchdogs(lab))
+    hold(lab, request, "m1")
+    take_down(lab, site, "m1")
+    wait_until("its end", lambda: site.ask("squeue", "-h", "-o%T") != "RUNNING", 60)
+
+
+def test_a_cancelled_job_is_not_queued_again(isolated, short_folder):
+    """While a job ends, Slurm lists only those of its hosts that have yet to say that it has."""
+    lab, site = isolated, SlurmSite(isolated, short_folder, machines=3)
+    Underway(lab, spared_job(lab)).save_more()
+    watchdog = next(iter(wait_until("the watchdog", lambda: watchdogs(lab))))
+    host = watchdog.environ()["SLURMD_NODENAME"]
+    send(daemon_of(lab, host), signal.SIGSTOP)
+    untrack(watchdog)
+    site.ask("scancel", "1")
+    wait_until("the others' end", lambda: site.ask("squeue", "-h", "-o%N") == host, 60)
+    wait_until("the watchdog's end", lambda: not watchdogs(lab), 60)
+    assert "Restarts=0" in site.ask("scontrol", "show", "job", "1")
+
+
+def test_the_rest_of_a_job_array_is_left_alone(isolated, short_folder, request):
+    """The last task of an array has the id by which Slurm's commands know the whole of it."""
+    lab, site = isolated, SlurmSite(isolated, short_folder, machines=6)
+    job = spared_job(lab)
+    job.update(training={"epochs": 1_000_000})
+    script = f'[ "$SLURM_JOB_ID" = 1 ] || exec sleep 3600; exec {lab.binary} train {job.path}'
+    site.ask("sbatch", "--array=0-1", "--nodes=3", "--no-kill", "-o/dev/null", "--wrap", script)
+    wait_until("an epoch", job.run.latest_epoch)
+    host = next(iter(wait_until("the watchdog", lambda: watchdogs(lab)).values()))
+    hold(lab, request, host)
+    take_down(lab, site, host)
+
+    def restarts(task: str) -> str:
+        return site.ask("squeue", "-h", "--states=all", "-ORestartCnt", "--job", task)
+
+    wait_until("the requeue", lambda: restarts("1_1") == "1", 60)
+    assert restarts("1_0") == "0"

@@ -72,17 +72,22 @@ pub fn batch_host() -> Option<String> {
     std::env::var("SLURMD_NODENAME").ok()
 }
 
-/// Has the job queued again once Slurm has taken host `$0` out of it. `$1` is the pause between looks, in seconds.
+/// Has the job queued again, or ended if it may not be, once Slurm has taken the script's host `$0` out of it. `$1` is the
+/// pause between looks, in seconds.
 ///
-/// Slurm may fail to end a step whose `srun` is lost. So it ends by itself with this start of the job, and never
-/// judges a later one, which has other hosts.
+/// Slurm may fail to end a step whose `srun` is lost. So it ends by itself with this start of the job. It judges neither
+/// a later one, which has other hosts, nor one that is ending, which has ever fewer. The id of an array's last task
+/// also names the whole array.
 const WATCHDOG: &str = r#"set -f
+id=${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}${SLURM_ARRAY_TASK_ID:+_$SLURM_ARRAY_TASK_ID}
+fields=State:40,RestartCnt:12,BatchFlag:4,BatchHost:300,Requeue:4,NodeList:65535
 while sleep "$1"; do
-    job=$(squeue --noheader --Format=RestartCnt:12,NodeList:65535 --job "$SLURM_JOB_ID") || continue
+    job=$(squeue --noheader --Format=$fields --job "$id") || continue
     set -- "$1" $job
-    [ "$2" = "${SLURM_RESTART_COUNT:-0}" ] && [ -n "$3" ] || exit
-    hosts=$(scontrol show hostnames "$3") || continue
-    if ! echo "$hosts" | grep -qxF "$0"; then scontrol requeue "$SLURM_JOB_ID" && exit; fi
+    [ "$2 $3" = "RUNNING ${SLURM_RESTART_COUNT:-0}" ] || exit
+    [ "$4 $5" = "1 $0" ] && hosts=$(scontrol show hostnames "$7") || continue
+    echo "$hosts" | grep -qxF "$0" && continue
+    if [ "$6" = 0 ]; then scancel "$id"; else scontrol requeue "$id"; fi && exit
 done"#;
 
 /// Keeps [`WATCHDOG`] running on any other host.

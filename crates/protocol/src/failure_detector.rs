@@ -38,6 +38,8 @@ pub struct FailureDetector {
     pauses: BTreeMap<Machine, BTreeMap<NodeId, (Time, Option<Time>)>>,
     /// When etcd or the coordinator was last late for most of the machines that were heard.
     outage_at: Time,
+    /// When any machine last told of a slow disk.
+    slow_disk_at: Option<Time>,
     /// When anything was last late.
     late_at: Option<Time>,
     /// Since when nodes' ports have not answered the listener's own calls, if it makes any.
@@ -63,6 +65,7 @@ impl FailureDetector {
             process_late_at: BTreeMap::new(),
             pauses: BTreeMap::new(),
             outage_at: Time::ZERO,
+            slow_disk_at: None,
             late_at: None,
             unanswered: BTreeMap::new(),
         }
@@ -80,6 +83,9 @@ impl FailureDetector {
                 *before = Some(*last);
             }
             *last = now;
+        }
+        if heartbeat.silence_of(&Part::Disk) >= LATE / 2 {
+            self.slow_disk_at = Some(now);
         }
         self.heartbeats.insert(machine.clone(), (now, heartbeat));
     }
@@ -322,7 +328,8 @@ impl FailureDetector {
             stalls.push(Stall::new(cause, format!("{missed} does not answer")));
         } else if !deaf.is_empty() && self.is_calm_for(at_least) {
             // etcd's members write to the machines' disks, so slow ones make it miss some callers and not others.
-            let has_slow_disk = self.present().any(|(_, it)| it.silence_of(&Part::Disk) >= LATE / 2);
+            // Such a disk comes and goes, and etcd answers only a while after it.
+            let has_slow_disk = self.slow_disk_at.is_some_and(|at| self.now < at + SILENCE);
             let stall = if is_for_user && cause == Cause::Etcd && has_slow_disk {
                 Stall::new(cause, format!("etcd does not answer {}, and a disk is slow", listed(&deaf)))
             } else {
@@ -425,17 +432,20 @@ fn explain_cuts<'a>(
 
 #[test]
 fn an_etcd_on_slow_disks_is_no_cut_in_the_network() {
-    let cause_beside = |disk: Duration| {
+    let cause_beside = |slow_beats: std::ops::Range<u32>| {
         let (placement, now) = (["a", "b", "c"].map(Machine::from), 10 * SILENCE);
         let mut detector = FailureDetector::new(Time::ZERO);
-        let silences = [vec![(Part::Etcd, SILENCE)], vec![(Part::Disk, disk)], Vec::new()];
         for beat in 0..=100 {
-            for (machine, silences) in placement.iter().zip(silences.clone()) {
+            let disk = if slow_beats.contains(&beat) { LATE } else { Duration::ZERO };
+            let silences = [vec![(Part::Etcd, SILENCE)], vec![(Part::Disk, disk)], Vec::new()];
+            for (machine, silences) in placement.iter().zip(silences) {
                 detector.hear(now * beat / 100, machine, Heartbeat { silences, ..Heartbeat::default() });
             }
         }
         Vec::from_iter(detector.explain(&RunSpec::default(), &placement, SILENCE).iter().map(|it| it.cause))
     };
-    assert_eq!(cause_beside(Duration::ZERO), [Cause::Network]);
-    assert_eq!(cause_beside(LATE), [Cause::Etcd]);
+    assert_eq!(cause_beside(0..0), [Cause::Network]);
+    assert_eq!(cause_beside(0..101), [Cause::Etcd]);
+    assert_eq!(cause_beside(90..99), [Cause::Etcd], "the disk came back a second ago");
+    assert_eq!(cause_beside(0..80), [Cause::Network], "that was long ago");
 }

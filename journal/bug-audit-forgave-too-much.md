@@ -10,7 +10,7 @@
 | any `reason` from `status` | no client is offered `--redo-lost-epochs` unless most machines were destroyed, or told of a cut unless there is one |
 | `stopped` while `train` is away | not if epochs are committed afterwards |
 | an answer that went back by six epochs | not by one |
-| five epochs saved into a cut | none reaches a commit log later than 1 s after the cut has taken hold, by the time of the file |
+| five epochs saved into a cut | none reaches a commit log later than 1 s after the cut has taken hold, by the time of the file, unless it was copied before |
 | a lost roster, as `train` was typed again at once | `desk_back_without_train` asks without it |
 | weights alone after a blackout | two disks must have the same moments for every parameter |
 | the cause `network` | it needs a fault of the network |

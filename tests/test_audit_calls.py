@@ -144,24 +144,46 @@ def test_a_commit_is_timed_by_its_writing_and_from_when_the_fault_took_hold(
     assert ("nothing committed without a node" in found) == is_late
 
 
+def copied_and_committed(copied: dict[int, float], at: float) -> list[dict]:
+    """The notes of a freeze that took hold at 2.1, and of epochs that were copied at these times."""
+    notes = [SETUP, *FREEZE, {"time": 2.1, "note": "struck", "id": 1}]
+    for epoch, time in copied.items():
+        notes += [it | {"copied": [[epoch, time]]} for it in committed(epoch, at, "m0", "m2")]
+    return notes
+
+
 @pytest.mark.parametrize(
-    ("host", "epochs", "announced_at", "is_sound"),
+    ("copied", "announced_at", "is_sound"),
     [
-        pytest.param("m1", [2], 22, True, id="left by the struck coordinator"),
-        pytest.param("m0", [2], 22, False, id="the coordinator was not struck"),
-        pytest.param("m1", [2, 3], 22, False, id="and one more"),
-        pytest.param("m1", [2], 7.9, False, id="and announced"),
+        pytest.param({2: 2.0}, 22, True, id="under way"),
+        pytest.param({2: 1.9, 3: 2.0}, 22, True, id="two in one transaction"),
+        pytest.param({2: 2.2}, 22, False, id="copied after the fault"),
+        pytest.param({2: 2.0, 3: 2.2}, 22, False, id="and one more"),
+        pytest.param({2: 2.0}, 7.9, False, id="and announced"),
     ],
 )
-def test_a_new_coordinator_may_hand_on_a_record_but_not_save_it(
-    tmp_path, host, epochs, announced_at, is_sound
+def test_a_commit_that_was_under_way_may_end_but_not_be_saved(
+    tmp_path, copied, announced_at, is_sound
 ):
-    start = {"event": "service_started", "role": "coordinator"}
-    history = [start | {"time": 1, "machine": host}, start | {"time": 7, "machine": "m2"}]
-    history += [STALL, RESUME, saved(2, announced_at)]
-    notes = [SETUP, *FREEZE, *(it for epoch in epochs for it in committed(epoch, 7.5, "m0", "m2"))]
-    found = breaches_of(tmp_path, sorted(history, key=lambda it: it["time"]), notes)
+    history = sorted([STALL, RESUME, saved(2, announced_at)], key=lambda it: it["time"])
+    found = breaches_of(tmp_path, history, copied_and_committed(copied, 7.5))
     assert ("nothing committed without a node" not in found) == is_sound
+
+
+@pytest.mark.parametrize(
+    ("host", "copied_at", "is_sound"),
+    [
+        pytest.param("m1", 2.0, True, id="left by the struck coordinator"),
+        pytest.param("m0", 2.0, False, id="the coordinator was not struck"),
+        pytest.param("m1", 2.2, False, id="the successor's own"),
+    ],
+)
+def test_a_new_coordinator_may_hand_on_a_record_in_a_stall(tmp_path, host, copied_at, is_sound):
+    start = {"event": "service_started", "role": "coordinator"}
+    history = [start | {"time": 1, "machine": host}, STALL, start | {"time": 12, "machine": "m2"}]
+    notes = copied_and_committed({2: copied_at}, 12.5)
+    found = breaches_of(tmp_path, [*history, RESUME, saved(2, 22)], notes)
+    assert ("nothing committed in a stall" not in found) == is_sound
 
 
 def test_a_record_that_was_handed_on_is_given_to_no_client(tmp_path):
@@ -169,9 +191,14 @@ def test_a_record_that_was_handed_on_is_given_to_no_client(tmp_path):
     assert "no epoch is given without a node" in broken_by(tmp_path, [export(9, 2)], notes)
 
 
-@pytest.mark.parametrize(("began_at", "is_a_pause"), [(-5, True), (1.4, False)])
-def test_a_pause_is_measured_by_the_pace_just_before_it(tmp_path, began_at, is_a_pause):
-    history = [saved(2, began_at, seconds=1), saved(3, 1.9, seconds=1), STALL, resumed(3, 21)]
+@pytest.mark.parametrize(
+    ("began_at", "between", "is_a_pause"),
+    [(-5, [], True), (1.4, [], False), (-5, [{"time": 0, "event": "node_started"}], False)],
+    ids=["a slow host", "a quick one", "a restart"],
+)
+def test_a_pause_is_measured_by_the_pace_just_before_it(tmp_path, began_at, between, is_a_pause):
+    history = [saved(2, began_at, seconds=1), *between, saved(3, 1.9, seconds=1)]
+    history += [STALL, resumed(3, 21)]
     history += [saved(4, 27, seconds=25), *(saved(n, 23 + n, seconds=1) for n in (5, 6))]
     found = breaches_of(tmp_path, history, FREEZE)
     assert ("a pause costs only its length" not in found) == is_a_pause

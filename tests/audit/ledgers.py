@@ -19,14 +19,14 @@ from pathlib import Path
 from .machines import Machine
 from .pauses import REPLACE_AFTER_SECONDS
 from .record import Fault, Notebook, Record
-from .stalls import EPOCHS_THAT_PROVE_RECOVERY, REPORT_SECONDS, RESTARTED
+from .stalls import EPOCHS_THAT_PROVE_RECOVERY, REPORT_SECONDS, RESTARTED, took_the_log
 
 #: Far more than is written between two looks, except by a machine that is catching up.
 TAIL_BYTES = 20_000
 #: Ledgers are read twice a second, so a commit is seen that much late, and more on a busy host.
 LEDGER_SECONDS = 3
-#: From a fault until a commit that was on its way has been written.
-IN_FLIGHT_SECONDS = 1
+#: A signal takes hold only when its process next runs.
+GRACE_SECONDS = 1
 #: Faults in which `train` may not hear machines that go on.
 UNHEARD = ("split", "desk", "blackout", "no_train", "predict_", "lose_most", "erase")
 
@@ -37,6 +37,7 @@ class Reader:
     def __init__(self, notebook: Notebook):
         self._notebook = notebook
         self._known: dict[str, set[int]] = defaultdict(set)
+        self._epochs: set[int] = set()
 
     def look(self, machines: list[Machine]) -> None:
         for machine in list(machines):
@@ -48,8 +49,13 @@ class Reader:
                         entry = json.loads(line.partition(b" ")[2])
                         new.append([entry["epoch"], mark, entry["machines"]])
             if new:
-                written = _written(machine)
-                self._notebook.write("ledger", machine=machine.name, lines=new, written=written)
+                fresh = [(epoch, holders) for epoch, _, holders in new if epoch not in self._epochs]
+                self._epochs.update(epoch for epoch, _ in fresh)
+                copied = [
+                    [epoch, at] for epoch, by in fresh if (at := _copied(machines, epoch, by))
+                ]
+                times = {"written": _written(machine), "copied": copied}
+                self._notebook.write("ledger", machine=machine.name, lines=new, **times)
 
 
 def _paths(machine: Machine) -> list[Path]:
@@ -72,6 +78,16 @@ def _written(machine: Machine) -> float:
     with contextlib.suppress(OSError, ValueError):
         return max(path.stat().st_mtime for path in _paths(machine))
     return time.time()
+
+
+def _copied(machines: list[Machine], epoch: int, holders: list[str]) -> float | None:
+    """When the last of its holders wrote its manifest, of those whose disks can be read."""
+    times = []
+    for machine in list(machines):
+        with contextlib.suppress(OSError):
+            for ledger in _paths(machine) if machine.name in holders else []:
+                times.append((ledger.parent / f"epochs/{epoch:06}/manifest").stat().st_mtime)
+    return max(times, default=None)
 
 
 @dataclass
@@ -120,7 +136,8 @@ def none_saved_twice(record: Record) -> Iterator[str]:
 
 def none_in_a_stall(record: Record) -> Iterator[str]:
     """The log holds epochs back until `resumed`. The disks show when they were committed."""
-    words, firsts = record.seen("stalled", "resumed"), _committed(record)
+    words, handed_on = record.seen("stalled", "resumed"), _handed_on(record)
+    firsts = {epoch: at for epoch, at in _first_seen(record).items() if epoch not in handed_on}
     for before, start in pairwise([{"event": "resumed"}, *words]):
         if (before["event"], start["event"]) != ("resumed", "stalled"):
             continue
@@ -135,50 +152,59 @@ def none_in_a_stall(record: Record) -> Iterator[str]:
 
 
 def none_without_a_node(record: Record) -> Iterator[str]:
-    """Not even an epoch in hand is committed once a node is held away, until one is started."""
-    firsts, saves = _committed(record), record.events("epoch_saved")
-    written = _first_seen(record)
+    """Not even an epoch in hand is committed once a node is held away, until one is started.
+
+    A commit that was under way may be slow to reach the disks, but it is not saved by that.
+    """
+    written, saves = _first_seen(record), record.events("epoch_saved")
     for fault, since, until in held_away(record):
-        if late := [e for e, at in firsts.items() if since < at < until]:
-            yield f"{fault}: epochs {late} were committed, with no node replaced"
-        told = (e["epoch"] for e in saves if e["time"] < until and e["epoch"] not in firsts)
-        if late := [epoch for epoch in told if since < written.get(epoch, 0) < until]:
-            yield f"{fault}: epochs {late} were announced, with no node replaced"
+        late = {epoch for epoch, at in written.items() if since < at < until}
+        if begun := sorted(late - _under_way(record, fault)):
+            yield f"{fault}: epochs {begun} were committed, with no node replaced"
+        if told := [e["epoch"] for e in saves if e["time"] < until and e["epoch"] in late]:
+            yield f"{fault}: epochs {told} were announced, with no node replaced"
 
 
 def held_away(record: Record) -> Iterator[tuple[Fault, float, float]]:
-    """Each fault that holds a node away, and between which times nothing can be on its way."""
+    """Each fault that holds a node away, and between which times it surely does."""
     starts = [event["time"] for event in record.seen("node_started")]
     for fault in record.faults:
         # A desk that is split from the machines hears of no start.
         is_unseen = "split" in fault.kind or fault.kind.endswith("_unseen")
         if fault.stall == "must" and fault.nodes and fault.kind not in RESTARTED and not is_unseen:
-            # Some faults go on to wait for what follows, and are noted as struck only then.
-            struck = [n["time"] for n in record.notes["struck"] if n["id"] == fault.id]
-            since = min([fault.began + LEDGER_SECONDS, *(at + IN_FLIGHT_SECONDS for at in struck)])
             until = min([fault.healed, *(at for at in starts if at > fault.began)])
-            # Slurm's first machine writes the log, so nobody tells of a spare that takes its place.
-            if record.setup.get("launcher") == "slurm" and "m0" in fault.machines:
+            # Nobody tells of a spare that takes the place of the host that writes the log.
+            if took_the_log(record, fault):
                 until = min(until, fault.began + REPLACE_AFTER_SECONDS)
-            yield fault, since, until
+            yield fault, _struck(record, fault) + GRACE_SECONDS, until
 
 
-def _committed(record: Record) -> dict[int, float]:
-    """When each epoch was committed, but for one that a lost coordinator left in etcd.
+def _struck(record: Record, fault: Fault) -> float:
+    """Some faults go on to wait for what follows, and are noted as struck only then."""
+    noted = (note["time"] for note in record.notes["struck"] if note["id"] == fault.id)
+    return min([fault.began + LEDGER_SECONDS - GRACE_SECONDS, *noted])
 
-    Its successor hands that record to the agents as it starts. It is not saved by that.
+
+def _under_way(record: Record, fault: Fault) -> set[int]:
+    """The epochs whose copies were made before the fault. Only they can have passed a roll call.
+
+    No clock bounds the rest of their way: etcd may have to elect a leader, and disks may be slow.
     """
-    firsts = _first_seen(record)
+    copies = (pair for note in record.notes["ledger"] for pair in note.get("copied", []))
+    struck = _struck(record, fault)
+    return {epoch for epoch, at in copies if at < struck}
+
+
+def _handed_on(record: Record) -> set[int]:
+    """The records that a struck coordinator left in etcd, which its successor gives the agents."""
+    written, epochs = _first_seen(record), set()
     starts = [e for e in record.events("service_started") if e["role"] == "coordinator"]
     for old, new in pairwise(starts):
-        was_struck = any(
-            old["machine"] in fault.machines and fault.began < new["time"] < fault.over
-            for fault in record.faults
-        )
-        soon = [e for e, at in firsts.items() if abs(at - new["time"]) < IN_FLIGHT_SECONDS]
-        if was_struck and soon:
-            del firsts[min(soon)]
-    return firsts
+        for fault in record.faults:
+            if old["machine"] in fault.machines and fault.began < new["time"] < fault.over:
+                left = _under_way(record, fault)
+                epochs |= {e for e in left if written[e] > new["time"] - GRACE_SECONDS}
+    return epochs
 
 
 def _first_seen(record: Record) -> dict[int, float]:

@@ -82,7 +82,9 @@ def _pace_before(record: Record, fault: Fault) -> float:
     times = [e["time"] for e in record.seen("epoch_saved") if e["time"] <= fault.began][-2:]
     if len(times) < 2 or any(f.began < times[1] and times[0] < f.healed for f in record.faults):
         return 0
-    return times[1] - times[0]
+    # One that a check or a change of plan began anew took just what a pause must not.
+    was_restarted = any(times[0] < e["time"] < times[1] for e in record.seen("node_started"))
+    return 0 if was_restarted else times[1] - times[0]
 
 
 def _is_laid_to(fault: Fault, move: dict, saves: list[dict]) -> bool:

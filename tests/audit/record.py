@@ -22,7 +22,7 @@ run on real machines.
 | `leave` | the user gave the `flag` that the `last_word` asked for; a disk still held `floor` |
 | `new_etcd` | the user founded a new etcd, having had the run's `last_word` |
 | `ledger` | `machine`, and the `lines` new on its disk: epoch, checksum and holders |
-| | and perhaps when the last was `written` |
+| | and perhaps when the last was `written`, and when each new epoch was `copied` |
 | `train` | `running` |
 | `seen` | `event`: a line of the log, when it first could be read |
 | `terminal` | `line` that `stratum train` printed |

@@ -159,6 +159,10 @@ def never_false(record: Record) -> Iterator[str]:
     excuses = [fault for fault in record.faults if fault.stall != "never"]
     if not record.faults and not record.notes:
         return
+    for note in record.notes["terminal"]:
+        is_excused = any(fault.began <= note["time"] <= fault.over for fault in excuses)
+        if "in Slurm job" in note["line"] and not is_excused:
+            yield f"at {note['time']:.1f}, on the login machine: {note['line']}"
     for stall in record.events("stalled"):
         is_excused = any(fault.began <= stall["time"] <= fault.over for fault in excuses)
         if not is_excused and not _awaits_scheduler(record, stall):
@@ -167,17 +171,26 @@ def never_false(record: Record) -> Iterator[str]:
 
 
 def _told_on_the_login_machine(record: Record) -> list[dict]:
-    return [note for note in record.notes["terminal"] if "in Slurm job" in note["line"]]
+    lines = [note for note in record.notes["terminal"] if "in Slurm job" in note["line"]]
+    faults = [fault for fault in record.faults if took_the_log(record, fault)]
+    return [n for n in lines if any(f.began <= n["time"] <= f.over for f in faults)]
+
+
+def took_the_log(record: Record, fault: Fault) -> bool:
+    """Whether it struck the whole of Slurm's first machine, whose command writes the log."""
+    is_of_a_part = re.search("_node|_agent|_coordinator|etcd|corrupt", fault.kind)
+    return record.setup.get("launcher") == "slurm" and "m0" in fault.machines and not is_of_a_part
 
 
 def _is_told_without_the_log(record: Record, fault: Fault) -> bool:
-    """Slurm's first machine writes the log. Its loss is for the terminal and `status` to tell."""
+    """The log lacks that loss (N13), unless it is a cut. The terminal and `status` must tell it."""
     deadline = fault.began + REPORT_SECONDS
     lines = [n for n in _told_on_the_login_machine(record) if fault.began <= n["time"] <= deadline]
     answers = [n for n in record.notes["status"] if fault.began <= n["time"] <= deadline]
     is_told = any("m0" in note["line"] for note in lines)
     is_told &= any(note["reply"]["state"] == "stalled" for note in answers)
-    return "m0" in fault.machines and (is_told or _is_requeued(record, fault.began, deadline))
+    is_told |= _is_requeued(record, fault.began, deadline)
+    return is_told and took_the_log(record, fault) and "cut" not in fault.kind
 
 
 def _is_requeued(record: Record, since: float, until: float) -> bool:

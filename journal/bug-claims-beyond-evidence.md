@@ -12,4 +12,8 @@
 | U11: saved epochs are never lost | Not if all copies go at once. | `docs/halvard.md` speaks of one lost machine. |
 | U12: Ray's autoscaler, and glibc 2.17 | Neither was tried. | `docs/operations.md` says so. |
 
-No code changed, and no test can show these.
+**Tried again.** The pages on scaling, the tenth of 12B edges, time to a score, staleness and int8's accuracy still gave figures of earlier builds as if they were this one's. Each now says so.
+None was measured again. The model of time is still up to 25% short on real machines, which were not at hand to fit it on. That is in the README's known issues, and
+`test_docs.py::test_the_times_measured_on_real_machines_were_predicted_within_15_percent` is expected to fail. It reads the recorded runs, so only new ones can make it pass.
+
+No code changed, and no test can show the others.

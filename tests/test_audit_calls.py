@@ -145,7 +145,7 @@ def test_a_commit_is_timed_by_its_writing_and_from_when_the_fault_took_hold(
 
 
 def copied_and_committed(copied: dict[int, float], at: float) -> list[dict]:
-    """The notes of a freeze that took hold at 2.1, and of epochs that were copied at these times."""
+    """A freeze that took hold at 2.1, and epochs that were copied at these times."""
     notes = [SETUP, *FREEZE, {"time": 2.1, "note": "struck", "id": 1}]
     for epoch, time in copied.items():
         notes += [it | {"copied": [[epoch, time]]} for it in committed(epoch, at, "m0", "m2")]

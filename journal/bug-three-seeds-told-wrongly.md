@@ -18,3 +18,6 @@ The test of a slow etcd also showed that "no work moves" could be told in the in
 
 `--commands` is new. Until then only scripted scenarios had faults in a restart of `train`, a pass or a change of plan. It found no bug in the system, and three gaps
 in the simulation: the checker did not know a pass's numbers for nodes, it kept victims across a change of plan, and `train` could not read old records from a disk.
+
+**Tried again.** The checker had been eased too far: in a pass it took a named machine for its nodes, and any change of placement cleared its victims. Now a stall in a pass must name
+the nodes that the run has on that machine, and a machine that is away stays due under the new plan. 600 seeds with `--commands` pass.

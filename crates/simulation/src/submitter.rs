@@ -163,7 +163,13 @@ impl World {
     fn turn_to(&mut self, id: AssignmentId) {
         let spec = self.submitter.spec(id).clone();
         if spec.id != self.spec.id && spec.machines != self.monitor.placement() {
-            self.checker.forget_nodes();
+            // A frozen node ends with its plan, so only a machine that is away itself still holds any.
+            let is_away = |it: &&Machine| !self.connects(self.index_of(it), self.submitter());
+            let away = Vec::from_iter(spec.machines.iter().filter(is_away));
+            self.checker.renumber(|machine| match away.contains(&machine) {
+                true => spec.nodes_on(&spec.machines, machine).to_vec(),
+                false => Vec::new(),
+            });
         }
         self.spec = spec;
     }
@@ -224,10 +230,17 @@ impl World {
         self.monitor.recall(&host.name, from, &host.store.records_from(from).unwrap_or_default());
     }
 
-    /// The user knows a pass's nodes by other numbers, so there it is their machines that a stall must name.
+    /// No node of a pass is announced here, so a stall must name their machines, with all the nodes that the run has on those.
     pub(crate) fn in_own_numbers(&self, event: &Event) -> Event {
         let (Event::Stalled(stall), Goal::Predict(_)) = (event, self.spec.goal) else { return event.clone() };
-        let nodes = stall.machines.iter().flat_map(|it| self.spec.nodes_on(self.monitor.placement(), it));
+        let Some(run) = self.submitter.resumes(self.spec.id).map(|id| self.submitter.spec(id)) else {
+            return event.clone();
+        };
+        let is_named = |it: &&Machine| {
+            run.nodes_on(&run.machines, it).iter().all(|node| stall.unreachable.contains(node))
+        };
+        let named = stall.machines.iter().filter(is_named);
+        let nodes = named.flat_map(|it| self.spec.nodes_on(self.monitor.placement(), it));
         Event::Stalled(Stall { unreachable: nodes.copied().collect(), ..stall.clone() })
     }
 

@@ -71,9 +71,11 @@ impl Checker {
         self.excuse_silence(now);
     }
 
-    /// The plan has changed, so the nodes that were yet to be named are no more.
-    pub fn forget_nodes(&mut self) {
-        self.victims.clear();
+    /// The plan has changed. A machine that was yet to be named is now due by the `nodes` that it holds away in the new one.
+    pub fn renumber(&mut self, nodes: impl Fn(&Machine) -> Vec<NodeId>) {
+        for victim in std::mem::take(&mut self.victims).into_values() {
+            self.victims.extend(nodes(&victim.1).into_iter().map(|node| (node, victim.clone())));
+        }
         self.dead.clear();
     }
 

@@ -9,3 +9,5 @@
 **Test.** `frozen_askers_hold_up_nobody` in `cluster/src/net/turns.rs`, which was expected to fail until then.
 
 **Cost.** Among more than 32 askers, one that pauses for 2.5 s has to ask for its piece again. Each further 32 that freeze in the queue add about 3 s.
+
+**Tried again.** The code was read for slow askers and short cuts, and nothing was found. No run had more than 32 askers.

@@ -47,3 +47,6 @@ The two tests that were added beside these, of a new run that hangs and of a com
 
 `tests/test_failing_spill.py` makes one machine's spill files give errors. With `EIO` the run shrinks onto the others, and needed no new fix.
 `EUCLEAN`, `ENXIO`, `ENODEV` and `ESTALE` were not taken for a disk's errors, so five in a row ended the run. Now they are.
+
+**Tried again.** Several loops that grow with a partition noted nothing, and slow initial weights were told as a stall. See [long work](bug-long-work-called-a-stall.md).
+A job that hangs and is then refused leaves a finished run `finished`. The folder of a new one is `stopped`, and a corrected job trains in it.

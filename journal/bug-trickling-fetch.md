@@ -11,3 +11,5 @@ really slow still serves.
 has a link that stays slow. The trickle itself was not reproduced with real TCP.
 
 **Cost.** Below 128 kB/s on one connection, each piece costs 2 s and a handshake more, or what had come of it if the link slows midway.
+
+**Tried again.** With real TCP at 20 kB/s a fetch finishes, about as soon as before the fix. It was [told as a stall](bug-long-work-called-a-stall.md), before the fix too.

@@ -138,6 +138,21 @@ pub fn unless_hung<T: Send + 'static>(
     Err(io::Error::new(io::ErrorKind::TimedOut, format!("it has hung for {} s", patience.as_secs())))
 }
 
+/// Follows one thread for another that waits for it.
+pub struct OneThread(Gauge);
+
+impl OneThread {
+    /// Follows the thread that calls this.
+    pub fn this() -> Self {
+        Self(Gauge::of_this_thread())
+    }
+
+    /// Whether its work has moved since the last call. What it has [noted](note) is not seen.
+    pub fn has_moved(&mut self) -> bool {
+        self.0.look().0 == Pace::Moving
+    }
+}
+
 /// Follows all threads of the process but the one that asks, for work that cannot be watched thread by thread.
 #[derive(Default)]
 pub struct OtherThreads {

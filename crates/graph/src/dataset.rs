@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use bytemuck::{Pod, cast_slice_mut};
-use stratum_base::{BadInput, TileId, bad_input, private};
+use stratum_base::{BadInput, TileId, bad_input, private, progress};
 
 use crate::adjacency::{Adjacency, INDEX_FILE, index_bytes};
 use crate::meta::{MANIFEST_FILE, MAX_MANIFEST_BYTES, Manifest};
@@ -211,7 +211,7 @@ impl Dataset {
                 break;
             }
         }
-        hubs.sort_unstable();
+        progress::bounded(|| hubs.sort_unstable());
         hubs.shrink_to_fit();
         Ok(hubs)
     }

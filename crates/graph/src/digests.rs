@@ -7,6 +7,7 @@ use anyhow::{Result, anyhow, ensure};
 use bytemuck::{cast_slice, pod_read_unaligned};
 use ring::hmac::{self, HMAC_SHA256, Key};
 use ring::rand::SystemRandom;
+use stratum_base::progress;
 
 use crate::Dataset;
 use crate::partial::{Origin, Part};
@@ -32,7 +33,7 @@ impl Digests {
         let random = ring::rand::generate::<[u8; 8 * KEY_WORDS]>(&SystemRandom::new());
         let mut words = words_of(&random.map_err(|_| anyhow!("no random numbers"))?.expose());
         visit(&mut |name, number, bytes| words.push(digest(&words, name, number, bytes)))?;
-        words[KEY_WORDS..].sort_unstable();
+        progress::bounded(|| words[KEY_WORDS..].sort_unstable());
         Ok(Self { words })
     }
 

@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-use stratum_base::Corrupt;
+use stratum_base::{Corrupt, progress};
 use stratum_kernels::{Pages, checksum, dense, int8};
 
 use crate::graph::Model;
@@ -66,7 +66,7 @@ impl Packed {
             let Some((key @ (weight, transposed, operand), words)) = matrix_of(model, node) else { continue };
             let start = self.places.last().map_or(0, |place| place.words.end);
             let (packed, matrix) = (&mut self.words[start..][..words], &weights[weight]);
-            let checksum = match operand {
+            let checksum = progress::bounded(|| match operand {
                 Type::Float32 => {
                     dense::pack(packed, matrix, node.width, transposed);
                     checksum::words(matrix)
@@ -74,7 +74,7 @@ impl Packed {
                 Type::Int8 => {
                     checksum::twice(packed, |packed| int8::pack(packed, matrix, node.width, transposed))
                 }
-            };
+            });
             self.places.push(Place { key, words: start..start + words, checksum });
         }
     }

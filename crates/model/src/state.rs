@@ -258,6 +258,7 @@ impl State {
                 let terms = rows.map(|(row, &id)| row_digest(seed, id, row));
                 digests.rows = progress::bounded(|| terms.fold(digests.rows, u64::wrapping_add));
             } else {
+                progress::note();
                 digests.replicated = digests.replicated.wrapping_add(tensor_digest(&name, tensor));
             }
         }

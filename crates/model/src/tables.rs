@@ -70,7 +70,7 @@ impl HeldRows {
     /// The rows of these vertices.
     pub fn of(vertices: &[Vertex]) -> Self {
         let mut ids = Vec::from_iter(vertices.iter().map(|vertex| vertex.original_id));
-        ids.sort_unstable();
+        progress::bounded(|| ids.sort_unstable());
         Self(ids)
     }
 
@@ -87,8 +87,9 @@ impl HeldRows {
         &self.0
     }
 
-    /// Where a vertex's row is in a table of `entries` numbers.
+    /// Where a vertex's row is in a table of `entries` numbers. One thread may look for millions, so each is progress.
     fn span(&self, vertex: &Vertex, entries: usize) -> Range<usize> {
+        progress::note();
         let (row, width) = (self.0.partition_point(|&id| id < vertex.original_id), entries / self.0.len());
         row * width..(row + 1) * width
     }

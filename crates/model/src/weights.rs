@@ -88,6 +88,7 @@ impl Weights {
         for (param, parameter) in
             model.replicated_of(layers.clone()).filter(|&(param, _)| model.learns(param))
         {
+            progress::note();
             squares[parameter.layer] += self[param].iter().map(|&x| f64::from(x) * f64::from(x)).sum::<f64>();
         }
         for (table, sum) in model.tables_of(layers).into_iter().zip(of_tables.chunks(1)) {

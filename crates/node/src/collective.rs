@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use bytemuck::{Pod, Zeroable};
-use stratum_base::Partition;
+use stratum_base::{Partition, progress};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::checksum;
 use stratum_model::twice::made_twice;
@@ -101,7 +101,7 @@ impl Replicas<'_> {
 
 /// Fails if a bit of some sums over vertices has flipped.
 pub(crate) fn check_sums(blocks: &[Block]) -> Result<()> {
-    ensure_intact(binned::are_intact(blocks), "a sum over vertices")
+    ensure_intact(progress::bounded(|| binned::are_intact(blocks)), "a sum over vertices")
 }
 
 /// Adds to `sums` what `add` puts into empty ones. It does that twice, as what it works in has no checksums.

@@ -205,7 +205,7 @@ impl Decoder {
             pool.put(slot as usize, z.row(row as usize));
             drawn.pool_checksum = drawn.pool_checksum.wrapping_add(checksum::words(z.row(row as usize)));
         }
-        pool.pack();
+        progress::bounded(|| pool.pack());
         Ok(drawn)
     }
 }

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use bytemuck::Pod;
-use stratum_base::Partition;
+use stratum_base::{Partition, progress};
 use stratum_kernels::{Pages, checksum};
 
 use crate::collective::{Replicas, split};
@@ -177,7 +177,7 @@ impl Fetcher {
                 }
                 run.end += 1;
             }
-            marks.keys.sort_unstable();
+            progress::bounded(|| marks.keys.sort_unstable());
             self.round(peers, &marks.keys, matrices, |fetched| work(run.clone(), fetched))?;
             marks.truncate(0);
             let left = u32::from(run.end < tasks);
@@ -203,6 +203,7 @@ impl Fetcher {
         let lists = Vec::from_iter(split(&mut ids, counts.iter().copied()).into_iter().map(|ids| &*ids));
         let (mut asked, mut asked_checksum) = peers.swap_lists_and_checksum(&lists)?;
         for id in asked.iter_mut().flatten() {
+            progress::note();
             let vertex = *id;
             let row =
                 peers.part.owned_row(vertex).context("a row was asked of a partition that lacks it")? as u32;

@@ -100,6 +100,7 @@ impl Part {
             if !self.routes[way].is_whole() {
                 let meta = self.dataset.meta();
                 Delegation::rename_sources(meta, &mut adopted, |id| {
+                    progress::note();
                     let owner = plan.owners[meta.tile_of(id).index()];
                     self.owned_row(id).map_or_else(|| self.mirror_row(owner, id), |row| row as u32)
                 });
@@ -170,7 +171,9 @@ impl Part {
             rows.dedup();
             rows.shrink_to_fit();
         }
-        self.mirrored_rows = BTreeSet::from_iter(mirrored.iter().flatten().copied()).into_iter().collect();
+        self.mirrored_rows = progress::bounded(|| {
+            BTreeSet::from_iter(mirrored.iter().flatten().copied()).into_iter().collect()
+        });
         self.mirrored = mirrored;
         self.mirrors = mirrors.iter().map(|&(_, hub)| hub).collect();
         let first = |partition| self.mirrors.partition_point(|&hub| sites.owner(hub).index() < partition);
@@ -188,7 +191,7 @@ impl Part {
         for &tile in &self.tiles {
             self.dataset.read_edges(tile, direction, &mut edges)?;
             let vertices = self.dataset.meta().tile_range(tile).enumerate();
-            vertices.for_each(|(row, vertex)| visit(vertex, &edges, edges.span(row)));
+            progress::bounded(|| vertices.for_each(|(row, vertex)| visit(vertex, &edges, edges.span(row))));
         }
         Ok(())
     }

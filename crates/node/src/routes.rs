@@ -334,12 +334,13 @@ fn scattered(part: &Part, sites: &Sites, direction: Direction, planned: &Flow) -
     each_scattered(part, sites, direction, |term, _, _| terms.push(term))?;
     let key =
         |&(to, term): &(u32, Term)| (sites.position(to), term.source, term.edge_type, term.weight.to_bits());
-    terms.sort_unstable_by_key(key);
+    progress::bounded(|| terms.sort_unstable_by_key(key));
 
     let meta = part.dataset.meta();
     let mut remote = Lists::with_capacity(meta, planned.rows_out as usize, planned.remote_edges as usize);
     let mut positions = Vec::with_capacity(planned.rows_out as usize);
     for list in terms.chunk_by(|a, b| a.0 == b.0) {
+        progress::note();
         positions.push(sites.position(list[0].0));
         list.iter().for_each(|&(_, term)| remote.push(term));
         remote.end_list();

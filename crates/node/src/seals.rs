@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use anyhow::{Result, ensure};
 use bytemuck::Pod;
 use serde::Serialize;
-use stratum_base::Corrupt;
+use stratum_base::{Corrupt, progress};
 use stratum_kernels::checksum::{self, Seal};
 use stratum_kernels::scaled;
 use stratum_model::twice::twice;
@@ -137,7 +137,10 @@ impl<'a> Blocks<'a> {
     /// Checks what they hold, which is then free to be written over.
     pub fn unseal(&mut self) -> Result<()> {
         let mut blocks = self.rows.chunks(self.block_words).zip(&mut *self.seals);
-        blocks.try_for_each(|(rows, seal)| Verifier::new(std::mem::take(seal)).read(rows).finish())
+        blocks.try_for_each(|(rows, seal)| {
+            progress::note();
+            Verifier::new(std::mem::take(seal)).read(rows).finish()
+        })
     }
 
     /// Does the same a row at a time, giving each to `write` with its number. A row is fetched a few rows early,
@@ -160,6 +163,7 @@ impl<'a> Blocks<'a> {
     pub fn fill_and_seal(&mut self, width: usize, mut write: impl FnMut(usize, &mut [f32])) {
         let blocks = self.rows.chunks_mut(self.block_words).zip(&mut *self.seals);
         for ((rows, seal), first) in blocks.zip((0..).step_by(self.block_words / width)) {
+            progress::note();
             let checksums = (first..)
                 .zip(rows.chunks_exact_mut(width))
                 .map(|(at, row)| checksum::twice(row, |row| write(at, row)));

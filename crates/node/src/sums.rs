@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use anyhow::Result;
+use stratum_base::progress;
 use stratum_kernels::Pages;
 use stratum_kernels::binned::{self, Block};
 use stratum_model::means::{self, Means};
@@ -92,13 +93,13 @@ impl Sums {
             .ranges
             .iter()
             .map(|(param, range)| gradient.finish_gradient(*param, &self.gradients[range.clone()]));
-        let checksum = rounded.fold(0, u32::wrapping_add);
+        let checksum = progress::bounded(|| rounded.fold(0, u32::wrapping_add));
         check_sums(&self.gradients)?;
         self.clear_gradients();
         Ok(checksum)
     }
 
     pub fn clear_gradients(&mut self) {
-        binned::clear(&mut self.gradients);
+        progress::bounded(|| binned::clear(&mut self.gradients));
     }
 }

@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
-use stratum_base::Partition;
+use stratum_base::{Partition, progress};
 
 /// For each partition, the ids of the vertices that it mirrors, in order. It may be empty for none at all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +29,7 @@ impl ListedMirrors {
         let each = (0..).map(Partition).zip(&self.0);
         let mut all = Vec::with_capacity(self.count() as usize);
         all.extend(each.flat_map(|(partition, ids)| ids.iter().map(move |&id| (id, partition))));
-        all.sort_unstable();
+        progress::bounded(|| all.sort_unstable());
         let runs = || all.chunk_by(|a, b| a.0 == b.0);
         let mut starts = vec![0];
         runs().for_each(|run| starts.push(starts[starts.len() - 1] + run.len() as u32));

@@ -188,7 +188,7 @@ impl<'a> Listing<'a> {
             ids.sort_unstable();
             ids
         };
-        ListedMirrors(offered.into_par_iter().zip(room).map(best).collect())
+        ListedMirrors(progress::bounded(|| offered.into_par_iter().zip(room).map(best).collect()))
     }
 
     fn owner(&self, vertex: u32) -> Partition {
@@ -207,7 +207,7 @@ impl<'a> Listing<'a> {
             |(lists, scratch), tile| {
                 lists.read(dataset, tile)?;
                 let all = (0..dataset.meta().tile_range(tile).len()).flat_map(|row| lists.of(row));
-                all.for_each(|list| visit(scratch, self.owners[tile.index()], list));
+                progress::bounded(|| all.for_each(|list| visit(scratch, self.owners[tile.index()], list)));
                 Ok(())
             },
         )

@@ -4,7 +4,7 @@
 
 use anyhow::Result;
 use rayon::prelude::*;
-use stratum_base::{Partition, TileId};
+use stratum_base::{Partition, TileId, progress};
 use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
 use stratum_plan::{Counts, ListedMirrors};
 
@@ -100,10 +100,12 @@ impl<'a> Survey<'a> {
         let count_tile = |(mut tally, mut lists): (_, Lists), tile: TileId| {
             lists.read(self.dataset, tile)?;
             Tally::add_tile(&mut tally, owners[tile.index()]);
-            for (row, id) in meta.tile_range(tile).enumerate() {
-                let neighbours = lists.of(row).map(|list| list.iter().map(|&other| self.end(other)));
-                tally.add(self.end(id), 1, neighbours, owner);
-            }
+            progress::bounded(|| {
+                for (row, id) in meta.tile_range(tile).enumerate() {
+                    let neighbours = lists.of(row).map(|list| list.iter().map(|&other| self.end(other)));
+                    tally.add(self.end(id), 1, neighbours, owner);
+                }
+            });
             anyhow::Ok((tally, lists))
         };
         let tiles = (0..meta.tiles()).into_par_iter().map(TileId);
@@ -155,6 +157,7 @@ impl<'a> Survey<'a> {
             let (vertex, neighbours) = (self.end(id), lists.of(row));
             near.clear();
             for &other in neighbours.clone().flatten() {
+                progress::note();
                 match vertex.hub_end(self.end(other), hub_degree) {
                     None => near.push(meta.tile_of(other).0),
                     Some(hub) if hub.id == other => found.load[EDGES] += 2.0,

@@ -24,6 +24,8 @@ const DATA: u64 = 0;
 const END: u64 = 1;
 const FAILED: u64 = 2;
 const WORKING: u64 = 3;
+/// In place of `WORKING` while the work moves, as then so does that of whoever waits for it.
+const MOVING: u64 = 4;
 
 /// What can be asked. Answers are JSON, except for shards, tiles, predictions, traces and filler.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,11 +109,12 @@ pub(super) fn serve(
 }
 
 fn while_working<T>(link: &Link, work: impl FnOnce() -> T) -> T {
-    let (done, pending) = std::sync::mpsc::channel::<()>();
+    let ((done, pending), mut thread) = (std::sync::mpsc::channel::<()>(), progress::OneThread::this());
     std::thread::scope(|scope| {
         scope.spawn(move || {
             let timed_out = Err(std::sync::mpsc::RecvTimeoutError::Timeout);
-            while pending.recv_timeout(HEARTBEAT) == timed_out && link.send(WORKING, &[]).is_ok() {}
+            let mut tag = || if thread.has_moved() { MOVING } else { WORKING };
+            while pending.recv_timeout(HEARTBEAT) == timed_out && link.send(tag(), &[]).is_ok() {}
         });
         let outcome = work();
         drop(done);
@@ -223,6 +226,10 @@ impl Client {
                 lock(&self.awaited).insert(address, Instant::now());
                 let (since, bytes) = arrived.get().unwrap_or((Instant::now(), 0));
                 arrived.set(Some((since, bytes + more)).filter(|&(_, bytes)| bytes < CHUNK_BYTES));
+                if since.elapsed() >= HEARTBEAT {
+                    // On a narrow link, the end of a chunk may be further off than a standstill.
+                    progress::note();
+                }
                 let trickles = attempt == Attempt::First && since.elapsed() >= RECONNECT;
                 if trickles { Err(io::Error::other(Trickle)) } else { Ok(()) }
             })
@@ -239,6 +246,7 @@ impl Client {
             lock(&self.awaited).remove(&address);
             match frame {
                 (FAILED, why) => return Ok(Err(String::from_utf8_lossy(&why).into())),
+                (MOVING, _) => progress::note(),
                 (_, bytes) => {
                     // A short answer may be of a request that fails for ever.
                     (bytes.len() == CHUNK_BYTES).then(progress::note);
@@ -367,6 +375,33 @@ mod tests {
             });
         }
         assert!(asker.join().expect("no panic")? == [2; 16_000]);
+        Ok(())
+    }
+
+    #[test]
+    fn an_asker_is_told_whether_a_long_answer_is_getting_anywhere() -> anyhow::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let credentials = Credentials::create(&folder.path().join("credentials"))?;
+        let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), credentials.clone())?;
+        let address = listener.local_addr();
+        let _server = super::super::Server::start(listener, drop, |query| {
+            let Query::Filler(bytes) = query else { unreachable!() };
+            let mut file = tempfile::tempfile()?;
+            for _ in 0..60 {
+                file.write_all(&vec![0; bytes as usize])?;
+                thread::sleep(HEARTBEAT / 10);
+            }
+            json_answer(&())
+        });
+        let link = Link::connect(address, &credentials, b"null", 3 * STALL_DEADLINE)?;
+        for (bytes, moves) in [(8192, true), (0, false)] {
+            link.send(0, &serde_json::to_vec(&Query::Filler(bytes))?)?;
+            let tags = std::iter::from_fn(|| link.recv(CHUNK_BYTES).ok().map(|(tag, _)| tag));
+            let tags = Vec::from_iter(tags.take_while(|&tag| tag != END));
+            // One that waits for a busy processor passes for moving now and then.
+            let due = if moves { MOVING } else { WORKING };
+            assert!(tags[1..].contains(&due), "{tags:?}");
+        }
         Ok(())
     }
 

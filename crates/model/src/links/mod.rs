@@ -16,7 +16,7 @@ mod ranking;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use stratum_base::{TileId, bad_input};
+use stratum_base::{TileId, bad_input, progress};
 use stratum_graph::{Candidate, Dataset, Meta, PairEnd, Vertex};
 use stratum_job::{LinkLoss, Metric, TrainingSpec};
 use stratum_kernels::random::Stream;
@@ -247,7 +247,7 @@ impl Links {
                     self.query(query, rows(ends[0].vertex)[0], self.relations_of(&ends[0])[0], weights);
                 }
                 let scores = &mut scores[..ends.len() * negatives];
-                dense::product(scores, queries, pool.by_column(kind), negatives);
+                progress::bounded(|| dense::product(scores, queries, pool.by_column(kind), negatives));
                 visit(Product { kind, negatives, ends: &ends, queries, scores });
             }
         }

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use anyhow::Result;
-use stratum_base::lock;
+use stratum_base::{lock, progress};
 use stratum_graph::{PairEnd, Vertex};
 use stratum_job::{LinkLoss, Metric};
 use stratum_kernels::binned::Block;
@@ -71,7 +71,10 @@ impl Links {
                             ends.iter().filter(|end| ranks && (self.undirected || end.is_tail() == is_tail));
                         // One at a time, since `from_iter` would first list every repeat of a pair.
                         let mut slots = BTreeSet::new();
-                        known.filter_map(|end| pool.slot(end.answer())).for_each(|it| _ = slots.insert(it));
+                        for slot in known.filter_map(|end| pool.slot(end.answer())) {
+                            progress::note();
+                            slots.insert(slot);
+                        }
                         Vec::from_iter(slots.iter().map(|slot| scores[slot - pool.slots(kind).start]))
                     });
                     for (end, score) in scored().filter(|_| ranks) {
@@ -110,7 +113,7 @@ impl Links {
                 pool.slot(end.answer()).filter(|_| self.undirected || !end.is_tail()),
             )
         };
-        tile.ends.sort_unstable_by_key(known_as);
+        progress::bounded(|| tile.ends.sort_unstable_by_key(known_as));
         let mut by_kind = Vec::from_iter(tile.candidates.iter().map(|it| it.kind).zip(tile.first_vertex..));
         by_kind.sort_unstable();
         for end in tile.ends.iter().filter(is_asked) {
@@ -138,7 +141,7 @@ impl Links {
                 None => take(&[own]),
             }
         }
-        tile.ends.sort_unstable_by_key(|&end| bytemuck::cast::<_, [u32; 4]>(end));
+        progress::bounded(|| tile.ends.sort_unstable_by_key(|&end| bytemuck::cast::<_, [u32; 4]>(end)));
     }
 
     /// The scores of an epoch, from the tally of all tiles and the areas of all keys.

@@ -68,6 +68,7 @@ impl<'a> Deal<'a> {
         let mut members: Vec<(f64, usize)> = (0..graph.loads.len()).map(|m| (size(m), m)).collect();
         members.sort_by(|a, b| b.0.total_cmp(&a.0));
         for (_, member) in members {
+            progress::note();
             let load = graph.loads[member];
             let crowding = |partition: usize| deal.crowding(deal.fullness(partition, load, 0.5), load);
             let emptiest = least_by(0..shares.len(), crowding).unwrap_or(0);

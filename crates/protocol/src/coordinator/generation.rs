@@ -306,7 +306,9 @@ impl Coordinator {
             (Goal::Rest, Some(last)) => self.finish(last),
             (_, None) => {
                 let reason = "the initial weights have not come from `stratum train`; run it again";
-                let is_unserved = self.holders(0).next().is_none() && self.now >= self.since + FIRST_ELECTION;
+                let is_unserved = self.holders(0).next().is_none()
+                    && self.now >= self.since + FIRST_ELECTION
+                    && self.detector.still_for() >= SILENCE;
                 self.run.obstacle = is_unserved.then(|| Stall::new(Cause::Dataset, reason));
                 return self.commit_initial(generation);
             }

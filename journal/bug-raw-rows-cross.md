@@ -28,7 +28,7 @@ The mirror's machine still knows the row: it is computed there, and is in the ch
 - Three runs of e483d90 at the cap that their plan had filled, which were predicted from, resumed and recomputed. Each got a plan that fits. A job whose pins leave no such plan would be refused.
 
 The walks through a table outside the optimizer's step noted no progress, so on a node with tens of gigabytes of rows they would have been told as a stall. That was found by reading, and was not run
-at such a size. They now count as work (`no_walk_through_a_table_is_taken_for_a_spin`).
+at such a size. They now count as work (`no_walk_through_a_table_is_taken_for_a_spin`, which fails without that).
 
 ## Mirrors' features
 

@@ -79,6 +79,27 @@ def test_the_checker_tells_answers_apart(tmp_path, calls, promise):
     assert broken_by(tmp_path, calls) == ({promise} if promise else set())
 
 
+@pytest.mark.parametrize(
+    ("machine", "bought_at", "is_excused"),
+    [("m2", 4.8, True), ("m2", -1, False), ("m3", 4.8, False)],
+)
+def test_only_a_machine_that_was_just_bought_may_not_listen_yet(
+    tmp_path, machine, bought_at, is_excused
+):
+    calls = [call(5, code=1, join="m2", stderr="error: nobody with this run's credentials answers")]
+    notes = [*FREEZE, {"time": bought_at, "note": "bought", "machine": machine}]
+    assert (not broken_by(tmp_path, calls, notes)) == is_excused
+
+
+@pytest.mark.parametrize(("finished_at", "is_silent"), [(22.1, False), (33, True)])
+def test_a_run_that_has_finished_is_not_silent(tmp_path, finished_at, is_silent):
+    history = [STALL, RESUME, saved(2, 22), {"time": finished_at, "event": "finished"}]
+    found = breaches_of(
+        tmp_path, history, [*FREEZE, {"time": 39, "note": "train", "running": False}]
+    )
+    assert ("no silent stall" in found) == is_silent
+
+
 @pytest.mark.parametrize(("stall", "is_excused"), [("may", True), ("never", False)])
 def test_ordinary_slowness_excuses_no_refusal(tmp_path, stall, is_excused):
     notes = [FREEZE[0] | {"stall": stall}, *FREEZE[1:]]

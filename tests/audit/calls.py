@@ -196,12 +196,17 @@ def refusals_are_grounded(record: Calls) -> Breaches:
         troubles = record.troubles(call)
         gone = [f for f in record.faults if "lose_m" in f.kind and f.began <= call["returned"]]
         struck = {machine for fault in troubles + gone for machine in fault.machines}
+        # The agent of a machine that was just bought may not listen yet.
+        since, until = call["called"] - SETTLING_SECONDS, call["returned"]
+        new = {note["machine"] for note in record.notes["bought"] if since < note["time"] < until}
         if troubles and _is_refused(record, call) and call["at"] not in struck:
             named = {*re.findall(r"m\d+", " ".join(SILENT.findall(call["stderr"])))}
             named |= {call["join"] or "desk"} if NOBODY in call["stderr"] else set()
             # The far side of a split is known by its sides, and not by its first victim.
-            if named - struck and not any("split" in fault.kind for fault in troubles):
-                yield call, f"found {sorted(named - struck)} silent: {call['stderr'].strip()!r}"
+            if (named := named - struck - new) and not any(
+                "split" in fault.kind for fault in troubles
+            ):
+                yield call, f"found {sorted(named)} silent: {call['stderr'].strip()!r}"
 
 
 def _is_refused(record: Calls, call: dict) -> bool:

@@ -23,6 +23,7 @@ run on real machines.
 | `new_etcd` | the user founded a new etcd, having had the run's `last_word` |
 | `ledger` | `machine`, and the `lines` new on its disk: epoch, checksum and holders |
 | | and perhaps when the last was `written`, and when each new epoch was `copied` |
+| `bought` | a new `machine`, whose agent is about to be started |
 | `train` | `running` |
 | `seen` | `event`: a line of the log, when it first could be read |
 | `terminal` | `line` that `stratum train` printed |

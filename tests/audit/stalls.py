@@ -125,6 +125,7 @@ def never_silent(record: Record) -> Iterator[str]:
     """Except while a machine is slowed, ten seconds never pass without a saved epoch or a stall."""
     marks = record.seen("epoch_saved", "stalled", "resumed") + record.notes["train"]
     marks += _told_on_the_login_machine(record)
+    finishes = [event["time"] for event in record.seen("finished")]
     marks.sort(key=lambda mark: mark["time"])
     allowed = REPORT_SECONDS + record.usual_seconds() * record.setup.get("has_long_epochs", 0)
     for before, after in pairwise(marks) if record.faults else []:
@@ -133,7 +134,9 @@ def never_silent(record: Record) -> Iterator[str]:
         faults = [f for f in record.faults if f.began < after["time"] and f.over > before["time"]]
         slowed_until = (fault.healed for fault in faults if fault.slows)
         first_began = [fault.began for fault in faults[:1]]
-        seconds = after["time"] - max([before["time"], *first_began, *slowed_until])
+        # A finished run's command may go on for a while, to collect its epochs.
+        until = min([after["time"], *(at for at in finishes if at >= before["time"])])
+        seconds = until - max([before["time"], *first_began, *slowed_until])
         if seconds > allowed:
             yield f"{seconds:.1f} s with no epoch and no stall, until {after['time']:.1f}"
 

@@ -89,6 +89,7 @@ class Testbed:
     def buy_machine(self) -> Machine:
         self._bought += 1
         host = f"{self.host_prefix}{self._bought - 1}"
+        self.notebook.write("bought", machine=host)
         self.machines.append(Machine(host, self._bought + 1, self.folder))
         return self.machines[-1]
 

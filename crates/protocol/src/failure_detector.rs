@@ -367,11 +367,14 @@ impl FailureDetector {
         let crawler = speaker.or(self.crawling(listener).next().map(|it| (it, listener)));
         let is_back = |end: &&Machine| self.last_heartbeat(end).is_some_and(|it| it.is_just_back);
         let is_gone = self.last_heartbeat(host).is_some_and(|it| {
-            matches!(it.nodes, NodesState::Preparing | NodesState::Ready(_)) && !it.addresses.contains(&node)
+            match it.addresses.iter().find(|(id, _)| *id == node.0) {
+                Some(present) => *present != node,
+                None => matches!(it.nodes, NodesState::Preparing | NodesState::Ready(_)),
+            }
         });
         let ((node, machine), how) = match crawler.or((host == listener).then_some((node.0, host))) {
             Some(slow) => (slow, "does not keep up with its connections"),
-            None if is_gone => ((node.0, host), "has yet to start again"),
+            None if is_gone => ((node.0, host), "is starting again"),
             None => {
                 let end = [host, listener].into_iter().find(is_back)?;
                 let reason = format!("{end} has just come back, and its nodes have yet to reach their peers");

@@ -189,6 +189,19 @@ fn a_machine_that_has_just_come_back_is_no_cut_in_a_snapshot() {
     assert_ne!(stall.expect("a stall").cause, Cause::Network, "called a cut");
 }
 
+/// The two heartbeats of a snapshot may be a second apart.
+#[test]
+fn nor_is_one_whose_new_node_listens_elsewhere() {
+    for (port, cause) in [(2, Cause::Process), (1, Cause::Network)] {
+        let waiting = Heartbeat { silences: vec![(link_to(2), SILENCE)], ..running_from(0) };
+        let addresses = vec![(NodeId(2), ([10, 0, 0, 2], port).into())];
+        let restarted = Heartbeat { nodes: NodesState::Connecting, addresses, ..running_from(0) };
+        let (_, stall) =
+            Monitor::snapshot(spec(), spec().machines.into_iter().zip([waiting, restarted]).collect());
+        assert_eq!(stall.expect("a stall").cause, cause);
+    }
+}
+
 #[test]
 fn nor_is_one_whose_agent_or_node_has_just_thawed() {
     let thaws: [fn(&mut Agent); 2] = [

@@ -8,4 +8,7 @@
 
 **Test.** `test_a_missing_copy_is_not_corrupt` in `test_verify_words.py`. It fails without the fix (seen).
 
-**Cost.** For a missing copy, `Run.verify` raises `StratumError` in place of `CorruptError`.
+**Tried again.** In [the sixth check](promise-checks.md), `export` said `corrupt` 14 times of an epoch whose holders had all been destroyed. It now does so only if a copy was
+there and bad. `test_nor_is_an_epoch_whose_copies_are_all_gone` fails without that (seen).
+
+**Cost.** For a missing copy, `Run.verify` raises `StratumError` in place of `CorruptError`. So does an export of an epoch that has no copy left.

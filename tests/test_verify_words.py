@@ -25,6 +25,18 @@ def test_a_missing_copy_is_not_corrupt(lab, run):
     assert "(corrupt)" in lab.stratum("verify", run, code=1).stderr
 
 
+def test_nor_is_an_epoch_whose_copies_are_all_gone(lab, run):
+    first, *others = run.folder.glob("machines/*/epochs/000005")
+    for copy in others:
+        shutil.rmtree(copy)
+    (first / "stage-0.safetensors").write_bytes(b"rot")
+    export = ("export", run, lab.fresh("weights"), "--epoch", 5)
+    assert "(corrupt): no machine has a good copy" in lab.stratum(*export, code=1).stderr
+
+    shutil.rmtree(first)
+    assert "error: no machine has a good copy" in lab.stratum(*export, code=1).stderr
+
+
 def test_a_commit_log_that_a_full_disk_cut_short_is_not_corrupt(lab, run):
     ledger = next(run.folder.glob("machines/*/epochs/000006")).parents[1] / "ledger"
     whole = ledger.read_bytes()

@@ -84,11 +84,12 @@ pub(super) fn fetch(
 ) -> Result<Manifest> {
     let record = saved_record(archive, epoch)?;
     let mut unread = BTreeSet::from_iter(archive.silent.iter().chain(archive.holders.keys()).cloned());
+    let mut has_bad_copy = false;
     for (holder, epochs) in archive.ask_patiently::<BTreeSet<Epoch>>(Query::Epochs, STORE_SCAN) {
         if epochs.contains(&epoch) {
             match download(&archive.holders, &record, std::slice::from_ref(&holder), store) {
                 Err(error) if error.is::<Unread>() => continue,
-                Err(error) if error.is::<Corrupt>() => {}
+                Err(error) if error.is::<Corrupt>() => has_bad_copy = true,
                 outcome => return outcome,
             }
         }
@@ -96,7 +97,8 @@ pub(super) fn fetch(
     }
     // The run may have removed it meanwhile.
     require_kept(Archive::open_until(place, |_| true).as_ref().unwrap_or(archive), epoch)?;
-    if let Some(manifest) = fetch_from_former_hosts(archive, &record, store, &mut unread)? {
+    if let Some(manifest) = fetch_from_former_hosts(archive, &record, store, &mut unread, &mut has_bad_copy)?
+    {
         return Ok(manifest);
     }
     ensure!(
@@ -104,7 +106,9 @@ pub(super) fn fetch(
         "no good copy of epoch {epoch} could be read; try again with {} back",
         listed(&unread)
     );
-    bail!(Corrupt(format!("no machine has a good copy of epoch {epoch}; see `stratum verify`")))
+    let lack = format!("no machine has a good copy of epoch {epoch}; see `stratum verify`");
+    ensure!(has_bad_copy, lack);
+    bail!(Corrupt(lack))
 }
 
 /// Ray may have taken a host from the run with its copy on it. Those that cannot be read are added to `unread`.
@@ -113,6 +117,7 @@ fn fetch_from_former_hosts(
     record: &Record,
     store: &Store<Folder>,
     unread: &mut BTreeSet<Machine>,
+    has_bad_copy: &mut bool,
 ) -> Result<Option<Manifest>> {
     let (folder, hosts) = (&archive.folder, archive.folder.path(RAY));
     let cluster = archive.assignment.as_ref().map(|assignment| &assignment.subject.job.cluster);
@@ -131,7 +136,7 @@ fn fetch_from_former_hosts(
     for name in fetched.keys() {
         match download(&fetched, record, std::slice::from_ref(name), store) {
             Err(error) if error.is::<Unread>() => drop(unread.insert(name.clone())),
-            Err(error) if error.is::<Corrupt>() => {}
+            Err(error) if error.is::<Corrupt>() => *has_bad_copy = true,
             outcome => return outcome.map(Some),
         }
     }

@@ -86,3 +86,6 @@ Known bits were computed only as an epoch ended. Each thread now computes them a
 - **No check on the same processor can be complete.** One that errs on certain numbers errs alike both times, and passes any test on other numbers.
 
 Only another machine can tell. That is `recompute_every = 1`, which trains each epoch again on another plan.
+
+A label that flipped past the last class ended the node with a panic, and so failed the test of messages in about one run of four. It now spoils the loss, and is
+caught like any other flip (`a_label_that_has_flipped_past_the_last_class_spoils_the_loss`, which was not run without the fix).

@@ -134,7 +134,7 @@ impl Objective {
     pub(crate) fn mass(&self, label: &[f32]) -> f64 {
         match (&self.own, self.labels) {
             (Some([own, _]), _) => own.mass(label),
-            (None, Labels::Classes(_)) => self.class_weights[label[0] as usize].into(),
+            (None, Labels::Classes(_)) => of_class(&self.class_weights, label[0] as usize),
             (None, _) => known(label),
         }
     }
@@ -248,8 +248,13 @@ impl Objective {
         for (column, x) in columns {
             slope(column, weight * (libm::exp(x - total) - f64::from(column == class)));
         }
-        weight * (total - f64::from(output[class]))
+        weight * (total - of_class(output, class))
     }
+}
+
+/// A flipped bit may make a class that there is not. That spoils the result, which the second run then shows.
+fn of_class(values: &[f32], class: usize) -> f64 {
+    values.get(class).map_or(f64::NAN, |&value| value.into())
 }
 
 /// How many of a vertex's labels are not missing.
@@ -264,6 +269,12 @@ pub(crate) fn softplus(x: f64) -> f64 {
 fn log_sum_exp(row: &[f32]) -> f64 {
     let most = f64::from(row.iter().copied().fold(f32::MIN, f32::max));
     most + libm::log(row.iter().map(|&x| libm::exp(f64::from(x) - most)).sum())
+}
+
+#[test]
+fn a_label_that_has_flipped_past_the_last_class_spoils_the_loss() -> Result<()> {
+    assert!(Objective::new(Labels::Classes(3), &TrainingSpec::default())?.loss(&[0.0; 3], &[3.0]).is_nan());
+    Ok(())
 }
 
 #[test]

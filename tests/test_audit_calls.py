@@ -207,6 +207,23 @@ def test_a_new_coordinator_may_hand_on_a_record_in_a_stall(tmp_path, host, copie
     assert ("nothing committed in a stall" not in found) == is_sound
 
 
+@pytest.mark.parametrize(
+    ("kind", "copied_at", "calls", "broken"),
+    [
+        ("slow_disks", 7, [], set()),
+        ("slow_disks", 9, [], {"nothing committed in a stall"}),
+        ("cut_link", 7, [], {"nothing committed in a stall"}),
+        ("slow_disks", 7, [export(16, 2)], {"no epoch is given in a stall"}),
+    ],
+)
+def test_a_commit_that_a_slow_etcd_holds_may_end_in_a_stall(
+    tmp_path, kind, copied_at, calls, broken
+):
+    notes = [FREEZE[0] | {"kind": kind, "stall": "may"}, *FREEZE[1:]]
+    notes += [it | {"copied": [[2, copied_at]]} for it in committed(2, 15, "m0", "m2")]
+    assert {it for it in broken_by(tmp_path, calls, notes) if "in a stall" in it} == broken
+
+
 def test_a_record_that_was_handed_on_is_given_to_no_client(tmp_path):
     notes = [*FREEZE, *committed(2, 7.5, "m0", "m2")]
     assert "no epoch is given without a node" in broken_by(tmp_path, [export(9, 2)], notes)

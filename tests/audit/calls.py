@@ -136,6 +136,14 @@ def none_saved_without_a_node(record: Calls) -> Breaches:
                 yield call, f"gave epoch {call['epoch']}, with no node replaced"
 
 
+def none_saved_in_a_stall(record: Calls) -> Breaches:
+    """Nor is one that reaches them in a stall."""
+    for _, until, _, epochs in ledgers.written_in_stalls(record):
+        for call in record.answers:
+            if call["epoch"] in epochs and call["returned"] < until:
+                yield call, f"gave epoch {call['epoch']}, which was committed in the stall"
+
+
 def right_bits(record: Calls) -> Breaches:
     expected = {epoch: event["weights_sha256"] for epoch, event in record.reference.items()}
     for note in record.notes["initial"]:
@@ -317,6 +325,7 @@ PROMISES = {
     "never older than an earlier answer": never_back,
     "only saved epochs": only_saved,
     "no epoch is given without a node": none_saved_without_a_node,
+    "no epoch is given in a stall": none_saved_in_a_stall,
     "clients get the reference's bits": right_bits,
     "no hang and no crash": no_hang_or_crash,
     "a saved epoch is not denied": denies_nothing_saved,

@@ -29,6 +29,8 @@ LEDGER_SECONDS = 3
 GRACE_SECONDS = 1
 #: Faults in which `train` may not hear machines that go on.
 UNHEARD = ("split", "desk", "blackout", "no_train", "predict_", "lose_most", "erase")
+#: Faults that hold up a transaction which has been sent, and cannot be called back.
+DELAYING = ("slow_disks", "freeze_etcd_quorum")
 
 
 class Reader:
@@ -136,19 +138,27 @@ def none_saved_twice(record: Record) -> Iterator[str]:
 
 def none_in_a_stall(record: Record) -> Iterator[str]:
     """The log holds epochs back until `resumed`. The disks show when they were committed."""
-    words, handed_on = record.seen("stalled", "resumed"), _handed_on(record)
-    firsts = {epoch: at for epoch, at in _first_seen(record).items() if epoch not in handed_on}
+    handed_on = _handed_on(record)
+    for start, _, kinds, epochs in written_in_stalls(record):
+        is_held_up = any(kind.endswith(DELAYING) for kind in kinds)
+        under_way = _copied_before(record, start["time"]) if is_held_up else set()
+        if begun := sorted(epochs - handed_on - under_way):
+            stall = f"the stall of {start['time']:.1f}: {start['reason']}"
+            yield f"epochs {begun} were committed in {stall}"
+
+
+def written_in_stalls(record: Record) -> Iterator[tuple[dict, float, list[str], set[int]]]:
+    """Each stall, until when it surely stood, its faults, and the epochs that reached a ledger."""
+    words, firsts = record.seen("stalled", "resumed"), _first_seen(record)
     for before, start in pairwise([{"event": "resumed"}, *words]):
         if (before["event"], start["event"]) != ("resumed", "stalled"):
             continue
         began = start["time"]
         end = next((w["time"] for w in words if w["time"] > began and w["event"] == "resumed"), 0)
         kinds = [f.kind for f in record.faults if f.began <= end and began <= f.over]
-        inside = [
-            e for e, at in firsts.items() if began + LEDGER_SECONDS < at < end - LEDGER_SECONDS
-        ]
-        if inside and not any(word in kind for kind in kinds for word in UNHEARD):
-            yield f"epochs {inside} were committed in the stall of {began:.1f}: {start['reason']}"
+        since, until = began + LEDGER_SECONDS, end - LEDGER_SECONDS
+        if not any(word in kind for kind in kinds for word in UNHEARD):
+            yield start, until, kinds, {e for e, at in firsts.items() if since < at < until}
 
 
 def none_without_a_node(record: Record) -> Iterator[str]:
@@ -159,7 +169,7 @@ def none_without_a_node(record: Record) -> Iterator[str]:
     written, saves = _first_seen(record), record.events("epoch_saved")
     for fault, since, until in held_away(record):
         late = {epoch for epoch, at in written.items() if since < at < until}
-        if begun := sorted(late - _under_way(record, fault)):
+        if begun := sorted(late - _copied_before(record, _struck(record, fault))):
             yield f"{fault}: epochs {begun} were committed, with no node replaced"
         if told := [e["epoch"] for e in saves if e["time"] < until and e["epoch"] in late]:
             yield f"{fault}: epochs {told} were announced, with no node replaced"
@@ -185,14 +195,13 @@ def _struck(record: Record, fault: Fault) -> float:
     return min([fault.began + LEDGER_SECONDS - GRACE_SECONDS, *noted])
 
 
-def _under_way(record: Record, fault: Fault) -> set[int]:
-    """The epochs whose copies were made before the fault. Only they can have passed a roll call.
+def _copied_before(record: Record, moment: float) -> set[int]:
+    """The epochs whose copies were made by then. Only they can have passed a roll call.
 
     No clock bounds the rest of their way: etcd may have to elect a leader, and disks may be slow.
     """
     copies = (pair for note in record.notes["ledger"] for pair in note.get("copied", []))
-    struck = _struck(record, fault)
-    return {epoch for epoch, at in copies if at < struck}
+    return {epoch for epoch, at in copies if at < moment}
 
 
 def _handed_on(record: Record) -> set[int]:
@@ -202,7 +211,7 @@ def _handed_on(record: Record) -> set[int]:
     for old, new in pairwise(starts):
         for fault in record.faults:
             if old["machine"] in fault.machines and fault.began < new["time"] < fault.over:
-                left = _under_way(record, fault)
+                left = _copied_before(record, _struck(record, fault))
                 epochs |= {e for e in left if written[e] > new["time"] - GRACE_SECONDS}
     return epochs
 

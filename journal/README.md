@@ -102,6 +102,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 
 - [A1: Under Ray, a prediction threw a finished run away](bug-ray-predict-discards-run.md)
 - [A2: Coming back to a Ray run destroyed it](bug-ray-reattach-destroys-run.md)
+- [A3: Hosts that only Ray's head had seen were lost with it](bug-ray-head-forgets-hosts.md)
 - [A3: Under Ray, holders that restarted were forgotten](bug-ray-forgets-restarted-holders.md)
 - [A4: A read error deleted the best epoch](bug-read-error-deletes-best-epoch.md)
 - [A5: Ctrl-C gave silent machines back with the only copies of the best epoch](bug-stop-drops-best-epoch.md)
@@ -173,6 +174,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 
 - [D1: A second agent of one name stopped a run in silence](bug-namesake-stops-commits.md)
 - [D2: A run in which no work moved was called `training`](bug-no-backstop-on-progress.md)
+- [D2: Long work that was getting somewhere was told as a stall](bug-long-work-called-a-stall.md)
 - [D3: After read errors, nothing was saved for ever](bug-read-error-hangs-run.md)
 - [D4, K14, K16: Epochs were saved seconds after a partition was lost](bug-saved-after-a-machine-is-lost.md)
 - [D5: A run stopped if `train` was lost in a check](bug-train-lost-in-a-check.md)
@@ -214,7 +216,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [F1: The launchers ran code that somebody else had planted](bug-launchers-run-planted-code.md)
 - [F2: Another user could race a forged dataset into a run](bug-planted-dataset-wins-race.md)
 - [F3, G8: A downloaded `ogbl-*` folder could forge Python objects](bug-ogb-split-forges-objects.md)
-- [F4: Idle connections fill the bundled etcd's port for clients](bug-idle-connections-fill-etcd.md)
+- [F4: Idle connections filled the bundled etcd's ports](bug-idle-connections-fill-etcd.md)
 - [F4: Idle connections stopped a run from saving](bug-idle-hellos-stop-saving.md)
 - [F5: Another user could take the coordinator's port](bug-reserved-port-taken.md)
 - [F6: Scoring pairs showed the weights to other users](bug-pair-scores-expose-weights.md)
@@ -222,11 +224,12 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 
 ### The rest of the list
 
-- [G1: Raw rows cross between partitions (open)](bug-raw-rows-cross.md)
+- [G1: Raw rows cross between partitions (embeddings fixed, the rest cannot be)](bug-raw-rows-cross.md)
 - [G2: `status` went back on a restart, and machines out of reach were called corrupt](bug-answers-went-back.md)
+- [G3: A start of many nodes on a crowded host was told as a cut](bug-false-cut-while-nodes-connect.md)
 - [G5: With one hung disk, `train` ended 121 s after the run](bug-hung-disk-delays-end.md)
-- [G6: The audit crashed between two plans, and failed sound runs (partly open)](bug-audit-crashed-between-plans.md)
-- [G7: The audit forgave too much (partly open)](bug-audit-forgave-too-much.md)
+- [G6: The audit crashed between two plans, and failed sound runs](bug-audit-crashed-between-plans.md)
+- [G7: The audit forgave too much](bug-audit-forgave-too-much.md)
 - [G11: `stratum_saved_epochs_total` was wrong with `save_every`](bug-saved-epochs-miscounted.md)
 
 ### What the documents had admitted
@@ -236,13 +239,18 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [K5: `recompute_every` skipped checks in silence](bug-checks-skipped-in-silence.md)
 - [K6: A batch without a training vertex counted as a loss of zero](bug-empty-batch-lowers-loss.md)
 - [K7: `--undirected` doubled a graph that had both directions](bug-undirected-doubles-edges.md)
-- [K8: Tied maxima and repeated weighted loops (partly open)](bug-tied-maxima.md)
+- [K8: Tied maxima and repeated weighted loops](bug-tied-maxima.md)
+- [K9: A run kept a plan that was too small for the new build](bug-plan-of-an-earlier-build.md)
 - [K9: int8 zeroed small columns, and keeps few digits (partly open)](bug-int8-loses-small-columns.md)
 - [K10: A random negative could be a true pair, and `to_pyg()` kept hidden edges](bug-true-pairs-as-negatives.md)
 - [K11, K12: An epoch is lost if all its copies are (open)](bug-all-copies-lost-together.md)
+- [K11: One NFS export on several hosts counted as several disks](bug-one-export-counts-as-many-disks.md)
 - [K13: A kill while import swapped folders left no dataset](bug-killed-swap-leaves-no-dataset.md)
+- [K15: A `train` that was cut off told a stall while its machines saved](bug-cut-off-train-tells-a-stall.md)
 - [K19: Without `train` a run never shrinks (open)](bug-no-shrinking-without-train.md)
 - [K20: A hung shared file system stops a Slurm run, and an unattended Ray run holds its machines](bug-shared-disk-and-unattended-end.md)
+- [K21, K22: A stall left out a machine that cannot be called, or named its healthy peer](bug-firewall-blamed-on-the-wrong-machine.md)
+- [K23: A fetch that trickled held saving up, with no stall told](bug-trickling-fetch.md)
 - [K25: A node's cap left out its sockets' buffers](bug-sockets-not-counted.md)
 - [K26: An agent's memory stepped up by about 8 MB](bug-agent-steps-up.md)
 - [K28: Credentials never expire, Ray's users can use a run, and two links may be plain](bug-credentials-and-plain-links.md)
@@ -252,13 +260,23 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 ### Found while the others were mended and checked
 
 - [A cut that never healed could keep a run from its sound spares](bug-wrong-end-of-a-cut-replaced.md)
+- [A machine that woke during a call was believed to have heard etcd](bug-thawed-machine-believed.md)
 - [A mirrored copy that could not be read was absent on a new host](bug-unreadable-mirrored-copy-absent.md)
 - [A newcomer made `status` fail until the next election](bug-newcomer-made-status-fail.md)
 - [A result of a pass that hung stopped the training in silence](bug-hung-result-of-a-pass.md)
+- [A run with `recompute_every` filled the disks that it was accepted on](bug-checks-fill-the-disk.md)
 - [An early Ctrl-C left a Slurm job running](bug-early-ctrl-c-leaves-slurm-job.md)
 - [An error of reading let a stale ledger replace a mirror's](bug-read-error-replaces-mirrored-ledger.md)
 - [Commands in the tests were killed from outside (cause not proved)](bug-stray-kills-in-tests.md)
-- [N11: Frozen askers hold up the others (open)](bug-frozen-askers-hold-turns.md)
+- [Fuzzed inputs made commands panic, overflow the stack or hang](bug-fuzzed-inputs.md)
+- [H1: A new graph could not be imported without labels in three forms](bug-new-graph-needed-labels.md)
+- [H2: `partners` and `score_pairs` answered other questions](bug-answers-to-other-questions.md)
+- [H3: `to_pyg().embed` of a built-in model for links gave rows that nothing scores](bug-embed-of-a-link-model.md)
+- [N11: Frozen askers hold up the others](bug-frozen-askers-hold-turns.md)
+- [N13: Under Slurm, nobody told of the loss of the batch script's host](bug-slurm-batch-host-lost-untold.md)
+- [N13: `status` called a Slurm job stopped that had only lost the host of `train`](bug-status-of-an-orphaned-batch-job.md)
+- [N14: A Slurm job with spares outlived its script, and never ended](bug-slurm-job-outlives-its-script.md)
+- [N15: Slow disks under etcd were called a fault of the network](bug-slow-disks-called-a-cut.md)
 - [N1: `verify` said `corrupt` when a holder was only silent](bug-silent-holder-called-corrupt.md)
 - [N2: Epochs that an earlier stop had collected passed for the whole run](bug-stale-kept-passed-for-the-run.md)
 - [N3: `status` calls a machine that has just come back a cut in the network](bug-returned-machine-called-a-cut.md)
@@ -269,6 +287,9 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [N8: `verify` called a commit log corrupt whose disk was only full](bug-full-disk-called-corrupt.md)
 - [N9, N10: A count of calls that decided the result passed for a message](bug-count-passes-for-a-message.md)
 - [Nothing held a trace against torch](bug-unchecked-against-torch.md)
+- [On short disks a stale pipeline waited for ever at an evaluation](bug-short-disks-hang-a-stale-pipeline.md)
+- [S1: An export's draft, and what a crash left of it, could be read by others](bug-drafts-open-to-others.md)
 - [Seed 27052: A true stall is taken for one with no fault](bug-seed-27052.md)
+- [Seeds 18686, 57243 and 87101: A stall was false, late, or left a node out](bug-three-seeds-told-wrongly.md)
 - [Seeds 57243 and 87101: A second fault is told late (open)](bug-seeds-57243-and-87101.md)
 - [The check against torch took minutes on a busy host](bug-check-crawls-on-a-busy-host.md)

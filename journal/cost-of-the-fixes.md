@@ -8,4 +8,13 @@
 
 The two builds ran in turns on one idle host of 32 EPYC cores, with emulated machines. They gave the same bits, and neither stalled. Most of the difference in the first two rows
 matches the [guard on a thread's rows](bug-flipped-bit-in-hand.md). Nothing was measured on separate machines, where the fixed buffers of sockets may cost more.
+
+| the later fixes, measured in the same way | e483d90 | 29a69ab | |
+|---|---|---|---|
+| float32, as above | 1.61 (1.59 to 1.61) | 1.58 (1.57 to 1.61) | no change |
+| int8 | 1.04 (1.02 to 1.12) | 1.10 (1.07 to 1.10) | 6% longer, within the spread |
+| the tiny job | 0.0138 (0.0131 to 0.0139) | 0.0149 (0.0148 to 0.0155) | 1 ms longer |
+| the tiny job with 15 batches an epoch | 0.19 (0.13 to 0.19) | 0.20 (0.19 to 0.22) | 2% longer, with a wide spread |
+
+The bits were again the same. These jobs have no attention, links or features on edges, whose guards cost far more: 84%, 38% and 34% of processor time, in one run each on a loaded host.
 Each bug's page has its own costs, and the [changelog](../CHANGELOG.md) has those that a user meets.

@@ -36,7 +36,7 @@ Each test is in `tests/test_hung_files.py`, and was expected to fail until its f
 |---|---|---|
 | A thread that spins passed for one that computes. | Processor time counts only for 0.4 s after a thread last had anything to show. The loops of nodes and of the planner note their steps: a tile, a strip, a frame, a batch of edges, a candidate. What only computes and always ends, such as an optimizer's step or a sort, is trusted throughout. | A single step of over 7 s, with no page fault or read, while nothing else in the run moves, would be told as a stall. Two loads of a flag for each step, not measured. |
 | Agents that a launcher starts had 30 s. | The special case is gone. The command counts the work of the processes that it has started as its own. | A scheduler that shows nothing on this host for 7 s is told of as a stall, which `resumed` ends. |
-| `train` opens its dataset before it locks the folder, so only the terminal was told. | The watchdog owns the lock, and takes it early if it has a stall to log. It does not if machines may be training, as `status` asks those. | A job that hangs and is then refused leaves that line, and for a new run a folder. |
+| `train` opens its dataset before it locks the folder, so only the terminal was told. | The watchdog owns the lock, and takes it early if it has a stall to log. It does not if machines may be training, as `status` asks those. | A job that hangs and is then refused leaves that line in the log of an older run. |
 
 The first version trusted nothing, and took a long step of Muon for a spin. `test_a_long_step_of_the_optimizer_is_no_spin` has that.
 
@@ -49,4 +49,6 @@ The two tests that were added beside these, of a new run that hangs and of a com
 `EUCLEAN`, `ENXIO`, `ENODEV` and `ESTALE` were not taken for a disk's errors, so five in a row ended the run. Now they are.
 
 **Tried again.** Several loops that grow with a partition noted nothing, and slow initial weights were told as a stall. See [long work](bug-long-work-called-a-stall.md).
-A job that hangs and is then refused leaves a finished run `finished`. The folder of a new one is `stopped`, and a corrected job trains in it.
+After such a stall, `train` refused an edited assignment on its own early lock, and now takes that lock through the watchdog. A job that hangs and is then refused
+takes back the folder of a new run. An older log is never cut, as readers follow it by position: the stall stays in it, and its ending is written again.
+`tests/test_early_refusals.py` has all three, seen to fail without the fixes.

@@ -29,3 +29,5 @@ changed nothing.
 it is reckoned at 48 bytes a vertex. What clustering takes depends on the communities that it finds, so a cap between two thirds of the estimate and all of it is now tried. Import
 looks at its own peak at each step, and ends with the same refusal once that is over. **Cost:** such an import passes its cap for a moment before it stops.
 **Test:** `test_no_import_that_would_fit_is_refused`, which was expected to fail until then.
+
+**Tried again.** Stars, paths and random graphs of 1.45M vertices at caps of 55 to 95 MB: each fitted, or stopped about 1 MB over its cap and left nothing behind.

@@ -16,3 +16,4 @@ The Python tests were run against the earlier build, and none passed.
 
 **Tried again.** Failing once hand-started agents are gone is right. From the folder, machines that were stopped cannot be told from ones
 that were destroyed, and `saving/verify_passes_bad_run.py` holds that the second must fail. `status` and `export` still read such a run from its folder alone.
+It now says that the folder has two good copies on one disk, and how to have the others checked, since "0 of the 2 good copies" alone read like a loss.

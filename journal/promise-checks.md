@@ -57,6 +57,11 @@ Not made: a run of 90 minutes, the scenarios `tight`, `int8`, `links` and `pipel
 | ea7a3e3 | int8's gradient may be 40% off on one graph, not 15%. | The test was wrong. Rounding each matrix's input to 8 bits in torch gives 16% and 15% where Stratum has 20% and 15%. `sharp_gat` is back. |
 | 7949801 | GIN left the directed graph. | **Restored** for the weights. Its gradient there is measured against torch's float32, which depends on the processor. |
 | 159b724, 391b787, f07f868, 31d83f0 | Bytes are held under the plan's, and three workloads changed. | Sound: packing made the plan's bytes a bound, and f07f868 tightened its own. No lower bound is checked. |
+| a26bd17 | When `status` may fail in the audit. | That of e483d90 excused no failure, and was wrong: one that cannot know must exit 1. Only that is excused, with a state, a doubt and a wide fault, and its epoch is still judged. Under a scheduler any fault that may stall counts as wide. |
+| d42e819 | The test of waiting checks has fewer, longer epochs and smaller disks. | As strict: checks must still be given up, with 20 MB free throughout. The old one was not wrong, but had less slack. |
+| 4365c24 | A lease, not a pipe, holds `train` for the early Ctrl-C. A fuzz test's second run trains outside the 60 s. | Both were wrong: pipes are now refused, and the limit is for refusals. The same moment and assertions. |
+| dc691c3, 1b44f93 | The words of the refusal of reverses. `test_no_import_that_would_fit_is_refused` passes. | The first follows the message, and a new test pins types. The second is stricter: it checks the peak and the fingerprint. |
+| f4ace7e, ee0dd62 | The simulation renumbers its victims at a change of plan, and a thawed agent reports its return. | Stricter than cb914f4, which forgot them. Killed nodes are still forgotten there, rightly, as they end with their plan. The real agent reports after the same `LATE`. |
 
 ## Earlier checks
 

@@ -174,7 +174,9 @@ def test_a_finished_run_is_read_from_its_folder_but_not_vouched_for_without_its_
         agent.finish()
     assert status(lab, job.run).items() >= {"state": "finished", "epoch": 6, "doubt": None}.items()
     assert exported(lab, job.run) == 6
-    assert "a and b cannot be read" in refusal(lab, "verify", job.run)
+    told = refusal(lab, "verify", job.run)
+    assert "a and b cannot be read" in told
+    assert "the run's folder has two good copies" in told
 
     lab.start("train", job.update(training={"epochs": 9})).join_address()
     assert status(lab, job.run)["state"] != "finished"

@@ -1,12 +1,14 @@
 """An epoch that a recomputation has proved wrong is marked so, and there is a way back."""
 
+import json
 import shutil
+import time
 
 import pytest
 
 import graphs
 from faults import status
-from harness import Job, Run, grid
+from harness import Job, Run, grid, wait_until
 from test_passes import end, job_by_hand, join
 from test_recompute import forge
 
@@ -68,3 +70,19 @@ def test_the_mark_is_on_the_machines_too(lab):
     refusal = lab.stratum("export", credentials, lab.fresh("weights"), *place, code=1)
     assert "epoch 5 DIFFERS" in refusal.stderr
     lab.export(credentials, *place, "--epoch", 4)
+
+
+def test_the_epoch_before_a_wrong_one_is_collected_however_late_the_check(lab):
+    job = job_by_hand(lab, epochs=12, batches_per_epoch=30, recompute_every=8, keep_epochs=2)
+    train = lab.start("train", job.update(training={"eval_every": 0}))
+    agents = join(lab, job, train, "ab")
+    train.wait_for("an epoch", job.run.latest_epoch)
+    train.kill()
+    train.wait()
+    wait_until("the end", lambda: status(lab, job.run)["state"] == "finished")
+    verdict = {"epoch": 8, "base": 7, "same": False, "attempts": 2, "partitions": 1, "stages": 1}
+    with (job.run.folder / "events.jsonl").open("a") as log:
+        print(json.dumps({"time": time.time(), "event": "recomputed"} | verdict), file=log)
+    assert "--salvage" in lab.stratum("train", job, code=1).stderr
+    end(*agents)
+    lab.export(job.run, "--epoch", 7)

@@ -145,6 +145,11 @@ impl LogState {
         self.recomputed.map_or(0, |verdict| verdict.epoch)
     }
 
+    /// Up to where nothing need be kept for checks. A wrong epoch needs its base, which is the way back.
+    pub(crate) fn cleared(&self) -> Epoch {
+        self.recomputed.map_or(0, |verdict| if verdict.same { verdict.epoch } else { verdict.base })
+    }
+
     /// Reads a log. One that is missing is empty.
     pub fn read(path: &Path) -> io::Result<Self> {
         let (mut state, mut line, mut last) = (Self::default(), Vec::new(), Vec::new());

@@ -26,7 +26,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -217,6 +217,10 @@ impl RunFolder {
                         self.0.display()
                     )
                 }
+                // Its last holder was refused, and has removed it.
+                Ok(()) if file.metadata()?.nlink() == 0 || !self.path(LOCK).exists() => {
+                    bail!("another `stratum` command has just given up {}; try again", self.0.display())
+                }
                 outcome => return Ok(outcome.map(|()| file)?),
             }
         }
@@ -285,6 +289,11 @@ impl RunFolder {
         Ok([&spare_of(&path), &path].into_iter().try_for_each(|path| disk::remove(path))?)
     }
 
+    /// Removes all that a run has before it begins. The caller holds the lock, which goes last.
+    pub(crate) fn remove_unbegun(&self) -> Result<()> {
+        [EVENTS, JOB, TRAINING, LOCK].into_iter().try_for_each(|name| self.remove(name))
+    }
+
     /// What the agents were last given. Emulated machines have it too, should this folder's file be lost.
     pub(crate) fn assignment(&self) -> Result<Option<Assignment>> {
         let found = self.find_assignment()?;
@@ -317,7 +326,7 @@ impl RunFolder {
     /// Only a program that has written the file anew, in a layout of its own, can have meant that. Damage keeps the layout.
     pub(crate) fn as_edited(&self, assignment: &Assignment) -> Option<Assignment> {
         let path = self.path(ASSIGNMENT);
-        let (bytes, spare) = (fs::read(&path).ok()?, fs::read(spare_of(&path)).ok()?);
+        let (bytes, spare) = (input::read_plain(&path).ok()?, input::read_plain(&spare_of(&path)).ok()?);
         let is_written_anew = bytes.trim_ascii_end().len() != spare.trim_ascii_end().len();
         let stated: Assignment = unseal(&bytes).ok().filter(|_| is_written_anew)?;
         let mut edited = assignment.clone();

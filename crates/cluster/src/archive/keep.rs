@@ -104,7 +104,7 @@ impl Collection {
             });
         };
         // No record tells of the checks that were made after the last epoch.
-        let wanted = latest.clone().checked_up_to(LogState::read(&self.folder.path(EVENTS))?.checked());
+        let wanted = latest.clone().checked_up_to(LogState::read(&self.folder.path(EVENTS))?.cleared());
         // One log may lack a record that another has.
         let kept = logs.flat_map(|log| log.since(0)).filter(|record| wanted.keeps(record.epoch));
         let kept = BTreeMap::from_iter(kept.map(|record| (record.epoch, record)));

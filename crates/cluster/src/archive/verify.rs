@@ -15,6 +15,9 @@ use super::{Archive, Place};
 use crate::net::Query;
 use crate::run_folder::{DISMISSED, JOB};
 
+const COLLECTED: &str = "the run's folder has two good copies of each epoch listed, which `export` and `train` use, but \
+    they share one disk. Start the machines' agents to have their copies checked";
+
 /// The copies of one epoch.
 #[derive(Clone, Debug, Serialize)]
 pub struct Finding {
@@ -66,7 +69,7 @@ fn read_through(archive: &Archive) -> Result<Option<Verification>> {
     let unread = archive.holders.keys().filter(|machine| !contents.get(machine).is_some_and(is_read));
     let silent = Vec::from_iter(unread.chain(&archive.silent).cloned());
     let (promise, saved) = (Promise::of(archive), archive.saved);
-    let latest = commit_log.latest().map(|latest| latest.clone().checked_up_to(archive.log.checked()));
+    let latest = commit_log.latest().map(|latest| latest.clone().checked_up_to(archive.log.cleared()));
     let keeps = |epoch| latest.as_ref().is_none_or(|latest| latest.keeps(epoch));
     let examined = commit_log.since(0).iter().map(|record| examine(record, &contents));
     let is_due = |it: &Finding| it.epoch <= saved && keeps(it.epoch);
@@ -109,6 +112,10 @@ fn read_through(archive: &Archive) -> Result<Option<Verification>> {
     unchecked.extend(failing.map(|(machine, _)| format!("the disk of {machine} gives errors of reading")));
     if commit_log.latest().is_none() && saved == 0 {
         unchecked.push("no machine that answers has a saved epoch yet".into());
+    }
+    let is_collected = |it: &Finding| archive.folder.kept().iter().all(|(name, _)| it.good.contains(name));
+    if archive.is_whole && !silent.is_empty() && !unchecked.is_empty() && findings.iter().all(is_collected) {
+        unchecked.push(COLLECTED.into());
     }
     let first_wrong = archive.verdicts().first_wrong().map(|wrong| wrong.epoch);
     let has_read_latest = findings.last().is_some_and(|last| last.epoch >= saved);

@@ -14,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use stratum_base::lock;
 use stratum_base::timeouts::{ETCD_REQUEST, HEARTBEAT, POLL, REPLACE_AFTER};
+use stratum_job::{ClusterSpec, Launcher};
 use stratum_protocol::Time;
 use stratum_protocol::etcd_members::Member;
 
@@ -40,7 +41,7 @@ const FLAGS: &str = "--client-cert-auth --peer-client-cert-auth --peer-skip-clie
 const GO_SETTINGS: [(&str, &str); 2] = [("GOMAXPROCS", "2"), ("GOMEMLIMIT", "256MiB")];
 
 /// The etcd program: `STRATUM_ETCD`, or else `stratum-etcd` beside this one.
-pub fn binary() -> Result<PathBuf> {
+fn binary() -> Result<PathBuf> {
     let path =
         std::env::var_os("STRATUM_ETCD").map_or(executable().with_file_name("stratum-etcd"), PathBuf::from);
     ensure!(
@@ -48,7 +49,14 @@ pub fn binary() -> Result<PathBuf> {
         "there is no etcd at {}; install Stratum with pip or make, or set STRATUM_ETCD",
         path.display()
     );
+    rustix::fs::access(&path, rustix::fs::Access::EXEC_OK)
+        .with_context(|| format!("cannot run the etcd at {}", path.display()))?;
     Ok(path)
+}
+
+/// Fails if emulated machines would need the etcd program, and this host has none. They would wait for it for ever.
+pub fn check_program(cluster: &ClusterSpec) -> Result<()> {
+    if cluster.launcher == Launcher::Local && cluster.etcd.is_none() { binary().map(drop) } else { Ok(()) }
 }
 
 /// The ports for other members and for clients. They are those of last time, by which members find each other again.

@@ -32,7 +32,7 @@ use stratum_wire::Credentials;
 
 pub use self::client::{Etcd, Target, check_site};
 pub use self::fence::carry_out;
-pub use self::member::binary;
+pub use self::member::check_program;
 use crate::assignment::Assignment;
 use crate::net::{Contact, Interface, Part, Service, Started};
 use crate::process::background;

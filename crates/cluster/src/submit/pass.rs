@@ -63,6 +63,7 @@ pub fn borrow_machines<'a>(
     user: &'a User<'a>,
 ) -> Result<(Session<'a>, Assignment)> {
     let job: Job = assignment.subject.job.clone();
+    crate::etcd::check_program(&job.cluster)?;
     let mut session = Session::open(&job, folder, user)?;
     if job.cluster.launcher == Launcher::Local {
         let machines = emulated_machines(&mut assignment, &session.folder);

@@ -19,7 +19,7 @@ use super::train::may_be_training;
 use super::{News, User};
 use crate::events::{self, Log, LogState};
 use crate::process::background;
-use crate::run_folder::{EVENTS, JOB, REFERENCE_MACHINE, RunFolder};
+use crate::run_folder::{CREDENTIALS, EVENTS, JOB, KEPT, REFERENCE_MACHINE, RunFolder};
 
 /// Tells of a command that neither hears the agents nor does any work.
 #[derive(Default)]
@@ -27,9 +27,38 @@ pub struct Watchdog {
     is_fed: AtomicBool,
     is_retired: AtomicBool,
     /// The job into whose log a stall goes, until the command opens that itself.
-    job: Mutex<Option<Job>>,
+    early: Mutex<Option<Early>>,
     /// The locks of the run's folder. The command takes them late, so a stall may have to.
     locks: Mutex<Option<[File; 2]>>,
+}
+
+/// A job that may yet be refused.
+struct Early {
+    job: Job,
+    /// How its folder was before the first stall was logged.
+    before: Option<Before>,
+}
+
+struct Before {
+    had_folder: bool,
+    had_run: bool,
+    ending: Option<events::Event>,
+}
+
+impl Early {
+    /// Takes back a run that only a stall has made. An older log is only ever added to, so it is told its ending again.
+    fn withdraw(self) -> Result<()> {
+        let (folder, Some(before)) = (RunFolder(self.job.run), self.before) else { return Ok(()) };
+        if let Some(ending) = before.ending {
+            let mut log = Log::open(&folder.path(EVENTS))?;
+            log.add(&ending);
+            log.flush()?;
+        } else if !before.had_run && !folder.path(KEPT).exists() {
+            folder.remove_unbegun()?;
+            (!before.had_folder).then(|| std::fs::remove_dir(&folder.0)).transpose()?;
+        }
+        Ok(())
+    }
 }
 
 impl Watchdog {
@@ -49,6 +78,7 @@ impl Watchdog {
             });
             let outcome = command(watchdog);
             drop(alive);
+            let _ = lock(&watchdog.early).take().map(Early::withdraw);
             outcome
         })
     }
@@ -60,7 +90,7 @@ impl Watchdog {
 
     /// From now on a stall also goes into the log of this job, or into none.
     pub fn log_for(&self, job: Option<&Job>) {
-        *lock(&self.job) = job.cloned();
+        *lock(&self.early) = job.map(|job| Early { job: job.clone(), before: None });
     }
 
     /// Makes the command the only one that writes to `folder`, unless it is that already.
@@ -84,20 +114,24 @@ impl Watchdog {
         let event = Event::Stalled(Stall::new(Cause::Process, reason));
         (user.tell)(News::Event(&event));
         let watchdog = self.clone();
-        background("standstill", move || lock(&watchdog.job).as_ref().map(|job| watchdog.log(job, &event)));
+        background("standstill", move || lock(&watchdog.early).as_mut().map(|it| watchdog.log(it, &event)));
     }
 
     /// Makes the folder say so too, unless `status` can ask machines that may be training without this command.
-    fn log(&self, job: &Job, event: &Event) -> Result<()> {
+    fn log(&self, Early { job, before }: &mut Early, event: &Event) -> Result<()> {
         let (folder, path) = (RunFolder(job.run.clone()), job.run.join(EVENTS));
         ensure!(!folder.machine(REFERENCE_MACHINE).exists(), "it is no run");
         let earlier = folder.assignment()?;
         ensure!(!may_be_training(job, earlier.as_ref(), &LogState::read(&path)?), "it may be no stall");
+        let had_folder = folder.0.exists();
         self.lock(&folder)?;
-        if !folder.path(JOB).exists() && earlier.is_none() {
+        let has_job = folder.path(JOB).exists() || folder.assignment()?.is_some();
+        let had_run = has_job || path.exists() || folder.path(CREDENTIALS).exists();
+        if !has_job {
             folder.write_durably(JOB, job)?;
         }
         let mut log = Log::open(&path)?;
+        before.get_or_insert(Before { had_folder, had_run, ending: log.state().ending.clone() });
         events::Event::told(event).inspect(|event| log.add(event));
         Ok(log.flush()?)
     }

@@ -67,7 +67,7 @@ fn train_under(
     subject.check_initial_weights()?;
     subject.arithmetic = Some(Arithmetic::of(&subject));
     check_names(&folder, &dataset)?;
-    take_up_edit(&folder, &subject, user)?;
+    take_up_edit(watchdog, &folder, &subject, user)?;
     check_folder(&folder, &subject)?;
     let is_under_way = job.cluster.launcher != Launcher::Local && folder.path(ASSIGNMENT).exists();
     let check_dataset = || user.check_dataset(&job.dataset, dataset.meta(), is_under_way);
@@ -88,12 +88,12 @@ fn train_under(
     // A job that is refused leaves no folder behind, and one that cannot resume is not planned in vain.
     folder.path(EVENTS).exists().then(|| claim(watchdog, &folder, &subject)).transpose()?;
     let planned = (job.cluster.launcher == Launcher::Local).then(|| -> Result<_> {
-        job.cluster.etcd.as_ref().map_or_else(|| crate::etcd::binary().map(drop), |_| Ok(()))?;
+        crate::etcd::check_program(&job.cluster)?;
         plan(&subject, &dataset, Resources::local(job, folder.disk(Launcher::Local)?)?, goal)
     });
-    watchdog.log_for(None);
     let planned = planned.transpose()?;
     claim(watchdog, &folder, &subject)?;
+    watchdog.log_for(None);
     leave_earlier_machines(&folder, job, &recovery, user)?;
     // A job that the machines may yet refuse does not replace one that they have accepted.
     if !folder.path(ASSIGNMENT).exists() {
@@ -176,14 +176,14 @@ fn salvage(
 }
 
 /// Accepts an edit of the run's record that the job file repeats, and so is no accident, if the job checks itself.
-fn take_up_edit(folder: &RunFolder, subject: &Subject, user: &User) -> Result<()> {
+fn take_up_edit(watchdog: &Watchdog, folder: &RunFolder, subject: &Subject, user: &User) -> Result<()> {
     let edited = || {
         folder.as_edited(&folder.assignment().ok()??).filter(|it| subject.check_resumes(&it.subject).is_ok())
     };
     if subject.job.training.recompute_every == 0 || edited().is_none() {
         return Ok(());
     }
-    let _lock = folder.lock()?;
+    watchdog.lock(folder)?;
     user.warn(EDITED);
     edited().map_or(Ok(()), |edited| folder.write_durably(ASSIGNMENT, &edited))
 }

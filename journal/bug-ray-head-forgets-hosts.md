@@ -14,5 +14,10 @@ the run went on without it only if a quorum of etcd stayed, and it knows those. 
 **Cost.** One question a second from each host to the head. After the loss of a head, a run that has ever lost two hosts needs `--gone` for them, and says so.
 A host that is lost within a second of another's coming may not have noted it.
 
-**Tried again,** by reading and with the tests of `tests/schedulers`. Nothing broke. `--gone` holds for one command, so those hosts must be named again after each later blackout.
+**Tried again,** by reading and with the tests of `tests/schedulers`. Nothing broke.
 Each host's question lists all hosts, so the head's work grows with their square; that was not measured.
+
+**Two siblings.** One agent that had lived on spared `train` the wait for former hosts, though it may have been cut off while they trained. It must now hear a coordinator that knows.
+So a run that has lost its etcd, and over time as many hosts as its plan has, needs `--gone` for them. And `--gone` held for one command only. It is now kept in `ray/HOST/gone`, with the
+host's stays, which the head and the other hosts note beside its address. A host that serves again has a new stay, and is waited for again.
+`test_a_lone_witness_spares_no_wait_and_a_host_stays_gone_until_it_serves_again` shows all three.

@@ -40,5 +40,10 @@ nothing of those that are away, and jumps ahead when one of them is back.
 
 **Tried again.** A restarted `train` still believed a single witness, and passed its word on to all agents. With old disks, and enough machines away to fill the plan, the run then
 trained epochs again that were saved unattended. `train` now believes only an agent that hears a coordinator which knows, and has not just woken.
-`a_machine_that_was_away_does_not_vouch_for_old_disks_through_train` in `simulation/tests/unattended.rs` failed before (seen). Under Ray, one witness still spares `train` the wait for former hosts (by reading).
+`a_machine_that_was_away_does_not_vouch_for_old_disks_through_train` in `simulation/tests/unattended.rs` failed before (seen).
 `a_blackout_waits_for_no_machine_that_had_left_before_it` loses spares and machines around passes, new assignments and new coordinators, and then all power twice. 300 seeds found no needless wait.
+
+**Tried again.** The coordinator still believed one witness in two cases. Beside machines that came back with empty disks it was the only voice, and the run went back from epoch 60 to 16.
+A machine that the assignment names now counts against it even if empty. And where it could elect itself, as with a site's etcd, it was believed after 5 s however many were silent. It no longer is if
+those could have saved by themselves. `a_machine_that_was_cut_off_does_not_vouch_for_empty_disks` in `simulation/tests/unattended.rs` and
+`a_lone_witness_does_not_vouch_for_silent_machines_that_could_have_gone_on` in `coordinator/base.rs` failed before (seen). Such runs now wait as after a blackout.

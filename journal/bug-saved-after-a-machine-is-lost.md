@@ -44,11 +44,20 @@ build says in its greeting that it knows no such heartbeats, and is not waited f
 **What remains.** The third and fourth rows measure the window in which something can be lost and the epoch still announced;
 nine in ten were under 21 ms. It cannot be zero. A run in which the machine dies just after its last message, and one in which it
 lives, look the same to the coordinator until the next message is due. It must announce in the second, so it does in the first.
-A link that loses only large packets passes the call until it is late. Between two generations there are no links, so an epoch that was committed before
-a link was cut is declared saved once the generation has been given up. Silences under 5 s in 10 are still not told, but nothing is saved in them.
+Silences under 5 s in 10 are still not told, but nothing is saved in them.
 
 **Tried again.** Pipelines of one and two partitions that diverge at staleness 1 and 2 save as many epochs before the overflow as at e483d90, though their nodes may hang up
-during a call. The two cases above are now pinned: `a_mark_crosses_no_link_that_loses_only_large_packets` in `wire/tests/cut.rs`, and
-`an_epoch_that_was_committed_before_a_link_was_cut_is_not_saved_during_the_cut` in `simulation/tests/unattended.rs`. Neither was mended. Marks would have to be padded beyond a jumbo frame,
-which is some 20 MB from a machine for each saved epoch at 128 partitions and 8 stages. Waiting for the data in flight instead would hold a save up behind a reader that is
-computing. And the second needs nodes to start from an epoch that is not yet declared saved, which the coordinator never lets them do now.
+during a call.
+
+**An epoch that was committed before a cut** was declared saved between two generations, where a roll call crosses no link. Nodes that train now start from a base that is
+committed and durable, and declare it by a roll call once all have their links. The monitor says `resumed` only after that, so the log reads as before. A stop, a finish and a
+failure declare it with no links. `an_epoch_that_was_committed_before_a_link_was_cut_is_not_saved_during_the_cut` in `simulation/tests/unattended.rs` failed before (seen), and now also changes
+the coordinator and the assignment in the cut. `a_stop_during_the_cut_keeps_that_epoch` is beside it. After a restart that had such an epoch, `resumed` comes one roll call later.
+
+**A link that loses only large packets** passed the call until it was late, for 2.5 s. A node now answers only once the other kernel has acknowledged what was under way when it was asked.
+What waits for a busy reader is not under way, and a reader that is still busy after 2 s excuses the rest, so no save waits for a node that waits for it. That may add a delayed
+acknowledgement to a call (not measured). `a_mark_crosses_no_link_that_has_lost_large_packets` in `wire/tests/cut.rs` shows it, in place of the pinned test under load, which said its marks at once.
+With the fix that one failed in one run of three: the reader was behind, so nothing had been sent or lost yet.
+
+That is what remains, and `a_mark_crosses_no_link_that_loses_only_large_packets` now pins it on an idle link. Only a large packet can show it. Marks would have to be padded beyond
+a jumbo frame, which is some 20 MB from a machine for each saved epoch at 128 partitions and 8 stages.

@@ -25,6 +25,7 @@ import sys
 import tempfile
 import threading
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -91,6 +92,8 @@ class Search:
     held: list[int]
     kept_from: int
     best: int | None
+    # The hosts that the user has just given up.
+    gone: Sequence[str] = ()
 
     def wants(self, epoch: int) -> bool:
         return epoch not in self.held and (epoch >= self.kept_from or epoch in (0, self.best))
@@ -107,6 +110,8 @@ class Machine:
         self.born, self.ip = time.time(), ray.util.get_node_ip_address()
         # By address, since several Ray nodes may share a host or the scratch folder.
         self.folder = Path(request.scratch, self.ip)
+        # Tells this stay from any earlier one of the same host.
+        self.stay = f"{self.ip}@{os.urandom(4).hex()}"
         self.replaces = ray.get_runtime_context().was_current_actor_reconstructed
         self.submitter = f"{request.host}:{request.port}"
         self.command: str | None = None
@@ -153,7 +158,8 @@ class Machine:
         request, folder = self.request, self.folder
         _create_private(folder)
         if request.lasting:
-            internal_kv._internal_kv_put(request.host_key(self.ip), b"served")
+            for entry in (self.stay, self.ip):
+                internal_kv._internal_kv_put(request.host_key(entry), b"served")
         with tempfile.TemporaryDirectory(dir=folder) as credentials:
             for file, secret in self.secrets.items():
                 Path(credentials, file).touch(0o600)
@@ -312,6 +318,16 @@ def _fetch(request: Request, search: Search, node: str, host: str, files: list[s
             Path(drafts, file.name).replace(folder / file.name)
 
 
+def _is_given_up(request: Request, search: Search, host: str, entries: set[str]) -> bool:
+    """Whether the user has named `host` as gone, to any command since it last served."""
+    stays = {entry for entry in entries if entry.startswith(f"{host}@")}
+    with contextlib.suppress(OSError, ValueError):
+        if host in search.gone:
+            _write_durably(_folder_in(Path(request.hosts), host) / "gone", "\n".join(sorted(stays)))
+        return stays <= set(Path(request.hosts, host, "gone").read_text().split())
+    return host in search.gone
+
+
 def _search(request: Request, search: Search, members: set[str]) -> dict[str, list[str]]:
     """Fetches from the hosts that have left the run. Returns those that could not be read, and
     those of them that the head has forgotten, perhaps with others."""
@@ -324,16 +340,19 @@ def _search(request: Request, search: Search, members: set[str]) -> dict[str, li
     groups = {folder.name for folder in Path(request.hosts).glob("*/reservations/*")}
     asked = {node: _on(node, _look_here).remote(request, groups) for node in nodes}
     answers, read, unread = _answers(asked, DISK_SECONDS), set(members), set()
+    entries = set[str]()
     for node, (stores, noted) in answers.items():
-        served.update(filter(HOST.fullmatch, noted))
+        entries |= noted
         for host in filter(HOST.fullmatch, stores.keys() - read):
             try:
                 _fetch(request, search, node, host, stores[host])
                 read.add(host)
             except (OSError, ray.exceptions.RayError):
                 unread.add(host)
-    served.update(filter(HOST.fullmatch, remembered := _hosts_at_head(request)))
+    entries |= (remembered := _hosts_at_head(request))
+    served.update(filter(HOST.fullmatch, entries))
     absent = (served - {nodes[node] for node in answers} | unread) - read
+    absent = {host for host in absent if not _is_given_up(request, search, host, entries)}
     return {"hosts": sorted(absent), "forgotten": sorted(absent - remembered)}
 
 
@@ -412,6 +431,7 @@ class Reservation:
             if self.lifetime and member["ip"] not in self.noted:
                 with contextlib.suppress(OSError):
                     _folder_in(Path(request.hosts), member["ip"], "reservations", group)
+                    Path(request.hosts, member["ip"], "gone").unlink(missing_ok=True)
                     self.noted.add(member["ip"])
             if trouble := member["trouble"]:
                 why = f"machine {name} cannot start an agent on {member['ip']}: {trouble}"

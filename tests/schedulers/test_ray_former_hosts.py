@@ -114,3 +114,46 @@ def test_hosts_that_only_a_lost_head_has_seen_are_waited_for(lab, site, job):
     underway.wait_for("the start", lambda: job.run.latest_epoch() > goal + 10)
     assert int(re.findall(r"up to (\d+), from the run's folder", said())[0]) >= goal - 10
     underway.conclude()
+
+
+def come_and_go(site, ip: str) -> None:
+    site.add_worker(ip)
+    wait_until("its agent", lambda: any(site.scratch.glob(f"{ip}/*/*")))
+    site.destroy(ip)
+
+
+def is_held_up(lab, job, *options: str) -> bool:
+    """Whether a new `train` waits for former hosts. It is killed either way."""
+    underway = Underway(lab, job, "--new-etcd", *options)
+    said = underway.train.log.read_text
+    logged = job.run.latest_epoch()
+    outcome = lambda: "may be out of reach" in said() or job.run.latest_epoch() > logged  # noqa: E731
+    underway.wait_for("an outcome", outcome)
+    underway.train.kill()
+    underway.train.wait()
+    return "may be out of reach" in said()
+
+
+def test_a_lone_witness_spares_no_wait_and_a_host_stays_gone_until_it_serves_again(lab, site, job):
+    underway = Underway(lab, job)
+    underway.save_more(10)
+    underway.train.kill()
+    underway.train.wait()
+    # For all that the first host knows, it was paused while these two trained on.
+    site.destroy(FIRST[1])
+    come_and_go(site, SECOND[0])
+    site.add_worker(SECOND[1])
+    assert is_held_up(lab, job)
+    assert not is_held_up(lab, job, "--gone", f"{FIRST[1]},{SECOND[0]}")
+
+    disks = {ip: switch_off(site, ip) for ip in (FIRST[0], SECOND[1])}
+    for ip, disk in disks.items():
+        switch_on(site, ip, disk)
+    assert not is_held_up(lab, job)
+
+    disks = {ip: switch_off(site, ip) for ip in disks}
+    for ip in (FIRST[1], SECOND[0]):
+        come_and_go(site, ip)
+    for ip, disk in disks.items():
+        switch_on(site, ip, disk)
+    assert is_held_up(lab, job)

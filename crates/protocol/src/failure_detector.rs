@@ -114,7 +114,11 @@ impl FailureDetector {
         let is_led =
             |it: &&Heartbeat| it.silence_of(&Part::Etcd).max(it.silence_of(&Part::Coordinator)) < LATE;
         let heard = || placement.iter().filter_map(|machine| self.get(machine));
-        if 2 * heard().filter(is_led).count() < heard().count() {
+        // Where most machines follow a coordinator it stays, so no wait would bring those with slots another.
+        let all = || self.present().map(|(_, heartbeat)| heartbeat);
+        if 2 * heard().filter(is_led).count() < heard().count()
+            && 2 * all().filter(is_led).count() <= all().count()
+        {
             self.outage_at = now;
         }
         let longest = self.longest_silence(placement);
@@ -451,4 +455,17 @@ fn an_etcd_on_slow_disks_is_no_cut_in_the_network() {
     assert_eq!(cause_beside(0..101), [Cause::Etcd]);
     assert_eq!(cause_beside(90..99), [Cause::Etcd], "the disk came back a second ago");
     assert_eq!(cause_beside(0..80), [Cause::Network], "that was long ago");
+}
+
+#[test]
+fn a_coordinator_that_most_machines_follow_replaces_those_with_slots_that_do_not() {
+    let is_calm = |spares: &[&str]| {
+        let (mut detector, now) = (FailureDetector::new(Time::ZERO), 4 * SILENCE);
+        let unled = Heartbeat { silences: vec![(Part::Coordinator, now)], ..Heartbeat::default() };
+        detector.hear(now, &"a".into(), unled);
+        spares.iter().for_each(|&spare| detector.hear(now, &spare.into(), Heartbeat::default()));
+        detector.observe(now, &["a".into(), "b".into()]);
+        detector.is_calm_for(SILENCE)
+    };
+    assert!(is_calm(&["c", "d"]) && !is_calm(&["c"]));
 }

@@ -208,13 +208,17 @@ impl Heartbeat {
         self.run.as_ref().map_or(0, |run| run.generation)
     }
 
-    /// Whether it shows that nothing later than `epoch` is saved. An agent that was cut off or paused knows only what
-    /// was once the latest, so it must hear a coordinator that knows.
-    pub fn vouches_for(&self, epoch: Epoch) -> bool {
+    /// Whether it hears a coordinator that knows the latest epoch. An agent that was cut off or paused knows only what
+    /// was once the latest.
+    pub fn is_well_led(&self) -> bool {
         self.run.as_ref().is_some_and(|run| run.knows_latest)
             && self.silence_of(&Part::Coordinator) < LATE
             && !self.is_just_back
-            && epoch >= self.saved.unwrap_or(0)
+    }
+
+    /// Whether it shows that nothing later than `epoch` is saved.
+    pub fn vouches_for(&self, epoch: Epoch) -> bool {
+        self.is_well_led() && epoch >= self.saved.unwrap_or(0)
     }
 
     /// Whether its nodes are making their links, and get on with it.

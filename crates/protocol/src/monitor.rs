@@ -593,9 +593,10 @@ impl Monitor {
 
     /// Whether every node runs, work moves and nothing is late. An epoch that was saved meanwhile shows as much.
     fn may_resume(&self, now: Time) -> bool {
-        let Some(run) = self.run.as_ref().filter(|run| matches!(run.phase, Phase::Running { .. })) else {
-            return false;
-        };
+        // The epoch that they started from may have yet to be declared saved.
+        let has_begun =
+            |run: &&Arc<RunState>| matches!(run.phase, Phase::Running { base, .. } if base <= self.saved);
+        let Some(run) = self.run.as_ref().filter(has_begun) else { return false };
         let is_running = |machine| {
             self.detector.get(machine).is_some_and(|it| {
                 it.generation() == run.generation

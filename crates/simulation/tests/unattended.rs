@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
+use stratum_protocol::Goal;
 use stratum_simulation::Fault::*;
 use stratum_simulation::{Setup, World};
 
@@ -116,22 +117,65 @@ fn a_machine_that_was_away_does_not_vouch_for_old_disks_through_train() -> Outco
     Ok(())
 }
 
-/// A known issue: between two starts there are no links that a roll call could cross.
+/// `m2` keeps its power. With no vote of their own, the empty disks must not leave its word as the only one.
 #[test]
-#[should_panic(expected = "saved during the cut")]
-fn an_epoch_that_was_committed_before_a_link_was_cut_is_not_saved_during_the_cut() {
-    let schedule = || -> Outcome {
-        let mut world = training(Setup { machines: 6, ..Setup::default() })?;
-        let committed = world.committed();
-        while world.committed() == committed {
-            world.run(Duration::from_millis(100))?;
-        }
-        world.strike(Cut(4, 5));
-        world.run(seconds(1))?;
-        let before = world.declared();
-        world.run(seconds(60))?;
-        assert_eq!(world.declared(), before, "saved during the cut");
-        Ok(())
-    };
-    schedule().unwrap();
+fn a_machine_that_was_cut_off_does_not_vouch_for_empty_disks() -> Outcome {
+    // After some of these it has a copy of the last epoch that it knows of.
+    for epoch in 9..17 {
+        let mut world =
+            training(Setup { machines: 3, spares: 1, machines_per_kernel: 3, ..Setup::default() })?;
+        world.back_up(&[0, 1]);
+        world.run_to_epoch(epoch)?;
+        world.strike(Unplug(2));
+        world.run_to_epoch(60)?;
+        world.kill_train();
+        let faults = [PowerLoss(3), EmptyDisk(0), EmptyDisk(1), OldEtcd];
+        faults.into_iter().for_each(|fault| world.strike(fault));
+        world.heal(Unplug(2));
+        faults[1..].iter().for_each(|&fault| world.heal(fault));
+        let starts = world.starts();
+        world.run(seconds(90))?;
+        assert_eq!(world.starts(), starts);
+        world.heal(PowerLoss(3));
+        world.restart_train();
+        world.run_to_epoch(70)?;
+    }
+    Ok(())
+}
+
+/// A run in which a link was cut a minute ago, between the commit of an epoch and its declaration.
+fn cut_after_a_commit() -> Result<World, String> {
+    let mut world = training(Setup { machines: 6, ..Setup::default() })?;
+    let committed = world.committed();
+    while world.committed() == committed {
+        world.run(Duration::from_millis(100))?;
+    }
+    world.strike(Cut(4, 5));
+    world.run(seconds(1))?;
+    let before = world.declared();
+    assert!(before < world.committed());
+    world.run(seconds(60))?;
+    assert_eq!(world.declared(), before, "saved during the cut");
+    Ok(world)
+}
+
+#[test]
+fn an_epoch_that_was_committed_before_a_link_was_cut_is_not_saved_during_the_cut() -> Outcome {
+    let mut world = cut_after_a_commit()?;
+    let before = world.declared();
+    world.suffer(KillCoordinator, seconds(30))?;
+    world.amend(|_| {});
+    world.run(seconds(30))?;
+    assert_eq!(world.declared(), before, "a new coordinator has saved it");
+    world.heal(Cut(4, 5));
+    world.run_to_epoch(world.committed() + 3).map(drop)
+}
+
+#[test]
+fn a_stop_during_the_cut_keeps_that_epoch() -> Outcome {
+    let mut world = cut_after_a_commit()?;
+    world.amend(|spec| spec.goal = Goal::Rest);
+    world.run(seconds(10))?;
+    assert_eq!(world.declared(), world.committed());
+    Ok(())
 }

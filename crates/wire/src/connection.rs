@@ -93,10 +93,19 @@ impl Connection {
     /// At most this many of the last bytes written could be lost if the network failed now. The other machine's kernel
     /// has acknowledged the rest, and its process can read them whatever becomes of the connection.
     pub fn unacknowledged_bytes(&self) -> usize {
-        let mut queued: libc::c_int = 0;
+        self.queued(libc::TIOCOUTQ) + self.tls.as_ref().map_or(0, |tls| tls.most_held_back_bytes())
+    }
+
+    /// How many of those the kernel has sent.
+    pub fn bytes_in_flight(&self) -> usize {
+        self.queued(libc::TIOCOUTQ).saturating_sub(self.queued(libc::SIOCOUTQNSD as libc::Ioctl))
+    }
+
+    fn queued(&self, request: libc::Ioctl) -> usize {
+        let mut bytes: libc::c_int = 0;
         // SAFETY: the socket is open, and the kernel writes one integer.
-        unsafe { libc::ioctl(self.socket().as_raw_fd(), libc::TIOCOUTQ, &raw mut queued) };
-        queued as usize + self.tls.as_ref().map_or(0, |tls| tls.most_held_back_bytes())
+        unsafe { libc::ioctl(self.socket().as_raw_fd(), request, &raw mut bytes) };
+        bytes as usize
     }
 }
 

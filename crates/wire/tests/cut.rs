@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use common::{End, PATIENCE, channel, wait_until};
-use stratum_base::timeouts::{LATE, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE};
 
 const OUTER_NAMESPACE: &str = "STRATUM_TEST_OUTER_NAMESPACE";
 
@@ -170,19 +170,37 @@ fn a_mark_overtakes_unread_data_and_crosses_no_cut() {
     });
 }
 
-/// A known issue: a mark is a small packet.
 #[test]
-#[should_panic(expected = "a mark has crossed")]
-fn a_mark_crosses_no_link_that_loses_only_large_packets() {
+fn a_mark_crosses_no_link_that_has_lost_large_packets() {
     in_a_namespace(|| {
         let mut has_crossed = false;
         Load::run(|load| {
             load.recover();
             with_rule("meta length > 1400 drop", || {
+                // A sender whose receiver is behind has lost nothing yet.
+                wait_until("all are held up", || {
+                    load.ends.iter().all(|end| end.silent_for() >= 2 * HEARTBEAT)
+                });
                 load.ends.iter().for_each(|end| end.say([1; 16]));
                 let deadline = Instant::now() + SILENCE;
                 has_crossed = load.ends.iter().any(|end| end.hears([1; 16], deadline));
             });
+            assert!(load.ends.iter().all(|end| end.hears([1; 16], Instant::now() + PATIENCE)));
+        });
+        assert!(!has_crossed, "a mark has crossed");
+    });
+}
+
+/// A known issue: a mark is a small packet, and no other has tried the link.
+#[test]
+#[should_panic(expected = "a mark has crossed")]
+fn a_mark_crosses_no_link_that_loses_only_large_packets() {
+    in_a_namespace(|| {
+        let (ends, mut has_crossed) = (channel(true), false);
+        wait_until("they are connected", || ends.iter().all(|end| end.is_connected()));
+        with_rule("meta length > 1400 drop", || {
+            ends.iter().for_each(|end| end.say([1; 16]));
+            has_crossed = ends.iter().any(|end| end.hears([1; 16], Instant::now() + SILENCE));
         });
         assert!(!has_crossed, "a mark has crossed");
     });

@@ -172,7 +172,7 @@ impl Answers {
     /// The latest epoch that they know a command to have given, or the nodes to have gone on from.
     pub fn given(&self) -> Epoch {
         let base = match self.run().map(|run| run.phase) {
-            Some(Phase::Running { base, .. }) => base,
+            Some(Phase::Running { base, released }) => base.min(released),
             _ => 0,
         };
         self.heartbeats.values().map(|it| it.given).fold(base, Epoch::max)

@@ -93,10 +93,10 @@ impl Session<'_> {
             commit_log: self.monitor.as_ref().map(|it| it.commit_log().clone()).unwrap_or_default(),
             at_least: theirs.fold(announced(&self.folder)?, Epoch::max),
         };
-        let former_hosts = self.former_hosts();
+        let (former_hosts, gone) = (self.former_hosts(), self.given_up.clone());
         let thread = background("collect", move || -> Result<_> {
             let first = collection.run()?;
-            let search = Search::new(first.epochs.clone(), first.latest.as_ref());
+            let search = Search::new(first.epochs.clone(), first.latest.as_ref(), gone);
             let absent = if first.missing.is_empty() { None } else { former_hosts.search(search) };
             let Some(absent) = absent else { return Ok(first) };
             let mut second = collection.run()?;

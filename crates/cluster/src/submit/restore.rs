@@ -163,7 +163,8 @@ impl Session<'_> {
         let ahead = self.statuses.iter().filter(|(_, it)| it.heartbeat.stored.synced == synced).take(3);
         let ahead = ahead.filter_map(|(name, _)| self.address_of(name).ok());
         let goal = self.restorer.starting.as_ref().map(|spec| spec.goal);
-        let knows = |it: &Status| it.heartbeat.knows_latest && it.heartbeat.assignment >= self.restorer.filed;
+        let knows =
+            |it: &Status| it.heartbeat.is_well_led() && it.heartbeat.assignment >= self.restorer.filed;
         let knows_latest = synced > 0 && self.statuses.values().any(knows);
         Inquiry {
             folder: self.folder.clone(),
@@ -269,7 +270,7 @@ impl Inquiry {
         let held = had(&estate);
         if (self.is_unsettled || vital.chain(estate.needed).any(|epoch| !held.contains(&epoch)))
             && let Some(Absent { hosts: mut absent, forgotten }) =
-                self.former_hosts.search(Search::new(held, estate.latest.as_ref()))
+                self.former_hosts.search(Search::new(held, estate.latest.as_ref(), self.gone.clone()))
         {
             absent.retain(|host| !self.gone.contains(host));
             estate = self.in_folder();

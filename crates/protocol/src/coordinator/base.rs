@@ -41,14 +41,26 @@ impl Coordinator {
     }
 
     /// Whether enough agents have lived through the last save. One that was cut off before it would say so too, so it
-    /// takes all that have slots, or more than have started from their disks.
+    /// takes all that have slots, or more than have restarted, even with an empty disk. One alone also does not speak for
+    /// silent machines that could have gone on without it.
     pub(super) fn has_witnesses(&self) -> bool {
         let is_witness = |machine| self.detector.get(machine).is_some_and(|it| it.knows_latest);
         let witnesses = self.detector.present().filter(|(_, it)| it.knows_latest).count();
-        let restarted = self.detector.present().filter(|(_, it)| !it.knows_latest && it.stored.known > 0);
-        let unheard = if self.now < self.born + SILENCE { self.absent().count() } else { 0 };
+        let is_named = |machine| self.spec.machines.contains(machine) || self.spec.others.contains(machine);
+        let restarted = self
+            .detector
+            .present()
+            .filter(|(machine, it)| !it.knows_latest && (it.stored.known > 0 || is_named(machine)));
+        let silent = self.absent().filter(|machine| !self.departed().contains(machine)).count();
+        let is_outvoted = witnesses == 1 && self.could_save(silent);
+        let unheard = if self.now < self.born + SILENCE || is_outvoted { self.absent().count() } else { 0 };
         witnesses > restarted.count() + unheard
             || (witnesses > 0 && self.run.placement.iter().all(is_witness))
+    }
+
+    /// Whether so many machines could have saved epochs by themselves.
+    fn could_save(&self, count: usize) -> bool {
+        self.spec.could_run_on(count) && count >= self.spec.copies
     }
 
     /// Too few processes have lived through the last save, and any disk may be old, etcd's too. Old disks agree with each other
@@ -59,8 +71,7 @@ impl Coordinator {
         let mut unread = self.unread(|it| it.stored.is_partial);
         unread.retain(|machine| !self.departed().contains(machine));
         let voters = self.detector.present().filter(|(_, it)| it.stored.known > 0 && !it.stored.is_partial);
-        let could_save = self.spec.could_run_on(unread.len()) && unread.len() >= self.spec.copies;
-        let are_most = voters.count() >= unread.len() && !could_save;
+        let are_most = voters.count() >= unread.len() && !self.could_save(unread.len());
         let has_waited = self.now >= self.born + self.spec.replace_after.unwrap_or(REPLACE_AFTER);
         // No nodes start in a run that rests.
         let has_log = self.spec.goal == Goal::Rest || self.detector.present().any(|(_, it)| it.knows_log);
@@ -215,4 +226,27 @@ impl Coordinator {
             && self.run.placement.iter().all(|machine| self.current(machine).is_some())
             && self.acked_epochs().last().unwrap_or(&0).max(&self.reached) < &latest
     }
+}
+
+/// A site's etcd lets one machine elect itself, and may have come back old or empty.
+#[test]
+fn a_lone_witness_does_not_vouch_for_silent_machines_that_could_have_gone_on() {
+    let is_believed = |others: &[&str]| {
+        let spec = crate::RunSpec {
+            slots: vec![Vec::new(); 2],
+            machines: vec!["a".into(), "b".into()],
+            others: others.iter().map(|&name| name.into()).collect(),
+            copies: 2,
+            ..Default::default()
+        };
+        let mut coordinator = Coordinator::new(crate::Time::ZERO, "a".into(), 1, spec);
+        for beat in 0..40 {
+            let now = stratum_base::timeouts::HEARTBEAT * beat;
+            coordinator.hear(now, &"a".into(), Heartbeat { knows_latest: true, ..Heartbeat::default() });
+            coordinator.decide(now);
+        }
+        coordinator.run.knows_latest
+    };
+    assert!(is_believed(&[]));
+    assert!(!is_believed(&["spare"]));
 }

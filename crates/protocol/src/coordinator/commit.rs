@@ -11,7 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::roll_call::Ripe;
 use super::{Coordinator, Generation, Request};
-use crate::{Cause, Epoch, EpochAck, Facts, Machine, Phase, Record, Source, Stall, Training, listed};
+use crate::{
+    Cause, Epoch, EpochAck, Facts, Machine, NodesState, Phase, Record, Source, Stall, Training, listed,
+};
 
 impl Coordinator {
     /// Takes every epoch of the running generation as far as it can go.
@@ -36,7 +38,15 @@ impl Coordinator {
         // One that could not be sent now would have to be confirmed again.
         let may_send = self.request.is_none() && self.now >= self.retry_at;
         let copied = records.last().filter(|_| may_send).map_or(0, |last| last.epoch);
-        let Ripe { copied, recorded } = self.confirm(Ripe { copied, recorded: self.last_recorded() });
+        let base = generation.start.as_ref().map_or(0, |start| start.base);
+        // A node with no links yet answers a roll call by itself.
+        let is_linked = |machine| {
+            self.current(machine).is_some_and(|it| matches!(it.nodes, NodesState::Running | NodesState::Done))
+        };
+        if self.run.saved.unwrap_or(0) < base && !self.run.placement.iter().all(is_linked) {
+            return None;
+        }
+        let Ripe { copied, recorded } = self.confirm(Ripe { copied, recorded: self.last_recorded(base) });
         self.run.saved = self.run.saved.max((recorded > 0).then_some(recorded));
         let released = self.released();
         if let Phase::Running { released: told, .. } = &mut self.run.phase {
@@ -82,11 +92,13 @@ impl Coordinator {
         self.reached.min(self.run.saved.unwrap_or(0))
     }
 
-    /// The last of the epochs that are yet to be declared saved and could be, or zero.
-    fn last_recorded(&self) -> Epoch {
-        let undeclared = self.commit_log.since(self.run.saved.unwrap_or(0) + 1).iter().map(|it| it.epoch);
+    /// The last of the epochs that are yet to be declared saved and could be, or zero. The generation's `base` may be one.
+    fn last_recorded(&self, base: Epoch) -> Epoch {
+        let saved = self.run.saved.unwrap_or(0);
+        let undeclared = self.commit_log.since(saved.max(base) + 1).iter().map(|it| it.epoch);
         let is_recorded = |&epoch: &Epoch| epoch <= self.reached && self.are_enough(self.recorders(epoch));
-        undeclared.take_while(is_recorded).last().unwrap_or(0)
+        let base = (base > saved && self.is_durable(base)).then_some(base);
+        undeclared.take_while(is_recorded).last().or(base).unwrap_or(0)
     }
 
     /// The machines that have synced both `epoch` and its record.

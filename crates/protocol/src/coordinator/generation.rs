@@ -297,6 +297,9 @@ impl Coordinator {
     fn prepare(&mut self, generation: &Generation) -> Option<Request> {
         self.run.phase = Phase::Waiting;
         if let Some(fatal) = self.setbacks.fatal.clone() {
+            // The nodes may have failed too soon to declare the epoch that they started from.
+            let last = self.commit_log.latest().map(|it| it.epoch).filter(|&it| self.is_durable(it));
+            self.run.saved = self.run.saved.max(last);
             self.fail(fatal);
             return None;
         }
@@ -355,7 +358,11 @@ impl Coordinator {
         // A run that has resumed should outlive the next loss, so a new member of etcd gets a moment to catch up.
         let is_changing = |machine| self.current(machine).is_some_and(|it| it.etcd_is_changing);
         let awaits_etcd = self.now < self.since + SILENCE && self.run.placement.iter().any(is_changing);
-        if !rested || awaits_etcd || !self.is_durable(base) || !self.declare_between_starts(base) {
+        if !rested || awaits_etcd || !self.is_durable(base) {
+            return None;
+        }
+        // Nodes that train declare their base over their links, as any other epoch. A link may still be cut.
+        if (base == 0 || !matches!(self.spec.goal, Goal::Train(_))) && !self.declare_between_starts(base) {
             return None;
         }
         let known = self.commit_log.next_epoch().max(self.run.saved.unwrap_or(0) + 1);

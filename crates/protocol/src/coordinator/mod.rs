@@ -228,7 +228,7 @@ impl Coordinator {
             (self.run.generation, self.run.placement) = (generation.id, generation.placement.clone());
             (self.since, self.reached) = (now, generation.start.as_ref().map_or(0, |start| start.base));
             self.run.phase = match &generation.start {
-                Some(Start { base, .. }) => Phase::Running { base: *base, released: *base },
+                Some(Start { base, .. }) => Phase::Running { base: *base, released: self.released() },
                 None => Phase::Waiting,
             };
         }

@@ -30,6 +30,9 @@ use crate::{Incoming, Outgoing};
 /// A heartbeat's tag is how far the receiver has read, or this if more has come that it has yet to read.
 const BUSY: u64 = u64::MAX;
 
+/// No socket tells of an acknowledgement, so one that is awaited is looked for this often.
+const ARRIVAL_CHECK: Duration = Duration::from_millis(2);
+
 /// What a heartbeat may carry. To hear one shows that the link has worked since it was made up.
 pub type Mark = [u8; 16];
 
@@ -109,21 +112,28 @@ impl Channel {
 
     /// Sends `mark` to the peer, ahead of any data, and again on each later connection.
     pub fn say(&self, mark: Mark) {
-        lock(&self.receiver).say(mark);
+        let is_new = lock(&self.receiver).say(mark);
+        if is_new {
+            lock(&self.sender).note_owed();
+        }
     }
 
     /// Waits until `mark` is the last that the peer has said, and returns whether it was by the `deadline`.
+    ///
+    /// A mark is small, and may pass where data does not. So what was under way when this end said its own must have arrived too.
     pub fn hears(&self, mark: Mark, deadline: Instant) -> bool {
         loop {
             let mut sender = lock(&self.sender);
             sender.listen();
             let (is_heard, interest) = (sender.mark == mark, sender.next_heartbeat());
+            let owes = sender.owes();
             drop(sender);
-            if is_heard || lock(&self.receiver).lacks_marks {
+            if (is_heard && !owes) || lock(&self.receiver).lacks_marks {
                 return true;
             }
             let left = deadline.saturating_duration_since(Instant::now());
-            if left.is_zero() || wait(None, interest.as_slice(), left).is_err() {
+            let nap = if is_heard { left.min(ARRIVAL_CHECK) } else { left };
+            if left.is_zero() || wait(None, interest.as_slice(), nap).is_err() {
                 return false;
             }
         }

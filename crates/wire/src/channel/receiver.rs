@@ -72,10 +72,13 @@ impl Receiver {
         }
     }
 
-    pub fn say(&mut self, mark: Mark) {
-        if std::mem::replace(&mut self.mark, mark) != mark {
+    /// Returns whether `mark` is new.
+    pub fn say(&mut self, mark: Mark) -> bool {
+        let is_new = std::mem::replace(&mut self.mark, mark) != mark;
+        if is_new {
             self.send_heartbeat();
         }
+        is_new
     }
 
     pub fn send_heartbeat(&mut self) {

@@ -35,6 +35,8 @@ pub(crate) struct Sender {
     pub rests: bool,
     /// The last that the peer has said.
     pub mark: Mark,
+    /// When this end last said one, and the offset up to which bytes were under way then, until those have arrived.
+    owed: Option<(Instant, u64)>,
 }
 
 /// What is known of the other process.
@@ -87,6 +89,7 @@ impl Sender {
             peer: Peer::Undialled,
             rests: false,
             mark: Mark::default(),
+            owed: None,
         }
     }
 
@@ -104,6 +107,25 @@ impl Sender {
         } else {
             self.heard.elapsed()
         }
+    }
+
+    /// Notes the bytes that are under way. Those that wait for room at the receiver are not.
+    pub fn note_owed(&mut self) {
+        // What is left is sent when the socket has room.
+        let _ = self.flush();
+        let accepted = self.current.as_ref().filter(|current| current.is_accepted);
+        let in_flight = accepted.map_or(usize::MAX, |it| it.connection.bytes_in_flight());
+        let waiting = self.bytes_at_risk().saturating_sub(in_flight);
+        self.owed = Some((Instant::now(), self.taken.saturating_sub(waiting as u64)));
+    }
+
+    /// Whether those have yet to arrive.
+    pub fn owes(&mut self) -> bool {
+        let (arrived, has_hung_up) =
+            (self.taken.saturating_sub(self.bytes_at_risk() as u64), self.has_hung_up());
+        let read = self.current.as_ref().map_or(0, |current| current.read);
+        self.owed.take_if(|&mut (_, offset)| has_hung_up || arrived.max(read) >= offset);
+        self.owed.is_some()
     }
 
     /// Takes in that a dial begins.
@@ -166,6 +188,9 @@ impl Sender {
             }
             if offset != BUSY {
                 current.read = offset;
+            } else {
+                // A kernel may drop what it has no room for, and the reader may itself be waiting for a save.
+                self.owed.take_if(|(since, _)| since.elapsed() >= RECONNECT);
             }
             if !std::mem::replace(&mut current.is_accepted, true) {
                 current.since = Instant::now();

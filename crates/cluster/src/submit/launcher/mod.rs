@@ -63,15 +63,18 @@ pub struct Search {
     held: BTreeSet<Epoch>,
     kept_from: Epoch,
     best: Option<Epoch>,
+    /// The hosts that the user has just given up. No search misses them from now on, unless they serve again.
+    gone: Vec<String>,
 }
 
 impl Search {
     /// With no `latest` record, any epoch may be a kept one.
-    pub fn new(held: BTreeSet<Epoch>, latest: Option<&Record>) -> Self {
+    pub fn new(held: BTreeSet<Epoch>, latest: Option<&Record>, gone: Vec<String>) -> Self {
         Self {
             held,
             kept_from: latest.map_or(0, |it| it.kept_from),
             best: latest.and_then(Record::best_epoch),
+            gone,
         }
     }
 }
@@ -106,7 +109,7 @@ pub fn search_ray_hosts(cluster: &ClusterSpec, folder: &RunFolder, epoch: Epoch)
     let held = BTreeSet::from_iter((epoch > 0).then_some(0));
     ray::search_hosts(
         &Site::without_agents(cluster, folder),
-        &Search { held, kept_from: Epoch::MAX, best: Some(epoch) },
+        &Search { held, kept_from: Epoch::MAX, best: Some(epoch), gone: Vec::new() },
     )
 }
 

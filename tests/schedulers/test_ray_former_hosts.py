@@ -116,10 +116,12 @@ def test_hosts_that_only_a_lost_head_has_seen_are_waited_for(lab, site, job):
     underway.conclude()
 
 
-def come_and_go(site, ip: str) -> None:
-    site.add_worker(ip)
-    wait_until("its agent", lambda: any(site.scratch.glob(f"{ip}/*/*")))
-    site.destroy(ip)
+def come_and_go(site, *ips: str) -> None:
+    for ip in ips:
+        site.add_worker(ip)
+    wait_until("their agents", lambda: all(any(site.scratch.glob(f"{ip}/*/*")) for ip in ips))
+    for ip in ips:
+        site.destroy(ip)
 
 
 def is_held_up(lab, job, *options: str) -> bool:
@@ -135,7 +137,7 @@ def is_held_up(lab, job, *options: str) -> bool:
 
 
 def test_a_lone_witness_spares_no_wait_and_a_host_stays_gone_until_it_serves_again(lab, site, job):
-    underway = Underway(lab, job)
+    underway = Underway(lab, job.update(training={"keep_epochs": 1000}))
     underway.save_more(10)
     underway.train.kill()
     underway.train.wait()
@@ -152,8 +154,7 @@ def test_a_lone_witness_spares_no_wait_and_a_host_stays_gone_until_it_serves_aga
     assert not is_held_up(lab, job)
 
     disks = {ip: switch_off(site, ip) for ip in disks}
-    for ip in (FIRST[1], SECOND[0]):
-        come_and_go(site, ip)
+    come_and_go(site, FIRST[1], SECOND[0])
     for ip, disk in disks.items():
         switch_on(site, ip, disk)
     assert is_held_up(lab, job)

@@ -338,7 +338,9 @@ impl Inquiry {
             .and_then(|it| records_from(&self.ahead, it)?.pop());
         estate.latest = [estate.latest, newest, theirs].into_iter().flatten().max_by_key(|it| it.epoch);
         let last = estate.latest.as_ref().map(|latest| latest.epoch).max((told > 0).then_some(told));
-        estate.needed = self.base.or(last);
+        // Machines that have gone on since may have removed that one.
+        let later = self.held.range(..self.synced).next_back().copied().filter(|_| last.is_some());
+        estate.needed = self.base.or(last.max(later));
         for (&epoch, paths) in lacking.iter().rev().filter(|(epoch, _)| Some(**epoch) <= last) {
             // An epoch that is past keeping still serves a run that must go back, if nothing newer is left.
             let is_newest = estate.copies.is_empty() && self.held.last() < Some(&epoch);
@@ -361,4 +363,29 @@ impl Inquiry {
         }
         Estate { awaited: unread.into_iter().collect(), ..estate }
     }
+}
+
+#[test]
+fn the_last_epoch_of_the_log_is_not_needed_once_the_machines_have_a_later_one() -> io::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let needed = |held: &[Epoch]| {
+        let inquiry = Inquiry {
+            folder: RunFolder(folder.path().into()),
+            has_emulated_machines: false,
+            is_unsettled: true,
+            rival_size: None,
+            may_go_back: false,
+            gone: Vec::new(),
+            former_hosts: FormerHosts::default(),
+            held: held.iter().copied().collect(),
+            synced: 34,
+            latest: None,
+            ahead: Vec::new(),
+            base: None,
+            told: Some(10),
+        };
+        inquiry.in_folder().needed
+    };
+    assert_eq!([needed(&[0, 32, 33, 34]), needed(&[0, 9])], [Some(33), Some(10)]);
+    Ok(())
 }

@@ -141,6 +141,8 @@ def test_a_lone_witness_spares_no_wait_and_a_host_stays_gone_until_it_serves_aga
     underway.save_more(10)
     underway.train.kill()
     underway.train.wait()
+    # With the command's own member, etcd would have a quorum again, which knows.
+    shutil.rmtree(job.run.folder / "etcd")
     # For all that the first host knows, it was paused while these two trained on.
     site.destroy(FIRST[1])
     come_and_go(site, SECOND[0])

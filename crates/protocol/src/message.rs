@@ -208,11 +208,11 @@ impl Heartbeat {
         self.run.as_ref().map_or(0, |run| run.generation)
     }
 
-    /// Whether it hears a coordinator that knows the latest epoch. An agent that was cut off or paused knows only what
+    /// Whether it hears etcd and a coordinator that knows the latest epoch. An agent that was cut off or paused knows only what
     /// was once the latest.
     pub fn is_well_led(&self) -> bool {
         self.run.as_ref().is_some_and(|run| run.knows_latest)
-            && self.silence_of(&Part::Coordinator) < LATE
+            && self.silence_of(&Part::Coordinator).max(self.silence_of(&Part::Etcd)) < LATE
             && !self.is_just_back
     }
 

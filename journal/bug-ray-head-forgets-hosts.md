@@ -21,3 +21,4 @@ Each host's question lists all hosts, so the head's work grows with their square
 So a run that has lost its etcd, and over time as many hosts as its plan has, needs `--gone` for them. And `--gone` held for one command only. It is now kept in `ray/HOST/gone`, with the
 host's stays, which the head and the other hosts note beside its address. A host that serves again has a new stay, and is waited for again.
 `test_a_lone_witness_spares_no_wait_and_a_host_stays_gone_until_it_serves_again` shows all three.
+Its first part failed without the fix (seen), and also while an agent was believed that heard only the coordinator on its own host, with no etcd. That one vouched for the log too, under any launcher.

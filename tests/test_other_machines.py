@@ -177,10 +177,17 @@ def test_a_run_goes_on_while_the_file_system_of_its_mirrors_hangs(lab):
         mirror = ["--mirror", job.run.folder / "machines" / name]
         start_agents(lab, job, underway.train.join_address(), name, *mirror)
     underway.save_more()
-    for ledger in job.run.folder.glob("machines/*/ledger"):
-        os.mkfifo(fifo := lab.fresh("fifo"))
-        fifo.replace(ledger)
+
+    def hang() -> bool:
+        """An agent that opens its store again replaces the pipe, which a hung one could not."""
+        for ledger in job.run.folder.glob("machines/*/ledger"):
+            if not ledger.is_fifo():
+                os.mkfifo(fifo := lab.fresh("fifo"))
+                fifo.replace(ledger)
+        return True
+
+    hang()
     # The log may be many of these short epochs behind, and those prove nothing.
     time.sleep(5)
     goal = job.run.latest_epoch() + 50
-    wait_until("more epochs", lambda: job.run.latest_epoch() >= goal, seconds=10)
+    wait_until("more epochs", lambda: hang() and job.run.latest_epoch() >= goal, seconds=10)

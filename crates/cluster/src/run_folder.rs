@@ -199,6 +199,7 @@ impl RunFolder {
         self.create()?;
         let file = self.open_lock(LOCK)?;
         let started = Instant::now();
+        let links = |found: std::io::Result<fs::Metadata>| found.ok().map(|it| it.nlink());
         let is_requeued = std::env::var("SLURM_RESTART_COUNT").is_ok_and(|count| count != "0");
         loop {
             match file.try_lock() {
@@ -218,7 +219,7 @@ impl RunFolder {
                     )
                 }
                 // Its last holder was refused, and has removed it.
-                Ok(()) if file.metadata()?.nlink() == 0 || !self.path(LOCK).exists() => {
+                Ok(()) if links(file.metadata()) != links(fs::metadata(self.path(LOCK))) => {
                     bail!("another `stratum` command has just given up {}; try again", self.0.display())
                 }
                 outcome => return Ok(outcome.map(|()| file)?),

@@ -21,6 +21,8 @@ showed when its case was run again. The step now ends once it has requeued the j
 | the last task of a job array | Its id names the whole array, so all the other tasks were ended and queued again too. | It names its own task. |
 | `--no-requeue` | Slurm refused, and the job ran on with no log and no end. | It cancels the job, as Slurm would without `--no-kill`. |
 
-It also acts only for the host that Slurm says has the script, so a `train` under `srun` or `salloc` cannot end a job whose script lives. That was not run.
+It also acts only for the host that Slurm says has the script, so a `train` under `srun` or `salloc` cannot end a job whose script lives. That was not run with Slurm.
+This check at first took a job for a batch job only if its `BatchFlag` was 1. Slurm makes it 2 once the script has failed with its host, so the sixth check's
+Slurm run hung at its second loss. `slurm.rs` now has a unit test of the script, with that case.
 
 **Cost.** One step, and one `squeue` every 10 s, for each job with spares. If the step's host and the script's are lost together, the job stays as it was.

@@ -85,7 +85,7 @@ while sleep "$1"; do
     job=$(squeue --noheader --Format=$fields --job "$id") || continue
     set -- "$1" $job
     [ "$2 $3" = "RUNNING ${SLURM_RESTART_COUNT:-0}" ] || exit
-    [ "$4 $5" = "1 $0" ] && hosts=$(scontrol show hostnames "$7") || continue
+    [ "$4" != 0 ] && [ "$5" = "$0" ] && hosts=$(scontrol show hostnames "$7") || continue
     echo "$hosts" | grep -qxF "$0" && continue
     if [ "$6" = 0 ]; then scancel "$id"; else scontrol requeue "$id"; fi && exit
 done"#;
@@ -131,4 +131,26 @@ pub fn ask(command: &mut Command) -> Result<String> {
     })?;
     ensure!(output.status.success(), "{program} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
     Ok(String::from_utf8_lossy(&output.stdout).trim().to_owned())
+}
+
+#[test]
+fn the_watchdog_acts_only_for_a_running_script_that_has_lost_its_host() {
+    let slurm = r#"sleep() { [ -z "$job" ]; }; squeue() { echo "$QUEUE"; }; scancel() { echo cancel; }
+        scontrol() { if [ "$1" = show ]; then echo "$3" | tr , '\n'; else echo "$1"; fi; }"#;
+    for (queue, deed) in [
+        ("RUNNING 0 1 a 1 a,b", ""),
+        ("RUNNING 0 1 a 1 b", "requeue"),
+        // Slurm counts up the batch flag when a script has failed with its host.
+        ("RUNNING 0 2 a 1 b", "requeue"),
+        ("RUNNING 0 1 a 0 b", "cancel"),
+        ("RUNNING 0 0 a 0 b", ""),
+        ("RUNNING 0 1 b 1 b", ""),
+        ("RUNNING 1 1 a 1 b", ""),
+        ("COMPLETING 0 1 a 1 b", ""),
+    ] {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!("{slurm}\n{WATCHDOG}"), "a", "0"]);
+        let output = shell.env("QUEUE", queue).env_remove("SLURM_RESTART_COUNT").output().expect("sh runs");
+        assert_eq!(String::from_utf8_lossy(&output.stdout).trim(), deed, "{queue}");
+    }
 }

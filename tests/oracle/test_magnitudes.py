@@ -51,7 +51,6 @@ def test_a_saturated_softmax_passes_no_rounding_error_back(check, scale, heads):
     check(lambda: pyg.GAT(FEATURES, 16, 2, CLASSES, heads=heads), graph)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is 8e-5 off, and torch 6e-6")
 def test_a_softmax_that_is_nearly_saturated_keeps_five_digits(check):
     def make():
         torch.manual_seed(1)

@@ -41,6 +41,9 @@ pub struct Arithmetic {
     #[serde(default)]
     optimizer: serde_json::Value,
     weights_sha256: String,
+    /// Whether a softmax's winner gets its gradient from the losers. A stand-in does not show that.
+    #[serde(default)]
+    spares_winners: bool,
     /// Lets an agent of the very same build do without the trial.
     #[serde(default)]
     executable: Option<u64>,
@@ -50,7 +53,9 @@ impl Arithmetic {
     /// Tries a small copy of a built-in model, or the user's own if that is small. Any other model has a stand-in,
     /// with the job's precision and optimizer. It fails if there is no room for the graph.
     pub fn of(subject: &Subject) -> Self {
-        Self::try_of(subject).unwrap_or_default()
+        let Tape { nodes, .. } = Tape::new(&subject.model, subject.job.training.precision);
+        let spares_winners = nodes.iter().any(|node| matches!(node.op, Op::Attend(it) if it.only.is_some()));
+        Self { spares_winners, ..Self::try_of(subject).unwrap_or_default() }
     }
 
     fn try_of(subject: &Subject) -> Option<Self> {
@@ -68,7 +73,13 @@ impl Arithmetic {
             let attempt = AssertUnwindSafe(|| train(job, &graph, own, &scratch.path().join(name)));
             let weights_sha256 = catch_unwind(attempt).ok()?.ok()?;
             let optimizer = serde_json::to_value(&job.optimizer).ok()?;
-            Some(Self { trial: name.into(), optimizer, weights_sha256, executable: *EXECUTABLE })
+            Some(Self {
+                trial: name.into(),
+                optimizer,
+                weights_sha256,
+                executable: *EXECUTABLE,
+                ..Self::default()
+            })
         };
         // The tiny graph has room for only so many types.
         let types = dataset.edge_types.max(dataset.pairs.as_ref().map_or(0, |pairs| pairs.types));
@@ -121,7 +132,8 @@ impl Arithmetic {
     pub fn require_same(&self, earlier: &Subject, run: &Path) -> Result<()> {
         let differs = match &earlier.arithmetic {
             Some(earlier) => {
-                self.is_comparable_with(earlier) && self.weights_sha256 != earlier.weights_sha256
+                self.spares_winners != earlier.spares_winners
+                    || self.is_comparable_with(earlier) && self.weights_sha256 != earlier.weights_sha256
             }
             None => had_other_bits_before_trials(earlier),
         };

@@ -36,7 +36,7 @@ pub use builder::Builder;
 pub use graph::{Init, Model, Parameter, Role};
 pub use layers::RELATIONS;
 pub use loss::{Given, Loss};
-pub use messages::Attention;
+pub use messages::{Attention, Side};
 pub use objective::Objective;
 pub use ops::{Degree, Edges, Loops, Op, OpNode, Param, Unary, Value};
 pub use optimizer::Optimizer;

@@ -30,6 +30,19 @@ pub struct Attention {
     /// Whether to weigh by the derivative of `w` in `a[u] + b[v]` instead.
     #[serde(default)]
     pub derivative: bool,
+    /// If only some of the edges count, which. Both ends' scalars then end in an [`Op::Digest`] for each head: the
+    /// source's own, and that of the target's winner. Only gradients use this.
+    #[serde(skip)]
+    pub only: Option<Side>,
+}
+
+/// Some of the edges of a softmax's head.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Side {
+    /// Those of weight 1 whose source has the winner's digest. They all bring the same.
+    Winners,
+    /// The others.
+    Losers,
 }
 
 impl Attention {
@@ -41,7 +54,8 @@ impl Attention {
     pub fn weigh(&self, weights: &mut [f32], sources: &[u32], beside: &[f32], own: &[f32]) {
         let heads = weights.len() / sources.len();
         // The target scalars are the longer, whichever way the rows flow.
-        let shorter = heads + usize::from(self.dropout > 0.0);
+        let (drops, names) = (self.dropout > 0.0, if self.only.is_some() { heads } else { 0 });
+        let shorter = heads + usize::from(drops) + names;
         let row = |source: u32, width: usize| &beside[source as usize * width..][..width];
         let scalars = |source| match own.len() > shorter {
             true => (row(source, shorter), own),
@@ -53,12 +67,19 @@ impl Attention {
             scaled::scores(weights, [a, target, &target[heads..]], self.slope);
         }
         scaled::exp(weights);
+        for (weights, &source) in weights.chunks_exact_mut(heads).zip(sources).filter(|_| names > 0) {
+            let [own, winners] = <[_; 2]>::from(scalars(source)).map(|row| &row[row.len() - names..]);
+            for ((weight, own), winner) in weights.iter_mut().zip(own).zip(winners) {
+                let has_won = *weight == 1.0 && own.to_bits() == winner.to_bits();
+                *weight = if has_won == (self.only == Some(Side::Winners)) { *weight } else { 0.0 };
+            }
+        }
         let bends = self.derivative && self.slope != 1.0;
         for (weights, &source) in weights.chunks_exact_mut(heads).zip(sources).filter(|_| bends) {
             let (a, target) = scalars(source);
             weights.iter_mut().zip(a).zip(target).for_each(|((weight, a), b)| *weight *= slope_at(a + b));
         }
-        for (weights, &source) in weights.chunks_exact_mut(heads).zip(sources).filter(|_| shorter > heads) {
+        for (weights, &source) in weights.chunks_exact_mut(heads).zip(sources).filter(|_| drops) {
             let (a, target) = scalars(source);
             drop_heads(weights, self.dropout, [a[heads], target[2 * heads]]);
         }

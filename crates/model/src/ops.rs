@@ -226,6 +226,9 @@ pub enum Op {
     Rescale,
     /// The greatest magnitude in each equal group of columns, or for 8-bit rows a bound on the whole row's.
     Peak,
+    /// A name that vertices share if their inputs' rows are the same: 31 bits of a hash, never zero. Only gradients use this.
+    #[serde(skip)]
+    Digest,
     /// The mean of all vertices' rows, given to each of them. It is its own transpose.
     Mean,
     /// The sum of the input's rows over each vertex's neighbours. In a gradient it may have a second input,

@@ -169,6 +169,14 @@ pub fn compute(
             pairs(out, x, count).for_each(|(out, row)| out.fill(int8::bound(int8::parts(row).1)));
         }
         (Op::Peak, _) => entries::peaks(out, x),
+        (Op::Digest, _) => {
+            for (row, out) in out.iter_mut().enumerate() {
+                let rows =
+                    inputs.iter().map(|input| &input[row * (input.len() / count)..][..input.len() / count]);
+                // Without its exponent's highest bit it is a finite number.
+                *out = f32::from_bits((rows.fold(0, digest) as u32 & !(1 << 30)).max(1));
+            }
+        }
         (Op::LossGradient, Some(batch)) => context.objective.gradient(out, x, rows, batch)?,
         _ => compute_with_weights(node, out, inputs, context.weights, context.packed),
     }

@@ -7,12 +7,14 @@ use crate::ops::{Op, OpNode, Unary, Value};
 const MOST_STEPS: usize = 10;
 
 /// Sums that are only used as quotients, and whose greatest weight is 1.
+#[derive(Clone)]
 pub(crate) struct Softmax {
     /// The sum of the weights.
     pub denominator: Value,
     /// Bits that choose it. Where one is clear, as for a vertex without edges, something else is divided by.
     pub choices: Vec<Value>,
-    numerators: Vec<Value>,
+    /// The sums of weighted rows.
+    pub numerators: Vec<Value>,
 }
 
 impl Softmax {

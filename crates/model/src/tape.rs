@@ -10,7 +10,7 @@ use crate::balance;
 use crate::formula::{EdgeInput, Formula};
 use crate::graph::{Model, Parameter, Role};
 use crate::loss::Given;
-use crate::messages::Attention;
+use crate::messages::{Attention, Side};
 use crate::ops::{Edges, Op, OpNode, Unary, Value};
 use crate::precision;
 use crate::softmax::Softmax;
@@ -96,6 +96,13 @@ fn without_unused(nodes: Vec<OpNode>) -> Vec<OpNode> {
     let renumbered = |input: &Value| Value(is_used[..input.0].iter().filter(|&&is| is).count());
     let used = nodes.into_iter().zip(&is_used).filter(|(_, is)| **is);
     used.map(|(node, _)| OpNode { inputs: node.inputs.iter().map(renumbered).collect(), ..node }).collect()
+}
+
+/// What one sum of attention adds to the gradient of each head's score.
+struct Share {
+    gradient: Value,
+    /// Its rounding error, as a factor times a size.
+    error: (f32, Value),
 }
 
 struct Writer<'a> {
@@ -194,41 +201,47 @@ impl<'a> Writer<'a> {
     /// gradients cancel. torch then gets exactly zero. The rounding error that is left here would be multiplied by
     /// features that are large enough to saturate a softmax, so it is made zero too.
     fn unless_cancelled(&mut self, of: Value, sum: Value) -> Value {
-        let (factors, sizes): (Vec<_>, Vec<_>) = std::mem::take(&mut self.errors[of.0]).into_iter().unzip();
-        if sizes.len() < 2 {
-            return sum;
-        }
+        let errors = std::mem::take(&mut self.errors[of.0]);
+        if errors.len() < 2 { sum } else { self.unless_within(errors, sum) }
+    }
+
+    /// `sum`, but zero where it is no larger than its `errors` together.
+    fn unless_within(&mut self, errors: Vec<(f32, Value)>, sum: Value) -> Value {
+        let (factors, sizes): (Vec<_>, Vec<_>) = errors.into_iter().unzip();
         let error = self.apply(Op::Combine(factors), &sizes);
         let size = self.apply(Op::Peak, &[sum]);
         let is_more = self.apply(Op::Less, &[error, size]);
         self.apply(Op::Multiply, &[sum, is_more])
     }
 
-    /// Adds each head's `row · sum` to the gradient of the first columns of attention's `scalars`. Its rounding error
-    /// follows `size` if that is known, and else its largest product.
-    fn contribute_scores(
-        &mut self,
-        scalars: Value,
-        heads: usize,
-        [row, sum]: [Value; 2],
-        size: Option<Value>,
-    ) {
+    /// Each head's `row · sum`. Its rounding error follows `size` if that is known, and else its largest product.
+    fn share(&mut self, heads: usize, [row, sum]: [Value; 2], size: Option<Value>) -> Share {
+        let product = self.apply(Op::Multiply, &[row, sum]);
+        let size = size.unwrap_or_else(|| self.push(Op::Peak, &[product], heads));
+        // A lone product is rounded about once. The entries of a wider head have also shared a scale in their sum.
+        let products = self.width(row) / heads;
+        let roundings = if products == 1 { 1.0 } else { (8.0 * products.max(8) as f32).sqrt() };
+        Share {
+            gradient: self.push(Op::GroupSum, &[product], heads),
+            error: (f32::EPSILON * roundings, size),
+        }
+    }
+
+    /// Where a gradient of the first columns of attention's `scalars` goes, and those `columns` made as wide as that.
+    fn widened<const N: usize>(&mut self, scalars: Value, columns: [Value; N]) -> (Value, [Value; N]) {
+        let heads = self.width(columns[0]);
         let scalars = match &self.nodes[scalars.0] {
             OpNode { op: Op::Concat, inputs, .. } if self.width(inputs[0]) == heads => inputs[0],
             _ => scalars,
         };
-        let product = self.apply(Op::Multiply, &[row, sum]);
-        let size = size.unwrap_or_else(|| self.push(Op::Peak, &[product], heads));
-        let [gradient, size] =
-            [self.push(Op::GroupSum, &[product], heads), size].map(|by_head| match self.width(scalars) {
-                width if width == heads => by_head,
-                width => self.push(Op::Pad(0), &[by_head], width),
-            });
+        let width = self.width(scalars);
+        (scalars, columns.map(|it| if width == heads { it } else { self.push(Op::Pad(0), &[it], width) }))
+    }
+
+    fn contribute_scores(&mut self, scalars: Value, Share { gradient, error: (factor, size) }: Share) {
+        let (scalars, [gradient, size]) = self.widened(scalars, [gradient, size]);
         self.contribute(scalars, |_| gradient);
-        // A lone product is rounded about once. The entries of a wider head have also shared a scale in their sum.
-        let products = self.width(row) / heads;
-        let roundings = if products == 1 { 1.0 } else { (8.0 * products.max(8) as f32).sqrt() };
-        self.errors[scalars.0].push((f32::EPSILON * roundings, size));
+        self.errors[scalars.0].push((factor, size));
     }
 
     /// Adds up every unfinished sum, so that each holds one matrix through an exchange or a hand-off.
@@ -396,30 +409,136 @@ impl<'a> Writer<'a> {
     /// ```
     fn differentiate_attention(&mut self, attention: Attention, inputs: &[Value], y: Value, dy: Value) {
         let &[x, source, target] = inputs else { unreachable!("a checked attention has three inputs") };
-        let heads = self.width(target) - self.width(source);
-        let back = Attention { edges: attention.edges.back(), ..attention };
-        let derivative = |w: &mut Self, attention, inputs: &[Value]| {
-            w.apply(Op::Attend(Attention { derivative: true, ..attention }), inputs)
-        };
-        let (whole, dy) = (dy, self.unless_saturated(y, dy));
-        if self.learned[target.0] {
-            let sum = derivative(self, attention, inputs);
-            self.contribute_scores(target, heads, [dy, sum], None);
-        }
-        // With a slope of 1, `w'` is `w`, and one sum may serve twice.
+        let back = Op::Attend(Attention { edges: attention.edges.back(), ..attention });
+        // A head of one column is rounded no more often than in torch, and all of its exchanges are wide.
+        let is_wide =
+            |it: &&Softmax| it.numerators.iter().any(|&sum| self.width(sum) > self.width(it.denominator));
+        let softmax = self.softmaxes.iter().filter(is_wide).find(|it| it.has(y));
         let mut dx = None;
-        if self.learned[source.0] {
-            let sum = derivative(self, back, &[dy, target, source]);
-            dx = Some(sum).filter(|_| attention.slope == 1.0 && dy == whole);
-            // The rows of `dy` may cancel in that sum, and leave their rounding error in the denominator's.
-            let size = (self.width(x) > heads).then(|| {
-                let [of_x, of_dy] = [x, dy].map(|rows| self.push(Op::Peak, &[rows], heads));
-                let total = derivative(self, back, &[of_dy, target, source]);
-                self.apply(Op::Multiply, &[of_x, total])
-            });
-            self.contribute_scores(source, heads, [x, sum], size);
+        if let Some(softmax) =
+            softmax.filter(|it| self.learned[self.nodes[it.denominator.0].inputs[1].0]).cloned()
+        {
+            // All of its sums' gradients are known once the denominator's is, so they are kept for then.
+            self.terms[y.0].push((1.0, dy));
+            if y == softmax.denominator {
+                self.differentiate_softmax(&softmax, attention);
+            }
+        } else {
+            let (slopes, open) = (Attention { derivative: true, ..attention }, self.unless_saturated(y, dy));
+            if self.learned[target.0] {
+                let share = self.at_targets(slopes, [x, source, target], open);
+                self.contribute_scores(target, share);
+            }
+            if self.learned[source.0] {
+                let (share, sum) = self.at_sources(slopes, [x, source, target], open);
+                // With a slope of 1, `w'` is `w`, and one sum may serve twice.
+                dx = Some(sum).filter(|_| attention.slope == 1.0 && open == dy);
+                self.contribute_scores(source, share);
+            }
         }
-        self.contribute(x, |w| dx.unwrap_or_else(|| w.apply(Op::Attend(back), &[whole, target, source])));
+        self.contribute(x, |w| dx.unwrap_or_else(|| w.apply(back, &[dy, target, source])));
+    }
+
+    /// The gradient of the scores of each target's edges.
+    fn at_targets(
+        &mut self,
+        attention: Attention,
+        inputs @ [_, source, target]: [Value; 3],
+        dy: Value,
+    ) -> Share {
+        let sum = self.apply(Op::Attend(attention), &inputs);
+        self.share(self.width(target) - self.width(source), [dy, sum], None)
+    }
+
+    /// The same for each source's, and the sum of `dy` that it comes from.
+    fn at_sources(
+        &mut self,
+        attention: Attention,
+        [x, source, target]: [Value; 3],
+        dy: Value,
+    ) -> (Share, Value) {
+        let heads = self.width(target) - self.width(source);
+        let back = Op::Attend(Attention { edges: attention.edges.back(), ..attention });
+        let sum = self.apply(back.clone(), &[dy, target, source]);
+        // The rows of `dy` may cancel in that sum, and leave their rounding error in the denominator's.
+        let size = (self.width(x) > heads).then(|| {
+            let [of_x, of_dy] = [x, dy].map(|rows| self.push(Op::Peak, &[rows], heads));
+            let total = self.apply(back, &[of_dy, target, source]);
+            self.apply(Op::Multiply, &[of_x, total])
+        });
+        (self.share(heads, [x, sum], size), sum)
+    }
+
+    /// Passes the gradients of all of a softmax's sums on to its scores.
+    ///
+    /// Where one source has nearly all of the weight, its score's gradient is the small difference of the numerator's
+    /// share and the denominator's, and keeps few digits. But the gradients of a softmax's scores add up to zero. So
+    /// each head's winners are left out of the sums, and share minus the losers' total.
+    fn differentiate_softmax(&mut self, softmax: &Softmax, attention: Attention) {
+        let [ones, source, target] = [0, 1, 2].map(|at| self.nodes[softmax.denominator.0].inputs[at]);
+        let brought =
+            Vec::from_iter(softmax.numerators.iter().flat_map(|y| &self.nodes[y.0].inputs[..2]).copied());
+        let (heads, name) = (self.width(source), self.push(Op::Digest, &brought, 1));
+        let greatest = self.push(Op::Maximum(attention.edges), &[source, name], 2 * heads);
+        let [top, mut winners] = [0, heads].map(|start| self.push(Op::Slice(start), &[greatest], heads));
+        // Where something else is divided by, nothing adds up to zero, and nobody wins.
+        for &bits in &softmax.choices {
+            let nobody = self.push(Op::Constant(0.0), &[], heads);
+            winners = self.apply(Op::Select, &[winners, nobody, bits]);
+        }
+        let names = self.push(Op::Spread, &[name], heads);
+        let named = |w: &mut Self, source, target| {
+            [[source, names], [target, winners]]
+                .map(|parts| w.push(Op::Concat, &parts, w.width(parts[0]) + heads))
+        };
+
+        let (mut unbent, mut of_targets, mut of_sources) = (Vec::new(), Vec::new(), Vec::new());
+        let learns_target = self.learned[target.0];
+        for &y in softmax.numerators.iter().chain([&softmax.denominator]) {
+            let (OpNode { op: Op::Attend(attention), inputs, .. }, Some(dy)) =
+                (self.nodes[y.0].clone(), self.gradient(y))
+            else {
+                continue;
+            };
+            self.terms[y.0].push((1.0, dy));
+            let [source, target] = named(self, inputs[1], inputs[2]);
+            let (losers, inputs) =
+                (Attention { only: Some(Side::Losers), ..attention }, [inputs[0], source, target]);
+            let slopes = Attention { derivative: true, ..losers };
+            unbent.push(self.at_targets(losers, inputs, dy));
+            of_targets.extend(learns_target.then(|| self.at_targets(slopes, inputs, dy)));
+            of_sources.push(self.at_sources(slopes, inputs, dy).0);
+        }
+
+        let (won, [at_source, at_target]) =
+            (Attention { only: Some(Side::Winners), ..attention }, named(self, source, target));
+        let count = self.apply(Op::Attend(won), &[ones, at_source, at_target]);
+        let own = self.push(Op::Slice(0), &[target], heads);
+        let score = self.apply(Op::Combine(vec![1.0; 2]), &[top, own]);
+        let [has_winner, is_positive] =
+            [count, score].map(|it| self.push(Op::Positive, &[it], heads.div_ceil(32)));
+        let lost = self.total(&unbent);
+        let lost = self.apply(Op::Gate(0.0), &[lost, has_winner]);
+        let lost = self.apply(Op::Gate(attention.slope), &[lost, is_positive]);
+        if learns_target {
+            let of_losers = self.total(&of_targets);
+            let gradient = self.apply(Op::Combine(vec![1.0, -1.0]), &[of_losers, lost]);
+            let (target, [gradient]) = self.widened(target, [gradient]);
+            self.contribute(target, |_| gradient);
+        }
+        let count = self.apply(Op::Map(Unary::AtLeast(1.0)), &[count]);
+        let each = self.apply(Op::Quotient, &[lost, count]);
+        let back = Attention { edges: won.edges.back(), ..won };
+        let won = self.apply(Op::Attend(back), &[each, at_target, at_source]);
+        self.contribute(source, |w| w.total(&of_sources));
+        self.contribute_scaled(source, -1.0, |_| won);
+    }
+
+    /// The sum of `shares`, unless they cancel, as they do where a loser has nearly the winner's row.
+    fn total(&mut self, shares: &[Share]) -> Value {
+        let gradients = Vec::from_iter(shares.iter().map(|it| it.gradient));
+        let sum = self.apply(Op::Combine(vec![1.0; shares.len()]), &gradients);
+        self.unless_within(shares.iter().map(|it| it.error).collect(), sum)
     }
 
     /// If `y` is one of a softmax's sums, `dy` without the heads in which one edge has all of the weight. Their scores

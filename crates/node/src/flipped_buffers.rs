@@ -315,7 +315,8 @@ fn no_bit_that_flips_in_messages_that_read_their_edge_changes_the_gradient_unsee
 }
 
 const HEADS: usize = 8;
-const ATTENTION: Attention = Attention { edges: EVERY_EDGE, slope: 0.2, dropout: 0.0, derivative: false };
+const ATTENTION: Attention =
+    Attention { edges: EVERY_EDGE, slope: 0.2, dropout: 0.0, derivative: false, only: None };
 const EVERY_EDGE: Edges =
     Edges { reversed: false, loops: Loops::Keep, weighted: false, edge_type: None, column_scales: false };
 

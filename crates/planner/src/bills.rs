@@ -66,6 +66,7 @@ pub(crate) fn edge(node: &OpNode, told: usize) -> Bill {
         (op, operand) => (
             if operand == Type::Int8 { Unit::IntegerEdgeColumn } else { Unit::EdgeColumn },
             match op {
+                Op::Attend(it) if it.only.is_some() => 1 + told / if edges.reversed { 2 } else { 3 },
                 Op::Attend(_) => 1 + if edges.reversed { told } else { told / 2 },
                 _ => usize::from(edges.weighted || edges.edge_type.is_some()),
             },

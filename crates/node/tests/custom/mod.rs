@@ -193,7 +193,7 @@ fn follow_edges(dice: &mut Dice, net: &mut Builder, x: Value, heads: usize, step
             });
             let edges = Edges { weighted: false, ..edges };
             net.apply(
-                Op::Attend(Attention { edges, slope: 0.2, dropout, derivative: false }),
+                Op::Attend(Attention { edges, slope: 0.2, dropout, derivative: false, only: None }),
                 &[x, source, target],
             )
         }

@@ -23,8 +23,8 @@ each softmax (`model/src/softmax.rs`), and takes the heads whose denominator is 
 With both, 36 of 37 such gradients were within about four times torch's own error. One, of one head at 1e5, was 5e-4 off where torch's was 2e-5, and we did not find why.
 It costs a softmax of slope 1 one more exchange. The test is `test_nor_does_one_with_a_column_to_each_head`, whose GAT was seen to fail without the fix, and whose `GENConv` was not.
 
-**Open.** Of 32 more GATs of one head, on features from 1e4 to 3e5, one was 13 to 16 times as far from float64 as torch, and in a dozen torch was over ten times as far as Stratum.
-That looks like the luck of rounding, which we did not prove. The case at 5e-4 was not found again. The new one is `test_a_softmax_that_is_nearly_saturated_keeps_five_digits`, expected to fail.
+**What was left.** Of 32 more GATs of one head, on features from 1e4 to 3e5, one was 13 to 16 times as far from float64 as torch, and in a dozen torch was over ten times as far as Stratum.
+That looks like the luck of rounding, which we did not prove. The case at 5e-4 was not found again. The new one is `test_a_softmax_that_is_nearly_saturated_keeps_five_digits`.
 
 **Its cause.** It is no luck. With the features' columns in 40 other orders torch was at most 1.4e-5 off, and Stratum in ten orders always 6e-5 to 8e-5. The threshold zeroes a winner's real gradient while that is under about
 11 roundings. We tried others:
@@ -37,4 +37,24 @@ That looks like the luck of rounding, which we did not prove. The case at 5e-4 w
 | 1e7, 0 | 1e-2 | 6e-8 | 6e-8 | 6e-8 | 2e-2 | 4e-2 |
 
 None reaches five digits, and a quarter is too near the cliff to be worth other bits for every model with attention. A real fix would give the winner minus the sum of the losers' gradients. That takes sums
-that leave the winner out, and about two more exchanges in every layer of attention. We did not build it.
+that leave the winner out, and about two more exchanges in every layer of attention.
+
+**The fix.** `differentiate_softmax` in `model/src/tape.rs` does that. A maximum over neighbours names each head's winner, attention's sums leave its edges out, and they are sent minus the losers' total.
+The threshold now sees only the losers' products. Heads of one column, as `GENConv`'s, keep their way and their bits.
+
+Naming the winner by its vertex left 1.1e-5, and we wrongly blamed the scores' rounding, which makes 1e-7 there. After a saturated layer many vertices have the very same row, so they tie,
+and the one that counted as a loser brought the old cancellation back. So a source is named by a hash of what it brings (`Op::Digest`), and all edges of weight 1 with the winner's hash share its gradient.
+Two unlike rows are taken for one only if their scores are equal and 31 bits of their hashes too.
+
+| a matrix's error, as least, median and most of 20 orders of the columns | torch | before | now |
+|---|---|---|---|
+| features of 1e4, seed 1 | 6e-6, 8e-6, 2e-5 | 7e-5, 8e-5, 9e-5 | 8e-8, 1e-7, 2e-7 |
+
+Of 96 GATs, with 1 or 4 heads on features from 1 to 1e7, three are over 1.8 times as far from float64 as torch, at most 10 times. That is luck: over 20 orders of the columns their medians were
+0.9, 1.0 and 1.8 times torch's, with ranges that overlap, and the fix does not move them. (Those orders were measured with winners named by vertex.) Both can be 1e-3 off on such features.
+
+**Tests.** `test_a_softmax_that_is_nearly_saturated_keeps_five_digits`, which was expected to fail, passes as it was. `tests/oracle/test_winners.py` has ties, mirrors, and the refusal of an earlier run.
+That refusal has a key of its own, since a large model's arithmetic is tried on a stand-in that has no attention.
+
+**Cost.** Other bits for GAT. A layer's gradient takes 4 exchanges of the row and 7 of scalars, where it took 3 and 3. For 3 x 128 with 4 heads, on 20,000 vertices
+and two nodes, that is 37% more bytes between them and 2.5% more planned memory. An epoch took about 1.3 times as long, on a host too busy to time it well.

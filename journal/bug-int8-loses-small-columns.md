@@ -21,3 +21,28 @@ and its weights keep their bits. Evaluation takes float32's time and matrices. S
 maximum over all machines before each rounding, and would change the bits of every int8 run. We did not build it.
 
 **Tried again.** A regression of e483d90 resumed to its own weights. But it needs a tenth more memory now, and [kept its old plan](bug-plan-of-an-earlier-build.md).
+
+**The cause of Cora's loss.** It is the same bug. We trained `examples/cora/job.toml` with six seeds, and counted the *live* columns, whose row of the encoder's matrix has a norm over 0.05.
+
+| means of six seeds | live at epoch 50 | at 300 | at 1,000 | least validation loss in 1,000 epochs | with `patience = 100` | which stops at |
+|---|---|---|---|---|---|---|
+| float32 | 54.5 | 58.0 | 61.3 | 0.794 | 0.804 | 926 |
+| int8 | 52.2 | 53.8 | 53.8 | 0.836 | 0.858 | 743 |
+
+int8 is worse in every seed. Weight decay first shrinks about ten columns in both. In float32 they grow back, and in int8 none does after about epoch 200. Among the int8 runs, live columns
+and loss correlate at -0.9. That makes 5%, and stopping sooner on the flatter curve makes the rest.
+
+**What we tried.** In a copy of the reference, the values that int8 rounds were rounded in other ways, and all else was float32. The figures are the least loss of every tenth of 1,000 epochs, and the live columns.
+
+| | seed 0 | seed 1 |
+|---|---|---|
+| float32 | 0.805, 60 | 0.786, 62 |
+| a scale for each row, as in int8 | 0.824, 53 | 0.844, 54 |
+| the same, with exact gradients | 0.816, 55 | 0.834, 55 |
+| dithered in the forward pass | 0.823, 57 | 0.822, 59 (880 epochs) |
+| entries that would be zero keep their sign | 0.823, 54 | 0.845, 54 (880 epochs) |
+| they keep their value | 0.808, 61 | 0.836, 57 (980 epochs) |
+| a power of two for each column too | 0.807, 60 | 0.816, 62 |
+
+Only a scale for each column keeps the columns. It is not built. It needs a maximum over all machines before each rounding, and a change to every 8-bit kernel. And nothing tells beforehand which jobs need it,
+so it would change the bits of every built-in model in int8.

@@ -113,8 +113,9 @@ But 40% alone was too weak. We put two faults into the engine, and counted how m
 We had expected the copies to replace the old test. They average noise away, the harmful kind too, so both now run. `sharp_gat` can meet neither, as
 torch's own rounding of its inputs moves its gradient by about its whole size. It is held to four times what that rounding does.
 
-## What we do not understand
+## What we did not understand
 
 On Cora, with dropout 0.6 through 32 layers, int8 has float32's accuracy but a least validation loss 3 to 10% higher in each of
 five seeds. Cora is also where the gradient is furthest off, and the one place where stochastic rounding helps it. We guess that
-small positive activations are rounded to zero, which tips later ReLUs. We did not train enough seeds of that rival to tell.
+small positive activations are rounded to zero, which tips later ReLUs. We did not train enough seeds of that rival to tell. The cause was
+[found later](bug-int8-loses-small-columns.md): whole columns are lost.

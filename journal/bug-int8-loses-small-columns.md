@@ -39,9 +39,9 @@ and loss correlate at -0.9. That makes 5%, and stopping sooner on the flatter cu
 | float32 | 0.805, 60 | 0.786, 62 |
 | a scale for each row, as in int8 | 0.824, 53 | 0.844, 54 |
 | the same, with exact gradients | 0.816, 55 | 0.834, 55 |
-| dithered in the forward pass | 0.823, 57 | 0.822, 59 (880 epochs) |
-| entries that would be zero keep their sign | 0.823, 54 | 0.845, 54 (880 epochs) |
-| they keep their value | 0.808, 61 | 0.836, 57 (980 epochs) |
+| dithered in the forward pass | 0.823, 57 | 0.818, 59 |
+| entries that would be zero keep their sign | 0.823, 54 | 0.834, 54 |
+| they keep their value | 0.808, 61 | 0.823, 57 |
 | a power of two for each column too | 0.807, 60 | 0.816, 62 |
 
 Only a scale for each column keeps the columns. It is not built. It needs a maximum over all machines before each rounding, and a change to every 8-bit kernel. And nothing tells beforehand which jobs need it,

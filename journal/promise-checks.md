@@ -10,8 +10,46 @@ which also says how to repeat it. Every node is its own process, and every machi
 | third | b70bfcb to 262bc8a | 11 | 74 | 166 of 51 kinds | 4,551 | 26,947 | 41 of 158 |
 | fourth | 8fdf604 | 3 | 23 | 77 of 31 kinds | 2,116 | 9,172 | 43 of 158 |
 | fifth | e483d90 to f08577c | 16 | 137 | 322 of 51 kinds | 5,110 | 41,585 | 23 of 166 |
+| sixth | 6a45361 to 6edd616 | 13 | 88 | 159 of 53 kinds | 4,472 | 29,588 | 24 of 166 |
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
+
+## The sixth check
+
+Three ran at a time on a shared host of 32 cores, whose load was 80 to 240. The first build is 6a45361, and the second 78da793. No run is of the final code.
+
+| `--scenario`, seed | build | faults | dealt | epochs | calls | found |
+|---|---|---|---|---|---|---|
+| rechecked 92203 | first | the list's, blackout, old_desk, no_train_and_lost_machine | 19 | 875 | 2,710 | |
+| pipeline 92202 | first | most of the list's, crawling_node, lose_most_machines | 11 | 286 | 2,853 | N3; a false alarm |
+| triplets 92201 | first | lose_most_machines, split_by_turns, new_etcd_in_a_split, old_desk | 4 | 491 | 1,689 | N4; two false alarms |
+| int8 92206 | first | most of the list's, slow_disks | 23 | 921 | 2,191 | |
+| tight 92205 | first | the list's, slow_disks | 29 | 529 | 3,942 | N15; a false alarm |
+| links 92204 | first | `--harsh` | 26 | 469 | 3,434 | |
+| triplets 92208 | second | `--harsh` | 24 | 304 | 4,321 | |
+| pipeline 92209 | second | empty_disk, crawling_node, restart_train_in_a_fault, slow_disks, power_loss | 9 | 200 | 2,144 | |
+| triplets 92201 again | second | lose_most_machines | 1 | 58 | 842 | |
+| threads 92207, Slurm | second | preempt_job, cut_machine, power_loss, lose_batch_host | 4 | 37 | 2,010 | a flaw in the new fix of N14 |
+| the same | first | the same | 4 | 104 | 1,270 | |
+| threads 92210, Slurm | second | lose_batch_host | 1 | 93 | 869 | N16 |
+| threads 92207, Slurm, again | with that flaw mended | as before | 4 | 105 | 1,313 | |
+
+Every logged epoch, 3 predictions and every export that could be compared had the reference's bits. 190 could not, as the log stood still in the hung Slurm run.
+No call hung; the slowest took 23 s. The slowest timed stall report took 7.0 s. Epoch 0 was lost when five machines of six were destroyed with all its copies, which is K12.
+[N3](bug-returned-machine-called-a-cut.md), N4, [N14](bug-slurm-job-outlives-its-script.md) and [N15](bug-slow-disks-called-a-cut.md) each had a sibling, now mended.
+[N16](bug-slurm-mirrors-ahead-of-agents.md) is open. A spare often took 7 s or more to fetch its tiles after a loss, which was told, and was not looked into.
+
+### The checker's changes since e483d90
+
+| the change | verdict |
+|---|---|
+| Commits may come 1 s into a fault, not 3. | Both were wrong: a record reached the disks 10 s after its copies were made, through a slow etcd. A late one now passes only if its manifests are older than the fault, and neither the log nor a client is given it. |
+| One record passes that a new coordinator hands on within 1 s. | The old check was wrong, and so was this: a transaction holds several. It now goes by the manifests too. |
+| A run may grow back during a pause. | The old check was wrong. The new one is as strict. |
+| A pause is held to the epoch before it. | The old check was wrong. The new one also forgave an epoch that held a restart: **tightened**. |
+| Under Slurm, the log may lack a fault of the first machine. | That is N13, which is open. It also forgave cuts and the faults of one process, and nothing judged the login machine's stalls: **tightened**. |
+| A requeued job's nodes may all be blamed, and a new command may wait for its scheduler. | Sound. `test_audit_schedulers.py` has false histories for these, and for the row above. |
+| New: a finished run is not silent, and an agent that was started within 5 s may not listen yet. | Each was a false alarm in this check, and has false histories. Nobody else has read these, or the first two rows. |
 
 ## The fifth check
 

@@ -10,7 +10,7 @@ which also says how to repeat it. Every node is its own process, and every machi
 | third | b70bfcb to 262bc8a | 11 | 74 | 166 of 51 kinds | 4,551 | 26,947 | 41 of 158 |
 | fourth | 8fdf604 | 3 | 23 | 77 of 31 kinds | 2,116 | 9,172 | 43 of 158 |
 | fifth | e483d90 to f08577c | 16 | 137 | 322 of 51 kinds | 5,110 | 41,585 | 23 of 166 |
-| sixth | 6a45361 to 6edd616 | 13 | 88 | 159 of 53 kinds | 4,472 | 29,588 | 24 of 166 |
+| sixth | 6a45361 to 6edd616 | 13 | 88 | 159 of 53 kinds | 4,472 | 29,588 | 23 of 166 |
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
 

@@ -3,10 +3,17 @@
 **How it showed.** In [the sixth check](promise-checks.md) (`threads`, seed 92210), the batch script's host lost power. `status` and `export` on the run's folder gave epoch 15.
 For 12 s more, 11 calls with `--join` gave 14, with no doubt. Epoch 15 had the reference's bits, and was announced in the end.
 
-**Likely cause.** Epoch 15 was committed, and the loss stopped the roll call that declares it saved. The agents therefore said 14. With its lock free, the folder is read
-as that of a run at rest, for which the mirrors' records decide. This was read from the record, and not shown by a trial.
+**Cause.** Epoch 15 was committed, and the loss stopped the roll call that declares it saved. A command on the folder gives the mirrors' last record, and tells no agent.
+One with `--join` gave the declared epoch, as it knew of no such answer. The folder is read so while `train` runs too, so any stall could show it, also with emulated machines.
 
-**Open.** It was found too late to try a fix. While the log has no ending, the archive should ask the announced agents, as `status` does for the state, and go by them if any answers.
+**Fix.** Where the machines keep their stores in the run's folder, `--join` goes by the same thing: the last record that an agent has synced. If the agents know a later one
+that none has synced within 3 s, it cannot know what the folder shows, and says so. Making the folder ask the agents would not do: it may be unable to reach them.
 
-**Test.** `test_slurm_batch_host.py::test_the_agents_then_give_no_older_epoch_than_the_mirrors` is expected to fail, but not strictly: the blow must fall in a window of milliseconds,
-which the test does not aim at. It has not been seen to fail.
+**Test.** `the_agents_give_no_older_epoch_than_their_mirrors` and `a_record_that_is_being_written_may_or_may_not_be_in_the_mirrors` in `archive/roll_call.rs` failed before (seen).
+They replace a test under Slurm that did not aim its blow, and was never seen to fail.
+
+**Cost.** That refusal, if the shared file system hangs between an epoch's copies and its record. And in such a stall `--join` gives an epoch that is not yet announced, as the folder did.
+
+**What remains.** A coordinator that is cut off as it commits may write the record to its own mirror alone. The others learn of it from its successor, and give the epoch before until then.
+`nor_than_the_mirror_of_a_coordinator_that_is_cut_off` pins that; it was reasoned, and no record shows it. Two cures were weighed and not tried. `--join` could refuse whenever there is no coordinator,
+which is when `status` is most wanted. Or the folder could ignore a record that one mirror has, and go back when the other is damaged.

@@ -37,7 +37,7 @@ Three ran at a time on a shared host of 32 cores, whose load was 80 to 240. The 
 Every logged epoch, 3 predictions and every export that could be compared had the reference's bits. 190 could not, as the log stood still in the hung Slurm run.
 No call hung; the slowest took 23 s. The slowest timed stall report took 7.0 s. Epoch 0 was lost when five machines of six were destroyed with all its copies, which is K12.
 [N3](bug-returned-machine-called-a-cut.md), N4, [N14](bug-slurm-job-outlives-its-script.md) and [N15](bug-slow-disks-called-a-cut.md) each had a sibling, now mended.
-[N16](bug-slurm-mirrors-ahead-of-agents.md) is open. A spare often took 7 s or more to fetch its tiles after a loss, which was told, and was not looked into.
+[N16](bug-slurm-mirrors-ahead-of-agents.md) was mended later, but for one case. A spare often took 7 s or more to fetch its tiles after a loss, which was told, and was not looked into.
 
 ### The checker's changes since e483d90
 
@@ -49,7 +49,17 @@ No call hung; the slowest took 23 s. The slowest timed stall report took 7.0 s. 
 | A pause is held to the epoch before it. | The old check was wrong. The new one also forgave an epoch that held a restart: **tightened**. |
 | Under Slurm, the log may lack a fault of the first machine. | That is N13, which is open. It also forgave cuts and the faults of one process, and nothing judged the login machine's stalls: **tightened**. |
 | A requeued job's nodes may all be blamed, and a new command may wait for its scheduler. | Sound. `test_audit_schedulers.py` has false histories for these, and for the row above. |
-| New: a finished run is not silent, and an agent that was started within 5 s may not listen yet. | Each was a false alarm in this check, and has false histories. Nobody else has read these, or the first two rows. |
+| New: a finished run is not silent, and an agent that was started within 5 s may not listen yet. | Each was a false alarm in this check, and has false histories. |
+
+A second reader then judged these:
+
+| the change | verdict |
+|---|---|
+| A late commit passes by its manifests (the first two rows). | The old rule was wrong: no clock bounds a slow etcd. The new one heard only the log and `--clients`, and not the `status` that every run asks: **tightened**, but for a record that is handed on. It cannot tell when a transaction was sent. |
+| A finished run, and an agent that is starting. | The old checks were wrong. As strict: the time up to `finished` is still judged, and only the new machine's name is excused. |
+| `a_new_coordinator_may_hand_on` was split in two. | The old one was wrong to allow one record. Each of its false histories has a successor. |
+| f4d635f: the pin of large packets is on an idle link. | The old one was wrong once the fix made it depend on the reader's backlog. The pin asserts the same, and the loaded case now has a passing test, which fails if what is under way is not awaited (seen). |
+| b96ef45: the pipe in place of a mirror's ledger is put back. | The old one was wrong: an agent could end the hang. The new one still let it for 5 s, whose backlog could pass for progress: **tightened**. |
 
 ## The fifth check
 

@@ -224,6 +224,24 @@ def test_a_commit_that_a_slow_etcd_holds_may_end_in_a_stall(
     assert {it for it in broken_by(tmp_path, calls, notes) if "in a stall" in it} == broken
 
 
+@pytest.mark.parametrize(
+    ("at", "epoch", "is_sound"), [(16, 1, True), (16, 2, False), (23, 2, True)]
+)
+@pytest.mark.parametrize(
+    ("kind", "stall", "promise"),
+    [
+        ("slow_disks", "may", "nothing committed in a stall"),
+        ("freeze_machine", "must", "nothing committed without a node"),
+    ],
+)
+def test_a_late_commit_is_not_given_by_status(tmp_path, kind, stall, promise, at, epoch, is_sound):
+    notes = [FREEZE[0] | {"kind": kind, "stall": stall}, *FREEZE[1:]]
+    notes += [it | {"copied": [[2, 1]]} for it in committed(2, 15, "m0", "m2")]
+    reply = {"state": "stalled", "epoch": epoch}
+    notes += [{"time": at, "note": "status", "asked": at - 0.1, "code": 0, "reply": reply}]
+    assert (promise not in broken_by(tmp_path, [], notes)) == is_sound
+
+
 def test_a_record_that_was_handed_on_is_given_to_no_client(tmp_path):
     notes = [*FREEZE, *committed(2, 7.5, "m0", "m2")]
     assert "no epoch is given without a node" in broken_by(tmp_path, [export(9, 2)], notes)

@@ -186,8 +186,8 @@ def test_a_run_goes_on_while_the_file_system_of_its_mirrors_hangs(lab):
                 fifo.replace(ledger)
         return True
 
-    hang()
     # The log may be many of these short epochs behind, and those prove nothing.
-    time.sleep(5)
+    caught_up = time.monotonic() + 5
+    wait_until("the log", lambda: hang() and time.monotonic() >= caught_up)
     goal = job.run.latest_epoch() + 50
     wait_until("more epochs", lambda: hang() and job.run.latest_epoch() >= goal, seconds=10)

@@ -139,10 +139,10 @@ def none_saved_twice(record: Record) -> Iterator[str]:
 def none_in_a_stall(record: Record) -> Iterator[str]:
     """The log holds epochs back until `resumed`. The disks show when they were committed."""
     handed_on = _handed_on(record)
-    for start, _, kinds, epochs in written_in_stalls(record):
+    for start, until, kinds, epochs in written_in_stalls(record):
         is_held_up = any(kind.endswith(DELAYING) for kind in kinds)
         under_way = _copied_before(record, start["time"]) if is_held_up else set()
-        if begun := sorted(epochs - handed_on - under_way):
+        if begun := sorted(epochs - handed_on - (under_way - _given_before(record, until))):
             stall = f"the stall of {start['time']:.1f}: {start['reason']}"
             yield f"epochs {begun} were committed in {stall}"
 
@@ -171,6 +171,8 @@ def none_without_a_node(record: Record) -> Iterator[str]:
         late = {epoch for epoch, at in written.items() if since < at < until}
         if begun := sorted(late - _copied_before(record, _struck(record, fault))):
             yield f"{fault}: epochs {begun} were committed, with no node replaced"
+        if given := sorted(late & _given_before(record, until) - _handed_on(record)):
+            yield f"{fault}: `status` gave epochs {given}, with no node replaced"
         if told := [e["epoch"] for e in saves if e["time"] < until and e["epoch"] in late]:
             yield f"{fault}: epochs {told} were announced, with no node replaced"
 
@@ -202,6 +204,11 @@ def _copied_before(record: Record, moment: float) -> set[int]:
     """
     copies = (pair for note in record.notes["ledger"] for pair in note.get("copied", []))
     return {epoch for epoch, at in copies if at < moment}
+
+
+def _given_before(record: Record, moment: float) -> set[int]:
+    """The epochs that `status` had given by then. It is asked in runs with no clients too."""
+    return {note["reply"].get("epoch") for note in record.notes["status"] if note["time"] < moment}
 
 
 def _handed_on(record: Record) -> set[int]:

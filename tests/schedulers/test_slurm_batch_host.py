@@ -1,7 +1,6 @@
 """The batch script's host has the command that tells of stalls, and can be lost as any other."""
 
 import contextlib
-import json
 import shutil
 import signal
 import time
@@ -59,14 +58,6 @@ def test_its_loss_is_told_before_slurm_notices(isolated, short_folder, request, 
 def test_its_loss_is_in_the_log(isolated, short_folder, request):
     underway = lose_it(isolated, short_folder, request, signal.SIGKILL)
     assert underway.run.events()[-1]["event"] == "stalled"
-
-
-@pytest.mark.xfail(strict=False, reason="only a blow between a commit and its roll call shows it")
-def test_the_agents_then_give_no_older_epoch_than_the_mirrors(isolated, short_folder, request):
-    run = lose_it(isolated, short_folder, request, signal.SIGKILL).run
-    by_mirrors = status(isolated, run)["epoch"]
-    way = (run.folder / "credentials", "--join", run.address_of("agent", "m1"), "--json")
-    assert json.loads(isolated.stratum("status", *way).stdout)["epoch"] >= by_mirrors
 
 
 def watchdogs(lab) -> dict[psutil.Process, str]:

@@ -98,6 +98,8 @@ pub(crate) struct Archive {
     pub is_home: bool,
     /// Whether the folder has all that was saved, as the machines keep their stores in it or were seen to stop.
     pub is_whole: bool,
+    /// Whether the machines keep their stores in a folder that is not this one.
+    has_folder_elsewhere: bool,
     /// The latest epoch that anyone has called saved. Unlike `saved`, more answers can only raise it.
     declared: Epoch,
     /// What was committed when enough machines had first answered. Nothing later was told before the call began.
@@ -156,6 +158,7 @@ impl Archive {
             follower,
             is_home,
             is_whole,
+            has_folder_elsewhere: false,
             declared,
             committed,
             saved,
@@ -274,6 +277,8 @@ impl Archive {
     fn judge(&mut self) {
         let assignment = self.assignment.take();
         let spec = assignment.as_ref().map(|assignment| &assignment.spec);
+        let launcher = assignment.as_ref().map(|it| it.subject.job.cluster.launcher);
+        self.has_folder_elsewhere = !self.is_home && launcher.is_some_and(|it| !it.outlives_the_command());
         let are_enough = self.reckon(spec.unwrap_or(&RunSpec::default()));
         let expects_agents = !self.is_whole || !self.answers.roster.contacts().is_empty();
         self.silent = if expects_agents { self.answers.silent(spec) } else { Vec::new() };
@@ -294,7 +299,8 @@ impl Archive {
 
     /// Sets [`Self::saved`], and returns whether enough machines have answered to know it.
     ///
-    /// It is the epoch last declared or given, unless a later one that is committed may have been, unheard.
+    /// It is the epoch last declared or given, unless a later one that is committed may have been, unheard. A command
+    /// on a folder that has the machines' stores gives their last record, and tells nobody.
     fn reckon(&mut self, spec: &RunSpec) -> bool {
         let are_enough = self.answers.are_enough(spec, self.is_home);
         self.declared = self
@@ -306,10 +312,12 @@ impl Archive {
         let has_caught_up = !self.is_whole && self.committed.is_some_and(|epoch| epoch <= self.declared);
         self.saved = self.declared.max(match has_caught_up {
             true => 0,
+            false if self.has_folder_elsewhere => self.answers.recorded(),
             false if self.answers.may_have_missed_word(spec) => self.answers.committed(),
             false => self.answers.given(),
         });
-        are_enough
+        // That folder may or may not have a record that is still being written.
+        self.committed.is_some_and(|epoch| !self.has_folder_elsewhere || epoch <= self.saved)
     }
 
     /// Raises the latest epoch to the last record in the folder. A command that trains has a log to fall back on,

@@ -183,6 +183,11 @@ impl Answers {
         self.heartbeats.values().map(|it| it.stored.known.saturating_sub(1)).fold(self.given(), Epoch::max)
     }
 
+    /// The latest epoch that they know to have been given, or whose record one of them has synced, in its mirror too.
+    pub fn recorded(&self) -> Epoch {
+        self.heartbeats.values().map(|it| it.stored.synced.saturating_sub(1)).fold(self.given(), Epoch::max)
+    }
+
     /// While nodes run, their agents remember all that they were told. Otherwise any may have been started again.
     fn have_running_nodes(&self) -> bool {
         self.run().is_some_and(|run| {
@@ -426,6 +431,41 @@ mod tests {
                 }
             }
         }
+    }
+
+    /// What `--join` gives for a run under Slurm, of whose machines `b` is silent.
+    fn latest_of_a_mirrored_run(a: Heartbeat, c: Heartbeat) -> Option<Epoch> {
+        let mut archive = Archive { has_folder_elsewhere: true, ..reader() };
+        archive.answers.hear(&"a".into(), a, PROMPT);
+        archive.answers.hear(&"c".into(), c, PROMPT);
+        archive.reckon(&spec("a b c")).then_some(archive.saved)
+    }
+
+    fn all_synced(mut heartbeat: Heartbeat) -> Heartbeat {
+        heartbeat.stored.synced = heartbeat.stored.known;
+        heartbeat
+    }
+
+    #[test]
+    fn the_agents_give_no_older_epoch_than_their_mirrors() {
+        let recorded = || all_synced(training(7, 0));
+        assert_eq!(latest_of_a_mirrored_run(recorded(), recorded()), Some(8));
+        assert_eq!(latest_of_a_mirrored_run(training(7, 0), recorded()), Some(8));
+        assert_eq!(latest_of_a_mirrored_run(in_an_epoch(7, 0), in_an_epoch(7, 0)), Some(7));
+    }
+
+    #[test]
+    fn a_record_that_is_being_written_may_or_may_not_be_in_the_mirrors() {
+        assert_eq!(latest_of_a_mirrored_run(training(7, 0), training(7, 0)), None);
+        assert_eq!(latest_of_a_mirrored_run(training(7, 4), training(7, 4)), None);
+    }
+
+    /// A known issue: the coordinator on `b` was cut off as it committed epoch 8, and none has followed it yet.
+    #[test]
+    #[should_panic(expected = "the folder may have given 8")]
+    fn nor_than_the_mirror_of_a_coordinator_that_is_cut_off() {
+        let unled = || all_synced(in_an_epoch(7, 4));
+        assert_ne!(latest_of_a_mirrored_run(unled(), unled()), Some(7), "the folder may have given 8");
     }
 
     #[test]

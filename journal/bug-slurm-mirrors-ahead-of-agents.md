@@ -10,7 +10,7 @@ One with `--join` gave the declared epoch, as it knew of no such answer. The fol
 that none has synced within 3 s, it cannot know what the folder shows, and says so. Making the folder ask the agents would not do: it may be unable to reach them.
 
 **Test.** `the_agents_give_no_older_epoch_than_their_mirrors` and `a_record_that_is_being_written_may_or_may_not_be_in_the_mirrors` in `archive/roll_call.rs` failed before (seen).
-They replace a test under Slurm that did not aim its blow, and was never seen to fail.
+They replace a test under Slurm that did not aim its blow, and was never seen to fail. The seed, with two losses of that host, then held, though its blows are not aimed either.
 
 **Cost.** That refusal, if the shared file system hangs between an epoch's copies and its record. And in such a stall `--join` gives an epoch that is not yet announced, as the folder did.
 

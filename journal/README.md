@@ -259,6 +259,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 
 ### Found while the others were mended and checked
 
+- [A coordinator on a spare replaced nobody](bug-spare-coordinator-replaces-nobody.md)
 - [A cut that never healed could keep a run from its sound spares](bug-wrong-end-of-a-cut-replaced.md)
 - [A machine that woke during a call was believed to have heard etcd](bug-thawed-machine-believed.md)
 - [A mirrored copy that could not be read was absent on a new host](bug-unreadable-mirrored-copy-absent.md)
@@ -293,3 +294,6 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Seeds 18686, 57243 and 87101: A stall was false, late, or left a node out](bug-three-seeds-told-wrongly.md)
 - [Seeds 57243 and 87101: A second fault is told late (open)](bug-seeds-57243-and-87101.md)
 - [The check against torch took minutes on a busy host](bug-check-crawls-on-a-busy-host.md)
+- [The epoch before a wrong one was not collected](bug-way-back-not-collected.md)
+- [Under Ray, train waited for an epoch that was past keeping](bug-train-waits-for-a-removed-epoch.md)
+- [`predict` waited for an etcd that was not installed](bug-pass-waits-for-missing-etcd.md)

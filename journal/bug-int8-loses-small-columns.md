@@ -44,5 +44,6 @@ and loss correlate at -0.9. That makes 5%, and stopping sooner on the flatter cu
 | they keep their value | 0.808, 61 | 0.823, 57 |
 | a power of two for each column too | 0.807, 60 | 0.816, 62 |
 
-Only a scale for each column keeps the columns. It is not built. It needs a maximum over all machines before each rounding, and a change to every 8-bit kernel. And nothing tells beforehand which jobs need it,
+Only a scale for each column keeps the columns. In int8's three worst seeds, with 50 to 52 live columns and losses of 0.848 to 0.861, it kept 61 or 62 and gave 0.824, 0.819 and 0.818.
+That closes about half of the gap, so the rest may be the noise of 8 bits. It is not built. It needs a maximum over all machines before each rounding, and a change to every 8-bit kernel. And nothing tells beforehand which jobs need it,
 so it would change the bits of every built-in model in int8.

@@ -58,3 +58,7 @@ That refusal has a key of its own, since a large model's arithmetic is tried on 
 
 **Cost.** Other bits for GAT. A layer's gradient takes 4 exchanges of the row and 7 of scalars, where it took 3 and 3. For 3 x 128 with 4 heads, on 20,000 vertices
 and two nodes, that is 37% more bytes between them and 2.5% more planned memory. An epoch took about 1.3 times as long, on a host too busy to time it well.
+
+**Tried again.** Nothing broke. 27 models, among them reversed flow, 300 heads, a hub of equal rows, dropout and one softmax used twice, had gradients within about 4 times torch's error, and the reference's bits on a cluster.
+int8 and spilled or recomputed stashes gave those bits too. None of 5,000 bits flipped in a softmax's buffers passed unseen. Earlier GAT runs are refused on resuming, and still export and predict; those with heads of one column resume.
+`test_winners.py` fails if the hashes are not compared, or if winners do not share. No collision of hashes was forced: it would give both edges the mean of their scores' gradients.

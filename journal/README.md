@@ -278,6 +278,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [N13: `status` called a Slurm job stopped that had only lost the host of `train`](bug-status-of-an-orphaned-batch-job.md)
 - [N14: A Slurm job with spares outlived its script, and never ended](bug-slurm-job-outlives-its-script.md)
 - [N15: Slow disks under etcd were called a fault of the network](bug-slow-disks-called-a-cut.md)
+- [N16: Under Slurm, the run's folder gave a later epoch than the agents did afterwards](bug-slurm-mirrors-ahead-of-agents.md)
 - [N1: `verify` said `corrupt` when a holder was only silent](bug-silent-holder-called-corrupt.md)
 - [N2: Epochs that an earlier stop had collected passed for the whole run](bug-stale-kept-passed-for-the-run.md)
 - [N3: `status` calls a machine that has just come back a cut in the network](bug-returned-machine-called-a-cut.md)

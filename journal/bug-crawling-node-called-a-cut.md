@@ -12,4 +12,8 @@ An audit with seven of `crawling_node` (pipeline 71111) then held, and both stal
 
 **Cost.** A true cut beside a crawling node is told as that node's fault until it recovers.
 
+**The fix's own bug.** A firewall on a node's port was told as a crawl when the only silent link lay within its machine, which failed
+`test_a_firewall_on_a_node_is_reported_while_the_mesh_is_joined` now and then. With no pauses to show, the stall now says only that the port cannot be reached from its own
+machine, and calls that a cut if it does not answer `train` either. `a_firewall_between_a_machines_own_nodes_is_no_crawl` failed before.
+
 **What remains.** A node whose pauses are under 1.5 s is not known to crawl, as agents do not report those.

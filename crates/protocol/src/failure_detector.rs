@@ -376,9 +376,14 @@ impl FailureDetector {
                 None => matches!(it.nodes, NodesState::Preparing | NodesState::Ready(_)),
             }
         });
-        let ((node, machine), how) = match crawler.or((host == listener).then_some((node.0, host))) {
-            Some(slow) => (slow, "does not keep up with its connections"),
-            None if is_gone => ((node.0, host), "is starting again"),
+        // No network lies between a machine's own nodes, but its firewall does.
+        let is_within = host == listener && !self.is_unanswered(node.1, LATE / 2);
+        let ((node, machine), how) = match crawler {
+            Some(slow) => (slow, "does not keep up with its connections".to_owned()),
+            None if is_gone => ((node.0, host), "is starting again".to_owned()),
+            None if is_within => {
+                ((node.0, host), format!("at {} cannot be reached from its own machine", node.1))
+            }
             None => {
                 let end = [host, listener].into_iter().find(is_back)?;
                 let reason = format!("{end} has just come back, and its nodes have yet to reach their peers");

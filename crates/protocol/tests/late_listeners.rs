@@ -137,7 +137,10 @@ fn link_to(node: u32) -> Part {
 
 /// The first stall, given what is silent for `a` and `b` at each time.
 fn first_stall(silences: impl Fn(Duration) -> [Vec<(Part, Duration)>; 2]) -> Stall {
-    let mut monitor = Monitor::new(Time::ZERO, spec(), Told::default());
+    first_stall_of(Monitor::new(Time::ZERO, spec(), Told::default()), silences)
+}
+
+fn first_stall_of(mut monitor: Monitor, silences: impl Fn(Duration) -> [Vec<(Part, Duration)>; 2]) -> Stall {
     let stall = (0..).map(|beat| HEARTBEAT * beat).take_while(|&now| now < STALL_DEADLINE).find_map(|now| {
         for (machine, silences) in spec().machines.iter().zip(silences(now)) {
             monitor.hear(now, machine, Heartbeat { silences, ..running_from(0) });
@@ -148,6 +151,18 @@ fn first_stall(silences: impl Fn(Duration) -> [Vec<(Part, Duration)>; 2]) -> Sta
             .find_map(|it| if let Event::Stalled(stall) = it { Some(stall) } else { None })
     });
     stall.expect("a stall")
+}
+
+#[test]
+fn a_firewall_between_a_machines_own_nodes_is_no_crawl() {
+    let stall_with = |unanswered: &[_]| {
+        let mut monitor = Monitor::new(Time::ZERO, spec(), Told::default());
+        monitor.on_calls(unanswered.iter().map(|&address| (address, Time::ZERO)).collect());
+        first_stall_of(monitor, |now| [vec![(link_to(1), now)], Vec::new()])
+    };
+    let (unknown, walled) = (stall_with(&[]), stall_with(&[([10, 0, 0, 2], 1).into()]));
+    assert_eq!((unknown.cause, walled.cause), (Cause::Process, Cause::Network));
+    assert!([unknown, walled].iter().all(|it| it.reason.contains("10.0.0.2:1 cannot be reached")));
 }
 
 #[test]

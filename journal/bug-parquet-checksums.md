@@ -31,3 +31,6 @@ looks at its own peak at each step, and ends with the same refusal once that is 
 **Test:** `test_no_import_that_would_fit_is_refused`, which was expected to fail until then.
 
 **Tried again.** Stars, paths and random graphs of 1.45M vertices at caps of 55 to 95 MB: each fitted, or stopped about 1 MB over its cap and left nothing behind.
+
+**Still open:** that moment over the cap. Only clustering shows what clustering takes, and memory that is asked for is not all touched, so any check that is made
+beforehand refuses some imports that fit, as the first fix did. `test_an_import_that_is_stopped_has_kept_its_cap` is expected to fail.

@@ -12,7 +12,7 @@ use std::sync::Mutex;
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use rustix::fs::{CWD, RenameFlags};
-use stratum_base::{BadInput, ByteSize, bad_input, lock, private, warn};
+use stratum_base::{BadInput, ByteSize, bad_input, lock, peak_resident_bytes, private, warn};
 
 use crate::Options;
 use crate::adjacency::{Direction, INDEX_FILE};
@@ -143,7 +143,8 @@ impl<'a> Workspace<'a> {
 
     /// Ends an import that might have fitted its cap, once it has not.
     fn check_peak(&self) -> Result<()> {
-        let is_over = || peak_bytes() > self.options.memory_bytes.max(LEAST_CAP_BYTES);
+        let cap_bytes = self.options.memory_bytes.max(LEAST_CAP_BYTES);
+        let is_over = || peak_resident_bytes().is_ok_and(|peak| peak > cap_bytes);
         match &*lock(&self.refusal) {
             Some(refusal) if is_over() => bad_input!("{refusal}"),
             _ => Ok(()),
@@ -402,14 +403,6 @@ fn is_part_of_a_dataset(name: &OsStr) -> bool {
 
 fn address_space_limit() -> u64 {
     rustix::process::getrlimit(rustix::process::Resource::As).current.unwrap_or(u64::MAX)
-}
-
-/// The most memory that the process has held.
-fn peak_bytes() -> u64 {
-    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let kilobytes =
-        status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()?.parse().ok());
-    1024 * kilobytes.unwrap_or(0)
 }
 
 /// glibc reserves 64 MB of address space for each thread's arena, which a cap on address space counts.

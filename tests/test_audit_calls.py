@@ -28,6 +28,10 @@ def status(time: float, epoch: int, state: str = "stalled", **reply) -> dict:
     return call(time, "status", epoch=epoch, reply={"state": state} | reply)
 
 
+def doubting(time: float, state: str = "stalled", **reply) -> dict:
+    return call(time, "status", code=1, reply={"state": state, "epoch": 1, "doubt": "m1"} | reply)
+
+
 def broken_by(folder: Path, calls: list[dict], notes: list[dict] = FREEZE) -> set[str]:
     (folder / "calls.jsonl").write_text("".join(f"{json.dumps(line)}\n" for line in calls))
     notes = [{"time": -30, "note": "train", "running": True}, *notes]
@@ -53,7 +57,16 @@ ANSWERS = {
     ),
     "an old epoch": ([export(23, 1)], "never older than an announced epoch"),
     "one epoch back": ([export(21.3, 2), export(21.6, 1)], "never older than an earlier answer"),
-    "one back, in doubt": ([export(21.3, 2), status(21.6, 1, doubt="m1 is silent")], None),
+    "one back, in doubt": ([export(21.3, 2), doubting(21.6)], None),
+    "one back, in doubt, with exit code 0": (
+        [export(21.3, 2), status(21.6, 1, doubt="m1 is silent")],
+        "never older than an earlier answer",
+    ),
+    "a false state, in doubt": ([doubting(5, "stopped")], "status tells the true state"),
+    "a false reason, in doubt": (
+        [doubting(5, reason="the network is cut between m0 and m1")],
+        "status tells the true reason",
+    ),
     "an unsaved epoch": ([export(5, 2)], "only saved epochs"),
     "other bits": ([export(5, 1, sha256="")], "clients get the reference's bits"),
     "a hang": ([call(5, code=-9, hung=True)], "no hang and no crash"),

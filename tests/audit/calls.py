@@ -33,6 +33,8 @@ class Calls(Record):
         self.calls = [call for call in read_lines(folder / "calls.jsonl") if not call["lost_power"]]
         self.answers = [call for call in self.calls if "epoch" in call]
         self.latest = [call for call in self.answers if call["asked"] is None]
+        #: Also those of a `status` that failed for want of the latest epoch.
+        self.states = [it for it in self.calls if it["command"] == "status" and "reply" in it]
         self.commits = ledgers._commits(self)
         self._announced = Highest((e["time"], e["epoch"]) for e in self.seen("epoch_saved"))
         self._answered = Highest((call["returned"], call["epoch"]) for call in self.latest)
@@ -98,11 +100,7 @@ def never_back(record: Calls) -> Breaches:
         if record.announced(call["called"]) <= call["epoch"] < told and not record.may_go_back(
             call
         ):
-            # `status` may give the last that it knows of, if it says that there may be a later one.
-            doubts = call.get("reply", {}).get("doubt")
-            in_hand = stalls.EPOCHS_THAT_PROVE_RECOVERY * record.save_every
-            if not doubts or record.answered(call["called"] - 2) > call["epoch"] + in_hand:
-                yield call, f"gave epoch {call['epoch']}, after another call gave {told}"
+            yield call, f"gave epoch {call['epoch']}, after another call gave {told}"
 
 
 def only_saved(record: Calls) -> Breaches:
@@ -223,8 +221,8 @@ def _is_refused(record: Calls, call: dict) -> bool:
 
 def reasons_are_true(record: Calls) -> Breaches:
     """`status` tells of a cut in the network only when a fault of that sort was dealt."""
-    for call in record.answers:
-        if "the network is cut" in (reason := call.get("reply", {}).get("reason") or ""):
+    for call in record.states:
+        if "the network is cut" in (reason := call["reply"].get("reason") or ""):
             dealt = [fault.kind for fault in record.during(call)]
             if not any(sort in kind for kind in dealt for sort in stalls.GROUNDS["network"]):
                 yield call, f"said {reason!r}"
@@ -273,9 +271,7 @@ def state_is_true(record: Calls) -> Breaches:
     moves = [commit.time for commit in record.commits] + [
         e["time"] for e in record.seen("node_started")
     ]
-    for call in record.answers:
-        if call["command"] != "status":
-            continue
+    for call in record.states:
         state, since, until = (
             call["reply"]["state"],
             call["called"] - stalls.REPORT_SECONDS,

@@ -124,7 +124,8 @@ class Clients:
 
     @staticmethod
     def _answer(command: str, stdout: str, stderr: str, out: Path, code: int) -> dict:
-        if command == "verify":
+        # A `status` that cannot know the latest epoch fails, and may still tell the state.
+        if command == "verify" or (command == "status" and code != 0):
             return {"reply": json.loads(stdout)} if stdout else {}
         if code != 0:
             return {"left_a_file": out.exists()}

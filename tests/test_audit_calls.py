@@ -34,7 +34,7 @@ def doubting(time: float, state: str = "stalled", **reply) -> dict:
 
 def broken_by(folder: Path, calls: list[dict], notes: list[dict] = FREEZE) -> set[str]:
     (folder / "calls.jsonl").write_text("".join(f"{json.dumps(line)}\n" for line in calls))
-    notes = [{"time": -30, "note": "train", "running": True}, *notes]
+    notes = [{"time": -25, "note": "train", "running": True}, *notes]
     notes = sorted([SETUP, *notes, *committed(2, 21.2, "m0", "m1")], key=lambda it: it["time"])
     return set(breaches_of(folder, [STALL, RESUME, saved(2, 22)], notes))
 
@@ -111,6 +111,31 @@ def test_a_run_that_has_finished_is_not_silent(tmp_path, finished_at, is_silent)
         tmp_path, history, [*FREEZE, {"time": 39, "note": "train", "running": False}]
     )
     assert ("no silent stall" in found) == is_silent
+
+
+@pytest.mark.parametrize(("typed_at", "is_silent"), [(-5, False), (-40, True)])
+def test_a_new_train_must_tell_something(tmp_path, typed_at, is_silent):
+    notes = [{"time": typed_at, "note": "train", "running": True}, *FREEZE]
+    assert ("no silent stall" in breaches_of(tmp_path, [STALL, RESUME], notes)) == is_silent
+
+
+@pytest.mark.parametrize(
+    ("launcher", "kind", "asked", "is_excused"),
+    [
+        ("slurm", "kill_machine", "m1", True),
+        ("slurm", "kill_machine", "m2", False),
+        ("slurm", "kill_agent", "m1", False),
+        ("ray", "kill_machine", "m1", False),
+    ],
+)
+def test_slurm_starts_no_agent_again_on_a_machine_that_went_down(
+    tmp_path, launcher, kind, asked, is_excused
+):
+    setup = SETUP | {"time": -1, "launcher": launcher}
+    refusal = call(5, code=1, join=asked, stderr="nobody with this run's credentials answers")
+    past = [note | {"time": note["time"] - 40} for note in FREEZE]
+    found = broken_by(tmp_path, [refusal], [setup, past[0] | {"kind": kind}, *past[1:]])
+    assert ("a healthy run answers" not in found) == is_excused
 
 
 @pytest.mark.parametrize(("stall", "is_excused"), [("may", True), ("never", False)])

@@ -4,6 +4,7 @@ import re
 from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import accumulate
+from math import inf
 from pathlib import Path
 
 from . import ledgers, stalls
@@ -15,6 +16,9 @@ from .record import Fault, Record, read_lines
 #: The default of `keep_epochs`.
 KEPT = 3
 SPOILING = ("corrupt_copies", "corrupt_files")
+#: Faults that end all of a machine's processes.
+DOWNING = ("kill_machine", "power_loss", "empty_disk", "old_disk", "corrupt_files")
+DOWNING += ("old_disk_asked", "old_disk_asked_alone")
 #: A machine that is back may take this long to answer.
 SETTLING_SECONDS = 5
 #: Where a refusal names machines, and where one names the agent that it was told to ask.
@@ -191,8 +195,18 @@ def denies_nothing_saved(record: Calls) -> Breaches:
 def healthy_run_answers(record: Calls) -> Breaches:
     """While no fault is dealt and the run trains, `verify` and `export` find nothing wrong."""
     for call in record.calls:
-        if _is_refused(record, call) and not record.troubles(call):
+        if _is_refused(record, call) and not record.troubles(call) and not _has_left(record, call):
             yield call, f"{call['stderr'].strip()!r}"
+
+
+def _has_left(record: Calls, call: dict) -> bool:
+    """Whether it asked a machine that went down under Slurm, which gives a job no machine back."""
+    if record.setup.get("launcher") != "slurm" or NOBODY not in call["stderr"]:
+        return False
+    starts = (e for e in record.events("service_started") if e["machine"] == call["join"])
+    up = max((e["time"] for e in starts if e["time"] < call["called"]), default=-inf)
+    downs = (f for f in record.faults if f.kind in DOWNING and call["join"] in f.machines)
+    return any(up < fault.began < call["called"] for fault in downs)
 
 
 def refusals_are_grounded(record: Calls) -> Breaches:
@@ -299,7 +313,7 @@ def _goes_on_alone(record: Calls, call: dict) -> bool:
     notes, since = record.notes["train"], call["called"]
     if [note["running"] for note in notes if note["time"] <= since][-1:] != [False]:
         return False
-    typed = next((n["time"] for n in notes if n["time"] > since and n["running"]), float("inf"))
+    typed = next((n["time"] for n in notes if n["time"] > since and n["running"]), inf)
     return any(call["returned"] + LEDGER_SECONDS < it.time < typed for it in record.commits)
 
 

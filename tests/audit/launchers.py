@@ -33,6 +33,13 @@ RESUME_REBOOTED = """while sleep 2; do
     sinfo -hN -pusual -tdown -o '%N %E' | awk '/reboot/ { print $1 }' |
         xargs -rI@ scontrol update nodename=@ state=resume
 done"""
+#: A driver joins a daemon that it finds among its host's processes, and here it sees them all.
+#: Through any but the desk's own, no large result could reach it.
+JOIN_OWN_DAEMON = """import functools, sys
+if "stratum._ray" in sys.orig_argv:
+    import ray
+    ray.init = functools.partial(ray.init, _node_ip_address={address!r})
+"""
 
 
 class ScheduledBed(BedWithClients):
@@ -111,7 +118,10 @@ class RayBed(ScheduledBed):
         return [Path(sys.executable).with_name("ray"), "start", "--block", *place, *options]
 
     def _start_head(self) -> subprocess.Popen:
-        self.environment |= PACKAGE_PATH | {
+        (site := self.folder / "site").mkdir()
+        (site / "sitecustomize.py").write_text(JOIN_OWN_DAEMON.format(address=self.desk.address))
+        self.environment |= {
+            "PYTHONPATH": f"{PACKAGE_PATH['PYTHONPATH']}:{site}",
             "RAY_ADDRESS": f"{SWITCH}:6379",
             "RAY_USAGE_STATS_ENABLED": "0",
             "RAY_AUTH_TOKEN": secrets.token_hex(),

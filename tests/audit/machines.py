@@ -18,6 +18,7 @@ import psutil
 
 SWITCH = "192.0.2.254"
 DISK_BYTES = 1 << 30
+RELEASE_SECONDS = 10
 # Nothing reaches the device unless a program asks for it, for as long as the kernel allows.
 MOUNT_OPTIONS = "loop,data=writeback,noauto_da_alloc,commit=600"
 # Slow links stay full, so faults land mid-exchange, and the reference can keep up with the run.
@@ -84,6 +85,10 @@ class Disk:
     def unmount(self) -> None:
         # An observer may be looking at it just now.
         while subprocess.run(["umount", self.folder], capture_output=True).returncode:
+            time.sleep(0.05)
+        # Until a dying namespace lets go of it, a mount would bring back the one that is shut down.
+        deadline = time.monotonic() + RELEASE_SECONDS
+        while sh("losetup", "--associated", self.image) and time.monotonic() < deadline:
             time.sleep(0.05)
 
     @contextlib.contextmanager

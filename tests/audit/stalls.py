@@ -7,6 +7,8 @@ from itertools import pairwise, takewhile
 from .record import Fault, Record
 
 REPORT_SECONDS = 10
+#: A new command first reads its dataset, starts its launcher and plans, which is work that moves.
+STARTING_SECONDS = 30
 #: More than the nodes can have had in hand when a fault struck.
 EPOCHS_THAT_PROVE_RECOVERY = 6
 #: Faults that take the log's writer, so that nothing can be told while they last.
@@ -129,6 +131,8 @@ def never_silent(record: Record) -> Iterator[str]:
     marks.sort(key=lambda mark: mark["time"])
     allowed = REPORT_SECONDS + record.usual_seconds() * record.setup.get("has_long_epochs", 0)
     for before, after in pairwise(marks) if record.faults else []:
+        if before.get("running") and (seconds := after["time"] - before["time"]) > STARTING_SECONDS:
+            yield f"a new `train` told nothing for {seconds:.1f} s, until {after['time']:.1f}"
         if before.get("event") not in ("epoch_saved", "resumed"):
             continue
         faults = [f for f in record.faults if f.began < after["time"] and f.over > before["time"]]

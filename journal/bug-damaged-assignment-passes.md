@@ -27,3 +27,8 @@ trains on with the edit, whether or not a check falls due. `RunFolder::as_edited
 **Tried again.** A file that was cut short of its checksum and had one flipped bit passed for such an edit. Damage keeps the text's length, so a text as long as its spare's is now no edit
 (`test_no_damage_to_the_assignment_passes_for_an_edit`, seen to fail before). A flip in a file that a tool has reformatted is byte for byte what those scripts write, so it stays a known issue,
 and a test shows the way back. Runs of e483d90 resume and export, also with every checksum and spare taken away.
+
+**Closed.** No checksum can tell that flip from an edit, as they are the same bytes. A second witness can, and the scripts have one: they change the job file too. `train` already asked for that.
+It now notes where the job file is, in `job_file.json`, and `verify --recompute` takes an edit up only if that file states the same optimizer. The rule about lengths is gone.
+`test_a_bit_that_flips_in_a_reformatted_assignment_marks_no_epoch_as_wrong` and `test_an_edit_of_one_file_alone_marks_no_epoch_as_wrong` fail without the fix (seen).
+The test of the way back now edits both files. The cost is one more small file.

@@ -16,4 +16,12 @@ log lacks.
 **A sibling.** Ctrl-C and preemption end the agents together with the job's command, which then waited 5 s for them and told a stall of every
 machine. It now waits 2 s, as a local run does. `slurm_endings::a_cancelled_run` fails without that (seen).
 
-**What remains.** The stall is not in `events.jsonl`, whose one writer is on the lost host. A login machine that cannot reach the agents tells nothing.
+**The rest.** The stall was not in `events.jsonl`, whose one writer was on the lost host. The next holder of the log would tell of it minutes late, and the login machine's
+command may be detached. So the agents of the first three slots do it (`agent/witness.rs`): one that has not heard the command for 5 s asks what `status` asks, and adds the stall.
+The command may only be frozen, so each write to the log holds the file's lock. A command that finds a witness's line writes after it, and ends that stall before its next epoch.
+`status` does not take such a line for the present state, as the machines may go on without the command.
+
+**Its tests.** `test_its_loss_is_in_the_log`, `test_its_freeze_is_logged_with_nobody_attached_and_ended_when_it_thaws` (both seen to fail without the fix), and a unit test in `events.rs`.
+
+**Its cost.** A lock and a look at the file's length for each write. If a command comes back and saw no stall itself, `resumed` comes only with the next epoch.
+Nothing is added while a command that froze in the instant of a write holds the lock, and the terminal and `status` then tell the stall alone.

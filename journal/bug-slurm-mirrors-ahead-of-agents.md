@@ -14,6 +14,14 @@ They replace a test under Slurm that did not aim its blow, and was never seen to
 
 **Cost.** That refusal, if the shared file system hangs between an epoch's copies and its record. And in such a stall `--join` gives an epoch that is not yet announced, as the folder did.
 
-**What remains.** A coordinator that is cut off as it commits may write the record to its own mirror alone. The others learn of it from its successor, and give the epoch before until then.
-`nor_than_the_mirror_of_a_coordinator_that_is_cut_off` pins that; it was reasoned, and no record shows it. Two cures were weighed and not tried. `--join` could refuse whenever there is no coordinator,
-which is when `status` is most wanted. Or the folder could ignore a record that one mirror has, and go back when the other is damaged.
+**The rest.** A coordinator that is cut off as it commits may write the record to its own mirror alone, and the others gave the epoch before until it had a successor.
+Two cures were dropped. `--join` could refuse whenever there is no coordinator, which is when `status` is most wanted. Or the folder could ignore a record that one
+mirror has, but then `--join` could not tell whether a silent mirror is the second.
+
+**Its fix.** Both readers now read the same files. If no agent has heard a coordinator since the call began, `--join` has one read the mirrors of the silent machines
+(`Query::Mirror`), and takes their records too. Emulated machines had the same flaw, and there the command reads that store itself. Saving is unchanged.
+
+**Its tests.** `nor_than_the_mirror_of_a_coordinator_that_is_cut_off`, and `schedulers/test_one_mirror_ahead.py`, which plants such a record under Slurm and
+with emulated machines. Both of its cases fail without the fix (seen).
+
+**Its cost.** With a silent machine, `--join` waits up to 1.5 s for word of a coordinator. It refuses if there is none and the mirror cannot be read either.

@@ -33,3 +33,8 @@ The Python tests were run against the earlier build, and none passed.
 
 **Tried again,** since `status` fails in doubt. About 900 calls were made through a start, a machine's death and return, a detachment, two stops, three resumptions and two finishes, and none failed.
 The audit had excused a failure during any fault. It now wants exit code 1, a state, a `doubt`, an epoch no older than the announced one, and a fault of the submitter or of two machines.
+
+**The exception.** That call gave the log's last epoch as `epoch` with exit code 0, though the disks could have any number more. No exit code serves both the script, which wants 0, and a test that wants 1
+in the same state. But the state is right, and only the number could mislead. So the JSON now has `null` for `epoch` and `best` there, and the floor is in `doubt`. The words say "at least", as before.
+`test_status_gives_no_epoch_while_a_new_train_waits_for_machines_that_are_all_down` replaces the test of the exit code, with machines that are 20 epochs ahead of the log, and fails without the fix (seen).
+The cost is that a script must expect `null`.

@@ -282,11 +282,18 @@ def test_a_batch_job_that_has_lost_only_the_host_of_train_is_not_called_stopped(
     assert status(lab, site.run)["state"] == "stopped"
 
 
-@pytest.mark.xfail(strict=True, reason="the stall is certain, so `status` tells it and exits 0")
-def test_status_fails_while_a_new_train_waits_for_machines_that_are_all_down(lab):
+def test_status_gives_no_epoch_while_a_new_train_waits_for_machines_that_are_all_down(lab):
     site = Site(lab)
-    for process in (site.underway.train, *site.agents.values()):
-        process.kill()
+    site.underway.train.kill()
+    site.underway.train.wait()
+    await_status(lab, site.run.latest_epoch() + 20, site.run)
+    for agent in site.agents.values():
+        agent.kill()
     wait_until("the power to be off", lambda: not lab.processes())
     Underway(lab, site.underway.job).wait_for("the stall", lambda: site.run.events("stalled"))
-    lab.stratum("status", site.run, code=1)
+    told = status(lab, site.run)
+    assert told.items() >= {"state": "stalled", "epoch": None, "best": None}.items()
+    assert f"it is {site.run.latest_epoch()} or later" in told["doubt"]
+    assert "at least epoch" in lab.stratum("status", site.run).stdout
+    assert stratum.Run(site.run.folder, "", None).status()["epoch"] is None
+    assert "cannot be reached" in refusal(lab, "export", site.run)

@@ -12,6 +12,7 @@ import graphs
 from faults import Underway
 from harness import grid, kill_with_descendants, wait_until
 from sites import MANUAL, Site
+from test_hung_files import hang_reads
 
 LOCAL = {"launcher": "local", "listen": None}
 
@@ -159,10 +160,11 @@ def test_machines_are_kept_for_a_silent_holder_until_the_user_gives_it_up(lab):
 
 
 def test_a_hung_disk_whose_copies_are_not_needed_does_not_hold_the_end_up(lab):
+    hang_reads(lab, "99999999/manifest").touch()
     site = Site(lab)
     site.underway.save_more(10)
     (hung := next(lab.folder.glob("c/*/epochs")) / "99999999").mkdir()
-    os.mkfifo(hung / "manifest")
+    (hung / "manifest").touch()
     site.underway.train.send_signal(signal.SIGINT)
     began = time.monotonic()
     assert "left running" not in site.underway.train.finish(code=1)

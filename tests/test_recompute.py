@@ -12,6 +12,7 @@ import pytest
 import graphs
 from faults import assert_no_epoch_inside_a_stall
 from harness import Job, grid, rewrite, wait_until
+from test_hung_files import hang_reads
 
 
 def recomputed(lab, job: Job, epoch: int, *options, code: int = 0) -> dict:
@@ -84,8 +85,8 @@ def test_a_stall_is_told_while_a_check_waits_for_a_checkpoint(lab):
     # The first copy of epoch 5 that the check tries does not come until it is let go.
     shutil.copytree(folder / "machines" / "m0", folder / "kept")
     shard = folder / "kept" / "epochs" / "000005" / "stage-0.safetensors"
-    shard.unlink()
-    os.mkfifo(shard)
+    shard.write_bytes(b"")
+    (switch := hang_reads(lab, str(shard))).touch()
     running = lab.start("train", job.update(training={"epochs": 8, "recompute_every": 5}))
     running.wait_for("the fetch", lambda: list(folder.glob(".weights-*/incoming")))
     agents = [event for event in job.run.events("service_started") if event["role"] == "agent"]
@@ -94,7 +95,7 @@ def test_a_stall_is_told_while_a_check_waits_for_a_checkpoint(lab):
     stalls = wait_until("the stall", lambda: job.run.events("stalled")[before:], seconds=10)
     assert stalls[0]["machines"] == [agents[-1]["machine"]]
     os.kill(agents[-1]["pid"], signal.SIGCONT)
-    shard.write_bytes(b"")
+    switch.unlink()
     running.finish()
     assert [check["same"] for check in job.run.events("recomputed")] == [True]
     assert_no_epoch_inside_a_stall(job.run)

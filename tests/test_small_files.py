@@ -114,16 +114,28 @@ def claim_rate(run, lr: float) -> None:
 def test_the_mark_that_an_edit_has_caused_goes_with_the_edit(lab):
     run = lab.train(job := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
     claim_rate(run, 0.05)
+    job.update(optimizer={"lr": 0.05})
     assert "was edited" in lab.stratum("verify", run, "--recompute", 6, code=1).stderr
     claim_rate(run, 0.01)
+    job.update(optimizer={"lr": 0.01})
     lab.stratum("verify", run, "--recompute", 6)
     job.update(training={"epochs": 8})
     assert lab.train(job).history() == lab.reference(job).history()
 
 
-@pytest.mark.xfail(strict=True, reason="it cannot be told from an edit")
 def test_a_bit_that_flips_in_a_reformatted_assignment_marks_no_epoch_as_wrong(lab):
     run = lab.train(lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
     claim_rate(run, 0.01)
     damage(run.folder / "assignment.json", b'"lr": 0.01', b'"lr": 0.05')
+    lab.stratum("verify", run, "--recompute", 6)
+
+
+def test_an_edit_of_one_file_alone_marks_no_epoch_as_wrong(lab):
+    run = lab.train(job := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    job.update(optimizer={"lr": 0.05})
+    lab.stratum("verify", run, "--recompute", 6)
+    claim_rate(run, 0.0100001)
+    lab.stratum("verify", run, "--recompute", 6)
+    job.path.unlink()
+    claim_rate(run, 0.05)
     lab.stratum("verify", run, "--recompute", 6)

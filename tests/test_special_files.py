@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import stat
 import subprocess
 
 import pytest
@@ -73,12 +74,39 @@ def test_a_pipe_in_place_of_a_runs_own_file_holds_no_command_up(lab):
         shutil.rmtree(run)
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="it is like a hung disk")
 def test_a_pipe_among_the_saved_epochs_holds_no_command_up(lab):
     run = lab.reference(lab.job(lab.dataset(graphs.directed()), training={"epochs": 1}))
     for shard in list(run.folder.glob("machines/*/epochs/*/*.safetensors")):
         pipe_in_place_of(shard)
-    lab.start("export", run, "out").wait(15)
+    assert lab.start("export", run, "out").wait(15) == 1
+
+
+def socket_in_place_of(path):
+    path.unlink()
+    os.mknod(path, stat.S_IFSOCK | 0o600)
+
+
+@pytest.mark.parametrize("plant", [pipe_in_place_of, socket_in_place_of])
+def test_a_store_of_special_files_is_damaged_and_is_mended(lab, plant):
+    run = lab.train(job := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    store = run.folder / "machines" / "m0"
+    for path in [store / "ledger", *store.glob("epochs/000006/*"), store / "epochs/000000/record"]:
+        plant(path)
+    assert "epoch 6 is corrupt on m0" in lab.start("verify", run).finish(code=1)
+    assert "wrote epoch 6" in lab.start("export", run, "out").finish()
+    lab.start("train", job.update(training={"epochs": 7})).finish()
+    assert run.history() == lab.reference(job).history()
+    lab.stratum("verify", run)
+
+
+def test_a_pipe_in_place_of_any_file_of_a_dataset_holds_no_command_up(lab):
+    job = lab.job(dataset := lab.dataset(graphs.directed()), training={"epochs": 1}, cluster=RATES)
+    for path in [it for it in dataset.rglob("*") if it.is_file()]:
+        good = path.rename(lab.fresh("good"))
+        os.mkfifo(path)
+        for command in (["plan", job], ["reference", job, "--run", lab.fresh("reference")]):
+            assert "panicked" not in lab.start(*command).finish(None)
+        good.replace(path)
 
 
 def test_a_plan_with_impossible_counts_starts_no_machines(lab):

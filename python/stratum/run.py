@@ -117,7 +117,7 @@ class Run:
         """The run's `state`, its latest `epoch`, its `best`, and who is `unreachable`.
 
         It raises `StratumError` if machines that cannot be reached may be saving later epochs.
-        While `train` waits for machines that are all down, it has a `doubt` instead.
+        While `train` waits for machines that are all down, `epoch` is None, and `doubt` says why.
         """
         return dict(json.loads(execute("status", self.path, "--json")))
 

@@ -35,7 +35,7 @@ class Calls(Record):
     def __init__(self, folder: Path):
         super().__init__(folder)
         self.calls = [call for call in read_lines(folder / "calls.jsonl") if not call["lost_power"]]
-        self.answers = [call for call in self.calls if "epoch" in call]
+        self.answers = [call for call in self.calls if call.get("epoch") is not None]
         self.latest = [call for call in self.answers if call["asked"] is None]
         #: Also those of a `status` that failed for want of the latest epoch.
         self.states = [it for it in self.calls if it["command"] == "status" and "reply" in it]

@@ -10,7 +10,7 @@ import pytest
 
 import graphs
 from audit.machines import send
-from faults import Underway, status
+from faults import Underway, assert_no_epoch_inside_a_stall, status
 from harness import grid, wait_until
 from schedulers.slurm_site import SlurmSite
 
@@ -54,10 +54,31 @@ def test_its_loss_is_told_before_slurm_notices(isolated, short_folder, request, 
     lose_it(isolated, short_folder, request, blow)
 
 
-@pytest.mark.xfail(strict=True, reason="the log's one writer is on that host")
 def test_its_loss_is_in_the_log(isolated, short_folder, request):
     underway = lose_it(isolated, short_folder, request, signal.SIGKILL)
     assert underway.run.events()[-1]["event"] == "stalled"
+
+
+def test_its_freeze_is_logged_with_nobody_attached_and_ended_when_it_thaws(
+    isolated, short_folder, request
+):
+    lab, _ = isolated, SlurmSite(isolated, short_folder, machines=3)
+    tables = grid(3, 1, machines=3, launcher="slurm", scratch="scratch")
+    underway = Underway(lab, lab.job(lab.dataset(graphs.messy()), **tables))
+    underway.save_more()
+    underway.train.kill()
+    run, own = underway.run, blind_slurm(lab, request)
+    before, struck = len(run.events("stalled")), time.time()
+    send(own, signal.SIGSTOP)
+    [stall] = wait_until("the stall", lambda: run.events("stalled")[before:], seconds=15)
+    assert stall["time"] - struck < 10 and "m0" in stall["machines"] and stall["witness"] != "m0"
+    goal = run.latest_epoch() + 10
+    send(own, signal.SIGCONT)
+    wait_until("more epochs", lambda: run.latest_epoch() >= goal)
+    assert stall in run.events("stalled")
+    epochs = [event["epoch"] for event in run.events("epoch_saved")]
+    assert epochs == list(range(1, len(epochs) + 1))
+    assert_no_epoch_inside_a_stall(run)
 
 
 def watchdogs(lab) -> dict[psutil.Process, str]:

@@ -14,7 +14,7 @@ use anyhow::Context;
 use rustix::fs::Advice;
 use stratum_base::{BadInput, private};
 use stratum_model::shard::Snapshot;
-use stratum_protocol::store::{Disk, PIECE_BYTES, Store};
+use stratum_protocol::store::{Disk, PIECE_BYTES, PULSE_FILE, Store};
 use stratum_protocol::{Location, Record};
 
 use self::mirror::Mirror;
@@ -102,6 +102,10 @@ impl Folder {
 
 impl Disk for Folder {
     fn read_part(&self, path: &str, offset: u64, most_bytes: usize) -> io::Result<Vec<u8>> {
+        // So it fails its checksum, and is replaced like any damaged file.
+        if is_special(&self.path(path)) {
+            return Ok(Vec::new());
+        }
         let mut file = File::open(self.path(path))?;
         let length = file.metadata()?.len().saturating_sub(offset).min(most_bytes as u64);
         let mut bytes = Vec::with_capacity(length as usize);
@@ -115,7 +119,13 @@ impl Disk for Folder {
     }
 
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
-        self.change(|root| fs::write(root.join(path), bytes))
+        self.change(|root| {
+            // Whatever holds the pulse up is told as a disk that hangs.
+            if path != PULSE_FILE && is_special(&root.join(path)) {
+                remove(&root.join(path))?;
+            }
+            fs::write(root.join(path), bytes)
+        })
     }
 
     fn append(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
@@ -123,7 +133,12 @@ impl Disk for Folder {
     }
 
     fn sync(&self, path: &str) -> io::Result<()> {
-        self.change(|root| File::open(root.join(path))?.sync_all())
+        self.change(|root| match root.join(path) {
+            path if is_special(&path) => {
+                Err(io::Error::other(format!("{} is no plain file", path.display())))
+            }
+            path => File::open(path)?.sync_all(),
+        })
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -145,6 +160,11 @@ impl Disk for Folder {
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect()
     }
+}
+
+/// Whether it is a pipe, a socket or a device, or a link to one. To open that may take for ever.
+fn is_special(path: &Path) -> bool {
+    fs::metadata(path).is_ok_and(|found| !found.is_file() && !found.is_dir())
 }
 
 /// The piece of a shard that begins at `offset`, from a file that is in no store.

@@ -1,4 +1,7 @@
 //! `events.jsonl`: what a run tells, one JSON object a line.
+//!
+//! The command that follows the run writes it. Under Slurm a machine may add one line, a stall, while that command is
+//! silent. So each holds the file's lock while it writes.
 
 use std::collections::{HashMap, VecDeque};
 use std::fs::{File, OpenOptions};
@@ -16,6 +19,7 @@ use stratum_protocol::{Epoch, Facts, Machine, Record, Scores, Stall};
 
 use crate::net::{Part, Service, Started};
 use crate::process::{background, unix_time};
+use crate::run_folder::open_own;
 use crate::verdicts::Recomputed;
 
 /// Enough to tell a run's pace.
@@ -110,6 +114,48 @@ impl Event {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+struct Line<E> {
+    time: f64,
+    #[serde(flatten)]
+    event: E,
+    /// The machine that wrote the line in the command's place.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    witness: Option<Machine>,
+}
+
+impl<E: Serialize> Line<E> {
+    fn now(event: E, witness: Option<Machine>) -> Self {
+        Self { time: unix_time().as_secs_f64(), event, witness }
+    }
+
+    fn to_bytes(&self) -> Vec<u8> {
+        [serde_json::to_vec(self).expect("events are plain data"), vec![b'\n']].concat()
+    }
+}
+
+fn is_witnessed(line: &[u8]) -> bool {
+    matches!(serde_json::from_slice(line), Ok(Line { event: Event::Stalled(_), witness: Some(_), .. }))
+}
+
+/// Adds a stall that the machine `witness` has seen, unless the log has changed since it was `seen`.
+pub(crate) fn add_witnessed(path: &Path, seen: &LogState, stall: Stall, witness: &Machine) -> io::Result<()> {
+    let file = open_own(path, File::options().read(true).write(true))?;
+    // A command that is frozen with the lock will go on to write where the log now ends.
+    file.try_lock()?;
+    if !read_from(&file, seen.bytes)?.contains(&b'\n') && file.metadata()?.len() >= seen.bytes {
+        file.set_len(seen.bytes)?;
+        file.write_all_at(&Line::now(Event::Stalled(stall), Some(witness.clone())).to_bytes(), seen.bytes)?;
+    }
+    file.unlock()?;
+    file.sync_data()
+}
+
+fn read_from(file: &File, offset: u64) -> io::Result<Vec<u8>> {
+    let mut rest = vec![0; file.metadata()?.len().saturating_sub(offset) as usize];
+    file.read_exact_at(&mut rest, offset).map(|()| rest)
+}
+
 /// The protocol's form of an evaluation.
 pub fn scores(scores: stratum_model::Scores) -> Scores {
     let stratum_model::Scores { val_loss, metric, val_score, test_score, val_scores, test_scores } = scores;
@@ -125,6 +171,8 @@ pub struct LogState {
     pub recent: VecDeque<(Epoch, f64)>,
     /// What has been told of a stall that has not ended.
     pub stalls: Vec<Stall>,
+    /// Whether the last of those is a machine's word, and so may not be ended when the stall is.
+    pub is_witnessed: bool,
     /// The event that ended the run, unless it has been started again since.
     pub ending: Option<Event>,
     /// The latest epoch that was trained again.
@@ -164,6 +212,7 @@ impl LogState {
             state.bytes += line.len() as u64;
             if let Ok(event) = serde_json::from_slice(&line) {
                 state.take(&event);
+                state.is_witnessed |= matches!(event, Event::Stalled(_)) && is_witnessed(&line);
                 if matches!(event, Event::EpochSaved { .. } | Event::Resumed { .. }) {
                     state.progress_bytes = state.bytes;
                 }
@@ -205,6 +254,7 @@ impl LogState {
             }
         }
         self.told.stalled = !self.stalls.is_empty();
+        self.is_witnessed &= !matches!(event, Event::Stalled(_) | Event::Resumed { .. });
     }
 }
 
@@ -228,24 +278,72 @@ pub struct Log {
 #[derive(Debug)]
 pub struct Tail {
     file: File,
-    /// The length of the whole lines. It is held while more are written.
-    bytes: Mutex<u64>,
+    /// It is held while more is written.
+    written: Mutex<Written>,
     unwritten: Mutex<Vec<u8>>,
     /// Wakes the thread that syncs, so that a slow disk holds up no line.
     syncs: SyncSender<()>,
 }
 
+/// How far the file has got.
+#[derive(Clone, Copy, Debug)]
+struct Written {
+    /// The length of the whole lines.
+    bytes: u64,
+    /// The last epoch that they tell of.
+    epoch: Epoch,
+    /// Whether they have a witness's stall that nothing has ended.
+    owes_resumed: bool,
+}
+
+impl Written {
+    /// Takes in a `line` of the command's, and returns what to write for it. The command need not know of a witness's
+    /// stall, which must end before anything is saved.
+    fn admit(&mut self, line: &[u8]) -> Vec<u8> {
+        let Ok(Line { time, event, .. }) = serde_json::from_slice(line) else { return line.into() };
+        let mut lines = Vec::new();
+        if self.owes_resumed && matches!(event, Event::EpochSaved { .. } | Event::Finished { .. }) {
+            let resumed = Line { time, event: Event::Resumed { epoch: self.epoch }, witness: None };
+            lines = resumed.to_bytes();
+        }
+        self.owes_resumed &= lines.is_empty() && !matches!(event, Event::Resumed { .. });
+        if let Event::EpochSaved { epoch, .. } = event {
+            self.epoch = epoch;
+        }
+        [&lines, line].concat()
+    }
+}
+
 impl Tail {
     /// Writes what has been added.
     pub fn flush(&self) -> io::Result<()> {
-        let mut bytes = lock(&self.bytes);
+        let mut written = lock(&self.written);
         let lines = lock(&self.unwritten).clone();
         if !lines.is_empty() {
-            self.file.write_all_at(&lines, *bytes).inspect_err(|_| drop(self.file.set_len(*bytes)))?;
-            *bytes += lines.len() as u64;
+            // Where this fails, so does a witness's.
+            let _ = self.file.lock();
+            let outcome = self.append(&mut written, &lines);
+            let _ = self.file.unlock();
+            outcome?;
             lock(&self.unwritten).drain(..lines.len());
             let _ = self.syncs.try_send(());
         }
+        Ok(())
+    }
+
+    fn append(&self, written: &mut Written, lines: &[u8]) -> io::Result<()> {
+        match read_from(&self.file, written.bytes)? {
+            added if added.is_empty() => {}
+            added if added.ends_with(b"\n") && is_witnessed(&added) => {
+                (written.bytes, written.owes_resumed) = (written.bytes + added.len() as u64, true);
+            }
+            _ => self.file.set_len(written.bytes)?,
+        }
+        let mut after = *written;
+        let lines =
+            Vec::from_iter(lines.split_inclusive(|&byte| byte == b'\n').flat_map(|it| after.admit(it)));
+        self.file.write_all_at(&lines, after.bytes).inspect_err(|_| drop(self.file.set_len(after.bytes)))?;
+        *written = Written { bytes: after.bytes + lines.len() as u64, ..after };
         Ok(())
     }
 }
@@ -254,17 +352,15 @@ impl Log {
     /// Opens a log, and cuts off a last line that a crash left unfinished.
     pub fn open(path: &Path) -> io::Result<Self> {
         let state = LogState::read(path)?;
-        let file = OpenOptions::new().write(true).create(true).truncate(false).open(path)?;
+        let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).open(path)?;
         file.set_len(state.bytes)?;
         let ((syncs, due), synced, folder) =
             (mpsc::sync_channel(1), file.try_clone()?, File::open(path.with_file_name("."))?);
         background("sync", move || {
             folder.sync_all().map(|()| due.iter().for_each(|()| drop(synced.sync_data())))
         });
-        Ok(Self {
-            tail: Arc::new(Tail { file, bytes: state.bytes.into(), unwritten: Mutex::default(), syncs }),
-            state,
-        })
+        let written = Written { bytes: state.bytes, epoch: state.told.epoch, owes_resumed: false }.into();
+        Ok(Self { tail: Arc::new(Tail { file, written, unwritten: Mutex::default(), syncs }), state })
     }
 
     pub fn state(&self) -> &LogState {
@@ -273,17 +369,8 @@ impl Log {
 
     /// Adds an event, unless it announces a process for the second time.
     pub fn add(&mut self, event: &Event) {
-        #[derive(Serialize)]
-        struct Line<'a> {
-            time: f64,
-            #[serde(flatten)]
-            event: &'a Event,
-        }
         if place(event).is_none_or(|place| self.state.processes.get(&place) != Some(event)) {
-            let line = Line { time: unix_time().as_secs_f64(), event };
-            let unwritten = &mut *lock(&self.tail.unwritten);
-            serde_json::to_writer(&mut *unwritten, &line).expect("events are plain data");
-            unwritten.push(b'\n');
+            lock(&self.tail.unwritten).extend(Line::now(event, None).to_bytes());
             self.state.take(event);
         }
     }
@@ -339,7 +426,7 @@ mod tests {
         let mut log = Log::open(&path)?;
         [1, 2].iter().for_each(|&epoch| log.add(&saved(epoch)));
         log.flush()?;
-        log.tail.file.set_len(*lock(&log.tail.bytes) - 5)?;
+        log.tail.file.set_len(lock(&log.tail.written).bytes - 5)?;
 
         let mut log = Log::open(&path)?;
         assert_eq!(log.state().told.epoch, 1);
@@ -347,6 +434,41 @@ mod tests {
         log.flush()?;
         assert_eq!(LogState::read(&path)?.told.epoch, 2);
         assert_eq!(std::fs::read_to_string(&path)?.lines().count(), 2);
+        Ok(())
+    }
+
+    #[test]
+    fn a_witness_s_stall_is_kept_and_ended_once_by_a_command_that_comes_back() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let path = folder.path().join("events.jsonl");
+        let (facts, weights_sha256, machines) = Default::default();
+        let first = Record::after(None, &Default::default(), weights_sha256, machines, facts);
+        let saved = |epoch| Event::saved(&Record { epoch, ..first.clone() });
+        let stall = Stall::new(stratum_protocol::Cause::Machine, "m0 is silent");
+        let witness = |seen: &LogState| add_witnessed(&path, seen, stall.clone(), &"m1".into());
+        let (stalled, resumed) = (Event::Stalled(stall.clone()), |epoch| Event::Resumed { epoch });
+
+        let mut log = Log::open(&path)?;
+        for events in [vec![saved(1)], vec![saved(2), saved(3)], vec![resumed(3), saved(4)]] {
+            let earlier = LogState::read(&path)?;
+            events.iter().for_each(|event| log.add(event));
+            log.flush()?;
+            witness(&earlier)?;
+            let seen = LogState::read(&path)?;
+            assert!(!seen.told.stalled && !seen.is_witnessed);
+            log.tail.file.lock()?;
+            assert!(witness(&seen).is_err());
+            log.tail.file.unlock()?;
+            (0..2).try_for_each(|_| witness(&seen))?;
+            assert!(LogState::read(&path)?.is_witnessed);
+        }
+        let lines = std::fs::read_to_string(&path)?;
+        let logged = lines.lines().map(serde_json::from_str).collect::<Result<Vec<Event>, _>>()?;
+        let between = |epoch| [stalled.clone(), resumed(epoch), saved(epoch + 1)];
+        assert_eq!(
+            logged,
+            [&[saved(1)][..], &between(1), &[saved(3)], &between(3), &between(4)[..1]].concat()
+        );
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 //! ```text
 //! events.jsonl      what happened
 //! job.json          the job, with every default filled in
+//! job_file.json     where the user's job file was, when `stratum train` last read it
 //! dataset.json      what its dataset says of itself: sizes, fingerprint, and what import did to the source
 //! names.json        what its columns and types are called, which a new graph must agree with
 //! plan.json         the plan, as `stratum plan --json` prints it
@@ -47,8 +48,7 @@ use crate::events::LogState;
 use crate::sealed_json::{has_seal, seal, unseal};
 use crate::verdicts::Verdicts;
 
-pub(crate) const EDITED: &str =
-    "assignment.json was edited to state another optimizer, and the saved epochs are held to that";
+pub(crate) const EDITED: &str = "assignment.json was edited to state another optimizer, as the job file does, and the saved epochs are held to that";
 
 /// The log of events.
 pub const EVENTS: &str = "events.jsonl";
@@ -63,6 +63,7 @@ pub const NODES: &str = "nodes.json";
 /// The timeline.
 pub const TRACE: &str = "trace.json";
 pub(crate) const ASSIGNMENT: &str = "assignment.json";
+pub(crate) const JOB_FILE: &str = "job_file.json";
 pub(crate) const IDS: &str = "ids.json";
 pub(crate) const DISMISSED: &str = "dismissed.json";
 pub(crate) const NAMES: &str = "names.json";
@@ -322,17 +323,21 @@ impl RunFolder {
         theirs.max_by_key(|it: &Assignment| it.spec.id).map_or(own, |found| Ok(Some(found)))
     }
 
-    /// The run's `assignment` with the optimizer that `assignment.json` states, if that was edited to another.
+    /// The run's `assignment` with another optimizer, if `assignment.json` was edited to state the one that `job` has.
     ///
-    /// Only a program that has written the file anew, in a layout of its own, can have meant that. Damage keeps the layout.
-    pub(crate) fn as_edited(&self, assignment: &Assignment) -> Option<Assignment> {
-        let path = self.path(ASSIGNMENT);
-        let (bytes, spare) = (input::read_plain(&path).ok()?, input::read_plain(&spare_of(&path)).ok()?);
-        let is_written_anew = bytes.trim_ascii_end().len() != spare.trim_ascii_end().len();
-        let stated: Assignment = unseal(&bytes).ok().filter(|_| is_written_anew)?;
+    /// No file can tell an edit of itself from damage. But no damage gives two files the same new value.
+    pub(crate) fn as_edited(&self, assignment: &Assignment, job: &Job) -> Option<Assignment> {
+        let stated: Assignment = unseal(&input::read_plain(&self.path(ASSIGNMENT)).ok()?).ok()?;
         let mut edited = assignment.clone();
         edited.subject.job.optimizer = stated.subject.job.optimizer;
-        (edited.subject != assignment.subject).then_some(edited)
+        (edited.subject.job.optimizer == job.optimizer && edited.subject != assignment.subject)
+            .then_some(edited)
+    }
+
+    /// What the job file that the run was last trained from says now, if it is still there.
+    pub(crate) fn users_job(&self) -> Option<Job> {
+        let path = self.read::<PathBuf>(JOB_FILE).ok()??;
+        Job::parse(str::from_utf8(&input::read_plain(&path).ok()?).ok()?, "").ok()
     }
 
     /// The marks on wrong epochs, as far as this folder knows. Earlier builds left them in the log alone.

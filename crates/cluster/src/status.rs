@@ -16,9 +16,9 @@ use stratum_protocol::{
 
 use crate::archive::{Archive, PROMPT, Place};
 use crate::assignment::{Assignment, training};
-use crate::events::{Event, LogState};
+use crate::events::{Event, LogState, add_witnessed};
 use crate::process::unix_time;
-use crate::run_folder::{EVENTS, JOB, PLACEMENT, PLAN};
+use crate::run_folder::{EVENTS, JOB, PLACEMENT, PLAN, RunFolder};
 
 /// What a run is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -95,6 +95,16 @@ pub struct Best {
 }
 
 impl Status {
+    /// For a program, which may go by the exit code alone. So a call that succeeds gives the latest epoch, or none.
+    pub fn to_json(&self) -> Result<String> {
+        if self.doubt.is_none() || self.require_known().is_err() {
+            return Ok(serde_json::to_string(self)?);
+        }
+        let mut json = serde_json::to_value(Self { best: None, is_best_known: false, ..self.clone() })?;
+        json["epoch"] = Value::Null;
+        Ok(json.to_string())
+    }
+
     /// Fails unless this is how the run is known to stand.
     pub fn require_known(&self) -> Result<()> {
         self.doubt
@@ -162,6 +172,22 @@ pub fn status(place: &Place) -> Result<Status> {
         is_best_known: !lacks_record,
         doubt,
     })
+}
+
+/// Logs the stall that the machine `witness` sees, which does not hear the command that would.
+pub(crate) fn log_untold_stall(folder: &RunFolder, witness: &Machine) -> Result<()> {
+    let seen = LogState::read(&folder.path(EVENTS))?;
+    if seen.told.stalled || seen.ending.is_some() {
+        return Ok(());
+    }
+    let archive = Archive::open(&Place { run: folder.0.clone(), join: None })?;
+    // The run may go on without a machine that has no slot, and it may be that one which is cut off.
+    let has_slot =
+        archive.assignment.as_ref().is_some_and(|it| placement(&archive, &it.spec).contains(witness));
+    if has_slot && let (State::Stalled, Some(stall)) = state(&archive, false)? {
+        add_witnessed(&folder.path(EVENTS), &seen, stall, witness)?;
+    }
+    Ok(())
 }
 
 /// Machines may reach the last epoch without `stratum train`, which alone makes the checks and logs them.
@@ -264,7 +290,7 @@ fn followed(archive: &Archive, began: u64) -> Result<(State, Option<Stall>)> {
         return Ok(by_log);
     };
     let heartbeats = match archive.keeps_stores_in_folder() {
-        true if told.is_some() => return Ok(by_log),
+        true if told.is_some() && !archive.log.is_witnessed => return Ok(by_log),
         true => archive.ask_announced_agents()?,
         false => archive.answers.heartbeats.clone(),
     };
@@ -276,7 +302,11 @@ fn followed(archive: &Archive, began: u64) -> Result<(State, Option<Stall>)> {
     Ok(match snapshot(archive, &assignment.spec, heartbeats) {
         (Phase::Finished | Phase::Failed, _) => by_log,
         (_, Some(stall)) => (State::Stalled, told.or(Some(stall))),
-        (Phase::Running { .. }, None) if archive.saved > archive.log.told.epoch => (State::Training, None),
+        (Phase::Running { .. }, None)
+            if archive.saved > archive.log.told.epoch || archive.log.is_witnessed =>
+        {
+            (State::Training, None)
+        }
         (_, None) => by_log,
     })
 }
@@ -291,10 +321,13 @@ fn snapshot(
     spec: &RunSpec,
     heartbeats: BTreeMap<Machine, Heartbeat>,
 ) -> (Phase, Option<Stall>) {
+    Monitor::snapshot(RunSpec { machines: placement(archive, spec), ..spec.clone() }, heartbeats)
+}
+
+/// The machines that have the slots, as far as the folder knows.
+fn placement(archive: &Archive, spec: &RunSpec) -> Vec<Machine> {
     let placed = archive.folder.read::<(AssignmentId, Vec<Machine>)>(PLACEMENT).unwrap_or_default();
-    let machines =
-        placed.filter(|(id, _)| *id == spec.id).map_or_else(|| spec.machines.clone(), |(_, now)| now);
-    Monitor::snapshot(RunSpec { machines, ..spec.clone() }, heartbeats)
+    placed.filter(|(id, _)| *id == spec.id).map_or_else(|| spec.machines.clone(), |(_, now)| now)
 }
 
 fn seconds_left(archive: &Archive, job: &Job) -> Option<f64> {

@@ -341,7 +341,8 @@ pub struct PartialCopy {
 impl Origin for PartialCopy {
     fn header_file(&self, name: &str) -> Result<Vec<u8>> {
         let bytes = match name {
-            DIGESTS_FILE => fs::read(self.dataset.folder().join(name)).context("it has no digests")?,
+            DIGESTS_FILE => stratum_base::input::read_plain(&self.dataset.folder().join(name))
+                .context("it has no digests")?,
             _ => self.dataset.header_file(name)?,
         };
         ensure!(self.tags.matches(&Units::whole(name, &bytes)), "its {name} was not fetched by this run");

@@ -65,7 +65,8 @@ impl Tags {
     pub fn matches(&self, units: &Units) -> bool {
         let mut stored = vec![0; units.count * TAG_BYTES];
         let (path, span) = self.place(units.file_name, units.numbers());
-        let read = File::open(path).and_then(|file| file.read_exact_at(&mut stored, span.start));
+        let read = stratum_base::input::open_plain(&path)
+            .and_then(|file| file.read_exact_at(&mut stored, span.start));
         read.is_ok() && stored == self.compute(units)
     }
 

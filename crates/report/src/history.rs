@@ -1,7 +1,6 @@
 //! The saved epochs and the stalls of `events.jsonl`, read a little further each time.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::io::{BufRead, BufReader, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
@@ -104,7 +103,8 @@ impl History {
 
     /// Reads the lines that have been finished since the last call.
     pub fn catch_up(&mut self) -> Result<()> {
-        let file = File::open(&self.log).with_context(|| format!("cannot read {}", self.log.display()))?;
+        let file = stratum_base::input::open_plain(&self.log)
+            .with_context(|| format!("cannot read {}", self.log.display()))?;
         let (file_bytes, mut log) = (file.metadata()?.len(), BufReader::new(file));
         let (mut first_line, mut line) = (Vec::new(), Vec::new());
         log.read_until(b'\n', &mut first_line)?;

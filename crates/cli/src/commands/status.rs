@@ -19,7 +19,7 @@ pub fn run(Args { inquiry }: Args) -> Result<()> {
     let status = status(&inquiry.run.into())?;
     let outcome = status.require_known();
     if status.is_worth_telling {
-        print(if inquiry.json { serde_json::to_string(&status)? } else { in_words(status) })?;
+        print(if inquiry.json { status.to_json()? } else { in_words(status) })?;
     }
     outcome
 }

@@ -11,6 +11,7 @@ mod probe;
 mod serve;
 mod start;
 mod tiles;
+mod witness;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -31,6 +32,7 @@ use self::leader::CoordinatorProcess;
 use self::nodes::Nodes;
 pub(crate) use self::serve::answer_from_store;
 pub use self::start::{Options, run};
+use self::witness::Witness;
 use crate::assignment::Assignment;
 use crate::etcd::{Leader, SUBMITTER};
 use crate::net::{Follow, Message, Part, Received, Sender, Service, Started, Status};
@@ -69,6 +71,7 @@ struct Loop {
     /// See [`Status::reported`].
     reported: Option<Epoch>,
     discovery: Discovery,
+    witness: Witness,
     rounds_due: Time,
     /// When the machine's room is next measured, unless that is under way.
     room_due: Option<Time>,
@@ -98,6 +101,7 @@ impl Loop {
                         self.reported = self.reported.max(follow.reported);
                         *lock(&self.context.submitter) = Some(from.contact.address);
                     }
+                    self.witness.on_command(now, follow.has_log);
                     self.submitters.insert(from.contact.address, (now, follow));
                 }
                 Message::Status(_) => {
@@ -212,6 +216,7 @@ impl Loop {
             self.complain(format!("{error:#}"));
         }
         self.send_heartbeats(now);
+        self.witness.poll(now, &self.context);
         self.keepalive.beat(now, self.agent.patience())?;
         let dismisses =
             |(_, follow): &(Time, Follow)| follow.done && follow.assignment == self.agent.assignment();

@@ -15,7 +15,7 @@ use stratum_protocol::agent::Wanted;
 use stratum_protocol::store::Store;
 
 use super::context::AgentContext;
-use crate::disk::Folder;
+use crate::disk::{Folder, store_at};
 use crate::net::{Answer, Directory, Query, bytes_answer, json_answer};
 use crate::process::background;
 
@@ -54,6 +54,15 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
         query @ Query::Epoch(_) => {
             unless_the_disk_hangs(context, |context| answer_from_store(&context.store, query))
         }
+        Query::Mirror(machine, query) => unless_the_disk_hangs(context, move |context| {
+            let mirrors = context.options.mirror.as_deref().and_then(Path::parent);
+            let mirrors = mirrors
+                .filter(|_| Path::new(machine.as_str()).file_name() == Some(machine.as_str().as_ref()));
+            answer_from_store(
+                &store_at(mirrors.ok_or(ErrorKind::Unsupported)?.join(machine.as_str())),
+                *query,
+            )
+        }),
         Query::Filler(bytes) => Ok(Box::new(io::repeat(0).take(bytes))),
         query => answer_from_store(&context.store, query),
     }
@@ -85,6 +94,10 @@ pub fn answer_from_store(store: &Store<Folder>, query: Query) -> io::Result<Answ
     match query {
         Query::Contents(checked) => json_answer(&store.survey(checked)),
         Query::Epochs => json_answer(&store.list()?),
+        Query::Records(from) => match store.records_from(from) {
+            Err(error) if error.kind() == ErrorKind::NotFound => json_answer(&[(); 0]),
+            records => json_answer(&records?),
+        },
         Query::Epoch(wanted) => Ok(Box::new(Cursor::new(wanted.read(store)?))),
         _ => Err(ErrorKind::Unsupported.into()),
     }

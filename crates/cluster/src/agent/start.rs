@@ -76,6 +76,7 @@ pub fn run(options: Options) -> Result<()> {
         submitters: Default::default(),
         reported: None,
         discovery: Discovery::new(context.clone(), input.clone()),
+        witness: Default::default(),
         rounds_due: now,
         room_due: None,
         etcd_bytes: 0,

@@ -20,6 +20,7 @@ use serde::de::DeserializeOwned;
 pub(crate) use stratum_base::timeouts::PROMPT;
 use stratum_base::timeouts::{HEARTBEAT, LATE, STALL_DEADLINE};
 use stratum_base::{BadInput, bad_input};
+use stratum_job::{Job, Launcher};
 use stratum_protocol::agent::Wanted;
 use stratum_protocol::store::{Contents, Store};
 use stratum_protocol::{Epoch, Goal, Heartbeat, Machine, Part, Phase, Record, RunSpec, listed};
@@ -100,6 +101,8 @@ pub(crate) struct Archive {
     pub is_whole: bool,
     /// Whether the machines keep their stores in a folder that is not this one.
     has_folder_elsewhere: bool,
+    /// Records that only a silent machine's store in that folder has.
+    unheard: Vec<Record>,
     /// The latest epoch that anyone has called saved. Unlike `saved`, more answers can only raise it.
     declared: Epoch,
     /// What was committed when enough machines had first answered. Nothing later was told before the call began.
@@ -159,6 +162,7 @@ impl Archive {
             is_home,
             is_whole,
             has_folder_elsewhere: false,
+            unheard: Vec::new(),
             declared,
             committed,
             saved,
@@ -225,6 +229,10 @@ impl Archive {
         if let Some(spec) = self.assignment.as_ref().map(|it| it.spec.clone()).filter(|_| !self.is_whole) {
             let agents =
                 Vec::from_iter(self.answers.heartbeats.keys().filter_map(|it| agent(&self.answers, it)));
+            let (assignment, from) = (self.assignment.clone(), self.answers.first_unknown());
+            self.hear_the_silent(&spec, |machine| {
+                read_silent_store(&assignment.as_ref()?.subject.job, machine, from, &agents)
+            });
             self.make_it_stand(&spec, |epoch| {
                 ask_at_once::<_, ()>(agents, Query::Give(epoch), PROMPT).count()
             });
@@ -241,7 +249,20 @@ impl Archive {
     fn awaits_word(&self, waited: Duration) -> bool {
         let may_run = self.answers.run().is_some_and(|run| matches!(run.phase, Phase::Running { .. }));
         let is_unsure = may_run && self.saved > self.declared.max(self.answers.given());
-        is_unsure && (waited < DECLARING || !self.answers.awaited.is_empty())
+        let is_unled = self.has_folder_elsewhere && !self.silent.is_empty() && !self.answers.are_led();
+        (is_unsure && (waited < DECLARING || !self.answers.awaited.is_empty()))
+            || (is_unled && waited < DECLARING)
+    }
+
+    /// A machine that is cut off may still write to the run's folder, and a command there gives its last record. With no
+    /// coordinator to tell the others of that, its store is `read` too. If it cannot be, the latest epoch is not known.
+    fn hear_the_silent(&mut self, spec: &RunSpec, read: impl Fn(&Machine) -> Option<Vec<Record>>) {
+        if self.is_latest && self.has_folder_elsewhere && !self.answers.are_led() {
+            let found: Option<Vec<_>> = self.answers.silent(Some(spec)).iter().map(read).collect();
+            self.is_latest = found.is_some();
+            self.unheard = found.unwrap_or_default().concat();
+            self.saved = self.unheard.iter().map(|record| record.epoch).fold(self.saved, Epoch::max);
+        }
     }
 
     /// A later command that reaches other machines may find that the latest epoch was never declared. So the agents are
@@ -377,7 +398,7 @@ impl Archive {
 
     /// The record that stands for `epoch`, which `save_every` may have skipped, if any holder has it.
     pub fn record_covering(&self, epoch: Epoch, patience: Duration) -> Option<Record> {
-        let mut unsynced = self.answers.heartbeats.values().flat_map(|it| &it.records);
+        let mut unsynced = self.answers.heartbeats.values().flat_map(|it| &it.records).chain(&self.unheard);
         if let Some(record) = unsynced.find(|it| (it.first_epoch()..=it.epoch).contains(&epoch)) {
             return Some(record.clone());
         }
@@ -442,6 +463,27 @@ impl Archive {
         let agents = self.log.agents().map(|(name, at)| (name.clone(), Holder::Agent(client.to(name), at)));
         Ok(ask_at_once(agents, Query::Heartbeat, PROMPT).collect())
     }
+}
+
+/// The records that `machine` has in the run's folder, `from` an epoch on. Slurm's `agents` all see that folder. Emulated
+/// ones keep to their own part of it, but are on this very host.
+fn read_silent_store(
+    job: &Job,
+    machine: &Machine,
+    from: Epoch,
+    agents: &[(Machine, Holder)],
+) -> Option<Vec<Record>> {
+    let (holders, query) = match job.cluster.launcher {
+        Launcher::Local => {
+            let store = Holder::Folder(RunFolder(job.run.clone()).machine(machine.as_str()));
+            (vec![(machine.clone(), store)], Query::Records(from))
+        }
+        _ => (
+            agents.iter().take(FEW).cloned().collect(),
+            Query::Mirror(machine.clone(), Query::Records(from).into()),
+        ),
+    };
+    ask_at_once(holders, query, PROMPT).next().map(|(_, records)| records)
 }
 
 fn hangs(heartbeat: &Heartbeat) -> bool {

@@ -188,6 +188,16 @@ impl Answers {
         self.heartbeats.values().map(|it| it.stored.synced.saturating_sub(1)).fold(self.given(), Epoch::max)
     }
 
+    /// The first epoch of which none of them has a record.
+    pub fn first_unknown(&self) -> Epoch {
+        self.heartbeats.values().map(|it| it.stored.known).max().unwrap_or(0)
+    }
+
+    /// Whether any has heard etcd's coordinator since the call began, and so knows all that was committed before.
+    pub fn are_led(&self) -> bool {
+        !self.led.is_empty()
+    }
+
     /// While nodes run, their agents remember all that they were told. Otherwise any may have been started again.
     fn have_running_nodes(&self) -> bool {
         self.run().is_some_and(|run| {
@@ -244,7 +254,7 @@ fn leaderless_for(heartbeat: &Heartbeat) -> Duration {
 #[cfg(test)]
 mod tests {
     use stratum_base::timeouts::PROMPT;
-    use stratum_protocol::Stored;
+    use stratum_protocol::{Record, Stored};
 
     use super::*;
     use crate::archive::Archive;
@@ -435,10 +445,19 @@ mod tests {
 
     /// What `--join` gives for a run under Slurm, of whose machines `b` is silent.
     fn latest_of_a_mirrored_run(a: Heartbeat, c: Heartbeat) -> Option<Epoch> {
-        let mut archive = Archive { has_folder_elsewhere: true, ..reader() };
+        latest_beside_a_mirror(a, c, Some(&[]))
+    }
+
+    /// The same, where the mirror of `b` has the records of these `later` epochs, or cannot be read.
+    fn latest_beside_a_mirror(a: Heartbeat, c: Heartbeat, later: Option<&[Epoch]>) -> Option<Epoch> {
+        let (mut archive, spec) = (Archive { has_folder_elsewhere: true, ..reader() }, spec("a b c"));
         archive.answers.hear(&"a".into(), a, PROMPT);
         archive.answers.hear(&"c".into(), c, PROMPT);
-        archive.reckon(&spec("a b c")).then_some(archive.saved)
+        archive.is_latest = archive.reckon(&spec);
+        let first = Record::after(None, &Default::default(), "w".into(), Vec::new(), Default::default());
+        let record = |&epoch| Record { epoch, ..first.clone() };
+        archive.hear_the_silent(&spec, |_| Some(later?.iter().map(record).collect()));
+        archive.is_latest.then_some(archive.saved)
     }
 
     fn all_synced(mut heartbeat: Heartbeat) -> Heartbeat {
@@ -460,12 +479,15 @@ mod tests {
         assert_eq!(latest_of_a_mirrored_run(training(7, 4), training(7, 4)), None);
     }
 
-    /// A known issue: the coordinator on `b` was cut off as it committed epoch 8, and none has followed it yet.
+    /// The coordinator on `b` was cut off as it committed epoch 8, and none has followed it yet.
     #[test]
-    #[should_panic(expected = "the folder may have given 8")]
     fn nor_than_the_mirror_of_a_coordinator_that_is_cut_off() {
         let unled = || all_synced(in_an_epoch(7, 4));
-        assert_ne!(latest_of_a_mirrored_run(unled(), unled()), Some(7), "the folder may have given 8");
+        assert_eq!(latest_beside_a_mirror(unled(), unled(), Some(&[8])), Some(8));
+        assert_eq!(latest_beside_a_mirror(unled(), unled(), Some(&[])), Some(7));
+        assert_eq!(latest_beside_a_mirror(unled(), unled(), None), None, "the folder may have given 8");
+        let led = || all_synced(in_an_epoch(7, 0));
+        assert_eq!(latest_beside_a_mirror(led(), led(), None), Some(7));
     }
 
     #[test]

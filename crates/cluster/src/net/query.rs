@@ -42,6 +42,10 @@ pub enum Query {
     Contents(usize),
     /// The epochs that have a folder in the store.
     Epochs,
+    /// The store's records from this epoch on, or the first of many.
+    Records(stratum_protocol::Epoch),
+    /// A query to the mirror of this machine's store, which lies beside the agent's own.
+    Mirror(Machine, Box<Query>),
     /// A piece of an epoch.
     Epoch(Wanted),
     /// A piece of the dataset.

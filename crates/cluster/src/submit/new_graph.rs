@@ -53,6 +53,6 @@ pub(super) fn predict_on(
         },
         plan: Default::default(),
     };
-    train(&job, Default::default(), user)?;
+    train(&job, None, Default::default(), user)?;
     predict(&job.run, out, Question { embeddings, ..Question::default() }, user).map(|_| epoch)
 }

@@ -42,7 +42,8 @@ pub fn recompute(
     user: &User,
 ) -> Result<Recomputed> {
     let (folder, assignment) = find_run(run, dataset)?;
-    let assignment = folder.as_edited(&assignment).inspect(|_| user.warn(EDITED)).unwrap_or(assignment);
+    let edited = folder.users_job().and_then(|job| folder.as_edited(&assignment, &job));
+    let assignment = edited.inspect(|_| user.warn(EDITED)).unwrap_or(assignment);
     let job = assignment.subject.job.clone();
     let verdict_file = format!("{SLURM}/recomputed.json");
     let record = recomputable(run, epoch)?;

@@ -16,7 +16,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
-use stratum_base::timeouts::{HEARTBEAT, POLL, SCHEDULER_POLL, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, LATE, POLL, SCHEDULER_POLL, SILENCE, STANDSTILL};
 use stratum_base::{BadInput, Corrupt, Diverged, Refused, bad_input};
 use stratum_job::{ClusterSpec, Job, Launcher};
 use stratum_protocol::{Epoch, REDO};
@@ -29,7 +29,7 @@ use crate::assignment::Subject;
 use crate::disk;
 use crate::events::LogState;
 use crate::process::executable;
-use crate::run_folder::{CREDENTIALS, EVENTS, RunFolder, SLURM};
+use crate::run_folder::{CREDENTIALS, EVENTS, RunFolder, SLURM, open_own};
 use crate::status;
 use crate::submit::{Recovery, User};
 
@@ -165,7 +165,8 @@ pub fn predict(
 fn lock_file(folder: &RunFolder, name: &str) -> Result<File> {
     folder.create()?;
     disk::create_private(&folder.path(SLURM))?;
-    Ok(File::create(folder.path(SLURM).join(name))?)
+    let path = folder.path(SLURM).join(name);
+    open_own(&path, File::options().write(true).create(true)).with_context(|| path.display().to_string())
 }
 
 /// Runs `stratum verify --recompute` in a batch job, with further `options`.
@@ -250,22 +251,38 @@ fn tell_untold_stalls(
 ) {
     let (place, events) = (Place { run: folder.0.clone(), join: None }, folder.path(EVENTS));
     let logged_bytes = || fs::metadata(&events).map_or(0, |log| log.len());
-    let (mut bytes, mut due, mut is_told) = (logged_bytes(), Instant::now() + SILENCE, false);
-    while ended.recv_timeout(HEARTBEAT) == Err(RecvTimeoutError::Timeout) {
-        if logged_bytes() != bytes || !is_running.load(Ordering::Relaxed) {
-            (bytes, due, is_told) = (logged_bytes(), Instant::now() + SILENCE, false);
+    let tell = |reason: &str| {
+        user.note(format!(
+            "stalled: {reason}. The command in Slurm job {id} is silent too. If its host is lost, Slurm queues the job \
+             again once it notices, and `scontrol requeue {id}` does so now"
+        ));
+    };
+    let (mut bytes, mut grew, mut is_told) = (logged_bytes(), Instant::now(), false);
+    let mut due = grew + SILENCE;
+    loop {
+        let is_same = logged_bytes() == bytes;
+        if !is_same || !is_running.load(Ordering::Relaxed) {
+            let log = (!is_same && !is_told && grew.elapsed() >= LATE).then(|| LogState::read(&events).ok());
+            let witnessed = log.flatten().filter(|log| log.is_witnessed).and_then(|mut log| log.stalls.pop());
+            witnessed.inspect(|stall| tell(&stall.reason));
+            (bytes, grew, is_told) = (logged_bytes(), Instant::now(), false);
+            due = grew + SILENCE;
         } else if !is_told && Instant::now() >= due {
             due = Instant::now() + SCHEDULER_POLL;
             is_told = LogState::read(&events).is_ok_and(|log| log.told.stalled);
             let status = (!is_told).then(|| status::status(&place).ok()).flatten();
             let reason = status.filter(|it| it.state == status::State::Stalled).and_then(|it| it.reason);
-            if let Some(reason) = reason.filter(|_| logged_bytes() == bytes) {
-                user.note(format!(
-                    "stalled: {reason}. The command in Slurm job {id} is silent too. If its host is lost, Slurm queues \
-                     the job again once it notices, and `scontrol requeue {id}` does so now"
-                ));
-                is_told = true;
+            // One of the machines is about to log it, if any can.
+            while reason.is_some() && logged_bytes() == bytes && grew.elapsed() < STANDSTILL {
+                std::thread::sleep(POLL);
             }
+            if logged_bytes() != bytes {
+                continue;
+            }
+            is_told |= reason.inspect(|reason| tell(reason)).is_some();
+        }
+        if ended.recv_timeout(HEARTBEAT) != Err(RecvTimeoutError::Timeout) {
+            return;
         }
     }
 }
@@ -383,7 +400,7 @@ struct Relay {
 impl Relay {
     fn pass_on(&mut self, path: &Path, user: &User) -> Result<()> {
         if self.log.is_none() && fs::exists(path)? {
-            self.log = Some(BufReader::new(File::open(path)?));
+            self.log = Some(BufReader::new(stratum_base::input::open_plain(path)?));
         }
         let Some(log) = &mut self.log else { return Ok(()) };
         while log.read_line(&mut self.line)? > 0 && self.line.ends_with('\n') {

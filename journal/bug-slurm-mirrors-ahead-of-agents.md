@@ -25,3 +25,9 @@ mirror has, but then `--join` could not tell whether a silent mirror is the seco
 with emulated machines. Both of its cases fail without the fix (seen).
 
 **Its cost.** With a silent machine, `--join` waits up to 1.5 s for word of a coordinator. It refuses if there is none and the mirror cannot be read either.
+
+**Tried again.** A reader fixed what was committed as soon as enough machines had answered. If it could reach the cut-off coordinator too, and that answered last, its record was passed over.
+Each machine's first answer now counts. `a_coordinator_that_only_the_reader_reaches_counts_though_it_answers_last` failed before (seen).
+
+**Where it ends.** Beside a running `train`, the folder's reader falls back on the log for stores that it cannot read in 3 s, so that a hung disk hides no stall. If a first fault
+keeps a recorded epoch from being announced, and a second then hangs every store that has its record, an answer can be one lower than the last. That was read from the code, and is not tested.

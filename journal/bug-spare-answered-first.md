@@ -35,3 +35,6 @@ fault meets the same undeclared epoch: a blackout before any disk has its record
 
 **Tried again.** Read for siblings, and B5 to B8 were run on the merged code. Nothing broke. The test of every two sets of machines would have passed had all calls refused,
 and now wants an answer from all machines but one.
+
+**Tried again.** A newcomer that hears the coordinator was believed alone, though it learns what is declared long before it has the newest records. It could give the declared epoch after
+others had given the committed one. It now counts as led only once it has the declared epoch's record (`a_newcomer_that_hears_the_coordinator_is_not_believed_until_it_has_the_records`, seen to fail before).

@@ -105,7 +105,8 @@ pub(crate) struct Archive {
     unheard: Vec<Record>,
     /// The latest epoch that anyone has called saved. Unlike `saved`, more answers can only raise it.
     declared: Epoch,
-    /// What was committed when enough machines had first answered. Nothing later was told before the call began.
+    /// What was committed when enough machines had first answered, or any other did. Nothing later was told before the call
+    /// began.
     committed: Option<Epoch>,
     /// The latest epoch that is known to be saved.
     pub saved: Epoch,
@@ -329,7 +330,8 @@ impl Archive {
             .max(self.log.told.epoch)
             .max(spec.reported.unwrap_or(0))
             .max(self.answers.declared());
-        self.committed = are_enough.then(|| self.committed.unwrap_or(self.answers.committed()));
+        self.committed = are_enough
+            .then(|| self.committed.unwrap_or(self.answers.committed()).max(self.answers.first_word));
         let has_caught_up = !self.is_whole && self.committed.is_some_and(|epoch| epoch <= self.declared);
         self.saved = self.declared.max(match has_caught_up {
             true => 0,

@@ -24,6 +24,8 @@ pub(crate) struct Answers {
     pub heartbeats: BTreeMap<Machine, Heartbeat>,
     /// Those that have heard both etcd and its coordinator since the call began.
     led: BTreeSet<Machine>,
+    /// The latest epoch that any knew to be committed or given when it first answered.
+    pub first_word: Epoch,
     /// When each last ended a long wait. It may have been frozen until then, and its clock skips such a pause.
     woke: BTreeMap<Machine, Duration>,
     /// Those that have not yet answered or refused.
@@ -131,8 +133,14 @@ impl Answers {
         // A heartbeat rounds its silences down, and leaves out those under one and a half beats.
         let leaderless = leaderless_for(&heartbeat).max(HEARTBEAT * 5 / 4) + HEARTBEAT / 4;
         let awake = asked.saturating_sub(self.woke.get(machine).copied().unwrap_or_default());
-        if leaderless <= awake && heartbeat.run.as_ref().is_some_and(|run| run.knows_latest) {
+        // One that lags far behind is not sent the newest records.
+        let is_told_all = |run: &RunState| run.knows_latest && run.saved < Some(heartbeat.stored.known);
+        if leaderless <= awake && heartbeat.run.as_deref().is_some_and(is_told_all) {
             self.led.insert(machine.clone());
+        }
+        if !self.heartbeats.contains_key(machine) {
+            self.first_word =
+                self.first_word.max(heartbeat.stored.known.saturating_sub(1)).max(heartbeat.given);
         }
         self.heartbeats.insert(machine.clone(), heartbeat);
     }
@@ -488,6 +496,29 @@ mod tests {
         assert_eq!(latest_beside_a_mirror(unled(), unled(), None), None, "the folder may have given 8");
         let led = || all_synced(in_an_epoch(7, 0));
         assert_eq!(latest_beside_a_mirror(led(), led(), None), Some(7));
+    }
+
+    #[test]
+    fn a_coordinator_that_only_the_reader_reaches_counts_though_it_answers_last() {
+        let (spec, unled) = (spec("a b c"), || all_synced(in_an_epoch(7, 4)));
+        for (on_b, expected) in [(all_synced(training(7, 4)), Some(8)), (training(7, 4), None)] {
+            let mut archive = Archive { has_folder_elsewhere: true, ..reader() };
+            for (name, heartbeat) in [("a", unled()), ("c", unled()), ("b", on_b)] {
+                archive.answers.hear(&name.into(), heartbeat, PROMPT);
+                archive.is_latest = archive.reckon(&spec);
+            }
+            assert_eq!(archive.is_latest.then_some(archive.saved), expected);
+        }
+    }
+
+    #[test]
+    fn a_newcomer_that_hears_the_coordinator_is_not_believed_until_it_has_the_records() {
+        let joined = |known: Heartbeat| {
+            let run = RunState { saved: Some(700), ..(**known.run.as_ref().unwrap()).clone() };
+            Heartbeat { run: Some(run.into()), saved: Some(700), nodes: NodesState::Preparing, ..known }
+        };
+        assert_eq!(latest("a b c", PROMPT, &[("new", joined(in_an_epoch(200, 0)))]), None);
+        assert_eq!(latest("a b c", PROMPT, &[("new", joined(training(700, 0)))]), Some(701));
     }
 
     #[test]

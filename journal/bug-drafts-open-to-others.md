@@ -1,12 +1,12 @@
-# S1: An export's draft, and what a crash left of it, could be read by others
+# F6: A finished draft and a scratch folder were open to others
 
-**How it showed.** By reading. `export` and `predict` wrote a hidden draft with the permissions of the finished file, and a crash left it there unseen.
-`predict --pairs` replaced a file that its owner had closed with one that was open.
+**How it showed.** By watching all that other users could read while a run trained, was checked, exported and predicted.
 
-**Fix.** A draft is its owner's alone until it is whole, and `--pairs` and `--partners` write theirs like every other command. The finished file still
-gets what the user's `umask` gives, as the user has named it and often means to share it.
+**Cause.** A draft got its file's permissions just before its name, so a crash between the two left readable weights under a hidden name. The folder in which `train` tries its arithmetic
+followed the umask.
 
-**Tests.** `a_draft_is_closed_to_others_until_it_is_whole` in `cluster/src/disk.rs` (not run without the fix), and the end of `test_scoring_pairs_shows_the_weights_to_nobody`,
-which fails without it.
+**Fix.** A draft is renamed first, and that folder is private. The file that the user names still follows the umask, as `test_an_export_is_as_readable_as_any_other_file` requires.
 
-**Cost.** One more empty file is made and removed for each.
+**Test.** `test_only_what_the_user_names_follows_the_umask`. It failed without the fix. It watches, so it can miss a short moment, but never sees one that is not there.
+
+**Cost.** Another user who shares a run's folder may find a file closed for an instant after it was replaced.

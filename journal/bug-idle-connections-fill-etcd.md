@@ -23,6 +23,13 @@ That port now takes only 32 for members by their age. `test_handshakes_that_tric
 
 With room for 4,096 at each port, hellos of 64 kB that never ended took a member to 1.1 GB. With less room it peaks at 280 MB. The test is `test_long_hellos_that_never_end_take_little_of_etcds_memory`.
 
-**Still open.** 12,000 callers who each sent a whole hello, and called again when hung up on, kept three members on a busy host too busy to answer, and the run stalled and said so.
-Less room, and accepting only after other work has had its turn, let it save again in one try, with stalls. A hello looks the same whoever sends it, so a real fix
-needs a secret in it, which etcd's members have no way to send. `test_strangers_who_say_hello_keep_nobody_from_etcd` is expected to fail.
+**A flood of hellos.** 12,000 callers who each sent a whole hello, and called again when hung up on, kept three members too busy to answer, since a hello looked the same whoever sent it.
+`etcd/door.go` replaces all of the above. The 32 random bytes of the run's own hellos are now a *knock*: 16 random bytes and their HMAC. The door peeks at them before etcd sees the
+connection, and lets a knock in at once, but not twice. Others come in at 50 a second, the latest first, and 256 may stay. Silent callers wait outside, as at Stratum's own ports.
+
+Bytes ahead of the hello would have broken any other etcd in `STRATUM_ETCD`, and members of an earlier version. A secret server name would have had to be in the certificates.
+
+`tests/test_floods.py` shows that machines and members knock, that an answer gives no knock away, and that a run replaces its coordinator and a member in a flood at all of its ports, Stratum's own too.
+That last test's flood is too small to fail without the fix.
+`test_strangers_who_say_hello_keep_nobody_from_etcd` now passes. **The cost:** members get their knock into Go's hello by knowing which function asks for random bytes. If Go renames that, they
+are only guests, and `test_machines_and_members_knock` fails. A flood that overflows the kernel's backlog still costs a caller a second for each lost packet.

@@ -37,5 +37,15 @@ A mirror's row whose seeder is away is fetched with its tile's rows.
 - By reading: any number of askers were sent the digests at once, each from its own 75 MB at 400M vertices, which could outgrow an agent's cap. Four are now.
   The test in `net/turns.rs` was not run without that.
 
-**Still open.** Nothing in the content tells one type of pair from none, so only a new
-fingerprint could cover that, and then no run would resume on a dataset that was imported again. The same holds for names and for the record of what import did.
+**What the fingerprint leaves out** is now under a *seal* in `names.json`: a SHA-256 of the fingerprint, the account of the pairs, what import did, and the digests of the names.
+The fingerprint itself could not take them. The same graph must have one fingerprint from tables and from PyG (`typed/empty_table_shifts_types.py`), and it salts the rows that machines keep.
+
+No hash without a key stops a forger who computes it again or strips it: the earlier version's import gives such a dataset, and that must keep working. So two things outside the folder
+hold it. Before a run, the seal that import printed does, as the printed fingerprint does for the content. From then on the run's record does, with or without a seal:
+
+- Commands and nodes compare the whole description, and not the fingerprint alone (`Meta::trains_like`). A forged claim of symmetry used to change a resumed run's negatives.
+- The run keeps the SHA-256 of each file of names, and pairs, partners and Python's predictions are held to those. A run of an earlier version has only a CRC of its ids, for pairs and partners.
+- A resumed run keeps its record of what import did, where it used to take the dataset's.
+- An open dataset holds its names to the first list that it read, also while they are being read. They could be rewritten in place while `predict --partners` waited for its machines.
+
+`tests/test_seals.py` shows these, each of its tests fails without the fix, and the case `typed` now passes. The cost: new names for the same graph are refused for a run's answers, with a way out in the message.

@@ -30,15 +30,12 @@ def redescribe(dataset, change):
     (dataset / "meta.json").write_text(json.dumps(manifest))
 
 
-UNCOVERED = pytest.mark.xfail(strict=True, reason="one type is stored as none is")
-
-
 @pytest.mark.parametrize(
     ("types", "said"),
     [
         (3, {"types": 4}),
         (3, {"symmetric_but_for_features": True}),
-        pytest.param(0, {"types": 1}, marks=UNCOVERED),
+        (0, {"types": 1}),
     ],
     ids=["types", "symmetry", "typed"],
 )

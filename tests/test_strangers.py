@@ -14,8 +14,6 @@ import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
-import pytest
-
 import graphs
 from harness import grid
 
@@ -188,9 +186,6 @@ def test_long_hellos_that_never_end_take_little_of_etcds_memory(lab):
         assert int(peak) < 280_000
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="a stranger's hello is answered in its turn, as any"
-)
 def test_strangers_who_say_hello_keep_nobody_from_etcd(lab):
     run, _, address = member_of_a_run(lab, "client", 256)
     credentials, hello = run.folder / "credentials", ssl.MemoryBIO()

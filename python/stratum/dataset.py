@@ -72,6 +72,8 @@ class Dataset:
         found = {kind: it for kind, it in files.items() if it.exists() and it.stat().st_size}
         self._name_files = {kind: np.memmap(it, mode="r") for kind, it in found.items()}
         self._name_list: dict[str, Any] = {}
+        # Those of the files of names that a run began with, in its predictions.
+        self._run_digests: dict[str, str] | None = None
         with contextlib.suppress(OSError, ValueError):
             self._name_list = json.loads((self.path / "names.json").read_text())
         self._run_classes: list[str] | None = None
@@ -277,13 +279,20 @@ class Dataset:
     def _names(self, kind: str) -> list[str]:
         text, name = bytes(self._name_files.get(kind, b"")), f"{kind}.txt"
         listed = self._name_list.get("sha256", {}).get(name)
+        digest = hashlib.sha256(text).hexdigest()
         if self.meta.get("lists_names") and (
             self._name_list.get("fingerprint") != self.fingerprint
-            or listed not in (None, hashlib.sha256(text).hexdigest())
+            or (listed != digest if listed else text and "seal" in self._name_list)
         ):
             raise BadInputError(
                 f"the {name} or the names.json that belongs to the dataset at {self.path} is "
                 "missing or has changed; import or copy it again"
+            )
+        began = self._run_digests
+        if began is not None and began.get(name, hashlib.sha256().hexdigest()) != digest:
+            raise BadInputError(
+                f"the dataset at {self.path} has another {name} than the run began with; import or "
+                "copy it again. If the new names are meant, ask a `Dataset` of your own for them"
             )
         return text.decode().removesuffix("\n").split("\n") if text else []
 

@@ -208,12 +208,16 @@ class Run:
             values = np.load(path, mmap_mode="r" if out else None)
         if new_graph and dataset and (classes := self._classes()):
             dataset = dataset._with_classes(classes)
+        if dataset and not new_graph:
+            dataset._run_digests = self._names().get("sha256")
         return Predictions(dataset, values)
 
     def _classes(self) -> list[str]:
         """The names of the classes that it was trained on, if it has recorded any."""
-        recorded = self._recorded("names") if (self.path / "names.json").exists() else {}
-        return str(recorded.get("classes") or "").split("\n")[:-1]
+        return str(self._names().get("classes") or "").split("\n")[:-1]
+
+    def _names(self) -> dict[str, Any]:
+        return self._recorded("names") if (self.path / "names.json").exists() else {}
 
     def score_pairs(
         self, pairs: Iterable[Sequence[str | int]], epoch: Which = "latest"

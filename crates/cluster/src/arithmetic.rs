@@ -60,7 +60,7 @@ impl Arithmetic {
 
     fn try_of(subject: &Subject) -> Option<Self> {
         let Subject { job, model, dataset, .. } = subject;
-        let scratch = tempfile::Builder::new().prefix("stratum-").tempdir().ok()?;
+        let scratch = crate::disk::scratch_in(&std::env::temp_dir(), "stratum-").ok()?;
         let small = |model: &ModelSpec| ModelSpec {
             num_layers: model.num_layers.min(3),
             hidden_channels: model.hidden_channels.min(24),

@@ -120,7 +120,10 @@ impl Subject {
         let mut changes = Vec::new();
         differences("", &earlier.identity(), &self.identity(), &mut changes);
         let model = Model { keeps_its_graph: earlier.model.keeps_its_graph, ..self.model.clone() };
-        if changes.is_empty() && earlier.model != model {
+        if changes.is_empty() && !self.dataset.trains_like(&earlier.dataset) {
+            let [was, is] = [earlier, self].map(|it| json!(it.dataset.pairs));
+            differences("dataset.pairs", &was, &is, &mut changes);
+        } else if changes.is_empty() && earlier.model != model {
             changes.push(
                 "the operations of `model.graph` have changed (if only Stratum's version has, `stratum train` on \
                  the job file that the run began with goes on as before)"
@@ -145,6 +148,20 @@ impl Subject {
             );
         }
         self.arithmetic.as_ref().map_or(Ok(()), |now| now.require_same(earlier, &self.job.run))
+    }
+
+    /// Goes on with what import had done when the run began. No weight depends on it, but what a new graph needs does.
+    pub fn keep_record_of_import(&mut self, earlier: &Self) {
+        if !self.dataset.trains_like(&earlier.dataset) {
+            return;
+        }
+        if self.dataset.preparation != earlier.dataset.preparation {
+            stratum_base::warn(format_args!(
+                "{} says that it was imported with other options than the run's dataset; the run keeps its own record of them",
+                self.job.dataset
+            ));
+        }
+        self.dataset = earlier.dataset.clone();
     }
 
     /// What the manifests of its checkpoints call it. Jobs that may resume each other's runs have the same.

@@ -220,9 +220,11 @@ pub fn replace(path: &Path, fill: impl FnOnce(&Path) -> anyhow::Result<()>) -> a
     };
     let draft = new_file(0o600)?.into_temp_path();
     fill(&draft)?;
+    let file = File::open(&draft)?;
+    draft.persist(path).map_err(io::Error::from)?;
     // Some file systems have no permissions.
-    let _ = fs::set_permissions(&draft, permissions);
-    Ok(draft.persist(path).map_err(io::Error::from)?)
+    let _ = file.set_permissions(permissions);
+    Ok(())
 }
 
 /// Like [`replace`], and a loss of power leaves no half of a file either, nor the old one once this has returned.

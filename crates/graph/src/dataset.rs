@@ -62,6 +62,7 @@ pub struct Dataset {
     index: DataFile,
     pub(crate) lists_names: bool,
     pub(crate) name_files: BTreeMap<&'static str, File>,
+    pub(crate) name_digests: std::sync::OnceLock<BTreeMap<String, String>>,
 }
 
 impl Dataset {
@@ -100,6 +101,7 @@ impl Dataset {
                 .chain([NAME_LIST_FILE])
                 .filter_map(open_names)
                 .collect::<Result<_>>()?,
+            name_digests: Default::default(),
             lists_names,
             manifest,
             index,

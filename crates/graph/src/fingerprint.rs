@@ -9,7 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use anyhow::{Result, ensure};
 use bytemuck::pod_read_unaligned;
 use sha2::{Digest, Sha256};
-use stratum_base::{bad_input, private};
+use stratum_base::{BadInput, private};
 
 use crate::adjacency::INDEX_FILE;
 use crate::meta::MANIFEST_FILE;
@@ -36,6 +36,13 @@ pub(crate) fn stretches(meta: &Meta, table: Table) -> Vec<Range<u64>> {
 
 fn stretch_rows(meta: &Meta, table: Table) -> u64 {
     STRETCH_BYTES.div_ceil(table.row_bytes(meta))
+}
+
+pub(crate) fn forged(place: impl std::fmt::Display) -> BadInput {
+    BadInput(format!(
+        "the dataset at {place} is not what its fingerprint says: someone has changed its files since it was \
+         imported. Import or copy it again, to where nobody else may write"
+    ))
 }
 
 /// How a dataset's files are at one moment. Nobody can write to one and leave that as it was.
@@ -76,12 +83,7 @@ impl Dataset {
             }
             Ok(())
         })?;
-        if !self.is_described_by(&manifest) || !content.gives_fingerprint() {
-            bad_input!(
-                "the dataset at {place} is not what its fingerprint says: someone has changed its files since it was \
-                 imported. Import or copy it again, to where nobody else may write"
-            );
-        }
+        ensure!(self.is_described_by(&manifest) && content.gives_fingerprint(), forged(place));
         Ok(digests)
     }
 

@@ -161,6 +161,16 @@ impl Meta {
         1 << (vertices / 16).clamp(1, MAX_TILE_ROWS as u64).ilog2()
     }
 
+    /// Whether both give the same weights. Their names and what import did may differ.
+    pub fn trains_like(&self, other: &Self) -> bool {
+        let essence = |it: &Self| Self {
+            pairs: it.pairs.clone().map(|pairs| Pairs { disjoint: false, ..pairs }),
+            preparation: Preparation::default(),
+            ..it.clone()
+        };
+        essence(self) == essence(other)
+    }
+
     /// Number of tiles.
     pub fn tiles(&self) -> u32 {
         self.vertices.div_ceil(self.tile_rows as u64) as u32

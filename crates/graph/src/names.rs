@@ -2,6 +2,9 @@
 //!
 //! The fingerprint leaves them out, since no weight depends on them. A list has the SHA-256 of each instead, so
 //! that a file which is missing, damaged or another dataset's is never taken for "no names".
+//!
+//! The list also has the dataset's *seal*: a SHA-256 of the fingerprint and of all that this leaves out. So the same
+//! graph has one fingerprint under any names, and the seal stands for one whole dataset.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -13,7 +16,8 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use stratum_base::{BadInput, bad_input};
 
-use crate::Dataset;
+use crate::fingerprint::forged;
+use crate::{Dataset, Meta};
 
 // These have one name a line.
 /// The vertices' ids.
@@ -50,6 +54,13 @@ pub(crate) struct NameList {
     pub fingerprint: String,
     /// By the name of the file.
     pub sha256: BTreeMap<String, String>,
+    /// An older dataset has none.
+    pub seal: Option<String>,
+}
+
+pub(crate) fn seal(meta: &Meta, sha256: &BTreeMap<String, String>) -> String {
+    let covered = (&meta.fingerprint, &meta.pairs, meta.preparation, sha256);
+    format!("{:x}", Sha256::digest(serde_json::to_vec(&covered).expect("plain data serialises")))
 }
 
 /// Where the features of vertices and of edges came from, from left to right.
@@ -105,6 +116,25 @@ impl Read for FromStart<'_> {
     }
 }
 
+/// Fails at its end if the file has been written to since it was checked.
+struct Checked<'a> {
+    file: FromStart<'a>,
+    so_far: Sha256,
+    expected: &'a String,
+}
+
+impl Read for Checked<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let count = self.file.read(into)?;
+        self.so_far.update(&into[..count]);
+        if count == 0 && !into.is_empty() && format!("{:x}", self.so_far.clone().finalize()) != *self.expected
+        {
+            return Err(io::Error::other("the dataset's names have changed while they were being read"));
+        }
+        Ok(count)
+    }
+}
+
 pub(crate) fn digest(file: &File) -> io::Result<String> {
     let mut hasher = Sha256::new();
     io::copy(&mut FromStart::new(file), &mut hasher)?;
@@ -126,7 +156,13 @@ impl Dataset {
             list.fingerprint == self.meta().fingerprint
                 && list.sha256.keys().all(|it| NAME_FILES.contains(&it.as_str()))
         });
-        self.lists_names.then(|| list.ok_or_else(|| self.lacks(NAME_LIST_FILE))).transpose()
+        match list {
+            Some(NameList { seal: Some(said), sha256, .. }) if said != seal(self.meta(), &sha256) => {
+                Err(forged(self.folder().display()))
+            }
+            None if self.lists_names => Err(self.lacks(NAME_LIST_FILE)),
+            _ => Ok(list),
+        }
     }
 
     /// Which of the [`NAME_FILES`] the dataset was made with. An older dataset does not say.
@@ -134,15 +170,34 @@ impl Dataset {
         Ok(self.name_list()?.map(|list| list.sha256.into_keys().collect()))
     }
 
+    /// The SHA-256 of each of the [`NAME_FILES`] that it has. They are held to the first answer from then on.
+    pub fn name_digests(&self) -> Result<&BTreeMap<String, String>> {
+        if let Some(digests) = self.name_digests.get() {
+            return Ok(digests);
+        }
+        let list = self.name_list()?;
+        // A seal also stands for there being no other names.
+        let is_sealed = list.as_ref().is_some_and(|it| it.seal.is_some());
+        let mut digests = list.map(|it| it.sha256).unwrap_or_default();
+        for (&name, file) in
+            self.name_files.iter().filter(|(name, _)| !is_sealed && NAME_FILES.contains(name))
+        {
+            if !digests.contains_key(name) {
+                digests.insert(name.into(), digest(file).map_err(|_| self.lacks(name))?);
+            }
+        }
+        Ok(self.name_digests.get_or_init(|| digests))
+    }
+
     /// One of the [`NAME_FILES`], checked, if the dataset has such names.
     pub fn names(&self, name: &str) -> Result<Option<impl BufRead + use<'_>>> {
-        let file = self.name_files.get(name);
-        if let Some(expected) = self.name_list()?.and_then(|mut list| list.sha256.remove(name))
-            && file.and_then(|file| digest(file).ok()) != Some(expected)
-        {
+        let (file, expected) = (self.name_files.get(name), self.name_digests()?.get(name));
+        if file.and_then(|file| digest(file).ok()).as_ref() != expected {
             return Err(self.lacks(name).into());
         }
-        Ok(file.map(|file| BufReader::new(FromStart::new(file))))
+        let checked =
+            |(file, expected)| Checked { file: FromStart::new(file), so_far: Sha256::new(), expected };
+        Ok(file.zip(expected).map(checked).map(BufReader::new))
     }
 
     /// Visits the lines of such a file, with their numbers. Returns whether there is one.

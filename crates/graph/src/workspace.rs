@@ -190,12 +190,15 @@ impl<'a> Workspace<'a> {
         fs::read_to_string(self.output().join(name)).ok()
     }
 
-    /// Lists all the files of names that have been written.
-    pub fn list_names(&self, fingerprint: &str) -> Result<()> {
+    /// Lists all the files of names that have been written, and seals the dataset.
+    pub fn list_names(&self, meta: &crate::Meta) -> Result<()> {
         let paths = NAME_FILES.into_iter().map(|name| (name, self.output().join(name)));
         let digest = |(name, path): (&str, _)| Ok((name.into(), names::digest(&File::open(path)?)?));
         let sha256 = paths.filter(|(_, path)| path.exists()).map(digest).collect::<Result<_>>()?;
-        let list = serde_json::to_vec_pretty(&NameList { fingerprint: fingerprint.into(), sha256 })?;
+        let seal = names::seal(meta, &sha256);
+        self.options.seal.into_iter().for_each(|wanted| _ = wanted.set(seal.clone()));
+        let list = NameList { fingerprint: meta.fingerprint.clone(), sha256, seal: Some(seal) };
+        let list = serde_json::to_vec_pretty(&list)?;
         Ok(io::Write::write_all(&mut self.create(NAME_LIST_FILE)?, &list)?)
     }
 

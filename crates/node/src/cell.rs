@@ -78,7 +78,7 @@ impl Cell {
         let (partition, stage) = plan.cell_of(setup.node);
         let (layers, threads) = (plan.layers[stage.index()].clone(), plan.cells[setup.node.index()].threads);
         let dataset = Dataset::open(&setup.dataset).map_err(NoDataset)?;
-        let is_same = dataset.meta().fingerprint == setup.fingerprint;
+        let is_same = dataset.meta().trains_like(&setup.meta);
         ensure!(is_same, "{} is no longer the dataset that the run began with", setup.dataset.display());
         setup.stamp.iter().try_for_each(|stamp| dataset.hold_to(stamp)).map_err(NoDataset)?;
         let tape = Tape::for_labels(model, training.precision, dataset.meta().labels);

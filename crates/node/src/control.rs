@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use stratum_base::progress::Pace;
 use stratum_base::{NodeId, Stage};
+use stratum_graph::Meta;
 use stratum_job::{OptimizerSpec, TrainingSpec};
 use stratum_model::Model;
 pub use stratum_model::Scores;
@@ -30,9 +31,9 @@ pub struct Setup {
     pub training: TrainingSpec,
     /// The dataset, or a partial copy that has this node's tiles.
     pub dataset: PathBuf,
-    /// The run's dataset has this fingerprint. The folder may have been imported anew since the run began.
-    pub fingerprint: String,
-    /// For a folder that others may write: how its files were when they last gave that fingerprint.
+    /// What the run's dataset is. The folder may have been imported anew since the run began.
+    pub meta: Meta,
+    /// For a folder that others may write: how its files were when they last gave its fingerprint.
     pub stamp: Option<String>,
     /// A folder of this machine for shards, predictions and spilled rows. The agent removes what it takes.
     pub outbox: PathBuf,

@@ -74,7 +74,7 @@ pub(crate) fn cell_on(
         optimizer: job.optimizer,
         training: job.training,
         dataset: folder.join("dataset"),
-        fingerprint: meta.fingerprint,
+        meta,
         stamp: None,
         outbox: folder.into(),
         credentials: folder.into(),

@@ -316,7 +316,7 @@ fn check(seed: u64, (case, input): (Case, Input), precision: Precision, folder: 
         optimizer: job.optimizer.clone(),
         training: job.training.clone(),
         dataset: folder.join("dataset"),
-        fingerprint: dataset.meta().fingerprint.clone(),
+        meta: dataset.meta().clone(),
         stamp: None,
         outbox: folder.into(),
         credentials: folder.join("credentials"),

@@ -17,14 +17,21 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::serve::{Listener, ListenerExt};
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::Deserialize;
-use stratum_base::lock;
+use stratum_base::input::read_plain;
+use stratum_base::{BadInput, lock};
 use stratum_cluster::run_folder::open_own;
 use subtle::ConstantTimeEq;
+use tokio::io::{DuplexStream, copy_bidirectional};
+use tokio_rustls::TlsAcceptor;
 
 use crate::snapshot::{Observer, Snapshot};
 
 const TOKEN_BYTES: usize = 16;
+const RELAY_BYTES: usize = 16 << 10;
 
 /// The most connections that have not shown the token. Each takes two descriptors, of the usual 1,024.
 const MOST_STRANGERS: usize = 256;
@@ -33,10 +40,10 @@ const MOST_STRANGERS: usize = 256;
 type Strangers = Arc<Mutex<VecDeque<(SocketAddr, TcpStream)>>>;
 
 /// A listener at which each newcomer beyond [`MOST_STRANGERS`] pushes the oldest stranger out.
-struct Door(tokio::net::TcpListener, Strangers);
+struct Door(tokio::net::TcpListener, Strangers, Option<Arc<ServerConfig>>);
 
 impl Listener for Door {
-    type Io = tokio::net::TcpStream;
+    type Io = DuplexStream;
     type Addr = SocketAddr;
 
     async fn accept(&mut self) -> (Self::Io, SocketAddr) {
@@ -49,12 +56,28 @@ impl Listener for Door {
             strangers.push_back((peer, handle.into()));
             let excess = strangers.len().saturating_sub(MOST_STRANGERS);
             strangers.drain(..excess).for_each(|(_, oldest)| drop(oldest.shutdown(Shutdown::Both)));
-            return (connection, peer);
+            let (ours, theirs) = tokio::io::duplex(RELAY_BYTES);
+            tokio::spawn(relay(connection, self.2.clone(), ours));
+            return (theirs, peer);
         }
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {
         self.0.local_addr()
+    }
+}
+
+/// A handshake is made here, where a slow one holds up nobody else's.
+async fn relay(
+    mut connection: tokio::net::TcpStream,
+    tls: Option<Arc<ServerConfig>>,
+    mut plain: DuplexStream,
+) -> io::Result<(u64, u64)> {
+    match tls {
+        Some(tls) => {
+            copy_bidirectional(&mut TlsAcceptor::from(tls).accept(connection).await?, &mut plain).await
+        }
+        None => copy_bidirectional(&mut connection, &mut plain).await,
     }
 }
 
@@ -64,6 +87,7 @@ pub struct Server {
     observer: Observer,
     listener: TcpListener,
     token: String,
+    tls: Option<Arc<ServerConfig>>,
 }
 
 impl Server {
@@ -74,12 +98,29 @@ impl Server {
         let path = observer.run.path("report.token");
         let token =
             token(&observer.run.0, &path).with_context(|| format!("cannot use {}", path.display()))?;
-        Ok(Self { observer, listener, token })
+        Ok(Self { observer, listener, token, tls: None })
+    }
+
+    /// Has it speak only HTTPS, with the chain of certificates and the key in these PEM files.
+    pub fn encrypt(&mut self, cert: &Path, key: &Path) -> Result<()> {
+        let load = || -> Result<_> {
+            let chain = CertificateDer::pem_slice_iter(&read_plain(cert)?).collect::<Result<_, _>>()?;
+            #[allow(deprecated, reason = "as in `wire`")]
+            let builder =
+                ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+            let builder = builder.with_safe_default_protocol_versions()?.with_no_client_auth();
+            Ok(builder.with_single_cert(chain, PrivateKeyDer::from_pem_slice(&read_plain(key)?)?)?)
+        };
+        let unusable =
+            |error| BadInput(format!("cannot use {} and {}: {error:#}", cert.display(), key.display()));
+        self.tls = Some(load().map_err(unusable)?.into());
+        Ok(())
     }
 
     /// What to open in a browser.
     pub fn url(&self) -> Result<String> {
-        Ok(format!("http://{}/?token={}", self.listener.local_addr()?, self.token))
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        Ok(format!("{scheme}://{}/?token={}", self.listener.local_addr()?, self.token))
     }
 
     /// Answers until the process ends.
@@ -99,7 +140,8 @@ impl Server {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         Ok(runtime.block_on(async {
             // Axum tells handlers the peer's address only behind a listener of its own, such as a tap.
-            let door = Door(tokio::net::TcpListener::from_std(self.listener)?, strangers).tap_io(|_| {});
+            let door =
+                Door(tokio::net::TcpListener::from_std(self.listener)?, strangers, self.tls).tap_io(|_| {});
             axum::serve(door, router.into_make_service_with_connect_info::<SocketAddr>()).await
         })?)
     }

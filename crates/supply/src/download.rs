@@ -96,10 +96,10 @@ pub(crate) fn open(bucket: &Bucket, need: Need) -> Result<Dataset> {
             }
         }
     }
-    batches(copy.dataset(), &copy.missing(wanted)).try_for_each(|batch| match copy.digests() {
-        Some(digests) => copy.fetch(batch, &digests.guard(bucket)),
-        None => copy.fetch(batch, bucket),
-    })?;
+    // A copy without digests is yet to be checked, and what it holds is checked then.
+    let guarded = copy.digests().map(|digests| digests.guard(bucket));
+    let origin = guarded.as_ref().map_or(bucket as &dyn Origin, |it| it);
+    batches(copy.dataset(), &copy.missing(wanted)).try_for_each(|batch| copy.fetch(batch, origin))?;
     Ok(dataset)
 }
 

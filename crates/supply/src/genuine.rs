@@ -1,13 +1,11 @@
 //! Holds a dataset to its fingerprint before a command uses it, and vouches for it to the command's machines.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
-use stratum_base::{is_bucket, lock, private, progress};
+use stratum_base::{is_bucket, private, progress};
 use stratum_graph::{DIGESTS_FILE, Dataset, Digests, Meta, Stamp};
 
 use crate::Request;
@@ -20,11 +18,10 @@ const REMEMBERED_FROM_BYTES: u64 = 256 << 20;
 /// A file's times are coarse, so a write that comes sooner than this after another may not change them.
 const SETTLED_AFTER_SECONDS: i64 = 3;
 
-/// What this process has checked, by location.
-static PASSED: Mutex<BTreeMap<String, Arc<Passed>>> = Mutex::new(BTreeMap::new());
-
-struct Passed {
-    meta: Meta,
+/// A dataset that has [passed](check_genuine).
+pub struct Genuine {
+    /// The description that has passed, which need not be what the caller found there a moment ago.
+    pub meta: Meta,
     digests: Digests,
     /// How a folder's files were then.
     stamp: Option<String>,
@@ -32,22 +29,17 @@ struct Passed {
 
 /// Fails as [`Dataset::check_fingerprint`] does. A large folder is read only if it has changed since it last passed, and
 /// a bucket only until it has passed once: machines hold whatever they take from it to its digests.
-///
-/// It returns the description that has passed, which need not be what the caller found there a moment ago.
-pub fn check_genuine(location: &str, go_on: &dyn Fn() -> Result<()>) -> Result<Meta> {
-    let passed = progress::watched(|| -> Result<_> {
+pub fn check_genuine(location: &str, go_on: &dyn Fn() -> Result<()>) -> Result<Genuine> {
+    progress::watched(|| {
         if is_bucket(location) {
             let (meta, digests) = download::check(&Bucket::open(location)?, location, go_on)?;
-            return Ok(Passed { meta, digests, stamp: None });
+            return Ok(Genuine { meta, digests, stamp: None });
         }
         let dataset = Dataset::open(Path::new(location))?;
         let (meta, stamp) = (dataset.meta().clone(), dataset.stamp()?);
         let digests = check_unless_marked(&dataset, &stamp, go_on)?;
-        Ok(Passed { meta, digests, stamp: Some(stamp.digest) })
-    })?;
-    let meta = passed.meta.clone();
-    lock(&PASSED).insert(location.to_owned(), Arc::new(passed));
-    Ok(meta)
+        Ok(Genuine { meta, digests, stamp: Some(stamp.digest) })
+    })
 }
 
 /// The same check for a command that answers from a whole dataset itself. From then on a read fails if its file has been
@@ -84,22 +76,22 @@ pub(crate) fn check_unless_marked(
 
 /// What a command has for its machines: a folder's parts, and what it found when it [checked](check_genuine) the dataset.
 pub struct Source {
-    location: String,
+    checked: Option<Genuine>,
     /// Machines read a bucket for themselves.
     folder: Option<Dataset>,
 }
 
 impl Source {
     /// The dataset need not be there.
-    pub fn open(location: &str) -> Self {
-        Self { location: location.to_owned(), folder: Dataset::open(Path::new(location)).ok() }
+    pub fn open(location: &str, checked: Option<Genuine>) -> Self {
+        Self { checked, folder: Dataset::open(Path::new(location)).ok() }
     }
 
     /// Answers a machine.
     pub fn answer(&self, request: &Request) -> Result<Vec<u8>> {
         let passed = || {
-            let passed = lock(&PASSED).get(&self.location).cloned();
-            passed
+            self.checked
+                .as_ref()
                 .filter(|it| it.meta.fingerprint == request.fingerprint)
                 .context("it has not checked the dataset")
         };

@@ -24,7 +24,7 @@ use stratum_graph::{Dataset, Meta};
 
 use bucket::Bucket;
 pub use cache::TileCache;
-pub use genuine::{Source, check_genuine, hold_genuine};
+pub use genuine::{Genuine, Source, check_genuine, hold_genuine};
 pub use request::{Network, Request, Sources, Unavailable};
 pub use shares::Shares;
 

@@ -85,8 +85,7 @@ impl Site {
             .map(|name| (name.to_owned(), TileCache::new(name, folder.path().join(name), [7; 32])))
             .collect();
         let location = dataset.folder().to_str().unwrap();
-        check_genuine(location, &|| Ok(())).unwrap();
-        let source = Source::open(location);
+        let source = Source::open(location, Some(check_genuine(location, &|| Ok(())).unwrap()));
         Self { folder, dataset, source, shares, caches, gone: Mutex::default(), submitted_bytes: 0.into() }
     }
 

@@ -40,8 +40,8 @@ impl Site {
         let dataset =
             testing::dataset(&folder.path().join("source"), &InMemoryGraph { keep_order: true, ..graph });
         let location = dataset.folder().to_str().unwrap();
-        check_genuine(location, &|| Ok(()))?;
-        Ok(Self { submitter: has_submitter.then(|| Source::open(location)), folder, dataset })
+        let checked = check_genuine(location, &|| Ok(()))?;
+        Ok(Self { submitter: has_submitter.then(|| Source::open(location, Some(checked))), folder, dataset })
     }
 
     fn sources(&self) -> Sources<'_> {

@@ -87,9 +87,8 @@ fn a_large_tile_is_fetched_served_and_repaired_in_pieces() -> Result<()> {
     let [seeder, other] =
         ["seeder", "other"].map(|name| TileCache::new(name, folder.path().join(name), [7; 32]));
     let location = dataset.folder().to_str().unwrap();
-    check_genuine(location, &|| Ok(()))?;
     let site = Site {
-        source: Source::open(location),
+        source: Source::open(location, Some(check_genuine(location, &|| Ok(()))?)),
         dataset,
         seeder,
         has_submitter: true.into(),

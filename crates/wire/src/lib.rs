@@ -11,6 +11,7 @@ mod channel;
 mod connection;
 mod connector;
 mod credentials;
+pub mod etcd_knock;
 mod frame;
 mod handshake;
 mod knock;

@@ -195,17 +195,19 @@ pub fn make_dataset(
         bar.set_position((done * BAR_LENGTH as f64) as u64);
         Ok(())
     };
-    let usual = Options::default();
+    let (usual, seal) = (Options::default(), std::sync::OnceLock::new());
     let made = make(Options {
         threads: limits.threads,
         memory_bytes: limits.memory.map_or(usual.memory_bytes, |it| it.0),
         is_memory_a_cap: limits.memory.is_some(),
         progress: Some(&show),
+        seal: Some(&seal),
         scratch: limits.scratch.as_deref(),
         ..usual
     });
     bar.finish_and_clear();
-    print(format_args!("{}: {}", dataset.display(), summary(&made?)))?;
+    let summary = summary(&made?);
+    print(format_args!("{}: {summary}\nseal {}", dataset.display(), seal.into_inner().unwrap_or_default()))?;
     say(format_args!("made in {:.1} s", started.elapsed().as_secs_f64()));
     Ok(())
 }

@@ -19,6 +19,12 @@ pub struct Args {
     /// Where to serve.
     #[arg(long, requires = "serve", value_name = "IP:PORT", default_value = "127.0.0.1:0")]
     listen: SocketAddr,
+    /// Serve HTTPS with this certificate, such as RUN/credentials/cert.pem.
+    #[arg(long, requires_all = ["serve", "key"], value_name = "PEM")]
+    cert: Option<PathBuf>,
+    /// The certificate's key.
+    #[arg(long, requires = "cert", value_name = "PEM")]
+    key: Option<PathBuf>,
     /// Only print the metrics, in Prometheus's text format.
     #[arg(long, conflicts_with = "serve")]
     metrics: bool,
@@ -28,7 +34,8 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let mut observer = Observer::new(&args.run)?;
     if args.serve {
-        let server = Server::bind(observer, args.listen)?;
+        let mut server = Server::bind(observer, args.listen)?;
+        args.cert.zip(args.key).map_or(Ok(()), |(cert, key)| server.encrypt(&cert, &key))?;
         print(server.url()?)?;
         server.run()
     } else {

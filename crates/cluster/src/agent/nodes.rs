@@ -196,7 +196,7 @@ fn set_up(
         training: job.training.clone(),
         dataset,
         stamp,
-        fingerprint: assignment.subject.dataset.fingerprint.clone(),
+        meta: assignment.subject.dataset.clone(),
         outbox: context.outbox.clear_for(node, serial)?,
         credentials: context.credentials.dir().into(),
         tls: job.cluster.tls(),

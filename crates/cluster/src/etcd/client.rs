@@ -16,7 +16,7 @@ use stratum_base::timeouts::ETCD_REQUEST;
 use stratum_job::EtcdSpec;
 use stratum_protocol::etcd_members::Member;
 use stratum_protocol::{AssignmentId, Machine};
-use stratum_wire::Credentials;
+use stratum_wire::{Credentials, etcd_knock};
 use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig, parse_pem};
 
 /// Which etcd to use, and the run's corner of it.
@@ -26,8 +26,8 @@ pub struct Target {
     pub spec: EtcdSpec,
     /// Goes before every key.
     pub prefix: String,
-    /// Whether the agents run it.
-    pub is_bundled: bool,
+    /// What to [knock](etcd_knock) with, if the agents run it.
+    pub knock: Option<String>,
     /// Which bundled etcd it is. A later one may answer at the same addresses, with the same credentials.
     pub cluster: AssignmentId,
 }
@@ -45,14 +45,15 @@ impl Target {
             let endpoints = members.into_iter().map(super::url).collect();
             EtcdSpec { endpoints, ca: Some(files.ca), cert: Some(files.cert), key: Some(files.key) }
         });
-        Self { spec, prefix: format!("/stratum/{}/", credentials.id()), is_bundled: site.is_none(), cluster }
+        let knock = site.is_none().then(|| etcd_knock::key(credentials));
+        Self { spec, prefix: format!("/stratum/{}/", credentials.id()), knock, cluster }
     }
 }
 
 /// Refuses a site's etcd whose certificates cannot be read here, for which a run would otherwise wait.
 pub fn check_site(spec: &EtcdSpec) -> Result<()> {
     let target =
-        Target { spec: spec.clone(), prefix: String::new(), is_bundled: false, cluster: Default::default() };
+        Target { spec: spec.clone(), prefix: String::new(), knock: None, cluster: Default::default() };
     Etcd::new(target)
         .map(drop)
         .map_err(|error| stratum_base::BadInput(format!("[cluster.etcd]: {error:#}")).into())
@@ -93,8 +94,10 @@ impl Etcd {
             Ok(ClientCert::new_with_certs(&certificates(cert)?, PrivateKey::from_pem(&read(key)?)?))
         });
         #[allow(deprecated, reason = "as in `wire`: the successor, aws-lc, is a far longer build")]
+        let mut provider = rustls::crypto::ring::default_provider();
+        provider.secure_random = target.knock.as_deref().map_or(provider.secure_random, etcd_knock::random);
         let tls = TlsConfig::builder()
-            .unversioned_rustls_crypto_provider(Arc::new(rustls::crypto::ring::default_provider()))
+            .unversioned_rustls_crypto_provider(Arc::new(provider))
             .root_certs(RootCerts::new_with_certs(&spec.ca.as_deref().map_or(Ok(Vec::new()), certificates)?))
             .client_cert(identity.transpose()?);
         let config = ureq::Agent::config_builder().tls_config(tls.build()).proxy(None);
@@ -117,7 +120,7 @@ impl Etcd {
 
     /// Whether it is the agents' own etcd, and not the site's.
     pub fn is_bundled(&self) -> bool {
-        self.target.is_bundled
+        self.target.knock.is_some()
     }
 
     /// Calls a method of the v3 API, such as `lease/grant`.

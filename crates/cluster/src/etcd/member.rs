@@ -311,6 +311,7 @@ impl Runner<'_> {
             .env_clear()
             .envs(std::env::vars_os().filter(|(name, _)| !name.as_encoded_bytes().starts_with(b"ETCD_")));
         command.current_dir(&me.dir).envs(GO_SETTINGS).args(FLAGS.split_whitespace());
+        command.env("STRATUM_KNOCK", stratum_wire::etcd_knock::key(&me.credentials));
         let own = format!("{}={}", self.name(), url(peers.address));
         command.args([
             format!("--name={}", self.name()),

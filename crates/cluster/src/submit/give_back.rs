@@ -166,7 +166,7 @@ pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery
 
 fn stop_and_collect(folder: &RunFolder, earlier: &Job, recovery: &Recovery, user: &User) -> Result<()> {
     user.note("the job names another launcher, so the run's machines are stopped and collected from first");
-    let mut session = Session::open(earlier, folder.clone(), user)?;
+    let mut session = Session::open(earlier, None, folder.clone(), user)?;
     session.given_up.clone_from(&recovery.gone);
     if let Some(theirs) = session.find_cluster(earlier, false)?.assignment {
         session.follow(theirs)?;

@@ -75,7 +75,12 @@ impl User<'_> {
     /// Refuses a dataset that is not what its fingerprint says, or not what the command has `seen` there.
     ///
     /// Damage is only told of if `machines_have_tiles`, since they may never ask for the damaged part.
-    fn check_dataset(&self, location: &str, seen: &Meta, machines_have_tiles: bool) -> anyhow::Result<()> {
+    fn check_dataset(
+        &self,
+        location: &str,
+        seen: &Meta,
+        machines_have_tiles: bool,
+    ) -> anyhow::Result<Option<stratum_supply::Genuine>> {
         let (began, told) = (std::time::Instant::now(), std::sync::Once::new());
         let go_on = || {
             if began.elapsed() > stratum_base::timeouts::SILENCE {
@@ -88,19 +93,20 @@ impl User<'_> {
         };
         let checked = stratum_supply::check_genuine(location, &go_on);
         let Some(damage) = checked.as_ref().err().filter(|it| it.is::<stratum_base::Corrupt>()) else {
-            if checked? != *seen {
+            let checked = checked?;
+            if checked.meta != *seen {
                 stratum_base::bad_input!(
                     "the dataset at {location} has changed while it was being checked; try again"
                 );
             }
-            return Ok(());
+            return Ok(Some(checked));
         };
         let text = format!("the dataset at {location} is damaged: {damage:#}; import or copy it again");
         if !machines_have_tiles {
             stratum_base::bad_input!("{text}");
         }
         self.warn(text);
-        Ok(())
+        Ok(None)
     }
 
     fn has_interrupted(&self) -> bool {

@@ -1,5 +1,6 @@
 //! What a new graph must agree on with the one that a run was trained on, for the model not to misread it.
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Read};
 
@@ -8,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use stratum_base::{bad_input, warn};
 use stratum_graph::{
     CLASSES_FILE, Columns, Dataset, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, Meta, NODE_TYPES_FILE,
-    Span,
+    PAIR_TYPES_FILE, Span,
 };
 use stratum_model::formula::EdgeInput;
 use stratum_model::{Model, Op, OpNode};
@@ -28,6 +29,8 @@ struct Names {
     ids: Option<Checksum>,
     /// Older runs have none, and lack some of the rest too.
     columns: Option<Columns>,
+    /// Of each file of names. Older runs do not say.
+    sha256: Option<BTreeMap<String, String>>,
 }
 
 impl Names {
@@ -40,6 +43,7 @@ impl Names {
             classes: text(CLASSES_FILE)?,
             ids: dataset.names(IDS_FILE)?.map(Checksum::of_stream).transpose()?,
             columns: Some(dataset.columns()?),
+            sha256: Some(dataset.name_digests()?.clone()),
         })
     }
 
@@ -52,6 +56,7 @@ impl Names {
             classes: self.classes.or(others.classes),
             ids: self.ids.or(others.ids),
             columns: self.columns.or(others.columns),
+            sha256: self.sha256.or(others.sha256),
         }
     }
 }
@@ -73,6 +78,25 @@ pub(super) fn record_names(folder: &RunFolder, dataset: &Dataset) -> Result<()> 
         return Ok(());
     }
     folder.write_durably(NAMES, &recorded.or(Names::of(dataset)?))
+}
+
+/// Refuses the run's own dataset if pairs would go by other names than the run began with.
+pub(super) fn check_same_names(folder: &RunFolder, dataset: &Dataset) -> Result<()> {
+    let (old, new) = (folder.read::<Names>(NAMES)?.unwrap_or_default(), dataset.name_digests()?);
+    let changed = match old.sha256 {
+        Some(old) => [IDS_FILE, PAIR_TYPES_FILE].into_iter().find(|&file| old.get(file) != new.get(file)),
+        None if old.ids.is_some() => {
+            (old.ids != dataset.names(IDS_FILE)?.map(Checksum::of_stream).transpose()?).then_some(IDS_FILE)
+        }
+        None => None,
+    };
+    let Some(file) = changed else { return Ok(()) };
+    bad_input!(
+        "the dataset at {} has another {file} than the run began with; import or copy it again. If the new names are \
+         meant, remove {NAMES} and .{NAMES}.spare from {}",
+        dataset.folder().display(),
+        folder.0.display()
+    )
 }
 
 /// Refuses the dataset at `location` if the run's model would misread it.

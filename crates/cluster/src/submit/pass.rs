@@ -60,11 +60,12 @@ pub fn open_run(run: &Path) -> Result<(RunFolder, Assignment)> {
 pub fn borrow_machines<'a>(
     folder: RunFolder,
     mut assignment: Assignment,
+    checked: Option<stratum_supply::Genuine>,
     user: &'a User<'a>,
 ) -> Result<(Session<'a>, Assignment)> {
     let job: Job = assignment.subject.job.clone();
     crate::etcd::check_program(&job.cluster)?;
-    let mut session = Session::open(&job, folder, user)?;
+    let mut session = Session::open(&job, checked, folder, user)?;
     if job.cluster.launcher == Launcher::Local {
         let machines = emulated_machines(&mut assignment, &session.folder);
         session.emulate(&job, &machines)?;
@@ -114,7 +115,7 @@ fn find_dataset(Subject { job, dataset, .. }: &Subject, given: Option<String>) -
         None => return Ok(job.dataset.clone()),
     };
     match stratum_supply::open(&location, Need::Structure) {
-        Ok(found) if found.meta().fingerprint == dataset.fingerprint => Ok(location),
+        Ok(found) if found.meta().trains_like(dataset) => Ok(location),
         Ok(_) => {
             bad_input!(
                 "{location} is not the dataset that the run was trained on; name that with --dataset, or predict on this with --new-graph"

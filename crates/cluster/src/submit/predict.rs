@@ -17,6 +17,7 @@ use stratum_supply::Need;
 
 use super::User;
 use super::launcher::sbatch;
+use super::names::check_same_names;
 use super::new_graph::predict_on;
 use super::pass::{borrow_machines, find_run};
 use super::session::Session;
@@ -45,13 +46,14 @@ pub struct Question {
 
 /// A run's dataset, which is at `given` if it has moved, and the width of its model's output.
 pub fn open_dataset(run: &Path, given: Option<String>) -> Result<(Dataset, usize)> {
-    let (_, Assignment { subject, .. }) = find_run(run, given)?;
+    let (folder, Assignment { subject, .. }) = find_run(run, given)?;
     let dataset = stratum_supply::open(&subject.job.dataset, Need::Everything)?;
     ensure!(
-        dataset.meta().fingerprint == subject.dataset.fingerprint,
+        dataset.meta().trains_like(&subject.dataset),
         "{} is no longer the run's dataset",
         subject.job.dataset
     );
+    check_same_names(&folder, &dataset)?;
     Ok((dataset, subject.model.predicted(false).width))
 }
 
@@ -68,9 +70,9 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
     folder.verdicts()?.require_trusted(epoch)?;
     check_room(&assignment.subject, embeddings, &folder, out)?;
     // Real machines that have their tiles need no dataset to be there, nor a cache of it here.
-    let found = stratum_supply::open(&job.dataset, Need::Tiles(&[], 0)).map(|it| it.meta().clone());
-    if let Some(meta) = found.ok().filter(|it| it.fingerprint == assignment.subject.dataset.fingerprint) {
-        user.check_dataset(&job.dataset, &meta, job.cluster.launcher != Launcher::Local)?;
+    let (found, mut checked) = (stratum_supply::open(&job.dataset, Need::Tiles(&[], 0)).ok(), None);
+    if let Some(found) = found.filter(|it| it.meta().trains_like(&assignment.subject.dataset)) {
+        checked = user.check_dataset(&job.dataset, found.meta(), job.cluster.launcher != Launcher::Local)?;
     }
     if sbatch::is_needed(&job.cluster) {
         return sbatch::predict(&job, &folder, epoch, embeddings, out, user).map(|()| epoch);
@@ -78,7 +80,7 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
     let _lock = folder.lock()?;
     disk::replace_durably(out, |draft| {
         let file = File::create(draft)?;
-        let (mut session, assignment) = borrow_machines(folder, assignment, user)?;
+        let (mut session, assignment) = borrow_machines(folder, assignment, checked, user)?;
         session.verdicts.require_trusted(epoch)?;
         check_machines_room(&mut session, &assignment, embeddings)?;
         session.run_pass(&assignment.errand(Goal::Predict(epoch), Some(Task::Predict { embeddings })))?;

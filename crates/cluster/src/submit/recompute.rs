@@ -60,14 +60,18 @@ pub fn recompute(
     }
     let _lock = folder.lock().context("to recompute epochs while a run trains, set `recompute_every`")?;
     let dataset = Arc::new(stratum_supply::open(&job.dataset, Need::Structure)?);
-    if dataset.meta().fingerprint != assignment.subject.dataset.fingerprint {
+    if !dataset.meta().trains_like(&assignment.subject.dataset) {
         bad_input!(
             "{} is not the dataset that the run was trained on; name that with --dataset",
             job.dataset
         );
     }
-    user.check_dataset(&job.dataset, dataset.meta(), job.cluster.launcher != stratum_job::Launcher::Local)?;
-    let (mut session, assignment) = borrow_machines(folder, assignment, user)?;
+    let checked = user.check_dataset(
+        &job.dataset,
+        dataset.meta(),
+        job.cluster.launcher != stratum_job::Launcher::Local,
+    )?;
+    let (mut session, assignment) = borrow_machines(folder, assignment, checked, user)?;
     let other = match pins {
         Some(pins) => on_next_machines(&assignment, &dataset, pins)?,
         None => another_plan(std::slice::from_ref(&assignment), &dataset)?,

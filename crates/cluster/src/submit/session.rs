@@ -118,8 +118,13 @@ pub struct Session<'a> {
 }
 
 impl<'a> Session<'a> {
-    /// Makes the run's credentials if it has none, and listens.
-    pub fn open(job: &Job, folder: RunFolder, user: &'a User<'a>) -> Result<Self> {
+    /// Makes the run's credentials if it has none, and listens. It vouches for the job's dataset if that was `checked`.
+    pub fn open(
+        job: &Job,
+        checked: Option<stratum_supply::Genuine>,
+        folder: RunFolder,
+        user: &'a User<'a>,
+    ) -> Result<Self> {
         let credentials = Credentials::create(&folder.path(CREDENTIALS))?;
         let listener = listen(&job.cluster, &credentials)?;
         let agents_last = job.cluster.launcher.outlives_the_command();
@@ -138,7 +143,7 @@ impl<'a> Session<'a> {
             (Contact::new(listener.local_addr()), mpsc::channel(), offer.clone());
         let ids = Ids::reserve(&folder, filed_id)?;
         let losses = Losses::new(job, filed.as_ref());
-        let dataset = Source::open(&job.dataset);
+        let dataset = Source::open(&job.dataset, checked);
         Ok(Self {
             _server: Server::start(
                 listener,

@@ -70,18 +70,19 @@ fn train_under(
     check_names(&folder, &dataset)?;
     take_up_edit(watchdog, &folder, &subject, user)?;
     check_folder(&folder, &subject)?;
+    if let Some(earlier) = folder.assignment()? {
+        subject.keep_record_of_import(&earlier.subject);
+    }
     let is_under_way = job.cluster.launcher != Launcher::Local && folder.path(ASSIGNMENT).exists();
     let check_dataset = || user.check_dataset(&job.dataset, dataset.meta(), is_under_way);
     let may_have_a_batch_job = sbatch::is_needed(&job.cluster) && folder.path(SLURM).exists();
-    if !may_have_a_batch_job {
-        check_dataset()?;
-    }
+    let genuine = if may_have_a_batch_job { None } else { check_dataset()? };
     let salvaged =
         recovery.salvage.take().map_or(Ok(0), |old| salvage(old, watchdog, &folder, &subject, user))?;
     if sbatch::is_needed(&job.cluster) {
         // The job that is submitted runs this command again.
         watchdog.retire();
-        let check = || if may_have_a_batch_job { check_dataset() } else { Ok(()) };
+        let check = || if may_have_a_batch_job { check_dataset().map(drop) } else { Ok(()) };
         sbatch::train(&subject, &recovery, check, user)?;
         return Ok(store_at(folder.path(KEPT)).survey(0).commit_log);
     }
@@ -100,7 +101,7 @@ fn train_under(
     if !folder.path(ASSIGNMENT).exists() {
         folder.write_durably(JOB, job)?;
     }
-    folder.write_durably(DATASET, dataset.meta())?;
+    folder.write_durably(DATASET, &subject.dataset)?;
     let _ = folder.write(JOB_FILE, &file.and_then(|file| std::path::absolute(file).ok()));
     let log = Log::open(&folder.path(EVENTS))?;
     if let (saved, asked) = (log.state().told.epoch, job.training.epochs)
@@ -129,7 +130,7 @@ fn train_under(
     let is_new = earlier.is_none_or(|earlier| earlier.subject.job.training.recompute_every != every);
     let checked = log.state().checked();
     let checks = Checks::new(every, is_new, checked.max(salvaged), log.state().told.epoch.max(salvaged));
-    let (mut session, dataset) = (Session::open(job, folder, user)?, Arc::new(dataset));
+    let (mut session, dataset) = (Session::open(job, genuine, folder, user)?, Arc::new(dataset));
     (session.log, session.watchdog) = (Some(log), watchdog.clone());
     session.losses.knows_latest = knows_latest;
     session.given_up.clone_from(&recovery.gone);

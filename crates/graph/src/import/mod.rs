@@ -52,6 +52,8 @@ pub struct Options<'a> {
     pub scratch: Option<&'a Path>,
     /// Called often. An error from it stops the import and leaves nothing behind.
     pub progress: Option<&'a Observer<'a>>,
+    /// Gets the dataset's seal. One that is read from its folder afterwards may be a forger's.
+    pub seal: Option<&'a std::sync::OnceLock<String>>,
 }
 
 impl Default for Options<'_> {
@@ -69,6 +71,7 @@ impl Default for Options<'_> {
             is_memory_a_cap: false,
             scratch: None,
             progress: None,
+            seal: None,
         }
     }
 }

@@ -87,7 +87,7 @@ impl Writer<'_> {
         let index = cast_slice(&index);
         self.workspace.create(INDEX_FILE)?.write_all(index)?;
         let meta = Meta { pairs, fingerprint: format!("{fingerprint:x}"), ..self.meta.clone() };
-        self.workspace.list_names(&meta.fingerprint)?;
+        self.workspace.list_names(&meta)?;
         let manifest = Manifest::new(meta, crc32fast::hash(index), row_salt);
         self.workspace.create(MANIFEST_FILE)?.write_all(&serde_json::to_vec_pretty(&manifest)?)?;
         Ok(manifest.meta)

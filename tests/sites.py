@@ -1,10 +1,11 @@
 """A run on machines that are started by hand, so that nothing restarts them but the test."""
 
 import shutil
+from pathlib import Path
 
 import graphs
 from faults import Underway
-from harness import Background, Lab, grid
+from harness import Background, Job, Lab, grid
 
 MANUAL = {"launcher": "manual", "listen": "127.0.0.1:0", "replace_after_seconds": 2}
 
@@ -12,9 +13,11 @@ MANUAL = {"launcher": "manual", "listen": "127.0.0.1:0", "replace_after_seconds"
 class Site:
     """A job under way on three machines, each with its own folder and copy of the credentials."""
 
-    def __init__(self, lab: Lab, model: dict | None = None, **cluster):
+    def __init__(self, lab: Lab, model: dict | None = None, run: Path | None = None, **cluster):
         tables = grid(3, 2, machines=3, **MANUAL | cluster)
         job = lab.job(lab.dataset(graphs.messy()), model=model or {}, **tables)
+        if run:
+            job = Job(job.path, job.tables | {"run": str(run)})
         self.lab, self.underway, self.run = lab, Underway(lab, job), job.run
         self.address = self.underway.train.join_address()
         self.credentials = shutil.copytree(job.run.folder / "credentials", lab.fresh("credentials"))

@@ -1,5 +1,9 @@
 """After a blackout any disk may be old, and only the run's log shows that they are not."""
 
+import re
+import tempfile
+from pathlib import Path
+
 from faults import Underway
 from harness import wait_until
 from sites import Site
@@ -22,3 +26,23 @@ def test_a_machine_that_a_blackout_took_is_waited_for_until_train_is_back(lab):
     underway = Underway(lab, site.underway.job)
     underway.save_more(10)
     underway.conclude()
+
+
+def test_machines_that_see_the_log_on_another_disk_need_no_command(lab):
+    def epoch() -> int:
+        told = lab.start("status", site.run, "--json").finish(code=None)
+        return max(map(int, re.findall(r'"epoch": ?(\d+)', told)), default=0)
+
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as elsewhere:
+        site = Site(lab, run=Path(elsewhere) / "run")
+        await_spares(site, "d", site.address)
+        site.underway.save_more(10)
+        lab.close()
+        for name in "abd":
+            site.join(name, site.address)
+        goal = site.run.latest_epoch() + 50
+        wait_until("more epochs", lambda: epoch() >= goal, 90)
+        underway = Underway(lab, site.underway.job)
+        underway.wait_for("its log", lambda: site.run.latest_epoch() >= goal)
+        underway.conclude()
+        lab.close()

@@ -11,7 +11,7 @@ import pytest
 
 import graphs
 from faults import Underway
-from harness import Run, grid, rewrite
+from harness import Run, grid, rewrite, wait_until
 from sites import Site
 
 
@@ -123,6 +123,32 @@ def test_a_plan_that_an_upgrade_has_outgrown_is_made_anew(lab):
     underway = Underway(lab, site.underway.job)
     for name in site.agents:
         site.join(name, underway.train.join_address())
+    underway.wait_for("a new plan", lambda: "plans anew" in underway.train.log.read_text())
+    underway.save_more()
+    underway.conclude()
+
+
+def test_agents_that_have_outgrown_their_plan_say_so_with_no_train(lab):
+    def outgrown(assignment: dict) -> None:
+        assignment["subject"]["arithmetic"]["executable"] = 1
+        assignment["resources"]["cap_bytes"] = peak_bytes // 2
+
+    def reason() -> str:
+        told = lab.start("status", site.run, "--json").finish(code=None)
+        return told if "plans anew" in told else ""
+
+    site = Site(lab)
+    peak_bytes = json.loads((site.run.folder / "plan.json").read_text())["peak_node_bytes"]
+    site.underway.train.kill()
+    for name, agent in site.agents.items():
+        agent.terminate()
+        agent.finish()
+        forge_assignment(lab, name, outgrown)
+    edit_assignment(site.run, outgrown)
+    for name in site.agents:
+        site.join(name, site.address)
+    assert "another build made the run's plan" in wait_until("the advice", reason, 60)
+    underway = Underway(lab, site.underway.job)
     underway.wait_for("a new plan", lambda: "plans anew" in underway.train.log.read_text())
     underway.save_more()
     underway.conclude()

@@ -66,3 +66,7 @@ pub const SCHEDULER_POLL: Duration = Duration::from_secs(3);
 
 /// How long a scheduler may take to give machines back, and the longest pause before it is tried again.
 pub const SCHEDULER_PATIENCE: Duration = Duration::from_secs(60);
+
+/// After a machine has been waited for and no spare has come, the run waits this many times as long again
+/// before it shrinks onto the survivors.
+pub const SHRINK_PATIENCE: u32 = 2;

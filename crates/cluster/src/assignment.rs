@@ -7,15 +7,15 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
-use stratum_base::{NodeId, Room, bad_input};
+use stratum_base::{ByteSize, NodeId, Room, bad_input};
 use stratum_graph::Meta;
 use stratum_job::{BestBy, ClusterSpec, Job, KeepEpochs, ModelSpec, TrainingSpec};
-use stratum_model::{Model, shard};
+use stratum_model::{Model, Tape, shard};
 use stratum_node::control::Task;
-use stratum_plan::Plan;
+use stratum_plan::{Plan, Program, Workload};
 use stratum_planner::{Planned, Resources};
 use stratum_protocol::store::Checksum;
-use stratum_protocol::{AssignmentId, Goal, Machine, RunSpec, Training};
+use stratum_protocol::{AssignmentId, Goal, Leeway, Machine, RunSpec, RunState, Training};
 
 use crate::arithmetic::Arithmetic;
 use crate::etcd::Cluster;
@@ -52,6 +52,9 @@ pub struct Assignment {
     pub plan: Plan,
     /// What the plan was made for.
     pub resources: Resources,
+    /// The machines that the spec's origin was made for, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub issued_for: Option<Vec<stratum_planner::Machine>>,
     /// What the nodes do with the saved epoch, if the goal is to predict.
     #[serde(default)]
     pub task: Option<Task>,
@@ -223,11 +226,14 @@ impl Assignment {
         machines.sort_by_key(|(index, _, nodes)| (nodes.is_empty(), is_spare(*index)));
         let slots = machines.iter().filter(|(index, ..)| !is_spare(*index)).count();
         let needs = machines[..slots].iter().map(|(index, ..)| planned.needs[*index]).collect();
+        let rooms = Vec::from_iter(machines[..slots].iter().map(|&(index, ..)| resources.room_of(index)));
         let mut machines =
             Vec::from_iter(machines.into_iter().map(|(_, it, nodes)| (Machine::from(&*it.name), nodes)));
         let others = machines.split_off(slots).into_iter().map(|(name, _)| name).collect();
         let (machines, slots) = machines.into_iter().unzip();
-        let spec = RunSpec {
+        let mut spec = RunSpec {
+            leeway: None,
+            origin: None,
             earlier_slots: None,
             rivals: Vec::new(),
             id: AssignmentId::default(),
@@ -249,11 +255,15 @@ impl Assignment {
             planned_epoch_seconds: planned.prediction.epoch_seconds,
             site_etcd: subject.job.cluster.etcd.is_some(),
         };
+        if subject.job.cluster.launcher.outlives_the_command() {
+            spec.leeway = Leeway::of(&spec, planned.prediction.peak_node_bytes, &rooms);
+        }
         Self {
             spec,
             subject,
             plan,
             resources,
+            issued_for: None,
             task: None,
             etcd: None,
             resumes: None,
@@ -288,7 +298,49 @@ impl Assignment {
                 now.hardware.disk = None;
             }
         }
-        self.spec.machines = placement.to_vec();
+        self.spec.readdress(placement);
+    }
+
+    /// The same plan with its nodes where `spec` has them, which the machines have made of this one's in the state `run`.
+    pub fn resized(&self, spec: RunSpec, run: &RunState) -> Self {
+        let (mut next, resizing) = (self.clone(), run.resizing.as_ref());
+        let room_of = |machine: &Machine| resizing?.rooms.get(machine).copied();
+        let issued_for = next.issued_for.get_or_insert_with(|| self.resources.machines.clone());
+        if let Some(whole) = resizing.and_then(|it| it.whole.as_ref()) {
+            (next.resources.machines, next.spec) = (issued_for.clone(), spec.issued().clone());
+            next.readdress(whole, room_of);
+        } else {
+            next.readdress(&run.placement, room_of);
+            next.resources.machines.retain(|it| run.overdue.iter().all(|lost| lost.as_str() != it.name));
+        }
+        for (index, machine) in (0..).zip(&next.resources.machines) {
+            for node in spec.nodes_on(&spec.machines, &machine.name.as_str().into()) {
+                next.plan.cells[node.index()].machine = index;
+            }
+        }
+        Self { spec, ..next }
+    }
+
+    /// What to tell of a node that has failed, if the plan is another build's and this one needs more for it than the cap.
+    pub fn outgrown_by(&self, node: NodeId) -> Option<String> {
+        let Self { subject: Subject { job, model, dataset: meta, arithmetic, .. }, plan, resources, .. } =
+            self;
+        if arithmetic.as_ref().is_some_and(Arithmetic::is_ours) {
+            return None;
+        }
+        let (training, layers) = (&job.training, plan.layers[plan.cell_of(node).1.index()].clone());
+        let tape = Tape::for_labels(model, training.precision, meta.labels);
+        let program = Program::compile(model, &tape, layers, &plan.stash);
+        let workload = Workload { meta, model, training, optimizer: &job.optimizer, tls: job.cluster.tls() };
+        let bytes = workload.demand(plan, node, &program).budget().memory_bytes();
+        (bytes > resources.cap_bytes).then(|| {
+            format!(
+                "another build made the run's plan, for which this one needs up to {} in a node whose cap is {}; run \
+                 `stratum train`, which plans anew and loses no saved epoch",
+                ByteSize(bytes),
+                ByteSize(resources.cap_bytes)
+            )
+        })
     }
 }
 

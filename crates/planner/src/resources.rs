@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use stratum_base::ByteSize;
+use stratum_base::{ByteSize, Room};
 use stratum_job::{ClusterSpec, Job, PlanSpec};
 
 use crate::cache::Cache;
@@ -172,6 +172,14 @@ impl Resources {
         let separate = Self::separate(job, machines.chain(std::iter::repeat(added)).take(count).collect());
         let cache = if self.cache == Cache::Nothing { Cache::Nothing } else { separate.cache };
         Self { cache, run_disk: self.run_disk, ..separate }
+    }
+
+    /// What the machine at `index` has for itself. Those that share a disk each get a part of it.
+    pub fn room_of(&self, index: usize) -> Room {
+        let Hardware { memory_bytes, disk_bytes, disk, .. } = self.machines[index].hardware;
+        let disks = self.machines.iter().map(|it| it.hardware.disk).chain([self.run_disk]).flatten();
+        let sharers = disks.filter(|other| disk.is_some_and(|own| own.id == other.id)).count();
+        Room { memory_bytes, disk_bytes: disk_bytes / sharers.max(1) as u64 }
     }
 
     /// How many nodes there may be in all.

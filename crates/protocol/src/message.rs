@@ -10,7 +10,7 @@ use stratum_base::timeouts::LATE;
 use stratum_base::{NodeId, Room};
 
 use crate::store::Checksum;
-use crate::{AssignmentId, Epoch, Facts, Machine, Record, Stall};
+use crate::{AssignmentId, Epoch, Facts, Machine, Record, Resizing, Stall};
 
 /// Counts the starts and the ends of the nodes' work. etcd holds the current one.
 pub type GenerationId = u64;
@@ -295,6 +295,9 @@ pub struct RunState {
     pub fault: Option<(GenerationId, Stall)>,
     /// Machines that are due to be replaced, while there is no spare.
     pub overdue: Vec<Machine>,
+    /// Set if the run is to shrink or grow back, while no command is there to plan for that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resizing: Option<Resizing>,
     /// Set if this coordinator has gone back.
     pub rollback: Option<Rollback>,
     /// The latest epoch that the user may be told is saved.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use stratum_base::timeouts::REPLACE_AFTER;
 use stratum_base::{Cadence, NodeId, Room};
 
-use crate::{CommitLog, Phase, Record, RunState};
+use crate::{CommitLog, Leeway, Phase, Record, RunState};
 
 /// An epoch's number. Epoch 0 is the initial weights.
 pub type Epoch = u64;
@@ -134,6 +134,12 @@ pub struct RunSpec {
     pub needs: Vec<Room>,
     /// The machine that first fills each slot.
     pub machines: Vec<Machine>,
+    /// Set if the machines may do without some of their number while no command is there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leeway: Option<Leeway>,
+    /// Set if they have made this assignment by themselves. It is the last that a command issued, and what they grow back to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<Box<RunSpec>>,
     /// Machines without a slot that are known to the run, and so may hold copies.
     pub others: Vec<Machine>,
     /// Machines that the user has named as gone for good, so that nothing on them is waited for.
@@ -199,7 +205,7 @@ impl RunSpec {
     /// Only once nodes have started under it is every earlier plan fenced off.
     pub fn fewest_slots(&self, run: Option<&RunState>) -> usize {
         let (own, has_started) = (
-            self.slots.len(),
+            self.least_machines(),
             run.is_some_and(|run| {
                 matches!(run.phase, Phase::Running { .. } | Phase::Finishing | Phase::Finished)
             }),
@@ -213,7 +219,7 @@ impl RunSpec {
 
     /// Whether so many machines could save epochs by themselves. A commit needs one in every slot.
     pub fn could_run_on(&self, machines: usize) -> bool {
-        machines >= self.slots.len()
+        machines >= self.least_machines()
     }
 
     /// How many nodes the plan has.

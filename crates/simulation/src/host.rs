@@ -125,6 +125,9 @@ impl World {
                 (etcd.renew(now, name, up.agent.is_unled(time), candidate), now + HEARTBEAT);
             up.agent.on_lease_renewed(time);
         }
+        if self.setup.sees_log && up.agent.awaits_log(time) {
+            up.agent.on_log_read(time, self.monitor.told().epoch);
+        }
         for work in up.agent.decide(time) {
             match work {
                 Work::Spawn(id) => drop(up.nodes.insert(id, Node::default())),

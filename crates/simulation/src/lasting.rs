@@ -47,7 +47,7 @@ impl World {
     }
 
     /// As the elected agent does, gives the member of a host that has no lease to one that has.
-    fn move_a_member(&mut self) {
+    pub(crate) fn move_a_member(&mut self) {
         let lost =
             self.etcd.members.iter().position(|&host| host < self.submitter() && !self.reaches_etcd(host));
         let successor =

@@ -9,6 +9,7 @@
 
 mod checker;
 mod commands;
+mod detached;
 mod disk;
 mod etcd;
 mod faults;
@@ -20,6 +21,7 @@ mod submitter;
 mod world;
 
 pub use commands::simulate_commands;
+pub use detached::simulate_detached;
 pub use faults::{Fault, simulate, simulate_saving_every};
 pub use lasting::simulate_lasting;
 pub use world::{Setup, World};

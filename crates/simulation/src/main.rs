@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rayon::prelude::*;
-use stratum_simulation::{Bug, simulate, simulate_commands, simulate_lasting};
+use stratum_simulation::{Bug, simulate, simulate_commands, simulate_detached, simulate_lasting};
 
 /// Runs Stratum's saving and recovery through seeded schedules of faults.
 #[derive(Parser)]
@@ -24,6 +24,9 @@ struct Args {
     /// Deal faults while `stratum train` restarts, runs a pass or changes the plan.
     #[arg(long, conflicts_with = "lasting")]
     commands: bool,
+    /// Lose machines for good, with no spare, while `stratum train` is gone or cut off.
+    #[arg(long, conflicts_with_all = ["lasting", "commands"])]
+    detached: bool,
     /// Plant a bug.
     #[arg(long)]
     bug: Option<Bug>,
@@ -35,6 +38,7 @@ fn main() -> ExitCode {
     let simulate = match (args.lasting, args.commands) {
         (true, _) => simulate_lasting,
         (_, true) => simulate_commands,
+        _ if args.detached => simulate_detached,
         _ => simulate,
     };
     let outcomes: Vec<_> =

@@ -50,6 +50,11 @@ impl World {
         self.etcd.backup = self.etcd.data.clone();
     }
 
+    /// All that these hosts and etcd could read: their disks, as text.
+    pub fn readable(&self, hosts: &[usize]) -> String {
+        format!("{:?}", (Vec::from_iter(hosts.iter().map(|&host| &self.hosts[host].store)), &self.etcd.data))
+    }
+
     /// From now on, nodes may start below what was saved.
     pub fn excuse_going_back(&mut self) {
         self.checker.may_go_back = true;

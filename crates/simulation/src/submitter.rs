@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use stratum_base::NodeId;
+use stratum_base::{NodeId, Room};
 use stratum_protocol::agent::NodeEvent;
 use stratum_protocol::monitor::{Event, Monitor, Told};
-use stratum_protocol::{AssignmentId, Cause, Goal, Machine, RunSpec, Stall};
+use stratum_protocol::{AssignmentId, Cause, Goal, Leeway, Machine, RunSpec, Stall};
 
 use crate::etcd::Etcd;
 use crate::world::{STAGES, World};
@@ -44,10 +44,18 @@ impl Submitter {
 
     fn file(&mut self, spec: RunSpec, resumes: Option<RunSpec>) -> AssignmentId {
         let id = self.issued.keys().last().copied().unwrap_or_default().next(0);
-        self.issued.insert(id, (RunSpec { id, ..spec }, resumes.as_ref().map(|_| id.next(0))));
+        self.issued.insert(id, (RunSpec { id, origin: None, ..spec }, resumes.as_ref().map(|_| id.next(0))));
         resumes.map(|standing| self.file(standing, None));
         id
     }
+}
+
+/// `spec` on machines that each have room for so many more nodes.
+pub(crate) fn with_leeway(spec: RunSpec, vacancies: u64) -> RunSpec {
+    let room = |nodes| vec![Room { memory_bytes: nodes, disk_bytes: u64::MAX }; spec.slots.len()];
+    let (needs, rooms) = (vec![Room::default(); spec.slots.len()], room(u64::from(STAGES) + vacancies));
+    let spec = RunSpec { needs, ..spec };
+    RunSpec { leeway: Leeway::of(&spec, 1, &rooms), ..spec }
 }
 
 impl World {
@@ -91,7 +99,8 @@ impl World {
 
     /// Issues the run's assignment again, with what the user has typed.
     pub fn amend(&mut self, change: impl FnOnce(&mut RunSpec)) {
-        let mut spec = RunSpec { machines: self.monitor.placement().to_vec(), ..self.spec.clone() };
+        let mut spec = self.spec.clone();
+        spec.readdress(self.monitor.placement());
         spec.others =
             self.hosts.iter().map(|it| it.name.clone()).filter(|it| !spec.machines.contains(it)).collect();
         change(&mut spec);
@@ -128,6 +137,11 @@ impl World {
         self.monitor.overdue().iter().map(Machine::to_string).collect()
     }
 
+    /// The machines that have slots in etcd's generation.
+    pub fn placed(&self) -> Vec<usize> {
+        self.etcd.data.generation.iter().flat_map(|it| &it.placement).map(|it| self.index_of(it)).collect()
+    }
+
     /// Whether any node runs on `host`.
     pub fn has_nodes(&self, host: usize) -> bool {
         self.hosts[host].nodes().next().is_some()
@@ -150,14 +164,15 @@ impl World {
         let slot = |partition: u32| (0..STAGES).map(|stage| NodeId(partition * STAGES + stage)).collect();
         let machines = Vec::from_iter(hosts.iter().map(|&host| self.hosts[host].name.clone()));
         let others = self.hosts.iter().map(|host| host.name.clone()).filter(|name| !machines.contains(name));
-        RunSpec {
+        let spec = RunSpec {
             slots: (0..hosts.len() as u32).map(slot).collect(),
             others: others.collect(),
             machines,
             earlier_slots: Some(self.monitor.fewest_slots()),
             reported: Some(self.saved()).filter(|&epoch| epoch > 0),
             ..self.spec.clone()
-        }
+        };
+        with_leeway(spec, self.setup.vacancies)
     }
 
     fn turn_to(&mut self, id: AssignmentId) {
@@ -201,21 +216,33 @@ impl World {
                 up.agent.on_issuer(time);
             }
             let standing = submitter.resumes(own).filter(|_| up.agent.has_lost_issuer(time));
-            if let Some(id) = newest.max(standing).filter(|&id| id > own) {
-                up.agent.follow(time, submitter.spec(id).clone());
+            let resized = up.agent.resized(time, self.rng.clone().u64(..)).map(|(spec, _)| {
+                let id = spec.id;
+                assert!(self.submitter.issued.insert(id, (spec, None)).is_none(), "an id is used twice");
+                id
+            });
+            if let Some(id) = newest.max(standing).max(resized).filter(|&id| id > own) {
+                up.agent.follow(time, self.submitter.spec(id).clone());
                 up.leader.take_if(|_| own < self.etcd.founded && id >= self.etcd.founded);
                 (up.coordinator, self.submitter.held[index]) = (None, id);
             }
         }
-        let Some(standing) = self.submitter.resumes(self.spec.id).filter(|_| self.submitter.is_up) else {
+        if !self.submitter.is_up {
+            return;
+        }
+        let heard =
+            hosts.filter(|&it| self.connects(it, self.submitter())).map(|it| self.submitter.held[it]).max();
+        let ahead = heard.filter(|&id| id > self.spec.id).map(|id| self.submitter.spec(id));
+        let Some(standing) = self.submitter.resumes(self.spec.id) else {
+            if ahead.is_some_and(|it| it.origin.is_some()) {
+                self.amend(|_| {});
+            }
             return;
         };
+        let is_given_up = ahead.is_some_and(|it| it.issued().id == standing);
         // A pass saves nothing.
         self.checker.excuse_silence(self.now);
-        if hosts
-            .into_iter()
-            .any(|it| self.submitter.held[it] == standing && self.connects(it, self.submitter()))
-        {
+        if is_given_up {
             self.follow(standing);
         }
     }

@@ -18,7 +18,7 @@ use crate::checker::Checker;
 use crate::disk::SimulatedDisk;
 use crate::etcd::{Etcd, Leader};
 use crate::host::Host;
-use crate::submitter::Submitter;
+use crate::submitter::{Submitter, with_leeway};
 
 pub const STEP: Duration = Duration::from_millis(100);
 
@@ -38,6 +38,10 @@ pub struct Setup {
     pub machines_per_kernel: usize,
     /// How many machines, from the first on, have their folders on one file server.
     pub on_file_server: usize,
+    /// Whether the machines can read the run's log themselves.
+    pub sees_log: bool,
+    /// How many more nodes than its own each machine has room for.
+    pub vacancies: u64,
     /// The one epoch that is evaluated, if any, and so is the best.
     pub best: Option<Epoch>,
     /// How long the nodes take from one saved epoch to the next.
@@ -62,6 +66,8 @@ impl Default for Setup {
             newcomers: 0,
             machines_per_kernel: 1,
             on_file_server: 0,
+            sees_log: false,
+            vacancies: 0,
             best: None,
             epoch: HEARTBEAT,
             save_every: 1,
@@ -125,6 +131,7 @@ impl World {
             planned_epoch_seconds: setup.epoch.as_secs_f64(),
             ..RunSpec::default()
         };
+        let spec = with_leeway(spec, setup.vacancies);
         let disk = || SimulatedDisk::new(setup.bug == Some(Bug::SkippedSync));
         let host = |name| Host {
             name,
@@ -292,6 +299,7 @@ impl World {
             }
             let (now, name, is_for_submitter) =
                 (self.now, self.hosts[from].name.clone(), to == self.submitter());
+            let hears_log = !self.is_cut(self.submitter(), to);
             match (self.hosts.get_mut(to).and_then(|host| host.up.as_mut()), message.clone()) {
                 (None, Message::Heartbeat(heartbeat)) if is_for_submitter => {
                     self.submitter.knows_latest |= heartbeat.vouches_for(self.monitor.told().epoch);
@@ -310,7 +318,9 @@ impl World {
                             Some(self.monitor.told().epoch).filter(|&epoch| epoch > 0),
                             self.submitter.knows_latest,
                         );
-                        up.agent.on_log(up.clock.read(now));
+                        if hears_log {
+                            up.agent.on_log(up.clock.read(now));
+                        }
                     }
                     up.agent.obey(up.clock.read(now), directive);
                 }

@@ -8,6 +8,7 @@ mod leader;
 mod nodes;
 mod outbox;
 mod probe;
+mod run_log;
 mod serve;
 mod start;
 mod tiles;
@@ -30,6 +31,7 @@ use self::context::AgentContext;
 use self::discovery::{Discovered, Discovery};
 use self::leader::CoordinatorProcess;
 use self::nodes::Nodes;
+use self::run_log::RunLog;
 pub(crate) use self::serve::answer_from_store;
 pub use self::start::{Options, run};
 use self::witness::Witness;
@@ -72,6 +74,7 @@ struct Loop {
     reported: Option<Epoch>,
     discovery: Discovery,
     witness: Witness,
+    run_log: RunLog,
     rounds_due: Time,
     /// When the machine's room is next measured, unless that is under way.
     room_due: Option<Time>,
@@ -166,10 +169,19 @@ impl Loop {
         self.submitters.retain(|_, (heard, _)| now < *heard + IDLE_CONNECTION);
         let newer = self.read_etcd(now);
         self.discover(now, newer);
+        if let Some(logged) = self.run_log.last_epoch(now, self.agent.awaits_log(now), &self.context) {
+            self.agent.on_log_read(now, logged);
+        }
         if self.agent.has_lost_issuer(now)
             && let Some(standing) = self.context.assignment().and_then(|errand| errand.resumes.clone())
         {
             self.follow(now, standing.into());
+        }
+        if let Some(((spec, run), ours)) =
+            self.agent.resized(now, fastrand::u64(..)).zip(self.context.assignment())
+        {
+            println!("no `stratum train` is attached, so the nodes move onto {} machines", spec.slots.len());
+            self.follow(now, ours.resized(spec, run).into());
         }
         let context = &self.context;
         let silence_of = |machine: &_| {
@@ -295,6 +307,7 @@ impl Loop {
             let services = [Some(itself.clone()), self.context.etcd.process(), self.coordinator.process()];
             let status = Status {
                 heartbeat: self.agent.heartbeat(now, known),
+                origin: self.context.assignment().and_then(|it| Some(it.spec.origin.as_ref()?.id)),
                 etcd: self.context.etcd.addresses(),
                 etcd_folder: self.context.etcd.folder_id(),
                 processes: services.into_iter().flatten().chain(self.nodes.processes()).collect(),

@@ -25,7 +25,7 @@ use crate::process::{Output, Process, background, be_nice, itself};
 pub struct Input(NodeId, u64, News);
 
 enum News {
-    Prepared(Box<Setup>),
+    Prepared(Box<Setup>, Option<String>),
     Used(Usage),
     Event(NodeEvent),
 }
@@ -37,6 +37,8 @@ struct Node {
     serial: u64,
     process: Option<Process>,
     address: Option<SocketAddr>,
+    /// See [`Assignment::outgrown_by`].
+    outgrown: Option<String>,
 }
 
 pub struct Nodes {
@@ -110,11 +112,11 @@ impl Nodes {
 
     fn prepare(&mut self, node: NodeId, assignment: Arc<Assignment>) {
         self.spawned += 1;
-        self.nodes.insert(node, Node { serial: self.spawned, process: None, address: None });
+        self.nodes.insert(node, Node { serial: self.spawned, process: None, address: None, outgrown: None });
         let (context, reporter) = (self.context.clone(), self.reporter(node, self.spawned));
         background("prepare", move || {
             match watched(|| set_up(&context, &assignment, node, reporter.serial)) {
-                Ok(setup) => reporter.send(News::Prepared(Box::new(setup))),
+                Ok(setup) => reporter.send(News::Prepared(Box::new(setup), assignment.outgrown_by(node))),
                 Err(error) => reporter.send(News::Event(fault(None, &error))),
             }
         });
@@ -127,10 +129,13 @@ impl Nodes {
     /// Returns what the protocol should hear of it. A process that has been given up on is no longer heard.
     pub fn take(&mut self, Input(id, serial, news): Input) -> Option<(NodeId, NodeEvent)> {
         let node = self.nodes.get_mut(&id).filter(|node| node.serial == serial)?;
-        let event = match news {
-            News::Prepared(setup) => self
-                .spawn(&setup, serial)
-                .map_or_else(|error| fault(None, &error), |()| NodeEvent::Alive(Pace::Waiting)),
+        let mut event = match news {
+            News::Prepared(setup, outgrown) => {
+                // A budget has some slack, so the node may run all the same. The kernel holds it to its cap.
+                node.outgrown = outgrown;
+                let spawned = self.spawn(&setup, serial);
+                spawned.map_or_else(|error| fault(None, &error), |()| NodeEvent::Alive(Pace::Waiting))
+            }
             News::Used(usage) => {
                 self.usage.insert(id, usage);
                 return None;
@@ -140,6 +145,12 @@ impl Nodes {
             ),
             News::Event(event) => event,
         };
+        if let NodeEvent::Exited { how: told, .. }
+        | NodeEvent::Failed { cause: Cause::Process, reason: told, .. } = &mut event
+            && let Some(outgrown) = &self.nodes[&id].outgrown
+        {
+            *told = format!("{told}; {outgrown}");
+        }
         Some((id, event))
     }
 

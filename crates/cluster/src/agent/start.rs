@@ -77,6 +77,7 @@ pub fn run(options: Options) -> Result<()> {
         reported: None,
         discovery: Discovery::new(context.clone(), input.clone()),
         witness: Default::default(),
+        run_log: Default::default(),
         rounds_due: now,
         room_due: None,
         etcd_bytes: 0,

@@ -31,7 +31,8 @@ pub fn prepare(
         return Ok((job.dataset.clone().into(), Some(stamp)));
     }
     let shares = shares(assignment);
-    if is_short_of_disk(context, assignment) {
+    // Machines that have shrunk by themselves have the room, and may have the only copy of what another now needs.
+    if assignment.spec.origin.is_none() && is_short_of_disk(context, assignment) {
         keep_only_needed(context, assignment, node);
     }
     let folder = context.tile_cache.fill(sources(context, assignment), &shares, plan.cell_of(node).0)?;

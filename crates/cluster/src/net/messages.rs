@@ -61,6 +61,9 @@ pub struct Follow {
 pub struct Status {
     /// The protocol's part.
     pub heartbeat: Heartbeat,
+    /// The id of its assignment's [origin](stratum_protocol::RunSpec::origin).
+    #[serde(default)]
+    pub origin: Option<AssignmentId>,
     /// Where a member of etcd would listen there.
     pub etcd: MemberAddresses,
     /// Tells that member's folder from the machine's earlier and later ones.

@@ -211,9 +211,9 @@ impl Session<'_> {
             let refit = move || stratum_planner::refit(&job, &model, &dataset, &resources, &plan);
             let Some(planned) = self.meanwhile(refit)? else { return Ok(None) };
             planned.prediction.disk_warnings().iter().for_each(|warning| self.user.warn(warning));
-            let needs =
-                Assignment::new(subject.clone(), &planned, theirs.resources.clone(), Goal::Rest).spec.needs;
-            (theirs.plan.unsaved_epochs, theirs.spec.needs) = (planned.plan.unsaved_epochs, needs);
+            let new = Assignment::new(subject.clone(), &planned, theirs.resources.clone(), Goal::Rest).spec;
+            (theirs.spec.needs, theirs.spec.leeway) = (new.needs, new.leeway);
+            theirs.plan.unsaved_epochs = planned.plan.unsaved_epochs;
         }
         Ok(Some(Assignment { subject: subject.clone(), ..theirs }))
     }

@@ -10,6 +10,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use stratum_base::timeouts::SHRINK_PATIENCE;
 use stratum_graph::Dataset;
 use stratum_plan::Cell;
 use stratum_planner::{Due, Findings, Former, Measured, Move, Prediction, Reviews, Running, Spent, Witness};
@@ -21,10 +22,6 @@ use super::probe::probe;
 use super::session::Session;
 use crate::assignment::Assignment;
 use crate::net::{Client, Usage};
-
-/// After a machine has been waited for and no spare has come, the run waits this many times as long again
-/// before it shrinks onto the survivors.
-const SHRINK_PATIENCE: u32 = 2;
 
 /// How soon a search for the survivors' plan is repeated, if it found none and they are still the same.
 const SEARCH_AGAIN: Duration = Duration::from_secs(20);

@@ -172,7 +172,12 @@ impl Session<'_> {
             is_unsettled: self.restorer.is_unsettled
                 && goal.is_some()
                 && (self.restorer.rounds == 0 || !knows_latest),
-            rival_size: self.restorer.starting.as_ref().filter(|_| !knows_latest).map(|it| it.slots.len()),
+            rival_size: self
+                .restorer
+                .starting
+                .as_ref()
+                .filter(|_| !knows_latest)
+                .map(|it| it.least_machines()),
             may_go_back: self.losses.leave.is_some(),
             gone: self.given_up.clone(),
             former_hosts: self.former_hosts(),

@@ -265,6 +265,7 @@ impl<'a> Session<'a> {
     fn stamp(&mut self, assignment: &mut Assignment) {
         let highest = self.highest_heard().max(assignment.spec.id).max(self.assignment_id());
         assignment.spec.id = self.ids.next(highest);
+        (assignment.spec.origin, assignment.issued_for) = (None, None);
         assignment.spec.reported = Some(self.told().epoch).filter(|&epoch| epoch > 0);
         assignment.verdicts.clone_from(&self.verdicts);
         self.stamp_losses(&mut assignment.spec);
@@ -283,13 +284,16 @@ impl<'a> Session<'a> {
         let (heard, Some(ours)) = (self.highest_heard(), lock(&self.offer).assignment.clone()) else {
             return Ok(());
         };
+        let newest = self.statuses.values().find(|status| status.heartbeat.assignment == heard);
+        let issued = newest.and_then(|status| status.origin).unwrap_or(heard);
         if heard <= ours.spec.id {
             Ok(())
-        } else if heard == ours.standing().spec.id {
+        } else if ours.resumes.is_some() && issued == ours.standing().spec.id {
             // They took this command for gone, and have given its errand up.
             self.follow(ours.standing().clone())
-        } else if self.ids.is_of_earlier_command(heard) {
-            // Its last assignment had reached only machines that were away when this command came.
+        } else if issued <= ours.spec.id && issued != heard || self.ids.is_of_earlier_command(issued) {
+            // They have shrunk or grown while they did not hear this command. Or an earlier one's last assignment had reached only
+            // machines that were away when this one came.
             self.issue(self.as_placed())
         } else {
             bail!("another `stratum` command has taken this run over, so this one stops")

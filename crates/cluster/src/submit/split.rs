@@ -32,7 +32,7 @@ impl Split {
     pub fn after_end(last: &Assignment, launcher: Launcher) -> Self {
         let have_stayed = [last.subject.job.cluster.launcher, launcher] == [Launcher::Manual; 2];
         let rivals = if have_stayed { last.spec.machines.clone() } else { Vec::new() };
-        Self { rivals, fewest_slots: Some(last.spec.slots.len()) }
+        Self { rivals, fewest_slots: Some(last.spec.least_machines()) }
     }
 }
 

@@ -274,6 +274,7 @@ impl Run<'_> {
                 self.session
                     .user
                     .note("the machines are already training this job, and are followed from here");
+                self.tell_if_resized(&theirs)?;
                 // What differs is for this command alone.
                 self.session.follow(Assignment { subject: subject.clone(), ..theirs })?;
                 self.session.file(JOB, subject.job.clone());
@@ -299,6 +300,23 @@ impl Run<'_> {
         assignment.spec.goal = goal;
         self.session.name_others(&mut assignment);
         self.begin(assignment, prediction, recovery)
+    }
+
+    /// Logs a change of plan that the machines have made by themselves, unless the run's folder has that assignment.
+    fn tell_if_resized(&mut self, Assignment { spec, plan, .. }: &Assignment) -> Result<()> {
+        let is_filed = self.session.folder.assignment()?.is_some_and(|it| it.spec.id == spec.id);
+        if spec.origin.is_some() && !is_filed {
+            let reason =
+                format!("with no command attached, the nodes moved onto {} machines", spec.slots.len());
+            self.tell_of_plan(plan.partitions(), plan.stages(), reason);
+        }
+        Ok(())
+    }
+
+    fn tell_of_plan(&mut self, partitions: u32, stages: u32, reason: String) {
+        let epoch = self.session.told().epoch;
+        self.session.user.note(format!("replanned after epoch {epoch}: {reason}"));
+        self.session.record(&events::Event::Replanned { epoch, partitions, stages, reason });
     }
 
     fn follow(&mut self) -> Result<CommitLog> {
@@ -381,14 +399,7 @@ impl Run<'_> {
         else {
             return Ok(());
         };
-        let (epoch, Prediction { partitions, stages, .. }) = (self.session.told().epoch, &prediction);
-        self.session.user.note(format!("replanned after epoch {epoch}: {reason}"));
-        self.session.record(&events::Event::Replanned {
-            epoch,
-            partitions: *partitions,
-            stages: *stages,
-            reason,
-        });
+        self.tell_of_plan(prediction.partitions, prediction.stages, reason);
         self.session.name_others(&mut assignment);
         self.issue(assignment, Some(prediction))
     }

@@ -24,7 +24,7 @@ pub use self::storage::{DiskEvent, DiskWork};
 use crate::store::Contents;
 use crate::{
     AssignmentId, Cause, CommitLog, Directive, Epoch, GenerationId, Goal, Heartbeat, Incarnation, Location,
-    Machine, NodesState, Part, Phase, Roll, RunSpec, Source, Stall, Time,
+    Machine, NodesState, Part, Phase, Roll, RunSpec, RunState, Source, Stall, Time,
 };
 
 /// Something for the agent's process to do.
@@ -181,6 +181,26 @@ impl Agent {
             && now >= self.issuer_heard + STALL_DEADLINE
     }
 
+    /// The assignment that this machine is to issue, with a random `lot`, and the coordinator's word that calls for it.
+    ///
+    /// As with an errand, only the coordinator's machine does so, and the others follow it.
+    pub fn resized(&self, now: Time, lot: u64) -> Option<(RunSpec, &RunState)> {
+        let run = &self.current_directive(now)?.run;
+        let (resizing, (host, _)) = run.resizing.as_ref().zip(run.coordinator.as_ref())?;
+        if *host != self.name || now >= self.etcd_heard + SILENCE {
+            return None;
+        }
+        let mut spec = match &resizing.whole {
+            Some(whole) => self.spec.as_ref()?.grown(&run.placement, whole, lot),
+            None => self.spec.as_ref()?.without(&run.placement, &run.overdue, lot)?,
+        };
+        // Under a new id, nothing else would show that a machine which was named as gone has been back since.
+        let holders = self.commit_log().since(0).iter().flat_map(|record| &record.machines);
+        let back = BTreeSet::from_iter(holders.chain(&run.placement).chain(&spec.machines));
+        spec.gone.retain(|machine| !back.contains(machine));
+        Some((spec, run))
+    }
+
     /// The submitter has told the user that `saved` is saved, so no coordinator may go back behind it in silence.
     /// It `knows_latest` if no machine can have trained unseen.
     pub fn on_reported(&mut self, saved: Option<Epoch>, knows_latest: bool) {
@@ -191,6 +211,27 @@ impl Agent {
     /// What was reported is all that the run's log has.
     pub fn on_log(&mut self, now: Time) {
         self.log_heard = Some(now);
+    }
+
+    /// Whether the coordinator waits for machines only because nobody knows the latest epoch.
+    pub fn awaits_log(&self, now: Time) -> bool {
+        self.waits_for_a_machine() && self.current_directive(now).is_some_and(|it| !it.run.knows_latest)
+    }
+
+    /// The machine has itself read the run's log, which ends at `logged` and lies on another disk than its own.
+    ///
+    /// That is as good as the submitter's word, unless the log ended well before the disks' records do. The run has then
+    /// gone on unlogged, for all that anyone knows beyond them too.
+    pub fn on_log_read(&mut self, now: Time, logged: Epoch) {
+        let (Some(directive), Some(latest)) = (self.current_directive(now), self.commit_log().latest())
+        else {
+            return;
+        };
+        let unlogged = directive.known.saturating_sub(1).saturating_sub(logged + latest.skipped + 1);
+        if logged > 0 && unlogged as f64 * latest.facts.seconds <= SILENCE.as_secs_f64() {
+            self.on_reported(Some(logged), false);
+            self.on_log(now);
+        }
     }
 
     /// The submitter has made the checks up to `epoch`, so what was kept for them may go.

@@ -35,6 +35,8 @@ pub(super) struct Setbacks {
     /// Whether a spare has been tried in place of a machine whose nodes kept failing.
     swapped: bool,
     is_swapping: bool,
+    /// The machines that are overdue, and since when that has been so with no command attached.
+    pub(super) short_of: Option<(Vec<Machine>, Time)>,
     /// Why the run ends, once the nodes have been halted.
     fatal: Option<Stall>,
 }
@@ -57,6 +59,7 @@ impl Coordinator {
                 None => self.prepare(&generation),
             }),
         };
+        self.run.resizing = self.resizing();
         if self.run.generation > 0 {
             self.look_after_copies();
         }

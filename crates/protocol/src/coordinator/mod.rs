@@ -9,6 +9,7 @@ mod commit;
 mod generation;
 mod removal;
 mod replication;
+mod resizing;
 mod roll_call;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,64 @@
+//! When a run shrinks and grows back by itself. It leaves both to a `stratum train` that any machine hears.
+
+use stratum_base::timeouts::{LATE, SHRINK_PATIENCE};
+
+use super::Coordinator;
+use crate::{Goal, Heartbeat, Machine, Phase, Resizing};
+
+/// A run that has shrunk trains this many times as long as it waited before it grows, as the machine may fail again.
+const PROBATION: u32 = 4;
+
+impl Coordinator {
+    pub(super) fn resizing(&mut self) -> Option<Resizing> {
+        let is_followed = self.detector.present().any(|(_, it)| it.knows_log);
+        if is_followed || self.spec.leeway.is_none() || !matches!(self.spec.goal, Goal::Train(_)) {
+            self.setbacks.short_of = None;
+            return None;
+        }
+        let whole = if self.is_time_to_shrink() { None } else { Some(self.whole_placement()?) };
+        let room = |machine: &Machine| Some((machine.clone(), self.detector.get(machine)?.room?));
+        let rooms = whole.as_ref().unwrap_or(&self.run.placement).iter().filter_map(room).collect();
+        Some(Resizing { whole, rooms })
+    }
+
+    /// Whether the overdue machines have been waited for as long as `stratum train` would, and the rest could go on.
+    fn is_time_to_shrink(&mut self) -> bool {
+        let lost = &self.run.overdue;
+        if lost.is_empty() {
+            return false;
+        }
+        self.setbacks.short_of.take_if(|(earlier, _)| earlier != lost);
+        let (_, since) = *self.setbacks.short_of.get_or_insert((lost.clone(), self.now));
+        self.now >= since + self.spec.patience(&self.commit_log) * SHRINK_PATIENCE
+            && self.run.knows_latest
+            && self.commit_log.latest().is_some_and(|latest| self.holders(latest.epoch).next().is_some())
+            && self
+                .run
+                .placement
+                .iter()
+                .all(|machine| lost.contains(machine) || self.current(machine).is_some())
+    }
+
+    /// A machine for each slot that a run which has shrunk was issued with, once it is well and has enough again.
+    fn whole_placement(&self) -> Option<Vec<Machine>> {
+        let (issued, wait) =
+            (self.spec.issued(), self.spec.patience(&self.commit_log) * (1 + SHRINK_PATIENCE));
+        let is_due = self.spec.slots.len() < issued.slots.len()
+            && self.now >= self.since + wait * PROBATION
+            && matches!(self.run.phase, Phase::Running { .. })
+            && self.detector.is_quiet_for(LATE);
+        let sound = self.detector.present().filter(|(machine, it)| is_due && self.is_dependable(machine, it));
+        let (own, mut spares): (Vec<_>, Vec<_>) = sound.partition(|(it, _)| issued.machines.contains(it));
+        let fill = |(first, &needs): (&Machine, _)| {
+            let has_room = |it: &Heartbeat| it.room.is_none_or(|room| room.holds(needs));
+            let is_back = |(it, heartbeat): &(&Machine, &Heartbeat)| {
+                *it == first && (self.run.placement.contains(it) || has_room(heartbeat))
+            };
+            match own.iter().any(is_back) {
+                true => Some(first.clone()),
+                false => Some(spares.remove(spares.iter().position(|(_, it)| has_room(it))?).0.clone()),
+            }
+        };
+        issued.machines.iter().zip(&issued.needs).map(fill).collect()
+    }
+}

@@ -8,4 +8,9 @@
 
 **Test.** `test_a_plan_that_an_upgrade_has_outgrown_is_made_anew` in `tests/test_foreign_runs.py`, seen to fail without the fix.
 
-**Cost.** One look at the graph's partitions in the first `train` after an upgrade. Agents that are upgraded with no `train` take the old plan up by themselves, and may stall at their caps until it is run.
+**Cost.** One look at the graph's partitions in the first `train` after an upgrade.
+
+**With no `train`.** Upgraded agents take the old plan up by themselves. The kernel holds each node to its cap, so one that needed more failed five times and ended the run, with no word of why.
+An agent now counts each node's budget under another build's plan. If that is over the cap and the node fails, the stall and the run's end say so, and that `stratum train` plans anew.
+The node is still tried, because a budget has slack and such a run may work. `test_agents_that_have_outgrown_their_plan_say_so_with_no_train` fails on the unfixed build (seen).
+It costs the agent one compilation of a stage for each start of a node, and only under another build's plan.

@@ -47,3 +47,17 @@ trained epochs again that were saved unattended. `train` now believes only an ag
 A machine that the assignment names now counts against it even if empty. And where it could elect itself, as with a site's etcd, it was believed after 5 s however many were silent. It no longer is if
 those could have saved by themselves. `a_machine_that_was_cut_off_does_not_vouch_for_empty_disks` in `simulation/tests/unattended.rs` and
 `a_lone_witness_does_not_vouch_for_silent_machines_that_could_have_gone_on` in `coordinator/base.rs` failed before (seen). Such runs now wait as after a blackout.
+
+**A blackout needed a command.** The wait for `train` above broke the promise that a blackout needs none, if it also took a machine for good. Three ways back were tried.
+
+- *Let a disk tell that it is its own.* A file that is copied back has another generation, birth time and change time. But on ext4 restored from an image, as the audit does and as
+  a cloud's snapshots are, those and the inode's number and the file system's id were all the same as before. It would have passed old disks for new.
+- *Believe most disks, as before.* Four scenarios of `storage.rs` and `unattended.rs` then resumed below a saved epoch, one from 9 after 200.
+- *Let a machine read the log.* This is kept (`agent/run_log.rs`). While the coordinator waits, an agent that finds the run's own folder on another file system than its store reads the log, and
+  stands in for `train`. A log that ended more than a saved epoch and 5 s before the disks' records is not believed. It costs one read of the log on each such machine after a blackout.
+  `test_machines_that_see_the_log_on_another_disk_need_no_command` fails on the unfixed build (seen), and `simulation/tests/blackouts.rs` has the cases with old disks.
+
+Without the log the two promises conflict. Take a run at some instant. In one world the power fails then. In another the disks are imaged then, the run goes on, the power fails later, and the
+images are put back. In both, one holder and `train` stay away, and the others start at the same time. They read the same bytes and the same clocks, which
+`old_disks_have_the_very_bytes_of_a_plain_blackout` checks. So they go on in both worlds or in neither. Resuming from the latest epoch is the first promise, and so they wait.
+`machines_that_see_no_log_go_on_with_no_command` is expected to fail.

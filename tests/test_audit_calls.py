@@ -104,6 +104,13 @@ def test_only_a_machine_that_was_just_bought_may_not_listen_yet(
     assert (not broken_by(tmp_path, calls, notes)) == is_excused
 
 
+@pytest.mark.parametrize(("harmed_at", "is_excused"), [(4, True), (1, False), (6, False)])
+def test_a_machine_may_be_silent_once_the_fault_has_reached_it(tmp_path, harmed_at, is_excused):
+    calls = [call(5, code=1, stderr="error: m1 and m2 cannot be reached")]
+    notes = [*FREEZE, {"time": harmed_at, "note": "harm", "what": "power", "machine": "m2"}]
+    assert (not broken_by(tmp_path, calls, notes)) == is_excused
+
+
 @pytest.mark.parametrize(("finished_at", "is_silent"), [(22.1, False), (33, True)])
 def test_a_run_that_has_finished_is_not_silent(tmp_path, finished_at, is_silent):
     history = [STALL, RESUME, saved(2, 22), {"time": finished_at, "event": "finished"}]

@@ -216,6 +216,8 @@ def refusals_are_grounded(record: Calls) -> Breaches:
         troubles = record.troubles(call)
         gone = [f for f in record.faults if "lose_m" in f.kind and f.began <= call["returned"]]
         struck = {machine for fault in troubles + gone for machine in fault.machines}
+        harms = (n for n in record.notes["harm"] if n["time"] <= call["returned"])
+        struck |= {n["machine"] for n in harms if any(f.began <= n["time"] for f in troubles)}
         # The agent of a machine that was just bought may not listen yet.
         since, until = call["called"] - SETTLING_SECONDS, call["returned"]
         new = {note["machine"] for note in record.notes["bought"] if since < note["time"] < until}

@@ -13,6 +13,7 @@ run on real machines.
 | `setup` | `seed`, `staleness`, `cap_bytes`, `spill_bytes`, and how many `machines` |
 | | and perhaps `save_every`, `has_long_epochs` and `launcher` |
 | `fault` | `id`, `kind`, `machines`, `nodes`, `stall` (must, may, never), `slows` |
+| `harm` | `what` the present fault goes on to do to a `machine` that it had not announced |
 | `struck` | `id`: the fault, which was announced just before, has taken hold |
 | `healed` | `id` |
 | `lifted` | `id`: the healing, which began at `healed`, is done |

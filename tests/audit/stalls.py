@@ -39,6 +39,7 @@ GROUNDS = {
         "crash_while",
         "predict_",
         "no_train",
+        "_unseen",
     ),
     "dataset": (),
     "diverged": (),

@@ -44,14 +44,16 @@ def crash_while_replanning(strike):
         _expect_new_plan(strike, before, f"the run did not shrink without {machine.name}")
         await_epochs(strike)
         bed.notebook.write("replanned")
-        before = bed.latest("replanned")
         yield
+        before = bed.latest("replanned")
     _expect_new_plan(strike, before, f"the run did not grow back with {machine.name}")
     time.sleep(strike.random.uniform(0, 0.5))
     other = strike.choose(bed.machines)
     victims = strike.choose([[], [other], [bed.desk], [bed.desk, *bed.machines]])
     if not victims:
         send(other.processes("node")[:1], signal.SIGKILL)
+    for victim in victims:
+        bed.notebook.write("harm", what="power", machine=victim.name)
     with powered_off(strike, *victims):
         pass
 

@@ -20,29 +20,15 @@ def fault(launcher: str = "slurm", kind: str = "freeze_machine", machine: str = 
 @pytest.mark.parametrize(
     ("notes", "broken"),
     [
-        pytest.param([*fault(), TERMINAL, STATUS], set(), id="told"),
         pytest.param([*fault(), REQUEUED], set(), id="queued again at once"),
-        pytest.param([*fault(), TERMINAL, STOPPED], {REPORTED}, id="not by status"),
-        pytest.param([*fault(), STATUS], {REPORTED, NOT_SILENT}, id="not on the terminal"),
-        pytest.param(
-            [*fault(), TERMINAL | {"time": 13}, STATUS], {REPORTED, NOT_SILENT}, id="too late"
-        ),
-        pytest.param(
-            [*fault(), TERMINAL | {"line": LINE.replace("m0", "m2")}, STATUS],
-            {REPORTED},
-            id="the wrong name",
-        ),
-        pytest.param([*fault(kind="cut_machine"), TERMINAL, STATUS], {REPORTED}, id="only cut"),
-        pytest.param(
-            [*fault(kind="freeze_node"), TERMINAL, STATUS], {REPORTED, NOT_SILENT}, id="one node"
-        ),
-        pytest.param(
-            [*fault(machine="m1"), TERMINAL, STATUS], {REPORTED, NOT_SILENT}, id="another host"
-        ),
-        pytest.param([*fault("ray"), TERMINAL, STATUS], {REPORTED, NOT_SILENT}, id="under Ray"),
+        pytest.param([*fault(), TERMINAL, STATUS], {REPORTED, NOT_SILENT}, id="not in the log"),
+        pytest.param([*fault(kind="cut_machine"), REQUEUED], {REPORTED}, id="only cut"),
+        pytest.param([*fault(kind="freeze_node"), REQUEUED], {REPORTED}, id="one node"),
+        pytest.param([*fault(machine="m1"), REQUEUED], {REPORTED}, id="another host"),
+        pytest.param([*fault("ray"), REQUEUED], {REPORTED}, id="under Ray"),
     ],
 )
-def test_only_the_loss_of_its_writer_may_be_missing_from_the_log(tmp_path, notes, broken):
+def test_the_log_may_lack_the_loss_of_its_writer_only_if_the_job_ends(tmp_path, notes, broken):
     assert set(breaches_of(tmp_path, [saved(2, 22)], notes)) == broken
 
 

@@ -18,7 +18,6 @@ KEPT = 3
 SPOILING = ("corrupt_copies", "corrupt_files")
 #: Faults that end all of a machine's processes.
 DOWNING = ("kill_machine", "power_loss", "empty_disk", "old_disk", "corrupt_files")
-DOWNING += ("old_disk_asked", "old_disk_asked_alone")
 #: A machine that is back may take this long to answer.
 SETTLING_SECONDS = 5
 #: Where a refusal names machines, and where one names the agent that it was told to ask.

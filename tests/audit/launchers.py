@@ -48,6 +48,8 @@ class ScheduledBed(BedWithClients):
     host_prefix, extra_machines = "h", 1
     #: Faults in which the user types what only agents that were started by hand need.
     unsuited = ("erase_etcd", "hung_disk_at_start", "predict_under_faults", "preempt_job")
+    #: And those that ask a machine as it returns, where a scheduler may start no agent.
+    unsuited += ("old_disk_asked", "old_disk_asked_alone")
 
     def __init__(self, *place):
         super().__init__(*place)

@@ -167,7 +167,8 @@ class Machine:
         for process in map(_process, psutil.pids()):
             with contextlib.suppress(OSError, psutil.Error):
                 here = process and os.stat(f"/proc/{process.pid}/ns/net").st_ino == self._namespace
-                if here and role_of(process) and role in (None, role_of(process)):
+                own = here and (role_of(process) or _has_own_mounts(process))
+                if own and role in (None, role_of(process)):
                     found.append(process)
         return found
 
@@ -232,6 +233,11 @@ def role_of(process: psutil.Process) -> str | None:
     if program.endswith("etcd"):
         return "etcd"
     return command if command in ("train", "agent", "coordinator", "node") else None
+
+
+def _has_own_mounts(process: psutil.Process) -> bool:
+    """As has all that a machine's daemon starts, such as a batch job's shell, and none of ours."""
+    return os.readlink(f"/proc/{process.pid}/ns/mnt") != os.readlink("/proc/self/ns/mnt")
 
 
 def _process(pid: int) -> psutil.Process | None:

@@ -111,7 +111,7 @@ class Observer:
     def _ask_kernel(self) -> None:
         machines = [self.bed.desk, *self.bed.machines]
         rows = [row for machine in machines for row in _describe(machine)]
-        rows = [row for row in rows if row["role"] != "scheduler"]
+        rows = [row for row in rows if row["role"] not in ("scheduler", None)]
         free_bytes = psutil.virtual_memory().available
         self.note("processes", all=rows, host_load=os.getloadavg()[0], host_free_bytes=free_bytes)
         with contextlib.suppress(OSError):

@@ -77,7 +77,8 @@ def reported(record: Record) -> Iterator[str]:
         stalls = [event for event in timely if event["event"] == "stalled"]
         lasted = fault.healed > deadline or fault.kind.startswith(LASTING)
         if not stalls:
-            if fault.stall == "must" and lasted and not _is_told_without_the_log(record, fault):
+            has_ended = took_the_log(record, fault) and _is_requeued(record, fault.began, deadline)
+            if fault.stall == "must" and lasted and (not has_ended or "cut" in fault.kind):
                 yield f"{fault}: no `stalled` within {REPORT_SECONDS} s"
             continue
         if lasted and not any(_names(stall, fault) for stall in stalls):
@@ -127,7 +128,6 @@ def blames_rightly(record: Record) -> Iterator[str]:
 def never_silent(record: Record) -> Iterator[str]:
     """Except while a machine is slowed, ten seconds never pass without a saved epoch or a stall."""
     marks = record.seen("epoch_saved", "stalled", "resumed") + record.notes["train"]
-    marks += _told_on_the_login_machine(record)
     finishes = [event["time"] for event in record.seen("finished")]
     marks.sort(key=lambda mark: mark["time"])
     allowed = REPORT_SECONDS + record.usual_seconds() * record.setup.get("has_long_epochs", 0)
@@ -178,27 +178,10 @@ def never_false(record: Record) -> Iterator[str]:
             yield f"at {stall['time']:.1f}, after {', '.join(map(str, last))}: {stall['reason']}"
 
 
-def _told_on_the_login_machine(record: Record) -> list[dict]:
-    lines = [note for note in record.notes["terminal"] if "in Slurm job" in note["line"]]
-    faults = [fault for fault in record.faults if took_the_log(record, fault)]
-    return [n for n in lines if any(f.began <= n["time"] <= f.over for f in faults)]
-
-
 def took_the_log(record: Record, fault: Fault) -> bool:
     """Whether it struck the whole of Slurm's first machine, whose command writes the log."""
     is_of_a_part = re.search("_node|_agent|_coordinator|etcd|corrupt", fault.kind)
     return record.setup.get("launcher") == "slurm" and "m0" in fault.machines and not is_of_a_part
-
-
-def _is_told_without_the_log(record: Record, fault: Fault) -> bool:
-    """The log lacks that loss (N13), unless it is a cut. The terminal and `status` must tell it."""
-    deadline = fault.began + REPORT_SECONDS
-    lines = [n for n in _told_on_the_login_machine(record) if fault.began <= n["time"] <= deadline]
-    answers = [n for n in record.notes["status"] if fault.began <= n["time"] <= deadline]
-    is_told = any("m0" in note["line"] for note in lines)
-    is_told &= any(note["reply"]["state"] == "stalled" for note in answers)
-    is_told |= _is_requeued(record, fault.began, deadline)
-    return is_told and took_the_log(record, fault) and "cut" not in fault.kind
 
 
 def _is_requeued(record: Record, since: float, until: float) -> bool:

@@ -13,3 +13,6 @@ By hand, 128 nodes on two cores of a busy host told two false stalls before the 
 version, which counted a link's whole silence once 2.5 s had passed with no greeting, still told one. 1,000 nodes were not tried.
 
 **Cost.** A cut at a start is told 5 s after both machines have made their other links, and not 5 s after it began.
+
+**Tried again.** Any data passed for a greeting. So while one node waited for a firewall and others of its machine were at work, as on a large graph's first epoch, the cut was never told, and
+the backstop saw work move. Nodes now report greetings apart from data, and only greetings excuse a link. `data_on_other_links_hides_no_cut_at_a_start` failed before (seen).

@@ -18,3 +18,6 @@ give the stall itself. Ranking a hub's million pairs among a million candidates,
 **Cost.** One more tag among the frames of an answer, and two loads of a flag for each row of a table and each edge that the planner surveys. Neither was measured.
 
 **What remains.** Nothing forces a new loop to note its steps.
+
+**Tried again: a large replanning.** On 12 million edges a machine was lost with no spare, and a node was frozen as the search for the survivors' plan began. It was named after 4.8 s, and no other stall
+was told until the run had shrunk and saved again. That is one run by hand. The search's threads are not watched, so their work cannot put off the machines' backstop.

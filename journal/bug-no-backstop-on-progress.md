@@ -52,3 +52,9 @@ The two tests that were added beside these, of a new run that hangs and of a com
 After such a stall, `train` refused an edited assignment on its own early lock, and now takes that lock through the watchdog. A job that hangs and is then refused
 takes back the folder of a new run. An older log is never cut, as readers follow it by position: the stall stays in it, and its ending is written again.
 `tests/test_early_refusals.py` has all three, seen to fail without the fixes.
+
+**Tried again (G4).** ext4 and XFS give `EBADMSG` for a failed checksum, and five of those ended the run (seen, and now a case of `test_failing_spill.py`). The errors of a bad medium and of a
+file server that is away are now a disk's too. Those have no test.
+
+**Tried again: a slow import of Ray.** The wait for machines follows the launcher's process, but the command's own watchdog did not. So a `train` that first had to give back an earlier Ray reservation told a
+false stall after 7 s. The watchdog now follows children until the command has agents. `test_a_slow_import_of_ray_is_no_stall` failed before (seen).

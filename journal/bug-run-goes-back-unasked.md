@@ -61,3 +61,7 @@ Without the log the two promises conflict. Take a run at some instant. In one wo
 images are put back. In both, one holder and `train` stay away, and the others start at the same time. They read the same bytes and the same clocks, which
 `old_disks_have_the_very_bytes_of_a_plain_blackout` checks. So they go on in both worlds or in neither. Resuming from the latest epoch is the first promise, and so they wait.
 `machines_that_see_no_log_go_on_with_no_command` is expected to fail.
+
+**Tried again.** Two witnesses were believed where one was not, though they may have been cut off together. An etcd with its records, or the run's log, knows better than they do, but a site's etcd may come back empty.
+With neither, no number of witnesses now speaks for silent machines that could have saved by themselves. `nor_do_several_beside_an_empty_etcd` in `coordinator/base.rs` failed before (seen).
+Such a run waits for those machines or for `--gone`. An etcd that is restored from a backup is still taken at its word beside two witnesses.

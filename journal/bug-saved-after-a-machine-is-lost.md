@@ -59,5 +59,13 @@ What waits for a busy reader is not under way, and a reader that is still busy a
 acknowledgement to a call (not measured). `a_mark_crosses_no_link_that_has_lost_large_packets` in `wire/tests/cut.rs` shows it, in place of the pinned test under load, which said its marks at once.
 With the fix that one failed in one run of three: the reader was behind, so nothing had been sent or lost yet.
 
-That is what remains, and `a_mark_crosses_no_link_that_loses_only_large_packets` now pins it on an idle link. Only a large packet can show it. Marks would have to be padded beyond
-a jumbo frame, which is some 20 MB from a machine for each saved epoch at 128 partitions and 8 stages.
+**On an idle link** only a large packet can show it. So between hosts a mark is padded to its connection's segment size, up to 9,216 bytes.
+`a_mark_crosses_no_link_that_loses_only_large_packets` was expected to fail until then. `a_mark_fills_one_packet_of_any_size` drops only the very largest packets, and counts the bytes on the wire:
+
+| largest packet | one mark, plain | encrypted | a machine's 1,016 links at 128 x 8, for a saved epoch (computed) |
+|---|---|---|---|
+| 1,500 | 1,624 | 1,668 | 3.4 MB |
+| 9,000 | 9,124 | 9,168 | 19 MB |
+
+Padding one link for each pair of machines would cost an eighth of that, but connections may take different routes. Links within a host are not padded, nor those to an earlier build.
+An encrypted link's two buffers for heartbeats may now take 12 kB each, which its budget already had.

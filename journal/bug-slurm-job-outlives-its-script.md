@@ -26,3 +26,6 @@ This check at first took a job for a batch job only if its `BatchFlag` was 1. Sl
 Slurm run hung at its second loss. `slurm.rs` now has a unit test of the script, with that case.
 
 **Cost.** One step, and one `squeue` every 10 s, for each job with spares. If the step's host and the script's are lost together, the job stays as it was.
+
+**Tried again.** `squeue` and `scancel` take filters from the environment, which a job inherits. With `SQUEUE_PARTITION` set to another partition the step saw no job, and never acted. Such variables are
+now removed for it, and for all of Slurm's commands that Stratum runs. `test_defaults_for_squeue_and_scancel_blind_no_watchdog` failed before (seen).

@@ -31,7 +31,7 @@ ssize_t pread64(int file, void *into, size_t bytes, off64_t offset) {
 
 
 @pytest.mark.skipif(not shutil.which("cc"), reason="the shim needs a C compiler")
-@pytest.mark.parametrize("error", ["EIO", "EUCLEAN"])
+@pytest.mark.parametrize("error", ["EIO", "EUCLEAN", "EBADMSG"])
 def test_with_no_spare_the_run_shrinks_onto_the_other_machines(lab, error):
     (lab.folder / "fail.c").write_text(SHIM)
     lab.run("cc", "-shared", "-fPIC", "-o", "fail.so", "fail.c")

@@ -170,6 +170,8 @@ pub enum Report {
         pace: Pace,
         /// Whether data has moved on its links since then.
         has_exchanged: bool,
+        /// Whether a peer has made its first call since then.
+        was_greeted: bool,
     },
     /// The tiles are loaded, the budget is allocated, and the node listens here.
     Ready(SocketAddr),

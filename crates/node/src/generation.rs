@@ -132,9 +132,10 @@ impl Generation {
         links.iter().all(|link| link.hears(mark, deadline))
     }
 
-    /// How many bytes its links have moved.
-    pub fn bytes_moved(&self) -> u64 {
-        lock(&self.links).iter().map(|link| link.bytes_moved()).sum()
+    /// How many peers have called, and how many bytes its links have moved.
+    pub fn traffic(&self) -> (usize, u64) {
+        let links = lock(&self.links);
+        (links.iter().filter(|it| it.was_greeted()).count(), links.iter().map(|it| it.bytes_moved()).sum())
     }
 
     /// Ends the generation. Only the first cause is reported, and before any peer sees its link close.

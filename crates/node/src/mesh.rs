@@ -135,14 +135,9 @@ impl Mesh {
                 // A machine's stages join their replicas one after another. All at once, the handshakes of a large
                 // grid would queue for so long that the network would look cut.
                 let order = if is_remote { cmp::Ordering::Equal } else { plan.cell_of(node).1.cmp(&stage) };
-                link.wave = order as i8;
-                Peer {
-                    machine,
-                    is_remote,
-                    leaves_host: !is_this_host(address.ip()),
-                    link: Arc::new(link),
-                    bytes_sent: AtomicU64::new(0),
-                }
+                let leaves_host = !is_this_host(address.ip());
+                (link.wave, link.pads_marks) = (order as i8, leaves_host);
+                Peer { machine, is_remote, leaves_host, link: Arc::new(link), bytes_sent: AtomicU64::new(0) }
             })
         };
         let beside =

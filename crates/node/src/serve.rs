@@ -124,7 +124,7 @@ fn obey(
 
 /// Also answers the roll calls. Every node says each on all its links, so no answer comes while one of those is cut.
 fn send_heartbeats(reporter: &Reporter, current: &Weak<Current>, rolls: &mpsc::Receiver<(u64, u64)>) {
-    let (mut due, mut bytes_moved) = (Instant::now(), 0);
+    let (mut due, mut callers, mut bytes) = (Instant::now(), 0, 0);
     let (mut roll, mut answered) = ((0, 0), (0, 0));
     while let Some(generation) = current.upgrade().map(|current| lock(&current).clone()) {
         let mark = (u128::from(roll.0) << 64 | u128::from(roll.1)).to_le_bytes();
@@ -137,8 +137,10 @@ fn send_heartbeats(reporter: &Reporter, current: &Weak<Current>, rolls: &mpsc::R
         let is_waiting = generation.as_ref().is_some_and(|generation| generation.report_unheard());
         if Instant::now() >= due {
             due = Instant::now() + HEARTBEAT;
-            let before = std::mem::replace(&mut bytes_moved, generation.map_or(0, |it| it.bytes_moved()));
-            reporter.send(&Report::Heartbeat { pace: progress::look(), has_exchanged: bytes_moved > before });
+            let (callers_before, bytes_before) = (callers, bytes);
+            (callers, bytes) = generation.map_or((0, 0), |it| it.traffic());
+            let (has_exchanged, was_greeted) = (bytes > bytes_before, callers > callers_before);
+            reporter.send(&Report::Heartbeat { pace: progress::look(), has_exchanged, was_greeted });
         }
         let rest = match () {
             _ if answered != roll => Duration::ZERO,

@@ -4,6 +4,7 @@
 //! One that gives none for [`LATE`] is *late*, and its silence counts from its last sign. **A run is stalled when
 //! such silences cover [`SILENCE`] of the last [`STALL_DEADLINE`].** One silence of 5 s does that, and so do shorter
 //! ones that follow one another, whichever parts they are of. The stall is over when nothing is late.
+//! A node that runs only in moments need never be late, so [its pauses](Heartbeat::crawling) count as one silence.
 //!
 //! Signs of life say nothing of work. So behind that rule stands a second, for every cause that nobody foresaw: **a run
 //! is also stalled when no work has moved on any machine for [`STANDSTILL`](stratum_base::timeouts::STANDSTILL).**
@@ -16,12 +17,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use stratum_base::NodeId;
-use stratum_base::timeouts::{LATE, SILENCE, STALL_DEADLINE, STANDSTILL};
+use stratum_base::timeouts::{LATE, SILENCE, STALL_DEADLINE};
 
 use crate::{Cause, Heartbeat, Machine, NodesState, Part, Phase, RunSpec, Stall, Time, listed};
 
+const CRAWLS: &str = "runs only in moments, and does not keep up";
+
 /// The latest heartbeat of each machine, and the silences of the last seconds.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct FailureDetector {
     /// A machine that was never heard is silent since then.
     started: Time,
@@ -34,8 +37,6 @@ pub struct FailureDetector {
     well_at: Vec<Time>,
     /// When each machine, or a node on it, was last late.
     process_late_at: BTreeMap<Machine, Time>,
-    /// When each node was last found in a pause of half of [`LATE`], and when in the pause before that.
-    pauses: BTreeMap<Machine, BTreeMap<NodeId, (Time, Option<Time>)>>,
     /// When etcd or the coordinator was last late for most of the machines that were heard.
     outage_at: Time,
     /// When any machine last told of a slow disk.
@@ -56,46 +57,16 @@ struct Silence<'a> {
 impl FailureDetector {
     /// Starts to listen at `now`.
     pub fn new(now: Time) -> Self {
-        Self {
-            started: now,
-            now,
-            heartbeats: BTreeMap::new(),
-            spans: Vec::new(),
-            well_at: Vec::new(),
-            process_late_at: BTreeMap::new(),
-            pauses: BTreeMap::new(),
-            outage_at: Time::ZERO,
-            slow_disk_at: None,
-            late_at: None,
-            unanswered: BTreeMap::new(),
-        }
+        Self { started: now, now, ..Self::default() }
     }
 
     /// Takes in a heartbeat.
     pub fn hear(&mut self, now: Time, machine: &Machine, heartbeat: Heartbeat) {
         self.now = now;
-        for (part, length) in heartbeat.silences.iter().filter(|(_, length)| *length >= LATE / 2) {
-            let &Part::Node(node) = part else { continue };
-            let (last, before) =
-                self.pauses.entry(machine.clone()).or_default().entry(node).or_insert((now, None));
-            // The pause began after the last was seen, give or take a heartbeat's way.
-            if now + LATE / 4 >= *last + *length {
-                *before = Some(*last);
-            }
-            *last = now;
-        }
         if heartbeat.silence_of(&Part::Disk) >= LATE / 2 {
             self.slow_disk_at = Some(now);
         }
         self.heartbeats.insert(machine.clone(), (now, heartbeat));
-    }
-
-    /// A machine's nodes that pause again and again. They need never be late themselves for their links to be.
-    fn crawling(&self, machine: &Machine) -> impl Iterator<Item = NodeId> {
-        let pauses = self.pauses.get(machine).into_iter().flatten();
-        pauses
-            .filter(|(_, (_, before))| before.is_some_and(|at| self.now < at + STANDSTILL))
-            .map(|(&node, _)| node)
     }
 
     /// Every machine's last heartbeat.
@@ -111,13 +82,10 @@ impl FailureDetector {
             self.silences(placement).filter(|silence| silence.length >= LATE && is_of_process(silence));
         let late = Vec::from_iter(late.map(|silence| (silence.machine.clone(), now)));
         self.process_late_at.extend(late);
-        let is_led =
-            |it: &&Heartbeat| it.silence_of(&Part::Etcd).max(it.silence_of(&Part::Coordinator)) < LATE;
-        let heard = || placement.iter().filter_map(|machine| self.get(machine));
         // Where most machines follow a coordinator it stays, so no wait would bring those with slots another.
-        let all = || self.present().map(|(_, heartbeat)| heartbeat);
-        if 2 * heard().filter(is_led).count() < heard().count()
-            && 2 * all().filter(is_led).count() <= all().count()
+        let placed = || placement.iter().filter_map(|machine| self.get(machine));
+        if 2 * placed().filter(|it| it.is_led()).count() < placed().count()
+            && 2 * self.present().filter(|(_, it)| it.is_led()).count() <= self.present().count()
         {
             self.outage_at = now;
         }
@@ -289,13 +257,10 @@ impl FailureDetector {
             match part {
                 _ if length < at_least || is_echo || is_hearsay => {}
                 None => silent.push(machine),
-                Some(&Part::Node(node)) => {
-                    let stall = Stall::new(Cause::Process, format!("node {node} on {machine} is silent"));
-                    stalls.push(stall.naming([node]).blaming([machine]));
-                }
+                Some(&Part::Node(node)) => stalls.push(of_node(node, machine, "is silent")),
                 Some(&Part::File(node)) => {
-                    let reason = format!("node {node} on {machine} waits for a disk or a dataset that hangs");
-                    stalls.push(Stall::new(Cause::Disk, reason).naming([node]).blaming([machine]));
+                    let stall = of_node(node, machine, "waits for a disk or a dataset that hangs");
+                    stalls.push(Stall { cause: Cause::Disk, ..stall });
                 }
                 Some(Part::Disk) => {
                     let error = self.last_heartbeat(machine).and_then(|it| it.stored.error.as_ref());
@@ -309,7 +274,7 @@ impl FailureDetector {
                     match is_for_user.then(|| self.fault_at_an_end(machine, host, (node, address))).flatten()
                     {
                         Some(stall) => stalls.extend(Some(stall).filter(|it| !stalls.contains(it))),
-                        None if self.is_unanswered(address, LATE / 2) => {
+                        None if self.is_walled(host, address) => {
                             walled.insert(host, format!("{unheard} cannot be reached from {machine}"));
                         }
                         None => drop(cuts.insert((machine, host), unheard)),
@@ -318,6 +283,12 @@ impl FailureDetector {
                 Some(Part::Peer(peer)) => drop(cuts.entry((machine, peer)).or_insert(peer.to_string())),
                 Some(Part::Etcd) => without_etcd.push(machine),
                 Some(Part::Coordinator) => without_coordinator.push(machine),
+            }
+        }
+        for machine in placement.iter().filter(|it| is_for_user && self.unheard_for(it) < LATE) {
+            let crawling = self.get(machine).into_iter().flat_map(|it| &it.crawling);
+            for &(node, _) in crawling.filter(|(_, length)| *length >= SILENCE) {
+                stalls.extend(Some(of_node(node, machine, CRAWLS)).filter(|it| !stalls.contains(it)));
             }
         }
         cuts.retain(|(listener, speaker), _| !walled.contains_key(listener) && !walled.contains_key(speaker));
@@ -356,6 +327,11 @@ impl FailureDetector {
         stalls
     }
 
+    /// Whether a third party has called a node of `host` in vain, so that a link to it is not merely neglected.
+    fn is_walled(&self, host: &Machine, address: SocketAddr) -> bool {
+        self.is_unanswered(address, LATE / 2) || self.get(host).is_some_and(|it| it.walled.contains(&address))
+    }
+
     fn is_unanswered(&self, address: SocketAddr, span: Duration) -> bool {
         self.unanswered.get(&address).is_some_and(|&since| self.now >= since + span)
     }
@@ -367,8 +343,9 @@ impl FailureDetector {
         host: &Machine,
         node: (NodeId, SocketAddr),
     ) -> Option<Stall> {
-        let speaker = self.crawling(host).find(|&it| it == node.0).map(|it| (it, host));
-        let crawler = speaker.or(self.crawling(listener).next().map(|it| (it, listener)));
+        let crawlers = |machine| self.get(machine).into_iter().flat_map(|it| &it.crawling).map(|&(id, _)| id);
+        let speaker = crawlers(host).find(|&it| it == node.0).map(|it| (it, host));
+        let crawler = speaker.or(crawlers(listener).next().map(|it| (it, listener)));
         let is_back = |end: &&Machine| self.last_heartbeat(end).is_some_and(|it| it.is_just_back);
         let is_gone = self.last_heartbeat(host).is_some_and(|it| {
             match it.addresses.iter().find(|(id, _)| *id == node.0) {
@@ -377,23 +354,26 @@ impl FailureDetector {
             }
         });
         // No network lies between a machine's own nodes, but its firewall does.
-        let is_within = host == listener && !self.is_unanswered(node.1, LATE / 2);
-        let ((node, machine), how) = match crawler {
-            Some(slow) => (slow, "does not keep up with its connections".to_owned()),
-            None if is_gone => ((node.0, host), "is starting again".to_owned()),
+        let is_within = host == listener && !self.is_walled(host, node.1);
+        match crawler {
+            Some((slow, machine)) => Some(of_node(slow, machine, CRAWLS)),
+            None if is_gone => Some(of_node(node.0, host, "is starting again")),
             None if is_within => {
-                ((node.0, host), format!("at {} cannot be reached from its own machine", node.1))
+                Some(of_node(node.0, host, &format!("at {} cannot be reached from its own machine", node.1)))
             }
             None => {
                 let end = [host, listener].into_iter().find(is_back)?;
                 let reason = format!("{end} has just come back, and its nodes have yet to reach their peers");
                 let nodes = self.last_heartbeat(end)?.addresses.iter().map(|&(node, _)| node);
-                return Some(Stall::new(Cause::Process, reason).naming(nodes).blaming([end]));
+                Some(Stall::new(Cause::Process, reason).naming(nodes).blaming([end]))
             }
-        };
-        let reason = format!("node {node} on {machine} {how}");
-        Some(Stall::new(Cause::Process, reason).naming([node]).blaming([machine]))
+        }
     }
+}
+
+/// Blames one node's process.
+fn of_node(node: NodeId, machine: &Machine, how: &str) -> Stall {
+    Stall::new(Cause::Process, format!("node {node} on {machine} {how}")).naming([node]).blaming([machine])
 }
 
 /// The first step of a start that a machine with so many `nodes` has yet to take: its number, and what it is.

@@ -160,6 +160,16 @@ pub struct Heartbeat {
     /// Whether data moves between its nodes and others, or links between them are being made.
     #[serde(default)]
     pub is_exchanging: bool,
+    /// Whether its nodes are making their links, and have made one a moment ago.
+    #[serde(default)]
+    pub is_joining: bool,
+    /// The nodes that pause again and again, and for how long each has since an epoch was last committed. They need never
+    /// be late, and hold up no save.
+    #[serde(default)]
+    pub crawling: Vec<(NodeId, Duration)>,
+    /// The ports of its nodes that do not answer its own calls.
+    #[serde(default)]
+    pub walled: Vec<SocketAddr>,
     /// Whether its agent or a node was away a moment ago, for a listener that has not seen that.
     #[serde(default)]
     pub is_just_back: bool,
@@ -208,22 +218,20 @@ impl Heartbeat {
         self.run.as_ref().map_or(0, |run| run.generation)
     }
 
+    /// Whether neither etcd nor the coordinator is late for it.
+    pub fn is_led(&self) -> bool {
+        self.silence_of(&Part::Coordinator).max(self.silence_of(&Part::Etcd)) < LATE
+    }
+
     /// Whether it hears etcd and a coordinator that knows the latest epoch. An agent that was cut off or paused knows only what
     /// was once the latest.
     pub fn is_well_led(&self) -> bool {
-        self.run.as_ref().is_some_and(|run| run.knows_latest)
-            && self.silence_of(&Part::Coordinator).max(self.silence_of(&Part::Etcd)) < LATE
-            && !self.is_just_back
+        self.run.as_ref().is_some_and(|run| run.knows_latest) && self.is_led() && !self.is_just_back
     }
 
     /// Whether it shows that nothing later than `epoch` is saved.
     pub fn vouches_for(&self, epoch: Epoch) -> bool {
         self.is_well_led() && epoch >= self.saved.unwrap_or(0)
-    }
-
-    /// Whether its nodes are making their links, and get on with it.
-    pub fn is_joining(&self) -> bool {
-        self.nodes == NodesState::Connecting && self.is_exchanging
     }
 
     /// Whether its disk takes writes, and neither that nor a node's file is late.

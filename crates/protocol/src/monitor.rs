@@ -12,8 +12,8 @@ use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, LATE, SILENCE, STANDSTIL
 
 use crate::paused::PausedRun;
 use crate::{
-    Cause, CommitLog, Epoch, Failure, FailureDetector, GenerationId, Goal, Heartbeat, Machine, NodesState,
-    Part, Phase, Record, RunSpec, RunState, Stall, Time, listed,
+    Cause, CommitLog, Epoch, Failure, FailureDetector, GenerationId, Goal, Heartbeat, Location, Machine,
+    NodesState, Part, Phase, Record, RunSpec, RunState, Stall, Time, listed,
 };
 
 /// Something to tell the user.
@@ -59,12 +59,14 @@ struct Report {
 }
 
 /// Follows one assignment at a time.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Monitor {
     spec: RunSpec,
     /// The run that `spec` interrupts, if that is a pass.
     paused: Option<PausedRun>,
     born: Time,
+    /// The submitter's host, if it can tell.
+    location: Option<Location>,
     detector: FailureDetector,
     commit_log: CommitLog,
     /// The record that each machine was last found to lack, and the one that it has next.
@@ -101,38 +103,28 @@ pub struct Monitor {
 impl Monitor {
     /// Follows `spec`, for a user who has been `told` so much.
     pub fn new(now: Time, spec: RunSpec, told: Told) -> Self {
-        let (gaps, failures, repairs, run, running, restarting_since, last_report) = Default::default();
         Self {
             placement: spec.machines.clone(),
             spec,
-            paused: None,
             born: now,
             detector: FailureDetector::new(now),
-            commit_log: CommitLog::default(),
-            gaps,
-            run,
-            saved: 0,
-            found: None,
-            held: 0,
             log_may_be_old: true,
             starting_until: now,
-            joining_at: BTreeMap::new(),
             moved_at: now,
-            failures,
-            repairs,
-            running,
-            restarting_since,
             told,
-            last_report,
-            has_rolled_back: false,
-            ended: false,
+            ..Self::default()
         }
+    }
+
+    /// The same monitor, knowing which host it is on.
+    pub fn at(self, location: Option<Location>) -> Self {
+        Self { location, ..self }
     }
 
     /// Turns to the next assignment. What is silent has been so for as long as it was, so that no change of assignment
     /// puts off a report.
     pub fn succeed(self, now: Time, spec: RunSpec, told: Told) -> Self {
-        let Self { mut detector, commit_log, last_report, log_may_be_old, .. } = self;
+        let Self { mut detector, commit_log, last_report, log_may_be_old, location, .. } = self;
         detector.heartbeats_mut().for_each(forget_assignment);
         let paused = match (self.spec.goal, spec.goal) {
             (Goal::Predict(_), Goal::Predict(_)) => self.paused.map(PausedRun::again),
@@ -147,6 +139,7 @@ impl Monitor {
             paused,
             found,
             log_may_be_old,
+            location,
             ..Self::new(now, spec, told)
         }
     }
@@ -249,7 +242,7 @@ impl Monitor {
     /// A link that waits for its turn is not cut. At a start, its silence counts from when either end last made another.
     /// Later, on a crowded network, one connection may starve for seconds while others flow.
     fn excuse_busy_links(&mut self, now: Time, machine: &Machine, heartbeat: &mut Heartbeat) {
-        self.joining_at.extend(heartbeat.is_joining().then(|| (machine.clone(), now)));
+        self.joining_at.extend(heartbeat.is_joining.then(|| (machine.clone(), now)));
         heartbeat.silences.retain_mut(|(part, length)| {
             if let Part::Link(node, _) = *part {
                 let ends = self.spec.host_of(&self.placement, node).into_iter().chain([machine]);
@@ -482,6 +475,7 @@ impl Monitor {
         let diagnosed = self.detector.explain(&self.spec, &self.placement, at_least);
         let absent = self.paused.as_ref().and_then(|it| it.absent(&self.detector, &self.placement, at_least));
         let mut causes = Vec::from_iter(diagnosed.into_iter().map(|it| self.translate(it)).chain(absent));
+        causes.extend(self.own_host_cut_off(at_least).map(|it| self.translate(it)));
         let members = || self.detector.present().filter_map(|(machine, it)| Some((machine, it.etcd_member?)));
         let dead: Vec<_> =
             members().filter(|(_, is_running)| !is_running).map(|(machine, _)| machine).collect();
@@ -502,6 +496,27 @@ impl Monitor {
             *stall = stall.clone().blaming(host);
         }
         causes
+    }
+
+    /// Blames the machines on the submitter's host if it hears no other host, and they hear no coordinator. One cut
+    /// is likelier than the loss of several machines.
+    fn own_host_cut_off(&self, at_least: Duration) -> Option<Stall> {
+        let host = |at: Location| (at.kernel, at.network);
+        let own = host(self.location?);
+        let is_local = |it: &&Machine| {
+            self.detector.last_heartbeat(it).and_then(|it| it.location).map(host) == Some(own)
+        };
+        let (local, remote): (Vec<_>, Vec<_>) = self.detector.known().partition(is_local);
+        let silences = Vec::from_iter(remote.iter().map(|it| self.detector.unheard_for(it)));
+        let placed = Vec::from_iter(local.into_iter().filter(|it| self.placement.contains(it)));
+        // Those that were lost long before are no part of it.
+        let latest = *silences.iter().min()?;
+        let together = silences.iter().filter(|&&length| length < latest + LATE).count();
+        (latest >= at_least && together > 1 && !placed.is_empty() && !self.is_led(LATE)).then(|| {
+            let reason = format!("or it is this host that is cut off, with {}", listed(&placed));
+            let nodes = placed.iter().flat_map(|machine| self.spec.nodes_on(&self.placement, machine));
+            Stall::new(Cause::Network, reason).naming(nodes.copied()).blaming(placed)
+        })
     }
 
     /// What the user can do about a stall that has outlasted `replace_after_seconds`, or nothing.
@@ -581,14 +596,9 @@ impl Monitor {
 
     /// Whether a machine that was heard `within` so long hears both etcd and the coordinator. Nothing is then saved beyond a cut.
     fn is_led(&self, within: Duration) -> bool {
-        let is_led = |(_, it): (_, &Heartbeat)| {
-            it.run.is_some()
-                && it
-                    .silences
-                    .iter()
-                    .all(|(part, length)| *length < LATE || !matches!(part, Part::Etcd | Part::Coordinator))
-        };
-        self.detector.present().any(|it| self.detector.unheard_for(it.0) < within && is_led(it))
+        let mut heard =
+            self.detector.present().filter(|(machine, _)| self.detector.unheard_for(machine) < within);
+        heard.any(|(_, it)| it.run.is_some() && it.is_led())
     }
 
     /// Whether every node runs, work moves and nothing is late. An epoch that was saved meanwhile shows as much.
@@ -688,7 +698,7 @@ impl Monitor {
     pub fn snapshot(spec: RunSpec, heartbeats: BTreeMap<Machine, Heartbeat>) -> (Phase, Option<Stall>) {
         let mut monitor = Self::new(Time::ZERO, spec, Told::default());
         // Those that are making links explain the silences of others.
-        let (joining, others): (Vec<_>, Vec<_>) = heartbeats.into_iter().partition(|(_, it)| it.is_joining());
+        let (joining, others): (Vec<_>, Vec<_>) = heartbeats.into_iter().partition(|(_, it)| it.is_joining);
         joining.into_iter().chain(others).for_each(|(machine, it)| monitor.hear(STANDSTILL, &machine, it));
         monitor.detector.observe(STANDSTILL, &monitor.placement);
         let (phase, obstacle) =
@@ -707,6 +717,7 @@ impl Monitor {
 /// Leaves of a heartbeat only what holds under any assignment, and with any etcd.
 fn forget_assignment(heartbeat: &mut Heartbeat) {
     (heartbeat.run, heartbeat.failures, heartbeat.silences, heartbeat.etcd_member) = Default::default();
+    heartbeat.crawling.clear();
 }
 
 #[test]

@@ -137,20 +137,31 @@ fn link_to(node: u32) -> Part {
 
 /// The first stall, given what is silent for `a` and `b` at each time.
 fn first_stall(silences: impl Fn(Duration) -> [Vec<(Part, Duration)>; 2]) -> Stall {
-    first_stall_of(Monitor::new(Time::ZERO, spec(), Told::default()), silences)
+    first_stall_of(monitor(), silences)
 }
 
-fn first_stall_of(mut monitor: Monitor, silences: impl Fn(Duration) -> [Vec<(Part, Duration)>; 2]) -> Stall {
-    let stall = (0..).map(|beat| HEARTBEAT * beat).take_while(|&now| now < STALL_DEADLINE).find_map(|now| {
-        for (machine, silences) in spec().machines.iter().zip(silences(now)) {
-            monitor.hear(now, machine, Heartbeat { silences, ..running_from(0) });
+fn monitor() -> Monitor {
+    Monitor::new(Time::ZERO, spec(), Told::default())
+}
+
+fn first_stall_of(monitor: Monitor, silences: impl Fn(Duration) -> [Vec<(Part, Duration)>; 2]) -> Stall {
+    let heartbeats = |now| silences(now).map(|silences| Heartbeat { silences, ..running_from(0) });
+    stall_within_deadline(monitor, heartbeats).expect("a stall")
+}
+
+fn stall_within_deadline(
+    mut monitor: Monitor,
+    heartbeats: impl Fn(Duration) -> [Heartbeat; 2],
+) -> Option<Stall> {
+    (0..).map(|beat| HEARTBEAT * beat).take_while(|&now| now < STALL_DEADLINE).find_map(|now| {
+        for (machine, heartbeat) in spec().machines.iter().zip(heartbeats(now)) {
+            monitor.hear(now, machine, heartbeat);
         }
         monitor
             .poll(now)
             .into_iter()
             .find_map(|it| if let Event::Stalled(stall) = it { Some(stall) } else { None })
-    });
-    stall.expect("a stall")
+    })
 }
 
 #[test]
@@ -165,15 +176,64 @@ fn a_firewall_between_a_machines_own_nodes_is_no_crawl() {
     assert!([unknown, walled].iter().all(|it| it.reason.contains("10.0.0.2:1 cannot be reached")));
 }
 
+/// Machine `b` with its node started.
+fn agent_of_b() -> Agent {
+    let mut agent = Agent::new(Time::ZERO, "b".into(), 1, Default::default());
+    agent.follow(Time::ZERO, spec());
+    agent.obey(Time::ZERO, directive_for_b());
+    agent.decide(Time::ZERO);
+    agent
+}
+
+fn directive_for_b() -> Directive {
+    let run = running_from(0).run.expect("it has one");
+    Directive { to: Some(("b".into(), 1)), assignment: spec().id, run, ..Directive::default() }
+}
+
+/// What `b` says at `now` of a node that has run in these beats, while an epoch was committed in those.
+fn beat_of_b(now: Duration, runs: impl Fn(u32) -> bool, commits: impl Fn(u32) -> bool) -> Heartbeat {
+    let (mut agent, mut records) = (agent_of_b(), records().into_iter());
+    for beat in (0..).take_while(|&beat| HEARTBEAT * beat <= now) {
+        if runs(beat) {
+            agent.on_node(HEARTBEAT * beat, NodeId(2), agent::NodeEvent::Alive(Default::default()));
+        }
+        let records = Vec::from_iter(commits(beat).then(|| records.next()).flatten());
+        agent.obey(HEARTBEAT * beat, Directive { records, ..directive_for_b() });
+    }
+    let Heartbeat { mut silences, crawling, .. } = agent.heartbeat(now, 0);
+    silences.retain(|(part, _)| matches!(part, Part::Node(_)));
+    Heartbeat { silences, crawling, ..running_from(0) }
+}
+
+fn crawl(now: Duration) -> Heartbeat {
+    beat_of_b(now, |beat| beat % 4 == 0, |_| false)
+}
+
+#[test]
+fn a_crawling_node_is_told_of_though_nothing_is_ever_late() {
+    let stall = stall_within_deadline(monitor(), |now| [running_from(0), crawl(now)]).expect("a stall");
+    assert_eq!((stall.cause, &stall.unreachable[..]), (Cause::Process, &[NodeId(2)][..]));
+    let heartbeats = spec().machines.into_iter().zip([running_from(0), crawl(STALL_DEADLINE)]);
+    assert_eq!(Monitor::snapshot(spec(), heartbeats.collect()).1, Some(stall));
+}
+
+#[test]
+fn pauses_are_no_stall_if_the_node_works_between_them_or_epochs_are_committed() {
+    let working = |now| [running_from(0), beat_of_b(now, |beat| beat % 6 < 3, |_| false)];
+    let saving = |now| [running_from(0), beat_of_b(now, |beat| beat % 4 == 0, |beat| beat % 8 == 0)];
+    assert_eq!(stall_within_deadline(monitor(), working), None);
+    assert_eq!(stall_within_deadline(monitor(), saving), None);
+}
+
 #[test]
 fn a_crawling_node_is_no_cut() {
-    let crawl = |now: Duration| {
-        let pause = Duration::from_millis(now.as_millis() as u64 % 2000);
-        Vec::from_iter((pause >= 3 * HEARTBEAT).then_some((Part::Node(NodeId(2)), pause)))
+    let missing = |node, now, mut heartbeat: Heartbeat| {
+        heartbeat.silences.push((link_to(node), now));
+        heartbeat
     };
-    let unheard = first_stall(|now| [vec![(link_to(2), now)], crawl(now)]);
-    let deaf = first_stall(|now| [Vec::new(), [crawl(now), vec![(link_to(0), now)]].concat()]);
-    for stall in [unheard, deaf] {
+    let unheard = stall_within_deadline(monitor(), |now| [missing(2, now, running_from(0)), crawl(now)]);
+    let deaf = stall_within_deadline(monitor(), |now| [running_from(0), missing(0, now, crawl(now))]);
+    for stall in [unheard, deaf].map(|it| it.expect("a stall")) {
         assert_eq!(
             (stall.cause, stall.unreachable, stall.machines),
             (Cause::Process, vec![NodeId(2)], vec!["b".into()])
@@ -189,10 +249,10 @@ fn no_machine_is_cut_from_itself() {
 
 #[test]
 fn one_pause_of_a_node_hides_no_cut() {
-    let pause = |now| {
-        Vec::from_iter((3 * HEARTBEAT..=4 * HEARTBEAT).contains(&now).then_some((Part::Node(NodeId(2)), now)))
-    };
-    assert_eq!(first_stall(|now| [vec![(link_to(2), now)], pause(now)]).cause, Cause::Network);
+    let waiting = |now| Heartbeat { silences: vec![(link_to(2), now)], ..running_from(0) };
+    let paused = |now| beat_of_b(now, |beat| !(1..4).contains(&beat), |_| false);
+    let stall = stall_within_deadline(monitor(), |now| [waiting(now), paused(now)]);
+    assert_eq!(stall.expect("a stall").cause, Cause::Network);
 }
 
 #[test]
@@ -258,6 +318,7 @@ fn a_link_that_waits_for_its_turn_is_no_cut_until_neither_end_makes_any_other() 
                 let heartbeat = Heartbeat {
                     nodes: NodesState::Connecting,
                     is_exchanging: slot == busy && now < ends,
+                    is_joining: slot == busy && now < ends,
                     silences: Vec::from_iter((slot == 0).then_some((link_to(2), now))),
                     ..running_from(0)
                 };
@@ -267,4 +328,43 @@ fn a_link_that_waits_for_its_turn_is_no_cut_until_neither_end_makes_any_other() 
         });
         assert!(told_at.is_some_and(|at| (ends..=ends + SILENCE / 2).contains(&at)), "{told_at:?}");
     }
+}
+
+/// One node waits for a firewall while the others of its machine are at work.
+#[test]
+fn data_on_other_links_hides_no_cut_at_a_start() {
+    let stall = stall_within_deadline(monitor(), |now| {
+        let silences = vec![(link_to(2), now)];
+        let connecting = Heartbeat { nodes: NodesState::Connecting, is_exchanging: true, ..running_from(0) };
+        [Heartbeat { silences, ..connecting.clone() }, connecting]
+    });
+    assert_eq!(stall.expect("a stall").cause, Cause::Network);
+}
+
+/// Under Slurm the command shares its host with the first machine.
+#[test]
+fn a_command_that_hears_only_its_own_host_names_the_machine_there() {
+    let on_host = |kernel| Some(Location { kernel, network: 0, server: None });
+    let names_a = |hosts: [u64; 3], heard: usize, is_led: bool| {
+        let spec = RunSpec { others: vec!["c".into()], ..spec() };
+        let mut monitor = Monitor::new(Time::ZERO, spec, Told::default()).at(on_host(0));
+        let beats = (0..).map(|beat| HEARTBEAT * beat).take_while(|&now| now < STALL_DEADLINE);
+        let mut events = beats.flat_map(|now| {
+            let silences = Vec::from_iter((!is_led).then_some((Part::Etcd, now)));
+            for (name, host) in
+                ["a", "b", "c"].into_iter().zip(hosts).take(if now.is_zero() { 3 } else { heard })
+            {
+                let heartbeat =
+                    Heartbeat { silences: silences.clone(), location: on_host(host), ..running_from(0) };
+                monitor.hear(now, &name.into(), heartbeat);
+            }
+            monitor.poll(now)
+        });
+        events.any(|it| matches!(it, Event::Stalled(stall) if stall.unreachable.contains(&NodeId(0))))
+    };
+    assert!(names_a([0, 1, 2], 1, false));
+    assert!(!names_a([0, 1, 2], 1, true), "it hears the coordinator");
+    assert!(!names_a([0, 1, 2], 2, false), "another host is heard");
+    assert!(!names_a([3, 1, 2], 1, false), "it is on another host");
+    assert!(!names_a([0, 0, 0], 1, false), "no network lies between them");
 }

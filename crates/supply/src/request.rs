@@ -80,6 +80,11 @@ pub trait Network: Sync {
 
     /// The names of all other machines.
     fn others(&self) -> Vec<String>;
+
+    /// Whether a machine is known to have no slot. It may be lost, and a call to it then waits for long.
+    fn has_no_slot(&self, _machine: &str) -> bool {
+        false
+    }
 }
 
 /// Which dataset is wanted, and where it can be had.
@@ -116,6 +121,15 @@ impl Supplier {
     }
 }
 
+/// When a supplier is asked.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    First,
+    Doubtful,
+    Slow,
+    Last,
+}
+
 /// Asks suppliers in turn, and remembers which of them are not worth waiting for.
 pub(crate) struct Fetcher<'a> {
     pub sources: Sources<'a>,
@@ -142,8 +156,13 @@ impl<'a> Fetcher<'a> {
         attempt: impl Fn(&Supplier, &dyn Origin) -> Result<T>,
     ) -> Result<T> {
         let (mut suppliers, mut failures): (Vec<_>, _) = (suppliers.into_iter().collect(), Vec::new());
-        suppliers.sort_by_key(|supplier| {
-            (self.is_slow(supplier), self.is_slow(supplier) && *supplier == Supplier::Location)
+        suppliers.sort_by_cached_key(|supplier| match supplier {
+            Supplier::Location if self.is_slow(supplier) => Turn::Last,
+            _ if self.is_slow(supplier) => Turn::Slow,
+            Supplier::Seeder(it) | Supplier::Holder(it) if self.sources.network.has_no_slot(it) => {
+                Turn::Doubtful
+            }
+            _ => Turn::First,
         });
         let mut suppliers = VecDeque::from(suppliers);
         while let Some(supplier) = &suppliers.pop_front() {

@@ -70,6 +70,11 @@ impl Connection {
         }
     }
 
+    /// The most data in one of its packets.
+    pub fn segment_bytes(&self) -> usize {
+        socket2::SockRef::from(&*self.socket).tcp_mss().map_or(usize::MAX, |bytes| bytes as usize)
+    }
+
     pub fn interest(&self, events: PollFlags) -> Interest {
         (self.socket().clone(), events)
     }

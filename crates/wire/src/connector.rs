@@ -10,6 +10,7 @@ use socket2::{SockRef, Socket, TcpKeepalive};
 use stratum_base::timeouts::{HEARTBEAT, POLL, RECONNECT};
 use stratum_base::{NodeId, lock};
 
+use crate::channel::{JUMBO_BYTES, Mark};
 use crate::connection::{Connection, unless_blocked};
 use crate::handshake::Dial;
 use crate::{Channel, Credentials, Listener};
@@ -28,9 +29,11 @@ struct Greeting {
     dial: u64,
     /// Where in the stream this connection starts.
     offset: u64,
-    /// Earlier builds know none.
+    /// Earlier builds know neither.
     #[serde(default)]
     has_marks: bool,
+    #[serde(default)]
+    takes_padding: bool,
 }
 
 /// Opens node `me`'s `channels`, and keeps them open until all are closed. Their peers do the same, for the same
@@ -60,7 +63,11 @@ pub fn keep_connected(
                 && let Some(channel) = channels.iter().find(|channel| channel.peer == greeting.from)
             {
                 let mut receiver = lock(&channel.receiver);
-                receiver.lacks_marks = !greeting.has_marks;
+                receiver.most_mark_bytes = Some(match greeting.has_marks {
+                    true if greeting.takes_padding && channel.pads_marks => JUMBO_BYTES,
+                    true => size_of::<Mark>(),
+                    false => 0,
+                });
                 receiver.adopt(connection, greeting.dial, greeting.offset);
             }
             send_heartbeats_if_due();
@@ -129,6 +136,7 @@ impl Dialer<'_> {
                 dial: self.dials,
                 offset,
                 has_marks: true,
+                takes_padding: true,
             };
             dial.greet(&serde_json::to_vec(&greeting)?, *tls)
         })

@@ -67,6 +67,7 @@ impl Key {
 }
 
 /// Bytes that wait. It stays small unless it is used much, as most connections carry only heartbeats one way.
+/// The middle size holds a padded one.
 #[derive(Default)]
 struct Buffer {
     bytes: Vec<u8>,
@@ -76,7 +77,7 @@ struct Buffer {
 impl Buffer {
     /// Grows towards [`BATCH_BYTES`] until it has `bytes`, and returns whether it then has.
     fn grow_to(&mut self, bytes: usize) -> bool {
-        let mut sizes = [BATCH_BYTES / 256, BATCH_BYTES / 16, BATCH_BYTES].into_iter();
+        let mut sizes = [BATCH_BYTES / 256, BATCH_BYTES / 8, BATCH_BYTES].into_iter();
         let Some(size) = sizes.find(|&size| size >= bytes) else { return false };
         if size > self.bytes.len() {
             self.bytes.reserve_exact(size - self.bytes.len());

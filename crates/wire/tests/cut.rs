@@ -50,6 +50,15 @@ fn with_rule(rule: &str, during: impl FnOnce()) {
     assert!(shell("nft delete table inet cut"));
 }
 
+/// Columns of the kernel's table of what devices have received.
+const BYTES: usize = 0;
+const PACKETS: usize = 1;
+
+fn loopback_count(column: usize) -> u64 {
+    let devices = std::fs::read_to_string("/proc/thread-self/net/dev").unwrap();
+    devices.split_once("lo:").unwrap().1.split_whitespace().nth(column).unwrap().parse().unwrap()
+}
+
 /// Frames of many sizes go both ways on a plain and an encrypted channel, and each is checked as it arrives.
 struct Load {
     ends: Vec<End>,
@@ -191,9 +200,8 @@ fn a_mark_crosses_no_link_that_has_lost_large_packets() {
     });
 }
 
-/// A known issue: a mark is a small packet, and no other has tried the link.
+/// No data tries an idle link, so the mark must.
 #[test]
-#[should_panic(expected = "a mark has crossed")]
 fn a_mark_crosses_no_link_that_loses_only_large_packets() {
     in_a_namespace(|| {
         let (ends, mut has_crossed) = (channel(true), false);
@@ -204,8 +212,32 @@ fn a_mark_crosses_no_link_that_loses_only_large_packets() {
         });
         assert!(!has_crossed, "a mark has crossed");
     });
-    // The run in the namespace has failed as expected, so this one must too.
-    assert!(std::env::var_os(OUTER_NAMESPACE).is_some(), "a mark has crossed");
+}
+
+#[test]
+fn a_mark_fills_one_packet_of_any_size() {
+    in_a_namespace(|| {
+        for (packet_bytes, tls) in [(1500, false), (1500, true), (9000, false), (9000, true)] {
+            assert!(shell(&format!("ip link set lo mtu {packet_bytes} gso_max_segs 1")));
+            let ends = channel(tls);
+            let hearers = |mark, patience| {
+                ends.iter().for_each(|end| end.say([mark; 16]));
+                let deadline = Instant::now() + patience;
+                ends.iter().filter(|end| end.hears([mark; 16], deadline)).count()
+            };
+            let before = loopback_count(BYTES);
+            (1..=100).for_each(|mark| assert_eq!(hearers(mark, PATIENCE), 2));
+            let mark_bytes = (loopback_count(BYTES) - before) / 200;
+            assert!(
+                (packet_bytes..packet_bytes + 500).contains(&mark_bytes),
+                "a mark took {mark_bytes} bytes"
+            );
+            with_rule(&format!("meta length >= {packet_bytes} drop"), || {
+                assert_eq!(hearers(101, HEARTBEAT), 0)
+            });
+            assert_eq!(hearers(101, PATIENCE), 2);
+        }
+    });
 }
 
 #[test]
@@ -213,14 +245,9 @@ fn a_resting_channel_sends_little_and_still_shows_a_cut() {
     in_a_namespace(|| {
         let ends @ [left, right] = &channel(true);
         let packets_in = |span| {
-            let count = || -> u64 {
-                let devices = std::fs::read_to_string("/proc/thread-self/net/dev").unwrap();
-                let counts = devices.split_once("lo:").unwrap().1;
-                counts.split_whitespace().nth(1).unwrap().parse().unwrap()
-            };
-            let before = count();
+            let before = loopback_count(PACKETS);
             thread::sleep(span);
-            count() - before
+            loopback_count(PACKETS) - before
         };
         left.send(1, b"before").unwrap();
         assert_eq!(right.recv(&mut [0; 6]).unwrap(), (1, 6));

@@ -37,7 +37,7 @@ pub use self::start::{Options, run};
 use self::witness::Witness;
 use crate::assignment::Assignment;
 use crate::etcd::{Leader, SUBMITTER};
-use crate::net::{Follow, Message, Part, Received, Sender, Service, Started, Status};
+use crate::net::{Follow, Message, Part, PortWatch, Received, Sender, Service, Started, Status};
 use crate::process::{Keepalive, Output, background};
 
 /// What wakes the loop.
@@ -75,6 +75,7 @@ struct Loop {
     discovery: Discovery,
     witness: Witness,
     run_log: RunLog,
+    port_watch: PortWatch,
     rounds_due: Time,
     /// When the machine's room is next measured, unless that is under way.
     room_due: Option<Time>,
@@ -194,7 +195,13 @@ impl Loop {
                 self.agent.inherit(now, inheritance);
             }
         }
-        for work in self.agent.decide(now) {
+        let works = self.agent.decide(now);
+        // Commands read this, and the other records from the disk. So does the work that is about to begin.
+        let heartbeat = self.agent.heartbeat(now, self.agent.first_unsynced(now));
+        self.agent.on_calls(self.port_watch.serve_agent(now, &heartbeat));
+        *lock(&context.heartbeat) = heartbeat;
+        *lock(&context.beat_at) = Instant::now();
+        for work in works {
             match work {
                 Work::Disk(task) => {
                     let (context, inputs) = (self.context.clone(), self.inputs.clone());
@@ -287,9 +294,6 @@ impl Loop {
             let heartbeat = self.agent.heartbeat_for_coordinator(now);
             self.sender.publish(now, leader.coordinator.address, Message::Heartbeat(heartbeat));
         }
-        // A command reads the other records from the disk.
-        *lock(&self.context.heartbeat) = self.agent.heartbeat(now, self.agent.first_unsynced(now));
-        *lock(&self.context.beat_at) = Instant::now();
         if self.context.etcd.state().has_lost_its_name {
             return;
         }

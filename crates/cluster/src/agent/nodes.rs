@@ -243,8 +243,11 @@ impl Listener {
         let event = match output {
             Output::Exit(exit) => NodeEvent::Exited { killed: exit.killed, how: exit.how },
             Output::Line(line) => match serde_json::from_str(&line) {
-                Ok(Report::Heartbeat { pace, has_exchanged }) => {
-                    if has_exchanged {
+                Ok(Report::Heartbeat { pace, has_exchanged, was_greeted }) => {
+                    if was_greeted {
+                        self.reporter.send(News::Event(NodeEvent::Greeted));
+                    }
+                    if has_exchanged || was_greeted {
                         self.reporter.send(News::Event(NodeEvent::Exchanged));
                     }
                     NodeEvent::Alive(pace)
@@ -343,8 +346,12 @@ fn fault(generation: Option<u64>, error: &anyhow::Error) -> NodeEvent {
 }
 
 fn translate(generation: Option<u64>, kind: FaultKind, reason: String) -> NodeEvent {
-    use libc::{EDQUOT, EIO, ENODEV, ENOSPC, ENXIO, EROFS, ESTALE, EUCLEAN};
-    let disk_errors = [ENOSPC, EDQUOT, EIO, EROFS, ENODEV, ENXIO, ESTALE, EUCLEAN];
+    use libc::*;
+    // Those of a full disk, of a device, of a damaged file system, and of one whose server is away.
+    let disk_errors = [
+        ENOSPC, EDQUOT, EIO, ENODEV, ENXIO, ENODATA, ENOMEDIUM, EREMOTEIO, EROFS, EUCLEAN, EBADMSG, ESTALE,
+        ENOLINK, ENOTCONN, ETIMEDOUT,
+    ];
     let cause = match kind {
         FaultKind::HungUp => return NodeEvent::PeerLeft(generation.unwrap_or_default()),
         FaultKind::Link(_) => Cause::Network,

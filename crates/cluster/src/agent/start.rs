@@ -78,6 +78,7 @@ pub fn run(options: Options) -> Result<()> {
         discovery: Discovery::new(context.clone(), input.clone()),
         witness: Default::default(),
         run_log: Default::default(),
+        port_watch: Default::default(),
         rounds_due: now,
         room_due: None,
         etcd_bytes: 0,

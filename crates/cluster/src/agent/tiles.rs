@@ -137,4 +137,9 @@ impl Network for AgentContext {
             .map(Machine::to_string)
             .collect()
     }
+
+    fn has_no_slot(&self, machine: &str) -> bool {
+        let run = lock(&self.heartbeat).run.clone();
+        run.is_some_and(|run| run.placement.iter().all(|placed| placed.as_str() != machine))
+    }
 }

@@ -3,6 +3,7 @@
 //! A *message* goes one way, holds its sender's whole state, and is repeated as a heartbeat. A *query* gets an answer.
 
 mod messages;
+mod port_watch;
 mod ports;
 mod query;
 mod roster;
@@ -11,6 +12,7 @@ mod server;
 mod turns;
 
 pub use self::messages::*;
+pub use self::port_watch::PortWatch;
 pub use self::ports::{Interface, Reserved, resolve};
 pub use self::query::{Answer, Client, Query, bytes_answer, json_answer};
 pub use self::roster::{Contact, Roster};

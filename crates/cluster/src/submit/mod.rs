@@ -14,7 +14,6 @@ mod names;
 mod new_graph;
 mod newcomers;
 mod pass;
-mod port_watch;
 mod predict;
 mod probe;
 mod recall;

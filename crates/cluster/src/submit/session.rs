@@ -27,7 +27,6 @@ use super::ids::Ids;
 use super::initial::InitialShard;
 use super::launcher::{FormerHosts, Launch, Shutdown};
 use super::losses::Losses;
-use super::port_watch::PortWatch;
 use super::recall::Recall;
 use super::restore::{Estate, Restorer};
 use super::split::Split;
@@ -39,10 +38,10 @@ use crate::disk;
 use crate::etcd::{self, Cluster, Identity, Participant, SUBMITTER};
 use crate::events::{self, Log};
 use crate::net::{
-    Answer, Caller, Client, Contact, Directory, Follow, Interface, Message, Query, Received, Roster, Sender,
-    Server, Status, bytes_answer, json_answer, resolve,
+    Answer, Caller, Client, Contact, Directory, Follow, Interface, Message, PortWatch, Query, Received,
+    Roster, Sender, Server, Status, bytes_answer, json_answer, resolve,
 };
-use crate::process::{Clock, gather};
+use crate::process::{Clock, gather, location};
 use crate::run_folder::{ASSIGNMENT, CREDENTIALS, ETCD, EVENTS, IDS, PLACEMENT, ROSTER, RunFolder};
 use crate::verdicts::Verdicts;
 
@@ -368,7 +367,7 @@ impl<'a> Session<'a> {
         let mut monitor = match self.monitor.take() {
             Some(earlier) => earlier.succeed(now, spec, told),
             None => {
-                let mut first = Monitor::new(now, spec, told);
+                let mut first = Monitor::new(now, spec, told).at(location());
                 self.statuses.iter().for_each(|(machine, it)| first.hear(now, machine, it.heartbeat.clone()));
                 // A log that lies with the stores is as old as they are. Agents know how far any other had got.
                 let reported = self.statuses.values().filter_map(|status| status.reported).max();
@@ -478,7 +477,7 @@ impl<'a> Session<'a> {
         self.watch_progress(now);
         let Some(monitor) = &mut self.monitor else { return Ok(Vec::new()) };
         self.recall.serve(now, monitor, &self.client, &lock(&self.offer).directory.roster);
-        self.port_watch.serve(now, monitor, &self.statuses);
+        self.port_watch.serve_submitter(now, monitor, &self.statuses);
         let events = monitor.poll(now);
         let ending = events.iter().find(|event| matches!(event, Event::Finished(_) | Event::Failed(_)));
         self.ending = ending.cloned().or(self.ending.take());

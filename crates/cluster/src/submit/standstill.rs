@@ -67,10 +67,14 @@ impl Watchdog {
         let (watchdog, (alive, ended)) = (&Arc::new(Self::default()), mpsc::channel::<()>());
         std::thread::scope(|scope| {
             scope.spawn(move || {
-                let (mut threads, mut still) = (OtherThreads::default(), Duration::ZERO);
+                let (mut threads, mut still) = (OtherThreads::and_children(), Duration::ZERO);
                 while ended.recv_timeout(HEARTBEAT) == Err(RecvTimeoutError::Timeout) {
-                    let has_moved = watchdog.is_fed.swap(false, Relaxed) || threads.have_moved();
-                    still = if has_moved { Duration::ZERO } else { still + HEARTBEAT };
+                    let is_fed = watchdog.is_fed.swap(false, Relaxed);
+                    if is_fed {
+                        // Its children may now be machines, whose work says nothing of its own.
+                        threads = OtherThreads::default();
+                    }
+                    still = if is_fed || threads.have_moved() { Duration::ZERO } else { still + HEARTBEAT };
                     if still == STANDSTILL && !watchdog.is_retired.load(Relaxed) {
                         watchdog.tell(user);
                     }

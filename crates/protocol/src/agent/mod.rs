@@ -7,7 +7,7 @@ mod log_writer;
 mod nodes;
 mod storage;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -88,9 +88,12 @@ pub struct Agent {
     issuer_heard: Time,
     /// Whether etcd has answered under the present assignment.
     has_found_etcd: bool,
-    /// When work last moved on the machine, and when data last did on its nodes' links.
+    /// When work last moved on the machine, when data last did on its nodes' links, and when one of those was last made.
     moved_at: Time,
     exchanged_at: Option<Time>,
+    greeted_at: Option<Time>,
+    /// Since when its nodes' ports have not answered its own calls.
+    unanswered: BTreeMap<SocketAddr, Time>,
     /// When the agent or a node last came back from a pause that made it late.
     returned_at: Option<Time>,
     /// When the agent itself last worked on tiles or checkpoints, which is all that the run waits for of a spare.
@@ -129,6 +132,8 @@ impl Agent {
             has_found_etcd: false,
             moved_at: now,
             exchanged_at: None,
+            greeted_at: None,
+            unanswered: BTreeMap::new(),
             returned_at: None,
             served_at: None,
             fetched: BTreeSet::new(),
@@ -278,7 +283,7 @@ impl Agent {
             }
         }
         if self.storage.learn(&directive.records) {
-            self.nodes.clear_strikes();
+            self.nodes.note_commit();
             self.fetched.clear();
         }
         self.highest_generation = run.generation;
@@ -306,6 +311,7 @@ impl Agent {
         }
         match event {
             NodeEvent::Exchanged => (self.moved_at, self.exchanged_at) = (now, Some(now)),
+            NodeEvent::Greeted => self.greeted_at = Some(now),
             NodeEvent::Alive(Pace::Moving)
             | NodeEvent::Ready(_)
             | NodeEvent::Connected(_)
@@ -317,6 +323,11 @@ impl Agent {
             self.on_return(now);
         }
         self.nodes.on(now, node, event, &mut self.work);
+    }
+
+    /// Takes in since when its nodes' ports have not answered its own calls.
+    pub fn on_calls(&mut self, unanswered: BTreeMap<SocketAddr, Time>) {
+        self.unanswered = unanswered;
     }
 
     /// Takes in the outcome of disk work.
@@ -533,6 +544,15 @@ impl Agent {
                 .collect(),
             still_for: self.still_for(now),
             is_exchanging: self.exchanged_at.is_some_and(|at| now < at + LATE),
+            is_joining: self.greeted_at.is_some_and(|at| now < at + LATE)
+                && self.nodes_state() == NodesState::Connecting,
+            crawling: self.nodes.crawling(),
+            walled: self
+                .unanswered
+                .iter()
+                .filter(|&(_, &since)| now >= since + LATE / 2)
+                .map(|(&at, _)| at)
+                .collect(),
             is_just_back: self.returned_at.is_some_and(|at| now < at + SILENCE),
             etcd_member: self.etcd_member,
             etcd_is_changing: self.etcd_is_changing,

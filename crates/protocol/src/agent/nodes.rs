@@ -14,6 +14,9 @@ use crate::{Cause, Epoch, EpochAck, Failure, GenerationId, Machine, NodesState, 
 /// The pause before a failed node is started again doubles with each strike, so that trouble has time to pass.
 const MOST_DOUBLINGS: u32 = 4;
 
+/// A node that gives no sign of life for this long has paused.
+const PAUSE: Duration = HEARTBEAT.saturating_mul(3);
+
 /// What a node has said or done.
 #[derive(Clone, Debug, PartialEq)]
 pub enum NodeEvent {
@@ -21,6 +24,8 @@ pub enum NodeEvent {
     Alive(Pace),
     /// Data has moved on its links.
     Exchanged,
+    /// A peer has called it for the first time in this generation.
+    Greeted,
     /// It answers this roll call, and has heard every peer do so.
     Present(Roll),
     /// It has loaded, and listens here.
@@ -84,6 +89,7 @@ impl Node {
 struct Process {
     /// `None` while its tiles are still being fetched.
     heard: Option<Time>,
+    pauses: Option<Pauses>,
     /// Since when it has been in one call to a file system.
     stuck_since: Option<Time>,
     address: Option<SocketAddr>,
@@ -92,6 +98,27 @@ struct Process {
     state: NodesState,
     /// The peers that it does not hear, and since when.
     unheard: BTreeMap<NodeId, Time>,
+}
+
+impl Process {
+    fn hear(&mut self, now: Time) {
+        let gap = self.heard.replace(now).map_or(Duration::ZERO, |heard| now.saturating_sub(heard));
+        if gap >= PAUSE {
+            let pauses = self.pauses.get_or_insert_default();
+            *pauses = Pauses { count: pauses.count + 1, length: pauses.length + gap, ended: now };
+        }
+        self.pauses.take_if(|pauses| now >= pauses.ended + 2 * HEARTBEAT);
+    }
+}
+
+/// A node's pauses since it last ran for two heartbeats on end.
+#[derive(Debug, Default)]
+struct Pauses {
+    count: u32,
+    /// Their sum since an epoch was last committed.
+    length: Duration,
+    /// When the last one ended.
+    ended: Time,
 }
 
 #[derive(Debug)]
@@ -156,7 +183,7 @@ impl Nodes {
     pub fn on(&mut self, now: Time, id: NodeId, event: NodeEvent, work: &mut Vec<Work>) {
         let Some(node) = self.nodes.get_mut(&id) else { return };
         let Some(process) = &mut node.process else { return };
-        process.heard = Some(now);
+        process.hear(now);
         let is_current = |generation| self.running.as_ref().is_some_and(|it| it.generation == generation);
         match event {
             NodeEvent::Alive(Pace::Stuck) => {
@@ -235,8 +262,9 @@ impl Nodes {
         }
     }
 
-    /// An epoch was committed, so earlier failures were not hopeless.
-    pub fn clear_strikes(&mut self) {
+    /// An epoch was committed, so earlier failures and pauses were not hopeless.
+    pub fn note_commit(&mut self) {
+        self.processes_mut().flat_map(|it| &mut it.pauses).for_each(|it| it.length = Duration::ZERO);
         for node in self.nodes.values_mut() {
             node.strikes = 0;
             node.failure.iter_mut().for_each(|failure| failure.strikes = 0);
@@ -306,6 +334,12 @@ impl Nodes {
         let own = self.processes().filter_map(|(id, process)| Some((Part::Node(id), process.heard?)));
         let files = self.processes().filter_map(|(id, process)| Some((Part::File(id), process.stuck_since?)));
         own.chain(files).chain(peers.into_iter().filter_map(link))
+    }
+
+    /// See [`Heartbeat::crawling`](crate::Heartbeat::crawling).
+    pub fn crawling(&self) -> Vec<(NodeId, Duration)> {
+        let paused = self.processes().filter_map(|(id, process)| Some((id, process.pauses.as_ref()?)));
+        paused.filter(|(_, pauses)| pauses.count > 1).map(|(id, pauses)| (id, pauses.length)).collect()
     }
 
     pub fn heard_at(&self, id: NodeId) -> Option<Time> {

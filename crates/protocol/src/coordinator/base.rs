@@ -41,8 +41,8 @@ impl Coordinator {
     }
 
     /// Whether enough agents have lived through the last save. One that was cut off before it would say so too, so it
-    /// takes all that have slots, or more than have restarted, even with an empty disk. One alone also does not speak for
-    /// silent machines that could have gone on without it.
+    /// takes all that have slots, or more than have restarted, even with an empty disk. Nor do they speak for silent
+    /// machines that could have gone on without them, if they are one alone, or if neither etcd nor a log would know of that.
     pub(super) fn has_witnesses(&self) -> bool {
         let is_witness = |machine| self.detector.get(machine).is_some_and(|it| it.knows_latest);
         let witnesses = self.detector.present().filter(|(_, it)| it.knows_latest).count();
@@ -52,10 +52,19 @@ impl Coordinator {
             .present()
             .filter(|(machine, it)| !it.knows_latest && (it.stored.known > 0 || is_named(machine)));
         let silent = self.absent().filter(|machine| !self.departed().contains(machine)).count();
+        let is_blind = self.recovered.is_empty() && self.commit_log.next_epoch() > 1 && !self.has_log();
+        if is_blind && self.could_save(silent) {
+            return false;
+        }
         let is_outvoted = witnesses == 1 && self.could_save(silent);
         let unheard = if self.now < self.born + SILENCE || is_outvoted { self.absent().count() } else { 0 };
         witnesses > restarted.count() + unheard
             || (witnesses > 0 && self.run.placement.iter().all(is_witness))
+    }
+
+    /// Whether the run's log is heard, or not needed since no nodes start.
+    fn has_log(&self) -> bool {
+        self.spec.goal == Goal::Rest || self.detector.present().any(|(_, it)| it.knows_log)
     }
 
     /// Whether so many machines could have saved epochs by themselves.
@@ -73,8 +82,7 @@ impl Coordinator {
         let voters = self.detector.present().filter(|(_, it)| it.stored.known > 0 && !it.stored.is_partial);
         let are_most = voters.count() >= unread.len() && !self.could_save(unread.len());
         let has_waited = self.now >= self.born + self.spec.replace_after.unwrap_or(REPLACE_AFTER);
-        // No nodes start in a run that rests.
-        let has_log = self.spec.goal == Goal::Rest || self.detector.present().any(|(_, it)| it.knows_log);
+        let has_log = self.has_log();
         if unread.is_empty() || (has_log && are_most && has_waited) {
             return Some(());
         }
@@ -249,4 +257,36 @@ fn a_lone_witness_does_not_vouch_for_silent_machines_that_could_have_gone_on() {
     };
     assert!(is_believed(&[]));
     assert!(!is_believed(&["spare"]));
+}
+
+/// They may have been cut off together while the others went on, before a site's etcd came back empty.
+#[test]
+fn nor_do_several_beside_an_empty_etcd() {
+    let is_believed = |heard: [&str; 2], knows_log| {
+        let spec = crate::RunSpec {
+            goal: Goal::Train(Default::default()),
+            slots: vec![Vec::new(); 2],
+            machines: vec!["a".into(), "b".into()],
+            others: vec!["c".into(), "d".into()],
+            copies: 2,
+            ..Default::default()
+        };
+        let after = |last| {
+            crate::Record::after(last, &Default::default(), "w".into(), Vec::new(), Default::default())
+        };
+        let first = after(None);
+        let records = vec![first.clone(), after(Some(&first))];
+        let mut coordinator = Coordinator::new(crate::Time::ZERO, "a".into(), 1, spec);
+        for now in (0..40).map(|beat| stratum_base::timeouts::HEARTBEAT * beat) {
+            let heartbeat =
+                Heartbeat { knows_latest: true, knows_log, records: records.clone(), ..Heartbeat::default() };
+            heard.iter().for_each(|&machine| coordinator.hear(now, &machine.into(), heartbeat.clone()));
+            coordinator.decide(now);
+        }
+        coordinator.run.knows_latest
+    };
+    for heard in [["a", "b"], ["a", "c"]] {
+        assert!(is_believed(heard, true));
+        assert!(!is_believed(heard, false), "{heard:?}");
+    }
 }

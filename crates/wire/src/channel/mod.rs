@@ -36,6 +36,9 @@ const ARRIVAL_CHECK: Duration = Duration::from_millis(2);
 /// What a heartbeat may carry. To hear one shows that the link has worked since it was made up.
 pub type Mark = [u8; 16];
 
+/// A mark is padded to fill a packet, since a link may lose only large ones. No network's are larger than this.
+pub(crate) const JUMBO_BYTES: usize = 9216;
+
 /// What a thread that cannot move should sleep on: a socket if there is one, for at most so long.
 type Blocked = (Option<Interest>, Duration);
 
@@ -46,6 +49,8 @@ pub struct Channel {
     pub(crate) tls: bool,
     /// It is first dialled, and can first be silent, once the node's channels of all lower waves have joined.
     pub wave: i8,
+    /// Whether its marks fill a packet. Within one host there is no need.
+    pub pads_marks: bool,
     pub(crate) sender: Mutex<Sender>,
     pub(crate) receiver: Mutex<Receiver>,
     closed: AtomicBool,
@@ -54,7 +59,7 @@ pub struct Channel {
 impl Channel {
     /// The most heap that a channel holds besides its window.
     pub const fn memory_bytes(tls: bool) -> u64 {
-        // Handshakes need a little. With TLS, one direction has a batch to send and the other a batch read ahead.
+        // Handshakes and marks need a little. With TLS, one direction has a batch to send and the other a batch read ahead.
         (64 << 10) + if tls { 2 * BATCH_BYTES as u64 } else { 0 }
     }
 
@@ -69,6 +74,7 @@ impl Channel {
             address,
             tls,
             wave: 0,
+            pads_marks: true,
             sender,
             receiver: Mutex::new(Receiver::new(window_bytes)),
             closed: AtomicBool::new(false),
@@ -120,7 +126,7 @@ impl Channel {
 
     /// Waits until `mark` is the last that the peer has said, and returns whether it was by the `deadline`.
     ///
-    /// A mark is small, and may pass where data does not. So what was under way when this end said its own must have arrived too.
+    /// A mark has the other direction's connection. So what was under way when this end said its own must have arrived too.
     pub fn hears(&self, mark: Mark, deadline: Instant) -> bool {
         loop {
             let mut sender = lock(&self.sender);
@@ -128,7 +134,7 @@ impl Channel {
             let (is_heard, interest) = (sender.mark == mark, sender.next_heartbeat());
             let owes = sender.owes();
             drop(sender);
-            if (is_heard && !owes) || lock(&self.receiver).lacks_marks {
+            if (is_heard && !owes) || lock(&self.receiver).lacks_marks() {
                 return true;
             }
             let left = deadline.saturating_duration_since(Instant::now());
@@ -139,11 +145,15 @@ impl Channel {
         }
     }
 
-    /// How many bytes have been sent and received. The peer's first greeting counts as one.
+    /// Whether the peer has ever called.
+    pub fn was_greeted(&self) -> bool {
+        lock(&self.receiver).newest_dial > 0
+    }
+
+    /// How many bytes have been sent and received.
     pub fn bytes_moved(&self) -> u64 {
         let sent = lock(&self.sender).taken;
-        let receiver = lock(&self.receiver);
-        sent + receiver.delivered + receiver.newest_dial.min(1)
+        sent + lock(&self.receiver).delivered
     }
 
     /// Sends as much more of a frame as there is room for, and returns whether that was all of it.

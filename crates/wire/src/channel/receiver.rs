@@ -28,16 +28,16 @@ pub(crate) struct Receiver {
     buffer_bytes: usize,
     /// The last that this end was to say.
     mark: Mark,
-    /// Whether the peer is of an earlier build, which neither says nor takes any.
-    pub lacks_marks: bool,
+    /// The most bytes that the peer takes in a heartbeat, once it has called. Earlier builds take no padding, or no marks.
+    pub most_mark_bytes: Option<usize>,
 }
 
 struct Source {
     connection: Connection,
     /// The offset of its next byte.
     offset: u64,
-    /// One that the socket has not taken whole, and how much of `mark` it carries: all or nothing.
-    heartbeat: Option<(Outgoing, usize)>,
+    /// One that the socket has not taken whole, and what it carries: a padded mark, or nothing.
+    heartbeat: Option<(Outgoing, Vec<u8>)>,
     /// The tag of the last heartbeat, and the last mark that one carried.
     said: u64,
     mark: Mark,
@@ -72,6 +72,10 @@ impl Receiver {
         }
     }
 
+    pub fn lacks_marks(&self) -> bool {
+        self.most_mark_bytes == Some(0)
+    }
+
     /// Returns whether `mark` is new.
     pub fn say(&mut self, mark: Mark) -> bool {
         let is_new = std::mem::replace(&mut self.mark, mark) != mark;
@@ -88,15 +92,17 @@ impl Receiver {
             return;
         };
         *rested += HEARTBEAT;
-        let is_marked = *mark != self.mark && !self.lacks_marks;
-        let is_due = is_busy || is_marked || !self.rests || said != offset || *rested >= RESTING_HEARTBEAT;
+        let room = self.most_mark_bytes.filter(|&bytes| bytes > 0 && *mark != self.mark);
+        let is_due =
+            is_busy || room.is_some() || !self.rests || said != offset || *rested >= RESTING_HEARTBEAT;
         if heartbeat.is_none() && is_due {
             (*rested, *mark) = (Duration::ZERO, self.mark);
             *said = if is_busy { BUSY } else { *offset };
-            let length = if is_marked { mark.len() } else { 0 };
-            *heartbeat = Outgoing::new(*said, &mark[..length]).ok().map(|frame| (frame, length));
+            let mut payload = mark.to_vec();
+            payload.resize(room.map_or(0, |room| connection.segment_bytes().clamp(mark.len(), room)), 0);
+            *heartbeat = Outgoing::new(*said, &payload).ok().map(|frame| (frame, payload));
         }
-        heartbeat.take_if(|(frame, length)| frame.write(connection, &mark[..*length]).is_ok());
+        heartbeat.take_if(|(frame, payload)| frame.write(connection, payload).is_ok());
     }
 
     pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {

@@ -9,7 +9,7 @@ use rustix::event::PollFlags;
 use socket2::SockRef;
 use stratum_base::timeouts::{HANDSHAKE, HEARTBEAT, RECONNECT, RESTING_HEARTBEAT};
 
-use super::{BUSY, Blocked, Mark};
+use super::{BUSY, Blocked, JUMBO_BYTES, Mark};
 use crate::Incoming;
 use crate::connection::{Connection, Interest};
 use crate::connector::stop_timing;
@@ -61,8 +61,8 @@ struct Current {
     is_accepted: bool,
     fell_silent: bool,
     heartbeat: Incoming,
-    /// Room for what that carries.
-    mark: Mark,
+    /// What that carries.
+    payload: Vec<u8>,
     /// When the last one came.
     beat_at: Instant,
     /// The greatest offset that a heartbeat has named.
@@ -155,7 +155,7 @@ impl Sender {
             is_accepted: false,
             fell_silent: false,
             heartbeat: Incoming::default(),
-            mark: Mark::default(),
+            payload: Vec::new(),
             beat_at: Instant::now(),
             read: start,
             due: self.taken,
@@ -176,15 +176,15 @@ impl Sender {
 
     /// Reads the heartbeats that have come.
     pub fn listen(&mut self) {
-        while let Ok((offset, length)) =
-            self.with_current(|it| it.heartbeat.read_into(&mut it.connection, &mut it.mark))
+        while let Ok(offset) =
+            self.with_current(|it| it.heartbeat.read_vec(&mut it.connection, JUMBO_BYTES, &mut it.payload))
         {
             let Some(current) = &mut self.current else { return };
             if offset >= current.due || offset > current.read {
                 self.heard = Instant::now();
             }
-            if length > 0 {
-                self.mark = current.mark;
+            if let Some(mark) = std::mem::take(&mut current.payload).first_chunk() {
+                self.mark = *mark;
             }
             if offset != BUSY {
                 current.read = offset;

@@ -99,7 +99,7 @@ pub fn keep_watchdog(batch_host: &str, handle: &LaunchHandle) -> Result<()> {
     while handle.shutdown().is_none() {
         if running.is_none() && Instant::now() >= due {
             let mut command = Command::new("srun");
-            command.args(ONE_TASK).arg(format!("--exclude={batch_host}"));
+            without_filters(&mut command).args(ONE_TASK).arg(format!("--exclude={batch_host}"));
             command.args(["sh", "-c", WATCHDOG, batch_host, &STALL_DEADLINE.as_secs().to_string()]);
             let sender = sender.clone();
             let step = Process::spawn(apart(command), None, move |output| drop(sender.send(output)));
@@ -123,10 +123,17 @@ fn step(site: &Site, host: &str, name: &Machine) -> Command {
     apart(command)
 }
 
+/// A user's defaults, such as `SQUEUE_PARTITION` or `SCANCEL_INTERACTIVE`, would hide the job or spare it.
+fn without_filters(command: &mut Command) -> &mut Command {
+    let is_filter = |name: &str| name.starts_with("SQUEUE_") || name.starts_with("SCANCEL_");
+    let filters = std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(is_filter));
+    filters.fold(command, |command, (name, _)| command.env_remove(name))
+}
+
 /// Runs one of Slurm's commands, and returns what it prints.
 pub fn ask(command: &mut Command) -> Result<String> {
     let program = command.get_program().to_string_lossy().into_owned();
-    let output = command.output().map_err(|error| {
+    let output = without_filters(command).output().map_err(|error| {
         BadInput(format!("cannot run {program} ({error}); launcher = \"slurm\" needs a Slurm login node"))
     })?;
     ensure!(output.status.success(), "{program} failed: {}", String::from_utf8_lossy(&output.stderr).trim());

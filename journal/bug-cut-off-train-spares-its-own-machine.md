@@ -1,0 +1,11 @@
+# N20: A `train` that was cut off with one machine named only the others
+
+**How it showed.** Under Slurm, a one-way cut of the batch script's host. The stall called the healthy machines unreachable, and never named the one that was cut off.
+
+**Cause.** The command shares that machine's host, and so still heard it. What that machine missed was taken for an echo of the others' silence.
+
+**Fix.** If two or more machines on other hosts fall silent together, no other host is heard, and nobody hears a coordinator, the stall also names the machines on the command's own host.
+
+**Test.** `a_command_that_hears_only_its_own_host_names_the_machine_there` in `protocol/tests/late_listeners.rs`. It cannot be built without the fix.
+
+**Cost.** If all other machines are really lost at once, the one that is left is named too. From that host the two cases look the same.

@@ -235,18 +235,21 @@ impl FailureDetector {
         let recently = self.process_late_at.iter().filter(|&(_, &at)| self.now < at + at_least);
         let were_late = BTreeSet::from_iter(recently.map(|(machine, _)| machine));
         for Silence { machine, part, length } in self.silences(placement) {
+            // A connection may be late a moment before the machine at its end is.
+            let is_fading = |end| length < SILENCE && self.unheard_for(end) >= LATE / 2;
             let is_echo = match part {
                 // A spare is not to blame for the links of the machine whose slot it has just taken.
                 Some(Part::Link(node, _)) => {
                     let known = self.last_heartbeat(machine).and_then(|it| it.run.as_ref());
                     let host = spec.host_of(placement, *node);
                     known.is_some_and(|run| spec.host_of(&run.placement, *node) != host)
-                        || host.is_some_and(|host| self.last_heartbeat(host).is_none())
+                        || host.is_some_and(|host| self.last_heartbeat(host).is_none() || is_fading(host))
                         || host.into_iter().chain([machine]).any(|end| were_late.contains(end))
                 }
                 Some(Part::Peer(peer)) if placement.contains(peer) && self.last_heartbeat(peer).is_none() => {
                     true
                 }
+                Some(Part::Peer(peer)) if is_fading(peer) => true,
                 Some(Part::Peer(_) | Part::Etcd | Part::Coordinator) => !were_late.is_empty(),
                 Some(Part::File(_)) => {
                     self.last_heartbeat(machine).is_some_and(|it| it.silence_of(&Part::Disk) >= LATE)

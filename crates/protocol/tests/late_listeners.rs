@@ -368,3 +368,25 @@ fn a_command_that_hears_only_its_own_host_names_the_machine_there() {
     assert!(!names_a([3, 1, 2], 1, false), "it is on another host");
     assert!(!names_a([0, 0, 0], 1, false), "no network lies between them");
 }
+
+/// A link may be late a moment before the machine at its end is.
+#[test]
+fn a_machine_that_is_lost_as_a_stall_is_told_is_no_cut() {
+    let mut monitor = monitor();
+    let (lost_at, link_lost_at) = (SILENCE - 4 * HEARTBEAT, SILENCE - 5 * HEARTBEAT);
+    let stalls = (0..).map(|beat| HEARTBEAT * beat).take_while(|&now| now < STALL_DEADLINE).flat_map(|now| {
+        let silences = vec![(Part::Disk, now), (link_to(2), now.saturating_sub(link_lost_at))];
+        monitor.hear(now, &"a".into(), Heartbeat { silences, ..running_from(0) });
+        if now <= lost_at {
+            monitor.hear(now, &"b".into(), running_from(0));
+        }
+        monitor
+            .poll(now)
+            .into_iter()
+            .filter_map(|it| if let Event::Stalled(it) = it { Some(it.reason) } else { None })
+    });
+    assert_eq!(
+        Vec::from_iter(stalls),
+        ["the disk of a hangs", "machine b is unreachable; the disk of a hangs"]
+    );
+}

@@ -24,3 +24,5 @@ the job's first 300 steps are all taken and 40 more are spread over the rest, an
 The made-up steps also reached open files, TensorBoard, services and other programs, and `safetensors` overwrote a real checkpoint. `tracing/hush.py` silences the usual ones, and stops and refuses any other use of the network or of a program.
 `tests/oracle/test_count_trials.py` has these, each seen to fail without the fix, and scipy's dice. It costs up to 400 more runs on the piece, only for a module that counts.
 A narrow window after step 300 that no comparison shows is still missed, and an unknown library that writes from C or from its own thread is still heard.
+
+**Narrowed again.** Each of the job's steps is now taken, and more kinds of state lead to that: see [H4](bug-state-that-is-no-count.md).

@@ -25,3 +25,8 @@ Reading the part's weights from an export is not stopped.
 **Tried again.** Scripts that had trained rightly were refused: `table.head(rows)` beside a spare `head`, and a head that the script trains afterwards. Now the line must apply the module, a copy from `to_pyg()` or a `model`,
 and no loop or function may both apply it and call `backward`. The copy's own `forward` also raised if it called the part and dropped the result, or used it only to evaluate, so what `forward` calls is no longer marked.
 The tests are in `tests/oracle/test_unused_decoders.py`, and fail without the fix. A copy that is tuned without `train()` still gets the error, which says so.
+
+**Why the rest cannot be mended.** Take two scripts that are the same until the weights are exported. One then loads them into a new module and scores pairs with the unused part; the other tunes that part first,
+or ignores it. The second is right, so nothing up to the export may refuse, and the export must load. The first is wrong only in a call of a plain `Linear` on an object that Stratum never saw, perhaps in a process without it.
+Leaving the part out of the export, or filling it with NaN, would break the second script (`load_state_dict` is strict, and NaN cannot be tuned), and would still raise nothing under `strict=False`.
+The export equals what torch's own loop would give, which leaves that part untrained too. So the warning stays, and so does the test that is expected to fail.

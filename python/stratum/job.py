@@ -1,5 +1,6 @@
 """A job: what to train, on what, and where. It is the job file, as an object."""
 
+import contextlib
 import dataclasses
 import functools
 import json
@@ -160,7 +161,8 @@ class Job:
         # The command says what is wrong with any other value.
         lengths = (self.training.epochs, self.training.batches_per_epoch)
         steps = math.prod(int(it) for it in lengths if isinstance(it, Integral))
-        learning = dataclasses.replace(learning, steps=steps)
+        batches = lengths[1] if isinstance(lengths[1], Integral) else 1
+        learning = dataclasses.replace(learning, steps=steps, batches=max(int(batches), 1))
         return model.trace(self.model, self.dataset, meta, learning), learning.table
 
     def _write(self, model: Model | TracedModel, optimizer: dict[str, Any], path: PathLike) -> Path:
@@ -206,14 +208,26 @@ class Job:
         new one begins with the epochs before that. The job file is left beside the run as
         `<run>.toml`, unless one of your own is there.
         """
-        watcher = Watcher(self.training.epochs, progress, on_epoch, on_stall)
         options = flags(
             {"redo_lost_epochs": redo_lost_epochs, "new_etcd": new_etcd, "gone": list(gone)}
         )
         options += flags({"salvage": salvage and os.path.abspath(salvage)})
-        with drafted(self._writer(), Path(self.run)) as (job_file, on_poll):
+        with (
+            drafted(self._writer(), Path(self.run)) as (job_file, on_poll),
+            self._watched(on_epoch) as watched,
+        ):
+            watcher = Watcher(self.training.epochs, progress, watched, on_stall)
             watcher.follow(Path(self.run), on_poll, "train", job_file, *options)
         return self.open()
+
+    def _watched(self, on_epoch: Any) -> contextlib.AbstractContextManager[Any]:
+        if on_epoch is None or isinstance(self.model, Model):
+            return contextlib.nullcontext(on_epoch)
+        from stratum.tracing import callbacks, guard, module
+
+        graph = module.GraphShape.of(json.loads(execute("describe", self.dataset)))
+        learning = guard.Learning({}, self.loss, self.optimizer, self.scheduler)
+        return callbacks.watched(on_epoch, self.model, graph, learning)
 
     def reference(self, run: PathLike) -> Run:
         """Trains in one plain process, into `run`. A cluster gives exactly the same weights."""

@@ -203,9 +203,6 @@ def test_a_message_hides_no_result(bench, tmp_path):
         bench.assert_refused("trace is made once", around(lambda m, h, g: h), loss=loss)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="no step that is tried shows it"
-)
 def test_a_few_late_steps_that_no_comparison_shows_are_refused(bench):
     make = counting(lambda m, h, n: -h if int(n / 7) == EPOCHS - 9 * 9 else h)
     bench.assert_refused("trace is made once", make, epochs=30_000)

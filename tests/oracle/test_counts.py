@@ -155,7 +155,6 @@ def test_batch_norms_count_is_one_too(bench):
     bench.assert_trains_as_in_torch(around(telling, norm=norm))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is not followed")
 @pytest.mark.parametrize("source", ["the system's bytes", "a string"])
 def test_so_is_whatever_else_decides_a_result_late(bench, source):
     state = types.SimpleNamespace(text="")

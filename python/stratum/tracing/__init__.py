@@ -8,11 +8,13 @@ Read from the bottom up:
 - `primitives.py` and `formulas.py` say what each of torch's operators does to those.
 - `recorder.py` hears the operators from torch, and `module.py` makes the model call them.
 - `state.py` finds what the user's code keeps between calls, and `counts.py` whether that matters.
+- `outside.py` stands in for the system's time and random bytes, and sees which files are read.
 - `hush.py` keeps the calls that this takes from being heard.
 - `layers.py` cuts the result into layers, and `model.py` writes it down.
 - `loss.py` and `optimizer.py` do the same for the rest of a training loop.
 - `decoders.py` looks for a link decoder of the module's own.
 - `guard.py` holds the result against torch, on the small graph of `piece.py`.
+- `callbacks.py` notices an `on_epoch` that changes what was traced.
 - `copying.py` and `prepared.py` make a run's weights a module again.
 
 What is not understood exactly is refused, and `refusal.py` finds the user's line.

@@ -1,9 +1,11 @@
 """Tells whether anything that changes from call to call, such as a count, decides a result.
 
-The user's code is run in torch as it would be later on, and must give the same results. The clock,
-and each count or log that is seen to change, is moved ahead: to round numbers, to the numbers that
-the code names, across the job, and to wherever a comparison with it would come out otherwise. What
-the code does with it besides, such as handing it to any kind of logger, is of no concern.
+The user's code is run in torch as it would be later on, and must give the same results. It takes
+each of the job's steps, which shows whatever it keeps. There may be no time for all, and a job may
+be lengthened. So the clock, and each count or log that is seen to change, is also moved ahead: to
+round numbers, to the numbers that the code names, across the job, and to wherever a comparison with
+it would come out otherwise. What the code does with it besides, such as handing it to any kind of
+logger, is of no concern.
 """
 
 import contextlib
@@ -19,25 +21,28 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from numbers import Integral, Real
 from typing import Any
-from unittest import mock
 
 import numpy as np
 import torch
 
+from stratum._command import warn
+from stratum.tracing import outside
 from stratum.tracing.guard import Undecided
 from stratum.tracing.hush import confined, unheard
 from stratum.tracing.piece import Arrays
-from stratum.tracing.refusal import is_users
 from stratum.tracing.state import (
+    Bulk,
     Slot,
     Snapshot,
     changes,
     is_source,
     names_in,
+    own_functions,
     reachable,
     restore,
     settings,
     snapshot,
+    words,
 )
 
 # The steps ahead at which a comparison is looked at.
@@ -46,15 +51,17 @@ _AHEAD = np.unique(np.concatenate([np.arange(1 << 17), np.geomspace(1, 1e18, 180
 _ROUND = (1, 2, 3, 4, 5, 6, 7, 10, 100, 1000, 10_000, 100_000, 1_000_000)
 _LONGEST_LOG = 10_001
 _MOST_NAMED, _MOST_COMBINATIONS, _MOST_TRIALS = 24, 48, 400
-# A job's first steps are all taken, and so many are spread over the rest.
+# A job's first steps are taken however long they take, and so many are spread over the rest.
 _FIRST_STEPS, _SPREAD = 300, 40
-_CLOCKS = {
-    name + unit: getattr(time, name + unit)
-    for name in ("time", "perf_counter", "monotonic")
-    for unit in ("", "_ns")
-}
+# Of processor time, so that a busy host comes to the same verdict.
+_MOST_SECONDS = 60
+# Seconds that lead to each hour of the day, each day of the month, and each month of some years.
+_DAYS = (*range(0, 86_400, 3600), *range(0, 32 * 86_400, 86_400), *range(0, 10**8, 2_400_000))
 _LOGS = (dict, list, set, deque)
 _BATCHES = "num_batches_tracked"
+# By these names an optimizer or a scheduler tells how far the job has come.
+_PROGRESS = {"last_epoch", "_step_count", "get_last_lr", "param_groups", "state", "state_dict"}
+_STEPPERS = (torch.optim.Optimizer, torch.optim.lr_scheduler.LRScheduler)
 
 # How many steps each place is moved ahead.
 Steps = tuple[float, ...]
@@ -174,7 +181,7 @@ class _Trial:
     """One run of the user's code, with the `places` so many `steps` ahead."""
 
     def __init__(self, places: Sequence[_Place], steps: Steps) -> None:
-        self.places, self.steps, self.is_on = places, steps, True
+        self.places, self.steps = places, steps
         # The comparisons so far, and for each place, the steps with which they come out alike.
         self.path: tuple[Any, ...] = ()
         self.alike: dict[int, Any] = {}
@@ -203,24 +210,18 @@ class _Trial:
     def _counting(self, at: int, first: int, step: int = 1) -> Iterator[Any]:
         return (self._moved(at, it) for it in itertools.count(first, step))
 
-    def _read(self, at: int, name: str) -> Any:
-        """A clock, on which a step is a second."""
-        now, second = _CLOCKS[name](), 10**9 if name.endswith("_ns") else 1
-        if not (self.is_on and is_users(sys._getframe(1))):
-            return now
+    def _clock(self, at: int, now: Any, second: int) -> Any:
+        """A step on it is a second."""
         return self.count(now + second * int(self.steps[at]), {at: now + second * _AHEAD})
 
     @contextlib.contextmanager
-    def moved(self, start: Snapshot) -> Iterator[None]:
+    def moved(self, start: Snapshot, sources: list[Any]) -> Iterator[None]:
         """Whatever this leaves moved, `restore` puts back."""
         with contextlib.ExitStack() as stack:
             for at, place in enumerate(self.places):
                 if place.holder is time:
-                    for name, clock in _CLOCKS.items():
-                        stand_in = functools.partial(self._read, at, name)
-                        stack.enter_context(mock.patch.object(time, name, stand_in))
-                        for slot in (it for it, held in start if held is clock):
-                            slot.set(stand_in)
+                    clock = functools.partial(self._clock, at)
+                    stack.enter_context(outside.moved(start, sources, int(self.steps[at]), clock))
                 elif isinstance(place.holder, torch.Tensor):
                     stack.callback(place.holder.copy_, place.holder.clone())
                     place.holder.add_(int(self.steps[at]))
@@ -230,7 +231,6 @@ class _Trial:
                     place.set(self._counting(at, *map(int, re.findall(r"-?\d+", repr(now))[:2])))
                 elif _is_number(now):
                     place.set(self._moved(at, now))
-            stack.callback(setattr, self, "is_on", False)
             yield
 
 
@@ -252,11 +252,9 @@ def _named(root: Any) -> list[int]:
                 yield from within(it)
         yield thing
 
-    found: list[Any] = []
+    found = [it for function in own_functions(root) for it in within(function.__code__)]
     for _, thing in reachable(root):
-        if isinstance(thing, types.FunctionType) and "-packages" not in thing.__code__.co_filename:
-            found += within(thing.__code__)
-        elif isinstance(thing, dict | set | frozenset):
+        if isinstance(thing, dict | set | frozenset):
             found += itertools.islice(thing, _MOST_NAMED)
     numbers = (it for it in found if type(it) is int and _ROUND[-1] >= it > 10)
     return list(dict.fromkeys(numbers))[:_MOST_NAMED]
@@ -268,14 +266,18 @@ class _Search:
     def __init__(self, root: Any, results: Callable[[], Arrays], steps: int) -> None:
         self.steps = steps
         self.root, self.results, self.wanted = root, results, results()
-        self.start, self.named = snapshot(root), _named(root)
+        self.start, self.bulk, self.named = snapshot(root), Bulk(root), _named(root)
+        self.sources = outside.named_in(root)
+        # Whether something changes that cannot be moved ahead, and why not all steps were checked.
+        self.has_other_state, self.doubt = False, ""
         batches = (it for path, it in reachable(root) if path.endswith(_BATCHES))
         self.places = [_Place(it) for it in (time, *batches) if it is time or torch.is_tensor(it)]
 
     def is_right(self) -> bool:
         found = self.results()
         return bool(found) and all(
-            found[name].shape == it.shape and np.allclose(found[name], it, 1e-6, 0, True)
+            np.array_equal(found[name], it)
+            or (found[name].shape == it.shape and np.allclose(found[name], it, 1e-6, 0, True))
             for name, it in self.wanted.items()
         )
 
@@ -288,20 +290,40 @@ class _Search:
     def passes(self, trial: _Trial, times: int = 2) -> bool:
         """A trial in which the code fails has no result that could differ."""
         restore(self.start)
-        with contextlib.suppress(Exception, SystemExit), trial.moved(self.start):
+        with contextlib.suppress(Exception, SystemExit), trial.moved(self.start, self.sources):
             return all(self.is_right() for _ in range(times))
         return True
 
-    def passes_the_first_steps(self) -> bool:
+    def passes_each_step(self, step: Callable[[], None], has_files: bool) -> bool:
         """A count forgets its future in `int`, in numpy, and on the right of a plain float."""
+        restore(self.start)
+        is_stepped = bool(_progress_in(self.root))
+        cannot_move = self.bulk.put_back() or self.has_other_state or is_stepped or has_files
         is_counting = any(it.holder is not time for it in self.places)
-        return self.passes(_Trial((), ()), min(self.steps, _FIRST_STEPS) * is_counting)
+        steps = max(self.steps, 2 * _FIRST_STEPS) if cannot_move else self.steps * is_counting
+        deadline = time.thread_time() + _MOST_SECONDS
+        for taken in range(steps):
+            if taken >= _FIRST_STEPS and time.thread_time() > deadline:
+                if taken < self.steps:
+                    self.doubt = f"there was time for only {taken:,} of the job's steps"
+                break
+            try:
+                if not self.is_right():
+                    return False
+                if is_stepped:
+                    step()
+            except (Exception, SystemExit) as error:
+                if taken < self.steps and not self.doubt:
+                    self.doubt = f"a step that was made up failed with {error!r}"
+        return True
 
     def moves_all_that_changes(self) -> bool:
         """Dice and iterators cannot be moved. Anything else must follow what can, or be a flag."""
-        things, before = dict(reachable(self.root)), settings(self.root)
-        if not (self.is_right() and self.is_right()):
-            return False
+        things, before, said = dict(reachable(self.root)), settings(self.root), words(self.root)
+        for _ in range(2):
+            if not self.is_right():
+                return False
+            self.has_other_state |= bool(changes(said, words(self.root)))
         self.has_more_places()
         changed = changes(before, usual := settings(self.root))
         counters = {id(it.get()) for it in self.places if it.step is not None}
@@ -323,6 +345,9 @@ class _Search:
             for number in (*_ROUND, *self.named):
                 restore(self.start)
                 waiting.append(tuple(it.steps_to(number) for it in self.places))
+            by_clock = [255] * any(it in outside.ENTROPY for it in self.sources)
+            by_clock += _DAYS * any(it in outside.CALENDARS for it in self.sources)
+            waiting += ((it, *[0] * (len(self.places) - 1)) for it in by_clock)
             if self.steps > _FIRST_STEPS:
                 spread = np.linspace(0, 2 * self.steps, _SPREAD).round()
                 waiting += ((it,) * len(self.places) for it in spread)
@@ -347,37 +372,42 @@ class _Search:
                 return True
 
 
+def _progress_in(root: Any) -> str:
+    """An optimizer or a scheduler that the user's code holds, if it may ask how far that is."""
+    asks = any(_PROGRESS.intersection(names_in(it.__code__)[1]) for it in own_functions(root))
+    return next((path for path, it in reachable(root) if asks and isinstance(it, _STEPPERS)), "")
+
+
 def unseen_in(root: Any) -> str:
     """What the user's code names that changes without a trace seeing it, if anything."""
-    for path, thing in reachable(root):
-        if any(thing is it for it in _CLOCKS.values()):
-            return path
-        if isinstance(thing, types.FunctionType) and "-packages" not in thing.__code__.co_filename:
-            named, every = names_in(thing.__code__)
-            if _BATCHES in every:
-                return _BATCHES
-            has_time = any(thing.__globals__.get(it) is time for it in named)
-            if has_time and (clocks := _CLOCKS.keys() & every):
-                return f"time.{max(clocks, key=len)}()"
-    return ""
+    if any(_BATCHES in names_in(it.__code__)[1] for it in own_functions(root)):
+        return _BATCHES
+    sources = (f"{it.__name__}()" for it in outside.named_in(root))
+    return "` or `".join(filter(None, [*sources, _progress_in(root)]))
 
 
 def decide_a_result(
-    root: Any, lent: contextlib.AbstractContextManager[Callable[[], Arrays]], steps: int
+    root: Any, lent: contextlib.AbstractContextManager[tuple[Any, Any]], steps: int
 ) -> bool | None:
-    """`lent` gives a function that runs the code of `root`, and afterwards puts all of it back.
+    """`lent` is `guard.in_torch` for the code of `root`, and the job has so many `steps`.
 
-    The job has so many `steps`. There is no answer if the code fails, or cannot be kept quiet.
+    There is no answer if the code fails, or cannot be kept quiet.
     """
-    with contextlib.suppress(Exception, Undecided), lent as results, unheard(root):
+    passes = None
+    with contextlib.suppress(Exception, Undecided), lent as (results, step), unheard(root) as files:
         results()
         search = _Search(root, results, steps)
         if not search.wanted:
             return None
         with confined():
-            return not (
+            passes = (
                 search.moves_all_that_changes()
                 and search.finds_no_difference()
-                and search.passes_the_first_steps()
+                and search.passes_each_step(step, bool(files))
             )
-    return None
+    if passes and search.doubt:
+        warn(
+            "the module or the loss keeps something from call to call, and will train as in its "
+            f"first calls. No result was seen to depend on that, but {search.doubt}"
+        )
+    return None if passes is None else not passes

@@ -86,6 +86,7 @@ class Learning:
     scheduler: Any = None
     clip_grad_norm: float | None = None
     steps: int = 0
+    batches: int = 1
 
 
 class Undecided(BaseException):
@@ -345,14 +346,16 @@ def check_training(
 @contextlib.contextmanager
 def in_torch(
     module: Module, dataset: PathLike, meta: Mapping[str, Any], learning: Learning, call: Call
-) -> Iterator[Callable[[], Arrays]]:
+) -> Iterator[tuple[Callable[[], Arrays], Callable[[], None]]]:
     """A function that trains and evaluates on a piece, always with the same weights and dropout.
 
     It gives all results, and all that the calls leave behind for the optimizer. Weights that are
     zero, and would hide what comes before them, are not. It gives nothing if no result is finite.
+    A second function steps the optimizer and the scheduler, at which the user's code may look.
     """
     graph, learned = GraphShape.of(meta), set(call.reached)
-    with _on_a_piece(module, graph, learning.loss, learning.optimizer) as vertices:
+    steppers = learning.optimizer, learning.scheduler
+    with _on_a_piece(module, graph, learning.loss, *steppers) as vertices:
         unprepare(module)
         shape = _task(graph), call.output.width, may_take_a_matrix(module)
         arrays = piece.finished(piece.sampled(dataset, meta, vertices), meta, *shape)
@@ -362,14 +365,21 @@ def in_torch(
             it = weights[name]
             weights[name] = np.where(it == 0, dice.uniform(0, 0.1, it.shape), it)
 
+        def rates() -> Any:
+            groups = getattr(learning.optimizer, "param_groups", ())
+            return np.array([it for it in tree_leaves(list(groups)) if type(it) is float])
+
+        def step() -> None:
+            for stepper in filter(None, steppers):
+                stepper.step()
+
         def results() -> Arrays:
             left: Arrays = {}
+            before = rates()
 
             def note(when: str) -> None:
-                groups = getattr(learning.optimizer, "param_groups", ())
-                rates = [it for group in groups for it in tree_leaves(group) if type(it) is float]
                 flags = [it.requires_grad for it in twin.state.values()]
-                left[when] = np.array([*flags, *rates], float)
+                left[when] = np.array([*flags, *(rates() - before)], float)
                 left.update({f"{name} {when}": it for name, it in twin.weights().items()})
 
             def loss(outputs: torch.Tensor, y: torch.Tensor) -> Any:
@@ -382,7 +392,7 @@ def in_torch(
             note("after evaluation")
             return found | left if any(np.isfinite(it).any() for it in found.values()) else {}
 
-        yield results
+        yield results, step
 
 
 def _gives_probabilities(twin: _Twin, weights: Arrays, learned: set[str]) -> bool:

@@ -14,22 +14,25 @@ import os
 import re
 import shutil
 import socket
+import sqlite3
 import sys
+import tempfile
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 import safetensors.torch
 import torch
 
 from stratum.tracing.guard import Undecided
-from stratum.tracing.state import Slot, kept, reachable, snapshot
+from stratum.tracing.state import Slot, kept, reachable, replace_held, snapshot
 
 _SKIPPED = {
     torch: "save",
     safetensors.torch: "save_file save_model",
-    os: "remove unlink rename replace mkdir rmdir link symlink chmod utime truncate",
+    os: "remove unlink rename replace mkdir rmdir link symlink chmod utime truncate fsync",
     shutil: "rmtree move copy copy2 copyfile copytree",
     time: "sleep",
 }
@@ -40,27 +43,37 @@ _LOGGERS = (
 # Their methods that give nothing back, and those of files and sockets.
 _TELLING = re.compile(
     "(add|log|report|set)_.*|log|track|watch|alert|save|update|finish|debug|info|warning|error"
-    "|write(|lines|row|rows)|send(|all|to)|truncate|flush|close"
+    "|write(|lines|row|rows)|send(|all|to)|truncate|flush|close|execute(|many|script)|commit"
 )
-_CSV_WRITER = type(csv.writer(io.StringIO()))
+_OUTLETS = (
+    *(io.IOBase, socket.socket, sqlite3.Connection, sqlite3.Cursor),
+    *(csv.DictWriter, type(csv.writer(io.StringIO()))),
+)
+_WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+_THREAD_WAIT_SECONDS = 1
 _WAYS_OUT = {
     *("socket.connect", "socket.sendto", "http.client.send", "sqlite3.connect"),
     *("subprocess.Popen", "os.system", "os.posix_spawn", "os.exec", "os.fork", "os.kill"),
 }
 _confined: set[int] = set()
+_local = threading.local()
 
 
-def _skipped(real: Any) -> Any:
-    thread = threading.get_ident()
+def _is_hushed() -> bool:
+    return getattr(_local, "is_hushed", False)
+
+
+def _instead(real: Any, hushed: Any = lambda *_, **__: None) -> Any:
+    """Other threads get the `real` one."""
 
     def stand_in(*args: Any, **kwargs: Any) -> Any:
-        return None if threading.get_ident() == thread else real(*args, **kwargs)
+        return (hushed if _is_hushed() else real)(*args, **kwargs)
 
     return stand_in
 
 
 def _listens(thing: Any) -> bool:
-    if isinstance(thing, io.IOBase | socket.socket | csv.DictWriter | _CSV_WRITER):
+    if isinstance(thing, _OUTLETS):
         return True
     if isinstance(thing, torch.nn.Module | type):
         return False
@@ -79,7 +92,7 @@ class _Hushed:
     """Stands for what has no attributes that could be replaced."""
 
     def __init__(self, thing: Any) -> None:
-        vars(self).update({it: _skipped(getattr(thing, it)) for it in _telling(thing)})
+        vars(self).update({it: _instead(getattr(thing, it)) for it in _telling(thing)})
         self._thing = thing
 
     def __getattr__(self, name: str) -> Any:
@@ -87,7 +100,6 @@ class _Hushed:
 
 
 def _replace_held(root: Any) -> None:
-    """What the user's code holds itself, as after `from torch import save`."""
     skipped = {id(getattr(owner, it)) for owner, names in _SKIPPED.items() for it in names.split()}
 
     def stand_in(thing: Any) -> Any:
@@ -95,53 +107,106 @@ def _replace_held(root: Any) -> None:
             return _Hushed(thing) if _listens(thing) and not hasattr(thing, "__dict__") else thing
         is_telling = _TELLING.fullmatch(getattr(thing, "__name__", ""))
         is_heard = is_telling and _listens(getattr(thing, "__self__", thing))
-        return _skipped(thing) if is_heard or id(thing) in skipped else thing
+        return _instead(thing) if is_heard or id(thing) in skipped else thing
 
-    for holder, held in snapshot(root):
-        if isinstance(holder, Slot):
-            if (new := stand_in(held)) is not held:
-                holder.set(new)
-        elif isinstance(holder, dict | list):
-            for key, it in list(holder.items() if isinstance(holder, dict) else enumerate(holder)):
-                if (new := stand_in(it)) is not it:
-                    holder[key] = new
+    replace_held(snapshot(root), stand_in)
 
 
-@contextlib.contextmanager
-def _set(slot: Slot, value: Any) -> Iterator[None]:
-    before = slot.get()
-    slot.set(value)
+class _Files:
+    """What is written goes nowhere, but to a copy in `folder` if the code reads that file too."""
+
+    def __init__(self, folder: str) -> None:
+        self.folder, self.open, self.os_open = folder, io.open, os.open
+        self.read: set[str] = set()
+        self.copies: dict[str, str] = {}
+
+    def _place(self, file: Any, reads: bool, writes: bool) -> Any:
+        if type(file) is int:
+            return file
+        path = os.path.abspath(os.fsdecode(file))
+        if reads and not os.path.isdir(path):
+            self.read.add(path)
+        if writes and path in self.read and path not in self.copies:
+            self.copies[path] = copy = os.path.join(self.folder, str(len(self.copies)))
+            if os.path.isfile(path):
+                with self.open(path, "rb") as old, self.open(copy, "wb") as new:
+                    shutil.copyfileobj(old, new)
+        return self.copies.get(path, os.devnull if writes else file)
+
+    def opened(self, file: Any, mode: str = "r", *args: Any, **kwargs: Any) -> Any:
+        place = self._place(file, bool({*mode} & {*"r+"}), bool({*mode} & {*"wax+"}))
+        return self.open(place, mode.replace("x", "w"), *args, **kwargs)
+
+    def os_opened(self, path: Any, flags: int, *args: Any, **kwargs: Any) -> int:
+        if flags & _WRITING:
+            path, flags = os.devnull, os.O_RDWR
+        return self.os_open(path, flags, *args, **kwargs)
+
+
+class _Threads:
+    """One that saves in the background has done so before the call goes on."""
+
+    def __init__(self) -> None:
+        self.start, self.is_waiting = threading.Thread.start, True
+
+    def started(self, thread: Any) -> None:
+        run, is_confined = thread.run, threading.get_ident() in _confined
+
+        def hushed() -> None:
+            _local.is_hushed = True
+            limits = confined() if is_confined else contextlib.nullcontext()
+            with contextlib.suppress(Undecided), limits:
+                run()
+
+        thread.run = hushed
+        self.start(thread)
+        if self.is_waiting:
+            thread.join(_THREAD_WAIT_SECONDS)
+            self.is_waiting = not thread.is_alive()
+
+
+def _submit_here(_: Any, function: Any, /, *args: Any, **kwargs: Any) -> Future[Any]:
+    future: Future[Any] = Future()
     try:
-        yield
-    finally:
-        slot.set(before)
+        future.set_result(function(*args, **kwargs))
+    except Exception as error:
+        future.set_exception(error)
+    return future
 
 
 @contextlib.contextmanager
-def unheard(root: Any) -> Iterator[None]:
-    """Meanwhile what the code of `root` prints, logs or saves on this thread goes nowhere."""
-    thread, level, real_open = threading.get_ident(), logging.root.manager.disable, io.open
+def unheard(root: Any) -> Iterator[dict[str, str]]:
+    """Meanwhile what the code of `root` prints, logs or saves from this thread goes nowhere.
 
-    def opened(file: Any, mode: str = "r", *args: Any, **kwargs: Any) -> Any:
-        if threading.get_ident() == thread and set(mode) & set("wax+") and type(file) is not int:
-            file, mode = os.devnull, mode.replace("x", "w")
-        return real_open(file, mode, *args, **kwargs)
-
-    with real_open(os.devnull, "w") as nowhere, kept(root), contextlib.ExitStack() as stack:
-        things = [*(it for _, it in reachable(root)), *map(sys.modules.get, _LOGGERS)]
+    It gives the files that the code both reads and writes, as they come to be known.
+    """
+    with (
+        tempfile.TemporaryDirectory(prefix=".stratum-") as folder,
+        open(os.devnull, "w") as nowhere,
+        kept(root),
+        contextlib.ExitStack() as stack,
+    ):
+        files, things = _Files(folder), [it for _, it in reachable(root)]
+        things += map(sys.modules.get, _LOGGERS)
         listening = (it for it in things if _listens(it) and hasattr(it, "__dict__"))
         methods = [(it, name) for it in listening for name in _telling(it)]
         methods += [(owner, it) for owner, names in _SKIPPED.items() for it in names.split()]
         _replace_held(root)
         for owner, name in methods:
-            stack.enter_context(_set(Slot(vars(owner), name), _skipped(getattr(owner, name))))
-        for owner in (builtins, io):
-            stack.enter_context(_set(Slot(owner, "open"), opened))
+            stack.enter_context(Slot(vars(owner), name).holding(_instead(getattr(owner, name))))
+        for slot, hushed in (
+            *((Slot(owner, "open"), files.opened) for owner in (builtins, io)),
+            (Slot(os, "open"), files.os_opened),
+            (Slot(threading.Thread, "start"), _Threads().started),
+            (Slot(ThreadPoolExecutor, "submit"), _submit_here),
+        ):
+            stack.enter_context(slot.holding(_instead(slot.get(), hushed)))
+        stack.enter_context(Slot(vars(_local), "is_hushed").holding(True))
         stack.enter_context(contextlib.redirect_stdout(nowhere))
         stack.enter_context(contextlib.redirect_stderr(nowhere))
-        stack.callback(logging.disable, level)
+        stack.callback(logging.disable, logging.root.manager.disable)
         logging.disable()
-        yield
+        yield files.copies
 
 
 @functools.cache

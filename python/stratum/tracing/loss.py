@@ -4,18 +4,20 @@ The function is written for the rows of all training vertices, and the engine ne
 share. So the means over vertices that it ends in are taken off again.
 """
 
-from collections.abc import Callable
+import contextlib
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
 import torch
 
+from stratum._command import warn
 from stratum.tracing.layers import needed
 from stratum.tracing.module import Call, GraphShape, without_randomness
 from stratum.tracing.operations import Columns, Operations, Value
 from stratum.tracing.recorder import Recorder
 from stratum.tracing.refusal import Unsupported, explained
-from stratum.tracing.state import Changed, changes, kept, settings
+from stratum.tracing.state import Changed, changes, kept, settings, words
 from stratum.tracing.tensors import Tensors, Traced
 
 Loss = Callable[[torch.Tensor, torch.Tensor], torch.Tensor]
@@ -24,6 +26,7 @@ LOGITS_WANTED = (
     "and the metrics take the model's output for logits. Return the logits, and use "
     "`binary_cross_entropy_with_logits` in a `loss` of your own"
 )
+_COUNTS = "it computes with the number of vertices. Use `mean()`"
 _NO_MEAN = (
     "it is no mean of each vertex's own loss. Return a loss for each vertex or label, as with "
     "`reduction='none'`, or their `mean()`, or their `sum()` over a sum of the labels' weights"
@@ -39,18 +42,18 @@ class _Average:
     power: int = 0
 
 
-def trace(loss: Loss, graph: GraphShape, is_flat: bool) -> tuple[dict[str, Any], str]:
-    """And the name of anything that it changes from call to call.
+def trace(loss: Loss, graph: GraphShape, is_flat: bool) -> tuple[dict[str, Any], str, str]:
+    """And the name of a number, and of one of its `words`, that it changes from call to call.
 
     `is_flat` says that the model's one output has no dimension of its own.
     """
     with explained("`loss`", loss, {}), without_randomness(), kept(loss):
-        first, before = _record(loss, graph, is_flat), settings(loss)
+        first, before = _record(loss, graph, is_flat), (settings(loss), words(loss))
         second = _record(loss, graph.larger(), is_flat)
-        changed = next(iter(changes(before, settings(loss))), "")
-        if [Call(it, []).outline() for it in first] != [Call(it, []).outline() for it in second]:
-            counts = "it computes with the number of vertices. Use `mean()`"
-            raise Changed(changed) if changed else Unsupported(counts)
+        each = map(changes, before, (settings(loss), words(loss)))
+        changed, reworded = (next(iter(it), "") for it in each)
+        if _outline(first) != _outline(second):
+            raise Changed(changed) if changed else Unsupported(_COUNTS)
     output, terms, mass = first
     has_mass = mass.kind != "constant"
     values = list(dict.fromkeys([output, *needed([mass] * has_mass), *needed([terms])]))
@@ -59,13 +62,45 @@ def trace(loss: Loss, graph: GraphShape, is_flat: bool) -> tuple[dict[str, Any],
         {"op": it.op(), "inputs": [numbers[x] for x in it.inputs], "width": it.width, "layer": 0}
         for it in values
     ]
-    return {"nodes": nodes, "mass": numbers[mass] if has_mass else None}, changed
+    return {"nodes": nodes, "mass": numbers[mass] if has_mass else None}, changed, reworded
 
 
-def _record(loss: Loss, graph: GraphShape, is_flat: bool) -> tuple[Value, Value, Value]:
-    """The output, the terms and the mass. A constant mass stands for the number of terms."""
-    ops = Operations({}, set())
-    recorder, is_class = Recorder(Tensors(ops, graph.vertices, 0)), graph.task == "classes"
+def check_rows(
+    loss: Loss, module: torch.nn.Module, graph: GraphShape, is_flat: bool, batch: int, held_out: int
+) -> None:
+    """It was traced with a row for each vertex. In torch it gets a `batch`, or those `held_out`."""
+
+    def outline(rows: int, training: bool = True) -> Any:
+        with contextlib.suppress(Unsupported, Exception), kept([module, loss]):
+            module.train(training)
+            # Under another name the outputs are not learned, so `no_grad` leaves no mark.
+            return _outline([_mean(loss, replace(graph, vertices=rows), is_flat, "z", training)[1]])
+
+    def differs(rows: int, training: bool) -> bool:
+        """A number of rows that happens to be a width may be traced otherwise."""
+        return all(outline(max(rows, 2) + it, training) not in (None, usual) for it in (0, 1))
+
+    usual = outline(graph.vertices)
+    if usual and differs(batch, True):
+        raise Unsupported(_COUNTS)
+    if usual and held_out and differs(held_out, False):
+        warn(
+            "`loss` computes something else in evaluation, and the run's validation loss will be "
+            "the function that it trains with"
+        )
+
+
+def _outline(values: Sequence[Value]) -> list[Any]:
+    return [Call(it, []).outline() for it in values]
+
+
+def _mean(
+    loss: Loss, graph: GraphShape, is_flat: bool, name: str = "output", training: bool = True
+) -> tuple[Operations, Value]:
+    """Of what it returns, for outputs of that `name`."""
+    ops, is_class = Operations({}, set()), graph.task == "classes"
+    # A loss has no edges. With so many, no width is taken for rows, however few these are.
+    recorder = Recorder(Tensors(ops, graph.vertices, graph.table_rows), training)
     if graph.task != "regression":
         ops.label_bounds = 0, graph.outputs - 1 if is_class else 1
 
@@ -74,10 +109,10 @@ def _record(loss: Loss, graph: GraphShape, is_flat: bool) -> tuple[Value, Value,
         return recorder.given(
             Traced((graph.vertices, *columns.shape[1:]), dtype, 0, columns),
             False,
-            int(name == "output"),
+            int(name != "label" and training),
         )
 
-    output = given("output", graph.outputs, is_flat, torch.float32)
+    output = given(name, graph.outputs, is_flat, torch.float32)
     label = given(
         "label", *((1, True, torch.int64) if is_class else (graph.outputs, is_flat, torch.float32))
     )
@@ -86,9 +121,15 @@ def _record(loss: Loss, graph: GraphShape, is_flat: bool) -> tuple[Value, Value,
         if not isinstance(result, torch.Tensor):
             raise Unsupported(f"it returns a {type(result).__name__}. Return a tensor")
         mean = recorder.tensors.lift(recorder.read(result.mean()))
+    return ops, ops.side_by_side(mean.columns.ravel())
+
+
+def _record(loss: Loss, graph: GraphShape, is_flat: bool) -> tuple[Value, Value, Value]:
+    """The output, the terms and the mass. A constant mass stands for the number of terms."""
+    ops, mean = _mean(loss, graph, is_flat)
     if ops.takes_probabilities and graph.task == "multi_label":
         raise Unsupported(f"it takes the outputs for probabilities, {LOGITS_WANTED}")
-    average = _average(ops, ops.side_by_side(mean.columns.ravel()))
+    average = _average(ops, mean)
     terms, mass = (ops.side_by_side(it.ravel()) for it in (average.terms, average.mass))
     if average.power or mass.learned or not terms.learned:
         raise Unsupported(_NO_MEAN)

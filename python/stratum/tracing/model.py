@@ -5,6 +5,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from contextlib import AbstractContextManager, suppress
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -14,10 +15,10 @@ from torch.nn import Module
 from stratum._command import PathLike, warn
 from stratum.errors import BadInputError, UnsupportedOperationError
 from stratum.models import TracedModel
-from stratum.tracing import counts, decoders, guard
+from stratum.tracing import counts, decoders, guard, outside
 from stratum.tracing.bounds import bounds
 from stratum.tracing.layers import Line, needed
-from stratum.tracing.loss import LOGITS_WANTED
+from stratum.tracing.loss import LOGITS_WANTED, check_rows
 from stratum.tracing.loss import trace as trace_loss
 from stratum.tracing.magnitudes import uneven
 from stratum.tracing.module import (
@@ -34,7 +35,7 @@ from stratum.tracing.optimizer import optimized
 from stratum.tracing.prepared import OPTIONS, preparations
 from stratum.tracing.recorder import Statistic
 from stratum.tracing.refusal import Unsupported, caller, definition, explained
-from stratum.tracing.state import Changed
+from stratum.tracing.state import Bulk, Changed
 
 _PROBABILITIES = (
     f"it ends in a sigmoid or otherwise gives probabilities or their logarithms, {LOGITS_WANTED}"
@@ -49,6 +50,27 @@ def trace(
     learning: guard.Learning,
 ) -> TracedModel:
     """The module's operations and weights, once they are seen to train as it does in torch."""
+    bulk = Bulk([module, learning.loss])
+    try:
+        with outside.first_file_read() as files:
+            traced = _trace(
+                module, dataset, meta, learning, lambda: bulk.put_back() or "".join(files)
+            )
+    finally:
+        bulk.put_back()
+    for file in files:
+        warn(f"the module or the loss reads {file}, and the run will not see a change to it")
+    return traced
+
+
+def _trace(
+    module: Module,
+    dataset: PathLike,
+    meta: Mapping[str, Any],
+    learning: guard.Learning,
+    other_state: Callable[[], str],
+) -> TracedModel:
+    """`other_state` names what the calls so far have used, and a single call does not show."""
     graph, loss = GraphShape.of(meta), learning.loss
     decides: list[bool | None] = []
 
@@ -90,13 +112,18 @@ def trace(
             "a `loss` of your own takes labels: for pairs, choose `Training(loss=)`"
         )
     with as_left_by(training):
-        traced_loss, changed = (
-            trace_loss(loss, graph, training.is_flat) if loss is not None else (None, "")
+        traced_loss, changed, reworded = (
+            trace_loss(loss, graph, training.is_flat) if loss is not None else (None, "", "")
         )
     with explained("`loss`", loss, {}):
         judge(changed, training)
+        judge(reworded, training, is_seen=False)
+        if loss is not None:
+            with as_left_by(training):
+                rows = meta["train"] // learning.batches, meta["val"]
+                check_rows(loss, module, graph, training.is_flat, *rows)
     with _explained(module):
-        judge(counts.unseen_in([module, loss]), training, is_seen=False)
+        judge(other_state() or counts.unseen_in([module, loss]), training, is_seen=False)
     rest: dict[str, Any] = {"loss": traced_loss}
 
     def checked(training: Call, provokes_ties: bool = False) -> guard.Verdict:
@@ -273,11 +300,11 @@ def _check_calls(training: Call, evaluation: Call, graph: GraphShape) -> None:
 
 
 def _steady(
-    module: Module, graph: GraphShape, learned: set[str], judge: Callable[[str, Call], None]
+    module: Module, graph: GraphShape, learned: set[str], judge: Callable[..., None]
 ) -> tuple[Call, Call, bool]:
     """A call that trains and one that evaluates, once others have shown that they stand for all.
 
-    And whether later calls use something of the first one's graph.
+    And whether later calls use something of the first one's graph, or of its size.
     """
     training, again, afterwards = record(module, graph, learned, True, True, False)
     judge(again.changed, training)
@@ -297,6 +324,7 @@ def _steady(
     judge(larger[2].changed or larger[3].changed, training)
     if [it.outline() for it in larger[:2]] != [it.outline() for it in larger[2:]]:
         raise Unsupported(_EARLIER_CALLS)
+    judge(again.reworded or larger[2].reworded or larger[3].reworded, training, is_seen=False)
     if [it.outline() for it in larger[:2]] != outlines:
         raise Unsupported(
             "it computes with the number of vertices or edges, as in `x.sum(0) / x.size(0)`, so "
@@ -312,7 +340,22 @@ def _steady(
             "its edges in either form. Use only the form that you mean"
         )
     kept = (it for it in needed([larger[-1].output]) if it.call < len(larger) - 1)
-    return training, evaluation, any(it.by_vertex and it.kind != "embedding" for it in kept)
+    keeps_rows = any(it.by_vertex and it.kind != "embedding" for it in kept)
+    return training, evaluation, keeps_rows or _heeds_the_size(module, graph, learned, evaluation)
+
+
+def _heeds_the_size(module: Module, graph: GraphShape, learned: set[str], usual: Call) -> bool:
+    """Whether it evaluates otherwise on a very different graph, as by a rounded mean degree."""
+
+    def differs(other: GraphShape) -> bool:
+        with suppress(Unsupported, Exception):
+            return record(module, other, learned, False)[0].outline() != usual.outline()
+        return False
+
+    many = max(2 * graph.vertices, 2 * graph.edges, 1 << 24) + 3
+    others = replace(graph, vertices=101, edges=many), replace(graph, vertices=many, edges=211)
+    # A number of vertices that happens to be a width may be traced otherwise.
+    return any(differs(it) and differs(it.larger()) for it in others)
 
 
 def _written(

@@ -40,6 +40,7 @@ from stratum.tracing.state import (
     restore,
     settings,
     snapshot,
+    words,
 )
 from stratum.tracing.tensors import Tensors, Traced
 
@@ -115,6 +116,8 @@ class Call:
     shares_ties: bool = False
     # The name of something that is not as it was after the first such call.
     changed: str = ""
+    # The same, among its `words`.
+    reworded: str = ""
 
     def outline(self, without: str = "") -> list[Any]:
         """Equal for calls that compute the same, once operations of one kind are skipped."""
@@ -315,7 +318,7 @@ def record(
         twin.__dict__ = own | twin.__dict__
     recorder.watch(it for it in state.values() if it.requires_grad)
     results = []
-    watches: dict[bool, dict[str, Any]] = {}
+    watches: dict[bool, tuple[dict[str, Any], ...]] = {}
     with _lent(module, recorder), without_randomness(), _plain_pyg():
         state, emptied = state_of(module), forget_caches(module, graph)
         for ops.call, training in enumerate(modes):
@@ -342,10 +345,11 @@ def record(
                 if state.get(name) is not it:
                     raise Changed(name)
             if training in watches:
-                changed = changes(watches[training], settings(module))
-                results[-1] = replace(results[-1], changed=next(iter(changed), ""))
+                each = map(changes, watches[training], (settings(module), words(module)))
+                changed, reworded = (next(iter(it), "") for it in each)
+                results[-1] = replace(results[-1], changed=changed, reworded=reworded)
             elif modes.count(training) > 1:
-                watches[training] = settings(module)
+                watches[training] = settings(module), words(module)
             if training and (unfilled := [it for part, it in emptied if vars(part)[it] is None]):
                 raise Unsupported(
                     f"`{unfilled[0]}` has a row for each vertex or edge. Put such data into the "

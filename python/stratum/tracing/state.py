@@ -4,14 +4,21 @@ It is found by following attributes, containers, closures, classes and the globa
 """
 
 import argparse
+import array
 import contextlib
+import datetime
 import dis
+import enum
 import functools
 import inspect
+import io
+import itertools
 import operator
 import pickle
 import random
+import socket
 import sys
+import threading
 import types
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -28,6 +35,19 @@ from stratum.tracing.refusal import Unsupported, is_users_module
 
 # Anything larger is data, and no counter.
 _MOST_ENTRIES = 10_000
+# Up to this it is still copied once, to see whether it changes.
+_MOST_IN_BULK = 1 << 24
+_WORDS = (str, bytes, enum.Enum, frozenset, datetime.date, datetime.timedelta)
+_BUFFERS = (bytearray, array.array)
+# What holds one of these is in use outside the call, and cannot be put back.
+_LIVE = (
+    io.IOBase,
+    socket.socket,
+    threading.Thread,
+    type(threading.Lock()),
+    type(threading.RLock()),
+)
+_MOST_IN_AN_OBJECT = 1000
 _CONTAINERS = (dict, list, set, deque)
 _GENERATORS = (random.Random, np.random.Generator, np.random.RandomState, np.random.BitGenerator)
 _LIBRARY_HOLDERS = (
@@ -64,6 +84,15 @@ class Slot:
             (operator.delitem if is_dict else delattr)(self.owner, self.name)
         else:
             (operator.setitem if is_dict else setattr)(self.owner, self.name, value)
+
+    @contextlib.contextmanager
+    def holding(self, value: Any) -> Iterator[None]:
+        before = self.get()
+        self.set(value)
+        try:
+            yield
+        finally:
+            self.set(before)
 
 
 @functools.lru_cache(4096)
@@ -151,9 +180,9 @@ class _Walk:
         seen, waiting = {}, deque([("", root)])
         while waiting:
             path, thing = waiting.popleft()
-            if isinstance(thing, Number | torch.Tensor):
+            if isinstance(thing, Number | torch.Tensor) or type(thing) in (str, bytes):
                 yield path, thing
-            elif thing is not None and not isinstance(thing, str) and id(thing) not in seen:
+            elif thing is not None and id(thing) not in seen:
                 seen[id(thing)] = thing
                 yield path, thing
                 if type(thing).__module__ not in ("builtins", "collections") or thing:
@@ -165,6 +194,12 @@ def reachable(root: Any, into_classes: bool = True) -> Iterator[tuple[str, Any]]
     return _Walk(root, into_classes)(root)
 
 
+def own_functions(root: Any) -> Iterator[Any]:
+    """Those that `root` leads to, and that are of no installed package."""
+    functions = (it for _, it in reachable(root) if isinstance(it, types.FunctionType))
+    return (it for it in functions if "-packages" not in it.__code__.co_filename)
+
+
 # Seeing it change.
 
 
@@ -174,6 +209,18 @@ def settings(root: Any) -> dict[str, Any]:
     return {
         path: it for path, it in found if it is not None and "num_batches_tracked" not in path[-19:]
     }
+
+
+def words(root: Any) -> dict[str, Any]:
+    """The strings and the like that `root` keeps, which no count can stand for."""
+    found: dict[str, Any] = {}
+    for path, thing in reachable(root):
+        if isinstance(thing, _WORDS):
+            found[path] = thing
+        elif isinstance(thing, (*_CONTAINERS, tuple)) and len(thing) <= _MOST_ENTRIES:
+            entries = [*thing, *thing.values()] if isinstance(thing, dict) else thing
+            found[path] = [it if isinstance(it, _WORDS) else type(it) for it in entries]
+    return found
 
 
 def _reading(thing: Any) -> Any:
@@ -204,8 +251,11 @@ def is_source(thing: Any) -> bool:
 
 
 def _is_small_array(thing: Any) -> bool:
-    is_array = type(thing) is np.ndarray and thing.dtype != object
-    return is_array and thing.size <= _MOST_ENTRIES and thing.flags.writeable
+    return _is_array(thing) and thing.size <= _MOST_ENTRIES
+
+
+def _is_array(thing: Any) -> bool:
+    return type(thing) is np.ndarray and not thing.dtype.hasobject and thing.flags.writeable
 
 
 class Changed(Unsupported):
@@ -277,16 +327,90 @@ def restore(earlier: Snapshot) -> None:
             (thing.setstate if isinstance(thing, random.Random) else thing.set_state)(held)
 
 
-def _refill(container: Any, held: list[Any]) -> None:
+def _refill(container: Any, held: list[Any]) -> bool:
+    """Returns whether it had changed."""
     now = _contents(container)
     if len(now) == len(held) and all(map(operator.is_, now, held)):
-        return
+        return False
     container.clear()
     if isinstance(container, dict):
         for key, value in zip(held[: len(held) // 2], held[len(held) // 2 :], strict=True):
             container[key] = value
     else:
         (container.update if isinstance(container, set) else container.extend)(held)
+    return True
+
+
+def replace_held(holders: Snapshot, stand_in: Callable[[Any], Any]) -> None:
+    """What the user's code holds itself, as after `from torch import save`."""
+    for holder, _ in holders:
+        if isinstance(holder, Slot):
+            if (new := stand_in(holder.get())) is not holder.get():
+                holder.set(new)
+        elif isinstance(holder, dict | list):
+            for key, it in list(holder.items() if isinstance(holder, dict) else enumerate(holder)):
+                if (new := stand_in(it)) is not it:
+                    holder[key] = new
+
+
+class Bulk:
+    """A copy of what no `snapshot` has: large arrays and containers, and other packages' data."""
+
+    def __init__(self, root: Any) -> None:
+        walk = _Walk(root, True)
+        found = ((path, it) for path, thing in walk(root) for it in self._parts(thing, walk))
+        self._held = [(path, it, self._copy(it)) for path, it in found]
+
+    @staticmethod
+    def _parts(thing: Any, walk: _Walk) -> list[Any]:
+        if isinstance(thing, _CONTAINERS) or _is_array(thing):
+            size = len(thing) if isinstance(thing, _CONTAINERS) else thing.size
+            return [thing] * (_MOST_ENTRIES < size <= _MOST_IN_BULK)
+        if isinstance(thing, _BUFFERS):
+            return [thing] * (len(thing) <= _MOST_IN_BULK)
+        return _data_in(thing) if _has_data(thing) and not walk.is_holder(thing) else []
+
+    @staticmethod
+    def _copy(thing: Any) -> Any:
+        return thing[:] if isinstance(thing, _BUFFERS) else _contents(thing)
+
+    def put_back(self) -> str:
+        """Returns the name of one that had changed, if any."""
+        changed = ""
+        for path, thing, held in self._held:
+            if isinstance(thing, _CONTAINERS):
+                changed = path if _refill(thing, held) else changed
+            elif np.asarray(thing).tobytes() != np.asarray(held).tobytes():
+                changed, thing[:] = path, held
+        return changed
+
+
+def _has_data(thing: Any) -> bool:
+    """What torch and PyG keep, but for a `Data`, are their own caches."""
+    home = str(type(thing).__module__)
+    is_library = (
+        home.startswith(("torch.", "torch_geometric.", "stratum.")) and ".data." not in home
+    )
+    is_code = isinstance(thing, type | types.ModuleType) or inspect.isroutine(thing)
+    is_tensor = isinstance(thing, Module | torch.Tensor)
+    return not (is_library or is_code or is_tensor) and hasattr(thing, "__dict__")
+
+
+def _data_in(thing: Any) -> list[Any]:
+    """The containers in an object that holds only a little plain data, such as a configuration."""
+    found: dict[int, Any] = {}
+    waiting = [thing]
+    for count, it in enumerate(waiting):
+        if isinstance(it, _LIVE) or count > _MOST_IN_AN_OBJECT:
+            return []
+        if isinstance(it, (*_CONTAINERS, tuple)):
+            if id(it) not in found:
+                found[id(it)] = it
+                entries = it.values() if isinstance(it, dict) else it
+                waiting += itertools.islice(entries, _MOST_IN_AN_OBJECT)
+        elif _has_data(it):
+            waiting.append(vars(it))
+    return [it for it in found.values() if not isinstance(it, tuple)]
 
 
 @contextlib.contextmanager

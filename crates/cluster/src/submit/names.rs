@@ -103,8 +103,9 @@ pub(super) fn check_same_names(folder: &RunFolder, dataset: &Dataset) -> Result<
 pub(super) fn check_new_graph(folder: &RunFolder, trained: &Subject, location: &str) -> Result<()> {
     if trained.model.keeps_its_graph {
         bad_input!(
-            "the run's module keeps something of the first graph that it meets, such as the features' mean, and \
-             a run saves only weights: keep that with `register_buffer` before training, or predict in torch"
+            "the run's module keeps something of the first graph that it meets, such as the features' mean, or asks \
+             for its size, and a run saves only weights: keep that with `register_buffer` before training, or \
+             predict in torch"
         );
     }
     let dataset = stratum_supply::open(location, Need::Structure)?;

@@ -1,0 +1,140 @@
+"""A trace is made on one size of graph, in one mode and once, and must say where that matters."""
+
+import dataclasses
+import json
+import math
+import warnings
+
+import pytest
+import torch
+from torch.nn import functional as F
+
+import graphs
+import stratum
+from oracle.plain import around, call
+from stratum.tracing import model
+from stratum.tracing.module import GraphShape
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+plain = around(lambda m, h, g: h)
+
+
+def training_on(count):
+    graph = graphs.messy()
+    mask = graph["train_mask"] & (graph["train_mask"].cumsum() <= count)
+    return graph | {"train_mask": mask}
+
+
+def test_a_loss_is_given_as_many_rows_as_there_are_training_vertices(bench):
+    def loss(z, y):
+        return F.cross_entropy(z, y) * 100 / min(len(y), 100)
+
+    bench.assert_refused("number of vertices", plain, training_on(60), loss=loss)
+    bench.assert_trains_as_in_torch(plain, loss=loss)
+    job = bench.job(plain, loss=loss)
+    with pytest.raises(stratum.UnsupportedOperationError, match="number of vertices"):
+        dataclasses.replace(job, training=stratum.Training(batches_per_epoch=4)).plan()
+
+
+@pytest.mark.parametrize("count", [1, graphs.CLASSES - 1, graphs.CLASSES])
+def test_few_rows_are_not_taken_for_classes(bench, count):
+    def loss(z, y):
+        each = F.cross_entropy(z, y, torch.ones(graphs.CLASSES), reduction="none")
+        return each * (1 + torch.arange(graphs.CLASSES).float())[y]
+
+    with warnings.catch_warnings():
+        warnings.filterwarnings("error", ".*in evaluation")
+        bench.assert_trains_as_in_torch(plain, training_on(count), loss=loss)
+
+
+@pytest.mark.parametrize("sign", ["the model's mode", "no_grad", "the outputs"])
+def test_a_loss_that_evaluates_otherwise_is_told_of(bench, sign):
+    def loss(z, y):
+        signs = {"no_grad": torch.is_grad_enabled(), "the outputs": z.requires_grad}
+        return F.cross_entropy(z, y, label_smoothing=0.3 * signs.get(sign, job.model.training))
+
+    job = bench.job(plain, loss=loss)
+    with pytest.warns(stratum.StratumWarning, match="something else in evaluation"):
+        job.save(next(bench.places))
+    assert job.model.training
+
+
+BY_SIZE = {
+    "a branch": lambda m, h, g: h * (2 if len(h) > 300 else 1),
+    "a logarithm": lambda m, h, g: h / int(math.log2(len(h))),
+    "the mean degree": lambda m, h, g: h / round(g.edge_index.size(1) / len(h)),
+}
+
+
+@pytest.mark.parametrize("name", BY_SIZE)
+def test_a_module_that_asks_for_the_size_does_not_predict_on_another_graph(bench, name):
+    """`test_meanings.py` has the refusal that this flag leads to."""
+    path = bench.job(around(BY_SIZE[name])).save(next(bench.places) / "job.toml")
+    assert json.loads(path.with_suffix(".model.json").read_text())["keeps_its_graph"]
+
+
+def test_nor_does_one_whose_graph_is_so_large_that_float32_hides_it():
+    module = around(lambda m, h, g: h - h.sum(0) / len(h))()
+    sizes = 10**9, 10**10, graphs.FEATURES, graphs.CLASSES
+    graph = GraphShape(*sizes, False, False, "classes", False, 10**9, 0, False)
+    assert model._steady(module, graph, {"first.weight"}, lambda *_, **__: None)[2]
+    assert not model._steady(plain(), graph, {"first.weight"}, lambda *_, **__: None)[2]
+
+
+def plateau(job):
+    scheduler = torch.optim.lr_scheduler.ReduceLROnPlateau(job.optimizer, "max", patience=0)
+    return lambda epoch: scheduler.step(-epoch.epoch)
+
+
+def looking(job):
+    def on_epoch(epoch):
+        job.model.eval().log.append(epoch.loss)
+        job.model.load_state_dict({k: it + ("scale" not in k) for k, it in state.items()})
+
+    state = job.model.state_dict()
+    return on_epoch
+
+
+CALLBACKS = {
+    "a rate": plateau,
+    "a number": lambda job: lambda epoch: setattr(job.model, "warmth", 1 / epoch.epoch),
+    "a buffer": lambda job: lambda epoch: job.model.scale.mul_(0.9),
+    "freezing": lambda job: lambda epoch: job.model.first.requires_grad_(epoch.epoch < 3),
+    "nothing": looking,
+}
+
+
+@pytest.mark.parametrize("name", CALLBACKS)
+def test_what_on_epoch_changes_in_vain_is_told_of(bench, monkeypatch, name):
+    def follow(watcher, *_):
+        for number in (1, 2, 3):
+            watcher.on_epoch(stratum.Epoch.from_event(saved | {"epoch": number}))
+
+    parts = {"scale": lambda: torch.nn.Buffer(torch.ones(1)), "warmth": lambda: 1.0, "log": list}
+    job = bench.job(around(lambda m, h, g: h * m.warmth * m.scale, **parts))
+    saved = next(it for it in bench.run(plain).events() if it["event"] == "epoch_saved")
+    monkeypatch.setattr(stratum._progress.Watcher, "follow", follow)
+    with warnings.catch_warnings(record=True) as said:
+        warnings.simplefilter("always")
+        job.train(on_epoch=CALLBACKS[name](job))
+    assert sum("`on_epoch` has changed" in str(it.message) for it in said) == (name != "nothing")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the engine has one loss")
+def test_a_loss_that_evaluates_otherwise_is_validated_so(bench):
+    def loss(z, y):
+        return F.cross_entropy(z, y) * (1 + torch.is_grad_enabled())
+
+    graph, run = graphs.messy(), bench.run(plain, loss=loss)
+    with torch.no_grad():
+        z, y = call(run.to_pyg(), graph), torch.tensor(graph["y"])
+        wanted = loss(z[graph["val_mask"]], y[graph["val_mask"]]).item()
+    assert run.history[-1].val_loss == pytest.approx(wanted, rel=1e-5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no machine runs Python")
+def test_a_rate_that_on_epoch_sets_is_used(bench):
+    job = bench.job(plain)
+    run = job.train(progress=False, on_epoch=lambda _: job.optimizer.param_groups[0].update(lr=0))
+    assert run.history[-1].weights_sha256 == run.history[0].weights_sha256

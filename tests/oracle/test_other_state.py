@@ -1,0 +1,227 @@
+"""What is no plain count may not decide a result either: words, bulk, files, and the system."""
+
+import collections
+import datetime
+import enum
+import json
+import os
+import queue
+import sqlite3
+import tempfile
+import threading
+import time
+import timeit
+import types
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from datetime import date
+
+import numpy as np
+import pytest
+import torch
+from torch.nn import functional as F
+from torch_geometric.data import Data
+
+import stratum
+from oracle.plain import around
+from oracle.test_count_trials import counting
+from stratum.tracing import counts
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+Letter = enum.Enum("Letter", [f"l{it}" for it in range(2000)])
+
+
+def new_state(folder):
+    (file := folder / "count").write_text("0")
+    return types.SimpleNamespace(
+        **{"file": file, "notes": {"text": ""}, "letter": Letter(1), "raw": bytearray(9999)},
+        **{"array": np.zeros(50_000), "list": [0] * 50_000, "start": datetime.datetime.now()},
+        now=datetime.datetime.now,
+        foreign=[Data(count=0), collections.UserDict(count=0)],
+        timer=timeit.default_timer(),
+    )
+
+
+def in_a_string(s):
+    s.notes["text"] += "."
+    return len(s.notes["text"]) == 9 * 23
+
+
+def in_an_enum(s):
+    s.letter = Letter(s.letter.value + 1)
+    return s.letter.name == "l207"
+
+
+def in_an_array(s):
+    s.array[7] += 1
+    return s.array[7] > 200
+
+
+def in_a_list(s):
+    s.list[7] += 1
+    return s.list[7] > 200
+
+
+def in_bytes(s):
+    s.raw[s.raw.index(0)] = 1
+    return s.raw[200]
+
+
+def in_other_packages_objects(s):
+    s.foreign[0].count += 1
+    s.foreign[1]["count"] += 1
+    return min(it["count"] for it in s.foreign) > 200
+
+
+def in_a_file(s):
+    s.file.write_text(str(count := int(s.file.read_text()) + 1))
+    return count > 200
+
+
+def by_a_late_import(s):
+    from datetime import datetime
+
+    return datetime.now().year > s.start.year + 1
+
+
+SOURCES = {
+    **{it.__name__: it for it in (in_a_string, in_an_enum, in_an_array, in_a_list, in_bytes)},
+    **{it.__name__: it for it in (in_other_packages_objects, in_a_file, by_a_late_import)},
+    "time gone": lambda s: datetime.datetime.now() - s.start > datetime.timedelta(hours=5),
+    "the day": lambda s: (date.today() - s.start.date()).days == 3,
+    "a method": lambda s: s.now().year > s.start.year + 1,
+    "the hour": lambda s: time.localtime().tm_hour == (s.start.hour + 9) % 24,
+    "the hour in words": lambda s: int(time.strftime("%H")) == (s.start.hour + 9) % 24,
+    "another name": lambda s: timeit.default_timer() - s.timer > 3600,
+    "processor time": lambda s: time.process_time() > 1e7,
+    "large bytes": lambda s: int.from_bytes(os.urandom(5)) > 2**40 - 9,
+    "a name": lambda s: uuid.uuid4().hex.startswith("00000000"),
+}
+
+
+@pytest.mark.parametrize("name", SOURCES)
+def test_one_that_decides_a_result_is_refused(bench, tmp_path, name):
+    state, source = new_state(tmp_path), SOURCES[name]
+    bench.assert_refused("trace is made once", around(lambda m, h, g: -h if source(state) else h))
+    assert not (state.array.any() or any(state.list) or any(state.raw) or state.notes["text"])
+    assert not any(it["count"] for it in state.foreign)
+
+
+@pytest.mark.parametrize("source", [in_a_string, in_an_array, in_a_file])
+def test_also_in_a_loss(bench, tmp_path, source):
+    state = new_state(tmp_path)
+    bench.assert_refused(
+        "trace is made once",
+        around(lambda m, h, g: h),
+        loss=lambda z, y: F.cross_entropy(-z if source(state) else z, y),
+    )
+
+
+def test_none_is_refused_that_is_only_noted(bench, tmp_path):
+    state, sources = new_state(tmp_path), list(SOURCES.values())
+    sources.remove(in_an_enum)
+
+    def noting(m, h, g):
+        assert isinstance(state.start, datetime.datetime)
+        print([source(state) for source in sources])
+        return h
+
+    with pytest.warns(stratum.StratumWarning, match="reads .*count") as said:
+        bench.assert_trains_as_in_torch(around(noting))
+    assert not any("call to call" in str(it.message) for it in said)
+    assert int(state.file.read_text()) < 100
+    assert type(datetime.datetime) is type and date is datetime.date
+
+
+def test_a_large_log_keeps_no_made_up_step(bench):
+    history = np.zeros(100_000)
+    bench.run(counting(lambda m, h, n: history.put(n, 1)))
+    assert not history.any()
+
+
+@pytest.mark.parametrize("is_deciding", [True, False])
+def test_a_loss_may_not_ask_the_scheduler_for_the_epoch(bench, is_deciding):
+    def loss(z, y):
+        is_late = job.scheduler.last_epoch >= 50 and scheduler.get_last_lr()[0] < 0.1
+        return F.cross_entropy(z, y, label_smoothing=0.1 * (is_late and is_deciding))
+
+    job = bench.job(around(lambda m, h, g: h), loss=loss, epochs=60)
+    scheduler = torch.optim.lr_scheduler.StepLR(job.optimizer, 20)
+    job = stratum.Job(**vars(job) | {"scheduler": scheduler})
+    if is_deciding:
+        with pytest.raises(stratum.UnsupportedOperationError, match="trace is made once"):
+            job.save(next(bench.places))
+    else:
+        job.save(next(bench.places))
+    assert (scheduler.last_epoch, job.optimizer.param_groups[0]["lr"]) == (0, 0.1)
+
+
+def test_a_step_that_fails_hides_no_later_one(bench, tmp_path):
+    def saving(m, h, n):
+        if n == 20:
+            torch.save(h, tmp_path / "rows")
+            print(os.path.getsize(tmp_path / "rows"))
+        return -h if int(n / 7) == 9 * is_deciding else h
+
+    is_deciding = True
+    bench.assert_refused("trace is made once", counting(saving), epochs=100)
+    is_deciding = -1
+    with pytest.warns(stratum.StratumWarning, match="failed with FileNotFoundError"):
+        bench.run(counting(saving), epochs=30)
+
+
+def test_steps_that_there_was_no_time_for_are_told_of(bench, monkeypatch):
+    monkeypatch.setattr(counts, "_MOST_SECONDS", 0)
+    job = bench.job(counting(lambda m, h, n: None), epochs=30_000)
+    with pytest.warns(stratum.StratumWarning, match="only 300 of the job's steps"):
+        job.save(next(bench.places))
+
+
+def test_a_file_that_is_kept_up_to_date_is_left_as_it_was(bench, tmp_path):
+    (log := tmp_path / "log.json").write_text("[]")
+
+    def noting(m, h, n):
+        if n % 50 == 49:
+            log.write_text(json.dumps([*json.loads(log.read_text()), n]))
+
+    with pytest.warns(stratum.StratumWarning, match="reads .*log.json") as said:
+        bench.job(counting(noting), epochs=200).save(next(bench.places))
+    assert len(said) == 1
+    assert log.read_text() == "[]"
+
+
+def test_no_made_up_step_is_saved_in_the_background_or_in_a_database(bench, tmp_path):
+    (folder := tmp_path / "own").mkdir()
+    (best := folder / "best").write_text("real")
+    database = sqlite3.connect(":memory:")
+    database.execute("create table steps (n)")
+
+    def saving(m, h, n):
+        if n % 100 == 99:
+            threading.Thread(target=torch.save, args=(h.detach(), best)).start()
+            pool.submit(lambda: best.write_text("made up")).result()
+            os.close(os.open(best, os.O_WRONLY | os.O_TRUNC))
+            tempfile.NamedTemporaryFile(dir=folder, delete=False).close()  # noqa: SIM115
+            database.execute("insert into steps values (?)", [n])
+
+    with ThreadPoolExecutor(1) as pool:
+        bench.run(counting(saving))
+    assert best.read_bytes() == b"real" and list(folder.iterdir()) == [best]
+    assert not database.execute("select * from steps").fetchall()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it cannot be put back")
+def test_a_queue_that_decides_a_result_is_refused(bench):
+    waiting = queue.Queue()
+    make = around(lambda m, h, g: waiting.put(0) or (h if waiting.qsize() < 200 else -h))
+    bench.assert_refused("trace is made once", make)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="no step that is tried shows it"
+)
+def test_so_are_a_few_steps_that_there_was_no_time_for(bench, monkeypatch):
+    monkeypatch.setattr(counts, "_MOST_SECONDS", 0)
+    make = counting(lambda m, h, n: -h if int(n / 7) == len("." * 7) * 17 else h)
+    bench.assert_refused("trace is made once", make, epochs=30_000)

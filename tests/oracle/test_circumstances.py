@@ -49,15 +49,31 @@ def test_few_rows_are_not_taken_for_classes(bench, count):
 
 
 @pytest.mark.parametrize("sign", ["the model's mode", "no_grad", "the outputs"])
-def test_a_loss_that_evaluates_otherwise_is_told_of(bench, sign):
+def test_a_loss_that_evaluates_otherwise_is_validated_so(bench, sign):
     def loss(z, y):
         signs = {"no_grad": torch.is_grad_enabled(), "the outputs": z.requires_grad}
-        return F.cross_entropy(z, y, label_smoothing=0.3 * signs.get(sign, job.model.training))
+        if signs.get(sign, job.model.training):
+            return F.cross_entropy(z, y, label_smoothing=0.3)
+        return F.cross_entropy(z, y, torch.tensor([1.0, 2, 0, 4, 9]))
 
-    job = bench.job(plain, loss=loss)
-    with pytest.warns(stratum.StratumWarning, match="something else in evaluation"):
-        job.save(next(bench.places))
+    graph, job = graphs.messy(), bench.job(plain, loss=loss)
+    run = job.train(progress=False) if sign == "no_grad" else job.reference(job.run)
     assert job.model.training
+    y, train, val = torch.tensor(graph["y"]), graph["train_mask"], graph["val_mask"]
+    first = loss(call(job.model, graph)[train], y[train]).item()
+    assert run.history[0].loss == pytest.approx(first, rel=1e-5)
+    job.model.eval()
+    with torch.no_grad():
+        last = loss(call(run.to_pyg(), graph)[val], y[val]).item()
+    assert run.history[-1].val_loss == pytest.approx(last, rel=1e-5)
+
+
+def test_one_that_cannot_be_is_told_of(bench):
+    def loss(z, y):
+        return F.cross_entropy(z, y) ** (1 if z.requires_grad else 0.5)
+
+    with pytest.warns(stratum.StratumWarning, match="in evaluation is no mean"):
+        bench.job(plain, loss=loss).save(next(bench.places))
 
 
 BY_SIZE = {
@@ -119,18 +135,6 @@ def test_what_on_epoch_changes_in_vain_is_told_of(bench, monkeypatch, name):
         warnings.simplefilter("always")
         job.train(on_epoch=CALLBACKS[name](job))
     assert sum("`on_epoch` has changed" in str(it.message) for it in said) == (name != "nothing")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the engine has one loss")
-def test_a_loss_that_evaluates_otherwise_is_validated_so(bench):
-    def loss(z, y):
-        return F.cross_entropy(z, y) * (1 + torch.is_grad_enabled())
-
-    graph, run = graphs.messy(), bench.run(plain, loss=loss)
-    with torch.no_grad():
-        z, y = call(run.to_pyg(), graph), torch.tensor(graph["y"])
-        wanted = loss(z[graph["val_mask"]], y[graph["val_mask"]]).item()
-    assert run.history[-1].val_loss == pytest.approx(wanted, rel=1e-5)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no machine runs Python")

@@ -201,7 +201,11 @@ impl Model {
 
     /// Refuses a loss that is not well formed, or does not suit a dataset's labels.
     pub fn check_loss(&self, meta: &Meta) -> Result<()> {
-        let Some(Loss { nodes, mass }) = &self.loss else { return Ok(()) };
+        std::iter::successors(self.loss.as_ref(), |loss| loss.evaluation.as_deref())
+            .try_for_each(|loss| self.check_one_loss(loss, meta))
+    }
+
+    fn check_one_loss(&self, Loss { nodes, mass, .. }: &Loss, meta: &Meta) -> Result<()> {
         let suits = |(at, node): (usize, &OpNode)| match node.op {
             _ if node.width == 0 || node.inputs.iter().any(|input| input.0 >= at) => false,
             Op::Given(Given::Output) => at == 0 && node.width == meta.labels.outputs(),

@@ -29,13 +29,17 @@ pub struct Loss {
     pub nodes: Vec<OpNode>,
     /// One column that follows from the label alone. Left out, it is the number of terms.
     pub mass: Option<Value>,
+    /// What validation and test use in its place, if that is another function.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub evaluation: Option<Box<Loss>>,
 }
 
 impl Loss {
     /// About the most bytes that a thread needs to differentiate it.
     pub fn scratch_bytes(&self) -> usize {
         let nodes = Differentiated::new(self).nodes;
-        nodes.iter().map(|node| 4 * node.width + 64).sum()
+        let own: usize = nodes.iter().map(|node| 4 * node.width + 64).sum();
+        own.max(self.evaluation.as_ref().map_or(0, |loss| loss.scratch_bytes()))
     }
 }
 

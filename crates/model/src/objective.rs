@@ -26,6 +26,7 @@ pub struct Objective {
     class_weights: Vec<f32>,
     /// The user's loss twice over, as a bit that flipped in it would spoil all the rest of a run.
     own: Option<[Differentiated; 2]>,
+    own_in_evaluation: Option<[Differentiated; 2]>,
     shares: Stream,
     batches_per_epoch: u64,
     /// What each of an epoch's batches divides its summed loss by.
@@ -108,6 +109,7 @@ impl Objective {
             metrics,
             class_weights,
             own: None,
+            own_in_evaluation: None,
             shares,
             batches_per_epoch,
             masses: Vec::new(),
@@ -117,7 +119,10 @@ impl Objective {
 
     /// The same with the model's own loss, if it has one.
     pub fn for_model(self, model: &Model) -> Self {
-        Self { own: model.loss.as_ref().map(|loss| [loss, loss].map(Differentiated::new)), ..self }
+        let loss = model.loss.as_ref();
+        let [own, own_in_evaluation] = [loss, loss.and_then(|loss| loss.evaluation.as_deref())]
+            .map(|loss| loss.map(|loss| [loss, loss].map(Differentiated::new)));
+        Self { own, own_in_evaluation, ..self }
     }
 
     /// Which of an epoch's batches takes a vertex's loss, if it is a training vertex.
@@ -162,7 +167,7 @@ impl Objective {
     /// Fails with [`Corrupt`] if a bit of what losses are scaled by has flipped.
     pub fn verify(&self) -> Result<()> {
         let found = checksum::words(&self.class_weights).wrapping_add(checksum::words(&self.masses));
-        let agree = self.own.as_ref().is_none_or(|[own, twin]| own == twin);
+        let agree = self.own.iter().chain(&self.own_in_evaluation).all(|[own, twin]| own == twin);
         ensure!(found == self.checksum && agree, Corrupt("the scales of the loss changed in memory".into()));
         Ok(())
     }
@@ -216,6 +221,14 @@ impl Objective {
             }
         }
         Ok(())
+    }
+
+    /// Those of one vertex of the validation or test split.
+    pub(crate) fn held_out_loss_and_mass(&self, output: &[f32], label: &[f32]) -> [f64; 2] {
+        match &self.own_in_evaluation {
+            Some([own, _]) => [own.value(output, label), own.mass(label)],
+            None => [self.loss(output, label), self.mass(label)],
+        }
     }
 
     /// One vertex's loss.

@@ -142,7 +142,8 @@ impl Objective {
     /// What a vertex adds to one triple of the exact sums.
     fn terms(&self, triple: usize, output: &[f32], label: &[f32]) -> [f64; 3] {
         let Some(target) = triple.checked_sub(1) else {
-            return [self.loss(output, label), self.mass(label), known(label)];
+            let [loss, mass] = self.held_out_loss_and_mass(output, label);
+            return [loss, mass, known(label)];
         };
         let (x, y) = (f64::from(output[target]), f64::from(label[target]));
         [(x - y) * (x - y), y, y * y]

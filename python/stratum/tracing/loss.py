@@ -26,6 +26,8 @@ LOGITS_WANTED = (
     "and the metrics take the model's output for logits. Return the logits, and use "
     "`binary_cross_entropy_with_logits` in a `loss` of your own"
 )
+# Under this name the outputs are not learned, so `no_grad` leaves no mark on a trace.
+_UNLEARNED = "unlearned"
 _COUNTS = "it computes with the number of vertices. Use `mean()`"
 _NO_MEAN = (
     "it is no mean of each vertex's own loss. Return a loss for each vertex or label, as with "
@@ -54,7 +56,10 @@ def trace(loss: Loss, graph: GraphShape, is_flat: bool) -> tuple[dict[str, Any],
         changed, reworded = (next(iter(it), "") for it in each)
         if _outline(first) != _outline(second):
             raise Changed(changed) if changed else Unsupported(_COUNTS)
-    output, terms, mass = first
+    return _written(*first), changed, reworded
+
+
+def _written(output: Value, terms: Value, mass: Value) -> dict[str, Any]:
     has_mass = mass.kind != "constant"
     values = list(dict.fromkeys([output, *needed([mass] * has_mass), *needed([terms])]))
     numbers = {value: at for at, value in enumerate(values)}
@@ -62,19 +67,23 @@ def trace(loss: Loss, graph: GraphShape, is_flat: bool) -> tuple[dict[str, Any],
         {"op": it.op(), "inputs": [numbers[x] for x in it.inputs], "width": it.width, "layer": 0}
         for it in values
     ]
-    return {"nodes": nodes, "mass": numbers[mass] if has_mass else None}, changed, reworded
+    nodes[0]["op"] = {"given": "output"}
+    return {"nodes": nodes, "mass": numbers[mass] if has_mass else None}
 
 
-def check_rows(
+def in_evaluation(
     loss: Loss, module: torch.nn.Module, graph: GraphShape, is_flat: bool, batch: int, held_out: int
-) -> None:
-    """It was traced with a row for each vertex. In torch it gets a `batch`, or those `held_out`."""
+) -> dict[str, Any] | None:
+    """What `trace` gives, if it computes something else when the model is evaluated.
+
+    It was traced with a row for each vertex. In torch it gets a `batch`, or those `held_out`.
+    """
 
     def outline(rows: int, training: bool = True) -> Any:
         with contextlib.suppress(Unsupported, Exception), kept([module, loss]):
             module.train(training)
-            # Under another name the outputs are not learned, so `no_grad` leaves no mark.
-            return _outline([_mean(loss, replace(graph, vertices=rows), is_flat, "z", training)[1]])
+            some = replace(graph, vertices=rows)
+            return _outline([_mean(loss, some, is_flat, _UNLEARNED, training)[1]])
 
     def differs(rows: int, training: bool) -> bool:
         """A number of rows that happens to be a width may be traced otherwise."""
@@ -84,10 +93,16 @@ def check_rows(
     if usual and differs(batch, True):
         raise Unsupported(_COUNTS)
     if usual and held_out and differs(held_out, False):
+        with contextlib.suppress(Unsupported, Exception), kept([module, loss]):
+            module.eval()
+            return _written(
+                *_record(loss, replace(graph, vertices=max(held_out, 2)), is_flat, False)
+            )
         warn(
-            "`loss` computes something else in evaluation, and the run's validation loss will be "
-            "the function that it trains with"
+            "what `loss` computes in evaluation is no mean of each vertex's own loss, so the run's "
+            "validation loss will be the function that it trains with"
         )
+    return None
 
 
 def _outline(values: Sequence[Value]) -> list[Any]:
@@ -95,7 +110,7 @@ def _outline(values: Sequence[Value]) -> list[Any]:
 
 
 def _mean(
-    loss: Loss, graph: GraphShape, is_flat: bool, name: str = "output", training: bool = True
+    loss: Loss, graph: GraphShape, is_flat: bool, name: str, training: bool
 ) -> tuple[Operations, Value]:
     """Of what it returns, for outputs of that `name`."""
     ops, is_class = Operations({}, set()), graph.task == "classes"
@@ -124,18 +139,20 @@ def _mean(
     return ops, ops.side_by_side(mean.columns.ravel())
 
 
-def _record(loss: Loss, graph: GraphShape, is_flat: bool) -> tuple[Value, Value, Value]:
+def _record(
+    loss: Loss, graph: GraphShape, is_flat: bool, training: bool = True
+) -> tuple[Value, Value, Value]:
     """The output, the terms and the mass. A constant mass stands for the number of terms."""
-    ops, mean = _mean(loss, graph, is_flat)
+    ops, mean = _mean(loss, graph, is_flat, "output" if training else _UNLEARNED, training)
     if ops.takes_probabilities and graph.task == "multi_label":
         raise Unsupported(f"it takes the outputs for probabilities, {LOGITS_WANTED}")
     average = _average(ops, mean)
     terms, mass = (ops.side_by_side(it.ravel()) for it in (average.terms, average.mass))
-    if average.power or mass.learned or not terms.learned:
+    if average.power or mass.learned or (training and not terms.learned):
         raise Unsupported(_NO_MEAN)
     if any(it.kind in ("mean", "count", "dropout") for it in needed([terms, mass])):
         raise Unsupported(_NO_MEAN)
-    if any(it.argument == "output" for it in needed([mass])):
+    if ops.values[0] in needed([mass]):
         raise Unsupported(_NO_MEAN)
     if mass.kind == "constant":
         terms = _by_label(ops, terms, 1 / mass.argument)

@@ -18,7 +18,7 @@ from stratum.models import TracedModel
 from stratum.tracing import counts, decoders, guard, outside
 from stratum.tracing.bounds import bounds
 from stratum.tracing.layers import Line, needed
-from stratum.tracing.loss import LOGITS_WANTED, check_rows
+from stratum.tracing.loss import LOGITS_WANTED, in_evaluation
 from stratum.tracing.loss import trace as trace_loss
 from stratum.tracing.magnitudes import uneven
 from stratum.tracing.module import (
@@ -118,10 +118,11 @@ def _trace(
     with explained("`loss`", loss, {}):
         judge(changed, training)
         judge(reworded, training, is_seen=False)
-        if loss is not None:
+        if loss is not None and traced_loss:
             with as_left_by(training):
                 rows = meta["train"] // learning.batches, meta["val"]
-                check_rows(loss, module, graph, training.is_flat, *rows)
+                if other := in_evaluation(loss, module, graph, training.is_flat, *rows):
+                    traced_loss["evaluation"] = other
     with _explained(module):
         judge(other_state() or counts.unseen_in([module, loss]), training, is_seen=False)
     rest: dict[str, Any] = {"loss": traced_loss}

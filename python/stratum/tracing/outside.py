@@ -128,7 +128,7 @@ def _watch_the_files() -> None:
                 return
             frame = frame.f_back
         is_own = frame and "-packages" not in frame.f_code.co_filename
-        is_read = type(path) is not int and not flags & (os.O_WRONLY | os.O_TRUNC)
+        is_read = type(path) is not int and not flags & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL)
         if is_own and is_read and not files and path != os.devnull:
             files.append(os.path.abspath(os.fsdecode(path)))
 

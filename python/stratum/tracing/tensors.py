@@ -10,7 +10,15 @@ import numpy as np
 import torch
 
 from stratum.tracing.messages import Arrangement, Content, EdgeSet, Ends, Mask, Messages, Types
-from stratum.tracing.operations import MOST_COLUMNS, MOST_PIECES, Columns, Operations, compact
+from stratum.tracing.operations import (
+    EXCHANGES,
+    MOST_COLUMNS,
+    MOST_PIECES,
+    Columns,
+    Operations,
+    Value,
+    compact,
+)
 from stratum.tracing.refusal import Unsupported
 
 Shape = tuple[int, ...]
@@ -76,6 +84,26 @@ class Traced:
 
 def row_shape(shape: Sequence[int], axis: int | None) -> Shape:
     return tuple(1 if dim == axis else size for dim, size in enumerate(shape))
+
+
+def _only_scales(value: Value) -> bool:
+    return value.kind in ("combine", "slice", "spread", "detach") and len(value.inputs) == 1
+
+
+def _has_a_pole(value: Value) -> bool:
+    """Whether it is infinite where a sum over edges is empty, as that sum's reciprocal is."""
+    while _only_scales(value):
+        (value,) = value.inputs
+    power = value.argument.get("power", 0) if isinstance(value.argument, dict) else 0
+    is_pole = value.kind == "map" and (
+        power < 0 or value.argument in ("reciprocal", "rsqrt", "log")
+    )
+    if not is_pole:
+        return False
+    (value,) = value.inputs
+    while _only_scales(value) or value.kind == "multiply" or value.argument == "sqrt":
+        value = value.inputs[0]
+    return value.kind in EXCHANGES
 
 
 class Tensors:
@@ -284,7 +312,8 @@ class Tensors:
         row = self.row(x, x.shape, dim)
         parts = tuple((edges, self.messages.gathered(row, end)) for edges, end in ends)
         gathered = self.of_edges(parts, x.shape, dim, x.dtype)
-        return self.tamed(gathered) if compact(row).size == 1 else gathered
+        may_be_infinite = compact(row).size == 1 or any(map(_has_a_pole, self.ops.owners(row)))
+        return self.tamed(gathered) if may_be_infinite else gathered
 
     def _look_up(self, x: Traced, dim: int, index: Traced) -> Traced:
         table, *others = self.ops.owners(x.columns)

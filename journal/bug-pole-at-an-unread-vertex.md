@@ -1,0 +1,11 @@
+# H9: An infinity that no edge read ended a run as diverged
+
+**How it showed.** `(1 / sums)[target]`, with a sum over edges for each of several heads, trains in torch on a graph with isolated vertices. Here it raised `DivergedError` in the first epoch, with advice to lower the rate.
+
+**Cause.** A factor of the target is applied after the sum, so an empty sum was multiplied by infinity. Only rows of one column, and functions that are applied on the edges, were kept finite there.
+
+**Fix.** A wider row is too, if it is the reciprocal, a negative power or the logarithm of a sum over edges. Doing so for every row would cost each layer a selection.
+
+**Test.** `tests/oracle/test_poles.py`. The reciprocals were seen to diverge without the fix.
+
+**Cost.** Such a module has one more operation, so Python refuses to resume its earlier run, which `stratum train` takes. A pole that is reached in another way still ends the run with that error, and never in silence.

@@ -77,10 +77,9 @@ impl FailureDetector {
     /// Notes what is late now among the machines of `placement`. Call it several times a second.
     pub fn observe(&mut self, now: Time, placement: &[Machine]) {
         self.now = now;
-        let is_of_process = |silence: &Silence| matches!(silence.part, None | Some(Part::Node(_)));
+        let is_late = |it: &Silence| it.length >= LATE && matches!(it.part, None | Some(Part::Node(_)));
         let late =
-            self.silences(placement).filter(|silence| silence.length >= LATE && is_of_process(silence));
-        let late = Vec::from_iter(late.map(|silence| (silence.machine.clone(), now)));
+            Vec::from_iter(self.silences(placement).filter(is_late).map(|it| (it.machine.clone(), now)));
         self.process_late_at.extend(late);
         // Where most machines follow a coordinator it stays, so no wait would bring those with slots another.
         let placed = || placement.iter().filter_map(|machine| self.get(machine));
@@ -136,9 +135,8 @@ impl FailureDetector {
             return Stall::new(Cause::Process, "no work moves, though every machine answers");
         };
         let behind = Vec::from_iter(lags.iter().filter(|(lag, _)| *lag == Some(worst)).map(|&(_, it)| it));
-        let nodes = behind.iter().flat_map(|machine| spec.nodes_on(placement, machine));
         let reason = format!("no work moves: the run waits for {} to {what}", listed(&behind));
-        Stall::new(Cause::Process, reason).naming(nodes.copied()).blaming(behind)
+        Stall::new(Cause::Process, reason).blaming_whole(&behind, spec, placement)
     }
 
     /// An epoch was saved, so earlier silences no longer add up with later ones, unless one of those had begun.
@@ -191,8 +189,12 @@ impl FailureDetector {
 
     /// Whether a machine is heard, and was late a moment ago.
     pub fn has_just_returned(&self, machine: &Machine) -> bool {
-        self.get(machine).is_some()
-            && self.process_late_at.get(machine).is_some_and(|&at| self.now < at + LATE)
+        self.get(machine).is_some() && self.was_late(machine, LATE)
+    }
+
+    /// Whether a machine, or a node on it, has been late `within` so long.
+    fn was_late(&self, machine: &Machine, within: Duration) -> bool {
+        self.process_late_at.get(machine).is_some_and(|&at| self.now < at + within)
     }
 
     /// Every machine that has not fallen silent, by name.
@@ -226,31 +228,27 @@ impl FailureDetector {
         at_least: Duration,
         is_for_user: bool,
     ) -> Vec<Stall> {
-        let with_nodes = |stall: Stall, machines: &[&Machine]| {
-            let nodes = machines.iter().flat_map(|machine| spec.nodes_on(placement, machine));
-            stall.blaming(machines.iter().copied()).naming(nodes.copied())
-        };
+        let with_nodes = |stall: Stall, machines: &[&Machine]| stall.blaming_whole(machines, spec, placement);
         let (mut stalls, mut cuts, mut walled) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
         let (mut silent, mut without_etcd, mut without_coordinator) = (Vec::new(), Vec::new(), Vec::new());
-        let recently = self.process_late_at.iter().filter(|&(_, &at)| self.now < at + at_least);
-        let were_late = BTreeSet::from_iter(recently.map(|(machine, _)| machine));
+        let was_late = |machine| self.was_late(machine, at_least);
+        let any_was_late = self.process_late_at.keys().any(was_late);
         for Silence { machine, part, length } in self.silences(placement) {
-            // A connection may be late a moment before the machine at its end is.
-            let is_fading = |end| length < SILENCE && self.unheard_for(end) >= LATE / 2;
+            // The machine at a connection's other end may never have come, or be about to be missed itself.
+            let is_away = |end| match self.last_heartbeat(end) {
+                None => placement.contains(end),
+                Some(_) => length < SILENCE && self.unheard_for(end) >= LATE / 2,
+            };
             let is_echo = match part {
                 // A spare is not to blame for the links of the machine whose slot it has just taken.
                 Some(Part::Link(node, _)) => {
                     let known = self.last_heartbeat(machine).and_then(|it| it.run.as_ref());
                     let host = spec.host_of(placement, *node);
                     known.is_some_and(|run| spec.host_of(&run.placement, *node) != host)
-                        || host.is_some_and(|host| self.last_heartbeat(host).is_none() || is_fading(host))
-                        || host.into_iter().chain([machine]).any(|end| were_late.contains(end))
+                        || host.is_none_or(|host| is_away(host) || was_late(host) || was_late(machine))
                 }
-                Some(Part::Peer(peer)) if placement.contains(peer) && self.last_heartbeat(peer).is_none() => {
-                    true
-                }
-                Some(Part::Peer(peer)) if is_fading(peer) => true,
-                Some(Part::Peer(_) | Part::Etcd | Part::Coordinator) => !were_late.is_empty(),
+                Some(Part::Peer(peer)) => is_away(peer) || any_was_late,
+                Some(Part::Etcd | Part::Coordinator) => any_was_late,
                 Some(Part::File(_)) => {
                     self.last_heartbeat(machine).is_some_and(|it| it.silence_of(&Part::Disk) >= LATE)
                 }
@@ -400,8 +398,7 @@ pub(crate) fn unreachable(spec: &RunSpec, placement: &[Machine], silent: &[&Mach
         [one] => format!("machine {one} is unreachable"),
         _ => format!("machines {} are unreachable", listed(silent)),
     };
-    let nodes = silent.iter().flat_map(|machine| spec.nodes_on(placement, machine));
-    Some(Stall::new(Cause::Machine, reason).blaming(silent.iter().copied()).naming(nodes.copied()))
+    Some(Stall::new(Cause::Machine, reason).blaming_whole(silent, spec, placement))
 }
 
 /// Blames the machines that are an end of the most cuts. Each cut is a listener and a speaker, and what is not heard.

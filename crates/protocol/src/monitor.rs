@@ -218,8 +218,8 @@ impl Monitor {
         let is_same_agent =
             before.is_none_or(|before| before.incarnation.agent == heartbeat.incarnation.agent);
         if !is_same_agent && self.placement.contains(machine) {
-            let stall = Stall::new(Cause::Machine, format!("machine {machine} restarted")).blaming([machine]);
-            self.failures.push(stall.naming(self.spec.nodes_on(&self.placement, machine).iter().copied()));
+            let stall = Stall::new(Cause::Machine, format!("machine {machine} restarted"));
+            self.failures.push(stall.blaming_whole(&[machine], &self.spec, &self.placement));
         }
         // What a machine lists when it is first heard is old news.
         let repairs_of =
@@ -300,7 +300,7 @@ impl Monitor {
     pub fn poll(&mut self, now: Time) -> Vec<Event> {
         self.detector.observe(now, &self.placement);
         let mut events = std::mem::take(&mut self.repairs);
-        let phase = self.run.as_ref().map_or(Phase::Waiting, |run| run.phase);
+        let phase = self.phase();
         // A pass is over for the machines, but its results have yet to be fetched from them.
         if self.ended && matches!(self.spec.goal, Goal::Predict(_)) {
             self.tell_stall(now, &mut events);
@@ -322,7 +322,7 @@ impl Monitor {
             _ if self.spec.goal == Goal::Rest => self.tell_stall(now, &mut events),
             Phase::Failed => {
                 self.ended = true;
-                events.extend(self.run.as_ref().and_then(|run| run.obstacle.clone()).map(Event::Failed));
+                events.extend(self.obstacle().map(Event::Failed));
             }
             // The pass is done, but the run that it interrupted cannot go on.
             Phase::Finished if self.paused.is_some() && !self.lasting_causes().is_empty() => {
@@ -351,6 +351,15 @@ impl Monitor {
         events
     }
 
+    fn phase(&self) -> Phase {
+        self.run.as_ref().map_or(Phase::Waiting, |run| run.phase)
+    }
+
+    /// What holds the run up that only the coordinator can see.
+    fn obstacle(&self) -> Option<Stall> {
+        self.run.as_ref()?.obstacle.clone()
+    }
+
     /// Whether the user knows that the present generation runs.
     fn is_resumed(&self) -> bool {
         self.running.is_some() && self.running == self.run.as_ref().map(|run| run.generation)
@@ -358,9 +367,9 @@ impl Monitor {
 
     /// The epoch that the log must reach before it first says that the run has resumed.
     fn backlog(&self) -> Epoch {
-        let base = match self.run.as_ref().map(|run| run.phase) {
+        let base = match self.phase() {
             _ if self.running.is_some() || !self.told.anything => return 0,
-            Some(Phase::Running { base, .. }) => base,
+            Phase::Running { base, .. } => base,
             _ => 0,
         };
         base.max(self.found.unwrap_or(0)).max(self.held).min(self.saved)
@@ -388,7 +397,7 @@ impl Monitor {
             && !self.is_resumed()
             && self.run.as_ref().is_some_and(|run| run.phase != Phase::Finishing);
         self.restarting_since = is_restarting.then(|| self.restarting_since.unwrap_or(now));
-        let obstacle = self.run.as_ref().and_then(|run| run.obstacle.clone()).map(|it| self.translate(it));
+        let obstacle = self.obstacle().map(|it| self.translate(it));
         let lasting = Stall::merge(self.lasting_causes().into_iter().chain(obstacle.clone()).collect());
         let root = lasting.as_ref().map(|lasting| lasting.cause);
         let way_out = self.advice(now);
@@ -443,8 +452,7 @@ impl Monitor {
     ///
     /// A stall that has been told explains that, until its cause has been gone for as long again.
     fn standstill(&self, now: Time) -> Option<Stall> {
-        let has_ended =
-            self.run.as_ref().is_some_and(|run| matches!(run.phase, Phase::Finished | Phase::Failed));
+        let has_ended = matches!(self.phase(), Phase::Finished | Phase::Failed);
         let is_explained =
             |last: &Report| now < last.at + STANDSTILL || !self.detector.is_quiet_for(STANDSTILL);
         (self.still_for(now) >= STANDSTILL
@@ -514,8 +522,7 @@ impl Monitor {
         let together = silences.iter().filter(|&&length| length < latest + LATE).count();
         (latest >= at_least && together > 1 && !placed.is_empty() && !self.is_led(LATE)).then(|| {
             let reason = format!("or it is this host that is cut off, with {}", listed(&placed));
-            let nodes = placed.iter().flat_map(|machine| self.spec.nodes_on(&self.placement, machine));
-            Stall::new(Cause::Network, reason).naming(nodes.copied()).blaming(placed)
+            Stall::new(Cause::Network, reason).blaming_whole(&placed, &self.spec, &self.placement)
         })
     }
 
@@ -701,8 +708,7 @@ impl Monitor {
         let (joining, others): (Vec<_>, Vec<_>) = heartbeats.into_iter().partition(|(_, it)| it.is_joining);
         joining.into_iter().chain(others).for_each(|(machine, it)| monitor.hear(STANDSTILL, &machine, it));
         monitor.detector.observe(STANDSTILL, &monitor.placement);
-        let (phase, obstacle) =
-            monitor.run.as_ref().map_or((Phase::Waiting, None), |it| (it.phase, it.obstacle.clone()));
+        let (phase, obstacle) = (monitor.phase(), monitor.obstacle());
         if phase == Phase::Failed {
             return (phase, obstacle);
         }

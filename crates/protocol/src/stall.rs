@@ -5,7 +5,7 @@ use std::fmt::Display;
 use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
 
-use crate::Machine;
+use crate::{Machine, RunSpec};
 
 /// The kind of a stall. When several show at once, the first in this list is the likely root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -69,6 +69,12 @@ impl Stall {
         self.machines.sort();
         self.machines.dedup();
         self
+    }
+
+    /// The same stall, also blaming these machines and naming all their nodes.
+    pub(crate) fn blaming_whole(self, machines: &[&Machine], spec: &RunSpec, placement: &[Machine]) -> Self {
+        let nodes = machines.iter().flat_map(|machine| spec.nodes_on(placement, machine));
+        self.blaming(machines.iter().copied()).naming(nodes.copied())
     }
 
     /// The same stall, with a sentence more.

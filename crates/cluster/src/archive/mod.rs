@@ -336,7 +336,7 @@ impl Archive {
         self.saved = self.declared.max(match has_caught_up {
             true => 0,
             false if self.has_folder_elsewhere => self.answers.recorded(),
-            false if self.answers.may_have_missed_word(spec) => self.answers.committed(),
+            false if self.answers.may_have_missed_word(spec) => self.answers.may_have_been_told(spec),
             false => self.answers.given(),
         });
         // That folder may or may not have a record that is still being written.

@@ -225,6 +225,18 @@ impl Answers {
         !self.have_running_nodes() || (silent > 0 && !hear_all)
     }
 
+    /// The latest epoch that may have been declared or given without their knowing.
+    ///
+    /// A new coordinator finds its predecessor's last commit in etcd. A worker that never answered a roll call for that
+    /// shows that nobody declared it. Enough must have answered to include one who would know that it was given.
+    pub fn may_have_been_told(&self, spec: &RunSpec) -> Epoch {
+        let has_witness = self.silent(Some(spec)).len() < spec.copies && self.heartbeats.len() >= spec.copies;
+        let generation = self.run().map(|run| run.generation).filter(|_| has_witness);
+        let led = self.led.iter().map(|name| &self.heartbeats[name]);
+        let limits = led.filter(|it| Some(it.generation()) == generation).filter_map(Heartbeat::declarable);
+        limits.fold(self.committed(), Epoch::min).max(self.given())
+    }
+
     /// How many agents must remember an epoch that is given before it is declared, so that every later command hears
     /// of it. The survivor of a pair will do once its nodes have stopped, as then the other's have too.
     pub fn witnesses_needed(&self, spec: &RunSpec) -> usize {
@@ -364,6 +376,27 @@ mod tests {
         assert_eq!(latest("a b c", PROMPT, &["a", "c"].map(|name| (name, under_a_successor(7)))), Some(8));
     }
 
+    /// The same, and it last answered a roll call when `committed` was the latest commit.
+    fn having_answered(saved: Epoch, committed: Epoch) -> Heartbeat {
+        Heartbeat { answered_before: Some(committed + 1), ..under_a_successor(saved) }
+    }
+
+    #[test]
+    fn a_commit_that_only_the_successor_has_handed_on_is_not_given_in_the_stall() {
+        let both = |a, c| latest("a b c", PROMPT, &[("a", a), ("c", c)]);
+        assert_eq!(both(having_answered(7, 7), having_answered(7, 8)), Some(7));
+        assert_eq!(both(having_answered(7, 8), having_answered(7, 8)), Some(8));
+        assert_eq!(both(having_answered(7, 7), Heartbeat { given: 8, ..having_answered(7, 7) }), Some(8));
+    }
+
+    /// A known issue: the run has given `b` up, and prepares to start from epoch 8, which it has yet to declare.
+    #[test]
+    #[should_panic(expected = "it is given in the stall")]
+    fn nor_once_the_nodes_have_stopped() {
+        let stopped = |name| (name, Heartbeat { nodes: NodesState::Preparing, ..having_answered(7, 7) });
+        assert_eq!(latest("a b c", PROMPT, &["a", "c"].map(stopped)), Some(7), "it is given in the stall");
+    }
+
     /// A reader that has heard a spare, and awaits `a` and the coordinator's `b`.
     fn having_heard_a_spare() -> Archive {
         let mut archive = reader();
@@ -431,7 +464,9 @@ mod tests {
         let held_up = |seconds| [0, 1, 2, 3].map(|_| training(7, seconds));
         let known_to_b = [in_an_epoch(7, 4), training(7, 4), in_an_epoch(7, 4), is_spare(in_an_epoch(7, 4))];
         let with_a_spare = [training(7, 0), training(7, 0), training(7, 0), is_spare(training(7, 0))];
-        for state in [declared_on_b, succeeded, held_up(0), held_up(4), known_to_b, with_a_spare] {
+        let mut handed_on = [0, 1, 2, 3].map(|_| having_answered(7, 7));
+        handed_on[1] = training(7, 4);
+        for state in [handed_on, declared_on_b, succeeded, held_up(0), held_up(4), known_to_b, with_a_spare] {
             for machines in ["a b", "a b c", "a b c d"] {
                 let (spec, names) = (spec(machines), Vec::from_iter(machines.split(' ')));
                 let some = |bits: usize| {

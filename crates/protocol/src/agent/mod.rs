@@ -77,6 +77,8 @@ pub struct Agent {
     highest_generation: GenerationId,
     saved: Option<Epoch>,
     knows_latest: bool,
+    /// See [`Heartbeat::answered_before`].
+    answered_before: Option<Epoch>,
     /// When a submitter that keeps the run's log last wrote.
     log_heard: Option<Time>,
     checked: Epoch,
@@ -122,6 +124,7 @@ impl Agent {
             highest_generation: 0,
             saved: None,
             knows_latest: false,
+            answered_before: None,
             log_heard: None,
             checked: 0,
             location: None,
@@ -442,7 +445,8 @@ impl Agent {
     }
 
     fn direct_nodes(&mut self, now: Time) {
-        let (Some(spec), Some(Directive { run, start, roll, .. })) = (&self.spec, &self.directive) else {
+        let (Some(spec), Some(Directive { run, start, roll, known, .. })) = (&self.spec, &self.directive)
+        else {
             return;
         };
         let own = spec.nodes_on(&run.placement, &self.name);
@@ -455,7 +459,9 @@ impl Agent {
         if is_over || run.phase != Phase::Finishing {
             self.nodes.keep(now, if is_over { &[] } else { own }, self.patience(), &mut self.work);
         }
+        let answered = self.nodes.answered;
         self.nodes.call_roll(*roll, &mut self.work);
+        self.answered_before = self.answered_before.max((self.nodes.answered != answered).then_some(*known));
         let Phase::Running { base, released } = run.phase else { return };
         if let Some((incarnation, peers)) = start
             && *incarnation == self.incarnation()
@@ -562,6 +568,7 @@ impl Agent {
             released: self.nodes.released(),
             acks: Vec::new(),
             roll: Roll::default(),
+            answered_before: self.answered_before,
             stored: self.storage.stored(now),
             saved: self.saved,
             knows_latest: self.knows_latest,

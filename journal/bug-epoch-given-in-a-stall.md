@@ -9,6 +9,7 @@ the other 65 s of the stall. The log said `resumed` at 129, and then saved 130, 
 the nodes still run, unless another reader has. No decision of the protocol reads the field. The simulation holds every announced epoch to it.
 
 **Test.** `a_commit_that_only_the_successor_has_handed_on_is_not_given_in_the_stall` in `archive/roll_call.rs`. It needs the new field, so it was not run on the old code, and the seed was not run again.
+`test_an_epoch_that_was_given_while_a_machine_was_away_stands_when_it_is_back` had counted on a successor to make an unannounced epoch given, and now freezes etcd for that.
 
 **Cost.** One more field in heartbeats.
 

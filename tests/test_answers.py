@@ -1,16 +1,17 @@
 """What `status`, `export`, `verify` and Python say of a run is true, or they refuse."""
 
 import json
-import os
 import re
 import shutil
 import signal
 from pathlib import Path
 
+import psutil
 import pytest
 
 import graphs
 import stratum
+from audit.machines import send
 from faults import Underway, await_status, status, status_in_doubt
 from harness import grid, rewrite, wait_until
 from sites import MANUAL, Site
@@ -259,10 +260,12 @@ def test_an_epoch_that_was_given_while_a_machine_was_away_stands_when_it_is_back
     answers = [status(lab, job.run)["epoch"]]
     place = [job.run.folder / "credentials", "--join"]
     place += [job.run.address_of("agent", min(set("abc") - {leader}))]
-    os.kill(agent, signal.SIGSTOP)
+    # Under a coordinator that etcd backs, the workers could show that nothing was announced.
+    held = [agent, *underway.pids("etcd")]
+    send(map(psutil.Process, held), signal.SIGSTOP)
     wait_until("a later epoch", lambda: status(lab, *place)["epoch"] > answers[0], 30)
     answers += [status(lab, *place)["epoch"]]
-    os.kill(agent, signal.SIGCONT)
+    send(map(psutil.Process, held), signal.SIGCONT)
     answers += [status(lab, *place)["epoch"], status(lab, job.run)["epoch"], exported(lab, *place)]
     gate.unlink()
     assert answers == sorted(answers)

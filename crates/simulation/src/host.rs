@@ -166,7 +166,10 @@ impl World {
         let to_monitor = up.agent.heartbeat(time, self.monitor.commit_log().next_epoch());
         let is_current =
             self.etcd.data.generation.as_ref().is_some_and(|it| it.id == to_monitor.generation());
-        let (told, limit) = (self.monitor.told().epoch, to_monitor.declarable().filter(|_| is_current));
+        let (told, limit) = (
+            self.monitor.told().epoch,
+            to_monitor.declarable().filter(|_| is_current && to_monitor.is_well_led()),
+        );
         if limit.is_some_and(|limit| limit < told) && !self.checker.may_go_back {
             return Err(format!("epoch {told} was announced, and host {index} would deny it"));
         }

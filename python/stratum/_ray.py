@@ -6,7 +6,7 @@ ever releases one. Each line on stdout is JSON for the command, or else a note f
 
 The reservation is a placement group with a bundle on each machine, and an actor in each bundle.
 Those of a run that trains are detached, so they outlive the submitter, and Ray itself moves a lost
-machine's to another.
+machine's to another. A `Collector` on the submitter's host stands in for a command that is gone.
 """
 
 import contextlib
@@ -51,7 +51,12 @@ PR_SET_PDEATHSIG = 1
 ANSWER_SECONDS = 3
 DISK_SECONDS = 30
 PIECE_BYTES = 4 << 20
-HOST = re.compile(r"[0-9a-f][0-9a-f.:]*")
+LOOK_SECONDS = 30
+# A run stays on its machines for a minute, for a script that waits for its end and then uses them.
+LOOKS_AT_THE_END = 3
+MOST_LIST_BYTES = 16 << 20
+# Ray knows a host by whatever address or name it was started with. That also names a folder.
+HOST = re.compile(r"[\w:][\w.:%-]{0,252}", re.ASCII)
 STORED_FILE = re.compile(r"ledger|epochs/(\d+)/(manifest|record|stage-\d+\.safetensors)")
 
 
@@ -71,6 +76,8 @@ class Request:
     # Has a folder for each host that has served the run, which names the reservations that it was
     # seen in, and takes what is fetched from it later.
     hosts: str
+    # The run's folder, if the machines are to be collected into it should this command go first.
+    collect_into: str | None
     scratch: str
     host: str | None
     port: int
@@ -83,6 +90,10 @@ class Request:
     def host_key(self, ip: str = "") -> bytes:
         """Under which Ray's head remembers that a host has served, with or without a command."""
         return f"{self.reservation}/{ip}".encode()
+
+    def key(self, topic: str) -> bytes:
+        """Under which the head has a token that is drawn anew whenever `topic` changes."""
+        return f"{self.reservation}:{topic}".encode()
 
 
 @dataclass
@@ -136,12 +147,11 @@ class Machine:
 
     def _keep_hosts(self, group: str) -> None:
         """Keeps the head's list of hosts on this disk too, where each leads to those after it."""
-        notes, noted = self.folder / f"{group}.hosts", set[str]()
+        notes = HostNotes(self.request, self.folder / f"{group}.hosts")
         while True:
             with contextlib.suppress(Exception):  # The head or the disk may be away for a while.
-                if self.address and (hosts := _hosts_at_head(self.request)) - noted:
-                    _write_durably(notes, "\n".join(sorted(noted | hosts)))
-                    noted |= hosts
+                if self.address:
+                    notes.update()
             time.sleep(1)
 
     def _keep_agent(self) -> None:
@@ -158,8 +168,7 @@ class Machine:
         request, folder = self.request, self.folder
         _create_private(folder)
         if request.lasting:
-            for entry in (self.stay, self.ip):
-                internal_kv._internal_kv_put(request.host_key(entry), b"served")
+            _tell_head(request, self.stay, self.ip)
         with tempfile.TemporaryDirectory(dir=folder) as credentials:
             for file, secret in self.secrets.items():
                 Path(credentials, file).touch(0o600)
@@ -188,6 +197,62 @@ class Machine:
                     self.trouble = line.strip()
             if agent.wait() != 0:
                 raise RuntimeError(line.strip() or f"the agent ended with {agent.returncode}")
+
+
+class HostNotes:
+    """A host's copy of the head's list of hosts."""
+
+    def __init__(self, request: Request, path: Path) -> None:
+        self.request, self.path = request, path
+        self.noted: set[str] = set()
+        self.token: bytes | None = b""
+
+    def update(self) -> None:
+        """Every host does this every second, so the list itself is asked for only if it is new."""
+        token = internal_kv._internal_kv_get(self.request.key("hosts"))
+        if token != self.token:
+            hosts = self.noted | _hosts_at_head(self.request)
+            if hosts != self.noted:
+                # With two breaks between entries, no one damaged byte joins a host to its stay.
+                _write_durably(self.path, "\n\n".join(sorted(hosts)))
+            self.noted, self.token = hosts, token
+
+
+class Collector:
+    """The actor that has a run collected and released, if that ends with no command attached."""
+
+    def __init__(self, request: Request, group: Any, command: bytes) -> None:
+        self.request, self.group, self.command = request, group, command
+        self.context = ray.get_runtime_context()
+        threading.Thread(target=self._watch, args=[self.context.current_actor], daemon=True).start()
+
+    def _watch(self, itself: Any) -> None:
+        looks = 0
+        while True:
+            time.sleep(LOOK_SECONDS)
+            with contextlib.suppress(Exception):  # The head or the folder may be away for a while.
+                if not self._is_wanted():
+                    return ray.kill(itself)
+                state = json.loads(self._stratum("status", "--json") or "{}").get("state")
+                looks = looks + 1 if state in ("finished", "stopped") else 0
+                if looks >= LOOKS_AT_THE_END:
+                    looks = 0
+                    self._stratum("collect")
+
+    def _is_wanted(self) -> bool:
+        """A later command has a collector of its own, perhaps for another folder."""
+        latest = internal_kv._internal_kv_get(self.request.key("collector"))
+        state = placement_group_table(self.group).get("state", "REMOVED")
+        return latest in (self.command, None) and state != "REMOVED"
+
+    def _stratum(self, *words: str) -> bytes:
+        return subprocess.run(
+            [_program(self.request.binary), *words, str(self.request.collect_into)],
+            env={"RAY_ADDRESS": self.context.gcs_address, "STRATUM_PYTHON": sys.executable}
+            | os.environ,
+            stdout=subprocess.PIPE,
+            preexec_fn=_die_with_parent,
+        ).stdout
 
 
 def _is_planted(step: Path) -> bool:
@@ -227,9 +292,29 @@ def _write_durably(path: Path, text: str) -> None:
         os.close(folder)
 
 
+def _tell_head(request: Request, *entries: str) -> None:
+    for entry in entries:
+        internal_kv._internal_kv_put(request.host_key(entry), b"served")
+    internal_kv._internal_kv_put(request.key("hosts"), os.urandom(8))
+
+
 def _hosts_at_head(request: Request) -> set[str]:
     keys = internal_kv._internal_kv_list(request.host_key())
-    return {key.decode().partition("/")[2] for key in keys}
+    return _entries(b" ".join(key.partition(b"/")[2] for key in keys))
+
+
+def _entries(text: bytes) -> set[str]:
+    """The hosts and stays in a list. What damage has made neither is left out."""
+    words = re.findall(rb"[\w.:%@-]+", text)
+    return {it for it in map(bytes.decode, words) if HOST.fullmatch(it.partition("@")[0])}
+
+
+def _read_list(path: Path) -> set[str]:
+    """Whatever is there that is no file lists nothing, and is not waited for."""
+    if not stat.S_ISREG(path.lstat().st_mode):
+        return set()
+    with path.open("rb") as file:
+        return _entries(file.read(MOST_LIST_BYTES))
 
 
 def _die_with_parent() -> None:
@@ -278,8 +363,7 @@ def _look_here(request: Request, groups: set[str]) -> tuple[dict[str, list[str]]
     for store in own(request.run_id):
         files = [*store.glob("epochs/*/*"), *store.glob("ledger")]
         stores[store.parent.name] = [str(file.relative_to(store)) for file in files]
-    notes = [it.read_text(errors="replace") for it in own("*.hosts") if it.stem in groups]
-    return stores, set(" ".join(notes).split())
+    return stores, set[str]().union(*(_read_list(it) for it in own("*.hosts") if it.stem in groups))
 
 
 def _piece(path: Path, offset: int) -> bytes:
@@ -321,10 +405,11 @@ def _fetch(request: Request, search: Search, node: str, host: str, files: list[s
 def _is_given_up(request: Request, search: Search, host: str, entries: set[str]) -> bool:
     """Whether the user has named `host` as gone, to any command since it last served."""
     stays = {entry for entry in entries if entry.startswith(f"{host}@")}
-    with contextlib.suppress(OSError, ValueError):
+    with contextlib.suppress(OSError):
         if host in search.gone:
             _write_durably(_folder_in(Path(request.hosts), host) / "gone", "\n".join(sorted(stays)))
-        return stays <= set(Path(request.hosts, host, "gone").read_text().split())
+        if (record := Path(request.hosts, host, "gone")).is_file():
+            return stays <= _read_list(record)
     return host in search.gone
 
 
@@ -336,7 +421,7 @@ def _search(request: Request, search: Search, members: set[str]) -> dict[str, li
         for node in ray.nodes()
         if node["Alive"] and node["Resources"].get("CPU")
     }
-    served = {folder.name for folder in Path(request.hosts).glob("*")}
+    served = {folder.name for folder in Path(request.hosts).glob("*/")}
     groups = {folder.name for folder in Path(request.hosts).glob("*/reservations/*")}
     asked = {node: _on(node, _look_here).remote(request, groups) for node in nodes}
     answers, read, unread = _answers(asked, DISK_SECONDS), set(members), set()
@@ -350,7 +435,7 @@ def _search(request: Request, search: Search, members: set[str]) -> dict[str, li
             except (OSError, ray.exceptions.RayError):
                 unread.add(host)
     entries |= (remembered := _hosts_at_head(request))
-    served.update(filter(HOST.fullmatch, entries))
+    served = set(filter(HOST.fullmatch, served | {it.partition("@")[0] for it in entries}))
     absent = (served - {nodes[node] for node in answers} | unread) - read
     absent = {host for host in absent if not _is_given_up(request, search, host, entries)}
     return {"hosts": sorted(absent), "forgotten": sorted(absent - remembered)}
@@ -401,6 +486,18 @@ class Reservation:
             )
         if (count := self.group.bundle_count) < len(request.machines):
             sys.exit(f"the run holds {count} machines; stop it before asking for more")
+        if request.collect_into:
+            self._start_collector()
+
+    def _start_collector(self) -> None:
+        """It is bound to this host's address, and so comes back when the host does."""
+        here, command = ray.get_runtime_context().get_node_id(), self.command.encode()
+        (ip,) = (node["NodeManagerAddress"] for node in ray.nodes() if node["NodeID"] == here)
+        internal_kv._internal_kv_put(self.request.key("collector"), command)
+        actor = ray.remote(Collector).options(
+            lifetime="detached", max_restarts=-1, num_cpus=0, resources={f"node:{ip}": 0.0001}
+        )
+        actor.remote(self.request, self.group, command)
 
     def say(self, topic: str, line: str) -> None:
         """Prints what is news."""
@@ -476,7 +573,8 @@ def _release(request: Request, group: Any) -> None:
     # Ray would keep trying to restart actors whose group is gone, under their names.
     for actor in _actors(request).values():
         ray.kill(actor)
-    internal_kv._internal_kv_del(request.host_key(), del_by_prefix=True)
+    for prefix in (request.host_key(), request.key("")):
+        internal_kv._internal_kv_del(prefix, del_by_prefix=True)
     remove_placement_group(group)
 
 

@@ -1,8 +1,10 @@
 """Ray gets its machines back only once the run has all that they hold, and then it does."""
 
+import contextlib
 import shutil
 import signal
 import sys
+from pathlib import Path
 
 import psutil
 import pytest
@@ -42,10 +44,53 @@ def test_a_prediction_collects_two_copies_of_a_run_that_finished_unattended(lab,
     assert job.run.history() == lab.reference(job).history()
 
 
-@pytest.mark.xfail(strict=True, reason="only a command can collect the epochs, which comes first")
 def test_a_run_that_finishes_unattended_gives_its_machines_back(lab, site, job):
     finish_unattended(lab, job, 300)
-    wait_until("the release", lambda: site.reserved_machines() == 0, seconds=5)
+    assert site.reserved_machines() == 2
+    wait_until("the collection", lambda: job.run.events("finished"), seconds=180)
+    wait_until("the release", lambda: site.reserved_machines() == 0)
+    for ip in WORKERS:
+        site.destroy(ip)
+    assert len(list(job.run.folder.glob("kept/**/epochs/000300/manifest"))) == 2
+    assert exported_epoch(lab, job) == 300 and status(lab, job.run)["state"] == "finished"
+    assert job.run.history() == lab.reference(job).history()
+
+
+def test_a_collector_leaves_a_run_that_trains_and_the_checks_that_are_due(lab, site, job):
+    underway = Underway(lab, job.update(training={"recompute_every": 1500, "epochs": 1600}))
+    underway.save_more()
+    assert "another command" in lab.stratum("collect", job.run, code=1).stderr
+    underway.train.kill()
+    underway.train.wait()
+    (node, *_) = (psutil.Process(pid) for pid in underway.pids("node"))
+    node.suspend()
+    assert "has not ended" in lab.stratum("collect", job.run, code=1).stderr
+    with contextlib.suppress(psutil.NoSuchProcess):
+        node.resume()
+    wait_until("the end", lambda: status(lab, job.run)["state"] == "finished")
+    lab.stratum("collect", job.run)
+    assert site.reserved_machines() == 0 and not job.run.events("finished")
+    assert "checks" in status(lab, job.run)["reason"]
+    lab.train(job)
+    assert [it["epoch"] for it in job.run.events("recomputed")] == [1500]
+
+
+def test_a_collector_gives_way_to_the_user(lab, site, job):
+    finish_unattended(lab, job, 300)
+    (python := lab.fresh("python")).write_text(f"#!/bin/sh\ntouch {python}.ran\nexec sleep 1000\n")
+    python.chmod(0o700)
+    agents = [it for it in lab.processes() if "--supervised" in it.cmdline()]
+    for agent in agents:
+        agent.suspend()
+    collector = lab.start("collect", job.run, env={"STRATUM_PYTHON": str(python)})
+    collector.wait_for("its launcher", Path(f"{python}.ran").exists)
+    train = lab.start("train", job.update(training={"epochs": 302}))
+    collector.finish(code=1)
+    for agent in agents:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            agent.resume()
+    train.finish()
+    assert job.run.history() == lab.reference(job).history()
 
 
 def test_coming_back_to_a_run_whose_first_actor_is_dead_and_roster_lost_keeps_it(lab, site, job):

@@ -34,7 +34,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use stratum_base::timeouts::{POLL, PROMPT};
+use stratum_base::timeouts::{POLL, PROMPT, STORE_SCAN};
 use stratum_base::{BadInput, Corrupt, bad_input, input, private, warn};
 use stratum_job::{Job, Launcher};
 use stratum_planner::Disk;
@@ -45,6 +45,7 @@ use crate::agent::ASSIGNMENT_FILE;
 use crate::assignment::Assignment;
 use crate::disk::{self, store_at};
 use crate::events::LogState;
+use crate::process::background;
 use crate::sealed_json::{has_seal, seal, unseal};
 use crate::verdicts::Verdicts;
 
@@ -78,6 +79,7 @@ pub(crate) const RAY: &str = "ray";
 const KEPT_AGAIN: &str = "kept/second";
 const LOCK: &str = "lock";
 const TRAINING: &str = ".training";
+const COLLECTING: &str = ".collecting";
 
 /// The one machine of a reference's folder.
 pub(crate) const REFERENCE_MACHINE: &str = "reference";
@@ -162,7 +164,7 @@ impl RunFolder {
     /// A copy of a run comes with its links, and commands write and remove files in all of these places.
     pub(crate) fn check_has_no_links(&self) -> Result<()> {
         let is_written = |name: &str| {
-            [EVENTS, LOCK, TRAINING, MACHINES, KEPT, ETCD, SLURM, RAY].contains(&name)
+            [EVENTS, LOCK, TRAINING, COLLECTING, MACHINES, KEPT, ETCD, SLURM, RAY].contains(&name)
                 || name.starts_with("slurm-")
                 || (name == CREDENTIALS && Credentials::load(&self.path(name)).is_err())
         };
@@ -199,12 +201,15 @@ impl RunFolder {
     pub(crate) fn lock(&self) -> Result<File> {
         self.create()?;
         let file = self.open_lock(LOCK)?;
-        let started = Instant::now();
+        let (started, mut patience) = (Instant::now(), PROMPT);
         let links = |found: std::io::Result<fs::Metadata>| found.ok().map(|it| it.nlink());
         let is_requeued = std::env::var("SLURM_RESTART_COUNT").is_ok_and(|count| count != "0");
         loop {
+            if self.dismiss_collector() {
+                patience = STORE_SCAN.min(started.elapsed() + PROMPT);
+            }
             match file.try_lock() {
-                Err(TryLockError::WouldBlock) if started.elapsed() < PROMPT => std::thread::sleep(POLL),
+                Err(TryLockError::WouldBlock) if started.elapsed() < patience => std::thread::sleep(POLL),
                 // Nobody would start this job again, and Slurm ends its earlier self as soon as it reaches that host.
                 Err(TryLockError::WouldBlock) if is_requeued => {
                     warn(format_args!(
@@ -237,6 +242,33 @@ impl RunFolder {
         let _ = write!(sign, "{logged_bytes:20}");
         sign.lock()?;
         Ok([lock, sign])
+    }
+
+    /// Like [`Self::lock`], for a command that no user has started. When any other wants the folder, `give_way` must
+    /// end the process.
+    pub(crate) fn lock_until_wanted(&self, give_way: impl FnOnce() + Send + 'static) -> Result<File> {
+        self.check_is_ours()?;
+        let (sign, lock) = (self.open_lock(COLLECTING)?, self.open_lock(LOCK)?);
+        sign.try_lock().context("another command collects the run")?;
+        sign.set_len(0)?;
+        lock.try_lock().context("another command is running the run")?;
+        let path = self.path(COLLECTING);
+        background("give way", move || {
+            // Only opening a file is sure to show what another host has done to it.
+            while input::open_plain(&path).ok().and_then(|it| it.metadata().ok()).is_some_and(|it| it.len() == 0) {
+                std::thread::sleep(POLL);
+            }
+            give_way();
+            drop(sign);
+        });
+        Ok(lock)
+    }
+
+    /// Asks such a command to go, and returns whether there is one. A longer file needs no room on the disk.
+    fn dismiss_collector(&self) -> bool {
+        open_own(&self.path(COLLECTING), File::options().read(true).write(true)).is_ok_and(|sign| {
+            matches!(sign.try_lock_shared(), Err(TryLockError::WouldBlock)) && sign.set_len(1).is_ok()
+        })
     }
 
     fn open_lock(&self, name: &str) -> Result<File> {

@@ -1,6 +1,7 @@
 //! The commands, one file each.
 
 mod agent;
+mod collect;
 mod coordinator;
 mod describe;
 mod export;
@@ -37,6 +38,8 @@ pub enum Command {
     #[command(hide = true)]
     Coordinator(coordinator::Args),
     #[command(hide = true)]
+    Collect(collect::Args),
+    #[command(hide = true)]
     Sample(sample::Args),
     #[command(hide = true)]
     Rehearse(rehearse::Args),
@@ -60,6 +63,7 @@ impl Command {
             Self::Report(args) => report::run(args),
             Self::Node(args) => node::run(args),
             Self::Coordinator(args) => coordinator::run(args),
+            Self::Collect(args) => collect::run(args),
             Self::Sample(args) => sample::run(args),
             Self::Rehearse(args) => rehearse::run(args),
         }

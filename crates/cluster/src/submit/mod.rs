@@ -25,6 +25,7 @@ mod session;
 mod split;
 mod standstill;
 mod train;
+mod unattended;
 mod writer;
 
 use std::sync::atomic::AtomicBool;
@@ -38,6 +39,7 @@ pub use self::machines::check_machines;
 pub use self::predict::{Question, open_dataset, predict};
 pub use self::recompute::recompute;
 pub use self::train::{Recovery, train};
+pub use self::unattended::collect;
 pub use crate::verdicts::Recomputed;
 
 /// What the user should be told.

@@ -99,6 +99,8 @@ pub struct Session<'a> {
     renewed: (u64, Option<Time>),
     /// Set by [`Self::give_back_machines`] alone, once the agents are no longer needed.
     pub done: bool,
+    /// Whether this is `stratum collect`, which no user has started.
+    pub is_collector: bool,
     /// The machines whose older epochs this very command may give up. Those of earlier commands may be back.
     pub given_up: Vec<String>,
     pub restorer: Restorer,
@@ -175,6 +177,7 @@ impl<'a> Session<'a> {
             etcd: None,
             renewed: (0, None),
             done: false,
+            is_collector: false,
             given_up: Vec::new(),
             restorer,
             placed: folder.read(PLACEMENT)?.unwrap_or_default(),
@@ -201,7 +204,8 @@ impl<'a> Session<'a> {
         if job.cluster.launcher == Launcher::Ray && !is_lasting && self.roster().contacts().is_empty() {
             self.agents_last = false;
         }
-        self.launch = Some(Launch::start(job, &self.folder, self.contact.address, emulated, is_lasting)?);
+        let address = self.contact.address;
+        self.launch = Some(Launch::start(job, &self.folder, address, emulated, is_lasting, self.is_collector)?);
         Ok(())
     }
 

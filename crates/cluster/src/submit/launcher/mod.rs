@@ -149,12 +149,15 @@ struct Site {
     address: SocketAddr,
     /// Whether the machines will save epochs, and so should outlive the command if they can.
     is_lasting: bool,
+    /// Whether something must then be left behind to collect them.
+    needs_collector: bool,
 }
 
 impl Site {
     fn without_agents(cluster: &ClusterSpec, folder: &RunFolder) -> Self {
         let address = (Ipv4Addr::UNSPECIFIED, 0).into();
-        Self { cluster: cluster.clone(), folder: folder.clone(), address, is_lasting: false }
+        let (cluster, folder) = (cluster.clone(), folder.clone());
+        Self { cluster, folder, address, is_lasting: false, needs_collector: false }
     }
 
     /// A scheduler's machines are named by their place, so a replacement is the same machine with an empty disk.
@@ -197,6 +200,7 @@ impl Launch {
         address: SocketAddr,
         emulated: &[Machine],
         is_lasting: bool,
+        is_collector: bool,
     ) -> Result<Self> {
         let (sender, reports) = mpsc::channel();
         let handle = LaunchHandle { stop: Arc::default(), shutdown: Arc::default(), reports: sender };
@@ -207,7 +211,8 @@ impl Launch {
             former_hosts: FormerHosts(None),
             agents: BTreeMap::new(),
         };
-        let site = Site { cluster: job.cluster.clone(), folder: folder.clone(), address, is_lasting };
+        let needs_collector = is_lasting && !is_collector;
+        let site = Site { address, is_lasting, needs_collector, ..Site::without_agents(&job.cluster, folder) };
         match job.cluster.launcher {
             Launcher::Local => emulated.iter().for_each(|name| launch.emulate(&site, name)),
             Launcher::Manual => {}

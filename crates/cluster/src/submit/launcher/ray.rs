@@ -41,6 +41,7 @@ fn start(site: &Site, machines: &[Machine]) -> Result<(Process, Receiver<Output>
         "binary": executable(),
         "credentials": absolute(site.credentials())?,
         "hosts": absolute(site.folder.path(RAY))?,
+        "collect_into": site.needs_collector.then(|| absolute(&site.folder.0)).transpose()?,
         "scratch": site.scratch(),
         "host": site.host(),
         "port": site.address.port(),

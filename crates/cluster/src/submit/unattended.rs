@@ -1,0 +1,57 @@
+//! `stratum collect`: what `stratum train` does at the end of a run, for a Ray run that has ended without it.
+//!
+//! The launcher's `Collector` starts it. It issues nothing, and needs no dataset. Giving back may be cut short at any
+//! point, so it just ends when a user's command wants the folder.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use stratum_job::Launcher;
+use stratum_protocol::Goal;
+use stratum_protocol::monitor::{Event, Monitor};
+
+use super::User;
+use super::launcher::release_ray_machines;
+use super::pass::open_run;
+use super::session::Session;
+use super::train::may_be_training;
+use crate::events::{self, Log, LogState};
+use crate::run_folder::{DISMISSED, EVENTS, ROSTER};
+
+/// Completes the log of a run that has ended, collects its epochs, and gives its machines back.
+pub fn collect(run: &Path, user: &User) -> Result<()> {
+    let _lock = open_run(run)?.0.lock_until_wanted(|| std::process::exit(1))?;
+    let (folder, ours) = open_run(run)?;
+    let (job, path) = (&ours.subject.job, folder.path(EVENTS));
+    ensure!(job.cluster.launcher == Launcher::Ray, "only Ray's machines are collected in this way");
+    if folder.read(DISMISSED).unwrap_or_default() == Some(ours.spec.id) && !folder.path(ROSTER).exists() {
+        return release_ray_machines(&job.cluster, &folder);
+    }
+    // Machines that a command has chosen to keep wait for the user.
+    let logged = LogState::read(&path)?;
+    ensure!(may_be_training(job, Some(&ours), &logged), "a command has seen this run end");
+    let mut session = Session::open(job, folder, user)?;
+    (session.log, session.is_collector) = (Some(Log::open(&path)?), true);
+    let found = session.find_cluster(job, false)?;
+    let theirs = found.assignment.filter(|_| !found.is_live).context("the run has not ended")?;
+    let (goal, every) = (theirs.spec.goal, theirs.subject.job.training.recompute_every);
+    session.follow(theirs)?;
+    while !session.monitor.as_ref().is_some_and(Monitor::is_over) {
+        ensure!(session.stalled_since.is_none(), "the run is stalled");
+        session.pump()?;
+    }
+    let epoch = session.told().epoch;
+    let ending = match session.ending.clone() {
+        Some(Event::Failed(stall)) => Some(events::Event::Failed { reason: stall.reason }),
+        _ if goal == Goal::Rest => Some(events::Event::Stopped { epoch }),
+        // It has not finished until its last check has passed. What the checks need is collected too.
+        _ if epoch.checked_div(every) > logged.checked().checked_div(every) => None,
+        Some(Event::Finished(last)) if session.verdicts.require_trusted(epoch).is_ok() => {
+            Some(events::Event::finished(&last))
+        }
+        _ => None,
+    };
+    session.collect_results()?;
+    // Until the log has an ending, this is tried again.
+    ending.filter(|_| session.done).map_or(Ok(()), |ending| session.close_log(&ending))
+}

@@ -108,6 +108,20 @@ def test_a_stopped_run_does_not_resume_beside_machines_that_may_be_training_it(l
     assert site.run.latest_epoch() == saved
 
 
+def test_a_newcomer_takes_the_place_of_a_silent_machine_with_no_command(lab):
+    """This is all that the far side of the next test sees."""
+    site = Site(lab, copies=3)
+    detach(site)
+    suspend(site, "c")
+    await_spares(site, "d", site.agent_address("a"))
+
+    def latest() -> int:
+        return max((int(it.name) for it in lab.folder.glob("d/*/epochs/*")), default=0)
+
+    goal = wait_until("its first copy", latest) + 50
+    wait_until("more epochs", lambda: latest() >= goal)
+
+
 @pytest.mark.xfail(
     strict=True, reason="nobody on this side can know of a machine that joined beyond the cut"
 )

@@ -15,6 +15,7 @@ import functools
 import json
 import os
 import queue
+import random
 import re
 import shutil
 import signal
@@ -54,6 +55,8 @@ PIECE_BYTES = 4 << 20
 LOOK_SECONDS = 30
 # A run stays on its machines for a minute, for a script that waits for its end and then uses them.
 LOOKS_AT_THE_END = 3
+# Of the other machines, by one that restarts. All may do so at once.
+MOST_ASKED = 32
 MOST_LIST_BYTES = 16 << 20
 # Ray knows a host by whatever address or name it was started with. That also names a folder.
 HOST = re.compile(r"[\w:][\w.:%-]{0,252}", re.ASCII)
@@ -321,13 +324,15 @@ def _die_with_parent() -> None:
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGTERM)
 
 
-def _actors(request: Request) -> dict[str, Any]:
-    """The reservation's living actors, by their machines' names."""
+def _actors(request: Request, most: int | None = None) -> dict[str, Any]:
+    """The reservation's living actors by their machines' names, or so many of them by lot."""
     prefix, actors = f"{request.reservation}-", {}
-    for name in ray.util.list_named_actors():
-        if name.startswith(prefix):
-            with contextlib.suppress(ValueError):  # It has just died.
-                actors[name.removeprefix(prefix)] = ray.get_actor(name)
+    names = [name for name in ray.util.list_named_actors() if name.startswith(prefix)]
+    if most and most < len(names):
+        names = random.SystemRandom().sample(names, most)
+    for name in names:
+        with contextlib.suppress(ValueError):  # It has just died.
+            actors[name.removeprefix(prefix)] = ray.get_actor(name)
     return actors
 
 
@@ -344,9 +349,8 @@ def _answers(asked: dict[str, Any], seconds: float) -> dict[str, Any]:
 
 def _oldest_agent(request: Request, newcomer: str) -> str | None:
     """Whom a replacement joins, since the submitter may be gone or at another address by now."""
-    asked = {
-        name: it.introduce.remote() for name, it in _actors(request).items() if name != newcomer
-    }
+    actors = _actors(request, MOST_ASKED)
+    asked = {name: it.introduce.remote() for name, it in actors.items() if name != newcomer}
     living = [it for it in _answers(asked, ANSWER_SECONDS).values() if it["address"]]
     return min(living, key=lambda it: it["born"])["address"] if living else None
 

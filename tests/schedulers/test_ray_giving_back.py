@@ -57,22 +57,21 @@ def test_a_run_that_finishes_unattended_gives_its_machines_back(lab, site, job):
 
 
 def test_a_collector_leaves_a_run_that_trains_and_the_checks_that_are_due(lab, site, job):
-    underway = Underway(lab, job.update(training={"recompute_every": 1500, "epochs": 1600}))
-    underway.save_more()
+    job.update(cluster={"replace_after_seconds": 600})
+    train = lab.start("train", job.update(training={"recompute_every": 290, "epochs": 300}))
+    train.wait_for("an epoch", job.run.latest_epoch)
+    (node := psutil.Process(job.run.events("node_started")[-1]["pid"])).suspend()
     assert "another command" in lab.stratum("collect", job.run, code=1).stderr
-    underway.train.kill()
-    underway.train.wait()
-    (node, *_) = (psutil.Process(pid) for pid in underway.pids("node"))
-    node.suspend()
+    train.kill()
+    train.wait()
     assert "has not ended" in lab.stratum("collect", job.run, code=1).stderr
-    with contextlib.suppress(psutil.NoSuchProcess):
-        node.resume()
+    node.resume()
     wait_until("the end", lambda: status(lab, job.run)["state"] == "finished")
     lab.stratum("collect", job.run)
     assert site.reserved_machines() == 0 and not job.run.events("finished")
     assert "checks" in status(lab, job.run)["reason"]
     lab.train(job)
-    assert [it["epoch"] for it in job.run.events("recomputed")] == [1500]
+    assert [it["epoch"] for it in job.run.events("recomputed")] == [290]
 
 
 def test_a_collector_gives_way_to_the_user(lab, site, job):

@@ -126,3 +126,17 @@ def test_a_host_asks_the_head_for_one_key_until_another_comes(tmp_path, monkeypa
     _ray._tell_head(cluster.request, "newcomer")
     notes.update()
     assert "newcomer" in cluster.absent()
+
+
+def test_a_machine_that_restarts_asks_only_a_few_of_a_thousand(tmp_path, monkeypatch):
+    cluster, asked = Cluster(tmp_path, monkeypatch), []
+
+    def get_actor(name: str):
+        asked.append(name)
+        answer = {"born": 0, "address": "somewhere"}
+        return SimpleNamespace(introduce=SimpleNamespace(remote=lambda: answer))
+
+    names = [f"{cluster.request.reservation}-m{number}" for number in range(1000)]
+    monkeypatch.setattr(_ray.ray.util, "list_named_actors", lambda: names)
+    monkeypatch.setattr(_ray.ray, "get_actor", get_actor)
+    assert _ray._oldest_agent(cluster.request, "m0") == "somewhere" and len(asked) < 50

@@ -255,7 +255,11 @@ impl RunFolder {
         let path = self.path(COLLECTING);
         background("give way", move || {
             // Only opening a file is sure to show what another host has done to it.
-            while input::open_plain(&path).ok().and_then(|it| it.metadata().ok()).is_some_and(|it| it.len() == 0) {
+            while input::open_plain(&path)
+                .ok()
+                .and_then(|it| it.metadata().ok())
+                .is_some_and(|it| it.len() == 0)
+            {
                 std::thread::sleep(POLL);
             }
             give_way();

@@ -205,7 +205,8 @@ impl<'a> Session<'a> {
             self.agents_last = false;
         }
         let address = self.contact.address;
-        self.launch = Some(Launch::start(job, &self.folder, address, emulated, is_lasting, self.is_collector)?);
+        self.launch =
+            Some(Launch::start(job, &self.folder, address, emulated, is_lasting, self.is_collector)?);
         Ok(())
     }
 

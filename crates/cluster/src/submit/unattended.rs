@@ -6,9 +6,10 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use stratum_base::timeouts::SILENCE;
 use stratum_job::Launcher;
 use stratum_protocol::Goal;
-use stratum_protocol::monitor::{Event, Monitor};
+use stratum_protocol::monitor::Event;
 
 use super::User;
 use super::launcher::release_ray_machines;
@@ -36,7 +37,8 @@ pub fn collect(run: &Path, user: &User) -> Result<()> {
     let theirs = found.assignment.filter(|_| !found.is_live).context("the run has not ended")?;
     let (goal, every) = (theirs.spec.goal, theirs.subject.job.training.recompute_every);
     session.follow(theirs)?;
-    while !session.monitor.as_ref().is_some_and(Monitor::is_over) {
+    // A run that was stopped has no event for its end.
+    while session.ending.is_none() && !(goal == Goal::Rest && session.await_rest(SILENCE)?) {
         ensure!(session.stalled_since.is_none(), "the run is stalled");
         session.pump()?;
     }

@@ -212,7 +212,8 @@ impl Launch {
             agents: BTreeMap::new(),
         };
         let needs_collector = is_lasting && !is_collector;
-        let site = Site { address, is_lasting, needs_collector, ..Site::without_agents(&job.cluster, folder) };
+        let site =
+            Site { address, is_lasting, needs_collector, ..Site::without_agents(&job.cluster, folder) };
         match job.cluster.launcher {
             Launcher::Local => emulated.iter().for_each(|name| launch.emulate(&site, name)),
             Launcher::Manual => {}

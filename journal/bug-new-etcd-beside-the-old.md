@@ -19,6 +19,16 @@ Asking for `--gone` whenever the silent machines could be a quorum of etcd was c
 still not close this: a quorum that has taken newcomers in can lose its old members one by one, so that every name is rightly given and the far side trains on.
 Only a rule that newcomers get no slot without `train` would, and a detached run would then not outlive its spares.
 
+Both rules were then built and run. Each breaks what works, and neither was kept.
+
+| rule | agents beyond the cut | what it broke |
+|---|---|---|
+| without `--gone`, most of the plan's machines must answer | the command refuses, as the test wants | `test_with_most_of_etcd_gone_the_run_goes_on_only_by_the_command_that_it_gives`: the advised command is refused |
+| with no `train`, only machines that the assignment names get a slot | the far side stalls | `test_a_newcomer_takes_the_place_of_a_silent_machine_with_no_command`: it stalls for good |
+
+No third rule can do better. Those two tests are the two sides of the split, each by itself. No message crosses the cut, so each side does in the split what it does in its
+test, where it must train. A record of the newcomer in a place that both sides reach would tell them apart, but agents that are started by hand share no such place.
+
 **Tests.** `crates/simulation/tests/splits.rs` and the `--lasting` schedules, not run without the fix. In
 `tests/test_etcd_recovery.py`, the tests of `--gone` and of a stopped run were seen to fail without it, and that of agents beyond
 the cut is expected to fail.

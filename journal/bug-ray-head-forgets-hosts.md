@@ -15,7 +15,7 @@ the run went on without it only if a quorum of etcd stayed, and it knows those. 
 A host that is lost within a second of another's coming may not have noted it.
 
 **Tried again,** by reading and with the tests of `tests/schedulers`. Nothing broke.
-Each host's question lists all hosts, so the head's work grows with their square; that was not measured.
+The lists were later [fuzzed and measured](bug-ray-lists-of-hosts.md).
 
 **Two siblings.** One agent that had lived on spared `train` the wait for former hosts, though it may have been cut off while they trained. It must now hear a coordinator that knows.
 So a run that has lost its etcd, and over time as many hosts as its plan has, needs `--gone` for them. And `--gone` held for one command only. It is now kept in `ray/HOST/gone`, with the

@@ -1,17 +1,31 @@
 # K20: A hung shared file system stops a Slurm run, and an unattended Ray run holds its machines
 
-Both are still open. Neither loses anything, and each way out that was considered would. No code was tried.
+The second is fixed. The first cannot be, without losing announced epochs.
 
-**Slurm.** A preempted job gets no time to fetch from its machines, and may get none of them back. So an epoch that is only
-on their disks is not durable, and announcing it would break the first promise. Training on without announcing would need
-room for any number of unsaved epochs, while the credentials, the log and the binary are on the file system that hangs.
+## Ray
 
-**Ray.** Machines may go only after their epochs are collected, and they share no folder with the submitter. With no command
-attached there is nowhere to collect to. Releasing all but the holders would save most of the cost, but Ray cannot shrink a
-placement group. `predict` now collects and releases too.
+**Cause.** Machines may go only after their epochs are collected into the run's folder, and only a command did that.
 
-**Tests,** both expected to fail: `test_a_run_goes_on_while_the_file_system_of_its_mirrors_hangs` and
-`test_a_run_that_finishes_unattended_gives_its_machines_back`.
+**Fix.** Each `train` leaves a `Collector` on its host, a detached actor that reserves no processor. Once `status` has called the run over for a minute, that runs the hidden
+`stratum collect`, which completes the log and gives the machines back by the same code as `train`. Any command that wants the folder's lock ends it, which is safe as giving back
+survives a crash at every step. Checks that are due stay due, and their epochs are collected. A later `train` displaces the collector, since it may use another folder.
 
-The test of the hung mirrors once passed by mistake, on a very busy host. The likely cause is that the log was over 50 epochs behind when the hang began.
+Releasing all but the holders was the other way. Ray cannot shrink a group, so every agent would have had to restart elsewhere, and two machines would have stayed for good.
+The minute is for scripts that wait for the end and then use the machines, as `saving/ray_predict_discards_run.py` does.
+
+**Tests.** `test_a_run_that_finishes_unattended_gives_its_machines_back` failed before. It had allowed 5 s, and now waits for that minute, destroys the hosts, and checks
+both copies and the log. Two `test_a_collector_*` are new. A run that diverged unattended was tried by hand.
+
+**Cost.** One Python process on that host, and a `status` every 30 s. If the host is gone, or Ray's user may not write to the folder, the machines are held as before
+(`test_a_run_whose_folder_is_out_of_reach_gives_its_machines_back`, expected to fail). That stays, as the epochs would have no other home.
+
+## Slurm
+
+**Tried.** The store wrote only to its own disk, and a thread copied epochs and records to the mirror behind it. `test_a_run_goes_on_while_the_file_system_of_its_mirrors_hangs`
+then passed. But `test_a_job_that_is_preempted_while_its_mirrors_hang_loses_no_announced_epoch` failed with "epoch 226 was saved, but no machine has its record". It was undone.
+
+**Why nothing else can work.** While the file system hangs, a new epoch can be only on the job's own machines, and Slurm may take all of those at any moment. So whatever
+passes the first test fails the second. Training on without announcing is what happens already, for up to four epochs. More would save none either, and would need disk for each.
+
+The first test is expected to fail. It once passed by mistake, on a very busy host, likely as the log was over 50 epochs behind when the hang began.
 It now counts only epochs that come five seconds or more into the hang.

@@ -56,6 +56,14 @@ def test_a_run_that_finishes_unattended_gives_its_machines_back(lab, site, job):
     assert job.run.history() == lab.reference(job).history()
 
 
+@pytest.mark.xfail(strict=True, reason="the machines have the only copies, and nowhere to put them")
+def test_a_run_whose_folder_is_out_of_reach_gives_its_machines_back(lab, site, job):
+    finish_unattended(lab, job, 50)
+    job.run.folder.rename(lab.fresh("away"))
+    lab.stratum("collect", job.run)
+    assert site.reserved_machines() == 0
+
+
 def test_a_collector_leaves_a_run_that_trains_and_the_checks_that_are_due(lab, site, job):
     job.update(cluster={"replace_after_seconds": 600})
     train = lab.start("train", job.update(training={"recompute_every": 290, "epochs": 300}))

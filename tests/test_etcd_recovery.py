@@ -60,6 +60,24 @@ def test_a_blackout_while_etcd_is_founded_needs_no_command(lab):
     underway.conclude()
 
 
+def test_a_member_stays_whose_host_is_back_under_another_name(lab):
+    """As when Ray deals the names anew after a blackout."""
+    site = Site(lab, copies=3)
+    site.underway.train.kill()
+    for agent in site.agents.values():
+        agent.kill()
+    wait_until("the power to be off", lambda: not lab.processes())
+    shutil.rmtree(lab.folder / "c")
+    (lab.folder / "a").rename(lab.folder / "c")
+    # The new machine knows the run, and so is there before the member can take its new name.
+    shutil.copytree(lab.folder / "c", lab.folder / "a", ignore=shutil.ignore_patterns("etcd"))
+    for roster in lab.folder.glob("a/*/roster*"):
+        roster.unlink()
+    site.agents = {name: site.join(name, site.agent_address("b")) for name in "abc"}
+    site.underway = Underway(lab, site.underway.job)
+    site.underway.save_more(50)
+
+
 def suspend(site: Site, names: str) -> list[psutil.Process]:
     """Takes these machines out of hearing, as a cut would."""
     away = [psutil.Process(site.agents[name].pid) for name in names]

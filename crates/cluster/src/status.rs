@@ -11,7 +11,7 @@ use stratum_job::{Job, Launcher};
 use stratum_planner::Forecast;
 use stratum_protocol::monitor::Monitor;
 use stratum_protocol::{
-    AssignmentId, Cause, Epoch, Facts, Goal, Heartbeat, Machine, Phase, Record, RunSpec, Stall,
+    AssignmentId, Cause, Epoch, Facts, Goal, Heartbeat, Machine, Phase, REDO, Record, RunSpec, Stall,
 };
 
 use crate::archive::{Archive, PROMPT, Place};
@@ -273,6 +273,16 @@ fn state(archive: &Archive, has_ended: bool) -> Result<(State, Option<Stall>)> {
     Ok(match snapshot(archive, &assignment.spec, heartbeats) {
         (Phase::Finished | Phase::Failed, _) if assignment.resumes.is_some() => (State::Training, None),
         (Phase::Finished, _) => (State::Finished, None),
+        // Agents know one another by name, and Ray gives the name of a host that is away to another.
+        (Phase::Failed, Some(stall))
+            if stall.reason.contains(REDO)
+                && assignment.subject.job.cluster.launcher == Launcher::Ray
+                && log.ending.is_none() =>
+        {
+            let reason = "no machine has the latest saved epoch, but a host that Ray has taken from the run may; \
+                          `stratum train` looks there";
+            (State::Stalled, Some(Stall::new(Cause::Machine, reason)))
+        }
         (Phase::Failed, stall) => (State::Stopped, stall),
         (_, Some(stall)) => (State::Stalled, Some(stall)),
         (_, None) => (State::Training, None),

@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::Result;
 use serde_json::{Value, json};
 use stratum_base::lock;
-use stratum_base::timeouts::{HEARTBEAT, POLL, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, LATE, POLL, SILENCE};
 use stratum_protocol::etcd_members::{Change, Host, Member, next_change};
 use stratum_protocol::tenure::{Following, Tenure};
 use stratum_protocol::{AssignmentId, Machine};
@@ -36,6 +36,8 @@ struct Lease<'a> {
     leads: bool,
     tenure: Tenure,
     began: Instant,
+    /// The first and the last of the renewals that have followed one another with no outage.
+    steady: Option<(Instant, Instant)>,
     /// Each host of a member or of a lease: when it last held its lease, and its member's peer URL.
     hosts: BTreeMap<Machine, (Instant, String)>,
 }
@@ -45,8 +47,19 @@ pub(super) fn keep(shared: &Shared, wake: impl Fn()) {
     let (id, survey_at) = (fastrand::i64(1..), Instant::now());
     let (registered, leader_at, registrations_at, leads, hosts, mut client) = Default::default();
     let (tenure, began) = (Tenure::default(), Instant::now());
-    let mut lease =
-        Lease { shared, id, registered, survey_at, leader_at, registrations_at, leads, tenure, began, hosts };
+    let mut lease = Lease {
+        shared,
+        id,
+        registered,
+        survey_at,
+        leader_at,
+        registrations_at,
+        leads,
+        tenure,
+        began,
+        steady: None,
+        hosts,
+    };
     while !lock(&shared.state).is_closed {
         let turn = shared
             .target()
@@ -87,6 +100,9 @@ impl Lease<'_> {
             (self.leader_at, lock(state).leader) = (revision.clone().filter(|_| leader.is_some()), leader);
         }
         lock(state).renewals += 1;
+        let now = Instant::now();
+        let since = self.steady.filter(|&(_, last)| now < last + SILENCE).map_or(now, |(first, _)| first);
+        self.steady = Some((since, now));
         wake();
         let is_due = self.leads || Instant::now() >= self.survey_at;
         let is_settled = !is_due || self.survey(etcd, wanted.0, revision)?;
@@ -182,12 +198,15 @@ impl Lease<'_> {
             (state.members_are_right, self.registrations_at) = (is_settled, revision);
             (state.registrations, state.members, state.hints) = (registrations, members, Vec::new());
         }
+        // Leases outlive an outage. Until those of the dead have run out, a member that the quorum needs may look spare.
+        let knows_the_living = self.steady.is_some_and(|(first, last)| last >= first + SILENCE + LATE);
         // A learner is refused until it has caught up, and the next turn tries again.
         let _ = match change.filter(|_| self.leads) {
             Some(Change::AddLearner(url)) => {
                 etcd.call("cluster/member/add", &json!({ "peerURLs": [url], "isLearner": true }))
             }
             Some(Change::Promote(id)) => etcd.call("cluster/member/promote", &json!({ "ID": id })),
+            Some(Change::Remove(_)) if !knows_the_living => return Ok(false),
             Some(Change::Remove(id)) => etcd.call("cluster/member/remove", &json!({ "ID": id })),
             None => return Ok(is_settled),
         };

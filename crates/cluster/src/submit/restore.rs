@@ -15,7 +15,7 @@ use stratum_base::timeouts::{SILENCE, STORE_SCAN};
 use stratum_job::Launcher;
 use stratum_protocol::agent::{Inheritance, Wanted};
 use stratum_protocol::store::is_verdict;
-use stratum_protocol::{AssignmentId, Epoch, Goal, Machine, Record, RunSpec, Time, listed};
+use stratum_protocol::{AssignmentId, Cause, Epoch, Goal, Machine, Record, RunSpec, Stall, Time, listed};
 
 use super::give_back::announced;
 use super::launcher::{Absent, FormerHosts, Search};
@@ -92,6 +92,11 @@ pub struct Restorer {
 impl Restorer {
     pub fn new(launcher: Launcher, is_unsettled: bool, filed: AssignmentId) -> Self {
         Self { is_unsettled, filed, has_emulated_machines: launcher == Launcher::Local, ..Self::default() }
+    }
+
+    /// Whether a start waits for a host or a disk that may have its epoch, which has been told as a stall.
+    pub fn is_held_up(&self) -> bool {
+        self.starting.is_some() && self.estate.as_ref().is_some_and(|it| !it.awaited.is_empty())
     }
 
     /// What `machine` is to fetch from the submitter.
@@ -230,11 +235,14 @@ impl Session<'_> {
             }
             _ => String::new(),
         };
+        restorer.estate = Some(estate.clone());
         if std::mem::replace(&mut restorer.last_note, note.clone()) != note && !note.is_empty() {
-            self.user.note(note);
+            match self.restorer.is_held_up() && self.losses.leave.is_none() {
+                true => self.tell_own_stall(Stall::new(Cause::Machine, note)),
+                false => self.user.note(note),
+            }
         }
-        self.offer_estate(estate.clone());
-        self.restorer.estate = Some(estate);
+        self.offer_estate(estate);
     }
 }
 

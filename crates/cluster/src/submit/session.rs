@@ -19,7 +19,7 @@ use stratum_base::{BadInput, lock};
 use stratum_job::{ClusterSpec, Job, Launcher, Ports};
 use stratum_protocol::etcd_members::{self, Host};
 use stratum_protocol::monitor::{Event, Monitor, Told};
-use stratum_protocol::{AssignmentId, Epoch, Goal, Machine, Time};
+use stratum_protocol::{AssignmentId, Epoch, Goal, Machine, Stall, Time};
 use stratum_supply::Source;
 use stratum_wire::{Credentials, Listener};
 
@@ -509,11 +509,16 @@ impl<'a> Session<'a> {
         let (roster, heard) = (self.roster(), Vec::from_iter(self.statuses.keys()));
         let absent = Vec::from_iter(roster.contacts().keys().filter(|it| !self.statuses.contains_key(it)));
         let is_busy = self.statuses.values().any(|status| status.heartbeat.still_for.is_zero());
-        if let Some(stall) = self.muster.poll(now, &heard, &absent, is_busy) {
-            let event = Event::Stalled(stall);
-            events::Event::told(&event).inspect(|event| self.record(event));
-            (self.user.tell)(News::Event(&event));
+        if let Some(stall) = self.muster.poll(now, &heard, &absent, is_busy || self.restorer.is_held_up()) {
+            self.tell_own_stall(stall);
         }
+    }
+
+    /// Tells of what keeps the command from issuing an assignment, which no monitor sees.
+    pub fn tell_own_stall(&mut self, stall: Stall) {
+        let event = Event::Stalled(stall);
+        events::Event::told(&event).inspect(|event| self.record(event));
+        (self.user.tell)(News::Event(&event));
     }
 
     fn tell(&mut self, events: &[Event]) {
@@ -626,7 +631,10 @@ impl<'a> Session<'a> {
             state.hints = has_member.map(|status| status.etcd.client).collect();
         }
         let agents = || state.registrations.iter().filter(|(name, _)| name.as_str() != SUBMITTER);
-        self.update_roster(|roster| roster.merge(agents().map(|(name, it)| (name, &it.contact))));
+        // What etcd last said before an outage must not undo what the scheduler has said since.
+        if self.renewed.1.is_some_and(|renewed| now < renewed + LATE) {
+            self.update_roster(|roster| roster.merge(agents().map(|(name, it)| (name, &it.contact))));
+        }
         agents().map(|(name, _)| name.clone()).collect()
     }
 

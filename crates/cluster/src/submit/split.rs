@@ -4,15 +4,17 @@
 //! commits only with a machine in every slot, and a machine that follows the new one has left it for good.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 
 use anyhow::Result;
 use stratum_base::bad_input;
-use stratum_base::timeouts::STALL_DEADLINE;
+use stratum_base::timeouts::{REPLACE_AFTER, STALL_DEADLINE};
 use stratum_job::Launcher;
-use stratum_protocol::{Machine, RunSpec, RunState, listed};
+use stratum_protocol::{Machine, Part, RunSpec, RunState, listed};
 
 use super::session::Session;
 use crate::assignment::Assignment;
+use crate::net::Status;
 
 /// What each assignment passes on, for the coordinator to wait for the machines that have yet to leave.
 #[derive(Default)]
@@ -40,6 +42,22 @@ impl Session<'_> {
     pub fn stamp_split(&self, spec: &mut RunSpec) {
         spec.earlier_slots = self.monitor.as_ref().map(|it| it.fewest_slots()).or(self.split.fewest_slots);
         spec.rivals.clone_from(&self.split.rivals);
+    }
+
+    /// Whether the run has all its machines, and has long lacked etcd because Ray has moved them off its members' hosts.
+    /// Ray never moves them back, so no wait helps.
+    pub fn has_left_etcd_behind(&self) -> bool {
+        let (Some(monitor), Some(etcd)) = (&self.monitor, &self.etcd) else { return false };
+        let Assignment { spec, subject, .. } = &*self.assignment();
+        let lacks_etcd = |status: &Status| status.heartbeat.silence_of(&Part::Etcd) >= REPLACE_AFTER;
+        let is_left = |member: &SocketAddr| {
+            *member != etcd.addresses().client && self.statuses.values().all(|it| it.etcd.client != *member)
+        };
+        subject.job.cluster.launcher == Launcher::Ray
+            && !spec.site_etcd
+            && self.statuses.values().all(lacks_etcd)
+            && monitor.placement().iter().all(|machine| self.statuses.contains_key(machine))
+            && etcd.state().endpoints().iter().any(is_left)
     }
 
     /// The next assignment founds an etcd, while any machine that is known may follow that of the `old` one.

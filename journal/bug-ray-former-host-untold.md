@@ -1,0 +1,12 @@
+# N18, N19: Under Ray, `status` misjudged a run whose latest epoch was on a former host
+
+**How it showed.** In the audit. Ray gave the name of a holder that was late to another host. With no `train`, `status` said that every copy was lost, and advised `--redo-lost-epochs` (N18).
+A new `train` rightly waited for that host, but logged no stall, and `status` said `training` (N19).
+
+**Cause.** Agents know one another by name, and only `train` knows of former hosts. Its wait for them comes before any assignment, where no monitor looks, and each search counted as progress.
+
+**Fix.** Under Ray, `status` calls the agents' verdict a stall, and points to `train`, until the log has that verdict too. `train` tells its wait as a stall.
+
+**Test.** `test_an_epoch_on_a_former_host_is_not_called_lost_and_the_wait_for_it_is_a_stall`.
+
+**Cost.** `status --join` has no log, so under Ray it never calls an epoch lost.

@@ -13,7 +13,8 @@ from sites import MANUAL
 def test_a_job_that_is_preempted_while_its_mirrors_hang_loses_no_announced_epoch(lab):
     job = lab.job(lab.dataset(graphs.messy()), **grid(2, 1, **MANUAL))
     underway = Underway(lab, job)
-    join = ["--join", underway.train.join_address(), "--credentials", job.run.folder / "credentials"]
+    credentials = job.run.folder / "credentials"
+    join = ["--join", underway.train.join_address(), "--credentials", credentials]
     for name in "ab":
         place = ["--dir", lab.folder / name, "--mirror", job.run.folder / "machines" / name]
         lab.start("agent", *join, "--name", name, *place)

@@ -46,7 +46,9 @@ def test_a_detached_run_goes_on_when_ray_has_left_most_of_etcd_s_hosts_idle(lab,
     wait_until("a copy", lambda: any(latest_on(site, ip) for ip in OTHERS), seconds=25)
 
 
-def test_an_epoch_on_a_former_host_is_not_called_lost_and_the_wait_for_it_is_a_stall(lab, site, job):
+def test_an_epoch_on_a_former_host_is_not_called_lost_and_the_wait_for_it_is_a_stall(
+    lab, site, job
+):
     start_on_three(lab, site, job, copies=3).train.kill()
     disk = switch_off(site, FIRST[2])
     for copies in list(site.scratch.glob("*/*/epochs")):

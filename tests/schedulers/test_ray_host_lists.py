@@ -46,7 +46,9 @@ class Cluster:
         (self.hosts / host / "reservations/group").mkdir(parents=True)
         (self.disk / "run").mkdir(parents=True)
         (self.disk / "run/ledger").write_text("records")
-        (self.disk / "group.hosts").write_text("\n\n".join([host, f"{host}@01", away, f"{away}@02"]))
+        (self.disk / "group.hosts").write_text(
+            "\n\n".join([host, f"{host}@01", away, f"{away}@02"])
+        )
         node = {"NodeID": "n", "NodeManagerAddress": host, "Alive": True, "Resources": {"CPU": 1}}
         monkeypatch.setattr(_ray, "internal_kv", self.head)
         monkeypatch.setattr(_ray.ray, "nodes", lambda: [node])

@@ -12,7 +12,7 @@ The two members that were left formed a quorum. Then one was removed, and restar
   The coordinator's wait for rivals guards that as it does `--new-etcd`.
 - `train` did not find a machine that had moved meanwhile, as etcd's last answer kept overwriting the address that Ray gave.
 
-**Tests.** `test_a_member_stays_whose_host_is_back_under_another_name` depends on a race, and hung in two of five runs without the fix.
+**Tests.** `test_a_member_stays_whose_host_is_back_under_another_name` depends on a race, and hung in about half its runs without the fix.
 `test_a_run_goes_on_when_ray_has_left_most_of_etcd_s_hosts_idle` hung without the last fix.
 
 **Still open.** Only `train` founds an etcd, so a detached run waits for it (`test_a_detached_run_goes_on_*`, expected to fail). No fix was tried.

@@ -74,7 +74,7 @@ pub struct Restorer {
     /// Whether a start has.
     has_run: bool,
     /// Whether the machines of an earlier command were never given back, and may have more than anybody here knows.
-    is_unsettled: bool,
+    pub is_unsettled: bool,
     /// That command's assignment. A machine that has not heard of it speaks from an old disk.
     filed: AssignmentId,
     has_emulated_machines: bool,

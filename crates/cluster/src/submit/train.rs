@@ -367,6 +367,8 @@ impl Run<'_> {
             .user
             .note("Ray has moved the machines off most of etcd's hosts, so a new etcd is founded");
         let mut again = self.session.as_placed();
+        // This command may have been cut off while the former hosts trained on.
+        self.session.restorer.is_unsettled = true;
         self.session.restore(&again.spec)?;
         self.session.leave_etcd(&again, None);
         self.session.name_others(&mut again);

@@ -79,12 +79,12 @@ class Request:
     # Has a folder for each host that has served the run, which names the reservations that it was
     # seen in, and takes what is fetched from it later.
     hosts: str
-    # The run's folder, if the machines are to be collected into it should this command go first.
-    collect_into: str | None
     scratch: str
     host: str | None
     port: int
     ports: str | None
+    # The run's folder, if the machines are to be collected into it should this command go first.
+    collect_into: str | None = None
 
     @property
     def reservation(self) -> str:

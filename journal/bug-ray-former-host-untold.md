@@ -7,6 +7,6 @@ A new `train` rightly waited for that host, but logged no stall, and `status` sa
 
 **Fix.** Under Ray, `status` calls the agents' verdict a stall, and points to `train`, until the log has that verdict too. `train` tells its wait as a stall.
 
-**Test.** `test_an_epoch_on_a_former_host_is_not_called_lost_and_the_wait_for_it_is_a_stall`.
+**Test.** `test_an_epoch_on_a_former_host_is_not_called_lost_and_the_wait_for_it_is_a_stall`. Its first half was seen to fail without the fix.
 
 **Cost.** `status --join` has no log, so under Ray it never calls an epoch lost.

@@ -31,12 +31,13 @@ pub fn collect(run: &Path, user: &User) -> Result<()> {
     // Machines that a command has chosen to keep wait for the user.
     let logged = LogState::read(&path)?;
     ensure!(may_be_training(job, Some(&ours), &logged), "a command has seen this run end");
-    let mut session = Session::open(job, folder, user)?;
+    let mut session = Session::open(job, None, folder, user)?;
     (session.log, session.is_collector) = (Some(Log::open(&path)?), true);
     let found = session.find_cluster(job, false)?;
     let theirs = found.assignment.filter(|_| !found.is_live).context("the run has not ended")?;
     let (goal, every) = (theirs.spec.goal, theirs.subject.job.training.recompute_every);
     session.follow(theirs)?;
+    session.file_assignment();
     // A run that was stopped has no event for its end.
     while session.ending.is_none() && !(goal == Goal::Rest && session.await_rest(SILENCE)?) {
         ensure!(session.stalled_since.is_none(), "the run is stalled");

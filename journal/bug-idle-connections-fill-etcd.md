@@ -30,6 +30,8 @@ connection, and lets a knock in at once, but not twice. Others come in at 50 a s
 Bytes ahead of the hello would have broken any other etcd in `STRATUM_ETCD`, and members of an earlier version. A secret server name would have had to be in the certificates.
 
 `tests/test_floods.py` shows that machines and members knock, that an answer gives no knock away, and that a run replaces its coordinator and a member in a flood at all of its ports, Stratum's own too.
-That last test's flood is too small to fail without the fix.
+That last test's flood is too small to fail without the fix. With 12,000 callers on a host under heavy load, once each: before, the run stalled at once, and saved nothing in the 30 s after its
+coordinator was killed. Now it met six times 280,000 hellos in 45 s, stalled only for the kill, and had 100 more epochs 21 s later. A member took 53 MB.
+
 `test_strangers_who_say_hello_keep_nobody_from_etcd` now passes. **The cost:** members get their knock into Go's hello by knowing which function asks for random bytes. If Go renames that, they
 are only guests, and `test_machines_and_members_knock` fails. A flood that overflows the kernel's backlog still costs a caller a second for each lost packet.

@@ -49,3 +49,6 @@ hold it. Before a run, the seal that import printed does, as the printed fingerp
 - An open dataset holds its names to the first list that it read, also while they are being read. They could be rewritten in place while `predict --partners` waited for its machines.
 
 `tests/test_seals.py` shows these, each of its tests fails without the fix, and the case `typed` now passes. The cost: new names for the same graph are refused for a run's answers, with a way out in the message.
+
+**Seen by reading, and not shown.** A command that copies from a bucket before its first check fetches without digests. If a second command makes that check meanwhile, and a forger changes
+the bucket just then, the user's cache can keep a forged part. Machines never read that cache, and partners are checked again, but a plan or a `reference` could be made from it.

@@ -23,7 +23,8 @@ gives the waiting checks up once its disk has less free than the plan's largest 
 `test_unmade_checks.py` fails without that (seen). The cost is that disks which are more than half taken by the plan keep nothing for an absent `train`.
 
 **Where it ends.** Once a disk runs short the waiting checks are given up, since training comes first, and each is then told of. So are those whose copies are all lost. Checks are
-off by default, and each vouches for one epoch.
+off by default, and each vouches for one epoch. While only `train` can check, a bounded disk and every check exclude each other:
+`checks_that_wait_keep_no_more_than_a_plan_counts` is expected to fail.
 
 **Tried again,** by reading only. A spare that holds copies does not watch its free space, so it gives the checks up only when a write fails. After `--redo-lost-epochs`, nothing is kept for the checks of
 epochs that had been checked once. Either way a check that cannot be made is told of, so neither was changed.

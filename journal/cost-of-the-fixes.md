@@ -17,4 +17,15 @@ matches the [guard on a thread's rows](bug-flipped-bit-in-hand.md). Nothing was 
 | the tiny job with 15 batches an epoch | 0.19 (0.13 to 0.19) | 0.20 (0.19 to 0.22) | 2% longer, with a wide spread |
 
 The bits were again the same. These jobs have no attention, links or features on edges, whose guards cost far more: 84%, 38% and 34% of processor time, in one run each on a loaded host.
+
+| the whole stand-in, by `benchmarks/main_job.py --epochs 3`, on 839ce21 | grid | three runs | [ef3d3a8](speed.md), on another day's host |
+|---|---|---|---|
+| 32 layers, float32 | 10 x 4 | 57.6, 51.8, 53.4 | 47.8, 44.2 |
+| 32 layers, int8 | 6 x 3 | 34.8, 34.2, 34.5 | 28.9, 28.1 |
+| 8 layers, float32 | 10 x 1 | 12.3, 12.0, 12.2 | 11.4 |
+| 8 layers, int8 | 5 x 1 | 8.4, 8.6, 8.6 | 7.4 |
+
+Each row had the same bits in all three runs, and no node's peak was over 1.95 GB. In the first run the host's cores were partly taken. The two builds did not run in turns,
+so the last column shows no exact ratio.
+
 Each bug's page has its own costs, and the [changelog](../CHANGELOG.md) has those that a user meets.

@@ -120,6 +120,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "epochs are kept")] // Expected to fail: see the README's known issues.
+    fn checks_that_wait_keep_no_more_than_a_plan_counts() {
+        let cadence = Cadence { epochs: 50, save_every: 1, eval_every: 0 };
+        let training = Training { cadence, keep: Some(1), recompute_every: 5, ..Training::default() };
+        let mut log = CommitLog::default();
+        while log.next_epoch() <= cadence.epochs {
+            let next = Record::after(log.latest(), &training, String::new(), Vec::new(), Facts::default());
+            log.extend(&[next.checked_up_to(0)]);
+        }
+        // Epoch 0, the latest, and the two of one check.
+        let kept = (0..=cadence.epochs).filter(|&epoch| log.latest().unwrap().keeps(epoch)).count();
+        assert!(kept <= 4, "{kept} epochs are kept");
+    }
+
+    #[test]
     fn what_a_check_needs_is_kept_until_it_is_made_and_no_longer() {
         for (every, save_every) in [(1, 1), (5, 1), (5, 4), (3, 16), (50, 7)] {
             let cadence = Cadence { epochs: 5000, save_every, eval_every: 0 };

@@ -25,3 +25,6 @@ The command may only be frozen, so each write to the log holds the file's lock. 
 
 **Its cost.** A lock and a look at the file's length for each write. If a command comes back and saw no stall itself, `resumed` comes only with the next epoch.
 Nothing is added while a command that froze in the instant of a write holds the lock, and the terminal and `status` then tell the stall alone.
+
+**N23, which that fix caused.** A spare took the lost host's slot and the run went on, while the log still ended in the witness's stall. A witness whose nodes run now writes `resumed` too, once `status`
+would say `training`. `test_a_stall_that_a_machine_has_logged_is_ended_without_the_command` fails without that (seen).

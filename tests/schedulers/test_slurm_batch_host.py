@@ -81,6 +81,34 @@ def test_its_freeze_is_logged_with_nobody_attached_and_ended_when_it_thaws(
     assert_no_epoch_inside_a_stall(run)
 
 
+def test_a_stall_that_a_machine_has_logged_is_ended_without_the_command(isolated, short_folder):
+    lab, _ = isolated, SlurmSite(isolated, short_folder, machines=3)
+    cluster = {"launcher": "slurm", "scratch": "scratch", "replace_after_seconds": 600}
+    underway = Underway(
+        lab, lab.job(lab.dataset(graphs.messy()), **grid(3, 1, machines=3, **cluster))
+    )
+    underway.save_more()
+    run, batch = (
+        underway.run,
+        [it for it in lab.processes() if "SLURM_JOB_ID" in it.info["environ"]],
+    )
+    [command] = [it for it in batch if it.cmdline()[1:2] == ["train"]]
+    node = psutil.Process(underway.pids(node=2)[0])
+
+    def witnessed() -> list[str]:
+        return [event["event"] for event in run.events() if "witness" in event]
+
+    send([command, node], signal.SIGSTOP)
+    wait_until("the stall", witnessed, seconds=30)
+    node.resume()
+    wait_until("its end", lambda: witnessed()[:2] == ["stalled", "resumed"], seconds=30)
+    goal = status(lab, run)["epoch"] + 10
+    command.resume()
+    wait_until("more epochs", lambda: run.latest_epoch() >= goal)
+    assert witnessed()[:2] == ["stalled", "resumed"]
+    assert_no_epoch_inside_a_stall(run)
+
+
 def watchdogs(lab) -> dict[psutil.Process, str]:
     """With the host that each watches."""
     found = {}

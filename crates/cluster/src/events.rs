@@ -1,6 +1,6 @@
 //! `events.jsonl`: what a run tells, one JSON object a line.
 //!
-//! The command that follows the run writes it. Under Slurm a machine may add one line, a stall, while that command is
+//! The command that follows the run writes it. Under Slurm a machine may add a stall and its end while that command is
 //! silent. So each holds the file's lock while it writes.
 
 use std::collections::{HashMap, VecDeque};
@@ -134,18 +134,25 @@ impl<E: Serialize> Line<E> {
     }
 }
 
-fn is_witnessed(line: &[u8]) -> bool {
-    matches!(serde_json::from_slice(line), Ok(Line { event: Event::Stalled(_), witness: Some(_), .. }))
+/// What a witness has written on this line, if it is a witness's.
+fn witnessed(line: &[u8]) -> Option<Event> {
+    let Line { event, witness, .. } = serde_json::from_slice(line.strip_suffix(b"\n")?).ok()?;
+    witness.and(Some(event))
 }
 
-/// Adds a stall that the machine `witness` has seen, unless the log has changed since it was `seen`.
-pub(crate) fn add_witnessed(path: &Path, seen: &LogState, stall: Stall, witness: &Machine) -> io::Result<()> {
+/// Adds what the machine `witness` has seen, unless the log has changed since it was `seen`.
+pub(crate) fn add_witnessed(
+    path: &Path,
+    seen: &LogState,
+    event: &Event,
+    witness: &Machine,
+) -> io::Result<()> {
     let file = open_own(path, File::options().read(true).write(true))?;
     // A command that is frozen with the lock will go on to write where the log now ends.
     file.try_lock()?;
     if !read_from(&file, seen.bytes)?.contains(&b'\n') && file.metadata()?.len() >= seen.bytes {
         file.set_len(seen.bytes)?;
-        file.write_all_at(&Line::now(Event::Stalled(stall), Some(witness.clone())).to_bytes(), seen.bytes)?;
+        file.write_all_at(&Line::now(event, Some(witness.clone())).to_bytes(), seen.bytes)?;
     }
     file.unlock()?;
     file.sync_data()
@@ -212,7 +219,7 @@ impl LogState {
             state.bytes += line.len() as u64;
             if let Ok(event) = serde_json::from_slice(&line) {
                 state.take(&event);
-                state.is_witnessed |= matches!(event, Event::Stalled(_)) && is_witnessed(&line);
+                state.is_witnessed |= matches!(event, Event::Stalled(_)) && witnessed(&line).is_some();
                 if matches!(event, Event::EpochSaved { .. } | Event::Resumed { .. }) {
                     state.progress_bytes = state.bytes;
                 }
@@ -332,12 +339,14 @@ impl Tail {
     }
 
     fn append(&self, written: &mut Written, lines: &[u8]) -> io::Result<()> {
-        match read_from(&self.file, written.bytes)? {
-            added if added.is_empty() => {}
-            added if added.ends_with(b"\n") && is_witnessed(&added) => {
-                (written.bytes, written.owes_resumed) = (written.bytes + added.len() as u64, true);
-            }
-            _ => self.file.set_len(written.bytes)?,
+        let added = read_from(&self.file, written.bytes)?;
+        for line in added.split_inclusive(|&byte| byte == b'\n') {
+            let Some(event) = witnessed(line) else {
+                self.file.set_len(written.bytes)?;
+                break;
+            };
+            written.bytes += line.len() as u64;
+            written.owes_resumed = matches!(event, Event::Stalled(_));
         }
         let mut after = *written;
         let lines =
@@ -445,7 +454,8 @@ mod tests {
         let first = Record::after(None, &Default::default(), weights_sha256, machines, facts);
         let saved = |epoch| Event::saved(&Record { epoch, ..first.clone() });
         let stall = Stall::new(stratum_protocol::Cause::Machine, "m0 is silent");
-        let witness = |seen: &LogState| add_witnessed(&path, seen, stall.clone(), &"m1".into());
+        let witness =
+            |seen: &LogState| add_witnessed(&path, seen, &Event::Stalled(stall.clone()), &"m1".into());
         let (stalled, resumed) = (Event::Stalled(stall.clone()), |epoch| Event::Resumed { epoch });
 
         let mut log = Log::open(&path)?;

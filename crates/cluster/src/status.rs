@@ -174,20 +174,23 @@ pub fn status(place: &Place) -> Result<Status> {
     })
 }
 
-/// Logs the stall that the machine `witness` sees, which does not hear the command that would.
-pub(crate) fn log_untold_stall(folder: &RunFolder, witness: &Machine) -> Result<()> {
+/// Logs the stall that the machine `witness` sees, which does not hear the command that would. If its nodes `are_running`,
+/// it may log the end of such a stall too.
+pub(crate) fn log_untold_stall(folder: &RunFolder, witness: &Machine, are_running: bool) -> Result<()> {
     let seen = LogState::read(&folder.path(EVENTS))?;
-    if seen.told.stalled || seen.ending.is_some() {
+    if (seen.told.stalled && !(seen.is_witnessed && are_running)) || seen.ending.is_some() {
         return Ok(());
     }
     let archive = Archive::open(&Place { run: folder.0.clone(), join: None })?;
     // The run may go on without a machine that has no slot, and it may be that one which is cut off.
     let has_slot =
         archive.assignment.as_ref().is_some_and(|it| placement(&archive, &it.spec).contains(witness));
-    if has_slot && let (State::Stalled, Some(stall)) = state(&archive, false)? {
-        add_witnessed(&folder.path(EVENTS), &seen, stall, witness)?;
-    }
-    Ok(())
+    let event = match has_slot.then(|| state(&archive, false)).transpose()? {
+        Some((State::Stalled, Some(stall))) if !seen.told.stalled => Event::Stalled(stall),
+        Some((State::Training, _)) if seen.told.stalled => Event::Resumed { epoch: seen.told.epoch },
+        _ => return Ok(()),
+    };
+    Ok(add_witnessed(&folder.path(EVENTS), &seen, &event, witness)?)
 }
 
 /// Machines may reach the last epoch without `stratum train`, which alone makes the checks and logs them.

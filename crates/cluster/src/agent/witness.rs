@@ -5,9 +5,9 @@ use std::thread::JoinHandle;
 
 use anyhow::Result;
 use stratum_base::lock;
-use stratum_base::timeouts::{SCHEDULER_POLL, SILENCE};
+use stratum_base::timeouts::{LATE, SCHEDULER_POLL, SILENCE};
 use stratum_job::Launcher;
-use stratum_protocol::Time;
+use stratum_protocol::{NodesState, Time};
 
 use super::context::AgentContext;
 use crate::process::background;
@@ -38,13 +38,17 @@ impl Witness {
         self.due = Some(now + SCHEDULER_POLL);
         let is_slurms =
             context.assignment().is_some_and(|it| it.subject.job.cluster.launcher == Launcher::Slurm);
-        let run = lock(&context.heartbeat).run.clone();
-        let is_called =
-            run.is_none_or(|run| run.placement.iter().take(WITNESSES).any(|it| *it == context.name));
+        let heartbeat = lock(&context.heartbeat).clone();
+        let are_running = heartbeat.nodes == NodesState::Running
+            && heartbeat.is_well_led()
+            && heartbeat.silences.iter().all(|(_, length)| *length < LATE);
+        let is_called = heartbeat
+            .run
+            .is_none_or(|run| run.placement.iter().take(WITNESSES).any(|it| *it == context.name));
         let folder = context.options.mirror.as_deref().and_then(|mirror| mirror.ancestors().nth(2));
         if let Some(folder) = folder.filter(|_| is_slurms && is_called) {
             let (folder, name) = (RunFolder(folder.into()), context.name.clone());
-            self.look = Some(background("witness", move || log_untold_stall(&folder, &name)));
+            self.look = Some(background("witness", move || log_untold_stall(&folder, &name, are_running)));
         }
     }
 }

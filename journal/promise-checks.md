@@ -11,8 +11,62 @@ which also says how to repeat it. Every node is its own process, and every machi
 | fourth | 8fdf604 | 3 | 23 | 77 of 31 kinds | 2,116 | 9,172 | 43 of 158 |
 | fifth | e483d90 to f08577c | 16 | 137 | 322 of 51 kinds | 5,110 | 41,585 | 23 of 166 |
 | sixth | 6a45361 to 6edd616 | 13 | 88 | 159 of 53 kinds | 4,472 | 29,588 | 23 of 166 |
+| seventh | 71335d2 | 3 | not noted | 48 | 793 | 6,563 in two | none anew |
+| eighth | 71335d2, and fixes since | 18 | 92 | 134 of 56 kinds | 2,843 | 32,924 | 35 of 187 |
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
+
+## The eighth check
+
+Three ran at a time, and for moments four, on a shared host of 32 cores, whose load was 7 to 234. They chose the jobs and pairings that had been tried least, above all blackouts under Ray and Slurm.
+No run is of the final code. The fixes of N20 to N23 came too late to be in any.
+
+| `--scenario`, seed | build | faults | dealt | epochs | calls | found |
+|---|---|---|---|---|---|---|
+| threads 840001, Ray | 71335d2 | `--harsh` | 3 | 52 | 1,223 | N17 |
+| sparing 840002, Slurm | 71335d2 | `--harsh` | 20 | 396 | 3,837 | N20; a false alarm |
+| sparing 840003 | 71335d2 | blackouts, old disks, a split, no `train` | 8 | 241 | 1,724 | |
+| links-shifting 840004 | 71335d2 | crash_while_replanning, predict_under_faults, erase_etcd and others | 7 | 203 | 1,881 | N21; a false alarm |
+| thrifty-int8 840005 | 71335d2 | aimed firewalls, hung disks, damaged frames and files | 12 | 215 | 2,862 | |
+| spill 840006 | 71335d2 | `--harsh` | 13 | 133 | 1,379 | |
+| triplets 840007, Ray | 71335d2 | blackout_and_late_holder | 1 | 17 | 1,767 | N18, N19 |
+| triplets 840008 | 71335d2 | lose_most_machines_unseen, new_etcd_in_a_split | 2 | 95 | 1,291 | a false alarm |
+| rechecked 840009, Ray | 71335d2 | lost machines and disks, no `train` | 4 | 290 | 1,935 | |
+| rechecked-long 840011 | 71335d2 | none | 0 | 12 | 0 | not judged: epochs took 7 to 11 s, so six in a row did not fit the audit's wait |
+| flat 840012 | 71335d2 | `--harsh` | 16 | 130 | 2,111 | N22 |
+| threads 840014, Ray | 71335d2 | old disks, a split, a frozen head and others | 10 | 194 | 2,470 | a fault that does not suit Ray |
+| grid 840015, Ray | 71335d2 | blackout | 1 | 15 | 639 | N17 |
+| threads 840016, Slurm | 3e3ca3f | lose_batch_host, blackout, preempt_job, cuts, freezes | 8 | 358 | 2,189 | N20, N23, N24 |
+| sealed 840017, Slurm | 3e3ca3f | a blackout, splits, power, `train` typed again | 10 | 150 | 2,732 | two faults that do not suit Slurm |
+| triplets 840018 | 3e3ca3f | old and empty disks, blackouts, no `train` | 14 | 165 | 2,818 | |
+| grid 840015 again, Ray | with N17's fix | blackout | 3 | 61 | 939 | |
+| triplets 840007, Ray | the same | lose_machine, old_desk | 2 | 116 | 1,127 | |
+
+Every logged epoch, 7,933 exports and 3 predictions had the reference's bits, and no epoch was lost. No call hung; the slowest took 60 s. The slowest timed stall report took 7.9 s.
+Load explains only the run that was not judged. Not counted: two Slurm runs that the audit's own flaw ended, and those made to find a cause.
+Reading the documents against c4cd5c8 added 21 rows, and showed that 15 which said "held" had an exception or a known issue against them.
+
+| the checker's change | why |
+|---|---|
+| **Tightened:** a new `train` must tell something in 30 s. | N19's 120 s of silence had passed. |
+| **Tightened:** the state and reason of a `status` that exits 1 are judged, and a doubt excuses no older epoch with exit code 0. | They were not recorded, and it did. |
+| **Tightened:** under Slurm the log must have the loss of its writer. | N13 is mended. |
+| Under Slurm, a machine that went down need not answer. A machine that `crash_while_replanning` crashes may be silent. `lose_most_machines_unseen` may be called a cut. | False alarms: Slurm starts no agent there, the crash was not noted, and that fault does cut. The first two have false histories. |
+| Under Ray and Slurm, no machine is asked the moment it returns. | It has no agent then, so the fault failed for having asked nobody. Clients still ask throughout. |
+| Ray's driver joins the daemon of its own machine. | It had joined the head's, through which no shard of over 100 kB could come from a former host. |
+| A machine that loses power takes a batch job's shell with it. | That had kept the dead file system mounted, so the machine came back with errors of reading. |
+
+Nobody else has judged these changes.
+
+## The seventh check
+
+All held on 71335d2, and so did 10,000 simulated seeds from 200000.
+
+| `--scenario`, seed | faults | dealt | epochs | calls |
+|---|---|---|---|---|
+| triplets 771301 | `--harsh` | 21 | 358 | 3,716 |
+| traced 771302 | not noted | 19 | 267 | 2,847 |
+| 771303 | crawling_node | 8 | 168 | not noted |
 
 ## The sixth check
 

@@ -161,3 +161,14 @@ fn the_watchdog_acts_only_for_a_running_script_that_has_lost_its_host() {
         assert_eq!(String::from_utf8_lossy(&output.stdout).trim(), deed, "{queue}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the job goes on without its script")] // See the README's known issues.
+fn the_watchdog_acts_for_a_host_that_is_down_and_still_listed() {
+    let slurm = r#"sleep() { [ -z "$job" ]; }; squeue() { echo RUNNING 1 2 a 1 a,b; }; sinfo() { echo 'down*'; }
+        scontrol() { if [ "$1" = show ]; then echo "$3" | tr , '\n'; else echo "$1"; fi; }"#;
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &format!("{slurm}\n{WATCHDOG}"), "a", "0"]);
+    let output = shell.env("SLURM_RESTART_COUNT", "1").output().expect("sh runs");
+    assert!(output.stdout.starts_with(b"requeue"), "the job goes on without its script");
+}

@@ -79,28 +79,8 @@ fn checksum_of<'a>(sets: impl Iterator<Item = &'a Weights>) -> u32 {
 
 impl State {
     /// Room for the state of `layers`, with the `held` rows of any tables, to be loaded from shards.
+    /// `zeros` is [`Weights::zeros`], or [`Weights::zero_rows`] for those rows alone.
     pub fn empty(
-        model: &Model,
-        layers: Range<usize>,
-        held: HeldRows,
-        optimizer: &OptimizerSpec,
-        staleness: u64,
-    ) -> Self {
-        Self::made_of(Weights::zeros, model, layers, held, optimizer, staleness)
-    }
-
-    /// The same for those rows alone.
-    pub fn empty_rows(
-        model: &Model,
-        layers: Range<usize>,
-        held: HeldRows,
-        optimizer: &OptimizerSpec,
-        staleness: u64,
-    ) -> Self {
-        Self::made_of(Weights::zero_rows, model, layers, held, optimizer, staleness)
-    }
-
-    fn made_of(
         zeros: fn(&Model, Range<usize>, &HeldRows) -> Weights,
         model: &Model,
         layers: Range<usize>,
@@ -129,7 +109,8 @@ impl State {
         optimizer: &OptimizerSpec,
         staleness: u64,
     ) -> Self {
-        let mut state = Self::empty(model, 0..model.layers(), HeldRows::all(model), optimizer, staleness);
+        let mut state =
+            Self::empty(Weights::zeros, model, 0..model.layers(), HeldRows::all(model), optimizer, staleness);
         state.versions.iter_mut().chain(&mut state.forecasts).for_each(|set| set.clone_from(weights));
         state.seal(model, 0);
         state
@@ -318,7 +299,8 @@ mod tests {
     fn a_flipped_bit_stops_the_next_step_and_old_versions_expire() -> Result<()> {
         let (model, spec) = (Model::new(&ModelSpec::default(), 3, 2)?, OptimizerSpec::default());
         let (optimizer, gradient) = (Optimizer::new(&spec, &model, 1)?, Weights::random(&model, 1));
-        let mut state = State::empty(&model, 0..model.layers(), HeldRows::default(), &spec, 1);
+        let mut state =
+            State::empty(Weights::zeros, &model, 0..model.layers(), HeldRows::default(), &spec, 1);
         (0..3).try_for_each(|batch| state.step(&model, &optimizer, batch, &gradient, 1.0))?;
         assert_eq!([1, 2, 3, 4].map(|version| state.weights(version).is_ok()), [false, true, true, false]);
 
@@ -340,8 +322,8 @@ mod tests {
         };
         for (staleness, sets) in [(0, 3), (2, 8)] {
             for (set, is_early) in (0..sets).flat_map(|set| [(set, true), (set, false)]) {
-                let mut state =
-                    State::empty(&model, 0..model.layers(), HeldRows::default(), &spec, staleness);
+                let (layers, held) = (0..model.layers(), HeldRows::default());
+                let mut state = State::empty(Weights::zeros, &model, layers, held, &spec, staleness);
                 (0..3).try_for_each(|batch| state.step(&model, &optimizer, batch, &gradient, 1.0))?;
                 let carried = state.checksum_of_what_stays();
                 is_early.then(|| flip(&mut state, set));

@@ -146,7 +146,7 @@ mod tests {
         let (model, vertices) = (Model::new(&job.model, 3, 2)?, [Vertex::default()]);
         let (layers, held) = (0..model.layers(), HeldRows::of(&vertices));
         let gradient = Weights::zero_rows(&model, layers.clone(), &held);
-        let state = State::empty_rows(&model, layers, held.clone(), &job.optimizer, 0);
+        let state = State::empty(Weights::zero_rows, &model, layers, held.clone(), &job.optimizer, 0);
         let table = &gradient[model.tables()[0]];
         let walks: [&dyn Fn(); 6] = [
             &|| _ = state.verify(&model),

@@ -94,22 +94,19 @@ impl Cell {
         let has_tables = !model.tables_of(layers.clone()).is_empty();
         let [held, mirrored] =
             part.vertices_by_side().map(|side| HeldRows::of(if has_tables { side } else { &[] }));
+        let state = |zeros: fn(&_, _, &_) -> _, held| {
+            State::empty(zeros, model, layers.clone(), held, &setup.optimizer, training.staleness)
+        };
         let memory = Memory {
             mirror_rows: MirrorRows {
                 gradients: (0..layout.gradients)
                     .map(|_| Weights::zero_rows(model, layers.clone(), &mirrored))
                     .collect(),
-                state: State::empty_rows(
-                    model,
-                    layers.clone(),
-                    mirrored,
-                    &setup.optimizer,
-                    training.staleness,
-                ),
+                state: state(Weights::zero_rows, mirrored),
             },
             gradients: (0..layout.gradients).map(|_| Weights::zeros(model, layers.clone(), &held)).collect(),
             table_checksum: 0,
-            state: State::empty(model, layers.clone(), held, &setup.optimizer, training.staleness),
+            state: state(Weights::zeros, held),
             objective: Objective::new(meta.labels, training)?.for_model(model),
             sums: Sums::new(model, layers.clone(), &layout)?,
             means: Guarded::new(Means::new()),

@@ -623,7 +623,8 @@ fn a_mirror_whose_embedding_is_not_its_owners_is_caught() -> Result<()> {
             part.mirrored[me].clear();
             let (model, held, shards) =
                 (&setup.model, HeldRows::of(&part.vertices[..1]), [setup.outbox.join("s")]);
-            let mut mirrors = State::empty_rows(model, 0..model.layers(), held, &setup.optimizer, 0);
+            let mut mirrors =
+                State::empty(Weights::zero_rows, model, 0..model.layers(), held, &setup.optimizer, 0);
             shard::write(&shards[0], model, &node.memory.state, true)?;
             shard::load(&shards, model, 0, &mut mirrors)?;
             let row = Place(mirrors.weights(0)?[model.tables()[0]].as_ptr() as usize);

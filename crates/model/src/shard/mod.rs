@@ -175,7 +175,9 @@ impl<'a> Initial<'a> {
     pub fn write(&self, file: &File) -> Result<()> {
         let (Self { model, job, .. }, tables) = (self, self.model.tables());
         let (mut tensors, mut digest) = (Vec::new(), 0u64);
-        let blank = State::empty(model, 0..0, HeldRows::default(), &job.optimizer, job.training.staleness);
+        let Job { optimizer, training, .. } = job;
+        let blank =
+            State::empty(Weights::zeros, model, 0..0, HeldRows::default(), optimizer, training.staleness);
         for prefix in blank.prefixes() {
             for (param, parameter) in model.parameters_of(0..model.layers()) {
                 let name = tensor_name(&prefix, model, param, &tables);
@@ -395,7 +397,8 @@ mod tests {
         let (model, whole) = written(folder.path())?;
         let parts = ["first", "second"].map(|name| folder.path().join(name));
         for (layers, path) in [0..1, 1..4].into_iter().zip(&parts) {
-            let mut state = State::empty(&model, layers, HeldRows::default(), &OptimizerSpec::default(), 1);
+            let (held, spec) = (HeldRows::default(), OptimizerSpec::default());
+            let mut state = State::empty(Weights::zeros, &model, layers, held, &spec, 1);
             load(&whole, &model, 0, &mut state)?;
             write(path, &model, &state, true)?;
         }
@@ -422,7 +425,7 @@ mod tests {
             let vertices =
                 (0..1000).filter(wanted).map(|original_id| Vertex { original_id, ..Vertex::default() });
             let held = HeldRows::of(&Vec::from_iter(vertices));
-            let mut state = State::empty(&model, 0..model.layers(), held, &job.optimizer, 0);
+            let mut state = State::empty(Weights::zeros, &model, 0..model.layers(), held, &job.optimizer, 0);
             load(paths, &model, 0, &mut state).map(|()| state)
         };
         let parts = [0, 1, 2].map(|part| folder.path().join(part.to_string()));
@@ -467,7 +470,8 @@ mod tests {
         let (shards, mut bytes) = ([Shard::open(&path)?], std::fs::read(&path)?);
         *bytes.last_mut().expect("it has tensors") ^= 1;
         std::fs::write(&path, bytes)?;
-        let mut state = State::empty(&model, 0..4, HeldRows::default(), &OptimizerSpec::default(), 1);
+        let mut state =
+            State::empty(Weights::zeros, &model, 0..4, HeldRows::default(), &OptimizerSpec::default(), 1);
         assert!(fill(&shards, &model, 0, &mut state).unwrap_err().is::<Corrupt>());
         Ok(())
     }

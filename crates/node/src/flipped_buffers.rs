@@ -57,6 +57,8 @@ enum Strike {
     Flip(Stream),
     /// Flips a bit of some word on the stack, where many in a row are one of these.
     FlipOnStack(Stream, [u32; 2]),
+    /// Flips a bit of a vector register that holds four equal integers of the size of a product's sums.
+    FlipInRegister(Stream),
     /// Makes the processor round wrongly for some microseconds.
     Slip,
     Recover,
@@ -137,6 +139,13 @@ extern "C" fn on_signal(_: i32, _: *mut libc::siginfo_t, context: *mut libc::uco
             let is_run =
                 |words: &[u32]| words.get(..48).is_some_and(|run| run.iter().all(|it| wanted.contains(it)));
             flip_among((start, STACK_TOP.get().saturating_sub(start) / 4), draws, is_run);
+        }
+        Strike::FlipInRegister(draws) => {
+            let is_sum = |word: u32| (1 << 14..1 << 23).contains(&(word as i32).unsigned_abs());
+            let mut registers = floats._xmm.iter_mut().map(|it| &mut it.element);
+            if let Some(sums) = registers.find(|it| is_sum(it[0]) && **it == [it[0]; 4]) {
+                sums[draws.bits(0) as usize % 4] ^= 1 << (draws.bits(1) % 32);
+            }
         }
         Strike::Slip => {
             floats.mxcsr |= ROUND_DOWN;
@@ -447,6 +456,30 @@ fn no_bit_that_flips_in_an_8_bit_gradients_operands_changes_it_unseen() {
             Ok(digest(0, &out))
         },
     );
+}
+
+/// The compiler may count a sum a few instructions before it scales it, so a rare flip falls between the two.
+#[test]
+fn a_wrong_integer_sum_in_an_8_bit_product_is_nearly_always_caught() {
+    let width = 256;
+    let (floats, mut out) = (vec![1.0; width * width], vec![0.0; width * width]);
+    let (mut x, mut packed) =
+        (vec![0.0; width * int8::row_words(width)], vec![0.0; int8::packed_words(width, width)]);
+    int8::quantize(&mut x, &floats, width);
+    int8::pack(&mut packed, &floats, width, false);
+    for name in ["product", "gradient"] {
+        let [caught, unseen] = count_strikes(name, Strike::FlipInRegister, || {
+            let due = if name == "product" {
+                int8::product(&mut out, &x, &packed, width)
+            } else {
+                out.fill(0.0);
+                int8::add_gradient(&mut out, &x, &floats, width, false)
+            };
+            anyhow::ensure!(checksum::words(&out) == due);
+            Ok(due.into())
+        });
+        assert!(20 * unseen <= caught, "{name}: {caught} were caught, and {unseen} passed unseen");
+    }
 }
 
 #[test]

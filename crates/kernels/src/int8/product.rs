@@ -137,7 +137,7 @@ struct Right<'a> {
 }
 
 /// Writes `left right` from the start of `out`, whose rows are `stride` apart, or with `ADD` adds it.
-/// Adds to `checksum` what it stores, less what it loads.
+/// Adds to `checksum` what it stores, less what it loads, and spoils it if the integer sums have not their due total.
 #[inline(always)]
 fn multiply<V: Integers, const ADD: bool>(
     out: &mut [f32],
@@ -148,22 +148,73 @@ fn multiply<V: Integers, const ADD: bool>(
 ) {
     let rows = left.scales.len();
     assert!((rows - 1) * left.row_step + (right.lines.len() - 1) * left.inner_step < left.words.len());
+    let mut total = 0;
     for column in (0..right.width).step_by(V::LANES * if V::ROOMY { 4 } else { 2 }) {
         let mut row = 0;
         while row < rows {
             let (out, corner) = (&mut out[row * stride + column..], [row, column]);
+            let totals = [&mut *checksum, &mut total];
             row += match (V::ROOMY, rows - row) {
-                (true, 6..) => block::<V, 6, 4, ADD>(out, stride, left, right, corner, checksum),
-                (true, 4..) => block::<V, 4, 4, ADD>(out, stride, left, right, corner, checksum),
-                (true, _) => block::<V, 1, 4, ADD>(out, stride, left, right, corner, checksum),
-                (false, 4..) => block::<V, 4, 2, ADD>(out, stride, left, right, corner, checksum),
-                (false, _) => block::<V, 1, 2, ADD>(out, stride, left, right, corner, checksum),
+                (true, 6..) => block::<V, 6, 4, ADD>(out, stride, left, right, corner, totals),
+                (true, 4..) => block::<V, 4, 4, ADD>(out, stride, left, right, corner, totals),
+                (true, _) => block::<V, 1, 4, ADD>(out, stride, left, right, corner, totals),
+                (false, 4..) => block::<V, 4, 2, ADD>(out, stride, left, right, corner, totals),
+                (false, _) => block::<V, 1, 2, ADD>(out, stride, left, right, corner, totals),
             };
         }
     }
+    *checksum = checksum.wrapping_add(spoiled_unless_equal(total, due_total::<V>(left, right)));
 }
 
-/// The part of [`multiply`] whose sums stay in registers. Returns `ROWS`.
+/// The wrapping total of all the integer sums of `left right`, found another way: the left rows are added up first.
+/// A sum that the processor got wrong then shows, even if it would get it wrong again.
+#[inline(always)]
+fn due_total<V: Integers>(left: Left, right: Right) -> u32 {
+    const TOPS: u32 = 0x8080_8080;
+    let rows = left.scales.len();
+    let offsets = checksum_of(&left.sums[..rows]).wrapping_mul(PANEL as u32 * u32::from(V::RIGHT_OFFSET));
+    let mut due = offsets.wrapping_neg();
+    for (lines, first) in right.lines.chunks(PANEL).zip((0..).step_by(PANEL)) {
+        // The even and the odd bytes of each inner word, each made unsigned and summed in 16 bits.
+        let (mut even, mut odd) = ([0u32; PANEL], [0u32; PANEL]);
+        let add = |even: &mut u32, odd: &mut u32, word: u32| {
+            *even = even.wrapping_add((word ^ TOPS) & 0x00ff_00ff);
+            *odd = odd.wrapping_add((word ^ TOPS) >> 8 & 0x00ff_00ff);
+        };
+        let words = &left.words[first * left.inner_step..];
+        if left.inner_step == 1 {
+            for row in words.chunks(left.row_step).take(rows) {
+                let sums = even.iter_mut().zip(&mut odd).zip(&row[..lines.len()]);
+                sums.for_each(|((even, odd), &word)| add(even, odd, word));
+            }
+        } else {
+            for (k, line) in words.chunks(left.inner_step).take(lines.len()).enumerate() {
+                line[..rows].iter().for_each(|&word| add(&mut even[k], &mut odd[k], word));
+            }
+        }
+        // The row of sums is 128 times one row of bytes plus another.
+        let digits =
+            |k: usize, shift: u32| even[k] >> shift & 0x007f_007f | (odd[k] >> shift & 0x007f_007f) << 8;
+        // SAFETY: a line is whole registers.
+        unsafe {
+            let [mut lows, mut highs] = [V::splat(0.0); 2];
+            for (k, line) in lines.iter().enumerate() {
+                let high = ((digits(k, 7) | TOPS) - rows as u32 * 0x0101_0101) ^ TOPS;
+                let (low, high) = (V::splat(f32::from_bits(digits(k, 0))), V::splat(f32::from_bits(high)));
+                let [mut of_low, mut of_high] = [V::splat(0.0); 2];
+                for column in (0..PANEL).step_by(V::LANES) {
+                    let columns = V::load(line.as_ptr().add(column).cast());
+                    (of_low, of_high) = (of_low.add_dots(low, columns), of_high.add_dots(high, columns));
+                }
+                (lows, highs) = (lows.add_integers(of_low), highs.add_integers(of_high));
+            }
+            due = due.wrapping_add(lows.integer_total().wrapping_add(highs.integer_total() << 7) as u32);
+        }
+    }
+    due
+}
+
+/// The part of [`multiply`] whose sums stay in registers. Adds them to `total`, and returns `ROWS`.
 #[inline(always)]
 fn block<V: Integers, const ROWS: usize, const VECTORS: usize, const ADD: bool>(
     out: &mut [f32],
@@ -171,7 +222,7 @@ fn block<V: Integers, const ROWS: usize, const VECTORS: usize, const ADD: bool>(
     left: Left,
     right: Right,
     [row, column]: [usize; 2],
-    checksum: &mut u32,
+    [checksum, total]: [&mut u32; 2],
 ) -> usize {
     let width = (VECTORS * V::LANES).min(right.width - column);
     let (out, row_sums) = (&mut out[..(ROWS - 1) * stride + width], &left.sums[row..][..ROWS]);
@@ -204,6 +255,7 @@ fn block<V: Integers, const ROWS: usize, const VECTORS: usize, const ADD: bool>(
                 sums,
                 scales,
                 &right.scales[column..],
+                total,
             );
             *checksum = checksum.wrapping_add(more);
             return ROWS;
@@ -216,6 +268,7 @@ fn block<V: Integers, const ROWS: usize, const VECTORS: usize, const ADD: bool>(
             sums,
             scales,
             &right.scales[column..],
+            total,
         );
         let padding = checksum_of_lines(&edge.as_flattened()[width..], PANEL, VECTORS * V::LANES - width);
         *checksum = checksum.wrapping_add(more.wrapping_sub(padding));
@@ -226,7 +279,8 @@ fn block<V: Integers, const ROWS: usize, const VECTORS: usize, const ADD: bool>(
     ROWS
 }
 
-/// Each entry is its sum times the product of its two scales, added with one rounding.
+/// Each entry is its sum times the product of its two scales, added with one rounding. A sum is counted into `total`
+/// only then, as it may have waited long in its register.
 #[inline(always)]
 unsafe fn finish<V: Integers, const ROWS: usize, const VECTORS: usize, const ADD: bool>(
     out: *mut f32,
@@ -234,10 +288,11 @@ unsafe fn finish<V: Integers, const ROWS: usize, const VECTORS: usize, const ADD
     sums: [[V; VECTORS]; ROWS],
     row_scales: &[f32],
     column_scales: &[f32],
+    total: &mut u32,
 ) -> u32 {
     // SAFETY: the caller vouches for `ROWS` rows of `VECTORS` registers.
     unsafe {
-        let [mut loaded, mut stored] = [V::splat(0.0); 2];
+        let [mut loaded, mut stored, mut summed] = [V::splat(0.0); 3];
         for (r, sums) in sums.into_iter().enumerate() {
             for (v, sum) in sums.into_iter().enumerate() {
                 let scale = V::splat(row_scales[r]).times(V::load(column_scales.as_ptr().add(v * V::LANES)));
@@ -245,9 +300,11 @@ unsafe fn finish<V: Integers, const ROWS: usize, const VECTORS: usize, const ADD
                 let old = if ADD { V::load(out) } else { V::splat(0.0) };
                 let new = old.add_product(sum.to_floats(), scale);
                 new.store(out);
+                summed = summed.add_integers(sum);
                 (loaded, stored) = (loaded.add_integers(old), stored.add_integers(new));
             }
         }
+        *total = total.wrapping_add(summed.integer_total() as u32);
         stored.integer_total().wrapping_sub(loaded.integer_total()) as u32
     }
 }
@@ -513,13 +570,30 @@ mod tests {
     }
 
     #[test]
+    fn whole_groups_of_the_largest_entries_have_their_due_total() {
+        for (isa, entry) in Isa::all().flat_map(|isa| [(isa, 127.0), (isa, -127.0)]) {
+            let (rows, columns) = (GROUP_ROWS + 1, 4 * PANEL + 5);
+            let (dy, mut x) = (vec![entry; rows * columns], vec![0.0; rows * row_words(columns)]);
+            let (mut out, mut packed) = (dy.clone(), vec![0.0; packed_words(columns, columns)]);
+            let (mut w, checksum) = (vec![0.0; columns * columns], &mut 0);
+            quantize(&mut x, &dy, columns);
+            isa.run_integers(Gradient { out: &mut w, x: &x, dy: &dy, columns, transposed: false, checksum });
+            isa.run_integers(Pack { packed: &mut packed, w: &w, columns, transposed: false });
+            isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns, checksum });
+            assert_eq!(*checksum, checksum_of(&w).wrapping_add(checksum_of(&out)), "{isa:?}");
+        }
+    }
+
+    #[test]
     fn the_largest_entries_do_not_saturate() {
         for (isa, sign) in Isa::all().flat_map(|isa| [(isa, 1.0), (isa, -1.0)]) {
             let (w, mut x) = (vec![127.0; MOST_INNER], vec![0.0; row_words(MOST_INNER)]);
             quantize(&mut x, &vec![sign * 127.0; MOST_INNER], MOST_INNER);
             let (mut out, mut packed) = ([0.0], vec![0.0; packed_words(MOST_INNER, 1)]);
             isa.run_integers(Pack { packed: &mut packed, w: &w, columns: 1, transposed: false });
-            isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns: 1, checksum: &mut 0 });
+            let checksum = &mut 0;
+            isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns: 1, checksum });
+            assert_eq!(*checksum, crate::checksum::words(&out));
             assert_eq!(out, [sign * 127.0 * 127.0 * MOST_INNER as f32], "{isa:?}");
         }
     }

@@ -87,5 +87,24 @@ Known bits were computed only as an epoch ended. Each thread now computes them a
 
 Only another machine can tell. That is `recompute_every = 1`, which trains each epoch again on another plan.
 
+### Two more checks
+
+**An exact total for 8-bit products, which is kept.** The left rows are added up, and that one row is multiplied too. Its total must be that of all the integer sums
+(`due_total` in `kernels/src/int8/product.rs`). The second way uses other numbers, so it can also show a multiplier that errs only on certain ones.
+
+| of 1,000 strikes at the integer sums in a register | caught | unseen |
+|---|---|---|
+| a product, before | 0 | 506 |
+| with the sums counted as their loop ends: a product, and a gradient | 420 and 134 | 102 and 236 |
+| with each counted as it is scaled | 498 and 489 | 1 and 0 |
+| the same on AVX2 | 293 and 403 | 0 and 0 |
+
+`a_wrong_integer_sum_in_an_8_bit_product_is_nearly_always_caught` was seen to fail without it. No bit changes. It adds 30 to 45% with VNNI, and up to 11% with AVX2, to the time of a product or a gradient of 256 x 256 x 256, as
+the best of several turns on a very busy host. Products were about an eighth of an epoch. A whole one was not timed, and the planner's prices were not measured again. It catches none of the test's slips in rounding, which strike floats.
+
+**Known bits after every task, which is not kept.** Of 1,000 slips, 190 passed, against 391. But a test takes about 100 µs, and a slip that is shorter than a task can always fall between two.
+
+No exact check of this kind is left. A float product rounds at each step, and a sum over neighbours rounds each term before it adds them, so neither is linear, and only making every rounding again would check them.
+
 A label that flipped past the last class ended the node with a panic, and so failed the test of messages in about one run of four. It now spoils the loss, and is
 caught like any other flip (`a_label_that_has_flipped_past_the_last_class_spoils_the_loss`, which was not run without the fix).

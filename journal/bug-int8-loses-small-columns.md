@@ -47,3 +47,29 @@ and loss correlate at -0.9. That makes 5%, and stopping sooner on the flatter cu
 Only a scale for each column keeps the columns. In int8's three worst seeds, with 50 to 52 live columns and losses of 0.848 to 0.861, it kept 61 or 62 and gave 0.824, 0.819 and 0.818.
 That closes about half of the gap, so the rest may be the noise of 8 bits. It is not built. It needs a maximum over all machines before each rounding, and a change to every 8-bit kernel. And nothing tells beforehand which jobs need it,
 so it would change the bits of every built-in model in int8.
+
+**Built in the reference, measured, and left out.** The trial above rounded in float32. This one ran int8's own kernels. Each column is multiplied by a power of two that brings it within 8 times
+the largest, before any rounding, forward and backward. Sums over neighbours keep those units, and products take them out of the weights and the gradient. The sizes came from one of three places:
+
+- *Measured:* each column's peak over all vertices.
+- *From the weights:* sizes are carried along the tape, from features of size 1. That needs no maximum over machines, only a row of sizes with each hand-off.
+- *Warily from the weights:* the same, but where the sizes of a sum's terms cannot be compared, as with a bias, a column is small only if it is so in each.
+
+Cora's figures are means of seeds 0 to 5, at every tenth of 1,000 epochs. The last two columns are the outputs' error in `test_and_one_that_no_single_tensor_makes_large`, and in the module of
+`test_a_column_that_is_only_its_bias_costs_the_others_no_digits`.
+
+| | least validation loss | test score | live columns | a large column | a column of bias |
+|---|---|---|---|---|---|
+| float32 | 0.797 | 85.1 | 61.3 | | |
+| int8 as it is | 0.839 | 85.5 | 53.8 | 98% | 2% |
+| measured | 0.822 | 85.0 | 61.7 | 3% | 2% |
+| from the weights | 0.822 | 84.9 | 60.7 | 3% | **38%** |
+| warily from the weights | 0.824 | 85.1 | 60.0 | **27%** | 2% |
+| no such scales, but entries under one step are rounded at random, without bias | not finished | | | **130%** | 2% |
+
+All three let columns grow back, but close only about two fifths of the gap in loss, and none raises the test score. Sizes from the weights are a guess. Trusted, it spoils a module that is right today, and taken warily it
+leaves the wrong answer wrong. Measured sizes are sound, but take about three maxima over all machines in each layer, and each must first write as float32 a matrix that is now written in 8 bits. By that count they would cost more
+than the fifth of an epoch that int8 saves on one host. We did not build them in the nodes, so that was not timed. Any of them would also keep two arithmetics for as long as earlier runs must resume.
+
+**A sibling.** A product's weights have one scale for each output. One weight of 30 among others under 0.2 puts the outputs 25% off, against 3% without it, and none of the trials changes that
+(`test_small_weights_outlast_a_large_one_that_reads_a_shut_column`, expected to fail). It would take a scale for each of the weights' rows too, moved into the operand.

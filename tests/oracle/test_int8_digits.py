@@ -65,9 +65,10 @@ def test_and_so_have_its_predictions_on_any_plan_and_graph(bench):
         np.testing.assert_allclose(found.values, call(run.to_pyg(), graph).detach(), atol=1e-5)
 
 
-def error_in_training(module, bench):
+def error_in_training(module, bench, unit_of_features=1):
     """The same, from the loss of the first step."""
     graph = graphs.messy()
+    graph |= {"x": graph["x"] * unit_of_features}
     y = call(module, graph).detach().numpy()
     training = stratum.Training(epochs=1, eval_every=0, precision="int8")
     dataset, folder = bench.dataset(graph | {"y": y}), next(bench.places)
@@ -90,3 +91,21 @@ def test_and_one_that_no_single_tensor_makes_large(bench):
     for layer in (module.convs[0].lin_l, module.convs[0].lin_r):
         layer.weight.data[:, 0] = 0
     assert error_in_training(module, bench) < 0.05
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an output's weights have one scale")
+def test_small_weights_outlast_a_large_one_that_reads_a_shut_column(bench):
+    torch.manual_seed(0)
+    module, second = InUnits(1), nn.Linear(WIDTH, WIDTH)
+    module.first.bias.data[0], second.weight.data[1, 0] = -30, 30
+    module.first = nn.Sequential(module.first, nn.ReLU(), second)
+    assert error_in_training(module, bench) < 0.05
+
+
+def test_a_column_that_is_only_its_bias_costs_the_others_no_digits(bench):
+    """Scales that are guessed from the weights take it for a small one."""
+    torch.manual_seed(0)
+    module = InUnits(1)
+    module.first.weight.data[1:] *= 1000
+    module.first.bias.data[0] = 1
+    assert error_in_training(module, bench, unit_of_features=1e-3) < 0.05

@@ -11,7 +11,8 @@ Two coordinators therefore differ, and a command's next id beats both. The run a
 
 A second plan made in advance was not built. It doubles the planning, serves for one loss only, and which machine goes decides its sizes.
 
-**Test.** `tests/test_shrinking_alone.py`, of which the first test fails on the unfixed build (seen), `simulation/tests/shrinking.rs`, and the simulation's `--detached`.
+**Test.** `tests/test_shrinking_alone.py`, of which the first test fails on the unfixed build (seen), `simulation/tests/shrinking.rs`, and 1,500 schedules of the simulation's `--detached`.
+The audit's `no_train_and_lost_machine`, held for 85 s on five machines, shrank the run twice, and all promises held.
 
 **Cost.** Whoever hears none of three quarters of the machines can no longer rule out that they train. `--new-etcd` then wants `--gone`, and `status` doubts.
 The machines that take nodes set the pace: with one node on each, epochs take up to twice as long. A `train` that was suspended or cut off meanwhile goes back to its own assignment,
@@ -19,4 +20,6 @@ and waits for the lost machine once more.
 
 **What remains.** Machines with no memory for another node, or whose lost tiles had their spare copy on another lost machine, need `train`. So does a run of three.
 If two of three could go on by themselves, then nobody who hears only the third could tell their loss from a cut. But two of three are just what `--new-etcd` is for.
+It was tried with a third in place of a quarter. The run of three then shrank, but `status` no longer told the stall once two machines were lost, which
+`test_a_run_that_went_on_alone_is_known_by_its_machines_or_not_at_all` demands. That breaks what works, so it was left out.
 `test_hindered_train.py::test_a_detached_run_shrinks` has three machines, and is expected to fail.

@@ -12,7 +12,7 @@ which also says how to repeat it. Every node is its own process, and every machi
 | fifth | e483d90 to f08577c | 16 | 137 | 322 of 51 kinds | 5,110 | 41,585 | 23 of 166 |
 | sixth | 6a45361 to 6edd616 | 13 | 88 | 159 of 53 kinds | 4,472 | 29,588 | 23 of 166 |
 | seventh | 71335d2 | 3 | not noted | 48 | 793 | 6,563 in two | none anew |
-| eighth | 71335d2, and fixes since | 18 | 92 | 134 of 56 kinds | 2,843 | 32,924 | 35 of 187 |
+| eighth | 71335d2, and fixes since | 19 | 94 | 135 of 56 kinds | 2,894 | 34,184 | 35 of 187 |
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
 
@@ -41,8 +41,9 @@ No run is of the final code. The fixes of N20 to N23 came too late to be in any.
 | triplets 840018 | 3e3ca3f | old and empty disks, blackouts, no `train` | 14 | 165 | 2,818 | |
 | grid 840015 again, Ray | with N17's fix | blackout | 3 | 61 | 939 | |
 | triplets 840007, Ray | the same | lose_machine, old_desk | 2 | 116 | 1,127 | |
+| triplets 840020, Ray | the same, with those of N18 and N19 | blackout_and_late_holder | 1 | 51 | 1,260 | |
 
-Every logged epoch, 7,933 exports and 3 predictions had the reference's bits, and no epoch was lost. No call hung; the slowest took 60 s. The slowest timed stall report took 7.9 s.
+Every logged epoch, 8,104 exports and 3 predictions had the reference's bits, and no epoch was lost. No call hung; the slowest took 60 s. The slowest timed stall report took 7.9 s.
 Load explains only the run that was not judged. Not counted: two Slurm runs that the audit's own flaw ended, and those made to find a cause.
 Reading the documents against c4cd5c8 added 21 rows, and showed that 15 which said "held" had an exception or a known issue against them.
 

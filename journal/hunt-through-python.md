@@ -24,3 +24,19 @@ we took that for chance, and did not prove it.
 | 29 uses of dropout, by the mean and spread of 150 losses | reuse, nesting, broadcasts, attention, messages | nothing in the 11 that are not refused |
 | 45 sources and questions | Parquet's types, CSV, `HeteroData`, `adj_t`, OGB, damage | [H1](bug-new-graph-needed-labels.md), [H2](bug-answers-to-other-questions.md), [H3](bug-embed-of-a-link-model.md), and [doubled edges](bug-undirected-doubles-edges.md) |
 | 51, also with the build from before the first fixes | spare layers, optimizers, new graphs, copied and linked folders | four are refused now, all on purpose: an unused table or scorer in a module for links, and a dataset copied without its files of names |
+
+## Where the check against torch cannot look
+
+That check sees three steps on a piece, so this hunt made the awkward things rare: 3,000 vertices, with one hub, one or two that are isolated or have only loops, one rare type and one empty one.
+Each case trained 2 to 14 epochs. Losses, validation losses, weights and predictions were held against torch in float64, with its float32 as the yardstick. Dropout was left out.
+
+| cases | what they varied | agreed | refused | found |
+|---|---|---|---|---|
+| 208 | PyG's layers with unusual options, aggregations, norms used twice, scatters and kinks by hand | 150 | 57 | nothing; in one, PyG's own `RGCNConv` fails on a type that it does not know, inside `to_pyg()`'s copy |
+| 142 | groups, schedules, losses, new graphs on a cluster, `adj_t`, `HeteroConv`, `to_hetero` | 86 | 38 | [H5, H6 and H7](bug-traced-in-other-circumstances.md) in 6. The other 12 are loops under `adj_t`, as documented; `SimpleConv` lacked the warning, and has it now |
+| 132 | frozen, tied and unused parts, BatchNorm's modes, caches, in-place steps, tables, ties, outliers | 108 | 20 | [H9](bug-pole-at-an-unread-vertex.md) in 4, and 18 more cases followed it up |
+| 34 | objects that a module holds, and three runs in a row through `to_pyg()` with import's options | 32 | 0 | nothing; on two with `GINEConv`, torch's float32 was about as far off |
+| 8 | modules for links on a cluster: `score_pairs`, embeddings and `to_pyg()` against each other | 8 | 0 | nothing |
+| 49 | ways to keep state, 30 of them harmless | | | [H4](bug-state-that-is-no-count.md) |
+
+[H8](bug-traced-in-other-circumstances.md) was found by reading.

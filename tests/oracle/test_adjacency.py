@@ -97,6 +97,12 @@ def test_a_layer_that_adds_loops_is_warned_of_however_it_gets_the_matrix(tmp_pat
         job.save(tmp_path / "job.toml")
 
 
+def test_so_is_one_that_adds_them_beside_the_graphs_own(tmp_path):
+    job, _ = sparse(tmp_path, Around(partial(pyg.SimpleConv, "mean", "self_loop")))
+    with pytest.warns(stratum.StratumWarning, match="one loop of the two"):
+        job.save(tmp_path / "job.toml")
+
+
 class Fused(pyg.MessagePassing):
     def forward(self, x, adj_t):
         return self.propagate(adj_t, x=x)

@@ -134,6 +134,21 @@ def test_none_is_refused_that_is_only_noted(bench, tmp_path):
     assert type(datetime.datetime) is type and date is datetime.date
 
 
+def test_a_date_that_is_read_only_now_and_then_is_moved_then(bench):
+    def in_four_days(m, h, n):
+        return -h if n % 50 == 49 and (date.today() - today).days == 4 else h
+
+    today = date.today()
+    bench.assert_refused("trace is made once", counting(in_four_days))
+
+
+def test_one_that_is_only_named_costs_few_calls(bench, monkeypatch):
+    calls, real = [], counts._Search.is_right
+    monkeypatch.setattr(counts._Search, "is_right", lambda it: calls.append(0) or real(it))
+    bench.run(around(lambda m, h, g: h if m is not None else date.today()), epochs=400)
+    assert 0 < len(calls) < 10
+
+
 def test_a_large_log_keeps_no_made_up_step(bench):
     history = np.zeros(100_000)
     bench.run(counting(lambda m, h, n: history.put(n, 1)))

@@ -80,6 +80,11 @@ def _unpack(layer: Any, args: Any, kwargs: Any) -> tuple[Any, Any] | None:
             "a vertex that has a self loop gets no second one, as with `edge_index`; given a "
             "`torch.sparse` `adj_t`, PyG's layers would add it"
         )
+    if recorder and getattr(layer, "combine_root", None) == "self_loop":
+        recorder.doubts.add(
+            "a vertex that has a self loop gets a second one, as with `edge_index`; given a "
+            "`torch.sparse` `adj_t`, PyG would make one loop of the two"
+        )
     if skipped := _skipped_step(layer):
         if is_users_module(layer.propagate.__module__):
             raise Unsupported(

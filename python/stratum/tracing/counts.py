@@ -57,6 +57,7 @@ _FIRST_STEPS, _SPREAD = 300, 40
 _MOST_SECONDS = 60
 # Seconds that lead to each hour of the day, each day of the month, and each month of some years.
 _DAYS = (*range(0, 86_400, 3600), *range(0, 32 * 86_400, 86_400), *range(0, 10**8, 2_400_000))
+_SECONDS_FOR = {"clock": (), "calendar": _DAYS, "entropy": (0, 255)}
 _LOGS = (dict, list, set, deque)
 _BATCHES = "num_batches_tracked"
 # By these names an optimizer or a scheduler tells how far the job has come.
@@ -187,6 +188,8 @@ class _Trial:
         self.alike: dict[int, Any] = {}
         # Other paths, each with steps that should lead to it.
         self.turns: list[tuple[tuple[Any, ...], Steps]] = []
+        # See `outside.moved`.
+        self.read: set[str] = set()
 
     def count(self, number: Any, ahead: dict[int, Any]) -> Any:
         count = _Whole(number) if isinstance(number, int) else _Fraction(number)
@@ -221,7 +224,8 @@ class _Trial:
             for at, place in enumerate(self.places):
                 if place.holder is time:
                     clock = functools.partial(self._clock, at)
-                    stack.enter_context(outside.moved(start, sources, int(self.steps[at]), clock))
+                    moved = outside.moved(start, sources, int(self.steps[at]), clock)
+                    self.read = stack.enter_context(moved)
                 elif isinstance(place.holder, torch.Tensor):
                     stack.callback(place.holder.copy_, place.holder.clone())
                     place.holder.add_(int(self.steps[at]))
@@ -345,23 +349,26 @@ class _Search:
             for number in (*_ROUND, *self.named):
                 restore(self.start)
                 waiting.append(tuple(it.steps_to(number) for it in self.places))
-            by_clock = [255] * any(it in outside.ENTROPY for it in self.sources)
-            by_clock += _DAYS * any(it in outside.CALENDARS for it in self.sources)
-            waiting += ((it, *[0] * (len(self.places) - 1)) for it in by_clock)
             if self.steps > _FIRST_STEPS:
                 spread = np.linspace(0, 2 * self.steps, _SPREAD).round()
                 waiting += ((it,) * len(self.places) for it in spread)
-            tried, outcomes, paths = set[Steps](), set[Any](), set[Any]()
+            tried, outcomes, paths, read = set[Steps](), set[Any](), set[Any](), set[str]()
             while waiting:
                 if (steps := waiting.popleft()) in tried:
                     continue
                 tried.add(steps)
-                if len(tried) > _MOST_TRIALS or not self.passes(
+                if len(tried) > _MOST_TRIALS + len(_DAYS) * len(read) or not self.passes(
                     trial := _Trial(self.places, steps)
                 ):
                     return False
                 if self.has_more_places():
                     break
+                if len(self.places) == 1 and not (read or trial.read):
+                    # Nothing can be moved but the system, and that is not asked.
+                    return True
+                for kind in sorted(trial.read - read):
+                    waiting += ((it, *steps[1:]) for it in _SECONDS_FOR[kind])
+                read |= trial.read
                 for path, steps in trial.turns:
                     is_new_path = path not in paths and len(paths) < _MOST_COMBINATIONS
                     if is_new_path or path[-1] not in outcomes:

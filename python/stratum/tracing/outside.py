@@ -18,13 +18,13 @@ from typing import Any
 from stratum.tracing.refusal import is_users
 from stratum.tracing.state import Slot, Snapshot, names_in, own_functions, reachable, replace_held
 
-_CLOCKS = ("time", "perf_counter", "monotonic", "process_time", "thread_time")
-CLOCKS = [getattr(time, name + unit) for name in _CLOCKS for unit in ("", "_ns")]
+_CLOCK_NAMES = ("time", "perf_counter", "monotonic", "process_time", "thread_time")
+_CLOCKS = [getattr(time, name + unit) for name in _CLOCK_NAMES for unit in ("", "_ns")]
 _DATES = (datetime.datetime, datetime.date)
 _NOW = ("now", "utcnow", "today")
-CALENDARS = [*_DATES, time.localtime, time.gmtime, time.ctime, time.asctime, time.strftime]
-ENTROPY = [os.urandom, uuid.uuid4]
-_SOURCES = {id(it): it for it in (*CLOCKS, *CALENDARS, *ENTROPY)}
+_CALENDARS = [*_DATES, time.localtime, time.gmtime, time.ctime, time.asctime, time.strftime]
+_ENTROPY = [os.urandom, uuid.uuid4]
+_SOURCES = {id(it): it for it in (*_CLOCKS, *_CALENDARS, *_ENTROPY)}
 # Code that draws until it gets something new must come to an end.
 _MOST_EQUAL_DRAWS = 64
 _READ_FOR_THEMSELVES = ("importlib", "linecache", "stratum")
@@ -50,13 +50,16 @@ def _imported_in(code: types.CodeType) -> list[Any]:
 @contextlib.contextmanager
 def moved(
     start: Snapshot, sources: list[Any], seconds: int, clock: Callable[[Any, int], Any]
-) -> Iterator[None]:
+) -> Iterator[set[str]]:
     """Meanwhile it is so many `seconds` later for the user's code, and random bytes equal that.
 
     `clock` moves a reading, given how much a second is on it. Of the other sources, only those
-    that are listed are moved. What this replaces in `start`, `restore` puts back.
+    that are listed are moved. What this replaces in `start`, `restore` puts back. It gives the
+    kinds that have been read: the `clock`, the `calendar` and `entropy`.
     """
     thread, draws, is_on, now = threading.get_ident(), itertools.count(), True, time.time
+
+    kinds: set[str] = set()
 
     def asks() -> bool:
         return is_on and threading.get_ident() == thread and is_users(sys._getframe(2))
@@ -65,11 +68,12 @@ def moved(
         value = real(*args, **kwargs)
         if not asks():
             return value
-        if real in CLOCKS:
+        kinds.add("clock" if real in _CLOCKS else "entropy" if real in _ENTROPY else "calendar")
+        if real in _CLOCKS:
             return clock(value, 10**9 if real.__name__.endswith("_ns") else 1)
         if isinstance(value, datetime.date):
             return value + datetime.timedelta(seconds=min(seconds, 10**10))
-        if real in ENTROPY:
+        if real in _ENTROPY:
             if next(draws) >= _MOST_EQUAL_DRAWS:
                 return value
             is_bytes = isinstance(value, bytes)
@@ -78,7 +82,7 @@ def moved(
         later = now() + min(seconds, 10**10)
         if len(args) > (real.__name__ == "strftime"):
             return value
-        return real(*args, time.localtime(later) if real in CALENDARS[-2:] else later)
+        return real(*args, time.localtime(later) if real in _CALENDARS[-2:] else later)
 
     def stand_in(real: Any) -> Any:
         if real not in _DATES:
@@ -91,14 +95,14 @@ def moved(
         is_method = isinstance(thing, types.BuiltinMethodType) and thing.__name__ in _NOW
         return stand_in(thing) if is_method else stand_ins.get(id(thing), thing)
 
-    stand_ins = {id(it): stand_in(it) for it in (*CLOCKS, *sources)}
+    stand_ins = {id(it): stand_in(it) for it in (*_CLOCKS, *sources)}
     with contextlib.ExitStack() as stack:
         for space in map(vars, (time, timeit, datetime, os, uuid)):
             for name in [name for name, it in space.items() if id(it) in stand_ins]:
                 stack.enter_context(Slot(space, name).holding(held(space[name])))
         replace_held(start, held)
         try:
-            yield
+            yield kinds
         finally:
             is_on = False
 

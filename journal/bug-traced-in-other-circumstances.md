@@ -7,7 +7,7 @@
 | H7 | The validation loss of a loss that asks `model.training` or `is_grad_enabled` was 1.3% from torch's. | The engine had one loss. | It is traced in evaluation too, and the engine takes a second one. If that is no mean, there is a warning. |
 | H8 | `ReduceLROnPlateau` stepped in `on_epoch`, or a temperature set there, did nothing, in silence. | No machine runs Python. | Only a warning (`callbacks.py`). |
 
-**Test.** `tests/oracle/test_circumstances.py`. Each that asks for a refusal, a flag or a warning was seen to fail without the fix.
+**Test.** `tests/oracle/test_circumstances.py`. Each that asks for a refusal, a flag or a warning was seen to fail without the fix. So was a simpler form of H7's.
 
 **Cost.** Two more traces of the module in evaluation, and three of a loss. With `on_epoch`, two more, and again now and then if the module changes.
 A module of H6 is also refused a new graph of a size on which it would have been right: `stratum predict` has no Python to ask.

@@ -9,3 +9,6 @@
 **Test.** `a_command_that_hears_only_its_own_host_names_the_machine_there` in `protocol/tests/late_listeners.rs`. It cannot be built without the fix.
 
 **Cost.** If all other machines are really lost at once, the one that is left is named too. From that host the two cases look the same.
+
+**What remains.** In an audit under Slurm with 11 one-way cuts (sparing 840002), all five of the script's host named it. But those stalls still name the healthy machines too, and the checker rightly objects.
+To leave those out would leave a real loss of them untold. That is the known issue of a `train` that is cut off, which `test_a_train_that_is_cut_off_tells_no_stall_while_the_machines_save` pins.

@@ -23,7 +23,9 @@ const (
 	// Of the callers that do not knock, such as curl with the run's certificate, one is let in this often.
 	guestEvery = 20 * time.Millisecond
 	// The most callers in each of a door's lists, unless that is over a sixteenth of the files that may be open.
-	mostCallers      = 256
+	mostCallers = 256
+	// The silent may have an eighth. They cost little else, and may be all the machines of a busy host.
+	mostSilent       = 2048
 	knocksRemembered = 1 << 16
 )
 
@@ -36,8 +38,8 @@ type caller struct {
 
 // A door stands before a port, so that a stranger costs no more than a look at its first bytes. Lists begin with the oldest.
 type door struct {
-	key  knockKey
-	room int
+	key              knockKey
+	room, silentRoom int
 	// Who waits, by what it has said.
 	silent, knocked, unknown []caller
 	// Who was let in without a knock, and when the last was.
@@ -50,10 +52,11 @@ type door struct {
 func guardPorts(key knockKey) {
 	limit := unix.Rlimit{Cur: 1024}
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
+	room, silentRoom := int(min(limit.Cur/16, mostCallers)), int(min(limit.Cur/8, mostSilent))
 	// By listener. One goroutine accepts on each.
 	var doors sync.Map
 	accept4 = func(listener, flags int) (int, syscall.Sockaddr, error) {
-		found, _ := doors.LoadOrStore(inodeOf(listener), &door{key: key, room: int(min(limit.Cur/16, mostCallers))})
+		found, _ := doors.LoadOrStore(inodeOf(listener), &door{key: key, room: room, silentRoom: silentRoom})
 		it, err := found.(*door).next(listener, flags)
 		return it.socket, it.address, err
 	}
@@ -98,13 +101,13 @@ func (here *door) take(listener, flags int) bool {
 			it.connected = it.connected.Add(-time.Duration(tcp.Last_data_sent) * time.Millisecond)
 		}
 		_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVLOWAT, knockEnd)
-		here.silent = here.push(here.silent, it)
+		here.silent = push(here.silent, it, here.silentRoom)
 	}
 	return false
 }
 
 func (here *door) hasRoom() bool {
-	return len(here.silent) < here.room || time.Since(here.silent[0].connected) > shortestSilence
+	return len(here.silent) < here.silentRoom || time.Since(here.silent[0].connected) > shortestSilence
 }
 
 // listen waits a moment for the silent to speak, or for another caller.
@@ -138,7 +141,7 @@ func (here *door) hear(it caller) bool {
 	knock := first[knockEnd-knockBytes:]
 	nonce := [nonceBytes]byte(knock)
 	if !hmac.Equal(knock[nonceBytes:], here.key.sign(nonce[:])) || here.heard[nonce] {
-		here.unknown = here.push(here.unknown, it)
+		here.unknown = push(here.unknown, it, here.room)
 		return true
 	}
 	if len(here.heard)%knocksRemembered == 0 {
@@ -149,8 +152,8 @@ func (here *door) hear(it caller) bool {
 }
 
 // push hangs up on the oldest if the list is full.
-func (here *door) push(list []caller, it caller) []caller {
-	if len(list) == here.room {
+func push(list []caller, it caller, room int) []caller {
+	if len(list) == room {
 		_ = unix.Close(list[0].socket)
 		list = list[1:]
 	}

@@ -14,3 +14,5 @@ through `__ray_call__`, which runs any function inside any actor. Ray offers no 
 could not connect, and Stratum's tests run under that token. The documents now point to it.
 
 **`tls = false`.** TLS is the default between real machines. Giving it up for speed is all that the setting is for.
+
+**Tried again.** By reading the report's relay for callers who never read, never end a handshake or are pushed out: each stays within the bound on strangers. HTTPS brings no new crate into the build.

@@ -10,3 +10,5 @@ followed the umask.
 **Test.** `test_only_what_the_user_names_follows_the_umask`. It failed without the fix. It watches, so it can miss a short moment, but never sees one that is not there.
 
 **Cost.** Another user who shares a run's folder may find a file closed for an instant after it was replaced.
+
+**Tried again.** By reading. A crash between the rename and the change of mode leaves that file closed to others until its owner opens it, since a replacement keeps a closed file closed. That errs on the safe side, and stays.

@@ -35,3 +35,6 @@ coordinator was killed. Now it met six times 280,000 hellos in 45 s, stalled onl
 
 `test_strangers_who_say_hello_keep_nobody_from_etcd` now passes. **The cost:** members get their knock into Go's hello by knowing which function asks for random bytes. If Go renames that, they
 are only guests, and `test_machines_and_members_knock` fails. A flood that overflows the kernel's backlog still costs a caller a second for each lost packet.
+
+**Tried again.** 1,000 callers who knock at once are all answered, and so is `curl`. But if they took half a second between connecting and their hello, as on an overloaded host, the door hung up
+on all but 256, where there had been room for 2,048. The silent have that room again. `test_etcd_waits_for_a_crowd_of_machines_that_are_slow_to_knock` fails without it.

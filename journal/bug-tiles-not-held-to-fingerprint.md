@@ -50,5 +50,14 @@ hold it. Before a run, the seal that import printed does, as the printed fingerp
 
 `tests/test_seals.py` shows these, each of its tests fails without the fix, and the case `typed` now passes. The cost: new names for the same graph are refused for a run's answers, with a way out in the message.
 
-**Seen by reading, and not shown.** A command that copies from a bucket before its first check fetches without digests. If a second command makes that check meanwhile, and a forger changes
-the bucket just then, the user's cache can keep a forged part. Machines never read that cache, and partners are checked again, but a plan or a `reference` could be made from it.
+**Tried again.** With datasets and runs of c4cd5c8 and 71335d2, in folders and buckets, moved and imported again by either version: all resume and predict. Three forgeries got through,
+and each one's test fails without its fix.
+
+- A command that copied from a bucket during another's first check left a forged part in the user's cache for good, and every later `reference` trained on it unwarned. Commands now take
+  turns with a copy until it has digests (`tests/test_shared_cache.py`). The cost: one that lacks parts waits for that check, and says so.
+- One command was enough if the forger rewrote `meta.json` in other bytes before the check, which then passed a fresh copy while the command read the forged one. A check now says which files it covers.
+- A run of c4cd5c8 took the digests of forged ids into its record when it resumed, and then no longer looked at its own CRC of them.
+
+**Still open.** Before a run's first start a forger can strip the seal. A mark in `meta.json` would be stripped as easily, and the result is byte for byte what 71335d2 imports from tables
+with those names, which must train. A record of imports in the user's cache would refuse a dataset that was rightly copied over from elsewhere. Only a seal that the job names could tell
+them apart. `test_no_run_begins_on_other_names_whose_seal_was_removed` is expected to fail.

@@ -86,6 +86,19 @@ def test_etcd_answers_all_who_knock_and_few_of_the_others(lab):
                 assert sum(map(is_answered, links)) <= 2 + 50 * (time.monotonic() - began)
 
 
+def test_etcd_waits_for_a_crowd_of_machines_that_are_slow_to_knock(lab):
+    _, run = three_members(lab)
+    member, hello = psutil.Process(pids(run, "etcd")[-1]), a_hello()
+    key = member.environ()["STRATUM_KNOCK"].encode()
+    [address] = ports_in(" ".join(member.cmdline()), "client")
+    with contextlib.ExitStack() as crowd:
+        links = [crowd.enter_context(socket.create_connection(address, 60)) for _ in range(400)]
+        time.sleep(0.5)
+        for link in links:
+            link.sendall(knocking(hello, knock(key, os.urandom(16))))
+        assert all(link.recv(1) for link in links)
+
+
 def first_knock(listener) -> bytes:
     listener.settimeout(60)
     while True:

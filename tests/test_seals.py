@@ -134,3 +134,24 @@ def test_a_run_from_before_seals_resumes_on_a_new_import_and_keeps_what_import_d
     assert "other options" in lab.stratum("train", job.update(training={"epochs": 3})).stderr
     assert json.loads((run.folder / "dataset.json").read_text()) == began
     lab.stratum("predict", run, "out", "--new-graph", lab.dataset(graphs.directed()))
+
+
+def test_a_run_of_an_early_version_does_not_adopt_other_ids_by_resuming(lab):
+    dataset = paired(lab, range(1, COUNT + 1)).path
+    run, asked = lab.train(job := lab.job(dataset, training=SHORT)), lab.folder / "pairs.tsv"
+    asked.write_text("1\t2\n")
+    relist(run.folder, lambda it: [it.pop(key) for key in ("columns", "sha256")])
+    (run.folder / ".names.json.spare").unlink()
+    strip(dataset)
+    rename(dataset, "ids.txt", range(COUNT, 0, -1))
+    lab.train(job.update(training={"epochs": 2}))
+    refusal = lab.stratum("predict", run, "scores", "--pairs", asked, code=2).stderr
+    assert "another ids.txt" in refusal
+
+
+@pytest.mark.xfail(strict=True, reason="it is then just what an earlier version imports")
+def test_no_run_begins_on_other_names_whose_seal_was_removed(lab):
+    dataset = paired(lab, range(1, COUNT + 1)).path
+    strip(dataset)
+    rename(dataset, "ids.txt", range(COUNT, 0, -1))
+    lab.stratum("train", lab.job(dataset, training=SHORT), code=2)

@@ -23,8 +23,10 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
     let model = Model::for_job(job, dataset.meta())?;
     check_memory(&model, job.training.precision, dataset.meta().vertices)?;
     // Set beside a run's results, a reference can show what was done to a dataset, so it still trains.
-    if let Err(error) = stratum_supply::check_genuine(&job.dataset, &|| Ok(())) {
-        warn(format_args!("{error:#}"));
+    match stratum_supply::check_genuine(&job.dataset, &|| Ok(())) {
+        Ok(checked) if checked.covers(&dataset) => {}
+        Ok(_) => warn(format_args!("the dataset at {} has changed while it was being checked", job.dataset)),
+        Err(error) => warn(format_args!("{error:#}")),
     }
     let mut reference = Reference::new(&dataset, &model, job)?;
     let folder = RunFolder(dir.into());

@@ -106,6 +106,11 @@ impl Dataset {
         self.data_files().filter(is_open).for_each(|it| _ = it.sync());
     }
 
+    /// The device and the inode of each file that it reads.
+    pub fn inodes(&self) -> Result<Vec<(u64, u64)>> {
+        self.data_files().map(|file| Ok(file.metadata().map(|it| (it.dev(), it.ino()))?)).collect()
+    }
+
     /// How its files are now.
     pub fn stamp(&self) -> Result<Stamp> {
         let (mut state, mut changed_at, mut bytes) =

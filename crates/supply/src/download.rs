@@ -1,22 +1,25 @@
 //! The user's own copy of a dataset that lies in a bucket, for the commands that read it themselves.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use stratum_base::{BadInput, Corrupt, TileId, private, progress};
+use stratum_base::timeouts::SILENCE;
+use stratum_base::{BadInput, Corrupt, TileId, private, progress, warn};
 use stratum_graph::partial::{Origin, Part, PartialCopy, batches};
-use stratum_graph::{Dataset, Digests, Meta, NAME_FILES, NAME_LIST_FILE};
+use stratum_graph::{Dataset, NAME_FILES, NAME_LIST_FILE};
 
-use crate::Need;
 use crate::bucket::Bucket;
+use crate::{Genuine, Need};
 
 /// Lies in a copy that has failed its check, and so must not be used again.
 const FAILED_FILE: &str = "failed";
+const ASK_FOR_TURN_EVERY: Duration = Duration::from_millis(50);
 
-/// The user's copy of a bucket, and a lock against other commands, which may be starting the same copy.
-fn copy_of(bucket: &Bucket) -> Result<(PartialCopy, File)> {
+/// The user's copy of a bucket, its turn, and a lock against other commands, which may be starting the same copy.
+fn copy_of(bucket: &Bucket) -> Result<(PartialCopy, Turn, File)> {
     let ((meta, digest), cache) = (bucket.meta()?, cache_folder());
     bucket.check_lengths(&meta)?;
     private::create(&cache)
@@ -32,12 +35,48 @@ fn copy_of(bucket: &Bucket) -> Result<(PartialCopy, File)> {
         _ => PartialCopy::start(&folder, &meta.fingerprint, &[], bucket)?,
     };
     private::create(&folder)?;
-    Ok((copy, lock))
+    Ok((copy, Turn(File::open(&folder)?), lock))
 }
 
-/// Holds the copy, and the bucket for what the copy lacks, to the fingerprint. Returns its description and digests.
-pub(crate) fn check(bucket: &Bucket, url: &str, go_on: &dyn Fn() -> Result<()>) -> Result<(Meta, Digests)> {
-    let (copy, _) = copy_of(bucket)?;
+/// Until a copy has digests, one command at a time fills or checks it. A part that came during the check would escape it.
+struct Turn(File);
+
+impl Turn {
+    /// Waits for it, or for the digests. Returns false if the copy has been given up meanwhile.
+    fn take(&self, copy: &PartialCopy, go_on: &dyn Fn() -> Result<()>) -> Result<bool> {
+        let (folder, mut untold_since) = (copy.dataset().folder(), Some(Instant::now()));
+        while copy.digests().is_none() {
+            match self.0.try_lock() {
+                Err(TryLockError::WouldBlock) => std::thread::sleep(ASK_FOR_TURN_EVERY),
+                taken => {
+                    taken?;
+                    break;
+                }
+            }
+            if untold_since.take_if(|since| since.elapsed() > SILENCE).is_some() {
+                warn(format_args!(
+                    "waiting for another command, which is filling or checking {}",
+                    folder.display()
+                ));
+            }
+            progress::note();
+            go_on()?;
+        }
+        if copy.digests().is_some() {
+            self.0.unlock()?;
+        }
+        let ours = self.0.metadata()?.ino();
+        Ok(!folder.join(FAILED_FILE).exists() && fs::metadata(folder).is_ok_and(|it| it.ino() == ours))
+    }
+}
+
+/// Holds the copy, and the bucket for what the copy lacks, to the fingerprint.
+pub(crate) fn check(bucket: &Bucket, url: &str, go_on: &dyn Fn() -> Result<()>) -> Result<Genuine> {
+    let (copy, turn, _) = copy_of(bucket)?;
+    if !turn.take(&copy, go_on)? {
+        drop(turn);
+        return check(bucket, url, go_on);
+    }
     let dataset = copy.dataset();
     let digests = match copy.digests() {
         Some(digests) => digests,
@@ -49,7 +88,7 @@ pub(crate) fn check(bucket: &Bucket, url: &str, go_on: &dyn Fn() -> Result<()>) 
             copy.keep_digests(checked?)?
         }
     };
-    Ok((dataset.meta().clone(), digests.clone()))
+    Genuine::new(dataset, digests.clone(), None)
 }
 
 struct CopyFirst<'a>(&'a PartialCopy, &'a Bucket);
@@ -78,7 +117,7 @@ impl Origin for CopyFirst<'_> {
 
 /// Copies what is needed into the user's cache, and opens that.
 pub(crate) fn open(bucket: &Bucket, need: Need) -> Result<Dataset> {
-    let (copy, lock) = copy_of(bucket)?;
+    let (copy, turn, lock) = copy_of(bucket)?;
     let (meta, folder) = (copy.dataset().meta(), copy.dataset().folder());
     let is_whole = !matches!(need, Need::Tiles(..));
     let dataset = if is_whole { with_names(bucket, folder)? } else { Dataset::open(folder)? };
@@ -96,10 +135,18 @@ pub(crate) fn open(bucket: &Bucket, need: Need) -> Result<Dataset> {
             }
         }
     }
+    let missing = copy.missing(wanted);
+    if missing.is_empty() {
+        return Ok(dataset);
+    }
+    if !turn.take(&copy, &|| Ok(()))? {
+        drop(turn);
+        return open(bucket, need);
+    }
     // A copy without digests is yet to be checked, and what it holds is checked then.
     let guarded = copy.digests().map(|digests| digests.guard(bucket));
     let origin = guarded.as_ref().map_or(bucket as &dyn Origin, |it| it);
-    batches(copy.dataset(), &copy.missing(wanted)).try_for_each(|batch| copy.fetch(batch, origin))?;
+    batches(copy.dataset(), &copy.missing(missing)).try_for_each(|batch| copy.fetch(batch, origin))?;
     Ok(dataset)
 }
 

@@ -25,6 +25,18 @@ pub struct Genuine {
     digests: Digests,
     /// How a folder's files were then.
     stamp: Option<String>,
+    files: Vec<(u64, u64)>,
+}
+
+impl Genuine {
+    pub(crate) fn new(dataset: &Dataset, digests: Digests, stamp: Option<String>) -> Result<Self> {
+        Ok(Self { meta: dataset.meta().clone(), digests, stamp, files: dataset.inodes()? })
+    }
+
+    /// Whether the files that have passed are those that `opened` reads. Others may have taken their place since.
+    pub fn covers(&self, opened: &Dataset) -> bool {
+        self.meta == *opened.meta() && opened.inodes().is_ok_and(|it| it == self.files)
+    }
 }
 
 /// Fails as [`Dataset::check_fingerprint`] does. A large folder is read only if it has changed since it last passed, and
@@ -32,13 +44,12 @@ pub struct Genuine {
 pub fn check_genuine(location: &str, go_on: &dyn Fn() -> Result<()>) -> Result<Genuine> {
     progress::watched(|| {
         if is_bucket(location) {
-            let (meta, digests) = download::check(&Bucket::open(location)?, location, go_on)?;
-            return Ok(Genuine { meta, digests, stamp: None });
+            return download::check(&Bucket::open(location)?, location, go_on);
         }
         let dataset = Dataset::open(Path::new(location))?;
-        let (meta, stamp) = (dataset.meta().clone(), dataset.stamp()?);
+        let stamp = dataset.stamp()?;
         let digests = check_unless_marked(&dataset, &stamp, go_on)?;
-        Ok(Genuine { meta, digests, stamp: Some(stamp.digest) })
+        Genuine::new(&dataset, digests, Some(stamp.digest))
     })
 }
 

@@ -30,7 +30,7 @@ mod writer;
 
 use std::sync::atomic::AtomicBool;
 
-use stratum_graph::Meta;
+use stratum_graph::Dataset;
 use stratum_planner::Prediction;
 use stratum_protocol::monitor::Event;
 
@@ -79,7 +79,7 @@ impl User<'_> {
     fn check_dataset(
         &self,
         location: &str,
-        seen: &Meta,
+        seen: &Dataset,
         machines_have_tiles: bool,
     ) -> anyhow::Result<Option<stratum_supply::Genuine>> {
         let (began, told) = (std::time::Instant::now(), std::sync::Once::new());
@@ -95,7 +95,8 @@ impl User<'_> {
         let checked = stratum_supply::check_genuine(location, &go_on);
         let Some(damage) = checked.as_ref().err().filter(|it| it.is::<stratum_base::Corrupt>()) else {
             let checked = checked?;
-            if checked.meta != *seen {
+            // The copy of a bucket is replaced only if it was bad. A folder may have been imported again.
+            if checked.meta != *seen.meta() || (stratum_base::is_bucket(location) && !checked.covers(seen)) {
                 stratum_base::bad_input!(
                     "the dataset at {location} has changed while it was being checked; try again"
                 );

@@ -56,7 +56,7 @@ impl Names {
             classes: self.classes.or(others.classes),
             ids: self.ids.or(others.ids),
             columns: self.columns.or(others.columns),
-            sha256: self.sha256.or(others.sha256),
+            sha256: self.sha256.or(others.sha256.filter(|_| self.ids.is_none() || self.ids == others.ids)),
         }
     }
 }

@@ -61,7 +61,7 @@ pub fn open_dataset(run: &Path, given: Option<String>) -> Result<(Dataset, usize
 pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Result<Epoch> {
     let Question { epoch, embeddings, dataset, new_graph } = question;
     if let Some(location) = new_graph {
-        user.check_dataset(&location, &stratum_supply::meta(&location)?, false)?;
+        user.check_dataset(&location, &stratum_supply::open(&location, Need::Tiles(&[], 0))?, false)?;
         return predict_on(location, run, epoch, embeddings, out, user);
     }
     let (folder, assignment) = find_run(run, dataset)?;
@@ -72,7 +72,7 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
     // Real machines that have their tiles need no dataset to be there, nor a cache of it here.
     let (found, mut checked) = (stratum_supply::open(&job.dataset, Need::Tiles(&[], 0)).ok(), None);
     if let Some(found) = found.filter(|it| it.meta().trains_like(&assignment.subject.dataset)) {
-        checked = user.check_dataset(&job.dataset, found.meta(), job.cluster.launcher != Launcher::Local)?;
+        checked = user.check_dataset(&job.dataset, &found, job.cluster.launcher != Launcher::Local)?;
     }
     if sbatch::is_needed(&job.cluster) {
         return sbatch::predict(&job, &folder, epoch, embeddings, out, user).map(|()| epoch);

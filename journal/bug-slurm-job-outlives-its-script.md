@@ -25,7 +25,7 @@ It also acts only for the host that Slurm says has the script, so a `train` unde
 This check at first took a job for a batch job only if its `BatchFlag` was 1. Slurm makes it 2 once the script has failed with its host, so the sixth check's
 Slurm run hung at its second loss. `slurm.rs` now has a unit test of the script, with that case.
 
-**Cost.** One step, and one `squeue` every 10 s, for each job with spares. If the step's host and the script's are lost together, the job stays as it was.
+**Cost.** One step, and one `squeue` every 10 s, for each job with spares. [N24](bug-slurm-lost-host-still-listed.md) and [N30](bug-slurm-watchdog-lost-with-script.md) are its siblings.
 
 **Tried again.** `squeue` and `scancel` take filters from the environment, which a job inherits. With `SQUEUE_PARTITION` set to another partition the step saw no job, and never acted. Such variables are
 now removed for it, and for all of Slurm's commands that Stratum runs. `test_defaults_for_squeue_and_scancel_blind_no_watchdog` failed before (seen).

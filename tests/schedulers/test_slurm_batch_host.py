@@ -166,6 +166,17 @@ def test_a_job_with_a_spare_is_queued_again_without_it(isolated, short_folder, r
     underway.conclude()
 
 
+def test_a_job_is_queued_again_without_it_and_its_neighbour(isolated, short_folder, request):
+    lab, site = isolated, SlurmSite(isolated, short_folder, machines=3)
+    Underway(lab, spared_job(lab)).save_more()
+    wait_until("the watchdog", lambda: watchdogs(lab))
+    for host in ("m1", "m2"):
+        hold(lab, request, host)
+    for host in ("m1", "m2"):
+        take_down(lab, site, host)
+    wait_until("the requeue", lambda: "Restarts=1" in site.ask("scontrol", "show", "job", "1"), 60)
+
+
 def test_a_job_that_may_not_be_queued_again_ends_without_it(isolated, short_folder, request):
     lab, site = isolated, SlurmSite(isolated, short_folder, machines=3)
     underway = Underway(lab, spared_job(lab, sbatch=["--no-requeue"]))

@@ -224,12 +224,15 @@ impl Launch {
             }
             Launcher::Slurm => {
                 let hosts = slurm::hosts(&site.cluster)?;
-                for (name, host) in site.machines().into_iter().zip(hosts) {
+                for (name, host) in site.machines().into_iter().zip(hosts.clone()) {
                     let site = site.clone();
                     launch.keep(move |handle| slurm::keep_agent(&site, &host, &name, handle));
                 }
                 if let Some(host) = slurm::batch_host().filter(|_| site.cluster.spares > 0) {
-                    launch.keep(move |handle| slurm::keep_watchdog(&host, handle));
+                    for barred in slurm::barred_to_watchdogs(&hosts, &host) {
+                        let host = host.clone();
+                        launch.keep(move |handle| slurm::keep_watchdog(&host, &barred, handle));
+                    }
                 }
             }
         }

@@ -72,8 +72,8 @@ pub fn batch_host() -> Option<String> {
     std::env::var("SLURMD_NODENAME").ok()
 }
 
-/// Has the job queued again, or ended if it may not be, once Slurm has taken the script's host `$0` out of it. `$1` is the
-/// pause between looks, in seconds.
+/// Has the job queued again, or ended if it may not be, once Slurm has lost the script's host `$0`. `$1` is the pause
+/// between looks, in seconds. A job that was queued again before may go on listing a host that is down.
 ///
 /// Slurm may fail to end a step whose `srun` is lost. So it ends by itself with this start of the job. It judges neither
 /// a later one, which has other hosts, nor one that is ending, which has ever fewer. The id of an array's last task
@@ -86,20 +86,36 @@ while sleep "$1"; do
     set -- "$1" $job
     [ "$2 $3" = "RUNNING ${SLURM_RESTART_COUNT:-0}" ] || exit
     [ "$4" != 0 ] && [ "$5" = "$0" ] && hosts=$(scontrol show hostnames "$7") || continue
-    echo "$hosts" | grep -qxF "$0" && continue
+    if echo "$hosts" | grep -qxF "$0"; then
+        scontrol --all show node "$0" | grep -q '^ *State=DOWN' || continue
+    fi
     if [ "$6" = 0 ]; then scancel "$id"; else scontrol requeue "$id"; fi && exit
 done"#;
 
-/// Keeps [`WATCHDOG`] running on any other host.
+/// Hosts may be lost together, as neighbours in a rack are. So this many watch, each in its own part of the job.
+const WATCHDOGS: usize = 3;
+
+/// For each watchdog, the hosts on which it may not run.
+pub fn barred_to_watchdogs(hosts: &[String], batch_host: &str) -> Vec<String> {
+    let others = Vec::from_iter(hosts.iter().map(String::as_str).filter(|host| *host != batch_host));
+    let parts = WATCHDOGS.min(others.len());
+    let barred = |part| {
+        let (before, after) = (part * others.len() / parts, (part + 1) * others.len() / parts);
+        [&[batch_host], &others[..before], &others[after..]].concat().join(",")
+    };
+    (0..parts).map(barred).collect()
+}
+
+/// Keeps [`WATCHDOG`] running on any host that is not `barred`.
 ///
 /// A job with spares outlives its machines (`--no-kill`). Some versions of Slurm let it outlive that of its script too, and
 /// no command would then write the run's log, change its plan or end the job.
-pub fn keep_watchdog(batch_host: &str, handle: &LaunchHandle) -> Result<()> {
+pub fn keep_watchdog(batch_host: &str, barred: &str, handle: &LaunchHandle) -> Result<()> {
     let ((sender, outputs), mut running, mut due) = (mpsc::channel(), None, Instant::now());
     while handle.shutdown().is_none() {
         if running.is_none() && Instant::now() >= due {
             let mut command = Command::new("srun");
-            without_filters(&mut command).args(ONE_TASK).arg(format!("--exclude={batch_host}"));
+            without_filters(&mut command).args(ONE_TASK).arg(format!("--exclude={barred}"));
             command.args(["sh", "-c", WATCHDOG, batch_host, &STALL_DEADLINE.as_secs().to_string()]);
             let sender = sender.clone();
             let step = Process::spawn(apart(command), None, move |output| drop(sender.send(output)));
@@ -143,7 +159,13 @@ pub fn ask(command: &mut Command) -> Result<String> {
 #[test]
 fn the_watchdog_acts_only_for_a_running_script_that_has_lost_its_host() {
     let slurm = r#"sleep() { [ -z "$job" ]; }; squeue() { echo "$QUEUE"; }; scancel() { echo cancel; }
-        scontrol() { if [ "$1" = show ]; then echo "$3" | tr , '\n'; else echo "$1"; fi; }"#;
+        scontrol() { case $1 in show) echo "$3" | tr , '\n';; --all) echo "$NODE";; *) echo "$1";; esac; }"#;
+    let deed_for = |queue, node| {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!("{slurm}\n{WATCHDOG}"), "a", "0"]).env_remove("SLURM_RESTART_COUNT");
+        let output = shell.env("QUEUE", queue).env("NODE", node).output().expect("sh runs");
+        String::from_utf8_lossy(&output.stdout).trim().to_owned()
+    };
     for (queue, deed) in [
         ("RUNNING 0 1 a 1 a,b", ""),
         ("RUNNING 0 1 a 1 b", "requeue"),
@@ -155,20 +177,23 @@ fn the_watchdog_acts_only_for_a_running_script_that_has_lost_its_host() {
         ("RUNNING 1 1 a 1 b", ""),
         ("COMPLETING 0 1 a 1 b", ""),
     ] {
-        let mut shell = Command::new("sh");
-        shell.args(["-c", &format!("{slurm}\n{WATCHDOG}"), "a", "0"]);
-        let output = shell.env("QUEUE", queue).env_remove("SLURM_RESTART_COUNT").output().expect("sh runs");
-        assert_eq!(String::from_utf8_lossy(&output.stdout).trim(), deed, "{queue}");
+        assert_eq!(deed_for(queue, "   State=ALLOCATED"), deed, "{queue}");
+    }
+    for (node, deed) in [
+        ("   State=DOWN+NOT_RESPONDING ThreadsPerCore=1", "requeue"),
+        ("   State=DOWN+DRAIN", "requeue"),
+        ("   State=ALLOCATED+NOT_RESPONDING", ""),
+        ("   State=MIXED+DRAIN+POWER_DOWN\n   Reason=was State=DOWN", ""),
+        ("", ""),
+    ] {
+        assert_eq!(deed_for("RUNNING 0 2 a 1 a,b", node), deed, "{node}");
     }
 }
 
 #[test]
-#[should_panic(expected = "the job goes on without its script")] // See the README's known issues.
-fn the_watchdog_acts_for_a_host_that_is_down_and_still_listed() {
-    let slurm = r#"sleep() { [ -z "$job" ]; }; squeue() { echo RUNNING 1 2 a 1 a,b; }; sinfo() { echo 'down*'; }
-        scontrol() { if [ "$1" = show ]; then echo "$3" | tr , '\n'; else echo "$1"; fi; }"#;
-    let mut shell = Command::new("sh");
-    shell.args(["-c", &format!("{slurm}\n{WATCHDOG}"), "a", "0"]);
-    let output = shell.env("SLURM_RESTART_COUNT", "1").output().expect("sh runs");
-    assert!(output.stdout.starts_with(b"requeue"), "the job goes on without its script");
+fn watchdogs_share_no_host() {
+    let barred = |hosts: &str| barred_to_watchdogs(&Vec::from_iter(hosts.chars().map(String::from)), "a");
+    assert_eq!(barred("ab"), ["a"]);
+    assert_eq!(barred("bac"), ["a,c", "a,b"]);
+    assert_eq!(barred("abcde"), ["a,c,d,e", "a,b,d,e", "a,b,c"]);
 }

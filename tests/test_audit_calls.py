@@ -24,7 +24,7 @@ def export(time: float, epoch: int, **changes) -> dict:
     return call(time, epoch=epoch, sha256=f"hash {epoch}") | changes
 
 
-def status(time: float, epoch: int, state: str = "stalled", **reply) -> dict:
+def status(time: float, epoch: int | None, state: str = "stalled", **reply) -> dict:
     return call(time, "status", epoch=epoch, reply={"state": state} | reply)
 
 
@@ -62,6 +62,8 @@ ANSWERS = {
         [export(21.3, 2), status(21.6, 1, doubt="m1 is silent")],
         "never older than an earlier answer",
     ),
+    "no epoch, in doubt": ([status(5, None, doubt="m1 is silent")], None),
+    "no epoch, and no doubt": ([status(5, None)], "never older than an announced epoch"),
     "a false state, in doubt": ([doubting(5, "stopped")], "status tells the true state"),
     "a false reason, in doubt": (
         [doubting(5, reason="the network is cut between m0 and m1")],
@@ -111,6 +113,14 @@ def test_a_machine_may_be_silent_once_the_fault_has_reached_it(tmp_path, harmed_
     assert (not broken_by(tmp_path, calls, notes)) == is_excused
 
 
+@pytest.mark.parametrize(("at", "is_true"), [(5, True), (15, False)])
+def test_machines_that_were_lost_behind_a_cut_are_no_cut(tmp_path, at, is_true):
+    harm = {"time": 4, "note": "harm", "what": "power", "machine": "m1"}
+    notes = [FREEZE[0] | {"kind": "lose_most_machines_unseen"}, harm, *FREEZE[1:]]
+    calls = [status(at, 1, reason="the network is cut between m0 and m1")]
+    assert ("status tells the true reason" not in broken_by(tmp_path, calls, notes)) == is_true
+
+
 @pytest.mark.parametrize(("finished_at", "is_silent"), [(22.1, False), (33, True)])
 def test_a_run_that_has_finished_is_not_silent(tmp_path, finished_at, is_silent):
     history = [STALL, RESUME, saved(2, 22), {"time": finished_at, "event": "finished"}]
@@ -127,20 +137,21 @@ def test_a_new_train_must_tell_something(tmp_path, typed_at, is_silent):
 
 
 @pytest.mark.parametrize(
-    ("launcher", "kind", "asked", "is_excused"),
+    ("launcher", "kind", "asked", "earlier", "is_excused"),
     [
-        ("slurm", "kill_machine", "m1", True),
-        ("slurm", "kill_machine", "m2", False),
-        ("slurm", "kill_agent", "m1", False),
-        ("ray", "kill_machine", "m1", False),
+        ("slurm", "kill_machine", "m1", 26.5, True),
+        pytest.param("slurm", "kill_machine", "m1", 40, False, id="before this start of the job"),
+        ("slurm", "kill_machine", "m2", 26.5, False),
+        ("slurm", "kill_agent", "m1", 26.5, False),
+        ("ray", "kill_machine", "m1", 26.5, False),
     ],
 )
 def test_slurm_starts_no_agent_again_on_a_machine_that_went_down(
-    tmp_path, launcher, kind, asked, is_excused
+    tmp_path, launcher, kind, asked, earlier, is_excused
 ):
     setup = SETUP | {"time": -1, "launcher": launcher}
-    refusal = call(5, code=1, join=asked, stderr="nobody with this run's credentials answers")
-    past = [note | {"time": note["time"] - 40} for note in FREEZE]
+    refusal = call(9, code=1, join=asked, stderr="nobody with this run's credentials answers")
+    past = [note | {"time": note["time"] - earlier} for note in FREEZE]
     found = broken_by(tmp_path, [refusal], [setup, past[0] | {"kind": kind}, *past[1:]])
     assert ("a healthy run answers" not in found) == is_excused
 

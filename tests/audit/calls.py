@@ -94,6 +94,10 @@ def never_older(record: Calls) -> Breaches:
         ):
             state = call.get("reply", {}).get("state", "")
             yield call, f"gave {state} epoch {call['epoch']}, after {told} was announced"
+    for call in record.states:
+        is_blank = call["code"] == 0 and call["epoch"] is None and not call["reply"].get("doubt")
+        if is_blank and (told := record.announced(call["called"])):
+            yield call, f"gave no epoch and no doubt, after {told} was announced"
 
 
 def never_back(record: Calls) -> Breaches:
@@ -199,11 +203,13 @@ def healthy_run_answers(record: Calls) -> Breaches:
 
 
 def _has_left(record: Calls, call: dict) -> bool:
-    """Whether it asked a machine that went down under Slurm, which gives a job no machine back."""
+    """Whether it asked a machine that went down under Slurm since the job last started."""
     if record.setup.get("launcher") != "slurm" or NOBODY not in call["stderr"]:
         return False
     starts = (e for e in record.events("service_started") if e["machine"] == call["join"])
     up = max((e["time"] for e in starts if e["time"] < call["called"]), default=-inf)
+    begun = (note["time"] for note in record.notes["train"] if note["running"])
+    up = max([up, *(time for time in begun if time + stalls.STARTING_SECONDS < call["called"])])
     downs = (f for f in record.faults if f.kind in DOWNING and call["join"] in f.machines)
     return any(up < fault.began < call["called"] for fault in downs)
 
@@ -237,10 +243,9 @@ def _is_refused(record: Calls, call: dict) -> bool:
 def reasons_are_true(record: Calls) -> Breaches:
     """`status` tells of a cut in the network only when a fault of that sort was dealt."""
     for call in record.states:
-        if "the network is cut" in (reason := call["reply"].get("reason") or ""):
-            dealt = [fault.kind for fault in record.during(call)]
-            if not any(sort in kind for kind in dealt for sort in stalls.GROUNDS["network"]):
-                yield call, f"said {reason!r}"
+        reason, times = call["reply"].get("reason") or "", (call["called"], call["returned"])
+        if "the network is cut" in reason and not stalls.has_grounds(record, "network", *times):
+            yield call, f"said {reason!r}"
 
 
 def corrupt_is_true(record: Calls) -> Breaches:

@@ -149,10 +149,21 @@ def never_silent(record: Record) -> Iterator[str]:
 def causes_true(record: Record) -> Iterator[str]:
     """A cause that asks the user to act is given only when a fault of that sort was dealt."""
     for stall in record.events("stalled") if record.faults else []:
-        if (sorts := GROUNDS.get(stall.get("cause"))) is not None:
-            dealt = (f.kind for f in record.faults if f.began <= stall["time"] <= f.over)
-            if not any(sort in kind for kind in dealt for sort in sorts):
-                yield f"at {stall['time']:.1f}, `{stall['cause']}`: {stall['reason']}"
+        cause, time = stall.get("cause"), stall["time"]
+        if cause in GROUNDS and not has_grounds(record, cause, time, time):
+            yield f"at {time:.1f}, `{cause}`: {stall['reason']}"
+
+
+def has_grounds(record: Record, cause: str, since: float, until: float) -> bool:
+    """Whether a fault of that sort stood between those times. A cut ends with those behind it."""
+
+    def end(fault: Fault) -> float:
+        harms = (note["time"] for note in record.notes["harm"] if note["time"] > fault.began)
+        lost = next(harms, fault.over) if fault.kind.endswith("_unseen") else fault.over
+        return min(fault.over, lost + REPORT_SECONDS)
+
+    dealt = (fault.kind for fault in record.faults if fault.began <= until and since <= end(fault))
+    return any(sort in kind for kind in dealt for sort in GROUNDS[cause])
 
 
 def advice_true(record: Record) -> Iterator[str]:

@@ -36,12 +36,20 @@ def _note_sides(strike: Strike, away: list[Machine], desk: str) -> None:
     strike.bed.notebook.write("split", sides=sides, desk=desk)
 
 
+def _out_of_sight(strike: Strike, away: list[Machine]) -> list[Machine]:
+    """The side that the log's writer cannot hear if the desk stays. Slurm runs it on a machine."""
+    if any(machine.processes("train") for machine in away):
+        return [machine for machine in strike.bed.machines if machine not in away]
+    return away
+
+
 def _halved(strike: Strike, desk: str, seconds: float) -> Iterator[None]:
     machines = strike.bed.machines
     away = strike.random.sample(machines, (len(machines) + strike.random.randrange(2)) // 2)
-    out_of_sight = desk == "stays" and any(map(strike.bed.nodes, away))
+    unseen = _out_of_sight(strike, away)
+    must = desk == "stays" and any(map(strike.bed.nodes, unseen))
     # To a desk that hears both, neither side is more the victim than the other.
-    strike.announce("must" if out_of_sight else "may", *(away if desk == "stays" else machines))
+    strike.announce("must" if must else "may", *(unseen if desk == "stays" else machines))
     with _split(strike, away, desk):
         _note_sides(strike, away, desk)
         time.sleep(seconds)
@@ -164,6 +172,8 @@ def lose_most_machines_unseen(strike):
     with contextlib.ExitStack() as cuts:
         cuts.enter_context(_split(strike, lost, "stays"))
         time.sleep(REPLACED_SECONDS)
+        for machine in lost:
+            strike.bed.notebook.write("harm", what="power", machine=machine.name)
         with _destroyed(strike, *lost):
             cuts.close()
     _give_leave_if_needed(strike)

@@ -32,3 +32,5 @@ and a test shows the way back. Runs of e483d90 resume and export, also with ever
 It now notes where the job file is, in `job_file.json`, and `verify --recompute` takes an edit up only if that file states the same optimizer. The rule about lengths is gone.
 `test_a_bit_that_flips_in_a_reformatted_assignment_marks_no_epoch_as_wrong` and `test_an_edit_of_one_file_alone_marks_no_epoch_as_wrong` fail without the fix (seen).
 The test of the way back now edits both files. The cost is one more small file.
+
+**Tried again.** `verify --recompute` read the job file even with no edit, and so hung if that file's disk did. It now reads it only after an edit. `test_a_job_file_that_hangs_holds_no_check_up` fails without that (seen).

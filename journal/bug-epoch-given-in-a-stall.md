@@ -16,3 +16,6 @@ the nodes still run, unless another reader has. No decision of the protocol read
 **What remains.** If the workers did answer that roll call, nobody on their side can know whether the epoch was announced, and a reader must give it or refuse. Once the nodes have stopped, the epoch
 is the next generation's base, which a pass or a rest declares with no roll call, so it is given then (`nor_once_the_nodes_have_stopped`). And a reader of a folder that has the machines' stores gives
 their last record. A successor could hold the record back instead. That was dropped unbuilt: a reader that heard only its side would then go back behind one that had heard the old coordinator.
+
+**Tried again.** The simulation's check had been narrowed to workers that are led, as one that is cut off can hold a generation whose number old disks use again. A reader believes no such worker either.
+But the check also spared workers just back from a pause, whom a reader does believe. It now holds those too, and passes. The test above has its case with a successor back, beside the one with a frozen etcd.

@@ -12,3 +12,5 @@ and the locks and logs of Slurm jobs, are checked before they are opened too.
 Two tests had used such a pipe for a read that hangs, and now hang it with the shim of `test_hung_files.py`.
 
 **Cost.** One `stat` for each read, write or sync of a store. A pipe that replaces the pulse or the ledger under a running agent may still hold a write up, which is told as a disk that hangs.
+
+**Tried again.** The code was read and its tests were run. Nothing broke. No script uses a pipe for a disk that hangs.

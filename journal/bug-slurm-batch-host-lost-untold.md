@@ -28,3 +28,7 @@ Nothing is added while a command that froze in the instant of a write holds the 
 
 **N23, which that fix caused.** A spare took the lost host's slot and the run went on, while the log still ended in the witness's stall. A witness whose nodes run now writes `resumed` too, once `status`
 would say `training`. `test_a_stall_that_a_machine_has_logged_is_ended_without_the_command` fails without that (seen).
+
+**Tried again.** The command waited for the log's lock without end. So a witness that was frozen or lost with it, or any other program that held it, stopped the log and the run's end. It now waits 2.5 s, once,
+and then writes without the lock. A witness appends, so one that thaws overwrites nothing. `test_the_log_goes_on_beside_a_holder_of_its_lock_that_is_frozen` fails without that (seen).
+A file system without locks was only read about in the code: the folder's own lock refuses it first.

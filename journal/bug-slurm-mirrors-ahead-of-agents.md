@@ -29,5 +29,8 @@ with emulated machines. Both of its cases fail without the fix (seen).
 **Tried again.** A reader fixed what was committed as soon as enough machines had answered. If it could reach the cut-off coordinator too, and that answered last, its record was passed over.
 Each machine's first answer now counts. `a_coordinator_that_only_the_reader_reaches_counts_though_it_answers_last` failed before (seen).
 
-**Where it ends.** Beside a running `train`, the folder's reader falls back on the log for stores that it cannot read in 3 s, so that a hung disk hides no stall. If a first fault
-keeps a recorded epoch from being announced, and a second then hangs every store that has its record, an answer can be one lower than the last. That was read from the code, and is not tested.
+**Tried again.** Beside a running `train`, the folder's reader fell back on the log for stores that it could not read in 3 s, so that a hung disk hides no stall. It did so for errors of reading too.
+With `train` suspended while its machines went on, `status` gave epoch 3 after 23, with exit code 0. The agents of such stores are now asked what they have synced, within the same 3 s.
+`test_stores_that_cannot_be_read_do_not_take_the_answer_back_to_the_log` fails without that (seen).
+
+**Where it ends.** If those agents are silent too, only the log is left, which the same test pins. To refuse then would fail every `status` on a login machine that has a slow file system and no way to the agents.

@@ -239,7 +239,10 @@ def test_status_fails_beside_a_train_that_is_cut_off_from_machines_that_go_on(la
         stratum.Run(site.run.folder, "", None).status()
 
 
-def test_an_epoch_that_was_given_while_a_machine_was_away_stands_when_it_is_back(lab, shim):
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_an_epoch_that_was_given_while_a_machine_was_away_stands_when_it_is_back(
+    lab, shim, has_successor
+):
     job = lab.job(lab.dataset(graphs.messy()), **grid(3, 1, machines=3, **PATIENT))
     underway, gate = Underway(lab, job), lab.fresh("gate")
     join = [
@@ -261,9 +264,13 @@ def test_an_epoch_that_was_given_while_a_machine_was_away_stands_when_it_is_back
     place = [job.run.folder / "credentials", "--join"]
     place += [job.run.address_of("agent", min(set("abc") - {leader}))]
     # Under a coordinator that etcd backs, the workers could show that nothing was announced.
-    held = [agent, *underway.pids("etcd")]
+    held = [agent, *underway.pids("coordinator" if has_successor else "etcd")]
+    first = underway.pids("coordinator")
     send(map(psutil.Process, held), signal.SIGSTOP)
-    wait_until("a later epoch", lambda: status(lab, *place)["epoch"] > answers[0], 30)
+    if has_successor:
+        underway.wait_for("a successor", lambda: underway.pids("coordinator") != first)
+    else:
+        wait_until("a later epoch", lambda: status(lab, *place)["epoch"] > answers[0], 30)
     answers += [status(lab, *place)["epoch"]]
     send(map(psutil.Process, held), signal.SIGCONT)
     answers += [status(lab, *place)["epoch"], status(lab, job.run)["epoch"], exported(lab, *place)]

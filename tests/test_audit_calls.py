@@ -64,6 +64,7 @@ ANSWERS = {
     ),
     "no epoch, in doubt": ([status(5, None, doubt="m1 is silent")], None),
     "no epoch, and no doubt": ([status(5, None)], "never older than an announced epoch"),
+    "no epoch, no fault": ([status(-2, None, "training", doubt="?")], "a healthy run answers"),
     "a false state, in doubt": ([doubting(5, "stopped")], "status tells the true state"),
     "a false reason, in doubt": (
         [doubting(5, reason="the network is cut between m0 and m1")],

@@ -237,7 +237,9 @@ def refusals_are_grounded(record: Calls) -> Breaches:
 
 
 def _is_refused(record: Calls, call: dict) -> bool:
-    return call["code"] == 1 and call["command"] != "predict" and _trains(record, call)
+    """A `status` that succeeds with no epoch has refused to give one."""
+    has_failed = call["code"] == 1 or call.get("epoch", 0) is None
+    return has_failed and call["command"] != "predict" and _trains(record, call)
 
 
 def reasons_are_true(record: Calls) -> Breaches:

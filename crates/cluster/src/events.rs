@@ -1,18 +1,21 @@
 //! `events.jsonl`: what a run tells, one JSON object a line.
 //!
 //! The command that follows the run writes it. Under Slurm a machine may add a stall and its end while that command is
-//! silent. So each holds the file's lock while it writes.
+//! silent. So each holds the file's lock while it writes. The command does without a lock that stays taken, as its holder
+//! may be frozen or lost. That is why a machine only ever appends.
 
 use std::collections::{HashMap, VecDeque};
-use std::fs::{File, OpenOptions};
-use std::io::{self, BufRead, BufReader};
+use std::fs::{File, OpenOptions, TryLockError};
+use std::io::{self, BufRead, BufReader, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
+use stratum_base::timeouts::{LATE, POLL};
 use stratum_base::{NodeId, lock};
 use stratum_protocol::monitor::{self, Told};
 use stratum_protocol::{Epoch, Facts, Machine, Record, Scores, Stall};
@@ -147,12 +150,15 @@ pub(crate) fn add_witnessed(
     event: &Event,
     witness: &Machine,
 ) -> io::Result<()> {
-    let file = open_own(path, File::options().read(true).write(true))?;
+    let mut file = open_own(path, File::options().read(true).append(true))?;
     // A command that is frozen with the lock will go on to write where the log now ends.
     file.try_lock()?;
-    if !read_from(&file, seen.bytes)?.contains(&b'\n') && file.metadata()?.len() >= seen.bytes {
-        file.set_len(seen.bytes)?;
-        file.write_all_at(&Line::now(event, Some(witness.clone())).to_bytes(), seen.bytes)?;
+    let unfinished = read_from(&file, seen.bytes)?;
+    if !unfinished.contains(&b'\n') && file.metadata()?.len() >= seen.bytes {
+        if !unfinished.is_empty() {
+            file.set_len(seen.bytes)?;
+        }
+        file.write_all(&Line::now(event, Some(witness.clone())).to_bytes())?;
     }
     file.unlock()?;
     file.sync_data()
@@ -293,7 +299,7 @@ pub struct Tail {
 }
 
 /// How far the file has got.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Written {
     /// The length of the whole lines.
     bytes: u64,
@@ -301,6 +307,8 @@ struct Written {
     epoch: Epoch,
     /// Whether they have a witness's stall that nothing has ended.
     owes_resumed: bool,
+    /// Whether they were written without the lock, which is then not waited for again.
+    was_locked_out: bool,
 }
 
 impl Written {
@@ -327,8 +335,15 @@ impl Tail {
         let mut written = lock(&self.written);
         let lines = lock(&self.unwritten).clone();
         if !lines.is_empty() {
-            // Where this fails, so does a witness's.
-            let _ = self.file.lock();
+            // Where locks fail altogether, so does a witness's.
+            let (began, is_taken) =
+                (Instant::now(), || matches!(self.file.try_lock(), Err(TryLockError::WouldBlock)));
+            written.was_locked_out = loop {
+                match is_taken() {
+                    true if !written.was_locked_out && began.elapsed() < LATE => std::thread::sleep(POLL),
+                    is_taken => break is_taken,
+                }
+            };
             let outcome = self.append(&mut written, &lines);
             let _ = self.file.unlock();
             outcome?;
@@ -368,7 +383,7 @@ impl Log {
         background("sync", move || {
             folder.sync_all().map(|()| due.iter().for_each(|()| drop(synced.sync_data())))
         });
-        let written = Written { bytes: state.bytes, epoch: state.told.epoch, owes_resumed: false }.into();
+        let written = Written { bytes: state.bytes, epoch: state.told.epoch, ..Written::default() }.into();
         Ok(Self { tail: Arc::new(Tail { file, written, unwritten: Mutex::default(), syncs }), state })
     }
 

@@ -362,11 +362,15 @@ impl RunFolder {
     /// The run's `assignment` with another optimizer, if `assignment.json` was edited to state the one that `job` has.
     ///
     /// No file can tell an edit of itself from damage. But no damage gives two files the same new value.
-    pub(crate) fn as_edited(&self, assignment: &Assignment, job: &Job) -> Option<Assignment> {
+    pub(crate) fn as_edited(
+        &self,
+        assignment: &Assignment,
+        job: impl FnOnce() -> Option<Job>,
+    ) -> Option<Assignment> {
         let stated: Assignment = unseal(&input::read_plain(&self.path(ASSIGNMENT)).ok()?).ok()?;
         let mut edited = assignment.clone();
         edited.subject.job.optimizer = stated.subject.job.optimizer;
-        (edited.subject.job.optimizer == job.optimizer && edited.subject != assignment.subject)
+        (edited.subject != assignment.subject && edited.subject.job.optimizer == job()?.optimizer)
             .then_some(edited)
     }
 

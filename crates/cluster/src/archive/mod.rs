@@ -8,7 +8,7 @@ mod roll_call;
 mod salvage;
 mod verify;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -343,27 +343,38 @@ impl Archive {
         self.committed.is_some_and(|epoch| !self.has_folder_elsewhere || epoch <= self.saved)
     }
 
-    /// Raises the latest epoch to the last record in the folder. A command that trains has a log to fall back on,
-    /// and its disk may hang.
+    /// Raises the latest epoch to the last record in the folder. Beside a command that trains, a disk that hangs or fails
+    /// must hide no stall. The log may be far behind, so the agents of such stores are asked what they have synced.
     fn read_own_stores(&mut self) {
-        let (from, is_in_use, (sender, ends)) = (self.saved, self.follower.is_some(), mpsc::channel());
-        let mut stores = 0;
-        for holder in self.holders.values() {
+        let (from, is_in_use, (sender, answers)) = (self.saved, self.follower.is_some(), mpsc::channel());
+        let mut unread = BTreeSet::new();
+        for (name, holder) in &self.holders {
             if let Holder::Folder(dir) = holder {
-                let (store, sender) = (store_at(dir), sender.clone());
-                background("read", move || sender.send(last_recorded(&store, from, is_in_use)).is_ok());
-                stores += 1;
+                let (name, store, sender) = (name.clone(), store_at(dir), sender.clone());
+                unread.insert(name.clone());
+                background("read", move || {
+                    sender.send((name, last_recorded(&store, from, is_in_use))).is_ok()
+                });
             }
         }
-        let (began, patience) = (Instant::now(), if is_in_use { PROMPT } else { Duration::MAX });
-        let ends =
-            (0..stores).map_while(|_| ends.recv_timeout(patience.saturating_sub(began.elapsed())).ok());
-        let (ends, were_read): (Vec<_>, Vec<_>) = ends.unzip();
-        self.saved = ends.into_iter().fold(from, Epoch::max);
+        drop(sender);
+        let mut reads = Replies { answers, asked: Instant::now(), patience: Duration::ZERO };
+        let mut read_for = |patience, unread: &mut BTreeSet<_>| {
+            reads.patience = patience;
+            let ends = reads.by_ref().inspect(|(name, (_, is_read))| _ = *is_read && unread.remove(name));
+            ends.map(|(_, (end, _))| end).fold(from, Epoch::max)
+        };
+        self.saved = read_for(if is_in_use { HEARTBEAT } else { Duration::MAX }, &mut unread);
+        let asks = is_in_use && !unread.is_empty() && self.keeps_stores_in_folder();
+        let heartbeats = asks.then(|| self.call_announced_agents(|name| unread.contains(name), LATE).ok());
+        self.saved = self.saved.max(read_for(PROMPT, &mut unread));
+        if let Some(heartbeats) = heartbeats.flatten().filter(|_| !unread.is_empty()) {
+            self.saved =
+                heartbeats.map(|(_, it)| it.stored.synced.saturating_sub(1)).fold(self.saved, Epoch::max);
+        }
         // The log of a command that trains has all that it has announced.
         if self.keeps_stores_in_folder() && !is_in_use {
-            let copies = self.assignment.as_ref().map_or(1, |assignment| assignment.spec.copies);
-            self.is_latest &= were_read.iter().filter(|was_read| !**was_read).count() < copies;
+            self.is_latest &= unread.len() < self.assignment.as_ref().map_or(1, |it| it.spec.copies);
         }
     }
 
@@ -461,9 +472,17 @@ impl Archive {
 
     /// The heartbeats of the agents that the log has announced, for a run that has no roster.
     pub fn ask_announced_agents(&self) -> Result<BTreeMap<Machine, Heartbeat>> {
-        let client = self.client()?;
-        let agents = self.log.agents().map(|(name, at)| (name.clone(), Holder::Agent(client.to(name), at)));
-        Ok(ask_at_once(agents, Query::Heartbeat, PROMPT).collect())
+        Ok(self.call_announced_agents(|_| true, PROMPT)?.collect())
+    }
+
+    fn call_announced_agents(
+        &self,
+        is_asked: impl Fn(&Machine) -> bool,
+        patience: Duration,
+    ) -> Result<Replies<Machine, Heartbeat>> {
+        let (client, agents) = (self.client()?, self.log.agents().filter(|(name, _)| is_asked(name)));
+        let agents = agents.map(|(name, at)| (name.clone(), Holder::Agent(client.to(name), at)));
+        Ok(ask_at_once(agents, Query::Heartbeat, patience))
     }
 }
 
@@ -495,10 +514,18 @@ fn hangs(heartbeat: &Heartbeat) -> bool {
 /// The epoch of a store's last record, or `from` if that is later, and whether all could be read that may say more.
 /// That is only the end of its commit log.
 fn last_recorded(store: &Store<Folder>, from: Epoch, is_in_use: bool) -> (Epoch, bool) {
-    let next = |last: &Epoch| Some(store.records_from(last + 1).ok()?.last()?.epoch);
-    let last = std::iter::successors(Some(from), next).last().unwrap_or(from);
+    let mut last = from;
+    let end = loop {
+        match store.records_from(last + 1) {
+            Ok(records) => last = records.last().map_or(last + 1, |record| record.epoch),
+            Err(error) => break error,
+        }
+    };
+    if is_in_use {
+        return (last, end.kind() == io::ErrorKind::NotFound);
+    }
     // A later copy was never committed, unless the last line has rotted.
-    if is_in_use || store.list().is_ok_and(|epochs| epochs.last().is_none_or(|&newest| newest <= last)) {
+    if store.list().is_ok_and(|epochs| epochs.last().is_none_or(|&newest| newest <= last)) {
         return (last, true);
     }
     let Contents { commit_log, is_partial, .. } = store.survey(0);

@@ -42,7 +42,7 @@ pub fn recompute(
     user: &User,
 ) -> Result<Recomputed> {
     let (folder, assignment) = find_run(run, dataset)?;
-    let edited = folder.users_job().and_then(|job| folder.as_edited(&assignment, &job));
+    let edited = folder.as_edited(&assignment, || folder.users_job());
     let assignment = edited.inspect(|_| user.warn(EDITED)).unwrap_or(assignment);
     let job = assignment.subject.job.clone();
     let verdict_file = format!("{SLURM}/recomputed.json");

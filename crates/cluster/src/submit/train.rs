@@ -182,7 +182,7 @@ fn salvage(
 fn take_up_edit(watchdog: &Watchdog, folder: &RunFolder, subject: &Subject, user: &User) -> Result<()> {
     let edited = || {
         folder
-            .as_edited(&folder.assignment().ok()??, &subject.job)
+            .as_edited(&folder.assignment().ok()??, || Some(subject.job.clone()))
             .filter(|it| subject.check_resumes(&it.subject).is_ok())
     };
     if subject.job.training.recompute_every == 0 || edited().is_none() {

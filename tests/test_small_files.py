@@ -117,9 +117,10 @@ def test_the_mark_that_an_edit_has_caused_goes_with_the_edit(lab):
     job.update(optimizer={"lr": 0.05})
     assert "was edited" in lab.stratum("verify", run, "--recompute", 6, code=1).stderr
     claim_rate(run, 0.01)
-    job.update(optimizer={"lr": 0.01})
+    # Earlier builds did not note where the job file is.
+    (run.folder / "job_file.json").unlink()
     lab.stratum("verify", run, "--recompute", 6)
-    job.update(training={"epochs": 8})
+    job.update(optimizer={"lr": 0.01}, training={"epochs": 8})
     assert lab.train(job).history() == lab.reference(job).history()
 
 

@@ -27,7 +27,7 @@ use super::session::Session;
 use crate::archive::{Place, digest_of, latest_saved, record_of};
 use crate::arithmetic::Arithmetic;
 use crate::assignment::{Assignment, Subject};
-use crate::run_folder::{EDITED, SLURM};
+use crate::run_folder::{EDITED, JOB, SLURM};
 use crate::verdicts::Recomputed;
 use crate::{disk, events};
 
@@ -42,7 +42,9 @@ pub fn recompute(
     user: &User,
 ) -> Result<Recomputed> {
     let (folder, assignment) = find_run(run, dataset)?;
-    let edited = folder.as_edited(&assignment, || folder.users_job());
+    // The run's own copy of its job vouches for an edit that undoes an earlier one.
+    let undone = folder.as_edited(&assignment, || folder.read(JOB).ok()?);
+    let edited = undone.or_else(|| folder.as_edited(&assignment, || folder.users_job()));
     let assignment = edited.inspect(|_| user.warn(EDITED)).unwrap_or(assignment);
     let job = assignment.subject.job.clone();
     let verdict_file = format!("{SLURM}/recomputed.json");

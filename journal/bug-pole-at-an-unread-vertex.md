@@ -9,3 +9,5 @@
 **Test.** `tests/oracle/test_poles.py`. The reciprocals were seen to diverge without the fix.
 
 **Cost.** Such a module has one more operation, so Python refuses to resume its earlier run, which `stratum train` takes. A pole that is reached in another way still ends the run with that error, and never in silence.
+
+**Tried again.** The test fails on the unfixed code, and `stratum train` resumes a run that the unfixed code began. PyG's GCN, GAT, GEN, SG, APPNP and GIN layers keep their operations.

@@ -18,7 +18,11 @@ A file that the code both reads and writes is followed in a copy. Threads that i
 **Still open.** What code will do late cannot be decided without running it, so two limits remain, and each has a test that is expected to fail.
 - Steps beyond that minute are only sampled, with a warning. Refusing would stop long jobs that merely log their count, and no limit would hang a job of a million epochs that relies on `patience`.
 - State that cannot be put back is not tried: a queue, a stream, a progress bar. Nor can a trial know that something else will change a file. Reading one gets a warning; asking whether it exists is not seen.
-  Neither is a count in a numpy array of objects, or in the number of an object's attributes.
 
 `sys.setprofile` was considered for C calls. It shows a call, but can neither change its answer nor see one that is reached only rarely, where the names in the code show both.
 Of 30 harmless habits, four are refused, as they were before: a spinner from `itertools.cycle`, and a count in a named tuple, a frozen dataclass or a `Decimal`.
+These cannot be moved ahead, so accepting them would let a job that is lengthened in its file go wrong in silence.
+
+**Tried again.** 47 ordinary modules and losses, with dropout, caches, loggers and bars, were traced before and after, into the same operations. Four things had become worse, and are mended, each with a test in `test_other_state.py`.
+A module with BatchNorm that merely names the date took every step, ten times as long. One that also keeps a sum was refused. Made-up steps went into a `queue.Queue`, as they still do if the code names `wait` or `result`.
+A thread that began in the trial stayed cut off from the network for good. Counts in an array of objects and in the number of attributes are now seen.

@@ -212,22 +212,25 @@ class Job:
             {"redo_lost_epochs": redo_lost_epochs, "new_etcd": new_etcd, "gone": list(gone)}
         )
         options += flags({"salvage": salvage and os.path.abspath(salvage)})
+        model, optimizer = self._learning()
+        write = functools.partial(self._write, model, optimizer)
         with (
-            drafted(self._writer(), Path(self.run)) as (job_file, on_poll),
-            self._watched(on_epoch) as watched,
+            drafted(write, Path(self.run)) as (job_file, on_poll),
+            self._watched(on_epoch, model) as watched,
         ):
             watcher = Watcher(self.training.epochs, progress, watched, on_stall)
             watcher.follow(Path(self.run), on_poll, "train", job_file, *options)
         return self.open()
 
-    def _watched(self, on_epoch: Any) -> contextlib.AbstractContextManager[Any]:
+    def _watched(self, on_epoch: Any, traced: Any) -> contextlib.AbstractContextManager[Any]:
         if on_epoch is None or isinstance(self.model, Model):
             return contextlib.nullcontext(on_epoch)
         from stratum.tracing import callbacks, guard, module
 
         graph = module.GraphShape.of(json.loads(execute("describe", self.dataset)))
         learning = guard.Learning({}, self.loss, self.optimizer, self.scheduler)
-        return callbacks.watched(on_epoch, self.model, graph, learning)
+        epochs, keeps_its_graph = self.training.epochs, traced.operations["keeps_its_graph"]
+        return callbacks.watched(on_epoch, self.model, graph, learning, epochs, keeps_its_graph)
 
     def reference(self, run: PathLike) -> Run:
         """Trains in one plain process, into `run`. A cluster gives exactly the same weights."""

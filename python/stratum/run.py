@@ -1,12 +1,13 @@
 """A run's folder: its history, its saved weights, and its predictions."""
 
+import contextlib
 import hashlib
 import html
 import json
 import os
 import tempfile
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
@@ -201,6 +202,8 @@ class Run:
         options = flags(
             {"embeddings": embeddings, "new_graph" if new_graph else "dataset": location}
         )
+        if new_graph:
+            options += flags({"signature": self._signature_on(location)})
 
         with self._scratch() as folder:
             path = out or Path(folder, "rows.npy")
@@ -211,6 +214,20 @@ class Run:
         if dataset and not new_graph:
             dataset._run_digests = self._names().get("sha256")
         return Predictions(dataset, values)
+
+    def _signature_on(self, location: str) -> str | None:
+        """That of the job's module on another graph, if it asks for the graph's size."""
+        if not hasattr(self.model, "named_parameters"):
+            return None
+        from stratum.tracing import model, module
+
+        with contextlib.suppress(BadInputError):
+            if self._operations(self._recorded("job")).get("asks_for_size"):
+                other = json.loads(execute("describe", location))
+                sizes = {it: other[it] for it in ("vertices", "edges")}
+                graph = replace(module.GraphShape.of(self._recorded("dataset")), **sizes)
+                return model.signature(self.model, graph)
+        return None
 
     def _classes(self) -> list[str]:
         """The names of the classes that it was trained on, if it has recorded any."""

@@ -1,10 +1,12 @@
 """A trace is made on one size of graph, in one mode and once, and must say where that matters."""
 
+import contextlib
 import dataclasses
 import json
 import math
 import warnings
 
+import numpy as np
 import pytest
 import torch
 from torch.nn import functional as F
@@ -84,18 +86,45 @@ BY_SIZE = {
 
 
 @pytest.mark.parametrize("name", BY_SIZE)
-def test_a_module_that_asks_for_the_size_does_not_predict_on_another_graph(bench, name):
-    """`test_meanings.py` has the refusal that this flag leads to."""
+def test_a_module_that_asks_for_the_size_is_marked(bench, name):
     path = bench.job(around(BY_SIZE[name])).save(next(bench.places) / "job.toml")
-    assert json.loads(path.with_suffix(".model.json").read_text())["keeps_its_graph"]
+    assert json.loads(path.with_suffix(".model.json").read_text())["asks_for_size"]
 
 
-def test_nor_does_one_whose_graph_is_so_large_that_float32_hides_it():
-    module = around(lambda m, h, g: h - h.sum(0) / len(h))()
+def test_so_is_one_whose_graph_is_so_large_that_float32_hides_it():
     sizes = 10**9, 10**10, graphs.FEATURES, graphs.CLASSES
     graph = GraphShape(*sizes, False, False, "classes", False, 10**9, 0, False)
-    assert model._steady(module, graph, {"first.weight"}, lambda *_, **__: None)[2]
-    assert not model._steady(plain(), graph, {"first.weight"}, lambda *_, **__: None)[2]
+
+    def asks(module):
+        _, usual, _ = model._steady(module, graph, {"first.weight"}, lambda *_, **__: None)
+        return model._asks_for_size(module, graph, {"first.weight"}, usual)
+
+    assert asks(around(lambda m, h, g: h - h.sum(0) / len(h))()) and not asks(plain())
+
+
+def test_it_predicts_only_on_graphs_where_it_computes_the_same(bench):
+    def first(count):
+        edges = graph["edge_index"]
+        return {"x": graph["x"][:count] + 1, "edge_index": edges[:, edges.max(0) < count]}
+
+    graph, run = graphs.messy(), bench.job(around(BY_SIZE["a branch"])).train(progress=False)
+    without_module = dataclasses.replace(run, model=None)
+    for asked, other in ((run, first(350)), (without_module, first(400))):
+        found = asked.predict(new_graph=bench.dataset(other)).values
+        np.testing.assert_allclose(found, call(run.to_pyg(), other).detach(), atol=1e-5)
+    for asked, other in ((run, first(250)), (without_module, first(350))):
+        with pytest.raises(stratum.BadInputError, match="number of vertices or edges"):
+            asked.predict(new_graph=bench.dataset(other))
+
+
+def test_a_loss_saves_nothing_in_an_evaluation_that_is_made_up(bench, tmp_path):
+    def loss(z, y):
+        if not torch.is_grad_enabled():
+            (tmp_path / "best").write_text("made up")
+        return F.cross_entropy(z, y)
+
+    bench.job(plain, loss=loss).save(next(bench.places))
+    assert not (tmp_path / "best").exists()
 
 
 def plateau(job):
@@ -112,33 +141,65 @@ def looking(job):
     return on_epoch
 
 
-CALLBACKS = {
+def stopping(job):
+    def on_epoch(_):
+        job.model.warmth = job.optimizer.param_groups[0]["lr"] = 0.5
+        raise stratum.StopTraining
+
+    return on_epoch
+
+
+IN_VAIN = {
     "a rate": plateau,
     "a number": lambda job: lambda epoch: setattr(job.model, "warmth", 1 / epoch.epoch),
     "a buffer": lambda job: lambda epoch: job.model.scale.mul_(0.9),
-    "freezing": lambda job: lambda epoch: job.model.first.requires_grad_(epoch.epoch < 3),
-    "nothing": looking,
+    "freezing": lambda job: lambda epoch: job.model.first.requires_grad_(epoch.epoch < 2),
+}
+HARMLESS = {
+    "looking": looking,
+    "stopping": stopping,
+    "the scheduler": lambda job: lambda _: job.scheduler.step(),
+    "freezing all": lambda job: lambda _: job.model.requires_grad_(False),
+    "the last epoch": lambda job: lambda epoch: job.model.first.requires_grad_(epoch.epoch < 3),
 }
 
 
-@pytest.mark.parametrize("name", CALLBACKS)
-def test_what_on_epoch_changes_in_vain_is_told_of(bench, monkeypatch, name):
+@pytest.mark.parametrize("name", IN_VAIN | HARMLESS)
+def test_what_on_epoch_changes_in_vain_is_an_error(bench, monkeypatch, name):
     def follow(watcher, *_):
-        for number in (1, 2, 3):
-            watcher.on_epoch(stratum.Epoch.from_event(saved | {"epoch": number}))
+        with contextlib.suppress(stratum.StopTraining):
+            for number in (1, 2, 3):
+                watcher.on_epoch(stratum.Epoch.from_event(saved | {"epoch": number}))
 
     parts = {"scale": lambda: torch.nn.Buffer(torch.ones(1)), "warmth": lambda: 1.0, "log": list}
     job = bench.job(around(lambda m, h, g: h * m.warmth * m.scale, **parts))
+    job = dataclasses.replace(job, scheduler=torch.optim.lr_scheduler.StepLR(job.optimizer, 1))
     saved = next(it for it in bench.run(plain).events() if it["event"] == "epoch_saved")
     monkeypatch.setattr(stratum._progress.Watcher, "follow", follow)
+    if name in IN_VAIN:
+        with pytest.raises(stratum.UnsupportedOperationError, match="`on_epoch` has changed"):
+            job.train(on_epoch=IN_VAIN[name](job))
+        return
     with warnings.catch_warnings(record=True) as said:
         warnings.simplefilter("always")
-        job.train(on_epoch=CALLBACKS[name](job))
-    assert sum("`on_epoch` has changed" in str(it.message) for it in said) == (name != "nothing")
+        job.train(on_epoch=HARMLESS[name](job))
+    told = sum("`on_epoch` has changed" in str(it.message) for it in said)
+    assert told == (name == "freezing all")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no machine runs Python")
-def test_a_rate_that_on_epoch_sets_is_used(bench):
+def test_the_run_that_it_stops_can_be_resumed(bench):
+    job = bench.job(plain, epochs=10**6)
+    with pytest.raises(stratum.UnsupportedOperationError, match="`lr`"):
+        job.train(progress=False, on_epoch=lambda _: job.optimizer.param_groups[0].update(lr=0))
+    job.optimizer.param_groups[0].update(lr=0.1)
+    longer = stratum.Training(epochs=job.open().status()["epoch"] + 2)
+    job = dataclasses.replace(job, training=longer)
+    last = job.train(progress=False).history[-1]
+    assert last.weights_sha256 == job.reference(next(bench.places)).history[-1].weights_sha256
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like loading them")
+def test_clamping_weights_in_on_epoch_is_an_error_too(bench):
     job = bench.job(plain)
-    run = job.train(progress=False, on_epoch=lambda _: job.optimizer.param_groups[0].update(lr=0))
-    assert run.history[-1].weights_sha256 == run.history[0].weights_sha256
+    with pytest.raises(stratum.UnsupportedOperationError):
+        job.train(progress=False, on_epoch=lambda _: job.model.first.weight.data.clamp_(min=0))

@@ -15,6 +15,7 @@ import types
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date
+from functools import partial
 
 import numpy as np
 import pytest
@@ -39,6 +40,7 @@ def new_state(folder):
         **{"array": np.zeros(50_000), "list": [0] * 50_000, "start": datetime.datetime.now()},
         now=datetime.datetime.now,
         foreign=[Data(count=0), collections.UserDict(count=0)],
+        **{"objects": np.zeros(3, object), "bag": types.SimpleNamespace()},
         timer=timeit.default_timer(),
     )
 
@@ -56,6 +58,16 @@ def in_an_enum(s):
 def in_an_array(s):
     s.array[7] += 1
     return s.array[7] > 200
+
+
+def in_an_array_of_objects(s):
+    s.objects[1] += 1
+    return s.objects[1] > 200
+
+
+def in_attributes(s):
+    setattr(s.bag, f"a{len(vars(s.bag))}", None)
+    return hasattr(s.bag, "a200")
 
 
 def in_a_list(s):
@@ -88,6 +100,7 @@ def by_a_late_import(s):
 SOURCES = {
     **{it.__name__: it for it in (in_a_string, in_an_enum, in_an_array, in_a_list, in_bytes)},
     **{it.__name__: it for it in (in_other_packages_objects, in_a_file, by_a_late_import)},
+    **{it.__name__: it for it in (in_an_array_of_objects, in_attributes)},
     "time gone": lambda s: datetime.datetime.now() - s.start > datetime.timedelta(hours=5),
     "the day": lambda s: (date.today() - s.start.date()).days == 3,
     "a method": lambda s: s.now().year > s.start.year + 1,
@@ -147,6 +160,47 @@ def test_one_that_is_only_named_costs_few_calls(bench, monkeypatch):
     monkeypatch.setattr(counts._Search, "is_right", lambda it: calls.append(0) or real(it))
     bench.run(around(lambda m, h, g: h if m is not None else date.today()), epochs=400)
     assert 0 < len(calls) < 10
+
+
+def test_also_beside_batch_norm(bench, monkeypatch):
+    calls, real = [], counts._Search.is_right
+    monkeypatch.setattr(counts._Search, "is_right", lambda it: calls.append(0) or real(it))
+    norm = partial(torch.nn.BatchNorm1d, 8)
+    make = around(lambda m, h, g: m.norm(h) if m is not None else date.today(), norm=norm)
+    bench.job(make, epochs=400).save(next(bench.places))
+    assert 0 < len(calls) < 200
+
+
+def test_a_sum_that_is_only_kept_is_not_refused_for_a_date_beside_it(bench):
+    def summing(m, h, g):
+        m.total = m.total + g.x.mean()
+        return h if m is not None else date.today()
+
+    bench.assert_trains_as_in_torch(around(summing, total=partial(torch.zeros, ())))
+
+
+def test_no_made_up_step_goes_into_a_queue(bench):
+    waiting = queue.Queue()
+    bench.run(counting(lambda m, h, n: waiting.put_nowait(n)))
+    assert 0 < max(waiting.queue) < 20
+
+
+def test_a_thread_that_outlives_the_trial_is_free_again(bench):
+    is_over, threads, done = threading.Event(), queue.SimpleQueue(), queue.SimpleQueue()
+
+    def tell():
+        is_over.wait()
+        done.put(sqlite3.connect(":memory:").close())
+
+    def starting(m, h, n):
+        if n == 100 and threads.empty():
+            threads.put(thread := threading.Thread(target=tell, daemon=True))
+            thread.start()
+
+    bench.run(counting(starting))
+    is_over.set()
+    threads.get_nowait().join()
+    assert not done.empty()
 
 
 def test_a_large_log_keeps_no_made_up_step(bench):

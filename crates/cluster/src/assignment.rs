@@ -122,7 +122,8 @@ impl Subject {
     pub fn check_resumes(&self, earlier: &Self) -> Result<()> {
         let mut changes = Vec::new();
         differences("", &earlier.identity(), &self.identity(), &mut changes);
-        let model = Model { keeps_its_graph: earlier.model.keeps_its_graph, ..self.model.clone() };
+        let Model { keeps_its_graph, asks_for_size, .. } = earlier.model;
+        let model = Model { keeps_its_graph, asks_for_size, ..self.model.clone() };
         if changes.is_empty() && !self.dataset.trains_like(&earlier.dataset) {
             let [was, is] = [earlier, self].map(|it| json!(it.dataset.pairs));
             differences("dataset.pairs", &was, &is, &mut changes);

@@ -33,6 +33,7 @@ impl Builder {
             signature: String::new(),
             draws: Default::default(),
             keeps_its_graph: false,
+            asks_for_size: false,
             uneven: Default::default(),
             name: serde::de::IgnoredAny,
         }

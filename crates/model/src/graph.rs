@@ -114,10 +114,12 @@ pub struct Model {
     /// How a traced module's parameters are drawn if the job does not give them. Loading moves these to `init`.
     #[serde(default, skip_serializing)]
     pub draws: BTreeMap<String, Init>,
-    /// Whether the module keeps something of the first graph that it meets, which the operations compute anew,
-    /// or computes otherwise on a graph of another size.
+    /// Whether the module keeps something of the first graph that it meets, which the operations compute anew.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub keeps_its_graph: bool,
+    /// Whether the module computes otherwise on some graphs of another size.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub asks_for_size: bool,
     /// As the dataset that it is trained on says.
     #[serde(default, skip_serializing_if = "Uneven::is_none")]
     pub uneven: Uneven,

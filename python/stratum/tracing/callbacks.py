@@ -1,78 +1,113 @@
-"""Tells the user whose `on_epoch` changes the module, the loss or the optimizer, to no effect."""
+"""Stops a run whose `on_epoch` changes what is trained, since no machine would hear of it."""
 
 import contextlib
-import re
+import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
 from torch.nn import Module
 
 from stratum._command import warn
+from stratum.errors import UnsupportedOperationError
 from stratum.tracing import guard, loss
+from stratum.tracing.hush import quietly
+from stratum.tracing.layers import needed
 from stratum.tracing.module import GraphShape, as_left_by, record
-from stratum.tracing.refusal import Unsupported
+from stratum.tracing.refusal import Unsupported, definition
 from stratum.tracing.state import settings, words
 
-_MOST_EPOCHS_UNSEEN = 64
-_STATISTIC = re.compile("running_|num_batches_tracked")
+# Epochs may be short, so after a look at the module it rests so many times as long.
+_REST = 10
+_ADVICE = (
+    "For a rate, use `Job(scheduler=)`; for anything else, end the run and begin another from "
+    "`to_pyg()`"
+)
 
 
 class _Watch:
-    def __init__(self, module: Module, graph: GraphShape, learning: guard.Learning) -> None:
-        self.module, self.graph, self.learning = module, graph, learning
-        self.calls, self.is_on = 0, True
-        self.kept, self.computed, self.options = self._kept(), self._computed(), self._options()
+    def __init__(
+        self, on_epoch: Any, module: Module, graph: GraphShape, learning: guard.Learning
+    ) -> None:
+        self.on_epoch, self.module, self.graph, self.learning = on_epoch, module, graph, learning
+        self.root, self.due, self.has_warned = [module, learning.loss], 0.0, False
+        self.kept, self.computed = self._kept(), self._computed()
 
     def _kept(self) -> Any:
-        root = [self.module, self.learning.loss]
-        return settings(root), words(root)
+        flags = [it.requires_grad for it in self.module.parameters()]
+        return settings(self.root), words(self.root), flags
 
-    def _computed(self) -> Any:
-        with contextlib.suppress(Exception, Unsupported):
-            calls, own = record(self.module, self.graph, set(), True, False), self.learning.loss
-            with as_left_by(calls[0]):
-                program = own and loss.trace(own, self.graph, calls[0].is_flat)[0]
-            return [it.outline() for it in calls], program
+    def _computed(self) -> tuple[Any, Any]:
+        """In training and in evaluation. The first is None if it is in no state to train."""
+        with contextlib.suppress(Exception, Unsupported), quietly(self.root):
+            training, evaluation = record(self.module, self.graph, set(), True, False)
+            with as_left_by(training):
+                own = self.learning.loss
+                program = own and loss.trace(own, self.graph, training.is_flat)[0]
+            # Loading the run's weights changes no buffer that training reads.
+            read = {name for it in needed([training.output]) for name in it.parameters}
+            buffers = (it for name, it in self.module.named_buffers() if name in read)
+            numbers = [it.detach().float().cpu().numpy().tobytes() for it in buffers]
+            trained = training.outline(), training.reached, numbers, program
+            return trained if training.reached else None, evaluation.outline()
+        return None, None
 
-    def _options(self) -> Any:
-        """A scheduler that the job was given may well be stepped along, for its rates."""
-        skipped = ("params", "lr") if self.learning.scheduler else ("params",)
+    def call(self, epoch: Any) -> None:
         groups = getattr(self.learning.optimizer, "param_groups", ())
-        options = [{k: repr(it) for k, it in each.items() if k not in skipped} for each in groups]
-        # Loading the run's weights changes no buffer but for the statistics.
-        buffers = (it for name, it in self.module.named_buffers() if not _STATISTIC.search(name))
-        numbers = [repr(it.item()) for it in buffers if it.numel() == 1]
-        return options, numbers, [it.requires_grad for it in self.module.parameters()]
+        before = [{k: repr(it) for k, it in each.items() if k != "params"} for each in groups]
+        step = getattr(self.learning.scheduler, "last_epoch", None)
+        self.on_epoch(epoch)
+        # The job's scheduler may well be stepped along, for its rates.
+        is_stepped = step != getattr(self.learning.scheduler, "last_epoch", None)
+        for old, new in zip(before, groups, strict=False):
+            for key in old.keys() - ({"lr"} if is_stepped else set()):
+                if old[key] != repr(new.get(key)):
+                    self._refuse(f"the optimizer's `{key}`")
 
-    def look(self) -> None:
-        if not self.is_on:
-            return
+    def look(self, is_sure: bool) -> None:
+        """One cannot be sure of a module that changes by merely being evaluated."""
+        start = time.monotonic()
         self.kept, before = self._kept(), self.kept
-        is_retraced = self.kept != before and self._computed() != self.computed
-        if is_retraced or self._options() != self.options:
-            self.is_on = False
-            warn(
-                "`on_epoch` has changed the module, the loss or the optimizer, and the run goes on "
-                "with them as they were when it began. For a rate, use `Job(scheduler=)`; for "
-                "anything else, end the run and begin another from `to_pyg()`"
-            )
+        if self.kept != before and (now := self._computed()) != self.computed:
+            if is_sure and None not in (now[0], self.computed[0]) and now[0] != self.computed[0]:
+                self._refuse("how the module or the loss trains")
+            if not self.has_warned:
+                self.has_warned = True
+                warn(f"`on_epoch` has changed the module, and the run goes on as it was. {_ADVICE}")
+        self.due = time.monotonic() + _REST * (time.monotonic() - start)
+
+    def _refuse(self, what: str) -> None:
+        raise UnsupportedOperationError(
+            f"`on_epoch` has changed {what}, which cannot reach the machines. The run's epochs are "
+            f"as without that, and the job as it began resumes it. {_ADVICE}"
+            f"{definition(self.on_epoch)}"
+        )
 
 
 @contextlib.contextmanager
 def watched(
-    on_epoch: Callable[[Any], object], module: Module, graph: GraphShape, learning: guard.Learning
+    on_epoch: Callable[[Any], object],
+    module: Module,
+    graph: GraphShape,
+    learning: guard.Learning,
+    epochs: int,
+    keeps_its_graph: bool,
 ) -> Iterator[Callable[[Any], None]]:
-    """Gives `on_epoch` again. Epochs may be short, so it looks only now and then."""
-    watch = _Watch(module, graph, learning)
+    """Gives `on_epoch` again. A call that ends the run may change anything, for the next run."""
+    watch, is_unseen = _Watch(on_epoch, module, graph, learning), False
 
     def call(epoch: Any) -> None:
-        # One that ends the run may have changed something for the next.
-        watch.is_on, was_on = False, watch.is_on
-        on_epoch(epoch)
-        watch.is_on = was_on
-        watch.calls += 1
-        if watch.calls.bit_count() == 1 or watch.calls % _MOST_EPOCHS_UNSEEN == 0:
-            watch.look()
+        nonlocal is_unseen
+        is_unseen, was_unseen = False, is_unseen
+        if epoch.epoch >= epochs:
+            if was_unseen:
+                watch.look(not keeps_its_graph)
+            on_epoch(epoch)
+            return
+        watch.call(epoch)
+        is_unseen = time.monotonic() < watch.due
+        if not is_unseen:
+            watch.look(not keeps_its_graph)
 
     yield call
-    watch.look()
+    if is_unseen:
+        watch.look(not keeps_its_graph)

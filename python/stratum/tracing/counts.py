@@ -28,7 +28,7 @@ import torch
 from stratum._command import warn
 from stratum.tracing import outside
 from stratum.tracing.guard import Undecided
-from stratum.tracing.hush import confined, unheard
+from stratum.tracing.hush import confined, unheard, with_private_queues
 from stratum.tracing.piece import Arrays
 from stratum.tracing.state import (
     Bulk,
@@ -274,6 +274,8 @@ class _Search:
         self.sources = outside.named_in(root)
         # Whether something changes that cannot be moved ahead, and why not all steps were checked.
         self.has_other_state, self.doubt = False, ""
+        # Whether that is a number.
+        self.is_stuck = False
         batches = (it for path, it in reachable(root) if path.endswith(_BATCHES))
         self.places = [_Place(it) for it in (time, *batches) if it is time or torch.is_tensor(it)]
 
@@ -303,7 +305,8 @@ class _Search:
         restore(self.start)
         is_stepped = bool(_progress_in(self.root))
         cannot_move = self.bulk.put_back() or self.has_other_state or is_stepped or has_files
-        is_counting = any(it.holder is not time for it in self.places)
+        counts = (it.holder for it in self.places if it.holder is not time)
+        is_counting = _names_batches(self.root) or not all(map(torch.is_tensor, counts))
         steps = max(self.steps, 2 * _FIRST_STEPS) if cannot_move else self.steps * is_counting
         deadline = time.thread_time() + _MOST_SECONDS
         for taken in range(steps):
@@ -322,7 +325,7 @@ class _Search:
         return True
 
     def moves_all_that_changes(self) -> bool:
-        """Dice and iterators cannot be moved. Anything else must follow what can, or be a flag."""
+        """Dice and iterators cannot be moved. Anything else follows what can, or is stuck."""
         things, before, said = dict(reachable(self.root)), settings(self.root), words(self.root)
         for _ in range(2):
             if not self.is_right():
@@ -340,7 +343,9 @@ class _Search:
         passes = self.passes(_Trial(self.places, (7,) * len(self.places)))
         after = settings(self.root)
         stuck = (it for it in changed if after.get(it) == usual[it])
-        return passes and all(isinstance(things[it], bool) for it in stuck)
+        self.is_stuck = not all(isinstance(things[it], bool) for it in stuck)
+        self.has_other_state |= self.is_stuck
+        return passes
 
     def finds_no_difference(self) -> bool:
         """Begins anew whenever a trial makes something else change, such as a count of epochs."""
@@ -385,20 +390,25 @@ def _progress_in(root: Any) -> str:
     return next((path for path, it in reachable(root) if asks and isinstance(it, _STEPPERS)), "")
 
 
+def _names_batches(root: Any) -> bool:
+    return any(_BATCHES in names_in(it.__code__)[1] for it in own_functions(root))
+
+
 def unseen_in(root: Any) -> str:
     """What the user's code names that changes without a trace seeing it, if anything."""
-    if any(_BATCHES in names_in(it.__code__)[1] for it in own_functions(root)):
+    if _names_batches(root):
         return _BATCHES
     sources = (f"{it.__name__}()" for it in outside.named_in(root))
     return "` or `".join(filter(None, [*sources, _progress_in(root)]))
 
 
 def decide_a_result(
-    root: Any, lent: contextlib.AbstractContextManager[tuple[Any, Any]], steps: int
+    root: Any, lent: contextlib.AbstractContextManager[tuple[Any, Any]], steps: int, is_seen: bool
 ) -> bool | None:
     """`lent` is `guard.in_torch` for the code of `root`, and the job has so many `steps`.
 
-    There is no answer if the code fails, or cannot be kept quiet.
+    There is no answer if the code fails, cannot be kept quiet, or keeps a number that is stuck,
+    which might decide a result once the job is lengthened. If a change `is_seen`, that settles it.
     """
     passes = None
     with contextlib.suppress(Exception, Undecided), lent as (results, step), unheard(root) as files:
@@ -406,9 +416,10 @@ def decide_a_result(
         search = _Search(root, results, steps)
         if not search.wanted:
             return None
-        with confined():
+        with confined(), with_private_queues(root):
             passes = (
                 search.moves_all_that_changes()
+                and not (search.is_stuck and is_seen)
                 and search.finds_no_difference()
                 and search.passes_each_step(step, bool(files))
             )
@@ -417,4 +428,4 @@ def decide_a_result(
             "the module or the loss keeps something from call to call, and will train as in its "
             f"first calls. No result was seen to depend on that, but {search.doubt}"
         )
-    return None if passes is None else not passes
+    return None if passes is None or (passes and search.is_stuck) else not passes

@@ -11,6 +11,7 @@ import inspect
 import io
 import logging
 import os
+import queue
 import re
 import shutil
 import socket
@@ -27,7 +28,15 @@ import safetensors.torch
 import torch
 
 from stratum.tracing.guard import Undecided
-from stratum.tracing.state import Slot, kept, reachable, replace_held, snapshot
+from stratum.tracing.state import (
+    Slot,
+    kept,
+    names_in,
+    own_functions,
+    reachable,
+    replace_held,
+    snapshot,
+)
 
 _SKIPPED = {
     torch: "save",
@@ -148,21 +157,49 @@ class _Threads:
 
     def __init__(self) -> None:
         self.start, self.is_waiting = threading.Thread.start, True
+        self.confined: list[int] = []
+
+    def release(self) -> None:
+        """One that lives on may be a logger's own, which has real steps to tell later."""
+        _confined.difference_update(self.confined)
 
     def started(self, thread: Any) -> None:
         run, is_confined = thread.run, threading.get_ident() in _confined
 
         def hushed() -> None:
             _local.is_hushed = True
+            if is_confined:
+                self.confined.append(threading.get_ident())
             limits = confined() if is_confined else contextlib.nullcontext()
             with contextlib.suppress(Undecided), limits:
+                is_ready.set()
                 run()
 
-        thread.run = hushed
+        thread.run, is_ready = hushed, threading.Event()
         self.start(thread)
+        is_ready.wait()
         if self.is_waiting:
             thread.join(_THREAD_WAIT_SECONDS)
             self.is_waiting = not thread.is_alive()
+
+
+def _private_queues(root: Any) -> Iterator[tuple[Slot, Any]]:
+    """Methods by which this thread has queues of its own, unless it may wait for their readers."""
+    if any({"wait", "result"} & {*names_in(it.__code__)[1]} for it in own_functions(root)):
+        return
+
+    def get(private: queue.Queue[Any], block: bool = True, timeout: Any = None) -> Any:
+        if block and private.empty():
+            raise Undecided("it waits for another thread")
+        return private.get_nowait()
+
+    for real in (it for _, it in reachable(root) if type(it) is queue.Queue):
+        private: queue.Queue[Any] = queue.Queue()
+        for it in real.queue.copy():
+            private.put(it)
+        own = {it: getattr(private, it) for it in ("put", "qsize", "empty", "task_done")}
+        own |= {"get": functools.partial(get, private), "join": lambda: None}
+        yield from ((Slot(vars(real), k), _instead(getattr(real, k), it)) for k, it in own.items())
 
 
 def _submit_here(_: Any, function: Any, /, *args: Any, **kwargs: Any) -> Future[Any]:
@@ -192,12 +229,14 @@ def unheard(root: Any) -> Iterator[dict[str, str]]:
         methods = [(it, name) for it in listening for name in _telling(it)]
         methods += [(owner, it) for owner, names in _SKIPPED.items() for it in names.split()]
         _replace_held(root)
+        threads = _Threads()
+        stack.callback(threads.release)
         for owner, name in methods:
             stack.enter_context(Slot(vars(owner), name).holding(_instead(getattr(owner, name))))
         for slot, hushed in (
             *((Slot(owner, "open"), files.opened) for owner in (builtins, io)),
             (Slot(os, "open"), files.os_opened),
-            (Slot(threading.Thread, "start"), _Threads().started),
+            (Slot(threading.Thread, "start"), threads.started),
             (Slot(ThreadPoolExecutor, "submit"), _submit_here),
         ):
             stack.enter_context(slot.holding(_instead(slot.get(), hushed)))
@@ -207,6 +246,24 @@ def unheard(root: Any) -> Iterator[dict[str, str]]:
         stack.callback(logging.disable, logging.root.manager.disable)
         logging.disable()
         yield files.copies
+
+
+@contextlib.contextmanager
+def quietly(root: Any) -> Iterator[None]:
+    """As `unheard`, for a few calls that are better heard than left out."""
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(Exception):
+            stack.enter_context(unheard(root))
+        yield
+
+
+@contextlib.contextmanager
+def with_private_queues(root: Any) -> Iterator[None]:
+    """Meanwhile what is `unheard` reaches no thread through a queue either."""
+    with contextlib.ExitStack() as stack:
+        for slot, private in _private_queues(root):
+            stack.enter_context(slot.holding(private))
+        yield
 
 
 @functools.cache
@@ -228,4 +285,4 @@ def confined() -> Iterator[None]:
     try:
         yield
     finally:
-        _confined.remove(threading.get_ident())
+        _confined.discard(threading.get_ident())

@@ -11,7 +11,6 @@ from typing import Any
 
 import torch
 
-from stratum._command import warn
 from stratum.tracing.layers import needed
 from stratum.tracing.module import Call, GraphShape, without_randomness
 from stratum.tracing.operations import Columns, Operations, Value
@@ -74,7 +73,7 @@ def _written(output: Value, terms: Value, mass: Value) -> dict[str, Any]:
 def in_evaluation(
     loss: Loss, module: torch.nn.Module, graph: GraphShape, is_flat: bool, batch: int, held_out: int
 ) -> dict[str, Any] | None:
-    """What `trace` gives, if it computes something else when the model is evaluated.
+    """What `trace` gives for evaluation: nothing if that is the same, and None if it is no mean.
 
     It was traced with a row for each vertex. In torch it gets a `batch`, or those `held_out`.
     """
@@ -98,11 +97,8 @@ def in_evaluation(
             return _written(
                 *_record(loss, replace(graph, vertices=max(held_out, 2)), is_flat, False)
             )
-        warn(
-            "what `loss` computes in evaluation is no mean of each vertex's own loss, so the run's "
-            "validation loss will be the function that it trains with"
-        )
-    return None
+        return None
+    return {}
 
 
 def _outline(values: Sequence[Value]) -> list[Any]:

@@ -17,6 +17,7 @@ from stratum.errors import BadInputError, UnsupportedOperationError
 from stratum.models import TracedModel
 from stratum.tracing import counts, decoders, guard, outside
 from stratum.tracing.bounds import bounds
+from stratum.tracing.hush import quietly
 from stratum.tracing.layers import Line, needed
 from stratum.tracing.loss import LOGITS_WANTED, in_evaluation
 from stratum.tracing.loss import trace as trace_loss
@@ -78,7 +79,7 @@ def _trace(
         """Refuses what changes from call to call, unless no result depends on it."""
         if changed and not decides:
             lent = guard.in_torch(module, dataset, meta, learning, call)
-            decides.append(counts.decide_a_result([module, loss], lent, learning.steps))
+            decides.append(counts.decide_a_result([module, loss], lent, learning.steps, is_seen))
         if changed and (is_seen if decides[0] is None else decides[0]):
             raise Changed(changed)
 
@@ -119,10 +120,16 @@ def _trace(
         judge(changed, training)
         judge(reworded, training, is_seen=False)
         if loss is not None and traced_loss:
-            with as_left_by(training):
-                rows = meta["train"] // learning.batches, meta["val"]
-                if other := in_evaluation(loss, module, graph, training.is_flat, *rows):
-                    traced_loss["evaluation"] = other
+            rows = meta["train"] // learning.batches, meta["val"]
+            with as_left_by(training), quietly([module, loss]):
+                other = in_evaluation(loss, module, graph, training.is_flat, *rows)
+            if other:
+                traced_loss["evaluation"] = other
+            elif other is None:
+                warn(
+                    "what `loss` computes in evaluation is no mean of each vertex's own loss, so "
+                    "the run's validation loss will be the function that it trains with"
+                )
     with _explained(module):
         judge(other_state() or counts.unseen_in([module, loss]), training, is_seen=False)
     rest: dict[str, Any] = {"loss": traced_loss}
@@ -153,7 +160,8 @@ def _trace(
         written
         | rest
         | {"name": type(module).__name__, "signature": signature(module, graph)}
-        | {"draws": _draws(weights, written["parameters"]), "keeps_its_graph": keeps_its_graph},
+        | {"draws": _draws(weights, written["parameters"]), "keeps_its_graph": keeps_its_graph}
+        | ({"asks_for_size": True} if _asks_for_size(module, graph, learned, evaluation) else {}),
         weights,
     )
 
@@ -305,7 +313,7 @@ def _steady(
 ) -> tuple[Call, Call, bool]:
     """A call that trains and one that evaluates, once others have shown that they stand for all.
 
-    And whether later calls use something of the first one's graph, or of its size.
+    And whether later calls use something of the first one's graph.
     """
     training, again, afterwards = record(module, graph, learned, True, True, False)
     judge(again.changed, training)
@@ -341,11 +349,10 @@ def _steady(
             "its edges in either form. Use only the form that you mean"
         )
     kept = (it for it in needed([larger[-1].output]) if it.call < len(larger) - 1)
-    keeps_rows = any(it.by_vertex and it.kind != "embedding" for it in kept)
-    return training, evaluation, keeps_rows or _heeds_the_size(module, graph, learned, evaluation)
+    return training, evaluation, any(it.by_vertex and it.kind != "embedding" for it in kept)
 
 
-def _heeds_the_size(module: Module, graph: GraphShape, learned: set[str], usual: Call) -> bool:
+def _asks_for_size(module: Module, graph: GraphShape, learned: set[str], usual: Call) -> bool:
     """Whether it evaluates otherwise on a very different graph, as by a rounded mean degree."""
 
     def differs(other: GraphShape) -> bool:
@@ -356,7 +363,8 @@ def _heeds_the_size(module: Module, graph: GraphShape, learned: set[str], usual:
     many = max(2 * graph.vertices, 2 * graph.edges, 1 << 24) + 3
     others = replace(graph, vertices=101, edges=many), replace(graph, vertices=many, edges=211)
     # A number of vertices that happens to be a width may be traced otherwise.
-    return any(differs(it) and differs(it.larger()) for it in others)
+    with quietly(module):
+        return any(differs(it) and differs(it.larger()) for it in others)
 
 
 def _written(

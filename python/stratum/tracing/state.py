@@ -214,12 +214,15 @@ def settings(root: Any) -> dict[str, Any]:
 def words(root: Any) -> dict[str, Any]:
     """The strings and the like that `root` keeps, which no count can stand for."""
     found: dict[str, Any] = {}
-    for path, thing in reachable(root):
+    walk = _Walk(root, True)
+    for path, thing in walk(root):
         if isinstance(thing, _WORDS):
             found[path] = thing
         elif isinstance(thing, (*_CONTAINERS, tuple)) and len(thing) <= _MOST_ENTRIES:
             entries = [*thing, *thing.values()] if isinstance(thing, dict) else thing
             found[path] = [it if isinstance(it, _WORDS) else type(it) for it in entries]
+        elif walk.is_holder(thing):
+            found[f"{path}.__dict__".removeprefix(".")] = len(getattr(thing, "__dict__", ()))
     return found
 
 
@@ -366,6 +369,8 @@ class Bulk:
         if isinstance(thing, _CONTAINERS) or _is_array(thing):
             size = len(thing) if isinstance(thing, _CONTAINERS) else thing.size
             return [thing] * (_MOST_ENTRIES < size <= _MOST_IN_BULK)
+        if type(thing) is np.ndarray and thing.dtype.hasobject and thing.ndim:
+            return [thing] * (thing.size <= _MOST_IN_BULK)
         if isinstance(thing, _BUFFERS):
             return [thing] * (len(thing) <= _MOST_IN_BULK)
         return _data_in(thing) if _has_data(thing) and not walk.is_holder(thing) else []

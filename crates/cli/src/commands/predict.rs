@@ -47,12 +47,15 @@ pub struct Args {
     /// Predict on this dataset instead. It needs the same features, and no labels.
     #[arg(long, value_name = "DATASET", conflicts_with = "dataset")]
     new_graph: Option<String>,
+    /// What the tracer knows the run's module by on a graph of that one's size.
+    #[arg(long, hide = true, requires = "new_graph")]
+    signature: Option<String>,
 }
 
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
-    let (dataset, new_graph) = (args.dataset.clone(), args.new_graph.clone());
-    let question = Question { epoch: args.epoch, embeddings: args.embeddings, dataset, new_graph };
+    let [dataset, new_graph, signature] = [&args.dataset, &args.new_graph, &args.signature].map(Clone::clone);
+    let question = Question { epoch: args.epoch, embeddings: args.embeddings, dataset, new_graph, signature };
     let epoch = match args.pairs.as_ref().or(args.partners.as_ref()) {
         Some(asked) => answer(&args, asked, question)?,
         None => write_rows(&args.run, &args.out, question)?,

@@ -100,16 +100,30 @@ pub(super) fn check_same_names(folder: &RunFolder, dataset: &Dataset) -> Result<
 }
 
 /// Refuses the dataset at `location` if the run's model would misread it.
-pub(super) fn check_new_graph(folder: &RunFolder, trained: &Subject, location: &str) -> Result<()> {
+pub(super) fn check_new_graph(
+    folder: &RunFolder,
+    trained: &Subject,
+    location: &str,
+    signature: Option<&str>,
+) -> Result<()> {
     if trained.model.keeps_its_graph {
         bad_input!(
-            "the run's module keeps something of the first graph that it meets, such as the features' mean, or asks \
-             for its size, and a run saves only weights: keep that with `register_buffer` before training, or \
-             predict in torch"
+            "the run's module keeps something of the first graph that it meets, such as the features' mean, and a run \
+             saves only weights: keep that with `register_buffer` before training, or predict in torch"
         );
     }
     let dataset = stratum_supply::open(location, Need::Structure)?;
     check_preparation(location, dataset.meta(), &trained.dataset)?;
+    let [size, own_size] = [dataset.meta(), &trained.dataset].map(|it| (it.vertices, it.edges));
+    if trained.model.asks_for_size && size != own_size && signature != Some(&trained.model.signature) {
+        bad_input!(
+            "the run's module asks for the number of vertices or edges, and {location} has others: {}",
+            match signature {
+                Some(_) => "it computes something else there, so predict in torch",
+                None => "use `job.open().predict` in Python, which sees whether that matters",
+            }
+        );
+    }
     if dataset.meta().has_unequal_loops && trained.model.averages_loops() {
         bad_input!(
             "a vertex of {location} has loops of different weights, which the run's model was not made for: keep \

@@ -20,6 +20,7 @@ use crate::assignment::Assignment;
 /// Writes what the weights of `epoch` give for each vertex of the dataset at `location`, and returns that epoch.
 pub(super) fn predict_on(
     location: String,
+    signature: Option<&str>,
     run: &Path,
     epoch: Option<Epoch>,
     embeddings: bool,
@@ -27,7 +28,7 @@ pub(super) fn predict_on(
     user: &User,
 ) -> Result<Epoch> {
     let ((folder, Assignment { subject: trained, .. }), location) = (open_run(run)?, located(location)?);
-    check_new_graph(&folder, &trained, &location)?;
+    check_new_graph(&folder, &trained, &location, signature)?;
     let scratch = crate::disk::scratch_in(&folder.0, ".new-graph-")?;
     let [graph, weights] = ["model.json", "weights.safetensors"].map(|name| scratch.path().join(name));
     fs::write(&graph, serde_json::to_vec(&trained.model.for_new_graph())?)?;

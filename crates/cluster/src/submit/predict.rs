@@ -42,6 +42,8 @@ pub struct Question {
     pub dataset: Option<String>,
     /// Another dataset to predict on, which needs no labels.
     pub new_graph: Option<String>,
+    /// What the tracer knows the run's module by on a graph of that one's size.
+    pub signature: Option<String>,
 }
 
 /// A run's dataset, which is at `given` if it has moved, and the width of its model's output.
@@ -59,10 +61,10 @@ pub fn open_dataset(run: &Path, given: Option<String>) -> Result<(Dataset, usize
 
 /// Writes each vertex's output or embedding, and returns the epoch whose weights gave them.
 pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Result<Epoch> {
-    let Question { epoch, embeddings, dataset, new_graph } = question;
+    let Question { epoch, embeddings, dataset, new_graph, signature } = question;
     if let Some(location) = new_graph {
         user.check_dataset(&location, &stratum_supply::open(&location, Need::Tiles(&[], 0))?, false)?;
-        return predict_on(location, run, epoch, embeddings, out, user);
+        return predict_on(location, signature.as_deref(), run, epoch, embeddings, out, user);
     }
     let (folder, assignment) = find_run(run, dataset)?;
     let job = assignment.subject.job.clone();

@@ -8,6 +8,6 @@
 
 **Test.** `tests/oracle/test_poles.py`. The reciprocals were seen to diverge without the fix.
 
-**Cost.** Such a module has one more operation, so Python refuses to resume its earlier run, which `stratum train` takes. A pole that is reached in another way still ends the run with that error, and never in silence.
+**Cost.** Such a module has one more operation. A pole that is reached in another way still ends the run with that error, and never in silence.
 
-**Tried again.** The test fails on the unfixed code, and `stratum train` resumes a run that the unfixed code began. PyG's GCN, GAT, GEN, SG, APPNP and GIN layers keep their operations.
+**Tried again.** The test fails on the unfixed code, and `stratum train` resumes a run that the unfixed code began. But Python refused that run, and `to_pyg()` said that it had trained another module. Now such a run is known by its signature, and traced as it began, so one that diverged needs a new folder. PyG's GCN, GAT, GEN, SG, APPNP and GIN layers keep their operations.

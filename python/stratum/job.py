@@ -145,9 +145,11 @@ class Job:
                 f"`model` is {self.model!r}: pass a `torch.nn.Module`, or a built-in model such as "
                 "`stratum.GCNII(num_layers=32, hidden_channels=64)`"
             )
-        from stratum.tracing import guard, model, module, optimizer
+        from stratum.tracing import copying, guard, model, module, optimizer
 
         meta = json.loads(execute("describe", self.dataset))
+        if begun := self.open()._trained_operations():
+            meta = copying.as_begun(self.model, meta, begun)
         graph = module.GraphShape.of(meta)
         if is_ours:
             learning = guard.Learning(_plain(self.optimizer) | clipping, self.loss)

@@ -222,7 +222,7 @@ class Run:
         from stratum.tracing import model, module
 
         with contextlib.suppress(BadInputError):
-            if self._operations(self._recorded("job")).get("asks_for_size"):
+            if self._trained_operations().get("asks_for_size"):
                 other = json.loads(execute("describe", location))
                 sizes = {it: other[it] for it in ("vertices", "edges")}
                 graph = replace(module.GraphShape.of(self._recorded("dataset")), **sizes)
@@ -286,6 +286,12 @@ class Run:
         graph = job["model"].get("graph")
         graphs = [self.path / "job/job.model.json", Path(graph)] if graph else []
         return next((json.loads(it.read_text()) for it in graphs if it.is_file()), {})
+
+    def _trained_operations(self) -> dict[str, Any]:
+        """The same, or nothing if there is no such run or that cannot be read."""
+        with contextlib.suppress(BadInputError, OSError, ValueError):
+            return self._operations(self._recorded("job"))
+        return {}
 
     def _recorded(self, name: str) -> dict[str, Any]:
         """What the run itself says of its `job` or `dataset`, whatever the caller's say now."""

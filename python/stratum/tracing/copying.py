@@ -41,6 +41,13 @@ ANOTHER_MODULE = "trained another module than the job's: pass it to `to_pyg`"
 State = dict[str, torch.Tensor]
 
 
+def as_begun(module: Module, meta: dict[str, Any], program: dict[str, Any]) -> dict[str, Any]:
+    """`meta`, marked if the run's `program` is from before wide rows were kept finite at poles."""
+    earlier, wanted = meta | {"leaves_poles": True}, program.get("signature")
+    is_earlier = wanted and not _traces_to(module, meta, wanted)
+    return earlier if is_earlier and _traces_to(module, earlier, str(wanted)) else meta
+
+
 def of_own(
     module: Module,
     meta: dict[str, Any],
@@ -50,6 +57,7 @@ def of_own(
     run: Path,
 ) -> Module:
     """The job's module, which `Job.open` takes on trust, once it is seen to be the run's."""
+    meta = as_begun(module, meta, program)
     ours = signature(module, GraphShape.of(meta))
     is_same = ours == program.get("signature", ours)
     try:

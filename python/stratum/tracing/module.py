@@ -72,6 +72,8 @@ class GraphShape:
     table_rows: int
     edge_features: int
     has_unequal_loops: bool
+    # See `copying.as_begun`.
+    leaves_poles: bool = False
 
     @classmethod
     def of(cls, meta: Mapping[str, Any]) -> "GraphShape":
@@ -91,6 +93,7 @@ class GraphShape:
             meta["vertices"],
             meta.get("edge_features", 0),
             "has_unequal_loops" in meta,
+            "leaves_poles" in meta,
         )
 
     def larger(self) -> "GraphShape":
@@ -303,6 +306,7 @@ def record(
     state = state_of(module)
     ops = Operations({name: tuple(it.shape) for name, it in state.items()}, learned)
     ops.shares_ties, ops.has_unequal_loops = shares_ties, graph.has_unequal_loops
+    ops.leaves_poles = graph.leaves_poles
     recorder = Recorder(Tensors(ops, graph.vertices, graph.edges), with_gradients)
     tables = tables_of(module, graph)
     bits = {name: it.requires_grad << at for at, (name, it) in enumerate(state.items())}

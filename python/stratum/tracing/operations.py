@@ -128,6 +128,7 @@ class Operations:
         # The message-passing modules that multiply by `adj_t`, and the dataset's flag of that name.
         self.given_a_matrix: set[str] = set()
         self.has_unequal_loops = False
+        self.leaves_poles = False
         # The numbers that were divided by, each under its reciprocal in float32.
         self.divisors: dict[float, float] = {}
         self._known: dict[tuple[Any, ...], Value] = {}

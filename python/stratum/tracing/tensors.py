@@ -312,7 +312,8 @@ class Tensors:
         row = self.row(x, x.shape, dim)
         parts = tuple((edges, self.messages.gathered(row, end)) for edges, end in ends)
         gathered = self.of_edges(parts, x.shape, dim, x.dtype)
-        may_be_infinite = compact(row).size == 1 or any(map(_has_a_pole, self.ops.owners(row)))
+        has_a_pole = not self.ops.leaves_poles and any(map(_has_a_pole, self.ops.owners(row)))
+        may_be_infinite = compact(row).size == 1 or has_a_pole
         return self.tamed(gathered) if may_be_infinite else gathered
 
     def _look_up(self, x: Traced, dim: int, index: Traced) -> Traced:

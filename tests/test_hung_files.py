@@ -199,3 +199,18 @@ def test_a_firewall_on_one_of_two_machines_is_not_blamed_on_the_other(isolated):
     drop_calls_to(isolated, node["address"])
     stall = wait_until("the stall", lambda: job.run.events("stalled"), 30)[-1]
     assert stall["machines"] == [node["machine"]]
+
+
+def test_an_export_passes_a_copy_that_hangs_by(lab):
+    run = lab.train(lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    lab.stratum("export", run, expected := lab.fresh("weights"))
+    (switch := hang_reads(lab, "m0/epochs/000006/stage")).touch()
+    assert lab.start("export", run, found := lab.fresh("weights")).wait(30) == 0
+    assert found.read_bytes() == expected.read_bytes()
+
+    shutil.rmtree(run.folder / "machines" / "m1" / "epochs" / "000006")
+    export = lab.start("export", run, found := lab.fresh("weights"))
+    export.wait_for("the warning", lambda: "the disk of m0, which hangs" in export.log.read_text())
+    switch.unlink()
+    export.finish()
+    assert found.read_bytes() == expected.read_bytes()

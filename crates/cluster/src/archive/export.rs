@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::path::Path;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use stratum_base::timeouts::{POLL, STORE_SCAN};
-use stratum_base::{BadInput, Corrupt, bad_input};
+use stratum_base::timeouts::{POLL, STALL_DEADLINE, STORE_SCAN};
+use stratum_base::{BadInput, Corrupt, bad_input, warn};
 use stratum_job::Launcher;
 use stratum_model::shard::Snapshot;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
@@ -18,6 +20,7 @@ use stratum_protocol::{CommitLog, Epoch, Machine, Record, Source, listed};
 use super::{Archive, Holder, PROMPT, Place};
 use crate::disk::{self, Folder, store_at};
 use crate::net::Query;
+use crate::process::background;
 use crate::run_folder::RAY;
 use crate::submit::search_ray_hosts;
 
@@ -57,9 +60,8 @@ fn fetch_latest(place: &Place, archive: &Archive, store: &Store<Folder>) -> Resu
         };
         let if_saved = |(epoch, holder)| {
             let fetch = DiskWork::Fetch(epoch, Source::Copies(vec![holder]), 0);
-            let DiskEvent::Fetched(_, sum) = fetch.run(store, &Download::new(&archive.holders, store)) else {
-                return None;
-            };
+            let supply = Download::new(&archive.holders, store, STALL_DEADLINE);
+            let DiskEvent::Fetched(_, sum) = fetch.run(store, &supply) else { return None };
             std::thread::sleep(2 * POLL);
             let later = Archive::open_until(place, |_| true).ok()?;
             let is_saved =
@@ -84,10 +86,23 @@ pub(super) fn fetch(
 ) -> Result<Manifest> {
     let record = saved_record(archive, epoch)?;
     let mut unread = BTreeSet::from_iter(archive.silent.iter().chain(archive.holders.keys()).cloned());
-    let mut has_bad_copy = false;
-    for (holder, epochs) in archive.ask_patiently::<BTreeSet<Epoch>>(Query::Epochs, STORE_SCAN) {
-        if epochs.contains(&epoch) {
-            match download(&archive.holders, &record, std::slice::from_ref(&holder), store) {
+    let (mut has_bad_copy, mut hung) = (false, Vec::new());
+    let mut listings = archive.ask_patiently::<BTreeSet<Epoch>>(Query::Epochs, STORE_SCAN);
+    // A disk that hangs is waited for only once no other has the epoch.
+    while let Some((holder, has_it, patience)) = listings
+        .next()
+        .map(|(holder, epochs)| (holder, epochs.contains(&epoch), STALL_DEADLINE))
+        .or_else(|| Some((hung.pop()?, true, Duration::MAX)))
+    {
+        if patience == Duration::MAX {
+            warn(format_args!("waiting for the disk of {holder}, which hangs"));
+        }
+        if has_it {
+            match download(&archive.holders, &record, &holder, store, patience) {
+                Err(error) if error.is::<Hung>() => {
+                    hung.push(holder);
+                    continue;
+                }
                 Err(error) if error.is::<Unread>() => continue,
                 Err(error) if error.is::<Corrupt>() => has_bad_copy = true,
                 outcome => return outcome,
@@ -134,7 +149,7 @@ fn fetch_from_former_hosts(
     let fetched = folder.stores().into_iter().filter(|(_, path)| path.starts_with(&hosts));
     let fetched = BTreeMap::from_iter(fetched.map(|(name, path)| (name, Holder::Folder(path))));
     for name in fetched.keys() {
-        match download(&fetched, record, std::slice::from_ref(name), store) {
+        match download(&fetched, record, name, store, Duration::MAX) {
             Err(error) if error.is::<Unread>() => drop(unread.insert(name.clone())),
             Err(error) if error.is::<Corrupt>() => *has_bad_copy = true,
             outcome => return outcome.map(Some),
@@ -234,16 +249,18 @@ fn require_kept(archive: &Archive, epoch: Epoch) -> Result<()> {
 fn download(
     sources: &BTreeMap<Machine, Holder>,
     record: &Record,
-    holders: &[Machine],
+    holder: &Machine,
     store: &Store<Folder>,
+    patience: Duration,
 ) -> Result<Manifest> {
-    let fetch = DiskWork::Fetch(record.epoch, Source::Copies(holders.to_vec()), 0);
-    let supply = Download::new(sources, store);
+    let fetch = DiskWork::Fetch(record.epoch, Source::Copies(vec![holder.clone()]), 0);
+    let supply = Download::new(sources, store, patience);
     match fetch.run(store, &supply) {
         DiskEvent::Fetched(epoch, sum) if sum == record.weights_sha256 => Ok(store.manifest(epoch)?),
         DiskEvent::Refused(_, why) => {
             Err(io::Error::other(why)).context(format!("cannot write to {}", store.0.root.display()))
         }
+        _ if supply.has_hung.get() => bail!(Hung),
         _ => match supply.unread.take() {
             Some(why) => bail!(Unread(format!("epoch {} could not be read: {why}", record.epoch))),
             None => bail!(Corrupt(format!(
@@ -259,23 +276,42 @@ fn download(
 #[error("{0}")]
 struct Unread(String);
 
+#[derive(Debug, thiserror::Error)]
+#[error("a disk hangs")]
+struct Hung;
+
 struct Download<'a> {
     sources: &'a BTreeMap<Machine, Holder>,
     into: &'a Folder,
     /// The last failure that was no verdict on a copy.
     unread: Cell<Option<io::Error>>,
+    /// For each read of a folder. An agent gives its own disk up.
+    patience: Duration,
+    has_hung: Cell<bool>,
 }
 
 impl<'a> Download<'a> {
-    fn new(sources: &'a BTreeMap<Machine, Holder>, store: &'a Store<Folder>) -> Self {
-        Self { sources, into: &store.0, unread: Cell::new(None) }
+    fn new(sources: &'a BTreeMap<Machine, Holder>, store: &'a Store<Folder>, patience: Duration) -> Self {
+        Self { sources, into: &store.0, unread: Cell::new(None), patience, has_hung: Cell::new(false) }
+    }
+
+    fn read(&self, holder: &Holder, query: Query) -> io::Result<Vec<u8>> {
+        if matches!(holder, Holder::Agent(..)) {
+            return holder.bytes(&query);
+        }
+        let (holder, (sender, outcome)) = (holder.clone(), mpsc::channel());
+        background("read", move || sender.send(holder.bytes(&query)).is_ok());
+        outcome.recv_timeout(self.patience).unwrap_or_else(|why| {
+            self.has_hung.set(why == mpsc::RecvTimeoutError::Timeout);
+            Err(io::Error::other(why))
+        })
     }
 }
 
 impl Supply for Download<'_> {
     fn ask(&self, holder: Option<&Machine>, wanted: Wanted) -> io::Result<Vec<u8>> {
         let holder = holder.and_then(|name| self.sources.get(name)).ok_or(io::ErrorKind::NotFound)?;
-        holder.bytes(&Query::Epoch(wanted)).inspect_err(|error| {
+        self.read(holder, Query::Epoch(wanted)).inspect_err(|error| {
             // An agent gives its errors as text.
             let (text, missing) = (error.to_string(), io::Error::from_raw_os_error(libc::ENOENT).to_string());
             if text != missing && !text.ends_with("fails its checksum") {

@@ -12,3 +12,7 @@
 
 **What remains.** In an audit under Slurm with 11 one-way cuts (sparing 840002), all five of the script's host named it. But those stalls still name the healthy machines too, and the checker rightly objects.
 To leave those out would leave a real loss of them untold. That is the known issue of a `train` that is cut off, which `test_a_train_that_is_cut_off_tells_no_stall_while_the_machines_save` pins.
+
+**Tried again.** If the only machines on other hosts were two spares that had been lost together, however long ago, any 2.5 s without a coordinator were told as a cut of the command's host,
+naming every node. One of the silent must now have a slot. `spares_that_were_lost_long_ago_show_no_cut_of_the_commands_host` failed before (seen).
+No way was found to clear the healthy machines: a host that hears nothing gets the same packets, none, whether it is cut off or they are lost.

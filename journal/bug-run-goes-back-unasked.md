@@ -64,4 +64,11 @@ images are put back. In both, one holder and `train` stay away, and the others s
 
 **Tried again.** Two witnesses were believed where one was not, though they may have been cut off together. An etcd with its records, or the run's log, knows better than they do, but a site's etcd may come back empty.
 With neither, no number of witnesses now speaks for silent machines that could have saved by themselves. `nor_do_several_beside_an_empty_etcd` in `coordinator/base.rs` failed before (seen).
-Such a run waits for those machines or for `--gone`. An etcd that is restored from a backup is still taken at its word beside two witnesses.
+Such a run waits for those machines or for `--gone`.
+
+**Tried again.** That rule did nothing with real agents. It asked whether the coordinator had records, but an agent's first heartbeats carry none, and by then the witnesses were believed.
+And an etcd from a backup may hold the very generation in which their nodes still wait, which a new coordinator simply carried on. Now etcd counts as having forgotten if it has fewer commits
+than any machine says it knows, and such a generation is ended after 5 s. The first two tests of `simulation/tests/old_etcd.rs` trained saved epochs again before (seen).
+That costs a wait where enough machines to fill the plan are silent and no log is heard. An empty etcd counts among those the spares that were lost long ago.
+A backup from after the witnesses' last commit and before their replacement is just what an etcd that was only away would hold, and that must need no command.
+`witnesses_wait_beside_an_etcd_from_the_moment_of_their_cut` is expected to fail.

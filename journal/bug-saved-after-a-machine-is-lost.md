@@ -69,3 +69,6 @@ With the fix that one failed in one run of three: the reader was behind, so noth
 
 Padding one link for each pair of machines would cost an eighth of that, but connections may take different routes. Links within a host are not padded, nor those to an earlier build.
 An encrypted link's two buffers for heartbeats may now take 12 kB each, which its budget already had.
+
+**Tried again,** on the wire, with a tiny job of 4 x 2 nodes on four encrypted machines, whose log counts 153 kB an epoch. All that the machines sent came to 295 kB an epoch before the padding and 369 kB with it.
+With every link capped at 2 Mbit/s, both builds saved 9 epochs in 15 s, and both told a stall because etcd starved. That is one run of each, on a busy host.

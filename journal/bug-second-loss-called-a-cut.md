@@ -9,3 +9,5 @@
 **Test.** `a_machine_that_is_lost_as_a_stall_is_told_is_no_cut` in `protocol/tests/late_listeners.rs` failed before (seen).
 
 **Cost.** None: such a connection stalls nothing by itself yet.
+
+**Tried again,** by reading. A link that reaches 5 s just before its machine does is already an echo, as that machine is late by then. Nothing was found.

@@ -507,7 +507,7 @@ impl Monitor {
     }
 
     /// Blames the machines on the submitter's host if it hears no other host, and they hear no coordinator. One cut
-    /// is likelier than the loss of several machines.
+    /// is likelier than the loss of several machines. That is only ever said beside their loss, so one of them must have a slot.
     fn own_host_cut_off(&self, at_least: Duration) -> Option<Stall> {
         let host = |at: Location| (at.kernel, at.network);
         let own = host(self.location?);
@@ -515,12 +515,13 @@ impl Monitor {
             self.detector.last_heartbeat(it).and_then(|it| it.location).map(host) == Some(own)
         };
         let (local, remote): (Vec<_>, Vec<_>) = self.detector.known().partition(is_local);
-        let silences = Vec::from_iter(remote.iter().map(|it| self.detector.unheard_for(it)));
         let placed = Vec::from_iter(local.into_iter().filter(|it| self.placement.contains(it)));
         // Those that were lost long before are no part of it.
-        let latest = *silences.iter().min()?;
-        let together = silences.iter().filter(|&&length| length < latest + LATE).count();
-        (latest >= at_least && together > 1 && !placed.is_empty() && !self.is_led(LATE)).then(|| {
+        let latest = remote.iter().map(|it| self.detector.unheard_for(it)).min()?;
+        let together =
+            Vec::from_iter(remote.iter().filter(|it| self.detector.unheard_for(it) < latest + LATE));
+        let is_missed = together.len() > 1 && together.iter().any(|it| self.placement.contains(it));
+        (latest >= at_least && is_missed && !placed.is_empty() && !self.is_led(LATE)).then(|| {
             let reason = format!("or it is this host that is cut off, with {}", listed(&placed));
             Stall::new(Cause::Network, reason).blaming_whole(&placed, &self.spec, &self.placement)
         })

@@ -390,3 +390,18 @@ fn a_machine_that_is_lost_as_a_stall_is_told_is_no_cut() {
         ["the disk of a hangs", "machine b is unreachable; the disk of a hangs"]
     );
 }
+
+/// The machines with slots are all on the command's host, and go for a while without a coordinator.
+#[test]
+fn spares_that_were_lost_long_ago_show_no_cut_of_the_commands_host() {
+    let on_host = |kernel| Some(Location { kernel, network: 0, server: None });
+    let mut monitor = monitor().at(on_host(0));
+    for spare in ["c", "d"] {
+        monitor.hear(Time::ZERO, &spare.into(), Heartbeat { location: on_host(1), ..running_from(0) });
+    }
+    let stall = stall_within_deadline(monitor, |now| {
+        let unled = Vec::from_iter(now.checked_sub(SILENCE + HEARTBEAT).map(|it| (Part::Coordinator, it)));
+        [(); 2].map(|()| Heartbeat { silences: unled.clone(), location: on_host(0), ..running_from(0) })
+    });
+    assert_eq!(stall, None);
+}

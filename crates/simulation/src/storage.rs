@@ -50,6 +50,11 @@ impl World {
         self.etcd.backup = self.etcd.data.clone();
     }
 
+    /// `OldEtcd` will bring etcd back empty.
+    pub fn lose_backup_of_etcd(&mut self) {
+        self.etcd.backup = Default::default();
+    }
+
     /// All that these hosts and etcd could read: their disks, as text.
     pub fn readable(&self, hosts: &[usize]) -> String {
         format!("{:?}", (Vec::from_iter(hosts.iter().map(|&host| &self.hosts[host].store)), &self.etcd.data))

@@ -51,15 +51,26 @@ impl Coordinator {
             .detector
             .present()
             .filter(|(machine, it)| !it.knows_latest && (it.stored.known > 0 || is_named(machine)));
-        let silent = self.absent().filter(|machine| !self.departed().contains(machine)).count();
-        let is_blind = self.recovered.is_empty() && self.commit_log.next_epoch() > 1 && !self.has_log();
-        if is_blind && self.could_save(silent) {
+        if self.is_blind() {
             return false;
         }
-        let is_outvoted = witnesses == 1 && self.could_save(silent);
+        let is_outvoted = witnesses == 1 && self.could_have_gone_on();
         let unheard = if self.now < self.born + SILENCE || is_outvoted { self.absent().count() } else { 0 };
         witnesses > restarted.count() + unheard
             || (witnesses > 0 && self.run.placement.iter().all(is_witness))
+    }
+
+    /// Whether silent machines may have saved epochs of which nothing here would know: no log is heard, and etcd
+    /// has lost commits, as it has fewer than a machine knows.
+    pub(super) fn is_blind(&self) -> bool {
+        let known = self.detector.present().map(|(_, it)| it.stored.known);
+        let known = known.fold(self.commit_log.next_epoch(), Epoch::max);
+        known > self.known_to_etcd && !self.has_log() && self.could_have_gone_on()
+    }
+
+    /// Whether the machines that have fallen silent since the nodes last ran are enough to save epochs.
+    fn could_have_gone_on(&self) -> bool {
+        self.could_save(self.absent().filter(|machine| !self.departed().contains(machine)).count())
     }
 
     /// Whether the run's log is heard, or not needed since no nodes start.

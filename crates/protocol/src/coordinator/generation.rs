@@ -153,6 +153,10 @@ impl Coordinator {
             }
             return None;
         };
+        // A backup of etcd may have a generation that others have since ended.
+        if !self.run.knows_latest && self.is_blind() {
+            return self.end().filter(|_| self.now >= self.born + SILENCE);
+        }
         let commit = self.commit_epochs(generation, &training);
         let last = self.commit_log.latest().filter(|last| last.ends(&training));
         let is_over = last.is_some_and(|last| last.epoch == self.released());

@@ -121,6 +121,8 @@ pub struct Coordinator {
     commit_log: CommitLog,
     /// Records from etcd that wait for the agents to fill the gap before them.
     recovered: Vec<Record>,
+    /// The epoch after etcd's latest record.
+    known_to_etcd: Epoch,
     /// The latest epoch of the running generation that is committed and has its copies.
     reached: Epoch,
     /// Up to here nothing more is kept for checks, as they are made or a disk has been full.
@@ -161,6 +163,7 @@ impl Coordinator {
             since: now,
             commit_log: CommitLog::default(),
             recovered: Vec::new(),
+            known_to_etcd: 0,
             reached: 0,
             checked: 0,
             roll_call: RollCall::default(),
@@ -214,6 +217,7 @@ impl Coordinator {
     }
 
     fn learn_commit(&mut self, records: &[Record]) {
+        self.known_to_etcd = records.last().map_or(0, |last| last.epoch + 1);
         let before = self.commit_log.next_epoch();
         self.commit_log.extend(records);
         if self.commit_log.next_epoch() > before {

@@ -32,6 +32,27 @@ def test_the_log_may_lack_the_loss_of_its_writer_only_if_the_job_ends(tmp_path, 
     assert set(breaches_of(tmp_path, [saved(2, 22)], notes)) == broken
 
 
+@pytest.mark.parametrize(
+    ("kind", "machine", "side", "says_so", "is_excused"),
+    [
+        ("cut_machine", "m0", None, True, True),
+        ("cut_machine", "m0", None, False, False),
+        ("cut_machine", "m1", None, True, False),
+        ("freeze_machine", "m0", None, True, False),
+        ("split_in_two", "m1", ["h4", "m0"], True, True),
+        ("split_in_two", "m1", ["m2", "m0"], True, False),
+    ],
+)
+def test_a_writer_that_is_cut_off_alone_may_name_both_sides(
+    tmp_path, kind, machine, side, says_so, is_excused
+):
+    reason = "m1 is unreachable" + "; or it is this host that is cut off, with m0" * says_so
+    notes = fault(kind=kind, machine=machine)
+    notes[2:2] = [{"time": 2.1, "note": "split", "sides": [side, ["m1"]]}] if side else []
+    found = breaches_of(tmp_path, [stalled(8, 0, 1, 2, 3) | {"reason": reason}, RESUME], notes)
+    assert ("no healthy node blamed" not in found) == is_excused
+
+
 def test_the_login_machine_tells_no_false_stall(tmp_path):
     notes = [*fault(), TERMINAL | {"time": 35}]
     assert "no false stall" in breaches_of(tmp_path, [STALL, RESUME], notes)

@@ -121,7 +121,8 @@ def blames_rightly(record: Record) -> Iterator[str]:
             struck = {node for other in since if _harms_nodes(other) for node in other.nodes}
             struck |= _ended_nodes(record, fault, timely[-1]["time"])
             innocent = set(timely[-1].get("unreachable", [])) - struck
-            if innocent and not _is_requeued(record, fault.began, timely[-1]["time"]):
+            is_excused = _is_requeued(record, fault.began, timely[-1]["time"])
+            if innocent and not is_excused and not _names_both_ends(record, fault, timely[-1]):
                 yield f"{fault}: nodes {sorted(innocent)} are blamed too: {timely[-1]['reason']}"
 
 
@@ -193,6 +194,16 @@ def took_the_log(record: Record, fault: Fault) -> bool:
     """Whether it struck the whole of Slurm's first machine, whose command writes the log."""
     is_of_a_part = re.search("_node|_agent|_coordinator|etcd|corrupt", fault.kind)
     return record.setup.get("launcher") == "slurm" and "m0" in fault.machines and not is_of_a_part
+
+
+def _names_both_ends(record: Record, fault: Fault, stall: dict) -> bool:
+    """Whether a cut left the log's writer alone, as all others' loss would, and it says so."""
+    sides = (n["sides"] for n in record.notes["split"] if fault.began <= n["time"] <= fault.healed)
+    is_alone = any(re.findall(r"m\d+", " ".join(side)) == ["m0"] for it in sides for side in it)
+    is_alone |= took_the_log(record, fault) and fault.kind.startswith(
+        ("cut_machine", "cut_one_way")
+    )
+    return is_alone and "it is this host that is cut off, with m0" in stall["reason"]
 
 
 def _is_requeued(record: Record, since: float, until: float) -> bool:

@@ -7,7 +7,7 @@ use anyhow::Result;
 use stratum_base::lock;
 use stratum_base::timeouts::{LATE, SCHEDULER_POLL, SILENCE};
 use stratum_job::Launcher;
-use stratum_protocol::{NodesState, Time};
+use stratum_protocol::{Epoch, NodesState, Time};
 
 use super::context::AgentContext;
 use crate::process::background;
@@ -22,20 +22,41 @@ pub struct Witness {
     /// When to look, unless the command is heard first. `None` until it has shown that it keeps the log.
     due: Option<Time>,
     look: Option<JoinHandle<Result<()>>>,
+    /// Whether it has looked since the command was last heard.
+    is_alone: bool,
+    /// The latest saved epoch, and when it was first heard of.
+    saved: Option<(Epoch, Time)>,
+    /// Whether saving has begun again since the last look, so that the end of a stall is logged at once.
+    has_news: bool,
 }
 
 impl Witness {
     /// The command has been heard.
     pub fn on_command(&mut self, now: Time, has_log: bool) {
         self.due = (has_log || self.due.is_some()).then_some(now + SILENCE);
+        self.is_alone = false;
+    }
+
+    /// Whether to look now, with that epoch `saved`.
+    fn takes_turn(&mut self, now: Time, saved: Option<Epoch>) -> bool {
+        if let Some(epoch) = saved.filter(|&epoch| self.saved.is_none_or(|(last, _)| last != epoch)) {
+            self.has_news |= self.saved.is_some_and(|(_, since)| now >= since + SILENCE);
+            self.saved = Some((epoch, now));
+        }
+        let is_due = self.due.is_some_and(|due| now >= due) || (self.is_alone && self.has_news);
+        let takes_turn = is_due && self.look.as_ref().is_none_or(JoinHandle::is_finished);
+        if takes_turn {
+            (self.due, self.is_alone, self.has_news) = (Some(now + SCHEDULER_POLL), true, false);
+        }
+        takes_turn
     }
 
     /// Looks for a stall to log, on another thread, if that is due.
     pub fn poll(&mut self, now: Time, context: &AgentContext) {
-        if self.due.is_none_or(|due| now < due) || self.look.as_ref().is_some_and(|it| !it.is_finished()) {
+        let saved = lock(&context.heartbeat).saved;
+        if !self.takes_turn(now, saved) {
             return;
         }
-        self.due = Some(now + SCHEDULER_POLL);
         let is_slurms =
             context.assignment().is_some_and(|it| it.subject.job.cluster.launcher == Launcher::Slurm);
         let heartbeat = lock(&context.heartbeat).clone();
@@ -51,4 +72,17 @@ impl Witness {
             self.look = Some(background("witness", move || log_untold_stall(&folder, &name, are_running)));
         }
     }
+}
+
+#[test]
+fn it_looks_at_once_when_saving_begins_again_without_the_command() {
+    let (mut witness, beat) = (Witness::default(), stratum_base::timeouts::HEARTBEAT);
+    witness.on_command(Time::ZERO, true);
+    assert!(!witness.takes_turn(Time::ZERO, Some(1)));
+    assert!(witness.takes_turn(SILENCE, Some(1)));
+    assert!(!witness.takes_turn(SILENCE + beat, Some(1)));
+    assert!(witness.takes_turn(SILENCE + 2 * beat, Some(2)));
+    assert!(!witness.takes_turn(SILENCE + 3 * beat, Some(3)), "not for every epoch");
+    witness.on_command(3 * SILENCE, true);
+    assert!(!witness.takes_turn(3 * SILENCE, Some(4)), "the command is heard");
 }

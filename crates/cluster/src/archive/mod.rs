@@ -472,7 +472,7 @@ impl Archive {
 
     /// The heartbeats of the agents that the log has announced, for a run that has no roster.
     pub fn ask_announced_agents(&self) -> Result<BTreeMap<Machine, Heartbeat>> {
-        Ok(self.call_announced_agents(|_| true, PROMPT)?.collect())
+        Ok(until_the_workers(self.call_announced_agents(|_| true, PROMPT)?))
     }
 
     fn call_announced_agents(
@@ -484,6 +484,20 @@ impl Archive {
         let agents = agents.map(|(name, at)| (name.clone(), Holder::Agent(client.to(name), at)));
         Ok(ask_at_once(agents, Query::Heartbeat, patience))
     }
+}
+
+/// Waits for no machine that has no slot, such as one that was lost and replaced, unless etcd may depend on it.
+fn until_the_workers(replies: impl Iterator<Item = (Machine, Heartbeat)>) -> BTreeMap<Machine, Heartbeat> {
+    let mut heard = BTreeMap::new();
+    for (machine, heartbeat) in replies {
+        heard.insert(machine, heartbeat);
+        let run = heard.values().filter_map(|it| it.run.as_ref()).max_by_key(|run| run.generation);
+        let is_led = |it| heard.get(it).is_some_and(|it| it.is_well_led() && it.etcd_member != Some(false));
+        if run.is_some_and(|run| !run.placement.is_empty() && run.placement.iter().all(is_led)) {
+            break;
+        }
+    }
+    heard
 }
 
 /// The records that `machine` has in the run's folder, `from` an epoch on. Slurm's `agents` all see that folder. Emulated

@@ -397,6 +397,21 @@ mod tests {
         assert_eq!(latest("a b c", PROMPT, &["a", "c"].map(stopped)), Some(7), "it is given in the stall");
     }
 
+    #[test]
+    fn announced_agents_without_a_slot_are_awaited_only_if_a_worker_is_amiss() {
+        let (placement, coordinator) = (vec!["a".into(), "b".into()], Some(("b".into(), 0)));
+        let run =
+            RunState { generation: 3, placement, coordinator, knows_latest: true, ..Default::default() };
+        let heard = |b: Heartbeat| {
+            let a = Heartbeat { run: Some(run.clone().into()), ..training(7, 0) };
+            let replies = [("a", a), ("b", b), ("late", training(7, 0))];
+            crate::archive::until_the_workers(replies.into_iter().map(|(name, it)| (name.into(), it))).len()
+        };
+        assert_eq!(heard(training(7, 0)), 2);
+        assert_eq!(heard(Heartbeat { etcd_member: Some(false), ..training(7, 0) }), 3);
+        assert_eq!(heard(Heartbeat::default()), 3);
+    }
+
     /// A reader that has heard a spare, and awaits `a` and the coordinator's `b`.
     fn having_heard_a_spare() -> Archive {
         let mut archive = reader();

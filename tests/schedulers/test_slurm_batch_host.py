@@ -201,6 +201,24 @@ def test_a_cancelled_job_is_not_queued_again(isolated, short_folder):
     assert "Restarts=0" in site.ask("scontrol", "show", "job", "1")
 
 
+def test_a_command_that_outlives_its_job_makes_way_for_the_next(isolated, short_folder):
+    """Slurm cannot reach its host, which still reaches the run's folder."""
+    lab, site = isolated, SlurmSite(isolated, short_folder, machines=4)
+    underway = Underway(lab, spared_job(lab))
+    underway.save_more()
+    underway.train.kill()
+    own = [it for it in lab.processes() if it.info["environ"].get("SLURMD_NODENAME") == "m1"]
+    [command] = [it for it in own if it.cmdline()[1:2] == ["train"]]
+    send(daemon_of(lab, "m1"), signal.SIGKILL)
+    site.ask("scancel", "1")
+    take_down(lab, site, "m1")
+    wait_until("its end", lambda: not site.ask("squeue", "-h"), 60)
+    assert command.is_running()
+    underway = Underway(lab, underway.job)
+    underway.save_more(20)
+    underway.conclude()
+
+
 def test_the_rest_of_a_job_array_is_left_alone(isolated, short_folder, request):
     """The last task of an array has the id by which Slurm's commands know the whole of it."""
     lab, site = isolated, SlurmSite(isolated, short_folder, machines=6)

@@ -34,7 +34,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use stratum_base::timeouts::{POLL, PROMPT, STORE_SCAN};
+use stratum_base::timeouts::{POLL, PROMPT, SCHEDULER_POLL, STORE_SCAN};
 use stratum_base::{BadInput, Corrupt, bad_input, input, private, warn};
 use stratum_job::{Job, Launcher};
 use stratum_planner::Disk;
@@ -47,6 +47,7 @@ use crate::disk::{self, store_at};
 use crate::events::LogState;
 use crate::process::background;
 use crate::sealed_json::{has_seal, seal, unseal};
+use crate::submit::dismiss_outlived;
 use crate::verdicts::Verdicts;
 
 pub(crate) const EDITED: &str = "assignment.json was edited to state another optimizer, as the job file does, and the saved epochs are held to that";
@@ -203,6 +204,7 @@ impl RunFolder {
         let file = self.open_lock(LOCK)?;
         let (started, mut patience) = (Instant::now(), PROMPT);
         let links = |found: std::io::Result<fs::Metadata>| found.ok().map(|it| it.nlink());
+        let told = std::sync::Once::new();
         let is_requeued = std::env::var("SLURM_RESTART_COUNT").is_ok_and(|count| count != "0");
         loop {
             if self.dismiss_collector() {
@@ -210,13 +212,13 @@ impl RunFolder {
             }
             match file.try_lock() {
                 Err(TryLockError::WouldBlock) if started.elapsed() < patience => std::thread::sleep(POLL),
-                // Nobody would start this job again, and Slurm ends its earlier self as soon as it reaches that host.
-                Err(TryLockError::WouldBlock) if is_requeued => {
-                    warn(format_args!(
-                        "waiting for this job's earlier host to let go of {}",
-                        self.0.display()
-                    ));
-                    return Ok(file.lock().map(|()| file)?);
+                // Nobody would start a requeued job again.
+                Err(TryLockError::WouldBlock) if dismiss_outlived(self) || is_requeued => {
+                    let folder = self.0.display();
+                    told.call_once(|| {
+                        warn(format_args!("waiting for the run's earlier host to let go of {folder}"))
+                    });
+                    patience = started.elapsed() + SCHEDULER_POLL;
                 }
                 Err(TryLockError::WouldBlock) => {
                     bail!(

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use stratum_job::{ClusterSpec, Job, Launcher};
 use stratum_protocol::{Epoch, Machine, Record};
 
+pub(crate) use self::slurm::dismiss_outlived;
 use crate::agent::Options;
 use crate::process::background;
 use crate::run_folder::{CREDENTIALS, RunFolder};
@@ -228,6 +229,8 @@ impl Launch {
                     let site = site.clone();
                     launch.keep(move |handle| slurm::keep_agent(&site, &host, &name, handle));
                 }
+                let folder = folder.clone();
+                launch.keep(move |handle| slurm::keep_place(&folder, handle));
                 if let Some(host) = slurm::batch_host().filter(|_| site.cluster.spares > 0) {
                     for barred in slurm::barred_to_watchdogs(&hosts, &host) {
                         let host = host.clone();

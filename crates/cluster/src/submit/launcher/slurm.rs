@@ -8,13 +8,16 @@ use std::sync::mpsc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use stratum_base::timeouts::{SCHEDULER_PATIENCE, SCHEDULER_POLL, STALL_DEADLINE};
+use rustix::process::{Signal, getpid, kill_process};
+use stratum_base::timeouts::{POLL, SCHEDULER_PATIENCE, SCHEDULER_POLL, STALL_DEADLINE};
 use stratum_base::{BadInput, bad_input};
 use stratum_job::ClusterSpec;
 use stratum_protocol::Machine;
 
 use super::{LaunchHandle, Site, apart, machines_with_spares};
+use crate::disk;
 use crate::process::{Exit, Output, Process, executable, gather, host_name};
+use crate::run_folder::{RunFolder, SLURM};
 
 /// The options of `srun` for a step that runs beside the others.
 const ONE_TASK: [&str; 4] = ["--nodes=1", "--ntasks=1", "--overlap", "--cpu-bind=none"];
@@ -128,6 +131,65 @@ pub fn keep_watchdog(batch_host: &str, barred: &str, handle: &LaunchHandle) -> R
     Ok(())
 }
 
+/// The files that name the start of a job whose command last ran the run, and one that was found to have outlived its job.
+const HOLDER: &str = "slurm/holder.json";
+const OUTLIVED: &str = "slurm/outlived.json";
+
+/// A job's id, and how often it had been queued again.
+type Start = (String, String);
+
+/// Ends this command as Slurm would have, once a later one finds that its job is over. Slurm cannot reach a host that is
+/// cut off, which may still reach the run's folder and hold its lock.
+pub fn keep_place(folder: &RunFolder, handle: &LaunchHandle) -> Result<()> {
+    let Ok(id) = std::env::var("SLURM_JOB_ID") else { return Ok(()) };
+    let own: Start = (id, std::env::var("SLURM_RESTART_COUNT").unwrap_or_else(|_| "0".into()));
+    // Ids may be used again. A full disk must not end the run.
+    let is_known = disk::create_private(&folder.path(SLURM)).is_ok()
+        && folder.write_durably(OUTLIVED, &Start::default()).is_ok()
+        && folder.write_durably(HOLDER, &own).is_ok();
+    let mut due = Instant::now();
+    while is_known && handle.shutdown().is_none() {
+        if Instant::now() >= due {
+            due = Instant::now() + SCHEDULER_POLL;
+            if folder.read::<Start>(OUTLIVED).is_ok_and(|it| it.as_ref() == Some(&own)) {
+                return Ok(kill_process(getpid(), Signal::TERM)?);
+            }
+        }
+        std::thread::sleep(POLL);
+    }
+    Ok(())
+}
+
+/// Tells the command that last ran the run to end, if Slurm says that its job has. Returns whether it did.
+pub(crate) fn dismiss_outlived(folder: &RunFolder) -> bool {
+    let holder = is_in_allocation().then(|| folder.read::<Start>(HOLDER).ok().flatten()).flatten();
+    holder.is_some_and(|holder| {
+        let options = ["--noheader", "--states=all", "--Format=State:40,RestartCnt:12"];
+        let answer = ask(Command::new("squeue").args(options).arg(format!("--job={}", holder.0)));
+        is_over(&holder.1, answer) && folder.write_durably(OUTLIVED, &holder).is_ok()
+    })
+}
+
+/// Whether `squeue`'s answer shows that the start with so many `restarts` is over. An array has a line for each task.
+fn is_over(restarts: &str, answer: Result<String>) -> bool {
+    const ENDS: [&str; 8] = [
+        "CANCELLED",
+        "COMPLETED",
+        "DEADLINE",
+        "FAILED",
+        "NODE_FAIL",
+        "OUT_OF_MEMORY",
+        "PREEMPTED",
+        "TIMEOUT",
+    ];
+    let has_ended = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
+        [state, count] => ENDS.contains(&state) || count != restarts,
+        _ => false,
+    };
+    answer
+        .map_or_else(|error| error.to_string().contains("Invalid job id"), |it| it.split('\n').all(has_ended))
+}
+
 fn step(site: &Site, host: &str, name: &Machine) -> Command {
     let join = format!("{}:{}", site.host().unwrap_or_else(host_name), site.address.port());
     let mut command = Command::new("srun");
@@ -196,4 +258,16 @@ fn watchdogs_share_no_host() {
     assert_eq!(barred("ab"), ["a"]);
     assert_eq!(barred("bac"), ["a,c", "a,b"]);
     assert_eq!(barred("abcde"), ["a,c,d,e", "a,b,d,e", "a,b,c"]);
+}
+
+#[test]
+fn only_slurms_word_shows_that_a_job_is_over() {
+    for over in ["CANCELLED 0", "RUNNING 1", "PENDING 1"] {
+        assert!(is_over("0", Ok(over.into())), "{over}");
+    }
+    for other in ["RUNNING 0", "SUSPENDED 0", "COMPLETING 0", "COMPLETED 0\nRUNNING 0", ""] {
+        assert!(!is_over("0", Ok(other.into())), "{other}");
+    }
+    assert!(is_over("0", Err(anyhow::anyhow!("slurm_load_jobs error: Invalid job id specified"))));
+    assert!(!is_over("0", Err(anyhow::anyhow!("Unable to contact slurm controller"))));
 }

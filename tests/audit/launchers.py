@@ -157,6 +157,7 @@ class SlurmBed(ScheduledBed):
     unsuited = (
         *(kind for kind in ScheduledBed.unsuited if kind != "preempt_job"),
         *("lose_desk", "desk_back_without_train", "second_train", "no_train_and_lost_machine"),
+        *("old_desk", "blackout_and_late_holder"),
     )
 
     def _start_head(self) -> subprocess.Popen:

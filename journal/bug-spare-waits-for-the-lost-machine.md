@@ -9,3 +9,5 @@
 **Test.** `test_a_spare_waits_for_no_tiles_from_the_machine_that_it_replaces` in `test_hindered_nodes.py` failed before (seen).
 
 **Cost.** None. A spare may still wait for a second machine that is lost and not yet replaced, or for a `train` whose host is off.
+
+**Tried again.** Its test passed six times of six on a crowded host, and reading found nothing.

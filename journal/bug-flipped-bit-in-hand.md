@@ -102,6 +102,10 @@ Only another machine can tell. That is `recompute_every = 1`, which trains each 
 `a_wrong_integer_sum_in_an_8_bit_product_is_nearly_always_caught` was seen to fail without it. No bit changes. It adds 30 to 45% with VNNI, and up to 11% with AVX2, to the time of a product or a gradient of 256 x 256 x 256, as
 the best of several turns on a very busy host. Products were about an eighth of an epoch. A whole one was not timed, and the planner's prices were not measured again. It catches none of the test's slips in rounding, which strike floats.
 
+**Tried again.** 6,000 random products and gradients on each of the three instruction sets, with overflow checks on, had up to 20,011 rows or none, 131,072 inner steps or 70,001 columns, and full, tiny, huge, infinite and NaN entries. None raised a false alarm
+but those of random bits, on AVX2: a NaN whose low byte is 0x80 rounds to -128, which that code cannot negate. No sound run has one, since arithmetic makes NaNs with a low byte of zero, features and weights must be finite, and missing labels are masked.
+Six int8 jobs have the bits of 71335d2 on all three sets. The check takes 512 bytes of stack and no heap. Its test passed 30 times of 30 on a very busy host, with one flip unseen in about 24,000, and now also fails if no strike hits.
+
 **Known bits after every task, which is not kept.** Of 1,000 slips, 190 passed, against 391. But a test takes about 100 µs, and a slip that is shorter than a task can always fall between two.
 
 No exact check of this kind is left. A float product rounds at each step, and a sum over neighbours rounds each term before it adds them, so neither is linear, and only making every rounding again would check them.

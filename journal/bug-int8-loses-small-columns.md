@@ -73,3 +73,30 @@ than the fifth of an epoch that int8 saves on one host. We did not build them in
 
 **A sibling.** A product's weights have one scale for each output. One weight of 30 among others under 0.2 puts the outputs 25% off, against 3% without it, and none of the trials changes that
 (`test_small_weights_outlast_a_large_one_that_reads_a_shut_column`, expected to fail). It would take a scale for each of the weights' rows too, moved into the operand.
+
+**Forms that nodes could afford.** Two kinds of scale need no maximum within a batch, and we built both in the reference, with int8's own kernels. Peaks that *lag* are those of the batch before, so they could travel with the gradients.
+Peaks of each *tile* need no messages. As before, a scale is 1 until its column is under an eighth of the largest. *A column wakes* in the even module, if one column starts as a bias of 1e-5 and Adam takes a step of 0.01.
+Errors are against float32 on the same weights. Cora's is the median of every twentieth of 1,000 steps in seeds 1 and 2, or if starred of the first 300 in seed 1.
+
+| | a large column: outputs at steps 1 and 2 | a column wakes: outputs and gradient at step 2 | Cora's gradient | its least validation loss |
+|---|---|---|---|---|
+| int8 as it is | 69%, 69% | 0.7%, 1% | 10%, 10% | 0.826, 0.818 |
+| measured | 2%, 2% | 0.6%, 1% | 15%* | |
+| lagging | **69%**, 2% | **67%, 96%** | **20%, 23%** | 0.825, 0.822 |
+| lagging peaks that fall by at most a tenth a step | **69%**, 2% | **67%, 96%** | **25%, 24%** | 0.835, 0.817 |
+| the same, with no scale over 256 | **69%**, 2% | 2%, 2.5% | **21%*** | |
+| for each tile | **41%, 41%** | 0.6%, 0.9% | 9%, 10% | 0.818, 0.821 |
+
+The first column's errors are shares of the outputs' size. The test divides by their spread, and so finds 98% for int8 as it is, and 59% for tiles.
+
+- Lagging peaks mend a column that stays large, and with a pass before the first step they pass the test. But a small column that grows is magnified by its old scale, and then zeroes all others in its rows.
+  That spoils steps that are right today. A limit on the scales softens it, yet every form doubles the error of Cora's gradient, and none lowered the loss in both seeds.
+- A tile's scales serve a product, but a sum over neighbours adds rows of many tiles on one scale, and loses the small columns there. A scale for each column of each destination is what float32's `column_scales` are.
+
+Neither went into the nodes.
+
+**The sibling, built and left out.** If most of an output's nonzero weights are under four steps, `pack` also rounds what the first rounding left over, and `product` adds a second product with that.
+It is 30 lines, needs no messages, and passes the sibling's test: the outputs' error falls from 5.5% of their size to 0.6%. It doubles the packed matrices. We did not run it on nodes.
+The weights cannot tell whether their small entries matter, though. Weight decay sets it off in Cora's GCNII by epoch 80, and in half of all panels over 1,000 epochs, for the same loss of 0.826.
+So a built-in model would lose its bits for nothing, and an earlier run would keep its own only under a second arithmetic that its job file does not name, and that `stratum reference` would not compute.
+It would do as a setting of the job, or with the next change of int8's bits.

@@ -478,7 +478,7 @@ fn a_wrong_integer_sum_in_an_8_bit_product_is_nearly_always_caught() {
             anyhow::ensure!(checksum::words(&out) == due);
             Ok(due.into())
         });
-        assert!(20 * unseen <= caught, "{name}: {caught} were caught, and {unseen} passed unseen");
+        assert!(20 * unseen < caught, "{name}: {caught} were caught, and {unseen} passed unseen");
     }
 }
 

@@ -585,6 +585,27 @@ mod tests {
     }
 
     #[test]
+    fn numbers_that_overflow_or_are_not_finite_raise_no_false_alarm() {
+        let odd_ones = [f32::NAN, f32::NEG_INFINITY, f32::MAX, 1e-45];
+        for (isa, [rows, inner, columns]) in Isa::all().flat_map(|isa| SHAPES.map(|shape| (isa, shape))) {
+            for (odd, transposed) in odd_ones.into_iter().flat_map(|odd| [(odd, false), (odd, true)]) {
+                let [floats, mut w, dy] = [rows * inner, inner * columns, rows * columns].map(|entries| {
+                    let mut numbers = test_numbers(1, entries);
+                    numbers.iter_mut().step_by(1001).for_each(|number| *number = odd);
+                    numbers
+                });
+                let (mut x, mut out) = (vec![0.0; rows * row_words(inner)], dy.clone());
+                let (mut packed, checksum) = (vec![0.0; packed_words(inner, columns)], &mut checksum_of(&w));
+                quantize(&mut x, &floats, inner);
+                isa.run_integers(Pack { packed: &mut packed, w: &w, columns, transposed });
+                isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns, checksum });
+                isa.run_integers(Gradient { out: &mut w, x: &x, dy: &dy, columns, transposed, checksum });
+                assert_eq!(*checksum, checksum_of(&w).wrapping_add(checksum_of(&out)), "{isa:?}, {odd}");
+            }
+        }
+    }
+
+    #[test]
     fn the_largest_entries_do_not_saturate() {
         for (isa, sign) in Isa::all().flat_map(|isa| [(isa, 1.0), (isa, -1.0)]) {
             let (w, mut x) = (vec![127.0; MOST_INNER], vec![0.0; row_words(MOST_INNER)]);

@@ -23,3 +23,13 @@ If two of three could go on by themselves, then nobody who hears only the third 
 It was tried with a third in place of a quarter. The run of three then shrank, but `status` no longer told the stall once two machines were lost, which
 `test_a_run_that_went_on_alone_is_known_by_its_machines_or_not_at_all` demands. That breaks what works, so it was left out.
 `test_hindered_train.py::test_a_detached_run_shrinks` has three machines, and is expected to fail.
+
+**Tried again.** A run that could not train on fewer machines, for want of ports, memory or disk, ended or stood still for good, where it used to wait for the lost machine and go on.
+Such failures now make a machine overdue, and a run that gets nowhere grows back as soon as it can. `a_run_that_cannot_train_on_fewer_machines_goes_on_when_the_lost_one_is_back` failed before (seen).
+
+Three refusals were wider than they had to be. Silent machines that lack the room for all nodes no longer count as a run. `status` still tells the stall while their agents are down or have not had
+the time to shrink. And a run that was stopped or has finished goes on with new machines for most of its old ones, as it did. The last two have tests in `test_shrinking_alone.py`, which failed before (seen).
+`--new-etcd` must still want `--gone` for three quarters, even at once and with `train` attached, since those may shrink later.
+
+The simulation's `--detached` had left out a `train` that is cut off during a pass, which failed some seeds. The checker was wrong. The machines go back to the run, and it held the numbers of their nodes
+against a stall that it had put into the numbers of the pass. The user was told of all those nodes. It now uses one numbering, and the combination is back.

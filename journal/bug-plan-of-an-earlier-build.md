@@ -14,3 +14,5 @@
 An agent now counts each node's budget under another build's plan. If that is over the cap and the node fails, the stall and the run's end say so, and that `stratum train` plans anew.
 The node is still tried, because a budget has slack and such a run may work. `test_agents_that_have_outgrown_their_plan_say_so_with_no_train` fails on the unfixed build (seen).
 It costs the agent one compilation of a stage for each start of a node, and only under another build's plan.
+
+**Tried again.** By reading only. The count changes the words of a failure and never whether a node starts, and an earlier build's assignment has no leeway, so it does not shrink by itself. Nothing was found.

@@ -1,18 +1,21 @@
 """With no `train` attached and no spare, the survivors take the nodes of a machine that is lost."""
 
+import contextlib
 import shutil
 import signal
 
+import psutil
+
 import graphs
-from faults import Underway, await_status, status
+from faults import Underway, await_status, status, status_in_doubt
 from harness import grid, wait_until
 from sites import MANUAL
 from test_passes import end, join
 
 
-def four_machines(lab):
+def four_machines(lab, **cluster):
     dataset = lab.dataset(graphs.messy())
-    underway = Underway(lab, lab.job(dataset, **grid(4, 2, machines=4, **MANUAL)))
+    underway = Underway(lab, lab.job(dataset, **grid(4, 2, machines=4, **MANUAL | cluster)))
     agents = dict(zip("abcd", join(lab, underway.job, underway.train, "abcd"), strict=True))
     underway.save_more(20)
     return underway, agents, dataset
@@ -61,5 +64,28 @@ def test_it_grows_back_too_and_a_train_that_was_suspended_meanwhile_goes_on(lab)
     underway.train.send_signal(signal.SIGCONT)
     underway.wait_for("nodes on e", lambda: underway.pids("node", machine="e"))
     underway.wait_for("its log", lambda: underway.run.latest_epoch() >= goal)
+    underway.save_more()
+    underway.conclude()
+
+
+def test_status_tells_the_stall_while_the_silent_cannot_have_shrunk(lab):
+    underway, agents, _ = four_machines(lab, replace_after_seconds=600)
+    underway.train.kill()
+    for supervisor in (psutil.Process(agents[name].pid) for name in "bcd"):
+        for process in (supervisor, *supervisor.children(recursive=True)):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.suspend()
+    wait_until("etcd to be missed", lambda: lab.start("status", underway.run).wait())
+    assert status_in_doubt(lab, underway.run)["state"] == "stalled"
+
+
+def test_a_stopped_run_goes_on_with_new_machines_for_most(lab):
+    underway, agents, _ = four_machines(lab)
+    underway.interrupt()
+    end(*agents.values())
+    for name, successor in zip("bcd", "efg", strict=True):
+        (lab.folder / name).rename(lab.folder / successor)
+    underway = Underway(lab, underway.job)
+    join(lab, underway.job, underway.train, "aefg")
     underway.save_more()
     underway.conclude()

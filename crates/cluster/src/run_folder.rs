@@ -73,6 +73,7 @@ pub(crate) const CREDENTIALS: &str = "credentials";
 pub(crate) const MACHINES: &str = "machines";
 pub(crate) const ROSTER: &str = "roster.json";
 pub(crate) const PLACEMENT: &str = "placement.json";
+pub(crate) const UNLOGGED: &str = "unlogged.json";
 pub(crate) const ETCD: &str = "etcd";
 pub(crate) const KEPT: &str = "kept";
 pub(crate) const SLURM: &str = "slurm";

@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use serde::Serialize;
 use serde_json::Value;
 use stratum_base::NodeId;
-use stratum_base::timeouts::SILENCE;
+use stratum_base::timeouts::{REPLACE_AFTER, SHRINK_PATIENCE, SILENCE};
 use stratum_job::{Job, Launcher};
 use stratum_planner::Forecast;
 use stratum_protocol::monitor::Monitor;
@@ -223,8 +223,13 @@ fn has_heard_the_workers(archive: &Archive) -> bool {
 /// machines must be too few to go on by themselves. Machines that are just back, perhaps with old disks, prove nothing.
 fn is_worth_telling(archive: &Archive) -> bool {
     let Some(assignment) = archive.assignment.as_ref().filter(|_| archive.is_home) else { return false };
+    let (Archive { silent, answers, .. }, spec) = (archive, &assignment.spec);
+    // To go on with fewer than all its slots, a run must first have shrunk, which takes time and agents that run.
+    let running = silent.iter().filter(|machine| !answers.down.contains(machine)).count();
+    let least_wait = spec.replace_after.unwrap_or(REPLACE_AFTER) * (1 + SHRINK_PATIENCE);
+    let may_have_shrunk = spec.could_run_on(running) && !answers.have_worked_within(least_wait);
     let (stands_still, has_witness) =
-        (!assignment.spec.could_run_on(archive.silent.len()), archive.answers.any_has_caught_up());
+        (silent.len() < spec.slots.len() && !may_have_shrunk, answers.any_has_caught_up());
     match archive.follower {
         Some(began) => {
             stands_still

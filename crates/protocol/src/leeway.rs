@@ -42,11 +42,15 @@ impl Leeway {
         let vacancies =
             Option::<Vec<_>>::from_iter(rooms.iter().zip(&spec.needs).zip(&spec.slots).map(vacancies))?;
         let (slots, all) = (spec.slots.len(), vacancies.iter().fold(0u64, |all, &it| all.saturating_add(it)));
-        let fewest_slots = (slots - slots / ONE_IN).max(spec.copies);
-        let can_lose_one =
-            spec.slots.iter().zip(&vacancies).any(|(nodes, own)| all - own >= nodes.len() as u64);
+        // A machine that is lost takes its own vacancies along, and its nodes fill others.
+        let cost = |(nodes, own): (&Vec<_>, &u64)| own.saturating_add(nodes.len() as u64);
+        let mut costs = Vec::from_iter(spec.slots.iter().zip(&vacancies).map(cost));
+        costs.sort();
+        let affordable =
+            costs.into_iter().scan(all, |left, cost| left.checked_sub(cost).inspect(|&it| *left = it));
+        let fewest_slots = (slots - affordable.count().min(slots / ONE_IN)).max(spec.copies);
         let node = Room { memory_bytes: node_memory_bytes, disk_bytes };
-        (fewest_slots < slots && can_lose_one).then_some(Self { fewest_slots, node, vacancies })
+        (fewest_slots < slots).then_some(Self { fewest_slots, node, vacancies })
     }
 }
 
@@ -121,6 +125,11 @@ impl RunSpec {
         self.origin.as_deref().unwrap_or(self)
     }
 
+    /// Whether the machines have taken the nodes of others by themselves.
+    pub fn has_shrunk(&self) -> bool {
+        self.slots.len() < self.issued().slots.len()
+    }
+
     /// The fewest machines that it may come to run on with no command.
     pub fn least_machines(&self) -> usize {
         self.leeway.as_ref().map_or(self.slots.len(), |leeway| leeway.fewest_slots)
@@ -167,6 +176,15 @@ mod tests {
         let again = six.grown(&six.machines, &names("a b x d e f g h"), 0);
         assert_eq!((&again.slots, &again.needs, &again.others), (&all.slots, &all.needs, &names("c")));
         assert_eq!(again.leeway.unwrap().vacancies, [1, 1, 0, 1, 1, 1, 1, 1]);
+    }
+
+    #[test]
+    fn silent_machines_that_lack_the_room_for_all_nodes_are_no_run() {
+        let mut all = spec("a b c d e f g h", 20, 999);
+        let mut rooms = vec![Room { memory_bytes: 20, disk_bytes: 999 }; 8];
+        rooms[0].memory_bytes = 50;
+        all.leeway = Leeway::of(&all, 10, &rooms);
+        assert!(all.could_run_on(7) && !all.could_run_on(6));
     }
 
     #[test]

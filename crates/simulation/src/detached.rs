@@ -28,7 +28,7 @@ impl World {
         let mut sound = Vec::from_iter(0..self.hosts.len());
         self.rng.shuffle(&mut sound);
         let (mut held, is_cut_off) = (Vec::new(), self.rng.bool());
-        if !is_cut_off && self.rng.u8(..4) == 0 {
+        if self.rng.u8(..4) == 0 {
             self.begin_pass(&sound[..2]);
         }
         let submitter = self.submitter();

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
+use stratum_protocol::Cause;
 use stratum_simulation::Fault::*;
 use stratum_simulation::{Setup, World, simulate_detached};
 
@@ -76,5 +77,35 @@ fn no_new_etcd_is_founded_while_the_silent_could_have_shrunk() -> Outcome {
     world.heal(Split(3));
     world.run_to_epoch(world.committed() + 20)?;
     assert_eq!(world.placed(), [0, 1, 2, 3]);
+    Ok(())
+}
+
+/// The first machine's nodes fail whenever they start while the run is short of the last.
+fn fail_while_shrunk(world: &mut World, cause: Cause, span: Duration) -> Outcome {
+    for _ in 0..span.as_millis() / 100 {
+        if world.placed().len() == 3 {
+            let first = world.placed()[0];
+            world.fail_node(first, cause, None);
+        }
+        world.run(Duration::from_millis(100))?;
+    }
+    Ok(())
+}
+
+/// It may lack the ports, the memory or the disk that were counted on. Had it not shrunk, it would only have waited.
+#[test]
+fn a_run_that_cannot_train_on_fewer_machines_goes_on_when_the_lost_one_is_back() -> Outcome {
+    for cause in [Cause::Process, Cause::Disk] {
+        let mut world =
+            World::new(Setup { machines: 4, vacancies: 2, epoch: seconds(3), ..Setup::default() });
+        world.run_to_epoch(2)?;
+        world.kill_train();
+        world.strike(PowerLoss(3));
+        fail_while_shrunk(&mut world, cause, seconds(200))?;
+        let committed = world.committed();
+        world.heal(PowerLoss(3));
+        fail_while_shrunk(&mut world, cause, seconds(90))?;
+        assert!(world.placed().len() == 4 && world.committed() > committed, "{cause:?}");
+    }
     Ok(())
 }

@@ -93,6 +93,10 @@ pub fn run(options: Options) -> Result<()> {
     if let (false, Ok(assignment)) = (context.options.emulated, context.store.load(ASSIGNMENT_FILE)) {
         state.follow(now, Arc::new(assignment));
     }
+    if !context.options.emulated {
+        let context = context.clone();
+        crate::process::background("log", move || super::run_log::mark_unlogged_epochs(&context));
+    }
     let deliver = move |message| drop(input.send(Input::Message(message)));
     let _server = Server::start(listener, deliver, move |query| serve::answer(&context, query));
     let mut clock = Clock::new();

@@ -166,6 +166,13 @@ impl Answers {
         self.heartbeats.values().any(has_caught_up)
     }
 
+    /// Whether one of them has nodes at work, and has had etcd and a coordinator within the last `span`.
+    pub fn have_worked_within(&self, span: Duration) -> bool {
+        let has_worked =
+            |it: &Heartbeat| it.declarable().is_some() && !it.is_just_back && leaderless_for(it) < span;
+        self.heartbeats.values().any(has_worked)
+    }
+
     /// Whether a newcomer lacks only a coordinator to catch up, and the others have the etcd that will elect one.
     pub fn await_an_election(&self) -> bool {
         let can_elect = |it: &Heartbeat| has_caught_up(it) && it.silence_of(&Part::Etcd) < SILENCE;

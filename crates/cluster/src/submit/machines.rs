@@ -16,6 +16,7 @@ use super::session::Session;
 use super::split::Split;
 use crate::arithmetic::Arithmetic;
 use crate::assignment::{Assignment, Subject};
+use crate::events::Event;
 use crate::net::{Directory, Query};
 use crate::process::host_name;
 use crate::run_folder::{CREDENTIALS, RunFolder};
@@ -126,7 +127,11 @@ impl Session<'_> {
         if may_be_training && new_etcd && !assignment.spec.site_etcd {
             self.rule_out_a_split(&assignment, run.as_deref())?;
         } else if is_retired {
-            self.split = Split::after_end(&assignment, job.cluster.launcher);
+            let ending = self.log.as_ref().and_then(|log| log.state().ending.as_ref());
+            let is_done = assignment.spec.goal == Goal::Rest
+                || run.is_some_and(|run| run.phase == Phase::Finished)
+                || matches!(ending, Some(Event::Finished { .. }));
+            self.split = Split::after_end(&assignment, job.cluster.launcher, is_done);
         }
         Ok(Found { assignment: Some(assignment), is_live })
     }

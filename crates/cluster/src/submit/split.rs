@@ -31,10 +31,13 @@ impl Split {
 
     /// The run has ended as far as its folder knows. But machines that stay may have been set going again from elsewhere.
     /// Those of another launcher were let go when the run left it.
-    pub fn after_end(last: &Assignment, launcher: Launcher) -> Self {
+    ///
+    /// Only a run that has failed may be taken up again under `last`, and then shrink. One that `is_done` saves no more.
+    pub fn after_end(last: &Assignment, launcher: Launcher, is_done: bool) -> Self {
         let have_stayed = [last.subject.job.cluster.launcher, launcher] == [Launcher::Manual; 2];
         let rivals = if have_stayed { last.spec.machines.clone() } else { Vec::new() };
-        Self { rivals, fewest_slots: Some(last.spec.least_machines()) }
+        let fewest_slots = if is_done { last.spec.slots.len() } else { last.spec.least_machines() };
+        Self { rivals, fewest_slots: Some(fewest_slots) }
     }
 }
 

@@ -37,6 +37,8 @@ pub(super) struct Setbacks {
     is_swapping: bool,
     /// The machines that are overdue, and since when that has been so with no command attached.
     pub(super) short_of: Option<(Vec<Machine>, Time)>,
+    /// Since when the nodes have not all been at work, if they ever were not.
+    pub(super) hindered_since: Option<Time>,
     /// Why the run ends, once the nodes have been halted.
     fatal: Option<Stall>,
 }
@@ -206,9 +208,16 @@ impl Coordinator {
         }
         // A disk may have room for the probe and none for the work.
         stalls.extend(self.hopeless_disks());
-        if let Some(failure) = hopeless.filter(is_fatal) {
-            self.setbacks.fatal =
-                Some(failure.adding(&format!("That happened {MOST_STRIKES} times in a row")));
+        match hopeless.filter(is_fatal) {
+            // No command has planned for the nodes to be where they are, so it may be only that which they fail for.
+            Some(failure) if failure.cause == Cause::Process && self.spec.has_shrunk() => {
+                stalls.push(failure)
+            }
+            Some(failure) => {
+                self.setbacks.fatal =
+                    Some(failure.adding(&format!("That happened {MOST_STRIKES} times in a row")))
+            }
+            None => {}
         }
         // New connections may do better. For a machine or a disk, the work in hand is kept in case it comes back.
         let (cuts, lost): (Vec<_>, Vec<_>) =

@@ -12,10 +12,13 @@ impl Coordinator {
     pub(super) fn resizing(&mut self) -> Option<Resizing> {
         let is_followed = self.detector.present().any(|(_, it)| it.knows_log);
         if is_followed || self.spec.leeway.is_none() || !matches!(self.spec.goal, Goal::Train(_)) {
-            self.setbacks.short_of = None;
+            (self.setbacks.short_of, self.setbacks.hindered_since) = (None, None);
             return None;
         }
-        let whole = if self.is_time_to_shrink() { None } else { Some(self.whole_placement()?) };
+        let whole = self.is_time_to_grow().then(|| self.whole_placement()).flatten();
+        if !self.is_time_to_shrink() && whole.is_none() {
+            return None;
+        }
         let room = |machine: &Machine| Some((machine.clone(), self.detector.get(machine)?.room?));
         let rooms = whole.as_ref().unwrap_or(&self.run.placement).iter().filter_map(room).collect();
         Some(Resizing { whole, rooms })
@@ -39,15 +42,23 @@ impl Coordinator {
                 .all(|machine| lost.contains(machine) || self.current(machine).is_some())
     }
 
-    /// A machine for each slot that a run which has shrunk was issued with, once it is well and has enough again.
+    /// Whether a run that has shrunk has long been well, or has got nowhere for as long as it waited before.
+    fn is_time_to_grow(&mut self) -> bool {
+        let wait = self.spec.patience(&self.commit_log) * (1 + SHRINK_PATIENCE);
+        let is_due = match self.run.phase {
+            Phase::Finishing | Phase::Finished | Phase::Failed => false,
+            Phase::Running { .. } if self.run.overdue.is_empty() => {
+                self.now >= self.since + wait * PROBATION && self.detector.is_quiet_for(LATE)
+            }
+            _ => self.now >= *self.setbacks.hindered_since.get_or_insert(self.now) + wait,
+        };
+        is_due && self.spec.has_shrunk() && self.run.knows_latest
+    }
+
+    /// A machine for each slot that the run was issued with, if it has enough again.
     fn whole_placement(&self) -> Option<Vec<Machine>> {
-        let (issued, wait) =
-            (self.spec.issued(), self.spec.patience(&self.commit_log) * (1 + SHRINK_PATIENCE));
-        let is_due = self.spec.slots.len() < issued.slots.len()
-            && self.now >= self.since + wait * PROBATION
-            && matches!(self.run.phase, Phase::Running { .. })
-            && self.detector.is_quiet_for(LATE);
-        let sound = self.detector.present().filter(|(machine, it)| is_due && self.is_dependable(machine, it));
+        let issued = self.spec.issued();
+        let sound = self.detector.present().filter(|(machine, it)| self.is_dependable(machine, it));
         let (own, mut spares): (Vec<_>, Vec<_>) = sound.partition(|(it, _)| issued.machines.contains(it));
         let fill = |(first, &needs): (&Machine, _)| {
             let has_room = |it: &Heartbeat| it.room.is_none_or(|room| room.holds(needs));

@@ -1,7 +1,7 @@
 //! Promise 4 as the machines show it: while a node is unreachable, the stall is told in time and nothing is saved.
 
 use stratum_base::timeouts::STALL_DEADLINE;
-use stratum_protocol::Machine;
+use stratum_protocol::{Goal, Machine};
 
 use super::ensure;
 use crate::world::World;
@@ -51,11 +51,18 @@ impl World {
 
     /// The first `count` nodes of `host` are about to die. If they are at work for the run, a stall must name them.
     pub(crate) fn note_deaths(&mut self, host: usize, count: usize) {
+        let has_left_pass =
+            matches!(self.spec.goal, Goal::Predict(_)) && self.submitter.spec_of(host).id > self.spec.id;
         let host = &self.hosts[host];
         let working = host.nodes().take(count).filter(|(_, node)| node.run.is_some()).map(|(id, _)| id);
+        let mut working = Vec::from_iter(working);
+        // Stalls are then counted in the numbers of the pass, while the machine runs the run's own nodes again.
+        if has_left_pass && !working.is_empty() {
+            working = self.spec.nodes_on(self.monitor.placement(), &host.name).to_vec();
+        }
         let has_slot = self.monitor.placement().contains(&host.name);
         let named = self.checker.stall.as_deref().unwrap_or_default();
-        for id in working.filter(|id| has_slot && !named.contains(id)) {
+        for id in working.into_iter().filter(|id| has_slot && !named.contains(id)) {
             self.checker.dead.entry(id).or_insert(self.now);
         }
     }

@@ -27,9 +27,13 @@ It was tried with a third in place of a quarter. The run of three then shrank, b
 **Tried again.** A run that could not train on fewer machines, for want of ports, memory or disk, ended or stood still for good, where it used to wait for the lost machine and go on.
 Such failures now make a machine overdue, and a run that gets nowhere grows back as soon as it can. `a_run_that_cannot_train_on_fewer_machines_goes_on_when_the_lost_one_is_back` failed before (seen).
 
+A `train` that joined a shrunk run with more epochs to keep panicked in the planner, as the survivors had more nodes than seats. The estimate for int8, which places the nodes anew, is now left out then.
+Giving them the seats was tried, and kept the run from growing back.
+`test_a_run_that_has_shrunk_can_be_given_more_epochs_to_keep` failed before (seen).
+
 Three refusals were wider than they had to be. Silent machines that lack the room for all nodes no longer count as a run. `status` still tells the stall while their agents are down or have not had
 the time to shrink. And a run that was stopped or has finished goes on with new machines for most of its old ones, as it did. The last two have tests in `test_shrinking_alone.py`, which failed before (seen).
 `--new-etcd` must still want `--gone` for three quarters, even at once and with `train` attached, since those may shrink later.
 
-The simulation's `--detached` had left out a `train` that is cut off during a pass, which failed some seeds. The checker was wrong. The machines go back to the run, and it held the numbers of their nodes
+The simulation's `--detached` had left out a `train` that is cut off during a pass, which failed some seeds. The checker was wrong. The machines stay with the run, or go back to it, and it held the numbers of their nodes
 against a stall that it had put into the numbers of the pass. The user was told of all those nodes. It now uses one numbering, and the combination is back.

@@ -68,6 +68,16 @@ def test_it_grows_back_too_and_a_train_that_was_suspended_meanwhile_goes_on(lab)
     underway.conclude()
 
 
+def test_a_run_that_has_shrunk_can_be_given_more_epochs_to_keep(lab):
+    underway, agents, _ = four_machines(lab)
+    underway.train.kill()
+    lose(lab, underway.run, agents, "b")
+    underway = Underway(lab, underway.job.update(training={"keep_epochs": 8}))
+    underway.save_more(20)
+    assert "onto 3 machines" in underway.run.events("replanned")[0]["reason"]
+    underway.conclude()
+
+
 def test_status_tells_the_stall_while_the_silent_cannot_have_shrunk(lab):
     underway, agents, _ = four_machines(lab, replace_after_seconds=600)
     underway.train.kill()

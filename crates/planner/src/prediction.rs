@@ -169,6 +169,10 @@ impl Planned {
 
 /// On the winner's own split, which is already counted. Another might be faster still.
 fn epoch_seconds_in_int8(search: &Search, winner: &Candidate) -> Result<Option<f64>> {
+    // Machines that have shrunk by themselves run more nodes than a search may give them.
+    if winner.layout.placement.machine_of.len() > search.resources.nodes() as usize {
+        return Ok(None);
+    }
     let mut job = search.job.clone();
     job.training.precision = Precision::Int8;
     let programs = &Programs::new(search.programs.model.clone(), &search.graph.meta, &job)?;

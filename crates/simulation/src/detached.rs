@@ -30,6 +30,9 @@ impl World {
         let (mut held, is_cut_off) = (Vec::new(), self.rng.bool());
         if self.rng.u8(..4) == 0 {
             self.begin_pass(&sound[..2]);
+            // The machines may or may not hear of it.
+            let moment = Duration::from_millis(self.rng.u64(..2000).saturating_sub(1000));
+            self.run(moment)?;
         }
         let submitter = self.submitter();
         match is_cut_off {

@@ -269,12 +269,12 @@ impl Run<'_> {
         }
         let theirs = found.assignment.filter(|theirs| theirs.subject.runs_like(subject));
         let theirs = theirs.map_or(Ok(None), |theirs| self.session.unless_outgrown(theirs, &self.dataset))?;
+        theirs.iter().try_for_each(|theirs| self.tell_if_resized(theirs))?;
         let carried = match theirs {
             Some(theirs) if found.is_live && theirs.spec.goal == goal && !has_news => {
                 self.session
                     .user
                     .note("the machines are already training this job, and are followed from here");
-                self.tell_if_resized(&theirs)?;
                 // What differs is for this command alone.
                 self.session.follow(Assignment { subject: subject.clone(), ..theirs })?;
                 self.session.file(JOB, subject.job.clone());

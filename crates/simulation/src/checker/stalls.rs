@@ -51,13 +51,14 @@ impl World {
 
     /// The first `count` nodes of `host` are about to die. If they are at work for the run, a stall must name them.
     pub(crate) fn note_deaths(&mut self, host: usize, count: usize) {
-        let has_left_pass =
-            matches!(self.spec.goal, Goal::Predict(_)) && self.submitter.spec_of(host).id > self.spec.id;
+        let is_beside_pass = matches!(self.spec.goal, Goal::Predict(_))
+            && self.submitter.spec_of(host).id != self.spec.id
+            && self.is_cut(host, self.submitter());
         let host = &self.hosts[host];
         let working = host.nodes().take(count).filter(|(_, node)| node.run.is_some()).map(|(id, _)| id);
         let mut working = Vec::from_iter(working);
-        // Stalls are then counted in the numbers of the pass, while the machine runs the run's own nodes again.
-        if has_left_pass && !working.is_empty() {
+        // Stalls are then counted in the numbers of the pass, while the machine runs the run's own nodes.
+        if is_beside_pass && !working.is_empty() {
             working = self.spec.nodes_on(self.monitor.placement(), &host.name).to_vec();
         }
         let has_slot = self.monitor.placement().contains(&host.name);

@@ -90,3 +90,13 @@ fn machines_that_see_no_log_go_on_with_no_command() {
     [0, 1, 2, 4].into_iter().for_each(|host| world.heal(PowerLoss(host)));
     assert!(goes_on(&mut world).unwrap(), "it waits for a command");
 }
+
+/// A known issue. The run's folder is back from the same backup as the disks, so it has no word of later epochs either.
+#[test]
+#[should_panic(expected = "it trains saved epochs again")]
+fn a_log_from_the_same_backup_does_not_vouch_for_it() {
+    let mut world = training(true).unwrap();
+    world.kill_train();
+    black_out(&mut world, 40).unwrap();
+    assert!(!goes_on(&mut world).unwrap(), "it trains saved epochs again");
+}

@@ -53,6 +53,17 @@ def test_a_writer_that_is_cut_off_alone_may_name_both_sides(
     assert ("no healthy node blamed" not in found) == is_excused
 
 
+@pytest.mark.parametrize(
+    ("writer", "commits", "is_silent"),
+    [({"witness": "m1"}, True, False), ({"witness": "m1"}, False, True), ({}, True, True)],
+)
+def test_a_run_without_its_writer_must_still_save(tmp_path, writer, commits, is_silent):
+    notes = [*fault(), *(committed(2, 28, "m1", "m2") if commits else [])]
+    notes.sort(key=lambda note: note["time"])
+    found = breaches_of(tmp_path, [STALL, RESUME | writer, saved(2, 35)], notes)
+    assert (NOT_SILENT in found) == is_silent
+
+
 def test_the_login_machine_tells_no_false_stall(tmp_path):
     notes = [*fault(), TERMINAL | {"time": 35}]
     assert "no false stall" in breaches_of(tmp_path, [STALL, RESUME], notes)

@@ -131,6 +131,7 @@ def never_silent(record: Record) -> Iterator[str]:
     marks = record.seen("epoch_saved", "stalled", "resumed") + record.notes["train"]
     finishes = [event["time"] for event in record.seen("finished")]
     marks.sort(key=lambda mark: mark["time"])
+    marks = sorted([*marks, *_saved_unlogged(record, marks)], key=lambda mark: mark["time"])
     allowed = REPORT_SECONDS + record.usual_seconds() * record.setup.get("has_long_epochs", 0)
     for before, after in pairwise(marks) if record.faults else []:
         if before.get("running") and (seconds := after["time"] - before["time"]) > STARTING_SECONDS:
@@ -145,6 +146,21 @@ def never_silent(record: Record) -> Iterator[str]:
         seconds = until - max([before["time"], *first_began, *slowed_until])
         if seconds > allowed:
             yield f"{seconds:.1f} s with no epoch and no stall, until {after['time']:.1f}"
+
+
+def _saved_unlogged(record: Record, marks: list[dict]) -> Iterator[dict]:
+    """Once a witness has ended a stall, the log has no writer. Only the disks show epochs."""
+    spells = [
+        (before["time"], after["time"])
+        for before, after in pairwise(marks)
+        if before.get("event") == "resumed" and "witness" in before
+    ]
+    latest = 0
+    for note in record.notes["ledger"]:
+        if (epoch := max(line[0] for line in note["lines"])) > latest:
+            latest = epoch
+            if any(since < note["time"] < until for since, until in spells):
+                yield {"time": note["time"], "event": "epoch_saved"}
 
 
 def causes_true(record: Record) -> Iterator[str]:

@@ -10,3 +10,6 @@ A new `train` rightly waited for that host, but logged no stall, and `status` sa
 **Test.** `test_an_epoch_on_a_former_host_is_not_called_lost_and_the_wait_for_it_is_a_stall`. Its first half was seen to fail without the fix.
 
 **Cost.** `status --join` has no log, so under Ray it never calls an epoch lost.
+
+**Tried again.** A sibling was open: a new `train` told nothing for 15 to 20 s while Ray had no machine back, as its launcher's work counted as progress. For a run that was left
+training, nothing counts now until a machine with an assignment is heard. `test_a_new_train_tells_in_time_that_no_machine_is_back` failed before.

@@ -19,6 +19,9 @@ both copies and the log. Two `test_a_collector_*` are new. A run that diverged u
 **Cost.** One Python process on that host, and a `status` every 30 s. If the host is gone, or Ray's user may not write to the folder, the machines are held as before
 (`test_a_run_whose_folder_is_out_of_reach_gives_its_machines_back`, expected to fail). That stays, as the epochs would have no other home.
 
+**Tried again.** By reading, for races with other commands, and for folders that are moved, removed or another user's. The collector went by the path alone, so it would have
+acted on another run that had taken the folder's place, perhaps one of another Ray cluster. It now compares the credentials (`test_a_collector_leaves_another_run_*`, not run without the fix).
+
 ## Slurm
 
 **Tried.** The store wrote only to its own disk, and a thread copied epochs and records to the mirror behind it. `test_a_run_goes_on_while_the_file_system_of_its_mirrors_hangs`

@@ -126,7 +126,7 @@ class Machine:
         self.folder = Path(request.scratch, self.ip)
         # Tells this stay from any earlier one of the same host.
         self.stay = f"{self.ip}@{os.urandom(4).hex()}"
-        self.replaces = ray.get_runtime_context().was_current_actor_reconstructed
+        self.replaces = self.is_reborn = ray.get_runtime_context().was_current_actor_reconstructed
         self.submitter = f"{request.host}:{request.port}"
         self.command: str | None = None
         self.address: str | None = None
@@ -139,7 +139,8 @@ class Machine:
 
     def introduce(self) -> dict[str, Any]:
         """When this machine began, and where its agent listens or why it has none."""
-        return {"born": self.born, "ip": self.ip, "address": self.address, "trouble": self.trouble}
+        began = {"born": self.born, "is_reborn": self.is_reborn, "ip": self.ip}
+        return began | {"address": self.address, "trouble": self.trouble}
 
     def attend(self, command: str, submitter: str) -> dict[str, Any]:
         """The same. A new command gets an agent, even if the last one has dismissed it."""
@@ -222,25 +223,45 @@ class HostNotes:
 
 
 class Collector:
-    """The actor that has a run collected and released, if that ends with no command attached."""
+    """The actor that stands in for a command that is gone: it has the run collected and released
+    when that ends, and given a new etcd if Ray has moved it off the old one."""
 
-    def __init__(self, request: Request, group: Any, command: bytes) -> None:
-        self.request, self.group, self.command = request, group, command
+    def __init__(
+        self, request: Request, group: Any, command: bytes, secrets: dict[str, bytes]
+    ) -> None:
+        self.request, self.group, self.command, self.secrets = request, group, command, secrets
+        # For how many looks in a row the run has been over, and stalled.
+        self.ended = self.stalled = 0
         self.context = ray.get_runtime_context()
         threading.Thread(target=self._watch, args=[self.context.current_actor], daemon=True).start()
 
     def _watch(self, itself: Any) -> None:
-        looks = 0
         while True:
             time.sleep(LOOK_SECONDS)
             with contextlib.suppress(Exception):  # The head or the folder may be away for a while.
                 if not self._is_wanted():
                     return ray.kill(itself)
-                state = json.loads(self._stratum("status", "--json") or "{}").get("state")
-                looks = looks + 1 if state in ("finished", "stopped") else 0
-                if looks >= LOOKS_AT_THE_END:
-                    looks = 0
-                    self._stratum("collect")
+                self.look()
+
+    def look(self) -> None:
+        """Runs `stratum collect` if that is due."""
+        # Another run may have taken the place of a folder that was moved or removed.
+        if _secrets(self.request) != self.secrets:
+            return
+        state = json.loads(self._stratum("status", "--json") or "{}").get("state", "stalled")
+        self.ended = self.ended + 1 if state in ("finished", "stopped") else 0
+        self.stalled = self.stalled + 1 if state == "stalled" and self._has_moved() else 0
+        # Ever more rarely in a stall, since machines do not shrink while they hear a command.
+        if self.ended >= LOOKS_AT_THE_END or (self.stalled > 1 and self.stalled.bit_count() == 1):
+            self.ended = 0
+            self._stratum("collect")
+
+    def _has_moved(self) -> bool:
+        """Whether every machine has an agent, and Ray has started some machine anew."""
+        asked = {name: it.introduce.remote() for name, it in _actors(self.request).items()}
+        agents = [it for it in _answers(asked, ANSWER_SECONDS).values() if it["address"]]
+        is_whole = len(agents) >= len(self.request.machines)
+        return is_whole and any(it.get("is_reborn") for it in agents)
 
     def _is_wanted(self) -> bool:
         """A later command has a collector of its own, perhaps for another folder."""
@@ -256,6 +277,11 @@ class Collector:
             stdout=subprocess.PIPE,
             preexec_fn=_die_with_parent,
         ).stdout
+
+
+def _secrets(request: Request) -> dict[str, bytes]:
+    files = Path(request.credentials).iterdir()
+    return {file.name: file.read_bytes() for file in files if file.is_file()}
 
 
 def _is_planted(step: Path) -> bool:
@@ -501,7 +527,7 @@ class Reservation:
         actor = ray.remote(Collector).options(
             lifetime="detached", max_restarts=-1, num_cpus=0, resources={f"node:{ip}": 0.0001}
         )
-        actor.remote(self.request, self.group, command)
+        actor.remote(self.request, self.group, command, _secrets(self.request))
 
     def say(self, topic: str, line: str) -> None:
         """Prints what is news."""
@@ -545,7 +571,6 @@ class Reservation:
 
     def _start_actor(self, index: int, name: str) -> Any:
         request = self.request
-        secrets = {file.name: file.read_bytes() for file in Path(request.credentials).iterdir()}
         actor = ray.remote(Machine).options(
             name=f"{request.reservation}-{name}",
             get_if_exists=True,
@@ -554,7 +579,7 @@ class Reservation:
             num_cpus=0,
             scheduling_strategy=PlacementGroupSchedulingStrategy(self.group, index),
         )
-        self.handles[name] = actor.remote(request, name, secrets, self.group.id.hex())
+        self.handles[name] = actor.remote(request, name, _secrets(request), self.group.id.hex())
         return self.handles[name]
 
     def serve(self, searches: "queue.Queue[Search]") -> None:
@@ -562,6 +587,8 @@ class Reservation:
         while search := searches.get():
             try:
                 members = {it["ip"] for it in self.members.values() if it["address"]}
+                # A command lasts for days, and a host that it was told is gone may have come back.
+                search.gone = [host for host in search.gone if host not in self.noted]
                 absent = _search(self.request, search, members)
             except Exception as error:
                 absent = {"hosts": [f"Ray ({error})"], "forgotten": []}

@@ -1,6 +1,8 @@
 """After a blackout, Ray puts a run's machines on whichever hosts are free."""
 
 import contextlib
+import sys
+from pathlib import Path
 
 import pytest
 
@@ -12,6 +14,14 @@ from schedulers.test_ray_former_hosts import latest_on, switch_off, switch_on
 pytest.importorskip("ray")
 
 FIRST, OTHERS = [*WORKERS, "10.0.0.4"], ["10.0.0.5", "10.0.0.6"]
+
+# As one is that loads Ray on a crowded host.
+BUSY_LAUNCHER = """#!{python}
+import pathlib, sys, time
+pathlib.Path(sys.argv[0] + ".ran").touch()
+while pathlib.Path(sys.executable).read_bytes():
+    time.sleep(0.1)
+"""
 
 
 def start_on_three(lab, site, job, **cluster) -> Underway:
@@ -39,11 +49,46 @@ def test_a_run_goes_on_when_ray_has_left_most_of_etcd_s_hosts_idle(lab, site, jo
     underway.conclude()
 
 
-@pytest.mark.xfail(strict=True, reason="only `stratum train` founds an etcd")
 def test_a_detached_run_goes_on_when_ray_has_left_most_of_etcd_s_hosts_idle(lab, site, job):
     start_on_three(lab, site, job, copies=3).train.kill()
     black_out(site)
-    wait_until("a copy", lambda: any(latest_on(site, ip) for ip in OTHERS), seconds=25)
+    stood_at = latest_on(site, FIRST[0])
+    wait_until("new epochs", lambda: all(latest_on(site, ip) > stood_at + 50 for ip in OTHERS))
+    underway = Underway(lab, job)
+    underway.save_more()
+    underway.conclude()
+
+
+def test_an_old_leave_founds_no_etcd_beside_hosts_that_may_train_on(lab, site, job):
+    site.add_worker(FIRST[2])
+    job.update(**grid(3, 1, machines=3))
+    underway = Underway(lab, job, "--redo-lost-epochs", "--gone", ",".join(FIRST))
+    underway.save_more(10)
+    for ip in [*OTHERS, "10.0.0.7"]:
+        site.add_worker(ip)
+    disks = {ip: switch_off(site, ip) for ip in FIRST}
+    said = underway.train.log.read_text
+    underway.wait_for("an outcome", lambda: "out of reach" in said() or "is founded" in said())
+    assert "is founded" not in said()
+    for ip, disk in disks.items():
+        switch_on(site, ip, disk)
+    underway.save_more(10)
+    underway.conclude()
+
+
+def test_a_new_train_tells_in_time_that_no_machine_is_back(lab, site, job):
+    underway = Underway(lab, job)
+    underway.save_more()
+    underway.train.kill()
+    underway.train.wait()
+    for ip in WORKERS:
+        site.destroy(ip)
+    (python := lab.fresh("python")).write_text(BUSY_LAUNCHER.format(python=sys.executable))
+    python.chmod(0o700)
+    earlier = len(job.run.events("stalled"))
+    train = lab.start("train", job, env={"STRATUM_PYTHON": str(python)})
+    train.wait_for("its launcher", Path(f"{python}.ran").exists)
+    wait_until("the stall", lambda: job.run.events("stalled")[earlier:], seconds=10)
 
 
 def test_an_epoch_on_a_former_host_is_not_called_lost_and_the_wait_for_it_is_a_stall(

@@ -142,3 +142,20 @@ def test_a_machine_that_restarts_asks_only_a_few_of_a_thousand(tmp_path, monkeyp
     monkeypatch.setattr(_ray.ray.util, "list_named_actors", lambda: names)
     monkeypatch.setattr(_ray.ray, "get_actor", get_actor)
     assert _ray._oldest_agent(cluster.request, "m0") == "somewhere" and len(asked) < 50
+
+
+def test_a_collector_leaves_another_run_in_its_folder_s_place_alone(tmp_path, monkeypatch):
+    request = dataclasses.replace(Cluster(tmp_path, monkeypatch).request, credentials=str(tmp_path))
+    (token := tmp_path / "token").write_text("ours")
+    asked = []
+    monkeypatch.setattr(
+        _ray.ray, "get_runtime_context", lambda: SimpleNamespace(current_actor=None)
+    )
+    monkeypatch.setattr(_ray.Collector, "_watch", lambda *_: None)
+    collector = _ray.Collector(request, None, b"", _ray._secrets(request))
+    collector._stratum = lambda word, *_: asked.append(word) or b'{"state": "finished"}'
+    for owner in ("theirs", "ours"):
+        token.write_text(owner)
+        for _ in range(_ray.LOOKS_AT_THE_END):
+            collector.look()
+    assert asked == ["status"] * _ray.LOOKS_AT_THE_END + ["collect"]

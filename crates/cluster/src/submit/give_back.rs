@@ -95,11 +95,16 @@ impl Session<'_> {
         };
         let (former_hosts, gone) = (self.former_hosts(), self.given_up.clone());
         let thread = background("collect", move || -> Result<_> {
-            let first = collection.run()?;
-            let search = Search::new(first.epochs.clone(), first.latest.as_ref(), gone);
+            let run = || -> Result<_> {
+                let mut collected = collection.run()?;
+                collected.awaited.retain(|machine| !gone.contains(&machine.to_string()));
+                Ok(collected)
+            };
+            let first = run()?;
+            let search = Search::new(first.epochs.clone(), first.latest.as_ref(), gone.clone());
             let absent = if first.missing.is_empty() { None } else { former_hosts.search(search) };
             let Some(absent) = absent else { return Ok(first) };
-            let mut second = collection.run()?;
+            let mut second = run()?;
             if !second.missing.is_empty() {
                 second.awaited.extend(absent.hosts.iter().map(|host| Machine::from(host.as_str())));
             }
@@ -109,9 +114,7 @@ impl Session<'_> {
         while !thread.is_finished() {
             self.pump()?;
         }
-        let mut collected = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-        collected.awaited.retain(|machine| !self.given_up.contains(&machine.to_string()));
-        Ok(collected)
+        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 }
 

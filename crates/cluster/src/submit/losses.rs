@@ -45,7 +45,12 @@ impl Session<'_> {
         self.losses.leave = Some(Leave { up_to: known.fold(self.told().epoch, u64::max), without });
     }
 
-    /// Writes that into an assignment. Only a command that trains has a say in the leave.
+    /// Whether that leave still holds. Assignments carry it on for good, but it is spent once the run has got further.
+    pub fn may_go_back(&self) -> bool {
+        self.losses.leave.as_ref().is_some_and(|leave| self.told().epoch <= leave.up_to)
+    }
+
+    /// Writes the leave into an assignment. Only a command that trains has a say in the leave.
     pub fn stamp_losses(&self, spec: &mut RunSpec) {
         spec.gone = self.losses.gone.iter().cloned().collect();
         if self.log.is_some() {

@@ -135,9 +135,7 @@ impl Session<'_> {
         };
         let lacks = estate.is_blind || estate.needed.is_some_and(|it| !held.contains(&it));
         let may_come = lacks && !estate.awaited.is_empty();
-        synced >= estate.known
-            && !estate.copies.keys().any(is_awaited)
-            && (!may_come || self.losses.leave.is_some())
+        synced >= estate.known && !estate.copies.keys().any(is_awaited) && (!may_come || self.may_go_back())
     }
 
     /// Starts a round if one is due, and gives the orders that come of it. It never waits.
@@ -183,7 +181,7 @@ impl Session<'_> {
                 .as_ref()
                 .filter(|_| !knows_latest)
                 .map(|it| it.least_machines()),
-            may_go_back: self.losses.leave.is_some(),
+            may_go_back: self.may_go_back(),
             gone: self.given_up.clone(),
             former_hosts: self.former_hosts(),
             latest: self.monitor.as_ref().and_then(|monitor| monitor.commit_log().latest().cloned()),
@@ -237,7 +235,7 @@ impl Session<'_> {
         };
         restorer.estate = Some(estate.clone());
         if std::mem::replace(&mut restorer.last_note, note.clone()) != note && !note.is_empty() {
-            match self.restorer.is_held_up() && self.losses.leave.is_none() {
+            match self.restorer.is_held_up() && !self.may_go_back() {
                 true => self.tell_own_stall(Stall::new(Cause::Machine, note)),
                 false => self.user.note(note),
             }
@@ -282,10 +280,9 @@ impl Inquiry {
         let vital = estate.latest.iter().flat_map(|latest| latest.best_epoch().into_iter().chain([0]));
         let held = had(&estate);
         if (self.is_unsettled || vital.chain(estate.needed).any(|epoch| !held.contains(&epoch)))
-            && let Some(Absent { hosts: mut absent, forgotten }) =
+            && let Some(Absent { hosts: absent, forgotten }) =
                 self.former_hosts.search(Search::new(held, estate.latest.as_ref(), self.gone.clone()))
         {
-            absent.retain(|host| !self.gone.contains(host));
             estate = self.in_folder();
             // A run that went on unattended may be far beyond the folder, and only those hosts know.
             let has_read_nobody = self.synced == 0 && !self.has_read_a_former_host();

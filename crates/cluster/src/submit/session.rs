@@ -509,7 +509,13 @@ impl<'a> Session<'a> {
         let (roster, heard) = (self.roster(), Vec::from_iter(self.statuses.keys()));
         let absent = Vec::from_iter(roster.contacts().keys().filter(|it| !self.statuses.contains_key(it)));
         let is_busy = self.statuses.values().any(|status| status.heartbeat.still_for.is_zero());
-        if let Some(stall) = self.muster.poll(now, &heard, &absent, is_busy || self.restorer.is_held_up()) {
+        // A run that was left training stands still while Ray looks for hosts, however busy the launcher is.
+        let is_missed = self.restorer.is_unsettled
+            && self.former_hosts().can_exist()
+            && !absent.is_empty()
+            && self.statuses.values().all(|status| status.heartbeat.assignment == AssignmentId::default());
+        let is_busy = is_busy || self.restorer.is_held_up();
+        if let Some(stall) = self.muster.poll(now, &heard, &absent, is_busy, is_missed) {
             self.tell_own_stall(stall);
         }
     }

@@ -63,6 +63,24 @@ impl Session<'_> {
             && etcd.state().endpoints().iter().any(is_left)
     }
 
+    /// Does what `--new-etcd` would, if that is still needed after a search of the former hosts, which may have trained
+    /// on beyond a cut. They bear the same names as new ones, so the coordinator's wait for rivals is no guard here.
+    pub fn found_etcd_anew(&mut self) -> Result<()> {
+        self.restorer.is_unsettled = true;
+        self.restore(&self.as_placed().spec)?;
+        if !self.has_left_etcd_behind() {
+            return Ok(());
+        }
+        self.user.note("Ray has moved the machines off most of etcd's hosts, so a new etcd is founded");
+        let mut again = self.as_placed();
+        self.leave_etcd(&again, None);
+        self.name_others(&mut again);
+        self.cluster = None;
+        self.issue(again)?;
+        self.file_assignment();
+        Ok(())
+    }
+
     /// The next assignment founds an etcd, while any machine that is known may follow that of the `old` one.
     pub fn leave_etcd(&mut self, old: &Assignment, run: Option<&RunState>) {
         let roster = self.roster();

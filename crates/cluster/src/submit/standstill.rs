@@ -183,15 +183,17 @@ impl Default for Muster {
 
 impl Muster {
     /// The stall to tell now, if there is a new one. A machine that joins is progress, like the command's own
-    /// work, that of a launcher or an agent that it has started here, and that of a machine which `is_busy`.
+    /// work, that of a launcher or an agent that it has started here, and that of a machine which `is_busy`. None of
+    /// that counts while a run that should be training `is_missed`.
     pub fn poll(
         &mut self,
         now: Time,
         heard: &[&Machine],
         absent: &[&Machine],
         is_busy: bool,
+        is_missed: bool,
     ) -> Option<Stall> {
-        if is_busy || self.threads.have_moved() || heard.len() > self.most_heard {
+        if !is_missed && (is_busy || self.threads.have_moved() || heard.len() > self.most_heard) {
             (self.moved_at, self.most_heard) = (now, self.most_heard.max(heard.len()));
         }
         if now < self.moved_at + STANDSTILL {

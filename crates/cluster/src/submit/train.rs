@@ -338,7 +338,10 @@ impl Run<'_> {
                     self.session.retire_etcd()?;
                     return self.session.collect_results();
                 }
-                _ if stalled && self.session.has_left_etcd_behind() => self.found_etcd_anew()?,
+                _ if stalled && self.session.has_left_etcd_behind() => {
+                    self.session.found_etcd_anew()?;
+                    self.replanner.start_over();
+                }
                 _ => self.replan()?,
             }
             if self.session.clock.now() >= usage_due {
@@ -359,22 +362,6 @@ impl Run<'_> {
             self.issue(again, None)?;
         }
         Ok(is_restored)
-    }
-
-    /// Does what `--new-etcd` would. The coordinator still waits until too few machines are left to the old one.
-    fn found_etcd_anew(&mut self) -> Result<()> {
-        self.session
-            .user
-            .note("Ray has moved the machines off most of etcd's hosts, so a new etcd is founded");
-        let mut again = self.session.as_placed();
-        // This command may have been cut off while the former hosts trained on.
-        self.session.restorer.is_unsettled = true;
-        self.session.restore(&again.spec)?;
-        self.session.leave_etcd(&again, None);
-        self.session.name_others(&mut again);
-        self.session.cluster = None;
-        self.replanner.start_over();
-        self.issue(again, None)
     }
 
     /// Lends the machines to `recompute_every`, and then trains on. A check that cannot be made stays due.

@@ -1,21 +1,23 @@
 //! `stratum collect`: what `stratum train` does at the end of a run, for a Ray run that has ended without it.
+//! For one that Ray has moved off its etcd, it founds another, as `train` would.
 //!
-//! The launcher's `Collector` starts it. It issues nothing, and needs no dataset. Giving back may be cut short at any
-//! point, so it just ends when a user's command wants the folder.
+//! The launcher's `Collector` starts it. Either may be cut short at any point, so it just ends when a user's command
+//! wants the folder.
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
-use stratum_base::timeouts::SILENCE;
+use anyhow::{Result, ensure};
+use stratum_base::timeouts::{REPLACE_AFTER, SILENCE};
 use stratum_job::Launcher;
-use stratum_protocol::Goal;
 use stratum_protocol::monitor::Event;
+use stratum_protocol::{Epoch, Goal};
 
 use super::User;
 use super::launcher::release_ray_machines;
 use super::pass::open_run;
 use super::session::Session;
 use super::train::may_be_training;
+use crate::assignment::Assignment;
 use crate::events::{self, Log, LogState};
 use crate::run_folder::{DISMISSED, EVENTS, ROSTER};
 
@@ -34,7 +36,10 @@ pub fn collect(run: &Path, user: &User) -> Result<()> {
     let mut session = Session::open(job, None, folder, user)?;
     (session.log, session.is_collector) = (Some(Log::open(&path)?), true);
     let found = session.find_cluster(job, false)?;
-    let theirs = found.assignment.filter(|_| !found.is_live).context("the run has not ended")?;
+    let theirs = match found.assignment {
+        Some(theirs) if !found.is_live => theirs,
+        theirs => return revive(&mut session, theirs.unwrap_or_else(|| ours.clone())),
+    };
     let (goal, every) = (theirs.spec.goal, theirs.subject.job.training.recompute_every);
     session.follow(theirs)?;
     session.file_assignment();
@@ -57,4 +62,30 @@ pub fn collect(run: &Path, user: &User) -> Result<()> {
     session.collect_results()?;
     // Until the log has an ending, this is tried again.
     ending.filter(|_| session.done).map_or(Ok(()), |ending| session.close_log(&ending))
+}
+
+/// Founds an etcd for a run that has left its own behind, and stays until an epoch is saved.
+fn revive(session: &mut Session, theirs: Assignment) -> Result<()> {
+    let is_led = |session: &Session| {
+        session.statuses.values().any(|it| it.heartbeat.run.is_some() && it.heartbeat.is_led())
+    };
+    let trains = matches!(theirs.spec.goal, Goal::Train(_)) && theirs.etcd.is_some();
+    ensure!(trains && !is_led(session), "the run has not ended");
+    session.verdicts.require_trusted(Epoch::MAX)?;
+    session.follow(theirs)?;
+    session.linger(2 * REPLACE_AFTER, |session| is_led(session) || session.has_left_etcd_behind())?;
+    ensure!(session.has_left_etcd_behind(), "the run has not ended");
+    // The machines may need tiles and epochs from here. But while a command is heard, they do not shrink by themselves.
+    let epoch = session.told().epoch;
+    while session.told().epoch == epoch
+        && session.ending.is_none()
+        && session.placement().iter().all(|machine| session.statuses.contains_key(machine))
+    {
+        // A new machine counts its time without etcd anew when it gets the assignment, so the first try may do nothing.
+        if session.has_left_etcd_behind() {
+            session.found_etcd_anew()?;
+        }
+        session.pump()?;
+    }
+    session.await_files()
 }

@@ -307,3 +307,23 @@ def test_status_gives_no_epoch_while_a_new_train_waits_for_machines_that_are_all
     assert "at least epoch" in lab.stratum("status", site.run).stdout
     assert stratum.Run(site.run.folder, "", None).status()["epoch"] is None
     assert "cannot be reached" in refusal(lab, "export", site.run)
+
+
+def test_status_tells_the_stall_of_a_new_train_that_has_only_an_empty_machine(lab):
+    site = Site(lab)
+    # With a spare, those that stay away are enough to be training.
+    site.agents["d"] = site.join("d", site.address)
+    wait_until("the spare", lambda: '"d"' in (site.run.folder / "roster.json").read_text())
+    for process in (site.underway.train, *site.agents.values()):
+        process.kill()
+    wait_until("the power to be off", lambda: not lab.processes())
+    shutil.rmtree(lab.folder / "a")
+    earlier = len(site.run.events("stalled"))
+    underway = Underway(lab, site.underway.job)
+    site.join("a", underway.train.join_address())
+    underway.wait_for(
+        "the stall",
+        lambda: list("bcd") in [it["machines"] for it in site.run.events("stalled")[earlier:]],
+    )
+    told = status_in_doubt(lab, site.run)
+    assert (told["state"], told["epoch"], told["best"]) == ("stalled", None, None)

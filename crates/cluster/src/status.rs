@@ -78,6 +78,9 @@ pub struct Status {
     /// Whether the state is certain in spite of the doubt.
     #[serde(skip)]
     is_vouched_for: bool,
+    /// Whether `epoch` may be from an old disk, and only the stall is to be relied on.
+    #[serde(skip)]
+    is_only_a_stall: bool,
 }
 
 /// The best epoch, as its `epoch_saved` event has it.
@@ -97,7 +100,7 @@ pub struct Best {
 impl Status {
     /// For a program, which may go by the exit code alone. So a call that succeeds gives the latest epoch, or none.
     pub fn to_json(&self) -> Result<String> {
-        if self.doubt.is_none() || self.require_known().is_err() {
+        if self.doubt.is_none() || (self.require_known().is_err() && !self.is_only_a_stall) {
             return Ok(serde_json::to_string(self)?);
         }
         let mut json = serde_json::to_value(Self { best: None, is_best_known: false, ..self.clone() })?;
@@ -153,6 +156,10 @@ pub fn status(place: &Place) -> Result<Status> {
     };
     // Slurm's machines and a reference also keep their epochs in the run's folder.
     let is_local = job.as_ref().is_none_or(|job| job.cluster.launcher == Launcher::Local);
+    let has_grounds = archive.is_latest || is_worth_telling(&archive);
+    let has_told_a_stall =
+        |began| state == State::Stalled && archive.log.told.stalled && archive.log.bytes > began;
+    let is_only_a_stall = !has_grounds && archive.follower.is_some_and(has_told_a_stall);
     Ok(Status {
         state,
         epoch: archive.saved,
@@ -167,7 +174,8 @@ pub fn status(place: &Place) -> Result<Status> {
         unreachable: stall.as_ref().map(|stall| stall.unreachable.clone()).unwrap_or_default(),
         reason: stall.map(|stall| stall.reason).or(remark),
         emulated: is_local && archive.folder.has_cluster_machines(),
-        is_worth_telling: archive.is_latest || is_worth_telling(&archive),
+        is_worth_telling: has_grounds || is_only_a_stall,
+        is_only_a_stall,
         is_vouched_for: state == State::Stalled && waits_for_dead_machines(&archive),
         is_best_known: !lacks_record,
         doubt,

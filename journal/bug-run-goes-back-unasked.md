@@ -77,3 +77,6 @@ A backup from after the witnesses' last commit and before their replacement is j
 A machine that sees the log now leaves `unlogged.json` beside it within some seconds of saving an epoch that it lacks, and the log is believed again only when it has caught up. That also covers a stale
 copy of the folder. `test_a_log_does_not_vouch_for_disks_that_were_backed_up_when_train_left` failed before (seen). It costs each agent a look at the folder every 2.5 s, and a folder that is read-only stands in for nobody.
 A folder that is restored from the same backup as all the disks that are there has the bytes of a plain blackout, and is still believed. `a_log_from_the_same_backup_does_not_vouch_for_it` is expected to fail.
+
+**Tried again,** by reading, for a healthy run that distrusts its etcd. A sound etcd is behind the machines only until its first commit. An attached `train` lifts the wait, passes are
+exempt, and spares that were silent when the nodes started do not count. Nothing was found.

@@ -32,3 +32,6 @@ would say `training`. `test_a_stall_that_a_machine_has_logged_is_ended_without_t
 **Tried again.** The command waited for the log's lock without end. So a witness that was frozen or lost with it, or any other program that held it, stopped the log and the run's end. It now waits 2.5 s, once,
 and then writes without the lock. A witness appends, so one that thaws overwrites nothing. `test_the_log_goes_on_beside_a_holder_of_its_lock_that_is_frozen` fails without that (seen).
 A file system without locks was only read about in the code: the folder's own lock refuses it first.
+
+**Tried again,** by reading. The wait is on the writer's thread, and comes once. A witness that freezes just before it cuts off an unfinished line could still, when it thaws,
+cut off what the command has written since. That takes a crash in the middle of a line and a freeze between two system calls, and was left.

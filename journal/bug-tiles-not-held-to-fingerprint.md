@@ -58,6 +58,11 @@ and each one's test fails without its fix.
 - One command was enough if the forger rewrote `meta.json` in other bytes before the check, which then passed a fresh copy while the command read the forged one. A check now says which files it covers.
 - A run of c4cd5c8 took the digests of forged ids into its record when it resumed, and then no longer looked at its own CRC of them.
 
+**Tried again.** Where the cache's file system keeps no modes, as on a Windows share, each look at the cache threw the copy away. The check then never covered the copy that was
+being read, and `train` was refused for good. A command now starts afresh there only once. `test_a_cache_may_lie_where_no_modes_are_kept` passes at 71335d2 and failed since (both seen).
+The refusal itself now has `test_a_copy_that_is_not_the_checked_one_is_refused`. By reading: no command waits for a turn while it holds one. One that is suspended in its turn holds up
+the others, which say so, and commands on different hosts of one NFS home may not see each other's turns.
+
 **Still open.** Before a run's first start a forger can strip the seal. A mark in `meta.json` would be stripped as easily, and the result is byte for byte what 71335d2 imports from tables
 with those names, which must train. A record of imports in the user's cache would refuse a dataset that was rightly copied over from elsewhere. Only a seal that the job names could tell
 them apart. `test_no_run_begins_on_other_names_whose_seal_was_removed` is expected to fail.

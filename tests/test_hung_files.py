@@ -35,6 +35,7 @@ static void hang(int file) {
     if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, getenv("HANG_ON"))) return;
     while (!access(getenv("HANG_WHILE"), F_OK))
         if (!getenv("HANG_SPINS")) usleep(200000);
+    while (getenv("HANG_FOR_GOOD") && strstr(path, getenv("HANG_FOR_GOOD"))) pause();
 }
 
 int open64(const char *path, int flags, int mode) {
@@ -213,4 +214,15 @@ def test_an_export_passes_a_copy_that_hangs_by(lab):
     export.wait_for("the warning", lambda: "the disk of m0, which hangs" in export.log.read_text())
     switch.unlink()
     export.finish()
+    assert found.read_bytes() == expected.read_bytes()
+
+
+def test_an_export_goes_back_to_a_slow_copy_if_the_next_hangs_for_good(lab):
+    run = lab.train(lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    lab.stratum("export", run, expected := lab.fresh("weights"))
+    (switch := hang_reads(lab, "epochs/000006/stage", HANG_FOR_GOOD="/m1/")).touch()
+    export = lab.start("export", run, found := lab.fresh("weights"))
+    export.wait_for("the warning", lambda: "which hangs" in export.log.read_text())
+    switch.unlink()
+    assert export.wait(30) == 0
     assert found.read_bytes() == expected.read_bytes()

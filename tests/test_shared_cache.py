@@ -8,12 +8,26 @@ import threading
 from urllib.parse import urlsplit
 
 import numpy as np
+import pytest
 
 import graphs
+from harness import grid
 from test_planted_data import forge
 from test_supply import bucket  # noqa: F401
 
 SHORT = {"epochs": 2}
+
+KEEPS_NO_MODES = """
+#include <fcntl.h>
+#include <string.h>
+#include <sys/stat.h>
+int mkdir(const char *path, mode_t mode) {
+    return mkdirat(AT_FDCWD, path, strstr(path, "/modeless") ? 0755 : mode);
+}
+int chmod(const char *path, mode_t mode) {
+    return fchmodat(AT_FDCWD, path, strstr(path, "/modeless") ? 0755 : mode, 0);
+}
+"""
 
 
 @contextlib.contextmanager
@@ -85,3 +99,34 @@ def test_a_forged_copy_does_not_pass_because_another_has(lab, bucket):  # noqa: 
         (bucket / "d/meta.json").write_text((dataset / "meta.json").read_text() + "\n")
         may_go.set()
         assert "has changed while" in command.finish()
+
+
+@pytest.mark.parametrize("name", ["train", "predict", "verify"])
+def test_a_copy_that_is_not_the_checked_one_is_refused(lab, bucket, name):  # noqa: F811
+    shutil.copytree(dataset := lab.dataset(graphs.directed()), bucket / "d")
+    job, out = lab.job("s3://graphs/d", training=SHORT, **grid(2, 1)), lab.fresh("out", ".npy")
+    history = [] if name == "train" else lab.train(job).history()
+    arguments = {"train": [job], "predict": [job.run, out], "verify": [job.run, "--recompute=2"]}
+    with held_at(lab, b"GET /graphs/d/meta.json", 3) as (env, has_come, may_go):
+        command = lab.start(name, *arguments[name], env=env)
+        command.wait_for("its check", has_come.is_set)
+        (bucket / "d/meta.json").write_text((dataset / "meta.json").read_text() + "\n")
+        may_go.set()
+        assert "has changed while it was being checked; try again" in command.finish(2)
+    assert job.run.history() == history and not out.exists()
+    lab.stratum(name, *arguments[name])
+
+
+def test_a_cache_may_lie_where_no_modes_are_kept(lab, bucket):  # noqa: F811
+    """As on a Windows share. Others may have written there, so no command trusts the last one's."""
+    shutil.copytree(dataset := lab.dataset(graphs.directed()), bucket / "d")
+    (source := lab.fresh("shim", ".c")).write_text(KEEPS_NO_MODES)
+    lab.run("cc", "-shared", "-fPIC", "-o", shim := source.with_suffix(".so"), source)
+    env = {"LD_PRELOAD": str(shim), "XDG_CACHE_HOME": str(cache := lab.fresh("modeless"))}
+    job = lab.job("s3://graphs/d", training=SHORT, **grid(2, 1))
+    true = lab.reference(lab.job(dataset, training=SHORT))
+    assert lab.train(job, env).history() == true.history()
+    (copy,) = (it.parent for it in cache.glob("stratum/*/meta.json"))
+    (planted := copy / "planted").touch()
+    lab.stratum("plan", job, env=env)
+    assert not planted.exists()

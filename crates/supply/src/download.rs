@@ -1,13 +1,15 @@
 //! The user's own copy of a dataset that lies in a bucket, for the commands that read it themselves.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use stratum_base::timeouts::SILENCE;
-use stratum_base::{BadInput, Corrupt, TileId, private, progress, warn};
+use stratum_base::{BadInput, Corrupt, TileId, lock, private, progress, warn};
 use stratum_graph::partial::{Origin, Part, PartialCopy, batches};
 use stratum_graph::{Dataset, NAME_FILES, NAME_LIST_FILE};
 
@@ -151,13 +153,19 @@ pub(crate) fn open(bucket: &Bucket, need: Need) -> Result<Dataset> {
 }
 
 /// The cache is private now, but may not always have been. So a copy is kept only if nobody else can have written it.
+///
+/// Where the file system keeps no modes, that never shows. A command then starts afresh once, or it could not check what it reads.
 fn remove_unless_own(folder: &Path) -> Result<()> {
+    static STARTED_AFRESH: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+    let cache = fs::metadata(folder.with_file_name(""))?;
+    if cache.mode() & 0o077 != 0 && !lock(&STARTED_AFRESH).insert(folder.into()) {
+        return Ok(());
+    }
     let Ok(found) = folder.symlink_metadata() else { return Ok(()) };
     if !found.is_dir() {
         return Ok(fs::remove_file(folder)?);
     }
-    let owner = fs::metadata(folder.with_file_name(""))?.uid();
-    let is_own = |it: fs::Metadata| it.uid() == owner && !it.is_symlink();
+    let is_own = |it: fs::Metadata| it.uid() == cache.uid() && !it.is_symlink();
     if found.mode() & 0o077 != 0
         || !is_own(found)
         || !fs::read_dir(folder)?.all(|entry| entry.and_then(|it| it.metadata()).is_ok_and(is_own))

@@ -1,7 +1,7 @@
 //! Getting one saved epoch out of a run.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::File;
 use std::io;
 use std::path::Path;
@@ -86,21 +86,24 @@ pub(super) fn fetch(
 ) -> Result<Manifest> {
     let record = saved_record(archive, epoch)?;
     let mut unread = BTreeSet::from_iter(archive.silent.iter().chain(archive.holders.keys()).cloned());
-    let (mut has_bad_copy, mut hung) = (false, Vec::new());
+    let (mut has_bad_copy, mut hung) = (false, VecDeque::<(Machine, Duration)>::new());
     let mut listings = archive.ask_patiently::<BTreeSet<Epoch>>(Query::Epochs, STORE_SCAN);
-    // A disk that hangs is waited for only once no other has the epoch.
+    // A disk that hangs is waited for only once no other has the epoch. Several take ever longer turns, as one may be merely slow.
     while let Some((holder, has_it, patience)) = listings
         .next()
         .map(|(holder, epochs)| (holder, epochs.contains(&epoch), STALL_DEADLINE))
-        .or_else(|| Some((hung.pop()?, true, Duration::MAX)))
+        .or_else(|| {
+            let (holder, waited) = hung.pop_front()?;
+            Some((holder, true, if hung.is_empty() { Duration::MAX } else { 2 * waited }))
+        })
     {
-        if patience == Duration::MAX {
+        if patience > STALL_DEADLINE {
             warn(format_args!("waiting for the disk of {holder}, which hangs"));
         }
         if has_it {
             match download(&archive.holders, &record, &holder, store, patience) {
                 Err(error) if error.is::<Hung>() => {
-                    hung.push(holder);
+                    hung.push_back((holder, patience));
                     continue;
                 }
                 Err(error) if error.is::<Unread>() => continue,

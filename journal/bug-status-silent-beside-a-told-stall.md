@@ -1,6 +1,6 @@
 # N41: `status` gave no state beside a new `train` that had told a stall
 
-**How it showed.** Once in the audit (grid 860002, Ray), after a blackout, when one machine answered and had not caught up. `status` printed only its doubt.
+**How it showed.** In the audit (grid 860002 and triplets 860003, Ray), after a blackout, when one machine answered and had not caught up. `status` printed only its doubt.
 
 **Cause.** With enough silent machines to be training, and no witness, it kept back everything, since its epoch may be from an old disk.
 

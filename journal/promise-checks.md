@@ -59,6 +59,15 @@ Reading the documents against c4cd5c8 added 21 rows, and showed that 15 which sa
 
 Nobody else has judged these changes.
 
+Four more Ray runs tried the fixes of N17 to N19, at a load of 150 to 215.
+
+| `--scenario`, seed | build | faults | dealt | epochs | calls | found |
+|---|---|---|---|---|---|---|
+| threads 860001 | with those fixes | blackout | 1 | 44 | not noted | |
+| grid 860002 | and a first fix of N17 with no `train` | three kinds of blackout, split_for_long | 5 | 258 | 2,328 | N41 |
+| triplets 860003 | and that of N40 | three kinds of blackout, no_train_and_lost_machine | 6 | 348 | 4,495 | N41, N42 |
+| triplets 860003 again | and those of N41 and N42 | blackout_and_late_holder, blackout_and_disk_loss | 2 | 66 | 1,259 | N43 |
+
 ## The seventh check
 
 All held on 71335d2, and so did 10,000 simulated seeds from 200000.

@@ -112,7 +112,8 @@ def test_an_epoch_on_a_former_host_is_not_called_lost_and_the_wait_for_it_is_a_s
     underway = Underway(lab, job)
     underway.wait_for("the wait", lambda: FIRST[2] in underway.train.log.read_text())
     wait_until("its stall", lambda: FIRST[2] in (status(lab, job.run)["reason"] or ""), seconds=30)
-    assert FIRST[2] in job.run.events("stalled")[-1]["reason"]
+    reason = job.run.events("stalled")[-1]["reason"]
+    assert f"--gone {FIRST[2]}" in reason and "--redo-lost-epochs" not in reason
     switch_on(site, FIRST[2], disk)
     underway.save_more()
     underway.conclude()

@@ -48,6 +48,8 @@ pub struct Estate {
     awaited: Vec<String>,
     /// Whether those are hosts that may have saved later epochs than anybody here knows of.
     is_blind: bool,
+    /// Whether they are all hosts, which can be named as gone.
+    awaits_hosts: bool,
 }
 
 impl Estate {
@@ -213,16 +215,21 @@ impl Session<'_> {
             restorer.orders.entry(heir.clone()).or_insert(new).epochs.extend(epoch);
         }
         restorer.has_offered_needed |= estate.needed.is_some_and(|it| estate.copies.contains_key(&it));
+        let gone = Vec::from_iter(self.given_up.iter().chain(&estate.awaited).map(String::as_str)).join(",");
+        // A host may just be slow to come back, so no epoch is offered up for its sake.
+        let way_out = match estate.awaits_hosts {
+            true => format!("`stratum train --gone {gone}` does without it"),
+            false => "`stratum train --redo-lost-epochs` goes back to the newest good one".into(),
+        };
         let note = match (estate.copies.keys().next_back(), estate.needed) {
             _ if estate.is_blind => format!(
                 "the latest saved epoch may be out of reach; waiting for {}. Only if that is gone for good: \
-                 `stratum train --gone {}` goes on from what can be read",
-                listed(&estate.awaited),
-                Vec::from_iter(self.given_up.iter().chain(&estate.awaited).map(String::as_str)).join(",")
+                 `stratum train --gone {gone}` goes on from what can be read",
+                listed(&estate.awaited)
             ),
             (_, Some(needed)) if !estate.awaited.is_empty() && restorer.starting.is_some() => format!(
                 "saved epoch {needed} or a later one is out of reach; waiting for {}. Only if that is gone for good: \
-                 `stratum train --redo-lost-epochs` goes back to the newest good one",
+                 {way_out}",
                 listed(&estate.awaited)
             ),
             (Some(_), _) if heirs.is_empty() => {
@@ -294,6 +301,7 @@ impl Inquiry {
             if is_blind && !absent.is_empty() && !self.may_go_back {
                 return Estate { needed: estate.needed, awaited: absent, is_blind, ..Estate::default() };
             }
+            estate.awaits_hosts = estate.awaited.is_empty();
             estate.awaited.extend(absent);
         }
         if estate.needed.is_none_or(|needed| had(&estate).contains(&needed)) {

@@ -219,6 +219,24 @@ def test_a_command_that_outlives_its_job_makes_way_for_the_next(isolated, short_
     underway.conclude()
 
 
+def test_an_agent_that_outlives_its_job_is_not_started_again(isolated, short_folder, request):
+    lab, site = isolated, SlurmSite(isolated, short_folder, machines=4)
+    underway = Underway(lab, spared_job(lab))
+    underway.save_more()
+    underway.train.kill()
+    agents = [it for it in hold(lab, request, "m2") if it.cmdline()[1:2] == ["agent"]]
+    [supervisor] = [it for it in agents if "--supervised" not in it.cmdline()]
+    take_down(lab, site, "m2")
+    site.ask("scancel", "1")
+    wait_until("its end", lambda: not site.ask("squeue", "-h"), 60)
+    underway = Underway(lab, underway.job)
+    underway.save_more()
+    send([it for it in agents if it != supervisor], signal.SIGKILL)
+    supervisor.resume()
+    wait_until("the supervisor's end", lambda: supervisor.status() == psutil.STATUS_ZOMBIE, 30)
+    underway.conclude()
+
+
 def test_the_rest_of_a_job_array_is_left_alone(isolated, short_folder, request):
     """The last task of an array has the id by which Slurm's commands know the whole of it."""
     lab, site = isolated, SlurmSite(isolated, short_folder, machines=6)

@@ -16,6 +16,7 @@ use stratum_protocol::Time;
 
 use crate::agent::Options;
 use crate::process::{CAP_BYTES, Clock, Exit, Output, Process, gather, itself, limit_self};
+use crate::submit::is_left_over;
 
 const EXIT_CODE_OF_BAD_INPUT: i32 = BadInput::EXIT_CODE as i32;
 
@@ -32,6 +33,8 @@ pub fn supervise(options: &Options, stop: &AtomicBool, note: &dyn Fn(String)) ->
         match exit.code {
             Some(0) => break,
             Some(EXIT_CODE_OF_BAD_INPUT) => return Err(BadInput(format!("the agent {}", exit.how)).into()),
+            // A new agent would take the name, and the mirror, from that of the present job.
+            _ if options.run_folder().is_some_and(|folder| is_left_over(&folder)) => break,
             _ if exit.killed || exit.how == last_complaint => {}
             _ => note(format!("the agent in {} {}; starting it again", options.dir.display(), exit.how)),
         }

@@ -27,6 +27,7 @@ use crate::net::{Caller, Client, Contact, Interface, Reserved, Roster, Sender, S
 use crate::process::{
     CAP_BYTES, Clock, Keepalive, exit_on_panic, gather, host_name, limit_self, take_precedence,
 };
+use crate::run_folder::RunFolder;
 
 /// How to run an agent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +52,13 @@ pub struct Options {
     pub exit_when_done: bool,
     /// Whether the machine is emulated by the submitter, and so lives and dies with it.
     pub emulated: bool,
+}
+
+impl Options {
+    /// The run's folder, if the mirror is in one, as under Slurm.
+    pub(crate) fn run_folder(&self) -> Option<RunFolder> {
+        Some(RunFolder(self.mirror.as_deref()?.ancestors().nth(2)?.into()))
+    }
 }
 
 /// Runs an agent under its supervisor, to which it writes on stdout.

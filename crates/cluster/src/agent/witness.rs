@@ -11,7 +11,6 @@ use stratum_protocol::{Epoch, NodesState, Time};
 
 use super::context::AgentContext;
 use crate::process::background;
-use crate::run_folder::RunFolder;
 use crate::status::log_untold_stall;
 
 /// The machines of so many slots look, as each asks all the others. One is the command's, and one may be lost with it.
@@ -66,9 +65,8 @@ impl Witness {
         let is_called = heartbeat
             .run
             .is_none_or(|run| run.placement.iter().take(WITNESSES).any(|it| *it == context.name));
-        let folder = context.options.mirror.as_deref().and_then(|mirror| mirror.ancestors().nth(2));
-        if let Some(folder) = folder.filter(|_| is_slurms && is_called) {
-            let (folder, name) = (RunFolder(folder.into()), context.name.clone());
+        if let Some(folder) = context.options.run_folder().filter(|_| is_slurms && is_called) {
+            let name = context.name.clone();
             self.look = Some(background("witness", move || log_untold_stall(&folder, &name, are_running)));
         }
     }

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use stratum_job::{ClusterSpec, Job, Launcher};
 use stratum_protocol::{Epoch, Machine, Record};
 
-pub(crate) use self::slurm::dismiss_outlived;
+pub(crate) use self::slurm::{dismiss_outlived, is_left_over};
 use crate::agent::Options;
 use crate::process::background;
 use crate::run_folder::{CREDENTIALS, RunFolder};

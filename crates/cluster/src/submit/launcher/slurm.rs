@@ -138,11 +138,14 @@ const OUTLIVED: &str = "slurm/outlived.json";
 /// A job's id, and how often it had been queued again.
 type Start = (String, String);
 
+fn own_start() -> Option<Start> {
+    Some((std::env::var("SLURM_JOB_ID").ok()?, std::env::var("SLURM_RESTART_COUNT").unwrap_or("0".into())))
+}
+
 /// Ends this command as Slurm would have, once a later one finds that its job is over. Slurm cannot reach a host that is
 /// cut off, which may still reach the run's folder and hold its lock.
 pub fn keep_place(folder: &RunFolder, handle: &LaunchHandle) -> Result<()> {
-    let Ok(id) = std::env::var("SLURM_JOB_ID") else { return Ok(()) };
-    let own: Start = (id, std::env::var("SLURM_RESTART_COUNT").unwrap_or_else(|_| "0".into()));
+    let Some(own) = own_start() else { return Ok(()) };
     // Ids may be used again. A full disk must not end the run.
     let is_known = disk::create_private(&folder.path(SLURM)).is_ok()
         && folder.write_durably(OUTLIVED, &Start::default()).is_ok()
@@ -163,11 +166,19 @@ pub fn keep_place(folder: &RunFolder, handle: &LaunchHandle) -> Result<()> {
 /// Tells the command that last ran the run to end, if Slurm says that its job has. Returns whether it did.
 pub(crate) fn dismiss_outlived(folder: &RunFolder) -> bool {
     let holder = is_in_allocation().then(|| folder.read::<Start>(HOLDER).ok().flatten()).flatten();
-    holder.is_some_and(|holder| {
-        let options = ["--noheader", "--states=all", "--Format=State:40,RestartCnt:12"];
-        let answer = ask(Command::new("squeue").args(options).arg(format!("--job={}", holder.0)));
-        is_over(&holder.1, answer) && folder.write_durably(OUTLIVED, &holder).is_ok()
-    })
+    holder.is_some_and(|holder| has_ended(&holder) && folder.write_durably(OUTLIVED, &holder).is_ok())
+}
+
+/// Whether this process is left over from a job that has ended, and another job has run the run since.
+pub(crate) fn is_left_over(folder: &RunFolder) -> bool {
+    let has_passed_on =
+        |own: &Start| folder.read::<Start>(HOLDER).ok().flatten().is_some_and(|it| it != *own);
+    own_start().is_some_and(|own| has_passed_on(&own) && has_ended(&own))
+}
+
+fn has_ended((id, restarts): &Start) -> bool {
+    let options = ["--noheader", "--states=all", "--Format=State:40,RestartCnt:12"];
+    is_over(restarts, ask(Command::new("squeue").args(options).arg(format!("--job={id}"))))
 }
 
 /// Whether `squeue`'s answer shows that the start with so many `restarts` is over. An array has a line for each task.
@@ -182,12 +193,11 @@ fn is_over(restarts: &str, answer: Result<String>) -> bool {
         "PREEMPTED",
         "TIMEOUT",
     ];
-    let has_ended = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
+    let is_past = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
         [state, count] => ENDS.contains(&state) || count != restarts,
         _ => false,
     };
-    answer
-        .map_or_else(|error| error.to_string().contains("Invalid job id"), |it| it.split('\n').all(has_ended))
+    answer.map_or_else(|error| error.to_string().contains("Invalid job id"), |it| it.split('\n').all(is_past))
 }
 
 fn step(site: &Site, host: &str, name: &Machine) -> Command {

@@ -16,3 +16,5 @@ To leave those out would leave a real loss of them untold. That is the known iss
 **Tried again.** If the only machines on other hosts were two spares that had been lost together, however long ago, any 2.5 s without a coordinator were told as a cut of the command's host,
 naming every node. One of the silent must now have a slot. `spares_that_were_lost_long_ago_show_no_cut_of_the_commands_host` failed before (seen).
 No way was found to clear the healthy machines: a host that hears nothing gets the same packets, none, whether it is cut off or they are lost.
+
+**Tried again.** Seeds 840002 and 840016 now name the victim in time, beside the healthy machines. A witness could narrow that where the cut spares the shared file system, which was not tried.

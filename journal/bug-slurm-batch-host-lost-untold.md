@@ -35,3 +35,5 @@ A file system without locks was only read about in the code: the folder's own lo
 
 **Tried again,** by reading. The wait is on the writer's thread, and comes once. A witness that freezes just before it cuts off an unfinished line could still, when it thaws,
 cut off what the command has written since. That takes a crash in the middle of a line and a freeze between two system calls, and was left.
+
+**Tried again.** With seed 840016, `resumed` came late once and not at all once: [N31](bug-slurm-witness-resumes-late.md).

@@ -29,3 +29,5 @@ Slurm run hung at its second loss. `slurm.rs` now has a unit test of the script,
 
 **Tried again.** `squeue` and `scancel` take filters from the environment, which a job inherits. With `SQUEUE_PARTITION` set to another partition the step saw no job, and never acted. Such variables are
 now removed for it, and for all of Slurm's commands that Stratum runs. `test_defaults_for_squeue_and_scancel_blind_no_watchdog` failed before (seen).
+
+**Tried again.** Losing the script's host with its neighbour was N30. In the audit, steps that asked for the same requeue together did no harm.

@@ -16,6 +16,41 @@ which also says how to repeat it. Every node is its own process, and every machi
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
 
+## The check of Slurm after the eighth
+
+Two ran at a time, at a load of 64 to 263: 7 runs, 41 minutes, 58 faults of 26 kinds, 1,370 epochs and 15,618 calls. Every logged epoch and 3,790 exports had the reference's bits,
+and no epoch was lost. The slowest call took 28 s, and the slowest timed stall report 8.0 s.
+
+| `--scenario`, seed | with the fixes up to | faults | dealt | epochs | calls | found |
+|---|---|---|---|---|---|---|
+| sparing 840002 | N30 | `--harsh` | 15 | 206 | 2,595 | a false alarm |
+| threads 840016 | N30 | as in the eighth | 8 | 143 | 2,257 | N31; the same false alarm |
+| sealed 850000 | N30 | long splits, restart_train_in_a_fault | 3 | 274 | 2,753 | N32 |
+| threads 840016 | N32 | lose_batch_host, blackout, cut_machine | 5 | 104 | 1,403 | a false alarm |
+| twins 850002 | N32 | splits, corrupt_files, lose_batch_host, `train` typed again | 6 | 161 | 1,891 | |
+| grid 850003 | N32 | preemption, kills, hung disks, a firewall, corrupt copies | 13 | 241 | 2,259 | |
+| threads 850000 | N32 | splits, lose_batch_host, cuts, `train` typed again | 8 | 241 | 2,460 | N33; a requeued job waited 80 s, as the audit's cluster had too few hosts left |
+
+Not counted: triplets 850001, which the audit hung in its tenth fault by taking the shared file system alone. Slurm is no longer dealt such faults.
+
+| the checker's change | why |
+|---|---|
+| A split's victims are those that the log's writer cannot hear. | Under Slurm that is not the desk, so the checker was wrong. It demands the same of the other side. |
+| If a cut leaves the writer's host alone, a stall that says so may name both sides. | From there the loss of all others looks the same, and then they must be named. The victim must still be. |
+| After a witness's `resumed`, a run is not silent while its ledgers grow. | The log has no writer then. Ten seconds without a commit still fail. |
+
+Nobody else has judged these three. A second reader judged those of the eighth check:
+
+| the change | verdict |
+|---|---|
+| A machine that went down under Slurm need not answer. | The old check was wrong. The excuse outlasted the job's next start: **tightened**. |
+| The victim that `crash_while_replanning` had not announced may be silent. | The old one was wrong. As strict: only that machine, and only from then on. |
+| `lose_most_machines_unseen` may be called a cut. | The old one was wrong. The excuse outlasted the cut by minutes: **tightened** to 10 s. |
+| A `status` with no epoch is not compared. | That also passed one with exit code 0 and no doubt: **tightened**. |
+| Under Ray and Slurm, no machine is asked the moment it returns. | The fault failed for want of an agent to ask. No bound changed, but that moment goes unchecked there. |
+| The histories' `train` starts at -25 s, not -30 s. | Needed by the new limit of 30 s. No verdict changed, and it is still 20 s before each call. |
+| The test of N13's excuse was replaced. | Stricter: only a job that ends is excused. Each history that was removed fails now, for want of the log's line. |
+
 ## The eighth check
 
 Three ran at a time, and for moments four, on a shared host of 32 cores, whose load was 7 to 234. They chose the jobs and pairings that had been tried least, above all blackouts under Ray and Slurm.
@@ -67,6 +102,7 @@ Four more Ray runs tried the fixes of N17 to N19, at a load of 150 to 215.
 | grid 860002 | and a first fix of N17 with no `train` | three kinds of blackout, split_for_long | 5 | 258 | 2,328 | N41 |
 | triplets 860003 | and that of N40 | three kinds of blackout, no_train_and_lost_machine | 6 | 348 | 4,495 | N41, N42 |
 | triplets 860003 again | and those of N41 and N42 | blackout_and_late_holder, blackout_and_disk_loss | 2 | 66 | 1,259 | N43 |
+
 
 ## The seventh check
 

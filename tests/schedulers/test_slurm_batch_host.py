@@ -17,12 +17,28 @@ from schedulers.slurm_site import SlurmSite
 pytestmark = pytest.mark.skipif(not shutil.which("slurmctld"), reason="needs slurm-wlm and munge")
 
 
+def words_of(process: psutil.Process) -> list[str]:
+    """Some last only a moment, such as a watchdog's `squeue`."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.cmdline()
+    return []
+
+
+def steps_of(processes: list[psutil.Process]) -> list[psutil.Process]:
+    steps = []
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if (parent := process.parent()) and parent.name() == "slurmstepd":
+                steps.append(parent)
+    return steps
+
+
 def blind_slurm(lab, request) -> list[psutil.Process]:
     """Holds its daemons, which would hear of no power cut. Returns what the job runs on m1."""
     hosts = {it: it.info["environ"].get("SLURMD_NODENAME") for it in lab.processes()}
     job = [process for process, host in hosts.items() if host]
-    steps = [it.parent() for it in job if it.parent().name() == "slurmstepd"]
-    send(steps + [it for it in hosts if it.name() == "slurmd"], signal.SIGSTOP)
+    steps = steps_of(job)
+    send(steps + [it for it in hosts if words_of(it)[:1] == ["slurmd"]], signal.SIGSTOP)
     # They have dropped the environment by which the lab would find them.
     request.addfinalizer(lambda: send(steps, signal.SIGKILL))
     return [process for process in job if hosts[process] == "m1"]
@@ -92,7 +108,7 @@ def test_a_stall_that_a_machine_has_logged_is_ended_without_the_command(isolated
         underway.run,
         [it for it in lab.processes() if "SLURM_JOB_ID" in it.info["environ"]],
     )
-    [command] = [it for it in batch if it.cmdline()[1:2] == ["train"]]
+    [command] = [it for it in batch if words_of(it)[1:2] == ["train"]]
     node = psutil.Process(underway.pids(node=2)[0])
 
     def witnessed() -> list[str]:
@@ -125,13 +141,13 @@ def untrack(watchdog: psutil.Process) -> None:
 
 
 def daemon_of(lab, host: str) -> list[psutil.Process]:
-    return [it for it in lab.processes() if it.cmdline()[-2:] == ["-N", host]]
+    return [it for it in lab.processes() if words_of(it)[-2:] == ["-N", host]]
 
 
 def hold(lab, request, host: str) -> list[psutil.Process]:
     """Stops what runs there. The end of a connection would tell what no power cut does."""
     own = [it for it in lab.processes() if it.info["environ"].get("SLURMD_NODENAME") == host]
-    steps = [it.parent() for it in own if it.parent().name() == "slurmstepd"]
+    steps = steps_of(own)
     request.addfinalizer(lambda: send(steps, signal.SIGKILL))
     send(steps + own, signal.SIGSTOP)
     return steps + own
@@ -208,7 +224,7 @@ def test_a_command_that_outlives_its_job_makes_way_for_the_next(isolated, short_
     underway.save_more()
     underway.train.kill()
     own = [it for it in lab.processes() if it.info["environ"].get("SLURMD_NODENAME") == "m1"]
-    [command] = [it for it in own if it.cmdline()[1:2] == ["train"]]
+    [command] = [it for it in own if words_of(it)[1:2] == ["train"]]
     send(daemon_of(lab, "m1"), signal.SIGKILL)
     site.ask("scancel", "1")
     take_down(lab, site, "m1")
@@ -224,8 +240,8 @@ def test_an_agent_that_outlives_its_job_is_not_started_again(isolated, short_fol
     underway = Underway(lab, spared_job(lab))
     underway.save_more()
     underway.train.kill()
-    agents = [it for it in hold(lab, request, "m2") if it.cmdline()[1:2] == ["agent"]]
-    [supervisor] = [it for it in agents if "--supervised" not in it.cmdline()]
+    agents = [it for it in hold(lab, request, "m2") if words_of(it)[1:2] == ["agent"]]
+    [supervisor] = [it for it in agents if "--supervised" not in words_of(it)]
     take_down(lab, site, "m2")
     site.ask("scancel", "1")
     wait_until("its end", lambda: not site.ask("squeue", "-h"), 60)

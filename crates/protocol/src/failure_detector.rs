@@ -306,8 +306,15 @@ impl FailureDetector {
             // etcd's members write to the machines' disks, so slow ones make it miss some callers and not others.
             // Such a disk comes and goes, and etcd answers only a while after it.
             let has_slow_disk = self.slow_disk_at.is_some_and(|at| self.now < at + SILENCE);
+            // After a blackout, the first machines back have missed it for longer than the others.
+            let are_some_to_come = placement.iter().any(|it| self.last_heartbeat(it).is_none());
             let stall = if is_for_user && cause == Cause::Etcd && has_slow_disk {
                 Stall::new(cause, format!("etcd does not answer {}, and a disk is slow", listed(&deaf)))
+            } else if is_for_user && cause == Cause::Etcd && are_some_to_come {
+                Stall::new(
+                    cause,
+                    format!("etcd does not answer {}, and not all machines are back", listed(&deaf)),
+                )
             } else {
                 Stall::new(Cause::Network, format!("{missed} cannot be reached from {}", listed(&deaf)))
             };
@@ -440,6 +447,18 @@ fn an_etcd_on_slow_disks_is_no_cut_in_the_network() {
     assert_eq!(cause_beside(0..101), [Cause::Etcd]);
     assert_eq!(cause_beside(90..99), [Cause::Etcd], "the disk came back a second ago");
     assert_eq!(cause_beside(0..80), [Cause::Network], "that was long ago");
+}
+
+#[test]
+fn an_etcd_whose_machines_are_still_coming_is_no_cut_in_the_network() {
+    let (placement, mut detector) = (["a", "b", "c"].map(Machine::from), FailureDetector::new(SILENCE));
+    for beat in 0..=2 {
+        for (machine, silences) in placement.iter().zip([vec![(Part::Etcd, SILENCE)], Vec::new()]) {
+            detector.hear(SILENCE + LATE / 4 * beat, machine, Heartbeat { silences, ..Heartbeat::default() });
+        }
+    }
+    let stalls = detector.explain(&RunSpec::default(), &placement, SILENCE);
+    assert_eq!(Vec::from_iter(stalls.iter().map(|it| it.cause)), [Cause::Etcd]);
 }
 
 #[test]

@@ -18,7 +18,7 @@ The last column also counts what the bugs' scripts and the project's own admissi
 
 ## The check of Slurm after the eighth
 
-Two ran at a time, at a load of 64 to 263: 7 runs, 41 minutes, 58 faults of 26 kinds, 1,370 epochs and 15,618 calls. Every logged epoch and 3,790 exports had the reference's bits,
+Two ran at a time, at a load of 18 to 263: 8 runs, 46 minutes, 65 faults of 26 kinds, 1,619 epochs and 17,853 calls. Every logged epoch and 4,265 exports had the reference's bits,
 and no epoch was lost. The slowest call took 28 s, and the slowest timed stall report 8.0 s.
 
 | `--scenario`, seed | with the fixes up to | faults | dealt | epochs | calls | found |
@@ -30,6 +30,7 @@ and no epoch was lost. The slowest call took 28 s, and the slowest timed stall r
 | twins 850002 | N32 | splits, corrupt_files, lose_batch_host, `train` typed again | 6 | 161 | 1,891 | |
 | grid 850003 | N32 | preemption, kills, hung disks, a firewall, corrupt copies | 13 | 241 | 2,259 | |
 | threads 850000 | N32 | splits, lose_batch_host, cuts, `train` typed again | 8 | 241 | 2,460 | N33; a requeued job waited 80 s, as the audit's cluster had too few hosts left |
+| the same, for 7 rounds | N33 | the same | 7 | 249 | 2,235 | |
 
 Not counted: triplets 850001, which the audit hung in its tenth fault by taking the shared file system alone. Slurm is no longer dealt such faults.
 
@@ -39,7 +40,7 @@ Not counted: triplets 850001, which the audit hung in its tenth fault by taking 
 | If a cut leaves the writer's host alone, a stall that says so may name both sides. | From there the loss of all others looks the same, and then they must be named. The victim must still be. |
 | After a witness's `resumed`, a run is not silent while its ledgers grow. | The log has no writer then. Ten seconds without a commit still fail. |
 
-Nobody else has judged these three. A second reader judged those of the eighth check:
+Nobody else has judged these three. A second reader judged those of the eighth check that loosened something:
 
 | the change | verdict |
 |---|---|
@@ -92,8 +93,6 @@ Reading the documents against c4cd5c8 added 21 rows, and showed that 15 which sa
 | Ray's driver joins the daemon of its own machine. | It had joined the head's, through which no shard of over 100 kB could come from a former host. |
 | A machine that loses power takes a batch job's shell with it. | That had kept the dead file system mounted, so the machine came back with errors of reading. |
 
-Nobody else has judged these changes.
-
 Four more Ray runs tried the fixes of N17 to N19, at a load of 150 to 215.
 
 | `--scenario`, seed | build | faults | dealt | epochs | calls | found |
@@ -102,7 +101,6 @@ Four more Ray runs tried the fixes of N17 to N19, at a load of 150 to 215.
 | grid 860002 | and a first fix of N17 with no `train` | three kinds of blackout, split_for_long | 5 | 258 | 2,328 | N41 |
 | triplets 860003 | and that of N40 | three kinds of blackout, no_train_and_lost_machine | 6 | 348 | 4,495 | N41, N42 |
 | triplets 860003 again | and those of N41 and N42 | blackout_and_late_holder, blackout_and_disk_loss | 2 | 66 | 1,259 | N43 |
-
 
 ## The seventh check
 

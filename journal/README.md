@@ -102,6 +102,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 
 - [A1: Under Ray, a prediction threw a finished run away](bug-ray-predict-discards-run.md)
 - [A2: Coming back to a Ray run destroyed it](bug-ray-reattach-destroys-run.md)
+- [A3's lists: Ray's lists of hosts took bad input badly, and loaded the head](bug-ray-lists-of-hosts.md)
 - [A3: Hosts that only Ray's head had seen were lost with it](bug-ray-head-forgets-hosts.md)
 - [A3: Under Ray, holders that restarted were forgotten](bug-ray-forgets-restarted-holders.md)
 - [A4: A read error deleted the best epoch](bug-read-error-deletes-best-epoch.md)
@@ -219,6 +220,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [F4: Idle connections filled the bundled etcd's ports](bug-idle-connections-fill-etcd.md)
 - [F4: Idle connections stopped a run from saving](bug-idle-hellos-stop-saving.md)
 - [F5: Another user could take the coordinator's port](bug-reserved-port-taken.md)
+- [F6: A finished draft and a scratch folder were open to others](bug-drafts-open-to-others.md)
 - [F6: Scoring pairs showed the weights to other users](bug-pair-scores-expose-weights.md)
 - [F7: Idle connections took the live page and the metrics away](bug-idle-connections-blind-report.md)
 
@@ -247,7 +249,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [K11: One NFS export on several hosts counted as several disks](bug-one-export-counts-as-many-disks.md)
 - [K13: A kill while import swapped folders left no dataset](bug-killed-swap-leaves-no-dataset.md)
 - [K15: A `train` that was cut off told a stall while its machines saved](bug-cut-off-train-tells-a-stall.md)
-- [K19: Without `train` a run never shrinks (open)](bug-no-shrinking-without-train.md)
+- [K19: Without `train` a run never shrank (open for three machines, and for full ones)](bug-no-shrinking-without-train.md)
 - [K20: A hung shared file system stops a Slurm run, and an unattended Ray run holds its machines](bug-shared-disk-and-unattended-end.md)
 - [K21, K22: A stall left out a machine that cannot be called, or named its healthy peer](bug-firewall-blamed-on-the-wrong-machine.md)
 - [K23: A fetch that trickled held saving up, with no stall told](bug-trickling-fetch.md)
@@ -263,9 +265,12 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A cut that never healed could keep a run from its sound spares](bug-wrong-end-of-a-cut-replaced.md)
 - [A machine that woke during a call was believed to have heard etcd](bug-thawed-machine-believed.md)
 - [A mirrored copy that could not be read was absent on a new host](bug-unreadable-mirrored-copy-absent.md)
+- [A named pipe among saved epochs held `export` up for ever](bug-pipe-among-saved-epochs.md)
 - [A newcomer made `status` fail until the next election](bug-newcomer-made-status-fail.md)
 - [A result of a pass that hung stopped the training in silence](bug-hung-result-of-a-pass.md)
 - [A run with `recompute_every` filled the disks that it was accepted on](bug-checks-fill-the-disk.md)
+- [A short fault put off the report of a deadlock (open)](bug-backstop-begins-anew.md)
+- [A spare waited 10 s for tiles from the machine that it replaced](bug-spare-waits-for-the-lost-machine.md)
 - [An early Ctrl-C left a Slurm job running](bug-early-ctrl-c-leaves-slurm-job.md)
 - [An error of reading let a stale ledger replace a mirror's](bug-read-error-replaces-mirrored-ledger.md)
 - [Commands in the tests were killed from outside (cause not proved)](bug-stray-kills-in-tests.md)
@@ -273,15 +278,32 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [H1: A new graph could not be imported without labels in three forms](bug-new-graph-needed-labels.md)
 - [H2: `partners` and `score_pairs` answered other questions](bug-answers-to-other-questions.md)
 - [H3: `to_pyg().embed` of a built-in model for links gave rows that nothing scores](bug-embed-of-a-link-model.md)
+- [H4: State that was no plain count decided a result unseen](bug-state-that-is-no-count.md)
+- [H5, H6, H7, H8: A trace stood for circumstances that it was not made in](bug-traced-in-other-circumstances.md)
+- [H9: An infinity that no edge read ended a run as diverged](bug-pole-at-an-unread-vertex.md)
 - [N11: Frozen askers hold up the others](bug-frozen-askers-hold-turns.md)
 - [N13: Under Slurm, nobody told of the loss of the batch script's host](bug-slurm-batch-host-lost-untold.md)
 - [N13: `status` called a Slurm job stopped that had only lost the host of `train`](bug-status-of-an-orphaned-batch-job.md)
 - [N14: A Slurm job with spares outlived its script, and never ended](bug-slurm-job-outlives-its-script.md)
 - [N15: Slow disks under etcd were called a fault of the network](bug-slow-disks-called-a-cut.md)
 - [N16: Under Slurm, the run's folder gave a later epoch than the agents did afterwards](bug-slurm-mirrors-ahead-of-agents.md)
+- [N17: A Ray run stalled for good after a plain blackout](bug-ray-blackout-moves-machines.md)
+- [N18, N19: Under Ray, `status` misjudged a run whose latest epoch was on a former host](bug-ray-former-host-untold.md)
 - [N1: `verify` said `corrupt` when a holder was only silent](bug-silent-holder-called-corrupt.md)
+- [N20: A `train` that was cut off with one machine named only the others](bug-cut-off-train-spares-its-own-machine.md)
+- [N21: `status` gave a new epoch in the middle of a stall](bug-epoch-given-in-a-stall.md)
+- [N22: A machine that was lost as a stall was told was called a cut](bug-second-loss-called-a-cut.md)
+- [N24: After a blackout, a Slurm job with spares outlived its script again](bug-slurm-lost-host-still-listed.md)
+- [N25: `export` waited for a copy that hung, though another was sound](bug-export-waits-for-a-hung-copy.md)
 - [N2: Epochs that an earlier stop had collected passed for the whole run](bug-stale-kept-passed-for-the-run.md)
+- [N30: A Slurm job with spares never ended if its first two hosts were lost together](bug-slurm-watchdog-lost-with-script.md)
+- [N31: Epochs were saved for 5 s while the log still ended in a witness's stall](bug-slurm-witness-resumes-late.md)
+- [N32: A command that had outlived its Slurm job made every later job fail](bug-slurm-command-outlives-its-job.md)
+- [N33: An agent of an ended Slurm job took its name back from the present job's](bug-slurm-agent-outlives-its-job.md)
 - [N3: `status` calls a machine that has just come back a cut in the network](bug-returned-machine-called-a-cut.md)
+- [N40: A spent `--redo-lost-epochs` or `--gone` ended the wait for Ray's former hosts](bug-spent-leave-ends-wait-for-hosts.md)
+- [N41: `status` gave no state beside a new `train` that had told a stall](bug-status-silent-beside-a-told-stall.md)
+- [N43: Machines that came back one by one were called a cut](bug-staggered-return-called-a-cut.md)
 - [N4: `verify` said `corrupt` of copies that were only missing](bug-missing-copy-called-corrupt.md)
 - [N5: A submitter with an old disk told `resumed` at an old epoch](bug-old-log-resumed-at-an-old-epoch.md)
 - [N6: The latest epoch went back by one after a spare had answered first](bug-spare-answered-first.md)
@@ -290,7 +312,6 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [N9, N10: A count of calls that decided the result passed for a message](bug-count-passes-for-a-message.md)
 - [Nothing held a trace against torch](bug-unchecked-against-torch.md)
 - [On short disks a stale pipeline waited for ever at an evaluation](bug-short-disks-hang-a-stale-pipeline.md)
-- [S1: An export's draft, and what a crash left of it, could be read by others](bug-drafts-open-to-others.md)
 - [Seed 27052: A true stall is taken for one with no fault](bug-seed-27052.md)
 - [Seeds 18686, 57243 and 87101: A stall was false, late, or left a node out](bug-three-seeds-told-wrongly.md)
 - [Seeds 57243 and 87101: A second fault is told late (open)](bug-seeds-57243-and-87101.md)

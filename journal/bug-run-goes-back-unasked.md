@@ -80,3 +80,6 @@ A folder that is restored from the same backup as all the disks that are there h
 
 **Tried again,** by reading, for a healthy run that distrusts its etcd. A sound etcd is behind the machines only until its first commit. An attached `train` lifts the wait, passes are
 exempt, and spares that were silent when the nodes started do not count. Nothing was found.
+
+The fix that lets machines believe the log was kept in spite of that. Its case takes a person who restores the folder and the disks, and whose `stratum train` would believe the same log.
+The bug before it took only a blackout and one dead machine, and cost as long as nobody looked.

@@ -111,14 +111,18 @@ def claim_rate(run, lr: float) -> None:
     path.write_text(json.dumps(assignment))
 
 
-def test_the_mark_that_an_edit_has_caused_goes_with_the_edit(lab):
+@pytest.mark.parametrize("knows_job_file", [False, True])
+def test_the_mark_that_an_edit_has_caused_goes_with_the_edit(lab, knows_job_file):
     run = lab.train(job := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
     claim_rate(run, 0.05)
     job.update(optimizer={"lr": 0.05})
     assert "was edited" in lab.stratum("verify", run, "--recompute", 6, code=1).stderr
     claim_rate(run, 0.01)
-    # Earlier builds did not note where the job file is.
-    (run.folder / "job_file.json").unlink()
+    if knows_job_file:
+        job.update(optimizer={"lr": 0.01})
+    else:
+        # Earlier builds did not note where it is.
+        (run.folder / "job_file.json").unlink()
     lab.stratum("verify", run, "--recompute", 6)
     job.update(optimizer={"lr": 0.01}, training={"epochs": 8})
     assert lab.train(job).history() == lab.reference(job).history()

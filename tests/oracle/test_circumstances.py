@@ -117,6 +117,16 @@ def test_it_predicts_only_on_graphs_where_it_computes_the_same(bench):
             asked.predict(new_graph=bench.dataset(other))
 
 
+@pytest.mark.parametrize("name", ["a logarithm", "the mean degree"])
+def test_fewer_vertices_alone_or_fewer_edges_alone_are_refused(bench, name):
+    graph, run = graphs.messy(), bench.job(around(BY_SIZE[name])).train(progress=False)
+    x, edges = graph["x"], graph["edge_index"]
+    x, edges = (x[:250], edges % 250) if name == "a logarithm" else (x, edges[:, ::2])
+    for asked in (run, dataclasses.replace(run, model=None)):
+        with pytest.raises(stratum.BadInputError, match="number of vertices or edges"):
+            asked.predict(new_graph=bench.dataset({"x": x, "edge_index": edges}))
+
+
 def test_a_loss_saves_nothing_in_an_evaluation_that_is_made_up(bench, tmp_path):
     def loss(z, y):
         if not torch.is_grad_enabled():

@@ -358,6 +358,12 @@ impl Agent {
             }
             DiskWork::Fetch(epoch, ..) | DiskWork::Discard(epoch) => self.is_wanted(epoch),
             DiskWork::Label(ref record) => self.is_wanted(record.epoch),
+            // Nodes that run wait for no machine that is late with the records of epochs which they have saved.
+            DiskWork::Append(_) => !matches!(
+                self.directive.as_ref().map(|it| it.run.phase),
+                Some(Phase::Running { base, released })
+                    if base < released && self.commit_log().next_epoch() == released + 1
+            ),
             DiskWork::CheckRecords(..) | DiskWork::Probe | DiskWork::Pulse => false,
             _ => true,
         }

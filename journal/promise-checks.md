@@ -102,6 +102,19 @@ Four more Ray runs tried the fixes of N17 to N19, at a load of 150 to 215.
 | triplets 860003 | and that of N40 | three kinds of blackout, no_train_and_lost_machine | 6 | 348 | 4,495 | N41, N42 |
 | triplets 860003 again | and those of N41 and N42 | blackout_and_late_holder, blackout_and_disk_loss | 2 | 66 | 1,259 | N43 |
 
+A second reader judged these changes of other tests:
+
+| the change | verdict |
+|---|---|
+| bc806e7, e343986: on a machine that is cut off beside a pass, the simulation counts dead nodes in the pass's numbers. | The old check was wrong: it failed 13 of 2,500 seeds, and in the one that was read the stall had named the node. As strict: the machine's nodes must still be named in 10 s. |
+| e343986: `--detached` may wait a moment between a pass and the cut. | Wider: half do not wait. It hides nothing, as 2,500 seeds pass without it. |
+| fbbdeaf: H6's tests ask for `asks_for_size`. | The old ones pinned a refusal of graphs on which the module is right. The new flag refuses less, and only one of three modules was followed to the refusal: **tightened** to all, and to other edges alone. |
+| fbbdeaf: what `on_epoch` changes in vain is an error, and H8's expected failure is another. | Stricter: all four changes must raise. One after the last epoch rightly passes. A rate that is set is now refused, and still not followed. |
+| 5d18855, 24bdf0e: `…machine_was_away…` freezes etcd or the coordinator too. | The old wait for a later epoch was wrong once workers could deny it. The assertion is the same, in two cases. |
+| 5e09b78: `…mark_that_an_edit…` undoes only `assignment.json`. | It had dropped the case in which both files are put back: **restored**, beside the new one. |
+| 24bdf0e: a `status` with no epoch counts as a refusal. The simulation holds workers that are led to what was announced. | The first is stricter. The second was narrowed in 4976c79 and widened again, to the workers whose word a command takes. |
+| 4675cdf: `20 * unseen < caught` for 8-bit sums. | Stricter: it no longer passes if no strike lands. |
+
 ## The seventh check
 
 All held on 71335d2, and so did 10,000 simulated seeds from 200000.

@@ -108,18 +108,23 @@ def test_an_agent_does_not_take_a_run_up_under_other_arithmetic(lab):
     other.finish(code=2)
 
 
-def test_a_plan_that_an_upgrade_has_outgrown_is_made_anew(lab):
+def stop_and_outgrow(lab, site: Site, cap_bytes: int) -> None:
+    """Leaves the plan of another build, made for nodes of this cap."""
+
     def outgrown(assignment: dict) -> None:
         assignment["subject"]["arithmetic"]["executable"] = 1
-        assignment["resources"]["cap_bytes"] = 1 << 20
+        assignment["resources"]["cap_bytes"] = cap_bytes
 
-    site = Site(lab)
     site.underway.train.kill()
     for name, agent in site.agents.items():
         agent.terminate()
         agent.finish()
         forge_assignment(lab, name, outgrown)
     edit_assignment(site.run, outgrown)
+
+
+def test_a_plan_that_an_upgrade_has_outgrown_is_made_anew(lab):
+    stop_and_outgrow(lab, site := Site(lab), 1 << 20)
     underway = Underway(lab, site.underway.job)
     for name in site.agents:
         site.join(name, underway.train.join_address())
@@ -129,22 +134,13 @@ def test_a_plan_that_an_upgrade_has_outgrown_is_made_anew(lab):
 
 
 def test_agents_that_have_outgrown_their_plan_say_so_with_no_train(lab):
-    def outgrown(assignment: dict) -> None:
-        assignment["subject"]["arithmetic"]["executable"] = 1
-        assignment["resources"]["cap_bytes"] = peak_bytes // 2
-
     def reason() -> str:
         told = lab.start("status", site.run, "--json").finish(code=None)
         return told if "plans anew" in told else ""
 
     site = Site(lab)
     peak_bytes = json.loads((site.run.folder / "plan.json").read_text())["peak_node_bytes"]
-    site.underway.train.kill()
-    for name, agent in site.agents.items():
-        agent.terminate()
-        agent.finish()
-        forge_assignment(lab, name, outgrown)
-    edit_assignment(site.run, outgrown)
+    stop_and_outgrow(lab, site, peak_bytes // 2)
     for name in site.agents:
         site.join(name, site.address)
     assert "another build made the run's plan" in wait_until("the advice", reason, 60)

@@ -63,6 +63,9 @@ being read, and `train` was refused for good. A command now starts afresh there 
 The refusal itself now has `test_a_copy_that_is_not_the_checked_one_is_refused`. By reading: no command waits for a turn while it holds one. One that is suspended in its turn holds up
 the others, which say so, and commands on different hosts of one NFS home may not see each other's turns.
 
+A `train`, `predict` or `verify` that waited for its turn ignored SIGTERM and the first Ctrl-C. Now either ends the wait, at no cost. `test_a_command_that_waits_for_its_turn_can_be_interrupted`
+hung without that (seen). The case of two hosts is expected to fail, with a stand-in for NFS's locks. A lock on a file would cross hosts, but would fail where NFS has no lock service.
+
 **Still open.** Before a run's first start a forger can strip the seal. A mark in `meta.json` would be stripped as easily, and the result is byte for byte what 71335d2 imports from tables
 with those names, which must train. A record of imports in the user's cache would refuse a dataset that was rightly copied over from elsewhere. Only a seal that the job names could tell
 them apart. `test_no_run_begins_on_other_names_whose_seal_was_removed` is expected to fail.

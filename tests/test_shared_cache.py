@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import signal
 import socket
 import socketserver
 import threading
@@ -28,6 +29,23 @@ int chmod(const char *path, mode_t mode) {
     return fchmodat(AT_FDCWD, path, strstr(path, "/modeless") ? 0755 : mode, 0);
 }
 """
+
+# NFS keeps the lock of a folder to the host that takes it.
+ON_ANOTHER_HOST = """
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int flock(int file, int how) {
+    struct stat found;
+    return !fstat(file, &found) && S_ISDIR(found.st_mode) ? 0 : syscall(SYS_flock, file, how);
+}
+"""
+
+
+def preloading(lab, code: str) -> dict:
+    (source := lab.fresh("shim", ".c")).write_text(code)
+    lab.run("cc", "-shared", "-fPIC", "-o", shim := source.with_suffix(".so"), source)
+    return {"LD_PRELOAD": str(shim)}
 
 
 @contextlib.contextmanager
@@ -70,17 +88,38 @@ def start_reference(lab, **options):
     return lab.start("reference", job, "--run", lab.fresh("reference"), **options)
 
 
-def test_a_part_that_comes_during_anothers_check_does_not_stay_in_the_cache(lab, bucket):  # noqa: F811
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM], ids=["Ctrl-C", "SIGTERM"])
+def test_a_command_that_waits_for_its_turn_can_be_interrupted(lab, bucket, number):  # noqa: F811
+    shutil.copytree(lab.dataset(graphs.directed()), bucket / "d")
+    with held_at(lab, b"GET /graphs/d/edges") as (env, has_come, _):
+        slow = start_reference(lab, env=env)
+        slow.wait_for("its request", has_come.is_set)
+        # Or its request would time out, and be made again.
+        slow.send_signal(signal.SIGSTOP)
+        other = lab.start("train", lab.job("s3://graphs/d", training=SHORT))
+        other.wait_for("its wait", lambda: "waiting for another" in other.log.read_text())
+        other.send_signal(number)
+        assert "interrupted" in other.finish(1)
+
+
+UNSEEN_TURNS = pytest.mark.xfail(strict=True, reason="hosts do not see each other's turns")
+
+
+@pytest.mark.parametrize("hosts", [1, pytest.param(2, marks=UNSEEN_TURNS)])
+def test_a_part_that_comes_during_anothers_check_does_not_stay_in_the_cache(lab, bucket, hosts):  # noqa: F811
     shutil.copytree(dataset := lab.dataset(graphs.directed()), bucket / "d")
     with held_at(lab, b"GET /graphs/d/labels.bin") as (env, has_come, may_go):
         slow = start_reference(lab, env=env)
         slow.wait_for("its request", has_come.is_set)
-        other = start_reference(lab)
+        if hosts > 1:
+            slow.send_signal(signal.SIGSTOP)
+        other = start_reference(lab, env=preloading(lab, ON_ANOTHER_HOST) if hosts > 1 else {})
         slow.wait_for(
             "the other", lambda: other.poll() is not None or "waiting" in other.log.read_text()
         )
         forge(bucket / "d", "labels.bin", np.float32(0).tobytes())
         may_go.set()
+        slow.send_signal(signal.SIGCONT)
         slow.finish(None)
         other.finish(None)
     shutil.copy(dataset / "labels.bin", bucket / "d")
@@ -120,9 +159,7 @@ def test_a_copy_that_is_not_the_checked_one_is_refused(lab, bucket, name):  # no
 def test_a_cache_may_lie_where_no_modes_are_kept(lab, bucket):  # noqa: F811
     """As on a Windows share. Others may have written there, so no command trusts the last one's."""
     shutil.copytree(dataset := lab.dataset(graphs.directed()), bucket / "d")
-    (source := lab.fresh("shim", ".c")).write_text(KEEPS_NO_MODES)
-    lab.run("cc", "-shared", "-fPIC", "-o", shim := source.with_suffix(".so"), source)
-    env = {"LD_PRELOAD": str(shim), "XDG_CACHE_HOME": str(cache := lab.fresh("modeless"))}
+    env = preloading(lab, KEEPS_NO_MODES) | {"XDG_CACHE_HOME": str(cache := lab.fresh("modeless"))}
     job = lab.job("s3://graphs/d", training=SHORT, **grid(2, 1))
     true = lab.reference(lab.job(dataset, training=SHORT))
     assert lab.train(job, env).history() == true.history()

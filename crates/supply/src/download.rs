@@ -21,13 +21,15 @@ const FAILED_FILE: &str = "failed";
 const ASK_FOR_TURN_EVERY: Duration = Duration::from_millis(50);
 
 /// The user's copy of a bucket, its turn, and a lock against other commands, which may be starting the same copy.
-fn copy_of(bucket: &Bucket) -> Result<(PartialCopy, Turn, File)> {
+fn copy_of(bucket: &Bucket, go_on: &dyn Fn() -> Result<()>) -> Result<(PartialCopy, Turn, File)> {
     let ((meta, digest), cache) = (bucket.meta()?, cache_folder());
     bucket.check_lengths(&meta)?;
     private::create(&cache)
         .with_context(|| format!("cannot make {}; set XDG_CACHE_HOME", cache.display()))?;
     let lock = File::open(&cache)?;
-    lock.lock()?;
+    while !try_for(&lock)? {
+        go_on()?;
+    }
     // Datasets with one fingerprint may differ in their preparation.
     let folder = cache.join(digest);
     remove_unless_own(&folder).with_context(|| format!("cannot use {}; remove it", folder.display()))?;
@@ -40,6 +42,15 @@ fn copy_of(bucket: &Bucket) -> Result<(PartialCopy, Turn, File)> {
     Ok((copy, Turn(File::open(&folder)?), lock))
 }
 
+/// Takes a lock, or waits a moment and returns false.
+fn try_for(lock: &File) -> Result<bool> {
+    match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => std::thread::sleep(ASK_FOR_TURN_EVERY),
+        taken => return Ok(taken.map(|()| true)?),
+    }
+    Ok(false)
+}
+
 /// Until a copy has digests, one command at a time fills or checks it. A part that came during the check would escape it.
 struct Turn(File);
 
@@ -47,14 +58,7 @@ impl Turn {
     /// Waits for it, or for the digests. Returns false if the copy has been given up meanwhile.
     fn take(&self, copy: &PartialCopy, go_on: &dyn Fn() -> Result<()>) -> Result<bool> {
         let (folder, mut untold_since) = (copy.dataset().folder(), Some(Instant::now()));
-        while copy.digests().is_none() {
-            match self.0.try_lock() {
-                Err(TryLockError::WouldBlock) => std::thread::sleep(ASK_FOR_TURN_EVERY),
-                taken => {
-                    taken?;
-                    break;
-                }
-            }
+        while copy.digests().is_none() && !try_for(&self.0)? {
             if untold_since.take_if(|since| since.elapsed() > SILENCE).is_some() {
                 warn(format_args!(
                     "waiting for another command, which is filling or checking {}",
@@ -74,7 +78,7 @@ impl Turn {
 
 /// Holds the copy, and the bucket for what the copy lacks, to the fingerprint.
 pub(crate) fn check(bucket: &Bucket, url: &str, go_on: &dyn Fn() -> Result<()>) -> Result<Genuine> {
-    let (copy, turn, _) = copy_of(bucket)?;
+    let (copy, turn, _) = copy_of(bucket, go_on)?;
     if !turn.take(&copy, go_on)? {
         drop(turn);
         return check(bucket, url, go_on);
@@ -118,8 +122,8 @@ impl Origin for CopyFirst<'_> {
 }
 
 /// Copies what is needed into the user's cache, and opens that.
-pub(crate) fn open(bucket: &Bucket, need: Need) -> Result<Dataset> {
-    let (copy, turn, lock) = copy_of(bucket)?;
+pub(crate) fn open(bucket: &Bucket, need: Need, go_on: &dyn Fn() -> Result<()>) -> Result<Dataset> {
+    let (copy, turn, lock) = copy_of(bucket, go_on)?;
     let (meta, folder) = (copy.dataset().meta(), copy.dataset().folder());
     let is_whole = !matches!(need, Need::Tiles(..));
     let dataset = if is_whole { with_names(bucket, folder)? } else { Dataset::open(folder)? };
@@ -141,9 +145,9 @@ pub(crate) fn open(bucket: &Bucket, need: Need) -> Result<Dataset> {
     if missing.is_empty() {
         return Ok(dataset);
     }
-    if !turn.take(&copy, &|| Ok(()))? {
+    if !turn.take(&copy, go_on)? {
         drop(turn);
-        return open(bucket, need);
+        return open(bucket, need, go_on);
     }
     // A copy without digests is yet to be checked, and what it holds is checked then.
     let guarded = copy.digests().map(|digests| digests.guard(bucket));

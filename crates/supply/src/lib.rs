@@ -50,8 +50,13 @@ pub fn meta(location: &str) -> Result<Meta> {
 
 /// Opens a job's `dataset`. What is needed of a remote one is first copied into the user's cache.
 pub fn open(location: &str, need: Need) -> Result<Dataset> {
+    open_while(location, need, &|| Ok(()))
+}
+
+/// As [`open`], but waits for another command that is using the cache only until `go_on` fails.
+pub fn open_while(location: &str, need: Need, go_on: &dyn Fn() -> Result<()>) -> Result<Dataset> {
     if is_bucket(location) {
-        download::open(&Bucket::open(location)?, need)
+        download::open(&Bucket::open(location)?, need, go_on)
     } else {
         Dataset::open(Path::new(location))
     }

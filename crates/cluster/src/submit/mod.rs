@@ -111,6 +111,21 @@ impl User<'_> {
         Ok(None)
     }
 
+    /// Opens a dataset. An interrupt ends the wait for another command that is using its copy.
+    fn open(&self, location: &str, need: stratum_supply::Need) -> anyhow::Result<Dataset> {
+        stratum_supply::open_while(location, need, &|| self.go_on())
+    }
+
+    /// The same, for one that need not be there.
+    fn try_open(&self, location: &str, need: stratum_supply::Need) -> anyhow::Result<Option<Dataset>> {
+        self.open(location, need).map(Some).or_else(|_| self.go_on().map(|()| None))
+    }
+
+    fn go_on(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(!self.has_interrupted(), "interrupted while the dataset was being opened");
+        Ok(())
+    }
+
     fn has_interrupted(&self) -> bool {
         [self.stop, self.leave].iter().any(|flag| flag.load(std::sync::atomic::Ordering::Relaxed))
     }

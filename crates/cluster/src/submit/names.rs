@@ -16,6 +16,7 @@ use stratum_model::{Model, Op, OpNode};
 use stratum_protocol::store::Checksum;
 use stratum_supply::Need;
 
+use super::User;
 use crate::assignment::Subject;
 use crate::run_folder::{NAMES, RunFolder};
 
@@ -105,6 +106,7 @@ pub(super) fn check_new_graph(
     trained: &Subject,
     location: &str,
     signature: Option<&str>,
+    user: &User,
 ) -> Result<()> {
     if trained.model.keeps_its_graph {
         bad_input!(
@@ -112,7 +114,7 @@ pub(super) fn check_new_graph(
              saves only weights: keep that with `register_buffer` before training, or predict in torch"
         );
     }
-    let dataset = stratum_supply::open(location, Need::Structure)?;
+    let dataset = user.open(location, Need::Structure)?;
     check_preparation(location, dataset.meta(), &trained.dataset)?;
     let [size, own_size] = [dataset.meta(), &trained.dataset].map(|it| (it.vertices, it.edges));
     if trained.model.asks_for_size && size != own_size && signature != Some(&trained.model.signature) {
@@ -131,11 +133,11 @@ pub(super) fn check_new_graph(
         );
     }
     let own_dataset = || {
-        let found = stratum_supply::open(&trained.job.dataset, Need::Structure).ok();
-        found.filter(|it| it.meta().fingerprint == trained.dataset.fingerprint)
+        let found = user.try_open(&trained.job.dataset, Need::Structure)?;
+        anyhow::Ok(found.filter(|it| it.meta().fingerprint == trained.dataset.fingerprint))
     };
     let (new, mut old) = (Names::of(&dataset)?, folder.read::<Names>(NAMES)?.unwrap_or_default());
-    if let Some(own) = old.columns.is_none().then(own_dataset).flatten() {
+    if let Some(own) = old.columns.is_none().then(own_dataset).transpose()?.flatten() {
         old = old.or(Names::of(&own)?);
     }
     check_columns(location, &new, &old, &trained.model)?;
@@ -148,8 +150,9 @@ pub(super) fn check_new_graph(
         );
     }
     if has_op(&trained.model, &Op::Random) {
-        let own = || own_dataset().filter(|it| Names::of(it).is_ok_and(|names| names.ids == Some(old_ids)));
-        check_rows_stay(location, &dataset, old_ids, own)?;
+        let own =
+            || own_dataset().ok()?.filter(|it| Names::of(it).is_ok_and(|names| names.ids == Some(old_ids)));
+        check_rows_stay(location, &dataset, old_ids, own).or_else(|error| user.go_on().and(Err(error)))?;
     }
     Ok(())
 }

@@ -28,7 +28,7 @@ pub(super) fn predict_on(
     user: &User,
 ) -> Result<Epoch> {
     let ((folder, Assignment { subject: trained, .. }), location) = (open_run(run)?, located(location)?);
-    check_new_graph(&folder, &trained, &location, signature)?;
+    check_new_graph(&folder, &trained, &location, signature, user)?;
     let scratch = crate::disk::scratch_in(&folder.0, ".new-graph-")?;
     let [graph, weights] = ["model.json", "weights.safetensors"].map(|name| scratch.path().join(name));
     fs::write(&graph, serde_json::to_vec(&trained.model.for_new_graph())?)?;

@@ -27,9 +27,13 @@ use crate::net::{Client, Query};
 use crate::run_folder::{ASSIGNMENT, EVENTS, RunFolder};
 
 /// A run's folder and its last assignment, whose job names the dataset where it is now.
-pub fn find_run(run: &Path, dataset: Option<String>) -> Result<(RunFolder, Assignment)> {
+pub fn find_run(
+    run: &Path,
+    dataset: Option<String>,
+    go_on: &dyn Fn() -> Result<()>,
+) -> Result<(RunFolder, Assignment)> {
     let (folder, mut assignment) = open_run(run)?;
-    assignment.subject.job.dataset = find_dataset(&assignment.subject, dataset)?;
+    assignment.subject.job.dataset = find_dataset(&assignment.subject, dataset, go_on)?;
     Ok((folder, assignment))
 }
 
@@ -108,20 +112,27 @@ pub fn located(given: String) -> Result<String> {
 }
 
 /// Where the run's dataset is: at `given`, or else where it was. Real machines may hold all that they need of it.
-fn find_dataset(Subject { job, dataset, .. }: &Subject, given: Option<String>) -> Result<String> {
+fn find_dataset(
+    Subject { job, dataset, .. }: &Subject,
+    given: Option<String>,
+    go_on: &dyn Fn() -> Result<()>,
+) -> Result<String> {
     let location = match given {
         Some(given) => located(given)?,
         None if job.cluster.launcher == Launcher::Local => job.dataset.clone(),
         None => return Ok(job.dataset.clone()),
     };
-    match stratum_supply::open(&location, Need::Structure) {
+    match stratum_supply::open_while(&location, Need::Structure, go_on) {
         Ok(found) if found.meta().trains_like(dataset) => Ok(location),
         Ok(_) => {
             bad_input!(
                 "{location} is not the dataset that the run was trained on; name that with --dataset, or predict on this with --new-graph"
             )
         }
-        Err(error) => bad_input!("{error:#}. If the dataset has moved, name it with --dataset"),
+        Err(error) => {
+            go_on()?;
+            bad_input!("{error:#}. If the dataset has moved, name it with --dataset")
+        }
     }
 }
 

@@ -48,7 +48,7 @@ pub struct Question {
 
 /// A run's dataset, which is at `given` if it has moved, and the width of its model's output.
 pub fn open_dataset(run: &Path, given: Option<String>) -> Result<(Dataset, usize)> {
-    let (folder, Assignment { subject, .. }) = find_run(run, given)?;
+    let (folder, Assignment { subject, .. }) = find_run(run, given, &|| Ok(()))?;
     let dataset = stratum_supply::open(&subject.job.dataset, Need::Everything)?;
     ensure!(
         dataset.meta().trains_like(&subject.dataset),
@@ -63,16 +63,16 @@ pub fn open_dataset(run: &Path, given: Option<String>) -> Result<(Dataset, usize
 pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Result<Epoch> {
     let Question { epoch, embeddings, dataset, new_graph, signature } = question;
     if let Some(location) = new_graph {
-        user.check_dataset(&location, &stratum_supply::open(&location, Need::Tiles(&[], 0))?, false)?;
+        user.check_dataset(&location, &user.open(&location, Need::Tiles(&[], 0))?, false)?;
         return predict_on(location, signature.as_deref(), run, epoch, embeddings, out, user);
     }
-    let (folder, assignment) = find_run(run, dataset)?;
+    let (folder, assignment) = find_run(run, dataset, &|| user.go_on())?;
     let job = assignment.subject.job.clone();
     let epoch = latest_saved(&Place { run: run.into(), join: None }, epoch)?.epoch;
     folder.verdicts()?.require_trusted(epoch)?;
     check_room(&assignment.subject, embeddings, &folder, out)?;
     // Real machines that have their tiles need no dataset to be there, nor a cache of it here.
-    let (found, mut checked) = (stratum_supply::open(&job.dataset, Need::Tiles(&[], 0)).ok(), None);
+    let (found, mut checked) = (user.try_open(&job.dataset, Need::Tiles(&[], 0))?, None);
     if let Some(found) = found.filter(|it| it.meta().trains_like(&assignment.subject.dataset)) {
         checked = user.check_dataset(&job.dataset, &found, job.cluster.launcher != Launcher::Local)?;
     }

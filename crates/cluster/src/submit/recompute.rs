@@ -41,7 +41,7 @@ pub fn recompute(
     dataset: Option<String>,
     user: &User,
 ) -> Result<Recomputed> {
-    let (folder, assignment) = find_run(run, dataset)?;
+    let (folder, assignment) = find_run(run, dataset, &|| user.go_on())?;
     // The run's own copy of its job vouches for an edit that undoes an earlier one.
     let undone = folder.as_edited(&assignment, || folder.read(JOB).ok()?);
     let edited = undone.or_else(|| folder.as_edited(&assignment, || folder.users_job()));
@@ -61,7 +61,7 @@ pub fn recompute(
         return folder.read(&verdict_file)?.context("the Slurm job left no result");
     }
     let _lock = folder.lock().context("to recompute epochs while a run trains, set `recompute_every`")?;
-    let dataset = Arc::new(stratum_supply::open(&job.dataset, Need::Structure)?);
+    let dataset = Arc::new(user.open(&job.dataset, Need::Structure)?);
     if !dataset.meta().trains_like(&assignment.subject.dataset) {
         bad_input!(
             "{} is not the dataset that the run was trained on; name that with --dataset",

@@ -61,7 +61,7 @@ fn train_under(
     user: &User,
 ) -> Result<CommitLog> {
     watchdog.log_for(Some(job).filter(|_| !sbatch::is_needed(&job.cluster)));
-    let dataset = stratum_supply::open(&job.dataset, Need::Structure)?;
+    let dataset = user.open(&job.dataset, Need::Structure)?;
     let mut subject = Subject::new(job, dataset.meta())?;
     let (folder, goal) = (RunFolder(job.run.clone()), Goal::Train(training(job)));
     job.cluster.machines.map_or(Ok(()), |machines| check_machines(job, machines as usize))?;

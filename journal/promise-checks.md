@@ -40,7 +40,16 @@ Not counted: triplets 850001, which the audit hung in its tenth fault by taking 
 | If a cut leaves the writer's host alone, a stall that says so may name both sides. | From there the loss of all others looks the same, and then they must be named. The victim must still be. |
 | After a witness's `resumed`, a run is not silent while its ledgers grow. | The log has no writer then. Ten seconds without a commit still fail. |
 
-Nobody else has judged these three. A second reader judged those of the eighth check that loosened something:
+A second reader judged these four, by reading and with made-up histories. No run has met the tightened rules yet.
+
+| the change | verdict |
+|---|---|
+| A split's victims | The old one was wrong. As strict: the other side must be named, and as soon. |
+| Both sides may be named | The old one was wrong. The excuse also covered a split under other launchers, whose writer is on no machine: **tightened** to Slurm. |
+| Growing ledgers | The old one was wrong. The excuse had no end, so a job that is never queued again, as in N14, N24 and N30, would have passed: **tightened** to 60 s. |
+| No `old_desk` or `blackout_and_late_holder` | They took the shared file system from running hosts, which hangs the audit. No rule changed, but it is less: under Slurm, an old run folder and a late holder go unchecked. |
+
+A second reader also judged those of the eighth check that loosened something:
 
 | the change | verdict |
 |---|---|

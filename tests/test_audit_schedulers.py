@@ -64,6 +64,22 @@ def test_a_run_without_its_writer_must_still_save(tmp_path, writer, commits, is_
     assert (NOT_SILENT in found) == is_silent
 
 
+@pytest.mark.parametrize(("back_at", "is_silent"), [(70, False), (140, True)])
+def test_its_log_must_get_a_writer_again(tmp_path, back_at, is_silent):
+    commits = [note for at in range(25, back_at, 5) for note in committed(at, at, "m1", "m2")]
+    notes = sorted([*fault(), *commits], key=lambda note: note["time"])
+    found = breaches_of(tmp_path, [STALL, RESUME | {"witness": "m1"}, saved(2, back_at)], notes)
+    assert (NOT_SILENT in found) == is_silent
+
+
+def test_only_slurm_has_the_writer_on_a_side_of_a_split(tmp_path):
+    reason = "m1 is unreachable; or it is this host that is cut off, with m0"
+    notes = fault("ray", "split_in_two", "m1")
+    notes.insert(2, {"time": 2.1, "note": "split", "sides": [["m0"], ["m1"]]})
+    found = breaches_of(tmp_path, [stalled(8, 0, 1, 2, 3) | {"reason": reason}, RESUME], notes)
+    assert "no healthy node blamed" in found
+
+
 def test_the_login_machine_tells_no_false_stall(tmp_path):
     notes = [*fault(), TERMINAL | {"time": 35}]
     assert "no false stall" in breaches_of(tmp_path, [STALL, RESUME], notes)

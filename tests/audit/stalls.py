@@ -9,6 +9,8 @@ from .record import Fault, Record
 REPORT_SECONDS = 10
 #: A new command first reads its dataset, starts its launcher and plans, which is work that moves.
 STARTING_SECONDS = 30
+#: The audit's Slurm gives a host up after 30 s, and a watchdog looks every 10 s.
+REQUEUE_SECONDS = 60
 #: More than the nodes can have had in hand when a fault struck.
 EPOCHS_THAT_PROVE_RECOVERY = 6
 #: Faults that take the log's writer, so that nothing can be told while they last.
@@ -149,9 +151,9 @@ def never_silent(record: Record) -> Iterator[str]:
 
 
 def _saved_unlogged(record: Record, marks: list[dict]) -> Iterator[dict]:
-    """Once a witness has ended a stall, the log has no writer. Only the disks show epochs."""
+    """Once a witness has ended a stall, only the disks show epochs, until a writer must be back."""
     spells = [
-        (before["time"], after["time"])
+        (before["time"], min(after["time"], before["time"] + REQUEUE_SECONDS))
         for before, after in pairwise(marks)
         if before.get("event") == "resumed" and "witness" in before
     ]
@@ -216,6 +218,7 @@ def _names_both_ends(record: Record, fault: Fault, stall: dict) -> bool:
     """Whether a cut left the log's writer alone, as all others' loss would, and it says so."""
     sides = (n["sides"] for n in record.notes["split"] if fault.began <= n["time"] <= fault.healed)
     is_alone = any(re.findall(r"m\d+", " ".join(side)) == ["m0"] for it in sides for side in it)
+    is_alone &= record.setup.get("launcher") == "slurm"
     is_alone |= took_the_log(record, fault) and fault.kind.startswith(
         ("cut_machine", "cut_one_way")
     )

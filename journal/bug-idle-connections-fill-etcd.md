@@ -38,3 +38,6 @@ are only guests, and `test_machines_and_members_knock` fails. A flood that overf
 
 **Tried again.** 1,000 callers who knock at once are all answered, and so is `curl`. But if they took half a second between connecting and their hello, as on an overloaded host, the door hung up
 on all but 256, where there had been room for 2,048. The silent have that room again. `test_etcd_waits_for_a_crowd_of_machines_that_are_slow_to_knock` fails without it.
+
+**Still open.** The door forgets its knocks after 65,536, and Stratum's own ports remember 1,024. So an eavesdropper who has recorded more can replay them without end. Any bound on memory has that flaw,
+and a knock that expires would change the protocol. `wire/src/listener.rs` has a test that is expected to fail. etcd's door has none of its own.

@@ -24,4 +24,4 @@ when new machines had begun to count their 20 s anew. If the collector's host is
 
 **Tried again.** With every host taken at once, as in a split, and spent permissions. The wait for rivals is no guard here, as old and new hosts have the same names.
 Only the search of former hosts is, and [N40](bug-spent-leave-ends-wait-for-hosts.md) switched that off. `train` now also looks again after that search, in case etcd is back.
-The 7.5 s before a removal still has no test.
+The 7.5 s before a removal have a unit test in `etcd/lease.rs`.

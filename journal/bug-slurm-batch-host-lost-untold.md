@@ -34,6 +34,7 @@ and then writes without the lock. A witness appends, so one that thaws overwrite
 A file system without locks was only read about in the code: the folder's own lock refuses it first.
 
 **Tried again,** by reading. The wait is on the writer's thread, and comes once. A witness that freezes just before it cuts off an unfinished line could still, when it thaws,
-cut off what the command has written since. That takes a crash in the middle of a line and a freeze between two system calls, and was left.
+cut off what the command has written since. That takes a crash in the middle of a line and a freeze between two system calls.
+If it never cut, it would either spoil a line for every reader, or leave the stall untold after each such crash. So it is left, and `events.rs` has a test that is expected to fail.
 
 **Tried again.** With seed 840016, `resumed` came late once and not at all once: [N31](bug-slurm-witness-resumes-late.md).

@@ -9,3 +9,4 @@
 **Test.** `schedulers/test_slurm_batch_host.py::test_a_job_is_queued_again_without_it_and_its_neighbour`, with a real Slurm. It fails on 71335d2 (seen).
 
 **Cost.** Two more steps, and their questions to Slurm. A job of five or more hosts can still lose the script's and those three at once. It then needs `scontrol requeue`.
+`slurm.rs` has a test of that, which is expected to fail.

@@ -11,3 +11,4 @@ before Slurm ended the job, and no `resumed` came before them. It is a sibling o
 in `roll_call.rs`. Neither can be built without the fix.
 
 **Cost.** One more look for each pause. A look that began while the nodes were starting can still delay `resumed` by up to 3 s.
+`witness.rs` has a test of that, which is expected to fail.

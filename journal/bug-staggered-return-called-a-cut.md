@@ -7,5 +7,6 @@
 **Fix.** While a machine with a slot has yet to be heard, the user is told `etcd`. Once all are heard but most are new, the false cause may still show for a moment.
 
 **Test.** `an_etcd_whose_machines_are_still_coming_is_no_cut_in_the_network`, which failed without the fix. The audit was not repeated.
+`nor_is_one_whose_machines_have_only_just_come` is expected to fail.
 
 **Cost.** None.

@@ -185,6 +185,13 @@ def test_no_made_up_step_goes_into_a_queue(bench):
     assert 0 < max(waiting.queue) < 20
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may wait for the queue's reader")
+def test_nor_if_the_code_names_a_result(bench):
+    waiting, last = queue.Queue(), types.SimpleNamespace(result=None)
+    bench.run(counting(lambda m, h, n: waiting.put_nowait(n) or last.result))
+    assert 0 < max(waiting.queue) < 20
+
+
 def test_a_thread_that_outlives_the_trial_is_free_again(bench):
     is_over, threads, done = threading.Event(), queue.SimpleQueue(), queue.SimpleQueue()
 

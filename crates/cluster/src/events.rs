@@ -150,11 +150,23 @@ pub(crate) fn add_witnessed(
     event: &Event,
     witness: &Machine,
 ) -> io::Result<()> {
+    add_witnessed_after(|| (), path, seen, event, witness)
+}
+
+/// A test acts `meanwhile`, between the look at the log and the change to it.
+fn add_witnessed_after(
+    meanwhile: impl FnOnce(),
+    path: &Path,
+    seen: &LogState,
+    event: &Event,
+    witness: &Machine,
+) -> io::Result<()> {
     let mut file = open_own(path, File::options().read(true).append(true))?;
     // A command that is frozen with the lock will go on to write where the log now ends.
     file.try_lock()?;
     let unfinished = read_from(&file, seen.bytes)?;
     if !unfinished.contains(&b'\n') && file.metadata()?.len() >= seen.bytes {
+        meanwhile();
         if !unfinished.is_empty() {
             file.set_len(seen.bytes)?;
         }
@@ -495,6 +507,22 @@ mod tests {
             [&[saved(1)][..], &between(1), &[saved(3)], &between(3), &between(4)[..1]].concat()
         );
         Ok(())
+    }
+
+    #[test]
+    #[should_panic(expected = "the command's line is gone")] // Expected to fail: see the README's known issues.
+    fn a_witness_that_freezes_over_an_unfinished_line_cuts_off_nothing_newer() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, stopped) = (folder.path().join("events.jsonl"), Event::Stopped { epoch: 1 });
+        std::fs::write(&path, "{").unwrap();
+        let command = || {
+            let mut log = Log::open(&path).unwrap();
+            log.add(&stopped);
+            log.flush().unwrap();
+        };
+        add_witnessed_after(command, &path, &LogState::default(), &Event::Resumed { epoch: 0 }, &"m1".into())
+            .unwrap();
+        assert!(std::fs::read_to_string(&path).unwrap().contains("stopped"), "the command's line is gone");
     }
 
     #[test]

@@ -462,6 +462,20 @@ fn an_etcd_whose_machines_are_still_coming_is_no_cut_in_the_network() {
 }
 
 #[test]
+#[should_panic(expected = "it is called a cut")] // Expected to fail: see the README's known issues.
+fn nor_is_one_whose_machines_have_only_just_come() {
+    let (placement, mut detector) = (["a", "b", "c"].map(Machine::from), FailureDetector::new(SILENCE));
+    for beat in 0..=2 {
+        for (machine, before) in placement.iter().zip([SILENCE, Duration::ZERO, Duration::ZERO]) {
+            let silences = vec![(Part::Etcd, before + LATE / 4 * beat)];
+            detector.hear(SILENCE + LATE / 4 * beat, machine, Heartbeat { silences, ..Heartbeat::default() });
+        }
+    }
+    let stalls = detector.explain(&RunSpec::default(), &placement, SILENCE);
+    assert!(stalls.iter().all(|it| it.cause != Cause::Network), "it is called a cut");
+}
+
+#[test]
 fn a_coordinator_that_most_machines_follow_replaces_those_with_slots_that_do_not() {
     let is_calm = |spares: &[&str]| {
         let (mut detector, now) = (FailureDetector::new(Time::ZERO), 4 * SILENCE);

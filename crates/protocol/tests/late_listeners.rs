@@ -218,6 +218,19 @@ fn a_crawling_node_is_told_of_though_nothing_is_ever_late() {
 }
 
 #[test]
+#[should_panic(expected = "its pauses are not seen")] // Expected to fail: see the README's known issues.
+fn so_is_a_machine_that_crawls_as_a_whole() {
+    let (mut agent, mut clock) = (agent_of_b(), Clock::new(Duration::ZERO));
+    let mut now = Time::ZERO;
+    for moment in 0..=5 {
+        now = clock.read(HEARTBEAT * 4 * moment);
+        agent.on_node(now, NodeId(2), agent::NodeEvent::Alive(Default::default()));
+        agent.obey(now, directive_for_b());
+    }
+    assert!(!agent.heartbeat(now, 0).crawling.is_empty(), "its pauses are not seen");
+}
+
+#[test]
 fn pauses_are_no_stall_if_the_node_works_between_them_or_epochs_are_committed() {
     let working = |now| [running_from(0), beat_of_b(now, |beat| beat % 6 < 3, |_| false)];
     let saving = |now| [running_from(0), beat_of_b(now, |beat| beat % 4 == 0, |beat| beat % 8 == 0)];

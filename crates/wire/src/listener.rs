@@ -209,3 +209,21 @@ fn made_at(socket: &TcpStream) -> Instant {
     let now = Instant::now();
     now.checked_sub(Duration::from_millis(info.tcpi_last_data_sent.into())).unwrap_or(now)
 }
+
+#[test]
+#[should_panic(expected = "it is answered again")] // Expected to fail: see the README's known issues.
+fn a_knock_counts_only_once_however_many_have_followed_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let credentials = Credentials::create(&folder.path().join("credentials")).unwrap();
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into(), credentials.clone()).unwrap();
+    let (socket, mut callers) = (TcpStream::connect(listener.local_addr()).unwrap(), Callers::default());
+    socket.set_nonblocking(true).unwrap();
+    let mut is_answered = |knock: &Vec<u8>| {
+        let socket = socket.try_clone().unwrap().into();
+        listener.answer_door(&mut callers, Visitor { came: Instant::now(), socket, heard: knock.clone() });
+        callers.answered.pop_front().is_some()
+    };
+    let knocks = Vec::from_iter((0..=KNOCKS_REMEMBERED).map(|_| knock::make(&credentials).unwrap()));
+    assert!(knocks.iter().all(|knock| is_answered(knock) && !is_answered(knock)));
+    assert!(!is_answered(&knocks[0]), "it is answered again");
+}

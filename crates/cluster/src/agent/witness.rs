@@ -84,3 +84,13 @@ fn it_looks_at_once_when_saving_begins_again_without_the_command() {
     witness.on_command(3 * SILENCE, true);
     assert!(!witness.takes_turn(3 * SILENCE, Some(4)), "the command is heard");
 }
+
+#[test]
+#[should_panic(expected = "the news waits")] // Expected to fail: see the README's known issues.
+fn a_look_that_is_under_way_does_not_delay_the_end_of_a_stall() {
+    let (mut witness, (_unanswered, answers)) = (Witness::default(), std::sync::mpsc::channel());
+    witness.on_command(Time::ZERO, true);
+    assert!(!witness.takes_turn(Time::ZERO, Some(1)) && witness.takes_turn(SILENCE, Some(1)));
+    witness.look = Some(background("witness", move || Ok(answers.recv()?)));
+    assert!(witness.takes_turn(SILENCE + LATE, Some(2)), "the news waits");
+}

@@ -36,10 +36,26 @@ struct Lease<'a> {
     leads: bool,
     tenure: Tenure,
     began: Instant,
-    /// The first and the last of the renewals that have followed one another with no outage.
-    steady: Option<(Instant, Instant)>,
+    steady: Steady,
     /// Each host of a member or of a lease: when it last held its lease, and its member's peer URL.
     hosts: BTreeMap<Machine, (Instant, String)>,
+}
+
+/// The first and the last of the renewals that have followed one another with no outage.
+#[derive(Default)]
+struct Steady(Option<(Instant, Instant)>);
+
+impl Steady {
+    fn renew(&mut self, now: Instant) {
+        let since = self.0.filter(|&(_, last)| now < last + SILENCE).map_or(now, |(first, _)| first);
+        self.0 = Some((since, now));
+    }
+
+    /// Leases outlive an outage. Until those of the dead have run out, a member that the quorum needs may look spare.
+    fn allows(&self, change: &Change) -> bool {
+        !matches!(change, Change::Remove(_))
+            || self.0.is_some_and(|(first, last)| last >= first + SILENCE + LATE)
+    }
 }
 
 /// Keeps the lease until the participant is closed.
@@ -57,7 +73,7 @@ pub(super) fn keep(shared: &Shared, wake: impl Fn()) {
         leads,
         tenure,
         began,
-        steady: None,
+        steady: Steady::default(),
         hosts,
     };
     while !lock(&shared.state).is_closed {
@@ -100,9 +116,7 @@ impl Lease<'_> {
             (self.leader_at, lock(state).leader) = (revision.clone().filter(|_| leader.is_some()), leader);
         }
         lock(state).renewals += 1;
-        let now = Instant::now();
-        let since = self.steady.filter(|&(_, last)| now < last + SILENCE).map_or(now, |(first, _)| first);
-        self.steady = Some((since, now));
+        self.steady.renew(Instant::now());
         wake();
         let is_due = self.leads || Instant::now() >= self.survey_at;
         let is_settled = !is_due || self.survey(etcd, wanted.0, revision)?;
@@ -198,15 +212,13 @@ impl Lease<'_> {
             (state.members_are_right, self.registrations_at) = (is_settled, revision);
             (state.registrations, state.members, state.hints) = (registrations, members, Vec::new());
         }
-        // Leases outlive an outage. Until those of the dead have run out, a member that the quorum needs may look spare.
-        let knows_the_living = self.steady.is_some_and(|(first, last)| last >= first + SILENCE + LATE);
         // A learner is refused until it has caught up, and the next turn tries again.
         let _ = match change.filter(|_| self.leads) {
+            Some(change) if !self.steady.allows(&change) => return Ok(false),
             Some(Change::AddLearner(url)) => {
                 etcd.call("cluster/member/add", &json!({ "peerURLs": [url], "isLearner": true }))
             }
             Some(Change::Promote(id)) => etcd.call("cluster/member/promote", &json!({ "ID": id })),
-            Some(Change::Remove(_)) if !knows_the_living => return Ok(false),
             Some(Change::Remove(id)) => etcd.call("cluster/member/remove", &json!({ "ID": id })),
             None => return Ok(is_settled),
         };
@@ -233,5 +245,26 @@ impl Lease<'_> {
             is_live: registrations.get(name).is_some_and(|it| it.member.is_some()),
         };
         recent.map(host).collect()
+    }
+}
+
+#[test]
+fn no_member_is_removed_until_the_leases_from_before_an_outage_have_run_out() {
+    let (mut steady, mut now) = (Steady::default(), Instant::now());
+    let (removal, promotion) = (Change::Remove(Default::default()), Change::Promote(Default::default()));
+    assert!(!steady.allows(&removal));
+    for _outage in 0..2 {
+        let back = now + SILENCE;
+        now = back;
+        while now < back + SILENCE + LATE {
+            steady.renew(now);
+            assert!(!steady.allows(&removal) && steady.allows(&promotion));
+            now += HEARTBEAT;
+        }
+        steady.renew(now);
+        assert!(steady.allows(&removal));
+        now += LATE;
+        steady.renew(now);
+        assert!(steady.allows(&removal), "a late renewal is no outage");
     }
 }

@@ -281,3 +281,10 @@ fn only_slurms_word_shows_that_a_job_is_over() {
     assert!(is_over("0", Err(anyhow::anyhow!("slurm_load_jobs error: Invalid job id specified"))));
     assert!(!is_over("0", Err(anyhow::anyhow!("Unable to contact slurm controller"))));
 }
+
+#[test]
+#[should_panic(expected = "nobody watches")] // Expected to fail: see the README's known issues.
+fn whichever_host_is_left_of_five_has_a_watchdog() {
+    let barred = barred_to_watchdogs(&["a", "b", "c", "d", "e"].map(String::from), "a");
+    assert!(barred.len() >= 4, "nobody watches");
+}

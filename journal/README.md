@@ -269,7 +269,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A newcomer made `status` fail until the next election](bug-newcomer-made-status-fail.md)
 - [A result of a pass that hung stopped the training in silence](bug-hung-result-of-a-pass.md)
 - [A run with `recompute_every` filled the disks that it was accepted on](bug-checks-fill-the-disk.md)
-- [A short fault put off the report of a deadlock (open)](bug-backstop-begins-anew.md)
+- [A short fault put off the report of a deadlock](bug-backstop-begins-anew.md)
 - [A spare waited 10 s for tiles from the machine that it replaced](bug-spare-waits-for-the-lost-machine.md)
 - [An early Ctrl-C left a Slurm job running](bug-early-ctrl-c-leaves-slurm-job.md)
 - [An error of reading let a stale ledger replace a mirror's](bug-read-error-replaces-mirrored-ledger.md)
@@ -305,6 +305,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [N41: `status` gave no state beside a new `train` that had told a stall](bug-status-silent-beside-a-told-stall.md)
 - [N43: Machines that came back one by one were called a cut](bug-staggered-return-called-a-cut.md)
 - [N4: `verify` said `corrupt` of copies that were only missing](bug-missing-copy-called-corrupt.md)
+- [N51: The end of an outage of etcd was given the cause `network`](bug-end-of-an-outage-called-a-cut.md)
 - [N5: A submitter with an old disk told `resumed` at an old epoch](bug-old-log-resumed-at-an-old-epoch.md)
 - [N6: The latest epoch went back by one after a spare had answered first](bug-spare-answered-first.md)
 - [N7: A crawling node was called a cut in the network](bug-crawling-node-called-a-cut.md)

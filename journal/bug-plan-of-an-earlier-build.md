@@ -16,3 +16,5 @@ The node is still tried, because a budget has slack and such a run may work. `te
 It costs the agent one compilation of a stage for each start of a node, and only under another build's plan.
 
 **Tried again.** By reading only. The count changes the words of a failure and never whether a node starts, and an earlier build's assignment has no leeway, so it does not shrink by itself. Nothing was found.
+
+**Still open:** such a run stops until `train` is run. `test_agents_that_have_outgrown_their_plan_train_on_with_no_train` is expected to fail.

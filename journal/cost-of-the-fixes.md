@@ -18,6 +18,14 @@ matches the [guard on a thread's rows](bug-flipped-bit-in-hand.md). Nothing was 
 
 The bits were again the same. These jobs have no attention, links or features on edges, whose guards cost far more: 84%, 38% and 34% of processor time, in one run each on a loaded host.
 
+| the last fixes, as the median of four runs | 71335d2 | 00e10db | |
+|---|---|---|---|
+| float32, as above | 1.60 (1.51 to 1.64) | 1.55 (1.48 to 1.57) | no change |
+| int8, with AVX2 | 1.14 (1.12 to 1.21) | 1.15 (1.11 to 1.30) | no change |
+| a tiny job | 0.0181 (0.0177 to 0.0188) | 0.0182 (0.0180 to 0.0184) | no change |
+
+The bits were the same. One host pads no marks, and this one has no VNNI, with which the check of integer sums costs more.
+
 | the whole stand-in, by `benchmarks/main_job.py --epochs 3`, on 839ce21 | grid | three runs | [ef3d3a8](speed.md), on another day's host |
 |---|---|---|---|
 | 32 layers, float32 | 10 x 4 | 57.6, 51.8, 53.4 | 47.8, 44.2 |

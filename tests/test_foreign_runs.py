@@ -133,21 +133,31 @@ def test_a_plan_that_an_upgrade_has_outgrown_is_made_anew(lab):
     underway.conclude()
 
 
-def test_agents_that_have_outgrown_their_plan_say_so_with_no_train(lab):
+def status_of_outgrown_agents(lab, site: Site) -> str:
+    """What `status` tells with no `train`, once it advises one."""
+
     def reason() -> str:
         told = lab.start("status", site.run, "--json").finish(code=None)
         return told if "plans anew" in told else ""
 
-    site = Site(lab)
     peak_bytes = json.loads((site.run.folder / "plan.json").read_text())["peak_node_bytes"]
     stop_and_outgrow(lab, site, peak_bytes // 2)
     for name in site.agents:
         site.join(name, site.address)
-    assert "another build made the run's plan" in wait_until("the advice", reason, 60)
+    return wait_until("the advice", reason, 60)
+
+
+def test_agents_that_have_outgrown_their_plan_say_so_with_no_train(lab):
+    assert "another build made the run's plan" in status_of_outgrown_agents(lab, site := Site(lab))
     underway = Underway(lab, site.underway.job)
     underway.wait_for("a new plan", lambda: "plans anew" in underway.train.log.read_text())
     underway.save_more()
     underway.conclude()
+
+
+@pytest.mark.xfail(strict=True, reason="only `stratum train` can plan anew")
+def test_agents_that_have_outgrown_their_plan_train_on_with_no_train(lab):
+    assert '"training"' in status_of_outgrown_agents(lab, Site(lab))
 
 
 def test_the_trial_of_arithmetic_goes_through_what_the_job_uses(lab):

@@ -135,6 +135,14 @@ def test_a_bit_that_flips_in_a_reformatted_assignment_marks_no_epoch_as_wrong(la
     lab.stratum("verify", run, "--recompute", 6)
 
 
+@pytest.mark.xfail(strict=True, reason="the user's word is taken")
+def test_an_edit_of_both_files_marks_no_epoch_as_wrong(lab):
+    run = lab.train(job := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    claim_rate(run, 0.05)
+    job.update(optimizer={"lr": 0.05})
+    lab.stratum("verify", run, "--recompute", 6)
+
+
 def test_an_edit_of_one_file_alone_marks_no_epoch_as_wrong(lab):
     run = lab.train(job := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
     job.update(optimizer={"lr": 0.05})

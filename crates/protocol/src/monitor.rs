@@ -431,7 +431,7 @@ impl Monitor {
             late => {
                 let reason =
                     format!("one thing after another falls silent, at present for {}", listed(&late));
-                Stall::new(Cause::Network, reason).blaming(late)
+                Stall::new(Cause::Process, reason).blaming(late)
             }
         });
         if stall.cause == Cause::Diverged {

@@ -418,3 +418,20 @@ fn spares_that_were_lost_long_ago_show_no_cut_of_the_commands_host() {
     });
     assert_eq!(stall, None);
 }
+
+#[test]
+fn the_last_machine_to_find_etcd_again_is_no_fault_of_the_network() {
+    let mut monitor = Monitor::new(Time::ZERO, spec(), Told { anything: true, epoch: SAVED, stalled: false });
+    let stall_at = |now: Time| {
+        let unled = Heartbeat { silences: vec![(Part::Etcd, now)], ..running_from(0) };
+        monitor.hear(
+            now,
+            &"a".into(),
+            if now < SILENCE - HEARTBEAT { unled.clone() } else { running_from(0) },
+        );
+        monitor.hear(now, &"b".into(), unled);
+        monitor.poll(now).into_iter().find_map(|it| if let Event::Stalled(it) = it { Some(it) } else { None })
+    };
+    let stall = (0..20).map(|beat| HEARTBEAT * beat).find_map(stall_at).expect("it is told");
+    assert_eq!(stall.cause, Cause::Process, "{}", stall.reason);
+}

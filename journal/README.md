@@ -315,7 +315,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [On short disks a stale pipeline waited for ever at an evaluation](bug-short-disks-hang-a-stale-pipeline.md)
 - [Seed 27052: A true stall is taken for one with no fault](bug-seed-27052.md)
 - [Seeds 18686, 57243 and 87101: A stall was false, late, or left a node out](bug-three-seeds-told-wrongly.md)
-- [Seeds 57243 and 87101: A second fault is told late (open)](bug-seeds-57243-and-87101.md)
+- [Seeds 57243 and 87101: A second fault is told late](bug-seeds-57243-and-87101.md)
 - [The check against torch took minutes on a busy host](bug-check-crawls-on-a-busy-host.md)
 - [The epoch before a wrong one was not collected](bug-way-back-not-collected.md)
 - [Under Ray, train waited for an epoch that was past keeping](bug-train-waits-for-a-removed-epoch.md)

@@ -19,3 +19,6 @@ their last record. A successor could hold the record back instead. That was drop
 
 **Tried again.** The simulation's check had been narrowed to workers that are led, as one that is cut off can hold a generation whose number old disks use again. A reader believes no such worker either.
 But the check also spared workers just back from a pause, whom a reader does believe. It now holds those too, and passes. The test above has its case with a successor back, beside the one with a frozen etcd.
+
+**Seen again (N50),** in the soak of 71335d2 with seed 830001, at a load of 30. etcd's quorum was frozen for 14 s with the commit of epoch 890 under way. A node was killed 0.5 s after
+the thaw, and the record reached the disks 0.2 s after that. Commands gave 890 for the last 7 s of the stall, and `resumed` named 889. The nodes had stopped, so by reading the fix above does not cover it.

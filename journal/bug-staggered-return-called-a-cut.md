@@ -10,3 +10,5 @@
 `nor_is_one_whose_machines_have_only_just_come` is expected to fail.
 
 **Cost.** None.
+
+**Seen again** with the fix, in triplets 870006 under Ray: "etcd cannot be reached from m1", for 1.4 s, just as the last machines were heard.

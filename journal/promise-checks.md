@@ -13,8 +13,50 @@ which also says how to repeat it. Every node is its own process, and every machi
 | sixth | 6a45361 to 6edd616 | 13 | 88 | 159 of 53 kinds | 4,472 | 29,588 | 23 of 166 |
 | seventh | 71335d2 | 3 | not noted | 48 | 793 | 6,563 in two | none anew |
 | eighth | 71335d2, and fixes since | 19 | 94 | 135 of 56 kinds | 2,894 | 34,184 | 35 of 187 |
+| soak | 71335d2 | 1 | 91 | 345 of 32 kinds | 5,794 | 15,829 | P62, P63, P68 |
+| ninth | b41db17 to 9b206f0 | 13 | 64 | 119 of 47 kinds | 3,454 | 22,561 | 52 of 187 |
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
+
+## The ninth check
+
+Two or three ran at a time, at a load of 23 to 197. They aimed at what had changed since 71335d2.
+
+| `--scenario`, seed | build | faults | dealt | epochs | calls | found |
+|---|---|---|---|---|---|---|
+| triplets 870000 | b41db17 | blackouts, old disks, `train` away or typed again | 16 | 518 | 2,853 | |
+| int8 870001 | b41db17 | firewalls, cuts, a crawling node, strangers, etcd frozen or erased | 17 | 551 | 2,765 | |
+| links-shifting 870002 | b41db17 | no `train`, a cut for good, crashes between plans, predictions | 7 | 476 | 1,603 | |
+| flat 870003 | ab9c9d6 | no_train_and_lost_machine, for about 90 s | 2 | 187 | 948 | |
+| thousand 870005 | ab9c9d6 | kill_node, cut_machine, power_loss | 5 | 64 | none | |
+| triplets 870006, Ray | ab9c9d6 | four kinds of blackout | 7 | 112 | 2,801 | the rest of N43 |
+| grid 870007, Ray | ab9c9d6 | blackout, lose_machine, no `train` | 3 | 349 | 1,641 | |
+| threads 840016, Slurm | ab9c9d6 | as in the eighth | 9 | 236 | 1,929 | |
+| traced 870004 | 9b206f0 | `--harsh` | 14 | 291 | 857 | |
+| sealed 870008, Slurm | 9b206f0 | lose_batch_host, a blackout, a split, disks, `train` typed again | 7 | 158 | 1,970 | |
+| thrifty 870009 | 9b206f0 | short ones in pairs, aimed at etcd and at starts | 23 | 269 | 2,677 | |
+| triplets 870010 | 9b206f0 | lose_most_machines, empty_disk | 2 | 73 | 740 | |
+| pipeline 870011 | 9b206f0 | `--harsh` | 7 | 170 | 1,777 | N51, after slow_disks |
+
+Every logged epoch, 5,554 exports and 2 predictions had the reference's bits, and no epoch was lost. No call hung; the slowest was a `predict` that was refused after 60 s, as the run still trained.
+The slowest timed stall report took 8.0 s, leaving out a blackout in which the log's own machine was off. Both findings are false causes, which the code explains and the load does not.
+No run is of N51's fix. Not counted: one that was ended in its first seconds, to make room. The bugs' scripts were not run, and strangers did not flood etcd.
+
+Reading the README's known issues and the documents' limits again showed 12 more rows that one of them goes against: P3, P30, P31, P32, P43, P66, P159, P167, P173, P175, P183 and P186.
+No record broke those. Each known issue has a test that is expected to fail, and the reverse. P66's limit, work that moves and gets nowhere, has neither.
+
+## The soak of 71335d2
+
+Seed 830001 ran for 91 minutes with clients, at a load of 5 to 263, with 3 changes of plan. Every logged epoch and 4,453 exports had the reference's bits, and no epoch was lost.
+The slowest call took 22 s, and the slowest timed stall report 7.6 s. Nothing outgrew the check: the largest agent went from 27.2 MB to 27.6, and `train` from 28.9 to 29.1.
+The verdict was **broken**, also by the checker of ab9c9d6, for two moments:
+
+| found | load | what |
+|---|---|---|
+| [N50](bug-epoch-given-in-a-stall.md), a case of the rest of N21 | 30 | A commit that a frozen etcd had held ended in a stall, and 10 calls were given its epoch there. Open. |
+| [N51](bug-end-of-an-outage-called-a-cut.md) | 145 | A stall at the end of an outage of etcd had the cause `network`. The load may explain the stall, but not its cause. Mended since. |
+
+No soak was made of the fixes since 71335d2.
 
 ## The check of Slurm after the eighth
 
@@ -40,7 +82,7 @@ Not counted: triplets 850001, which the audit hung in its tenth fault by taking 
 | If a cut leaves the writer's host alone, a stall that says so may name both sides. | From there the loss of all others looks the same, and then they must be named. The victim must still be. |
 | After a witness's `resumed`, a run is not silent while its ledgers grow. | The log has no writer then. Ten seconds without a commit still fail. |
 
-A second reader judged these four, by reading and with made-up histories. No run has met the tightened rules yet.
+A second reader judged these four, by reading and with made-up histories. Slurm 870008, in the ninth check, met the tightened rules.
 
 | the change | verdict |
 |---|---|

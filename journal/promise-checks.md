@@ -40,7 +40,7 @@ Two or three ran at a time, at a load of 23 to 197. They aimed at what had chang
 
 Every logged epoch, 5,554 exports and 2 predictions had the reference's bits, and no epoch was lost. No call hung; the slowest was a `predict` that was refused after 60 s, as the run still trained.
 The slowest timed stall report took 8.0 s, leaving out a blackout in which the log's own machine was off. Both findings are false causes, which the code explains and the load does not.
-No run is of N51's fix. Not counted: one that was ended in its first seconds, to make room. The bugs' scripts were not run, and strangers did not flood etcd.
+Not counted: 870011's first fault again on e387c63, which has N51's fix. It held, but met no stall of that kind. Nor is a run that was ended in its first seconds, to make room. The bugs' scripts were not run, and strangers did not flood etcd.
 
 Reading the README's known issues and the documents' limits again showed 12 more rows that one of them goes against: P3, P30, P31, P32, P43, P66, P159, P167, P173, P175, P183 and P186.
 No record broke those. Each known issue has a test that is expected to fail, and the reverse. P66's limit, work that moves and gets nowhere, has neither.

@@ -33,4 +33,7 @@ looks at its own peak at each step, and ends with the same refusal once that is 
 **Tried again.** Stars, paths and random graphs of 1.45M vertices at caps of 55 to 95 MB: each fitted, or stopped about 1 MB over its cap and left nothing behind.
 
 **Still open:** that moment over the cap. Only clustering shows what clustering takes, and memory that is asked for is not all touched, so any check that is made
-beforehand refuses some imports that fit, as the first fix did. `test_an_import_that_is_stopped_has_kept_its_cap` is expected to fail.
+beforehand refuses some imports that fit, as the first fix did. `test_an_import_that_is_refused_has_kept_its_cap` is expected to fail. Graphs of up to 4M vertices went 1 to 11 MB over.
+
+That test first measured the peak by `ru_maxrss`, and passed once in CI although the import had stopped for a `VmHWM` above its cap. The kernel's counts are inexact, which is the likely
+cause; 1,100 repeats did not show it again. It now goes by the import's own finding, with the same graph and cap.

@@ -92,22 +92,22 @@ def test_no_import_that_would_fit_is_refused(lab):
     assert_fits(lab, 100, source)
 
 
-def too_large_for_31_mb(lab):
+def refusal_at_31_mb(lab) -> str:
     edges = np.random.default_rng(0).integers(vertices := 600_000, size=(2, 2 * vertices))
-    return lab.source({"num_nodes": np.array(vertices), "edge_index": edges})
-
-
-def test_an_import_that_is_tried_and_does_not_fit_is_stopped(lab):
-    said = lab.stratum(
-        "import", too_large_for_31_mb(lab), "dataset", "--memory=31MB", code=2
-    ).stderr
-    assert "will stop if" in said and "need 51MB" in said
-    assert not (lab.folder / "dataset").exists()
+    source = lab.source({"num_nodes": np.array(vertices), "edge_index": edges})
+    return lab.stratum("import", source, "dataset", "--memory=31MB", code=2).stderr
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only passing the cap shows it")
-def test_an_import_that_is_stopped_has_kept_its_cap(lab):
-    assert measured_import(lab, 31, too_large_for_31_mb(lab))[1] <= 31e6
+def test_an_import_that_is_refused_has_kept_its_cap(lab):
+    """One that is tried stops only when the kernel has told it of a peak above the cap."""
+    assert "will stop if" not in refusal_at_31_mb(lab)
+
+
+def test_an_import_that_is_tried_and_does_not_fit_is_stopped(lab):
+    said = refusal_at_31_mb(lab)
+    assert "will stop if" in said and "need 51MB" in said
+    assert not (lab.folder / "dataset").exists()
 
 
 def test_a_wide_parquet_table_fits_the_memory_or_is_refused(lab):
@@ -120,20 +120,13 @@ def test_a_wide_parquet_table_fits_the_memory_or_is_refused(lab):
     assert_fits(lab, 20 + int(more), path, edges)
 
 
-def measured_import(lab, megabytes, source, *options):
-    """Its exit code, its peak in bytes, and what it printed."""
+def assert_fits(lab, megabytes, source, *options):
     # A child's peak includes its parent's, so the parent is small.
-    measure = "import resource as r, subprocess as s, sys; "
-    measure += "print(s.call(sys.argv[1:]), r.getrusage(r.RUSAGE_CHILDREN).ru_maxrss)"
+    measure = "import resource as r, subprocess as s, sys; s.run(sys.argv[1:], check=True); "
+    measure += "print(r.getrusage(r.RUSAGE_CHILDREN).ru_maxrss)"
     command = [lab.binary, "import", source, lab.fresh("d"), f"--memory={megabytes}MB", *options]
     printed = subprocess.check_output([sys.executable, "-c", measure, *command], text=True)
-    code, kilobytes = map(int, printed.split()[-2:])
-    return code, 1024 * kilobytes, printed
-
-
-def assert_fits(lab, megabytes, source, *options):
-    code, peak, printed = measured_import(lab, megabytes, source, *options)
-    assert code == 0 and 0.5e6 * megabytes < peak <= 1e6 * megabytes
+    assert 0.5e6 * megabytes < 1024 * int(printed.split()[-1]) <= 1e6 * megabytes
     assert imported(lab, source, *options)["fingerprint"] in printed
 
 

@@ -36,4 +36,4 @@ looks at its own peak at each step, and ends with the same refusal once that is 
 beforehand refuses some imports that fit, as the first fix did. `test_an_import_that_is_refused_has_kept_its_cap` is expected to fail. Graphs of up to 4M vertices went 1 to 11 MB over.
 
 That test first measured the peak by `ru_maxrss`, and passed once in CI although the import had stopped for a `VmHWM` above its cap. The kernel's counts are inexact, which is the likely
-cause; 1,100 repeats did not show it again. It now goes by the import's own finding, with the same graph and cap.
+cause; 1,100 repeats did not show it again. It now goes by the import's own finding too, with the same graph and cap.

@@ -284,3 +284,7 @@ no call hung, and no epoch was lost while a holder's disk survived.
 | second | B2, B6, B15, D27 and G2; N1, `verify` calling a silent holder corrupt; N2, `verify` reading a stale `RUN/kept/`; N3, a frozen machine called a cut |
 | third | N4 and N8, missing copies and a full disk called corrupt; N5, `resumed` at an old epoch; N6, an answer that went back by one; N7, a crawling node called a cut; an `export` ended by an unexplained SIGKILL |
 | fourth | N3. Trying to break the fixes found N9 and N10 in tracing, N11 in `net/query.rs`, and N12 under Slurm |
+
+On 5cf702d three more recorded runs held every promise: seeds 880001 (harsh), 880002 (short faults of disks, frozen etcd, crawling nodes) and 880003 (Slurm), with 63 faults, 1,251 epochs and
+8,961 calls. The slowest report took 8.2 s. While Slurm queued its job again, `status` said `stopped` for 33 s and no stall was logged, which the checker allows.
+Of 16,000 new simulated seeds, [two failed](bug-short-faults-beside-commands-untold.md).

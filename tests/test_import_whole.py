@@ -16,6 +16,12 @@ import stratum
 from test_import import imported
 from test_names import table
 
+# A child's peak includes its parent's, so the parent is small.
+MEASURE = (
+    "import resource as r, subprocess as s, sys; code = s.call(sys.argv[1:]); "
+    "print(r.getrusage(r.RUSAGE_CHILDREN).ru_maxrss); sys.exit(code)"
+)
+
 pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
 
 PAIRS = np.stack(np.triu_indices(12, 1), 1)
@@ -92,20 +98,22 @@ def test_no_import_that_would_fit_is_refused(lab):
     assert_fits(lab, 100, source)
 
 
-def refusal_at_31_mb(lab) -> str:
+def too_large_for_31_mb(lab):
     edges = np.random.default_rng(0).integers(vertices := 600_000, size=(2, 2 * vertices))
-    source = lab.source({"num_nodes": np.array(vertices), "edge_index": edges})
-    return lab.stratum("import", source, "dataset", "--memory=31MB", code=2).stderr
+    return lab.source({"num_nodes": np.array(vertices), "edge_index": edges})
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only passing the cap shows it")
 def test_an_import_that_is_refused_has_kept_its_cap(lab):
     """One that is tried stops only when the kernel has told it of a peak above the cap."""
-    assert "will stop if" not in refusal_at_31_mb(lab)
+    command = [lab.binary, "import", too_large_for_31_mb(lab), lab.fresh("d"), "--memory=31MB"]
+    ran = subprocess.run([sys.executable, "-c", MEASURE, *command], capture_output=True, text=True)
+    assert 1024 * int(ran.stdout) <= 31e6 and "will stop if" not in ran.stderr
 
 
 def test_an_import_that_is_tried_and_does_not_fit_is_stopped(lab):
-    said = refusal_at_31_mb(lab)
+    source = too_large_for_31_mb(lab)
+    said = lab.stratum("import", source, "dataset", "--memory=31MB", code=2).stderr
     assert "will stop if" in said and "need 51MB" in said
     assert not (lab.folder / "dataset").exists()
 
@@ -121,11 +129,8 @@ def test_a_wide_parquet_table_fits_the_memory_or_is_refused(lab):
 
 
 def assert_fits(lab, megabytes, source, *options):
-    # A child's peak includes its parent's, so the parent is small.
-    measure = "import resource as r, subprocess as s, sys; s.run(sys.argv[1:], check=True); "
-    measure += "print(r.getrusage(r.RUSAGE_CHILDREN).ru_maxrss)"
     command = [lab.binary, "import", source, lab.fresh("d"), f"--memory={megabytes}MB", *options]
-    printed = subprocess.check_output([sys.executable, "-c", measure, *command], text=True)
+    printed = subprocess.check_output([sys.executable, "-c", MEASURE, *command], text=True)
     assert 0.5e6 * megabytes < 1024 * int(printed.split()[-1]) <= 1e6 * megabytes
     assert imported(lab, source, *options)["fingerprint"] in printed
 

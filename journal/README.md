@@ -307,6 +307,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [N4: `verify` said `corrupt` of copies that were only missing](bug-missing-copy-called-corrupt.md)
 - [N51: The end of an outage of etcd was given the cause `network`](bug-end-of-an-outage-called-a-cut.md)
 - [N52: Two short faults beside a command are not told (open)](bug-short-faults-beside-commands-untold.md)
+- [N53: A new `train` that heard only an empty machine sometimes told no stall](bug-new-train-silent-beside-an-empty-machine.md)
 - [N5: A submitter with an old disk told `resumed` at an old epoch](bug-old-log-resumed-at-an-old-epoch.md)
 - [N6: The latest epoch went back by one after a spare had answered first](bug-spare-answered-first.md)
 - [N7: A crawling node was called a cut in the network](bug-crawling-node-called-a-cut.md)

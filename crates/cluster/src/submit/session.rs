@@ -509,9 +509,8 @@ impl<'a> Session<'a> {
         let (roster, heard) = (self.roster(), Vec::from_iter(self.statuses.keys()));
         let absent = Vec::from_iter(roster.contacts().keys().filter(|it| !self.statuses.contains_key(it)));
         let is_busy = self.statuses.values().any(|status| status.heartbeat.still_for.is_zero());
-        // A run that was left training stands still while Ray looks for hosts, however busy the launcher is.
+        // A run that was left training stands still until its machines are back, however busy the command and its launcher are.
         let is_missed = self.restorer.is_unsettled
-            && self.former_hosts().can_exist()
             && !absent.is_empty()
             && self.statuses.values().all(|status| status.heartbeat.assignment == AssignmentId::default());
         let is_busy = is_busy || self.restorer.is_held_up();

@@ -95,11 +95,6 @@ type SearchRequest = (Search, Sender<Absent>);
 pub struct FormerHosts(Option<Sender<SearchRequest>>);
 
 impl FormerHosts {
-    /// Whether the launcher moves machines from host to host, as only Ray does.
-    pub fn can_exist(&self) -> bool {
-        self.0.is_some()
-    }
-
     /// Fetches what they have into the run's folder, which takes any time, and returns those that cannot be read.
     /// `None` under a launcher that cannot look.
     pub fn search(&self, search: Search) -> Option<Absent> {

@@ -231,7 +231,8 @@ def test_no_new_etcd_is_founded_while_enough_machines_may_be_training_beyond_a_c
     # The user is wrong about them. Once they can be heard again, they give their etcd up.
     site.underway = Underway(lab, site.underway.job, "--new-etcd", "--gone", "a,b,f")
     site.underway.wait_for("the spares", lambda: {"d", "e"} <= set(last_holders(site)))
-    for process in away:
+    # A parent that woke first could end a child before that is woken.
+    for process in reversed(away):
         process.resume()
 
     def followed() -> set[bytes]:

@@ -5,9 +5,10 @@ import hashlib
 import json
 import os
 import re
+import socket
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
@@ -57,6 +58,15 @@ def kill_with_descendants(pid: int) -> None:
     for process in descendants:
         with contextlib.suppress(psutil.NoSuchProcess):  # It went with its parent.
             process.kill()
+
+
+@contextlib.contextmanager
+def held_port() -> Iterator[str]:
+    """An address that the kernel gives to no other test, and at which a server may still listen."""
+    with socket.socket() as holder:
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        yield f"127.0.0.1:{holder.getsockname()[1]}"
 
 
 def grid(partitions: int, stages: int, plan: dict | None = None, **cluster) -> dict:

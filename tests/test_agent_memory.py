@@ -50,8 +50,10 @@ def test_every_process_of_a_machine_is_capped(lab, role):
         return [it for it in process.children(recursive=True) if it.pid in started]
 
     if role == "etcd":
-        wait_until("a member of etcd", members)
-        process = members()[0]
+        process = wait_until("a member of etcd", members)[0]
+    else:
+        # It caps itself, which must come before it starts anything.
+        supervisor.wait_for("its agent", process.children)
     limits = {process.rlimit(it)[0] for it in (psutil.RLIMIT_AS, psutil.RLIMIT_DATA)}
     assert limits != {psutil.RLIM_INFINITY}
 

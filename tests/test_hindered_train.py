@@ -10,6 +10,7 @@ import psutil
 import pytest
 
 import graphs
+from audit.machines import send
 from faults import ENDLESS, Underway, status
 from harness import grid, wait_until
 from sites import MANUAL, Site
@@ -82,8 +83,7 @@ def test_the_plan_for_the_survivors_is_looked_for_again(lab):
     underway.wait_for(
         "a search", lambda: "keeps its plan" in log.read_text() or "no spare" in log.read_text()
     )
-    for process in frozen:
-        process.resume()
+    send(frozen, signal.SIGCONT)  # The agent may end a child before that is woken.
     wait_until("a new plan", lambda: job.run.events("replanned"), 90)
     underway.save_more()
 

@@ -3,14 +3,13 @@
 import os
 import shutil
 import signal
-import socket
 import time
 
 import pytest
 
 import graphs
 from faults import Underway
-from harness import grid, kill_with_descendants, wait_until
+from harness import grid, held_port, kill_with_descendants, wait_until
 from sites import MANUAL, Site
 from test_hung_files import hang_reads
 
@@ -102,15 +101,14 @@ def test_each_collected_copy_stands_in_for_the_other_and_a_lost_old_epoch_stops_
 
 
 def test_machines_that_came_first_or_have_only_the_records_are_given_the_epochs(lab):
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
     job = lab.job(lab.dataset(graphs.messy()), **grid(2, 1, **MANUAL))
     train_on(lab, job, "ab")
     for epochs in lab.folder.glob("[ab]/*/epochs"):
         shutil.rmtree(epochs)
-    agents = start_agents(lab, job, address, "ab")
-    wait_until("the agents", lambda: all("listens" in it.log.read_text() for it in agents))
-    lab.train(job.update(cluster={"listen": address}, training={"epochs": 10}))
+    with held_port() as address:
+        agents = start_agents(lab, job, address, "ab")
+        wait_until("the agents", lambda: all("listens" in it.log.read_text() for it in agents))
+        lab.train(job.update(cluster={"listen": address}, training={"epochs": 10}))
     assert_went_on(lab, job, 6)
 
 

@@ -14,7 +14,7 @@ import pytest
 
 import graphs
 from faults import await_status, status
-from harness import Background, Lab, grid, wait_until
+from harness import Background, Lab, grid, held_port, wait_until
 from sites import MANUAL
 
 # Each process has its own idea of this path, so only the submitter sees a dataset there.
@@ -148,22 +148,21 @@ def bucket(lab):
     """The folder that a real S3 server serves as s3://graphs."""
     server = shutil.which("versitygw") or pytest.skip("versitygw, the S3 server, is not installed")
     (folder := lab.fresh("s3") / "graphs").mkdir(parents=True)
-    with socket.create_server(("127.0.0.1", 0)) as reserved:
-        host, port = reserved.getsockname()
-    lab.environment |= {
-        "AWS_ENDPOINT_URL": f"http://{host}:{port}",
-        "AWS_ACCESS_KEY_ID": "researcher",
-        "AWS_SECRET_ACCESS_KEY": "secret",
-        "XDG_CACHE_HOME": os.fspath(lab.fresh("cache")),
-    }
-    options = ["--access=researcher", "--secret=secret", f"--port={host}:{port}"]
-    running = lab.spawn(server, *options, "posix", "--nometa", folder.parent)
 
     def listens() -> bool:
         with socket.socket() as probe:
-            return probe.connect_ex((host, port)) == 0
+            return probe.connect_ex(("127.0.0.1", int(address.partition(":")[2]))) == 0
 
-    running.wait_for("the server", listens)
+    with held_port() as address:
+        lab.environment |= {
+            "AWS_ENDPOINT_URL": f"http://{address}",
+            "AWS_ACCESS_KEY_ID": "researcher",
+            "AWS_SECRET_ACCESS_KEY": "secret",
+            "XDG_CACHE_HOME": os.fspath(lab.fresh("cache")),
+        }
+        options = ["--access=researcher", "--secret=secret", f"--port={address}"]
+        running = lab.spawn(server, *options, "posix", "--nometa", folder.parent)
+        running.wait_for("the server", listens)
     return folder
 
 

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psutil
 import pytest
 
+from audit.machines import send
 from sites import Site
 
 
@@ -34,6 +35,5 @@ def test_what_has_just_thawed_is_not_called_a_cut(lab, what):
     with ThreadPoolExecutor(20) as pool:
         reasons = pool.map(reason, [7.5 + tenths / 10 for tenths in range(20)])
         time.sleep(8)
-        for process in frozen:
-            process.send_signal(signal.SIGCONT)
+        send(frozen, signal.SIGCONT)  # The agent may end a child before that is woken.
         assert not [it for it in reasons if "network is cut" in it]

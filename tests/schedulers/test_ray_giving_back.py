@@ -12,6 +12,7 @@ import pytest
 from faults import Underway, status
 from harness import wait_until
 from schedulers.ray_site import WORKERS
+from schedulers.test_slurm_batch_host import words_of
 
 pytest.importorskip("ray")
 
@@ -86,7 +87,7 @@ def test_a_collector_gives_way_to_the_user(lab, site, job):
     finish_unattended(lab, job, 300)
     (python := lab.fresh("python")).write_text(f"#!/bin/sh\ntouch {python}.ran\nexec sleep 1000\n")
     python.chmod(0o700)
-    agents = [it for it in lab.processes() if "--supervised" in it.cmdline()]
+    agents = [it for it in lab.processes() if "--supervised" in words_of(it)]
     for agent in agents:
         agent.suspend()
     collector = lab.start("collect", job.run, env={"STRATUM_PYTHON": str(python)})

@@ -526,6 +526,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the stall is not logged")] // Expected to fail: see the README's known issues.
+    fn a_command_that_freezes_amid_a_write_keeps_no_witness_from_the_log() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("events.jsonl");
+        let frozen = Log::open(&path).unwrap();
+        frozen.tail.file.lock().unwrap();
+        let stalled = Event::Stalled(Stall::new(stratum_protocol::Cause::Machine, "m0 is silent"));
+        add_witnessed(&path, &LogState::default(), &stalled, &"m1".into()).expect("the stall is not logged");
+    }
+
+    #[test]
     fn a_process_is_announced_once_and_a_node_that_has_moved_not_at_all() -> io::Result<()> {
         let folder = tempfile::tempdir()?;
         let path = folder.path().join("events.jsonl");

@@ -64,7 +64,18 @@ The refusal itself now has `test_a_copy_that_is_not_the_checked_one_is_refused`.
 the others, which say so, and commands on different hosts of one NFS home may not see each other's turns.
 
 A `train`, `predict` or `verify` that waited for its turn ignored SIGTERM and the first Ctrl-C. Now either ends the wait, at no cost. `test_a_command_that_waits_for_its_turn_can_be_interrupted`
-hung without that (seen). The case of two hosts is expected to fail, with a stand-in for NFS's locks. A lock on a file would cross hosts, but would fail where NFS has no lock service.
+hung without that (seen).
+
+**Tried again: hosts that share the cache.** NFS keeps a folder's lock to one host, so one host's unchecked part could land in the copy that another had checked. A lock on a file would cross hosts, but
+not on a mount with `nolock`. Nothing now depends on a lock between hosts:
+
+- A copy's name has the kernel's boot id, and a command takes another's copy only once that has digests. So nobody writes unchecked parts where another host reads.
+  `test_a_host_never_writes_unchecked_parts_to_the_copy_that_another_reads` shows it.
+- A command holds what it finds in a copy to the digests, and fetches again what they do not cover. That heals a copy which is already spoilt, and covers hosts with one boot id, such as clones of a running machine.
+  `test_a_part_that_comes_during_anothers_check_does_not_stay_in_the_cache[2]` now passes as it stood. Between such clones, one of the two first commands could still read the part itself.
+
+Both fail without the fix (seen). They have stand-ins for the locks and the boot id, and no real NFS was tried. The **cost** is one more hash of the parts that a command needs, and a copy that is
+never checked, as after `stratum plan` alone, is not used after a reboot and stays until the cache is deleted. Where no modes are kept, a command now tags its copy with a secret of its own, and so resumes no other.
 
 **Still open.** Before a run's first start a forger can strip the seal. A mark in `meta.json` would be stripped as easily, and the result is byte for byte what 71335d2 imports from tables
 with those names, which must train. A record of imports in the user's cache would refuse a dataset that was rightly copied over from elsewhere. Only a seal that the job names could tell

@@ -6,6 +6,8 @@ import signal
 import socket
 import socketserver
 import threading
+import uuid
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -13,7 +15,7 @@ import pytest
 
 import graphs
 from harness import grid
-from test_planted_data import forge
+from test_planted_data import FORGED, forge
 from test_supply import bucket  # noqa: F401
 
 SHORT = {"epochs": 2}
@@ -38,6 +40,14 @@ ON_ANOTHER_HOST = """
 int flock(int file, int how) {
     struct stat found;
     return !fstat(file, &found) && S_ISDIR(found.st_mode) ? 0 : syscall(SYS_flock, file, how);
+}
+"""
+
+WITH_ITS_OWN_KERNEL = """
+#include <fcntl.h>
+#include <string.h>
+int open64(const char *path, int flags, mode_t mode) {
+    return openat(AT_FDCWD, strstr(path, "/boot_id") ? "%s" : path, flags, mode);
 }
 """
 
@@ -102,10 +112,7 @@ def test_a_command_that_waits_for_its_turn_can_be_interrupted(lab, bucket, numbe
         assert "interrupted" in other.finish(1)
 
 
-UNSEEN_TURNS = pytest.mark.xfail(strict=True, reason="hosts do not see each other's turns")
-
-
-@pytest.mark.parametrize("hosts", [1, pytest.param(2, marks=UNSEEN_TURNS)])
+@pytest.mark.parametrize("hosts", [1, 2])
 def test_a_part_that_comes_during_anothers_check_does_not_stay_in_the_cache(lab, bucket, hosts):  # noqa: F811
     shutil.copytree(dataset := lab.dataset(graphs.directed()), bucket / "d")
     with held_at(lab, b"GET /graphs/d/labels.bin") as (env, has_come, may_go):
@@ -125,6 +132,29 @@ def test_a_part_that_comes_during_anothers_check_does_not_stay_in_the_cache(lab,
     shutil.copy(dataset / "labels.bin", bucket / "d")
     later, true = (lab.reference(lab.job(it, training=SHORT)) for it in ("s3://graphs/d", dataset))
     assert later.history() == true.history()
+
+
+def test_a_host_never_writes_unchecked_parts_to_the_copy_that_another_reads(lab, bucket):  # noqa: F811
+    def another_host() -> dict:
+        (boot_id := lab.fresh("boot")).write_text(f"{uuid.uuid4()}\n")
+        return preloading(lab, ON_ANOTHER_HOST + WITH_ITS_OWN_KERNEL % boot_id)
+
+    shutil.copytree(dataset := lab.dataset(graphs.directed()), bucket / "d")
+    cache = Path(lab.environment["XDG_CACHE_HOME"])
+    with held_at(lab, b"GET /graphs/d/labels.bin") as (env, has_come, may_go):
+        slow = start_reference(lab, env=env)
+        slow.wait_for("its request", has_come.is_set)
+        slow.send_signal(signal.SIGSTOP)
+        start_reference(lab, env=another_host()).finish()
+        (checked,) = (it.parent for it in cache.glob("stratum/*/digests.bin"))
+        forge(bucket / "d", "labels.bin", np.float32(0).tobytes())
+        may_go.set()
+        slow.send_signal(signal.SIGCONT)
+        slow.finish(None)
+    assert (checked / "labels.bin").read_bytes() == (dataset / "labels.bin").read_bytes()
+    # A third has no need of the bucket's forgery, nor of a copy of its own.
+    assert FORGED not in start_reference(lab, env=another_host()).finish()
+    assert len(list(cache.glob("stratum/*/meta.json"))) == 2
 
 
 def test_a_forged_copy_does_not_pass_because_another_has(lab, bucket):  # noqa: F811

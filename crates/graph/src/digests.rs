@@ -60,7 +60,7 @@ impl Digests {
         Guarded { digests: self, origin }
     }
 
-    fn check(&self, name: &str, number: u32, bytes: &[u8]) -> Result<()> {
+    pub(crate) fn check(&self, name: &str, number: u32, bytes: &[u8]) -> Result<()> {
         let found = self.words[KEY_WORDS..].binary_search(&digest(&self.words, name, number, bytes));
         found.map(drop).map_err(|_| anyhow!("its {name} is not what the dataset's fingerprint says"))
     }

@@ -335,6 +335,7 @@ pub struct PartialCopy {
     dataset: Dataset,
     tags: Tags,
     digests: OnceLock<Digests>,
+    is_audited: bool,
 }
 
 /// A copy passes on only what it has itself fetched.
@@ -363,7 +364,8 @@ impl PartialCopy {
     pub fn resume(folder: &Path, fingerprint: &str, secret: &[u8]) -> Result<Self> {
         let dataset = Dataset::open(folder).map_err(|error| Corrupt(error.to_string()))?;
         ensure!(dataset.meta().fingerprint == fingerprint, "{} holds another dataset", folder.display());
-        let copy = Self { dataset, tags: Tags::new(folder, fingerprint, secret), digests: OnceLock::new() };
+        let tags = Tags::new(folder, fingerprint, secret);
+        let copy = Self { dataset, tags, digests: OnceLock::new(), is_audited: false };
         HEADER_FILES.iter().try_for_each(|name| copy.header_file(name).map(drop))?;
         Ok(copy)
     }
@@ -376,6 +378,12 @@ impl PartialCopy {
         let tags = Tags::new(folder, fingerprint, secret);
         create_empty(folder, &meta, &tags, &manifest, &index).context(Unwritable(folder.to_owned()))?;
         Self::resume(folder, fingerprint, secret)
+    }
+
+    /// For a copy that was also filled without a guard, so that a tag does not show a part to be true. Once it has digests,
+    /// a part that they do not cover counts as missing.
+    pub fn audited(self) -> Self {
+        Self { is_audited: true, ..self }
     }
 
     /// The copy, for reading.
@@ -415,6 +423,12 @@ impl PartialCopy {
         part.read(&self.dataset, onto)?;
         let forged = || Corrupt(format!("{:?} of {} was not fetched by this run", part.0, part.file_name()));
         ensure!(part.with_units(&self.dataset, &onto[start..], |it| self.tags.matches(it)), forged());
+        if self.is_audited
+            && let Some(digests) = self.digests()
+        {
+            let (name, numbers) = part.tagged(&self.dataset);
+            digests.check(&name, numbers.start, &onto[start..])?;
+        }
         Ok(())
     }
 

@@ -1,15 +1,18 @@
 //! The user's own copy of a dataset that lies in a bucket, for the commands that read it themselves.
+//!
+//! Hosts may share the cache without sharing its locks, as over NFS. So each host fills and checks a copy of its own, and
+//! takes another's only once that has digests. From then on nothing is written to it but what they cover.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
+use std::hash::{BuildHasher, RandomState};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use stratum_base::timeouts::SILENCE;
-use stratum_base::{BadInput, Corrupt, TileId, lock, private, progress, warn};
+use stratum_base::{BadInput, Corrupt, TileId, private, progress, warn};
 use stratum_graph::partial::{Origin, Part, PartialCopy, batches};
 use stratum_graph::{Dataset, NAME_FILES, NAME_LIST_FILE};
 
@@ -20,7 +23,10 @@ use crate::{Genuine, Need};
 const FAILED_FILE: &str = "failed";
 const ASK_FOR_TURN_EVERY: Duration = Duration::from_millis(50);
 
-/// The user's copy of a bucket, its turn, and a lock against other commands, which may be starting the same copy.
+/// Where the file system keeps no modes, anybody may have written a copy. With this secret a command resumes only its own.
+static OF_THIS_COMMAND: LazyLock<[u8; 8]> = LazyLock::new(|| RandomState::new().hash_one(()).to_le_bytes());
+
+/// The user's copy of a bucket, its turn, and a lock against this host's other commands, which may be starting the same copy.
 fn copy_of(bucket: &Bucket, go_on: &dyn Fn() -> Result<()>) -> Result<(PartialCopy, Turn, File)> {
     let ((meta, digest), cache) = (bucket.meta()?, cache_folder());
     bucket.check_lengths(&meta)?;
@@ -30,16 +36,36 @@ fn copy_of(bucket: &Bucket, go_on: &dyn Fn() -> Result<()>) -> Result<(PartialCo
     while !try_for(&lock)? {
         go_on()?;
     }
-    // Datasets with one fingerprint may differ in their preparation.
-    let folder = cache.join(digest);
-    remove_unless_own(&folder).with_context(|| format!("cannot use {}; remove it", folder.display()))?;
     // This cache outlives runs, so there is no secret to keep apart from it. Its folder's privacy guards it.
-    let copy = match PartialCopy::resume(&folder, &meta.fingerprint, &[]) {
-        Ok(copy) if !folder.join(FAILED_FILE).exists() => copy,
-        _ => PartialCopy::start(&folder, &meta.fingerprint, &[], bucket)?,
+    let found = lock.metadata()?;
+    let secret: &[u8] = if is_private(&found) { &[] } else { &*OF_THIS_COMMAND };
+    let resume = |folder: &Path| {
+        let is_usable =
+            (!is_private(&found) || is_own(folder, found.uid())) && !folder.join(FAILED_FILE).exists();
+        is_usable.then(|| PartialCopy::resume(folder, &meta.fingerprint, secret).ok())?
     };
-    private::create(&folder)?;
-    Ok((copy, Turn(File::open(&folder)?), lock))
+    // The name has the description's digest, since datasets with one fingerprint may differ in their preparation.
+    let checked_elsewhere = || {
+        let folders = fs::read_dir(&cache).ok()?.flatten();
+        let folders = folders.filter(|it| it.file_name().to_string_lossy().starts_with(&digest));
+        folders.filter_map(|it| resume(&it.path())).find(|copy| copy.digests().is_some())
+    };
+    let ours = cache.join(format!("{digest}.{}", this_host()));
+    let copy = match resume(&ours).or_else(checked_elsewhere) {
+        Some(copy) => copy,
+        None => {
+            remove(&ours).with_context(|| format!("cannot use {}; remove it", ours.display()))?;
+            PartialCopy::start(&ours, &meta.fingerprint, secret, bucket)?
+        }
+    };
+    private::create(copy.dataset().folder())?;
+    let turn = Turn(File::open(copy.dataset().folder())?);
+    Ok((copy.audited(), turn, lock))
+}
+
+/// Names all who see this command's locks. Hosts that were made from one image may share any other name.
+fn this_host() -> String {
+    fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default().trim().into()
 }
 
 /// Takes a lock, or waits a moment and returns false.
@@ -156,27 +182,24 @@ pub(crate) fn open(bucket: &Bucket, need: Need, go_on: &dyn Fn() -> Result<()>) 
     Ok(dataset)
 }
 
-/// The cache is private now, but may not always have been. So a copy is kept only if nobody else can have written it.
-///
-/// Where the file system keeps no modes, that never shows. A command then starts afresh once, or it could not check what it reads.
-fn remove_unless_own(folder: &Path) -> Result<()> {
-    static STARTED_AFRESH: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
-    let cache = fs::metadata(folder.with_file_name(""))?;
-    if cache.mode() & 0o077 != 0 && !lock(&STARTED_AFRESH).insert(folder.into()) {
-        return Ok(());
+fn is_private(folder: &fs::Metadata) -> bool {
+    folder.is_dir() && folder.mode() & 0o077 == 0
+}
+
+/// The cache is private now, but may not always have been. So a copy is used only if nobody else can have written it.
+fn is_own(folder: &Path, user: u32) -> bool {
+    let is_users = |it: fs::Metadata| it.uid() == user && !it.is_symlink();
+    folder.symlink_metadata().is_ok_and(|it| is_private(&it) && is_users(it))
+        // A draft may go while this looks.
+        && fs::read_dir(folder).is_ok_and(|all| all.flatten().flat_map(|it| it.metadata()).all(is_users))
+}
+
+fn remove(path: &Path) -> std::io::Result<()> {
+    match path.symlink_metadata() {
+        Ok(found) if found.is_dir() => fs::remove_dir_all(path),
+        Ok(_) => fs::remove_file(path),
+        Err(_) => Ok(()),
     }
-    let Ok(found) = folder.symlink_metadata() else { return Ok(()) };
-    if !found.is_dir() {
-        return Ok(fs::remove_file(folder)?);
-    }
-    let is_own = |it: fs::Metadata| it.uid() == cache.uid() && !it.is_symlink();
-    if found.mode() & 0o077 != 0
-        || !is_own(found)
-        || !fs::read_dir(folder)?.all(|entry| entry.and_then(|it| it.metadata()).is_ok_and(is_own))
-    {
-        fs::remove_dir_all(folder)?;
-    }
-    Ok(())
 }
 
 /// Opens a copy with the names that the bucket has now. An older dataset does not list them, so all are asked for.

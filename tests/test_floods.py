@@ -5,7 +5,6 @@ import hmac
 import os
 import re
 import resource
-import selectors
 import signal
 import socket
 import ssl
@@ -15,6 +14,7 @@ from pathlib import Path
 import psutil
 
 import graphs
+from crowds import Crowd
 from harness import grid
 
 # Where a hello has its random bytes.
@@ -135,43 +135,20 @@ def test_a_run_recovers_in_a_flood_of_hellos_at_all_of_its_ports(lab):
     ports, hello = {it.laddr for it in links if it.status == psutil.CONN_LISTEN}, a_hello()
     assert len(ports) > 12
 
-    with selectors.DefaultSelector() as crowd:
-
-        def dial(address):
-            (link := socket.socket()).setblocking(False)
-            link.connect_ex(address)
-            crowd.register(link, selectors.EVENT_WRITE, address)
+    with contextlib.closing(Crowd(hello)) as crowd:
 
         def flood_until(is_over):
-            """Whoever is answered or hung up on calls again, while anybody listens."""
-            for key, event in crowd.select(0):
-                link = crowd.unregister(key.fileobj).fileobj
-                try:
-                    if event == selectors.EVENT_WRITE:
-                        link.send(hello)
-                        crowd.register(link, selectors.EVENT_READ, key.data)
-                        continue
-                except ConnectionRefusedError:
-                    link.close()
-                    continue
-                except OSError:
-                    pass
-                link.close()
-                dial(key.data)
+            crowd.press_on()
             return is_over()
 
         def keep_flooding(what, is_over):
             train.wait_for(what, lambda: any(flood_until(is_over) for _ in range(20)))
 
-        try:
-            for address in [*ports] * 600:
-                dial(address)
-            for role in ("coordinator", "etcd"):
-                before = pids(run, role)
-                os.kill(before[-1], signal.SIGKILL)
-                keep_flooding(f"another {role}", lambda: pids(run, role) != before)  # noqa: B023
-                goal = run.latest_epoch() + 100
-                keep_flooding("more epochs", lambda: run.latest_epoch() > goal)  # noqa: B023
-        finally:
-            for key in crowd.get_map().values():
-                key.fileobj.close()
+        for address in [*ports] * 600:
+            crowd.dial(address)
+        for role in ("coordinator", "etcd"):
+            before = pids(run, role)
+            os.kill(before[-1], signal.SIGKILL)
+            keep_flooding(f"another {role}", lambda: pids(run, role) != before)  # noqa: B023
+            goal = run.latest_epoch() + 100
+            keep_flooding("more epochs", lambda: run.latest_epoch() > goal)  # noqa: B023

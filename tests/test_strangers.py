@@ -5,7 +5,6 @@ import http.client
 import os
 import re
 import resource
-import selectors
 import shutil
 import signal
 import socket
@@ -15,6 +14,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import graphs
+from crowds import Crowd
 from harness import grid
 
 
@@ -115,29 +115,17 @@ def test_a_coordinator_is_replaced_while_strangers_crowd_all_of_etcds_ports(lab)
     ports = re.findall(r"--listen-\w+-urls=https://([\d.]+):(\d+)", commands)
     assert len(ports) == 6
 
-    with selectors.DefaultSelector() as crowd:
-
-        def dial(address):
-            (link := socket.socket()).setblocking(False)
-            link.connect_ex(address)
-            crowd.register(link, selectors.EVENT_READ, address)
+    with contextlib.closing(Crowd()) as crowd:
 
         def hold_on_until(epoch):
-            """Whoever is hung up on calls again."""
-            for key, _ in crowd.select(0):
-                crowd.unregister(key.fileobj).fileobj.close()
-                dial(key.data)
+            crowd.press_on()
             return job.run.latest_epoch() > epoch
 
-        try:
-            for host, port in ports * 2000:
-                dial((host, int(port)))
-            os.kill(pids("coordinator")[-1], signal.SIGKILL)
-            goal = job.run.latest_epoch() + 100
-            train.wait_for("more epochs", lambda: hold_on_until(goal))
-        finally:
-            for key in crowd.get_map().values():
-                key.fileobj.close()
+        for host, port in ports * 2000:
+            crowd.dial((host, int(port)))
+        os.kill(pids("coordinator")[-1], signal.SIGKILL)
+        goal = job.run.latest_epoch() + 100
+        train.wait_for("more epochs", lambda: hold_on_until(goal))
 
 
 def member_of_a_run(lab, side: str, limit: int | None = None):

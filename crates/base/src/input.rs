@@ -17,6 +17,11 @@ pub fn check_plain(path: &Path) -> io::Result<()> {
     }
 }
 
+/// Whether it is a pipe, a socket or a device, or a link to one. To open that may take for ever.
+pub fn is_special(path: &Path) -> bool {
+    fs::metadata(path).is_ok_and(|found| !found.is_file() && !found.is_dir())
+}
+
 /// Opens a file that is read by position, or more than once.
 pub fn open_plain(path: &Path) -> io::Result<File> {
     check_plain(path).and_then(|()| File::open(path))

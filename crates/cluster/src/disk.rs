@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use rustix::fs::Advice;
+use stratum_base::input::is_special;
 use stratum_base::{BadInput, private};
 use stratum_model::shard::Snapshot;
 use stratum_protocol::store::{Disk, PIECE_BYTES, PULSE_FILE, Store};
@@ -160,11 +161,6 @@ impl Disk for Folder {
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect()
     }
-}
-
-/// Whether it is a pipe, a socket or a device, or a link to one. To open that may take for ever.
-fn is_special(path: &Path) -> bool {
-    fs::metadata(path).is_ok_and(|found| !found.is_file() && !found.is_dir())
 }
 
 /// The piece of a shard that begins at `offset`, from a file that is in no store.

@@ -87,31 +87,33 @@ pub(super) fn fetch(
     let record = saved_record(archive, epoch)?;
     let mut unread = BTreeSet::from_iter(archive.silent.iter().chain(archive.holders.keys()).cloned());
     let (mut has_bad_copy, mut hung) = (false, VecDeque::<(Machine, Duration)>::new());
-    let mut listings = archive.ask_patiently::<BTreeSet<Epoch>>(Query::Epochs, STORE_SCAN);
-    // A disk that hangs is waited for only once no other has the epoch. Several take ever longer turns, as one may be merely slow.
-    while let Some((holder, has_it, patience)) = listings
-        .next()
-        .map(|(holder, epochs)| (holder, epochs.contains(&epoch), STALL_DEADLINE))
-        .or_else(|| {
-            let (holder, waited) = hung.pop_front()?;
-            Some((holder, true, if hung.is_empty() { Duration::MAX } else { 2 * waited }))
-        })
-    {
-        if patience > STALL_DEADLINE {
-            warn(format_args!("waiting for the disk of {holder}, which hangs"));
-        }
-        if has_it {
-            match download(&archive.holders, &record, &holder, store, patience) {
-                Err(error) if error.is::<Hung>() => {
-                    hung.push_back((holder, patience));
-                    continue;
-                }
-                Err(error) if error.is::<Unread>() => continue,
-                Err(error) if error.is::<Corrupt>() => has_bad_copy = true,
-                outcome => return outcome,
+    // Gives the outcome, unless another holder may do better.
+    let mut try_holder = |holder, patience, unread: &mut BTreeSet<Machine>, hung: &mut VecDeque<_>| {
+        match download(&archive.holders, &record, &holder, store, patience) {
+            Err(error) if error.is::<Hung>() => hung.push_back((holder, patience)),
+            Err(error) if error.is::<Unread>() => {}
+            Err(error) if error.is::<Corrupt>() => {
+                has_bad_copy = true;
+                unread.remove(&holder);
             }
+            outcome => return Some(outcome),
         }
-        unread.remove(&holder);
+        None
+    };
+    for (holder, epochs) in archive.ask_patiently::<BTreeSet<Epoch>>(Query::Epochs, STORE_SCAN) {
+        if !epochs.contains(&epoch) {
+            unread.remove(&holder);
+        } else if let Some(outcome) = try_holder(holder, STALL_DEADLINE, &mut unread, &mut hung) {
+            return outcome;
+        }
+    }
+    // A disk that hangs is waited for only once no other has the epoch. Several take ever longer turns, as one may be merely slow.
+    while let Some((holder, waited)) = hung.pop_front() {
+        warn(format_args!("waiting for the disk of {holder}, which hangs"));
+        let patience = if hung.is_empty() { Duration::MAX } else { 2 * waited };
+        if let Some(outcome) = try_holder(holder, patience, &mut unread, &mut hung) {
+            return outcome;
+        }
     }
     // The run may have removed it meanwhile.
     require_kept(Archive::open_until(place, |_| true).as_ref().unwrap_or(archive), epoch)?;

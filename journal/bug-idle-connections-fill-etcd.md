@@ -39,5 +39,20 @@ are only guests, and `test_machines_and_members_knock` fails. A flood that overf
 **Tried again.** 1,000 callers who knock at once are all answered, and so is `curl`. But if they took half a second between connecting and their hello, as on an overloaded host, the door hung up
 on all but 256, where there had been room for 2,048. The silent have that room again. `test_etcd_waits_for_a_crowd_of_machines_that_are_slow_to_knock` fails without it.
 
-**Still open.** The door forgets its knocks after 65,536, and Stratum's own ports remember 1,024. So an eavesdropper who has recorded more can replay them without end. Any bound on memory has that flaw,
-and a knock that expires would change the protocol. `wire/src/listener.rs` has a test that is expected to fail. etcd's door has none of its own.
+**Still open.** The door forgets its knocks after 65,536, and Stratum's own ports remember 1,024. So an eavesdropper who has recorded more can replay them without end.
+`wire/src/listener.rs` has a test that is expected to fail. etcd's door has none of its own.
+
+*No fix is possible that judges a caller by its first bytes, has bounded memory, and refuses no true call.* Take n knocks that were made at once. The network may have delivered any subset of them so far.
+A port must turn away just those, since the others may yet come from their true callers. So it needs 2^n states, or n bits, and n has no bound. Clocks only choose which true calls are refused.
+
+*A failed attempt* made the nonce the caller's time, and had a port refuse whatever is no later than the latest knock that it has forgotten. That needs no agreement with the port's own clock, and the test passed.
+But with one caller in 128 only 100 ms ahead, 2,952 of a burst of 4,000 true calls were refused. So was a knock that 4,000 others had overtaken, with no skew at all.
+
+*Not built:*
+
+- A counter for each caller moves the bound from calls to callers. Calls overtake each other, so each one under way needs its own, and a large run has more of those than a port can remember.
+- A challenge from the port takes a round trip, during which a replay holds a place as it does now. A cookie, with which the caller must call again, holds none, and is what would mend Stratum's own ports.
+  It puts a second connection into calls that work today, such as those to a port that has just thawed, and etcd's clients have nowhere to receive one.
+- Letting old knocks in last, and not refusing them, helps only callers whose clocks are right, and in a burst the port must still hang up on the others to reach those.
+
+Whoever can record calls also sees their sequence numbers, and can reset connections with no knock at all. So a fix would not keep such a person from holding a run up.

@@ -207,6 +207,9 @@ pub struct Heartbeat {
     /// The epoch up to which `recompute_every` needs nothing more, by a submitter's word or for want of room.
     #[serde(default)]
     pub checked: Epoch,
+    /// The first generation that its agent was told of.
+    #[serde(default)]
+    pub first_generation: Option<GenerationId>,
     /// The highest generation that it has heard of, under any assignment.
     pub highest_generation: GenerationId,
     /// The records that it remembers from `records_from` on, which the receiver lacks.

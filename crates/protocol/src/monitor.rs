@@ -73,6 +73,8 @@ pub struct Monitor {
     gaps: BTreeMap<Machine, (Epoch, Record)>,
     /// The newest word of any coordinator.
     run: Option<Arc<RunState>>,
+    /// The first word that nodes run, of a coordinator that had just been heard.
+    first_running: Option<Arc<RunState>>,
     placement: Vec<Machine>,
     saved: Epoch,
     /// What was saved when it found the run under way, or 0 if it saw the start. An earlier command may have told of
@@ -215,8 +217,10 @@ impl Monitor {
             heartbeat.silences.retain(|(part, _)| !matches!(part, Part::Etcd | Part::Coordinator));
         }
         let before = self.detector.last_heartbeat(machine);
-        let is_same_agent =
-            before.is_none_or(|before| before.incarnation.agent == heartbeat.incarnation.agent);
+        let is_same_agent = match before {
+            Some(before) => before.incarnation.agent == heartbeat.incarnation.agent,
+            None => !self.has_restarted_unheard(machine, &heartbeat),
+        };
         if !is_same_agent && self.placement.contains(machine) {
             let stall = Stall::new(Cause::Machine, format!("machine {machine} restarted"));
             self.failures.push(stall.blaming_whole(&[machine], &self.spec, &self.placement));
@@ -237,6 +241,15 @@ impl Monitor {
         let repairs = heartbeat.stored.repaired.iter().filter(|&&(count, _)| count > repairs);
         self.repairs.extend(repairs.map(|&(_, epoch)| Event::Repaired(epoch, machine.clone())));
         self.detector.hear(now, machine, heartbeat);
+    }
+
+    /// Whether the first heartbeat of a machine is of a later agent than the one whose nodes were found running. That one
+    /// had made them ready in the generation before.
+    fn has_restarted_unheard(&self, machine: &Machine, heartbeat: &Heartbeat) -> bool {
+        self.first_running.as_ref().is_some_and(|run| {
+            run.placement.contains(machine)
+                && heartbeat.first_generation.map_or(heartbeat.run.is_none(), |first| first >= run.generation)
+        })
     }
 
     /// A link that waits for its turn is not cut. At a start, its silence counts from when either end last made another.
@@ -263,6 +276,9 @@ impl Monitor {
     fn hear_coordinator(&mut self, run: &Arc<RunState>, is_fresh: bool) {
         self.saved = self.saved.max(run.saved.unwrap_or(0));
         self.found = self.found.or(run.saved.filter(|_| is_fresh));
+        if is_fresh && matches!(run.phase, Phase::Running { .. }) {
+            self.first_running.get_or_insert_with(|| run.clone());
+        }
         if let Some(newest) = self.run.as_ref().filter(|newest| newest.version() >= run.version()) {
             // After a blackout the numbers may start lower again. No machine then remembers the last coordinator.
             let remembers = |(_, it): (_, &Heartbeat)| {

@@ -131,6 +131,25 @@ fn a_command_that_may_be_cut_off_says_at_once_who_may_be_training() {
     assert!(!first_stall_hearing(&["a", "c", "d"], false).reason.contains("may be training"));
 }
 
+/// `b` loses power just as the command starts, and is back before it is missed.
+#[test]
+fn a_machine_that_restarts_before_it_is_first_heard_is_told_of() {
+    let stalls_with = |of_a: Heartbeat, of_b: Heartbeat| {
+        let mut monitor = monitor();
+        monitor.hear(Time::ZERO, &"a".into(), of_a);
+        monitor.hear(HEARTBEAT, &"b".into(), of_b);
+        let stalled = |it| if let Event::Stalled(it) = it { Some(it.reason) } else { None };
+        Vec::from_iter(monitor.poll(HEARTBEAT).into_iter().filter_map(stalled))
+    };
+    let unled = Agent::new(Time::ZERO, "b".into(), 1, Default::default()).heartbeat(Time::ZERO, 0);
+    for new in [unled.clone(), agent_of_b().heartbeat(Time::ZERO, 0)] {
+        assert_eq!(stalls_with(running_from(0), new), ["machine b restarted"]);
+    }
+    let old = Heartbeat { first_generation: Some(0), ..running_from(0) };
+    assert!(stalls_with(running_from(0), old).is_empty());
+    assert!(stalls_with(in_phase(Phase::Waiting), unled).is_empty(), "no node was at work");
+}
+
 fn link_to(node: u32) -> Part {
     Part::Link(NodeId(node), ([10, 0, 0, 2], 1).into())
 }

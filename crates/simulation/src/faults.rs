@@ -82,7 +82,12 @@ impl World {
         self.trace(format_args!("strike {fault:?}"));
         self.checker.is_troubled = true;
         self.checker.lacks_a_copy |= matches!(fault, Fault::Rot(_) | Fault::EmptyDisk(_) | Fault::OldDisk(_));
-        self.checker.note_victims(self.held_away(fault), Some(self.now));
+        let mut victims = self.held_away(fault);
+        if let Fault::FreezeNode(host) = fault {
+            // Only a process can be frozen. Healing frees its node even if the agent has ended that process since.
+            victims.retain(|&(id, _)| self.hosts[host].node(id).is_some());
+        }
+        self.checker.note_victims(victims, Some(self.now));
         self.cuts.extend(self.cuts_of(fault));
         self.set(fault, true);
         match fault {
@@ -170,6 +175,7 @@ impl World {
     }
 
     pub(crate) fn power_off(&mut self, host: usize) {
+        self.trace(format_args!("host {host} loses power"));
         self.note_deaths(host, usize::MAX);
         self.hosts[host].up = None;
         self.hosts[host].store.0.lose_power(&mut self.rng);
@@ -203,9 +209,7 @@ impl World {
             Fault::PowerLoss(host) | Fault::EmptyDisk(host) | Fault::OldDisk(host) => {
                 nodes_on(host).collect()
             }
-            Fault::FreezeNode(host) => {
-                nodes_on(host).take(1).filter(|&(id, _)| self.hosts[host].node(id).is_some()).collect()
-            }
+            Fault::FreezeNode(host) => nodes_on(host).take(1).collect(),
             _ => Vec::new(),
         }
     }

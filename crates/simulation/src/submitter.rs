@@ -61,11 +61,13 @@ pub(crate) fn with_leeway(spec: RunSpec, vacancies: u64) -> RunSpec {
 impl World {
     /// Kills `stratum train`. Nobody is told anything until it is started again.
     pub fn kill_train(&mut self) {
+        self.trace(format_args!("train is killed"));
         self.submitter.is_up = false;
     }
 
     /// Starts `stratum train` again. It follows the run's own assignment, as the machines have it.
     pub fn restart_train(&mut self) {
+        self.trace(format_args!("train is started again"));
         let newest = self.submitter.held.iter().copied().max().unwrap_or_default();
         self.turn_to(self.submitter.resumes(newest).unwrap_or(newest));
         self.monitor = Monitor::new(self.now, self.spec.clone(), self.monitor.told());

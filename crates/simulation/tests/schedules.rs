@@ -46,13 +46,11 @@ fn planted_bugs_are_caught() {
 }
 
 #[test]
-#[should_panic(expected = "no stall told that names it")] // Expected to fail: see the README's known issues.
 fn a_short_power_loss_just_after_train_has_restarted_is_told() {
     simulate_commands(9_103_216, None, false).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "no stall told that names it")] // Expected to fail: see the README's known issues.
-fn a_node_that_freezes_as_a_pass_ends_is_named() {
+fn a_frozen_node_that_a_new_train_ends_at_once_is_not_missed() {
     simulate_commands(9_103_929, None, false).unwrap();
 }

@@ -74,6 +74,7 @@ pub struct Agent {
     spec: Option<RunSpec>,
     /// The latest directive under that spec.
     directive: Option<Directive>,
+    first_generation: Option<GenerationId>,
     highest_generation: GenerationId,
     saved: Option<Epoch>,
     knows_latest: bool,
@@ -121,6 +122,7 @@ impl Agent {
             id,
             spec: None,
             directive: None,
+            first_generation: None,
             highest_generation: 0,
             saved: None,
             knows_latest: false,
@@ -289,6 +291,7 @@ impl Agent {
             self.nodes.note_commit();
             self.fetched.clear();
         }
+        self.first_generation.get_or_insert(run.generation);
         self.highest_generation = run.generation;
         self.on_reported(run.saved, run.knows_latest);
         if self.directive.as_ref().is_none_or(|last| last.run.placement != run.placement) {
@@ -583,6 +586,7 @@ impl Agent {
             checked: self.checked,
             location: self.location,
             room: self.room,
+            first_generation: self.first_generation,
             highest_generation: self.highest_generation,
             records: self.commit_log().page(known),
             records_from: known,

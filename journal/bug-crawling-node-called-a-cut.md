@@ -26,5 +26,5 @@ They hold up no save and end no generation, since a crowded host that crawls and
 
 **What remains.** A node whose pauses are under 1.5 s is only slow. Its work moves, and that is no stall.
 
-**Tried again,** for false stalls. With five runnable threads to a core, the tests that allow no stall passed, and those of `test_hindered_nodes.py` six times of six. By reading, a whole machine that crawls
-is not told of: its agent's clock leaves out the pauses that it shares with its nodes. `so_is_a_machine_that_crawls_as_a_whole` shows that, and is expected to fail.
+**Tried again,** for false stalls. With five runnable threads to a core, the tests that allow no stall passed, and those of `test_hindered_nodes.py` six times of six.
+A whole machine that crawls was still not told of, which [has its own page](bug-crawling-machine-untold.md).

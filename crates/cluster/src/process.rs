@@ -151,6 +151,11 @@ impl Clock {
     pub fn now(&mut self) -> Time {
         self.lived.read(self.origin.elapsed())
     }
+
+    /// See [`stratum_protocol::Clock::take_gap`].
+    pub fn take_gap(&mut self) -> Duration {
+        self.lived.take_gap()
+    }
 }
 
 /// What a child has done.

@@ -11,17 +11,25 @@ use crate::Time;
 pub struct Clock {
     last: Duration,
     lived: Time,
+    longest_gap: Duration,
 }
 
 impl Clock {
     /// Starts at zero, when the steady clock shows `steady`.
     pub fn new(steady: Duration) -> Self {
-        Self { last: steady, lived: Time::ZERO }
+        Self { last: steady, lived: Time::ZERO, longest_gap: Duration::ZERO }
     }
 
     /// Must be read at least once a heartbeat. Much more than that between two readings was a pause.
     pub fn read(&mut self, steady: Duration) -> Time {
-        self.lived += (steady - std::mem::replace(&mut self.last, steady)).min(2 * HEARTBEAT);
+        let gap = steady - std::mem::replace(&mut self.last, steady);
+        self.longest_gap = self.longest_gap.max(gap);
+        self.lived += gap.min(2 * HEARTBEAT);
         self.lived
+    }
+
+    /// The longest true time between two readings since this was last called.
+    pub fn take_gap(&mut self) -> Duration {
+        std::mem::take(&mut self.longest_gap)
     }
 }

@@ -4,7 +4,7 @@
 //! One that gives none for [`LATE`] is *late*, and its silence counts from its last sign. **A run is stalled when
 //! such silences cover [`SILENCE`] of the last [`STALL_DEADLINE`].** One silence of 5 s does that, and so do shorter
 //! ones that follow one another, whichever parts they are of. The stall is over when nothing is late.
-//! A node that runs only in moments need never be late, so [its pauses](Heartbeat::crawling) count as one silence.
+//! A node or machine that runs only in moments need never be late, so [its pauses](Heartbeat::crawling) count as one silence.
 //!
 //! Signs of life say nothing of work. So behind that rule stands a second, for every cause that nobody foresaw: **a run
 //! is also stalled when no work has moved on any machine for [`STANDSTILL`](stratum_base::timeouts::STANDSTILL).**

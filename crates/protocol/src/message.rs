@@ -163,8 +163,8 @@ pub struct Heartbeat {
     /// Whether its nodes are making their links, and have made one a moment ago.
     #[serde(default)]
     pub is_joining: bool,
-    /// The nodes that pause again and again, and for how long each has since an epoch was last committed. They need never
-    /// be late, and hold up no save.
+    /// The nodes that pause again and again, alone or with their agent, and for how long each has since an epoch was last
+    /// committed. They need never be late, and hold up no save.
     #[serde(default)]
     pub crawling: Vec<(NodeId, Duration)>,
     /// The ports of its nodes that do not answer its own calls.

@@ -236,17 +236,36 @@ fn a_crawling_node_is_told_of_though_nothing_is_ever_late() {
     assert_eq!(Monitor::snapshot(spec(), heartbeats.collect()).1, Some(stall));
 }
 
-#[test]
-#[should_panic(expected = "its pauses are not seen")] // Expected to fail: see the README's known issues.
-fn so_is_a_machine_that_crawls_as_a_whole() {
-    let (mut agent, mut clock) = (agent_of_b(), Clock::new(Duration::ZERO));
+/// How `status` finds a run whose machine `b` has run, with its node, at these seconds.
+fn stall_of_a_machine_that_runs_at(seconds: &[f64], commits: bool) -> Option<Stall> {
+    let (mut agent, mut clock, mut records) =
+        (agent_of_b(), Clock::new(Duration::ZERO), records().into_iter());
     let mut now = Time::ZERO;
-    for moment in 0..=5 {
-        now = clock.read(HEARTBEAT * 4 * moment);
+    for &moment in seconds {
+        now = clock.read(Duration::from_secs_f64(moment));
         agent.on_node(now, NodeId(2), agent::NodeEvent::Alive(Default::default()));
-        agent.obey(now, directive_for_b());
+        let records = Vec::from_iter(records.next().filter(|_| commits));
+        agent.obey(now, Directive { records, ..directive_for_b() });
+        agent.on_gap(now, clock.take_gap());
     }
-    assert!(!agent.heartbeat(now, 0).crawling.is_empty(), "its pauses are not seen");
+    let of_b = Heartbeat { crawling: agent.heartbeat(now, 0).crawling, ..running_from(0) };
+    Monitor::snapshot(spec(), spec().machines.into_iter().zip([running_from(0), of_b]).collect()).1
+}
+
+#[test]
+fn so_is_a_machine_that_crawls_as_a_whole() {
+    let stall =
+        stall_of_a_machine_that_runs_at(&[0.0, 2.0, 4.0, 6.0], false).expect("its pauses are not seen");
+    assert_eq!((stall.cause, stall.unreachable), (Cause::Process, vec![NodeId(2)]));
+}
+
+#[test]
+fn a_machine_that_is_only_slow_or_has_been_suspended_does_not_crawl() {
+    let is_told = |seconds: &[f64], commits| stall_of_a_machine_that_runs_at(seconds, commits).is_some();
+    assert!(!is_told(&[0.0, 2.0, 4.0, 6.0, 8.0], true), "epochs are committed");
+    assert!(!is_told(&[0.0, 1.4, 2.8, 4.2, 5.6, 7.0], false), "its pauses are short");
+    assert!(!is_told(&[0.0, 2.0, 4.0, 4.5, 5.0, 7.0, 9.0], false), "it works between them");
+    assert!(!is_told(&[0.0, 600.0, 603.0], false), "it is slow to wake");
 }
 
 #[test]

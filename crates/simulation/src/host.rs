@@ -108,6 +108,7 @@ impl World {
             (self.now, self.reaches_etcd(index), &mut self.hosts[index]);
         let Some(up) = up else { return Ok(()) };
         let time = up.clock.read(now);
+        up.agent.on_gap(time, up.clock.take_gap());
         if now >= std::mem::replace(&mut up.ran_at, now) + LATE {
             up.agent.on_return(time);
         }

@@ -28,6 +28,23 @@ fn a_deadlock_in_a_long_epoch_is_told_in_ten_seconds_and_the_nodes_start_again()
 }
 
 #[test]
+fn a_machine_that_runs_only_in_moments_is_told_of_in_ten_seconds_and_costs_no_work() -> Outcome {
+    for (host, millis) in (0..3).flat_map(|host| [1500, 2000, 2300].map(|millis| (host, millis))) {
+        let mut world = training(Setup { epoch: TEN_SECONDS, ..Setup::default() })?;
+        for _ in 0..10_000 / (millis + 200) {
+            world.suffer(Freeze(host), Duration::from_millis(millis))?;
+            world.run(Duration::from_millis(200))?;
+        }
+        let told = world.transcript();
+        let reason = format!("on m{host} runs only in moments");
+        assert!(told.len() == 1 && told[0].contains(&reason), "{host}, {millis}: {told:?}");
+        world.run_to_epoch(5)?;
+        assert_eq!((world.starts(), &world.transcript()[1..]), (1, &["resumed".to_owned()][..]));
+    }
+    Ok(())
+}
+
+#[test]
 fn a_standstill_that_ends_by_itself_costs_no_work() -> Outcome {
     let mut world = training(Setup::default())?;
     world.suffer(Deadlock(1), 2 * TEN_SECONDS)?;

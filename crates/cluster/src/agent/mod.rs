@@ -17,7 +17,7 @@ mod witness;
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use stratum_base::progress::{self, Pace};
@@ -162,8 +162,9 @@ impl Loop {
         }
     }
 
-    /// One turn after the input. Returns whether to go on.
-    fn turn(&mut self, now: Time) -> Result<bool> {
+    /// One turn after the input, with the clock's longest `gap` since the last. Returns whether to go on.
+    fn turn(&mut self, now: Time, gap: Duration) -> Result<bool> {
+        self.agent.on_gap(now, gap);
         if self.context.is_held_up() {
             self.agent.on_return(now);
         }

@@ -108,7 +108,7 @@ pub fn run(options: Options) -> Result<()> {
     let deliver = move |message| drop(input.send(Input::Message(message)));
     let _server = Server::start(listener, deliver, move |query| serve::answer(&context, query));
     let mut clock = Clock::new();
-    while state.turn(clock.now())? {
+    while state.turn(clock.now(), clock.take_gap())? {
         gather(&inputs).into_iter().for_each(|input| state.take(clock.now(), input));
     }
     Ok(())

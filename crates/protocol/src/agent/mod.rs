@@ -176,6 +176,11 @@ impl Agent {
         self.returned_at = Some(now);
     }
 
+    /// Takes in its clock's [longest gap](crate::Clock::take_gap). Call it before each decision.
+    pub fn on_gap(&mut self, now: Time, gap: Duration) {
+        self.nodes.on_gap(now, gap);
+    }
+
     /// The command that issued the assignment is still there.
     pub fn on_issuer(&mut self, now: Time) {
         self.issuer_heard = now;

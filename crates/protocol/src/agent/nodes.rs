@@ -17,6 +17,10 @@ const MOST_DOUBLINGS: u32 = 4;
 /// A node that gives no sign of life for this long has paused.
 const PAUSE: Duration = HEARTBEAT.saturating_mul(3);
 
+/// The most that one pause of the whole machine counts for, so that it takes three to stall a run. A longer one is a
+/// silence for whoever was not paused with it.
+const LONGEST_SHARED_PAUSE: Duration = HEARTBEAT.saturating_mul(4);
+
 /// What a node has said or done.
 #[derive(Clone, Debug, PartialEq)]
 pub enum NodeEvent {
@@ -89,7 +93,7 @@ impl Node {
 struct Process {
     /// `None` while its tiles are still being fetched.
     heard: Option<Time>,
-    pauses: Option<Pauses>,
+    pauses: Pauses,
     /// Since when it has been in one call to a file system.
     stuck_since: Option<Time>,
     address: Option<SocketAddr>,
@@ -103,15 +107,11 @@ struct Process {
 impl Process {
     fn hear(&mut self, now: Time) {
         let gap = self.heard.replace(now).map_or(Duration::ZERO, |heard| now.saturating_sub(heard));
-        if gap >= PAUSE {
-            let pauses = self.pauses.get_or_insert_default();
-            *pauses = Pauses { count: pauses.count + 1, length: pauses.length + gap, ended: now };
-        }
-        self.pauses.take_if(|pauses| now >= pauses.ended + 2 * HEARTBEAT);
+        self.pauses.note(now, gap);
     }
 }
 
-/// A node's pauses since it last ran for two heartbeats on end.
+/// The pauses of a node, or of the machine, since it last ran for two heartbeats on end.
 #[derive(Debug, Default)]
 struct Pauses {
     count: u32,
@@ -119,6 +119,22 @@ struct Pauses {
     length: Duration,
     /// When the last one ended.
     ended: Time,
+}
+
+impl Pauses {
+    /// It runs at `now`, for the first time in `gap`.
+    fn note(&mut self, now: Time, gap: Duration) {
+        if gap >= PAUSE {
+            *self = Self { count: self.count + 1, length: self.length + gap, ended: now };
+        } else if now >= self.ended + 2 * HEARTBEAT {
+            *self = Self::default();
+        }
+    }
+
+    /// Their length, if there are several.
+    fn crawl(&self) -> Option<Duration> {
+        (self.count > 1).then_some(self.length)
+    }
 }
 
 #[derive(Debug)]
@@ -134,6 +150,8 @@ pub(super) struct Nodes {
     machine: Machine,
     nodes: BTreeMap<NodeId, Node>,
     running: Option<Running>,
+    /// The agent's own. Its clock skips them, so no node is seen to pause with it.
+    pauses: Pauses,
     /// How many failures there have been.
     pub failures: u64,
     /// The latest that was no one node's.
@@ -149,6 +167,7 @@ impl Nodes {
             machine,
             nodes: BTreeMap::new(),
             running: None,
+            pauses: Pauses::default(),
             failures: 0,
             failure: None,
             called: Roll::default(),
@@ -227,6 +246,11 @@ impl Nodes {
         }
     }
 
+    /// The agent runs at `now`, for the first time in `gap`.
+    pub fn on_gap(&mut self, now: Time, gap: Duration) {
+        self.pauses.note(now, gap.min(LONGEST_SHARED_PAUSE));
+    }
+
     /// Gives up on a node's process. The next starts afresh, and so trusts nothing that this one held.
     pub fn restart(&mut self, id: NodeId, cause: Cause, how: &str, is_strike: bool, work: &mut Vec<Work>) {
         let Some(node) = self.nodes.get_mut(&id) else { return };
@@ -264,7 +288,8 @@ impl Nodes {
 
     /// An epoch was committed, so earlier failures and pauses were not hopeless.
     pub fn note_commit(&mut self) {
-        self.processes_mut().flat_map(|it| &mut it.pauses).for_each(|it| it.length = Duration::ZERO);
+        self.pauses.length = Duration::ZERO;
+        self.processes_mut().for_each(|it| it.pauses.length = Duration::ZERO);
         for node in self.nodes.values_mut() {
             node.strikes = 0;
             node.failure.iter_mut().for_each(|failure| failure.strikes = 0);
@@ -338,8 +363,9 @@ impl Nodes {
 
     /// See [`Heartbeat::crawling`](crate::Heartbeat::crawling).
     pub fn crawling(&self) -> Vec<(NodeId, Duration)> {
-        let paused = self.processes().filter_map(|(id, process)| Some((id, process.pauses.as_ref()?)));
-        paused.filter(|(_, pauses)| pauses.count > 1).map(|(id, pauses)| (id, pauses.length)).collect()
+        self.processes()
+            .filter_map(|(id, it)| Some((id, it.pauses.crawl().max(self.pauses.crawl())?)))
+            .collect()
     }
 
     pub fn heard_at(&self, id: NodeId) -> Option<Time> {

@@ -24,5 +24,6 @@ Of 30 harmless habits, four are refused, as they were before: a spinner from `it
 These cannot be moved ahead, so accepting them would let a job that is lengthened in its file go wrong in silence.
 
 **Tried again.** 47 ordinary modules and losses, with dropout, caches, loggers and bars, were traced before and after, into the same operations. Four things had become worse, and are mended, each with a test in `test_other_state.py`.
-A module with BatchNorm that merely names the date took every step, ten times as long. One that also keeps a sum was refused. Made-up steps went into a `queue.Queue`, as they still do if the code names `wait` or `result` (`test_nor_if_the_code_names_a_result`, expected to fail).
+A module with BatchNorm that merely names the date took every step, ten times as long. One that also keeps a sum was refused. Made-up steps went into a `queue.Queue`, which was at first mended only for code that names neither `wait` nor `result` (`test_nor_if_the_code_names_a_result`).
+Now queues are private until the code does wait for another thread. That may be their reader, so it then gets what was put, or the trial would hang.
 A thread that began in the trial stayed cut off from the network for good. Counts in an array of objects and in the number of attributes are now seen.

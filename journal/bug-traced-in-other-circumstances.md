@@ -13,7 +13,17 @@
 `stratum predict` has no Python to ask, so it refuses a module of H6 every graph of another size. `Run.predict` traces it at that size, and passes on the signature.
 
 **Why H8 is an error.** `on_epoch` hears of an epoch while later ones train, so no change could take effect at a fixed step, and no document said that it would. It only warns where the use may be right: if nothing but
-evaluation changes, if the module is left unfit to train, or if it keeps something of its first graph. Weights that `on_epoch` writes cannot be told from the run's own being loaded, which has a test that is expected to fail.
+evaluation changes, if the module is left unfit to train, or if it keeps something of its first graph.
 
 **Tried again.** H6 refused graphs on which it was right, and H8 only warned. The traces in evaluation were heard, so a loss that saves there overwrote its file. All are mended.
 H7's test fails on the unfixed code. A run of that code with such a loss is refused by Python, as its validation losses would be of two kinds, and `stratum train` resumes it.
+
+**Weights that `on_epoch` writes** were the rest of H8. `weights.py` hashes each tensor that training reads. It is the run's own if the module began with it or `Run.export` handed it out, in float32 or rounded
+to 16 bits, or if the whole module has a saved epoch's `weights_sha256`. Anything else raises. What came through `load_state_dict` only warns, since an average of epochs is evaluated that way.
+A clamp of weights that are within its bounds changes no number, though in torch it would later. So if the callback's code names `clamp`, `clip` or `renorm`, its operators are watched too.
+Another write that changes no number of the module's weights, such as `abs_()` of positive ones, is still not seen, which has a test that is expected to fail: taking every write for an error would refuse weights that are changed and put back.
+The tests are in `tests/oracle/test_written_weights.py`. The harmless case `looking` used to load the first weights plus 1, which is now told of, so it loads the run's.
+
+**Tried again.** 158 modules, losses and splits were traced as before the fixes of H4 to H8, into the same operations or refusals. Three things broke, and are mended. A branch of a loss that cannot be traced, such as a median
+for few rows or in evaluation, was taken for no difference. `on_epoch` could add a group to the optimizer, change a group's members or change the schedule unnoticed. And `half()` there was refused if the module has a buffer.
+Each test that asks for an error or a warning, and those of 16 bits, were seen to fail without the fix.

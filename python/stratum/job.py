@@ -232,7 +232,7 @@ class Job:
         graph = module.GraphShape.of(json.loads(execute("describe", self.dataset)))
         learning = guard.Learning({}, self.loss, self.optimizer, self.scheduler)
         epochs, keeps_its_graph = self.training.epochs, traced.operations["keeps_its_graph"]
-        return callbacks.watched(on_epoch, self.model, graph, learning, epochs, keeps_its_graph)
+        return callbacks.watched(on_epoch, self.open(), graph, learning, epochs, keeps_its_graph)
 
     def reference(self, run: PathLike) -> Run:
         """Trains in one plain process, into `run`. A cluster gives exactly the same weights."""

@@ -6,7 +6,7 @@ import html
 import json
 import os
 import tempfile
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
@@ -25,6 +25,8 @@ from stratum.models import built_in
 Which = int | Literal["latest", "best"]
 # How a tab within an id is written in a file of questions or answers.
 _TAB = "\N{SYMBOL FOR HORIZONTAL TABULATION}"
+# Each is told of the run and the file, whenever weights are exported.
+export_listeners: list[Callable[["Run", PathLike], None]] = []
 
 
 def _unsealed(content: bytes, may_be_old: bool) -> Any:
@@ -139,6 +141,8 @@ class Run:
     def export(self, out: PathLike, epoch: Which = "latest") -> None:
         """Writes an epoch's `state_dict` as safetensors. Epoch 0 is the initial weights."""
         execute("export", self.path, out, *self._choose(epoch))
+        for listener in list(export_listeners):
+            listener(self, out)
 
     def weights(self, epoch: Which = "latest") -> dict[str, NDArray[np.float32]]:
         """An epoch's `state_dict`, as numpy arrays."""

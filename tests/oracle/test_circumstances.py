@@ -78,6 +78,21 @@ def test_one_that_cannot_be_is_told_of(bench):
         bench.job(plain, loss=loss).save(next(bench.places))
 
 
+def test_a_branch_that_cannot_be_traced_is_not_passed_over(bench):
+    def median_unless(is_usual):
+        def loss(z, y):
+            each = F.cross_entropy(z, y, reduction="none")
+            return each.mean() if is_usual(z) else each.median()
+
+        return loss
+
+    of_many = median_unless(lambda z: len(z) > 100)
+    in_training = median_unless(lambda z: z.requires_grad)
+    bench.assert_refused("number of vertices", plain, training_on(60), loss=of_many)
+    with pytest.warns(stratum.StratumWarning, match="in evaluation is no mean"):
+        bench.job(plain, loss=in_training).save(next(bench.places))
+
+
 BY_SIZE = {
     "a branch": lambda m, h, g: h * (2 if len(h) > 300 else 1),
     "a logarithm": lambda m, h, g: h / int(math.log2(len(h))),
@@ -145,9 +160,11 @@ def plateau(job):
 def looking(job):
     def on_epoch(epoch):
         job.model.eval().log.append(epoch.loss)
-        job.model.load_state_dict({k: it + ("scale" not in k) for k, it in state.items()})
+        job.model.load_state_dict(
+            {k: torch.tensor(it) for k, it in run.weights(epoch.epoch).items()}
+        )
 
-    state = job.model.state_dict()
+    run = job.reference(job.run)
     return on_epoch
 
 
@@ -161,6 +178,9 @@ def stopping(job):
 
 IN_VAIN = {
     "a rate": plateau,
+    "a group": lambda job: lambda _: job.optimizer.add_param_group({"params": [torch.ones(1)]}),
+    "a group's members": lambda job: lambda _: job.optimizer.param_groups[0]["params"].pop(),
+    "the schedule": lambda job: lambda _: setattr(job.scheduler, "gamma", 0.5),
     "a number": lambda job: lambda epoch: setattr(job.model, "warmth", 1 / epoch.epoch),
     "a buffer": lambda job: lambda epoch: job.model.scale.mul_(0.9),
     "freezing": lambda job: lambda epoch: job.model.first.requires_grad_(epoch.epoch < 2),
@@ -208,7 +228,6 @@ def test_the_run_that_it_stops_can_be_resumed(bench):
     assert last.weights_sha256 == job.reference(next(bench.places)).history[-1].weights_sha256
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like loading them")
 def test_clamping_weights_in_on_epoch_is_an_error_too(bench):
     job = bench.job(plain)
     with pytest.raises(stratum.UnsupportedOperationError):

@@ -13,7 +13,7 @@ import time
 import timeit
 import types
 import uuid
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from datetime import date
 from functools import partial
 
@@ -185,11 +185,33 @@ def test_no_made_up_step_goes_into_a_queue(bench):
     assert 0 < max(waiting.queue) < 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may wait for the queue's reader")
 def test_nor_if_the_code_names_a_result(bench):
     waiting, last = queue.Queue(), types.SimpleNamespace(result=None)
     bench.run(counting(lambda m, h, n: waiting.put_nowait(n) or last.result))
     assert 0 < max(waiting.queue) < 20
+
+
+@pytest.mark.parametrize("way", ["a future", "a queue", "joining"])
+def test_code_that_waits_for_the_queues_reader_gets_its_answer(bench, way):
+    asked, answered = queue.Queue(), queue.Queue()
+
+    def answer():
+        for future in iter(asked.get, None):
+            future.set_result(0)
+            if way == "a queue":
+                answered.put(0)
+            asked.task_done()
+
+    def asking(m, h, n):
+        if n % 50 == 49:
+            asked.put(future := Future())
+            {"a queue": answered.get, "joining": asked.join}.get(way, int)()
+            future.result()
+
+    (reader := threading.Thread(target=answer, daemon=True)).start()
+    bench.job(counting(asking), epochs=60).save(next(bench.places))
+    asked.put(None)
+    reader.join()
 
 
 def test_a_thread_that_outlives_the_trial_is_free_again(bench):

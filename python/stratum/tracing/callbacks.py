@@ -5,32 +5,38 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from torch.nn import Module
-
 from stratum._command import warn
 from stratum.errors import UnsupportedOperationError
+from stratum.run import Run
 from stratum.tracing import guard, loss
 from stratum.tracing.hush import quietly
 from stratum.tracing.layers import needed
 from stratum.tracing.module import GraphShape, as_left_by, record
 from stratum.tracing.refusal import Unsupported, definition
 from stratum.tracing.state import settings, words
+from stratum.tracing.weights import Bounds, Origins, names_a_bound
 
 # Epochs may be short, so after a look at the module it rests so many times as long.
 _REST = 10
+_OF_A_SCHEDULE = ("step_size", "gamma", "T_max", "eta_min", "base_lrs")
 _ADVICE = (
     "For a rate, use `Job(scheduler=)`; for anything else, end the run and begin another from "
     "`to_pyg()`"
 )
+_ADVICE_ON_WEIGHTS = "Constrain a weight in `forward`, and try out others in a copy from `to_pyg()`"
 
 
 class _Watch:
     def __init__(
-        self, on_epoch: Any, module: Module, graph: GraphShape, learning: guard.Learning
+        self, on_epoch: Any, run: Run, graph: GraphShape, learning: guard.Learning
     ) -> None:
-        self.on_epoch, self.module, self.graph, self.learning = on_epoch, module, graph, learning
-        self.root, self.due, self.has_warned = [module, learning.loss], 0.0, False
+        self.on_epoch, self.module, self.graph, self.learning = on_epoch, run.model, graph, learning
+        self.root, self.due, self.warnings = [self.module, learning.loss], 0.0, set[str]()
+        # The tensors that training reads. Merely calling the module changes none of them.
+        self.read: set[str] = set()
         self.kept, self.computed = self._kept(), self._computed()
+        self.origins = Origins(self.module, set(self.read), run)
+        self.may_clamp = names_a_bound(on_epoch)
 
     def _kept(self) -> Any:
         flags = [it.requires_grad for it in self.module.parameters()]
@@ -43,25 +49,35 @@ class _Watch:
             with as_left_by(training):
                 own = self.learning.loss
                 program = own and loss.trace(own, self.graph, training.is_flat)[0]
-            # Loading the run's weights changes no buffer that training reads.
-            read = {name for it in needed([training.output]) for name in it.parameters}
-            buffers = (it for name, it in self.module.named_buffers() if name in read)
-            numbers = [it.detach().float().cpu().numpy().tobytes() for it in buffers]
-            trained = training.outline(), training.reached, numbers, program
+            self.read = {name for it in needed([training.output]) for name in it.parameters}
+            trained = training.outline(), training.reached, program
             return trained if training.reached else None, evaluation.outline()
         return None, None
 
-    def call(self, epoch: Any) -> None:
+    def _stepping(self) -> dict[tuple[int, str], str]:
+        """The settings of each of the optimizer's groups, and of the scheduler."""
         groups = getattr(self.learning.optimizer, "param_groups", ())
-        before = [{k: repr(it) for k, it in each.items() if k != "params"} for each in groups]
-        step = getattr(self.learning.scheduler, "last_epoch", None)
-        self.on_epoch(epoch)
+        found = {(-1, "the optimizer's `param_groups`"): repr(len(groups))}
+        for at, group in enumerate(groups):
+            own = group | {"params": [id(it) for it in group["params"]]}
+            found |= {(at, f"the optimizer's `{key}`"): repr(it) for key, it in own.items()}
+        for key in _OF_A_SCHEDULE:
+            found[-1, f"the scheduler's `{key}`"] = repr(getattr(self.learning.scheduler, key, 0))
+        return found
+
+    def call(self, epoch: Any) -> None:
+        before, step = self._stepping(), getattr(self.learning.scheduler, "last_epoch", None)
+        bounds = Bounds(self.origins.state()) if self.may_clamp else None
+        with bounds or contextlib.nullcontext():
+            self.on_epoch(epoch)
+        for name in bounds.kept() if bounds else ():
+            self._refuse(f"`{name}`", _ADVICE_ON_WEIGHTS)
         # The job's scheduler may well be stepped along, for its rates.
         is_stepped = step != getattr(self.learning.scheduler, "last_epoch", None)
-        for old, new in zip(before, groups, strict=False):
-            for key in old.keys() - ({"lr"} if is_stepped else set()):
-                if old[key] != repr(new.get(key)):
-                    self._refuse(f"the optimizer's `{key}`")
+        after = self._stepping()
+        for (at, what), old in before.items():
+            if old != after.get((at, what)) and not (is_stepped and what.endswith("`lr`")):
+                self._refuse(what)
 
     def look(self, is_sure: bool) -> None:
         """One cannot be sure of a module that changes by merely being evaluated."""
@@ -70,15 +86,24 @@ class _Watch:
         if self.kept != before and (now := self._computed()) != self.computed:
             if is_sure and None not in (now[0], self.computed[0]) and now[0] != self.computed[0]:
                 self._refuse("how the module or the loss trains")
-            if not self.has_warned:
-                self.has_warned = True
-                warn(f"`on_epoch` has changed the module, and the run goes on as it was. {_ADVICE}")
+            self._warn("the module", _ADVICE)
+        buffers = dict(self.module.named_buffers())
+        for name, is_loaded in self.origins.strangers().items():
+            # Whole weights may well be loaded to be evaluated, as an average of epochs is.
+            if is_sure if name in buffers else not is_loaded:
+                self._refuse(f"`{name}`", _ADVICE_ON_WEIGHTS)
+            self._warn("the module's weights to others than the run's", _ADVICE_ON_WEIGHTS)
         self.due = time.monotonic() + _REST * (time.monotonic() - start)
 
-    def _refuse(self, what: str) -> None:
+    def _warn(self, what: str, advice: str) -> None:
+        if what not in self.warnings:
+            self.warnings.add(what)
+            warn(f"`on_epoch` has changed {what}, and the run goes on as it was. {advice}")
+
+    def _refuse(self, what: str, advice: str = _ADVICE) -> None:
         raise UnsupportedOperationError(
             f"`on_epoch` has changed {what}, which cannot reach the machines. The run's epochs are "
-            f"as without that, and the job as it began resumes it. {_ADVICE}"
+            f"as without that, and the job as it began resumes it. {advice}"
             f"{definition(self.on_epoch)}"
         )
 
@@ -86,14 +111,14 @@ class _Watch:
 @contextlib.contextmanager
 def watched(
     on_epoch: Callable[[Any], object],
-    module: Module,
+    run: Run,
     graph: GraphShape,
     learning: guard.Learning,
     epochs: int,
     keeps_its_graph: bool,
 ) -> Iterator[Callable[[Any], None]]:
     """Gives `on_epoch` again. A call that ends the run may change anything, for the next run."""
-    watch, is_unseen = _Watch(on_epoch, module, graph, learning), False
+    watch, is_unseen = _Watch(on_epoch, run, graph, learning), False
 
     def call(epoch: Any) -> None:
         nonlocal is_unseen
@@ -108,6 +133,7 @@ def watched(
         if not is_unseen:
             watch.look(not keeps_its_graph)
 
-    yield call
+    with watch.origins.following():
+        yield call
     if is_unseen:
         watch.look(not keeps_its_graph)

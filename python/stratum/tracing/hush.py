@@ -28,6 +28,7 @@ import safetensors.torch
 import torch
 
 from stratum.tracing.guard import Undecided
+from stratum.tracing.refusal import is_users
 from stratum.tracing.state import (
     Slot,
     kept,
@@ -60,6 +61,7 @@ _OUTLETS = (
 )
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 _THREAD_WAIT_SECONDS = 1
+_WAITING = {"wait", "result"}
 _WAYS_OUT = {
     *("socket.connect", "socket.sendto", "http.client.send", "sqlite3.connect"),
     *("subprocess.Popen", "os.system", "os.posix_spawn", "os.exec", "os.fork", "os.kill"),
@@ -183,23 +185,58 @@ class _Threads:
             self.is_waiting = not thread.is_alive()
 
 
-def _private_queues(root: Any) -> Iterator[tuple[Slot, Any]]:
-    """Methods by which this thread has queues of its own, unless it may wait for their readers."""
-    if any({"wait", "result"} & {*names_in(it.__code__)[1]} for it in own_functions(root)):
-        return
+class _Queues:
+    """This thread has queues of its own, until it waits for another, which may be their reader."""
 
-    def get(private: queue.Queue[Any], block: bool = True, timeout: Any = None) -> Any:
-        if block and private.empty():
-            raise Undecided("it waits for another thread")
-        return private.get_nowait()
+    def __init__(self, root: Any) -> None:
+        self.may_wait = any(_WAITING & {*names_in(it.__code__)[1]} for it in own_functions(root))
+        self.real = [it for _, it in reachable(root) if type(it) is queue.Queue]
+        self.private = [queue.Queue[Any]() for _ in self.real]
+        for real, private in zip(self.real, self.private, strict=True):
+            private.queue.extend(real.queue.copy())
+            private.unfinished_tasks = private.qsize()
+        self.puts, self.are_real = [0] * len(self.real), False
 
-    for real in (it for _, it in reachable(root) if type(it) is queue.Queue):
-        private: queue.Queue[Any] = queue.Queue()
-        for it in real.queue.copy():
-            private.put(it)
-        own = {it: getattr(private, it) for it in ("put", "qsize", "empty", "task_done")}
-        own |= {"get": functools.partial(get, private), "join": lambda: None}
-        yield from ((Slot(vars(real), k), _instead(getattr(real, k), it)) for k, it in own.items())
+    def _become_real(self) -> None:
+        if not self.are_real:
+            self.are_real = True
+            for real, private, puts in zip(self.real, self.private, self.puts, strict=True):
+                for it in list(private.queue)[max(private.qsize() - puts, 0) :]:
+                    real.put(it)
+
+    def _call(self, at: int, name: str, *args: Any, **kwargs: Any) -> Any:
+        private, blocks = self.private[at], args[0] if args else kwargs.get("block", True)
+        if not self.are_real and (name == "join" or (name == "get" and blocks and private.empty())):
+            if self.may_wait:
+                self._become_real()
+            elif name == "get":
+                raise Undecided("it waits for another thread")
+            else:
+                return None
+        self.puts[at] += name == "put"
+        return getattr(queue.Queue, name)(
+            self.real[at] if self.are_real else private, *args, **kwargs
+        )
+
+    def stand_ins(self) -> Iterator[tuple[Slot, Any]]:
+        real_wait = threading.Condition.wait
+
+        def wait(*args: Any, **kwargs: Any) -> Any:
+            """Events, futures and the like all wait here. So does `_Threads`, for a start."""
+            frame: Any = sys._getframe(2)
+            while frame.f_back and frame.f_globals.get("__name__") != __name__:
+                if is_users(frame):
+                    self._become_real()
+                    break
+                frame = frame.f_back
+            return real_wait(*args, **kwargs)
+
+        for at, real in enumerate(self.real):
+            for name in ("put", "get", "qsize", "empty", "task_done", "join"):
+                private = functools.partial(self._call, at, name)
+                yield Slot(vars(real), name), _instead(getattr(real, name), private)
+        if self.real:
+            yield Slot(threading.Condition, "wait"), _instead(real_wait, wait)
 
 
 def _submit_here(_: Any, function: Any, /, *args: Any, **kwargs: Any) -> Future[Any]:
@@ -261,7 +298,7 @@ def quietly(root: Any) -> Iterator[None]:
 def with_private_queues(root: Any) -> Iterator[None]:
     """Meanwhile what is `unheard` reaches no thread through a queue either."""
     with contextlib.ExitStack() as stack:
-        for slot, private in _private_queues(root):
+        for slot, private in _Queues(root).stand_ins():
             stack.enter_context(slot.holding(private))
         yield
 

@@ -86,7 +86,7 @@ def in_evaluation(
 
     def differs(rows: int, training: bool) -> bool:
         """A number of rows that happens to be a width may be traced otherwise."""
-        return all(outline(max(rows, 2) + it, training) not in (None, usual) for it in (0, 1))
+        return all(outline(max(rows, 2) + it, training) != usual for it in (0, 1))
 
     usual = outline(graph.vertices)
     if usual and differs(batch, True):

@@ -127,8 +127,9 @@ def _trace(
                 traced_loss["evaluation"] = other
             elif other is None:
                 warn(
-                    "what `loss` computes in evaluation is no mean of each vertex's own loss, so "
-                    "the run's validation loss will be the function that it trains with"
+                    "what `loss` computes in evaluation is no mean of each vertex's own loss, or "
+                    "cannot be traced, so the run's validation loss will be the function that it "
+                    "trains with"
                 )
     with _explained(module):
         judge(other_state() or counts.unseen_in([module, loss]), training, is_seen=False)

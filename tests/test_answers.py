@@ -300,7 +300,10 @@ def test_status_gives_no_epoch_while_a_new_train_waits_for_machines_that_are_all
     for agent in site.agents.values():
         agent.kill()
     wait_until("the power to be off", lambda: not lab.processes())
-    Underway(lab, site.underway.job).wait_for("the stall", lambda: site.run.events("stalled"))
+    earlier = len(site.run.events("stalled"))
+    Underway(lab, site.underway.job).wait_for(
+        "the stall", lambda: site.run.events("stalled")[earlier:]
+    )
     told = status(lab, site.run)
     assert told.items() >= {"state": "stalled", "epoch": None, "best": None}.items()
     assert f"it is {site.run.latest_epoch()} or later" in told["doubt"]

@@ -8,6 +8,7 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, mpsc};
 use std::thread::{self, ThreadId};
@@ -206,7 +207,7 @@ fn siblings_of(folder: &Path) -> Vec<PathBuf> {
 /// How many bytes the process `pid` has read from disks and written to them.
 pub fn disk_bytes_of(pid: u32) -> u64 {
     let io = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
-    ["read_bytes:", "write_bytes:"].iter().filter_map(|name| field(&io, name)).sum()
+    ["read_bytes:", "write_bytes:"].iter().filter_map(|name| field::<u64>(&io, name)).sum()
 }
 
 /// Follows one thread.
@@ -218,12 +219,12 @@ struct Gauge {
 }
 
 /// What the kernel has counted for a thread.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Reading {
     state: char,
     sleeps: u64,
-    /// Of 10 ms on a processor.
-    ticks: u64,
+    /// Of 10 ms on a processor, in the program and in the kernel.
+    ticks: [u64; 2],
     minor_faults: u64,
     major_faults: u64,
     file_bytes: u64,
@@ -239,21 +240,32 @@ impl Gauge {
         Self { folder, last: None, idle_ticks: 0 }
     }
 
-    /// The thread's pace, and how often it has slept. Where the kernel does not say, no stall is made up.
+    /// The thread's pace, and how often it has slept.
     fn look(&mut self) -> (Pace, u64) {
-        let Some(now) = Reading::of(&self.folder) else { return (Pace::Moving, 0) };
+        match Reading::of(&self.folder) {
+            Some(now) => self.compare(now),
+            // It has ended. Each query has such a thread, and queries may come in step with the looks.
+            None if Reading::of(&Self::of_this_thread().folder).is_some() => (Pace::Waiting, 0),
+            // Where the kernel does not say, no stall is made up.
+            None => (Pace::Moving, 0),
+        }
+    }
+
+    fn compare(&mut self, now: Reading) -> (Pace, u64) {
         let Some(then) = self.last.replace(now) else { return (Pace::Waiting, 0) };
         let sleeps = now.sleeps - then.sleeps;
-        // One that is ready to run and has not slept is at work, however little of a processor it gets.
-        let computes =
-            (now.state == 'R' && sleeps == 0) || now.ticks > then.ticks + 1 + sleeps / POLLS_PER_TICK;
+        let [own, kernels] = [0, 1].map(|kind| now.ticks[kind] - then.ticks[kind]);
+        // One that has been ready to run since the last look is at work, however little of a processor it gets.
+        let was_ready = then.state != 'S' && now.state == 'R' && sleeps == 0;
+        // Each count is rounded down, so a moment's work can add one to both.
+        let computes = was_ready || (own.max(kernels) > 1 && own + kernels > 1 + sleeps / POLLS_PER_TICK);
         let has_shown = now.minor_faults >= then.minor_faults + POLLING_FAULTS
             || now.major_faults > then.major_faults
             || now.file_bytes >= then.file_bytes + POLLING_BYTES
             || (computes && BOUNDED.load(Relaxed) > 0);
         self.idle_ticks = match (has_shown, computes) {
             (true, _) => 0,
-            (_, true) => self.idle_ticks + (now.ticks - then.ticks).max(1),
+            (_, true) => self.idle_ticks + (own + kernels).max(1),
             _ => self.idle_ticks,
         };
         let has_moved = has_shown || (computes && self.idle_ticks < TRUSTED_TICKS);
@@ -269,23 +281,24 @@ impl Gauge {
 impl Reading {
     fn of(folder: &Path) -> Option<Self> {
         let read = |name| fs::read_to_string(folder.join(name)).ok();
-        let (stat, io) = (read("stat")?, read("io").unwrap_or_default());
-        // `man 5 proc_pid_stat` numbers the fields, of which the state is the third.
+        let (stat, io, status) = (read("stat")?, read("io").unwrap_or_default(), read("status")?);
+        // `man 5 proc_pid_stat` numbers the fields, and the name is the second.
         let fields = Vec::from_iter(stat.rsplit_once(") ")?.1.split(' '));
         let count = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
         Some(Self {
-            state: fields.first()?.chars().next()?,
-            sleeps: field(&read("status")?, "voluntary_ctxt_switches:")?,
-            ticks: count(14)? + count(15)?,
+            // From one file, so that both are of the same moment.
+            state: field(&status, "State:")?,
+            sleeps: field(&status, "voluntary_ctxt_switches:")?,
+            ticks: [count(14)?, count(15)?],
             minor_faults: count(10)?,
             major_faults: count(12)?,
-            file_bytes: ["rchar:", "wchar:"].iter().filter_map(|name| field(&io, name)).sum(),
+            file_bytes: ["rchar:", "wchar:"].iter().filter_map(|name| field::<u64>(&io, name)).sum(),
         })
     }
 }
 
-fn field(text: &str, name: &str) -> Option<u64> {
-    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
+fn field<T: FromStr>(text: &str, name: &str) -> Option<T> {
+    text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next()?.parse().ok())
 }
 
 #[cfg(test)]
@@ -329,6 +342,45 @@ mod tests {
             paces
         });
         assert!(paces.contains(&Pace::Moving) && paces.ends_with(&[Pace::Waiting; 10]), "{paces:?}");
+    }
+
+    #[test]
+    fn a_thread_that_has_ended_does_no_work() {
+        let mut gauge = thread::spawn(Gauge::of_this_thread).join().expect("it does not panic");
+        while gauge.folder.exists() {
+            thread::yield_now();
+        }
+        assert_eq!(gauge.look().0, Pace::Waiting);
+    }
+
+    /// The paces of a thread that never falls asleep between looks, from its state and its ticks at each.
+    fn paces_of<const LOOKS: usize>(readings: [(char, [u64; 2]); LOOKS]) -> [Pace; LOOKS] {
+        let mut gauge = Gauge::of(PathBuf::new());
+        readings.map(|(state, ticks)| gauge.compare(Reading { state, ticks, ..Reading::default() }).0)
+    }
+
+    #[test]
+    fn a_thread_that_has_only_just_been_woken_does_no_work() {
+        let paces = paces_of([('S', [0, 0]), ('R', [0, 0]), ('R', [0, 0])]);
+        assert_eq!(paces[1..], [Pace::Waiting, Pace::Moving]);
+    }
+
+    #[test]
+    fn rounding_is_no_work() {
+        let paces = paces_of([('S', [0, 0]), ('S', [1, 1]), ('S', [3, 1])]);
+        assert_eq!(paces[1..], [Pace::Waiting, Pace::Moving]);
+    }
+
+    #[test]
+    #[should_panic(expected = "it passes for work")] // Expected to fail: see the README's known issues.
+    fn reading_the_same_file_for_ever_is_no_work() {
+        let (mut gauge, mut bytes) = (Gauge::of_this_thread(), [0; 2 * POLLING_BYTES as usize]);
+        let looks = (0..1000).map(|_| {
+            let file = fs::File::open("/proc/self/exe");
+            file.and_then(|mut it| io::Read::read_exact(&mut it, &mut bytes)).expect("it can be read");
+            gauge.look().0
+        });
+        assert_eq!(Vec::from_iter(looks).pop(), Some(Pace::Waiting), "it passes for work");
     }
 
     #[test]

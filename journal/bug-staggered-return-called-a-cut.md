@@ -12,3 +12,13 @@
 **Cost.** None.
 
 **Seen again** with the fix, in triplets 870006 under Ray: "etcd cannot be reached from m1", for 1.4 s, just as the last machines were heard.
+
+**Tried again.** An agent that has just started misses nothing yet, and was taken for a sign that etcd answers. Now only one that has heard a coordinator is such a sign,
+and only once there has been one for as long as the silence that is judged. Until then the stall says "does not answer m1 yet", of the coordinator too.
+`nor_is_one_whose_machines_have_only_just_come` now passes, and `protocol/tests/after_a_blackout.rs` plays the whole return. Three of its tests fail without the fix (seen).
+The same false cut was seen at a first start whose etcd never came. The cost: a true cut from etcd at a
+start can have the cause `etcd` for its first 5 s.
+
+**Still open.** `status` with no `train` has one heartbeat from each machine, which does not say since when that is led. So it can still see a cut between the moments at which the first
+and the last find etcd, also after an outage (a sibling of N51). `nor_if_they_have_only_just_been` is expected to fail. One more field in a heartbeat would mend it. That would
+send more heartbeats, and so change what every pinned seed of the simulation replays, which a wrong word for a second or two does not justify.

@@ -39,6 +39,8 @@ pub struct FailureDetector {
     process_late_at: BTreeMap<Machine, Time>,
     /// When etcd or the coordinator was last late for most of the machines that were heard.
     outage_at: Time,
+    /// When machines were last heard of which none had found both.
+    unled_at: Option<Time>,
     /// When any machine last told of a slow disk.
     slow_disk_at: Option<Time>,
     /// When anything was last late.
@@ -88,6 +90,9 @@ impl FailureDetector {
         {
             self.outage_at = now;
         }
+        if self.present().next().is_some() && !self.is_any_led() {
+            self.unled_at = Some(now);
+        }
         let longest = self.longest_silence(placement);
         if longest >= LATE {
             let mut began = now.saturating_sub(longest);
@@ -113,6 +118,11 @@ impl FailureDetector {
     /// Whether etcd and the coordinator have been back for `span`. Machines return from an outage one by one.
     pub fn is_calm_for(&self, span: Duration) -> bool {
         self.now >= self.outage_at + span
+    }
+
+    /// Whether a machine hears etcd and a coordinator. One that has just started misses neither, and shows nothing.
+    fn is_any_led(&self) -> bool {
+        self.present().any(|(_, it)| it.run.is_some() && it.is_led())
     }
 
     /// Whether nothing has been late for `span`, so that no silence explains what has happened in it.
@@ -308,6 +318,7 @@ impl FailureDetector {
             let has_slow_disk = self.slow_disk_at.is_some_and(|at| self.now < at + SILENCE);
             // After a blackout, the first machines back have missed it for longer than the others.
             let are_some_to_come = placement.iter().any(|it| self.last_heartbeat(it).is_none());
+            let is_early = !self.is_any_led() || self.unled_at.is_some_and(|at| self.now < at + at_least);
             let stall = if is_for_user && cause == Cause::Etcd && has_slow_disk {
                 Stall::new(cause, format!("etcd does not answer {}, and a disk is slow", listed(&deaf)))
             } else if is_for_user && cause == Cause::Etcd && are_some_to_come {
@@ -315,6 +326,8 @@ impl FailureDetector {
                     cause,
                     format!("etcd does not answer {}, and not all machines are back", listed(&deaf)),
                 )
+            } else if is_for_user && is_early {
+                Stall::new(cause, format!("{missed} does not answer {} yet", listed(&deaf)))
             } else {
                 Stall::new(Cause::Network, format!("{missed} cannot be reached from {}", listed(&deaf)))
             };
@@ -438,7 +451,8 @@ fn an_etcd_on_slow_disks_is_no_cut_in_the_network() {
             let disk = if slow_beats.contains(&beat) { LATE } else { Duration::ZERO };
             let silences = [vec![(Part::Etcd, SILENCE)], vec![(Part::Disk, disk)], Vec::new()];
             for (machine, silences) in placement.iter().zip(silences) {
-                detector.hear(now * beat / 100, machine, Heartbeat { silences, ..Heartbeat::default() });
+                let run = Some(Default::default());
+                detector.hear(now * beat / 100, machine, Heartbeat { silences, run, ..Heartbeat::default() });
             }
         }
         Vec::from_iter(detector.explain(&RunSpec::default(), &placement, SILENCE).iter().map(|it| it.cause))
@@ -462,7 +476,6 @@ fn an_etcd_whose_machines_are_still_coming_is_no_cut_in_the_network() {
 }
 
 #[test]
-#[should_panic(expected = "it is called a cut")] // Expected to fail: see the README's known issues.
 fn nor_is_one_whose_machines_have_only_just_come() {
     let (placement, mut detector) = (["a", "b", "c"].map(Machine::from), FailureDetector::new(SILENCE));
     for beat in 0..=2 {

@@ -75,7 +75,16 @@ not on a mount with `nolock`. Nothing now depends on a lock between hosts:
   `test_a_part_that_comes_during_anothers_check_does_not_stay_in_the_cache[2]` now passes as it stood. Between such clones, one of the two first commands could still read the part itself.
 
 Both fail without the fix (seen). They have stand-ins for the locks and the boot id, and no real NFS was tried. The **cost** is one more hash of the parts that a command needs, and a copy that is
-never checked, as after `stratum plan` alone, is not used after a reboot and stays until the cache is deleted. Where no modes are kept, a command now tags its copy with a secret of its own, and so resumes no other.
+never checked, as after `stratum plan` alone, is not used after a reboot. Where no modes are kept, a command now tags its copy with a secret of its own, and so resumes no other.
+
+**Tried again.** A checked cache of 8c77284, no boot id, and a bucket that was forged and then mended all gave the true bits. The added hash was lost in the noise of planning a million vertices.
+No forgery got through, but three other things broke, and each one's test in `tests/test_shared_cache.py` was seen to fail.
+
+- Where no modes are kept, a second command removed the copy that the first was filling, which then called its dataset corrupt. It did at 8c77284 too. Each command now has a folder of its own there,
+  and a lock in it tells the host's next command whether that may go. The **cost** is a copy for each command that runs at once.
+- Every boot and every host left a copy for good, until one passed the check, and without modes even then. Such a copy now goes once it has lain unused for a week.
+  Another host's use shows only when a command opens it, so a first check that took longer than that could fail, and would say so.
+- When a second host's copy passed between a command's opening and its check, the command could check that one, and was told that the dataset had changed. It now takes the first that passed.
 
 **Still open.** Before a run's first start a forger can strip the seal. A mark in `meta.json` would be stripped as easily, and the result is byte for byte what 71335d2 imports from tables
 with those names, which must train. A record of imports in the user's cache would refuse a dataset that was rightly copied over from elsewhere. Only a seal that the job names could tell

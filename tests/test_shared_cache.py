@@ -1,11 +1,13 @@
 """The user's copy of a bucket keeps no forgery, and none is read from it unwarned."""
 
 import contextlib
+import os
 import shutil
 import signal
 import socket
 import socketserver
 import threading
+import time
 import uuid
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -56,6 +58,15 @@ def preloading(lab, code: str) -> dict:
     (source := lab.fresh("shim", ".c")).write_text(code)
     lab.run("cc", "-shared", "-fPIC", "-o", shim := source.with_suffix(".so"), source)
     return {"LD_PRELOAD": str(shim)}
+
+
+def another_host(lab, code: str = "") -> dict:
+    (boot_id := lab.fresh("boot")).write_text(f"{uuid.uuid4()}\n")
+    return preloading(lab, ON_ANOTHER_HOST + WITH_ITS_OWN_KERNEL % boot_id + code)
+
+
+def copies_in(cache) -> set[Path]:
+    return {it.parent for it in Path(cache).glob("stratum/*/meta.json")}
 
 
 @contextlib.contextmanager
@@ -135,17 +146,13 @@ def test_a_part_that_comes_during_anothers_check_does_not_stay_in_the_cache(lab,
 
 
 def test_a_host_never_writes_unchecked_parts_to_the_copy_that_another_reads(lab, bucket):  # noqa: F811
-    def another_host() -> dict:
-        (boot_id := lab.fresh("boot")).write_text(f"{uuid.uuid4()}\n")
-        return preloading(lab, ON_ANOTHER_HOST + WITH_ITS_OWN_KERNEL % boot_id)
-
     shutil.copytree(dataset := lab.dataset(graphs.directed()), bucket / "d")
     cache = Path(lab.environment["XDG_CACHE_HOME"])
     with held_at(lab, b"GET /graphs/d/labels.bin") as (env, has_come, may_go):
         slow = start_reference(lab, env=env)
         slow.wait_for("its request", has_come.is_set)
         slow.send_signal(signal.SIGSTOP)
-        start_reference(lab, env=another_host()).finish()
+        start_reference(lab, env=another_host(lab)).finish()
         (checked,) = (it.parent for it in cache.glob("stratum/*/digests.bin"))
         forge(bucket / "d", "labels.bin", np.float32(0).tobytes())
         may_go.set()
@@ -153,7 +160,7 @@ def test_a_host_never_writes_unchecked_parts_to_the_copy_that_another_reads(lab,
         slow.finish(None)
     assert (checked / "labels.bin").read_bytes() == (dataset / "labels.bin").read_bytes()
     # A third has no need of the bucket's forgery, nor of a copy of its own.
-    assert FORGED not in start_reference(lab, env=another_host()).finish()
+    assert FORGED not in start_reference(lab, env=another_host(lab)).finish()
     assert len(list(cache.glob("stratum/*/meta.json"))) == 2
 
 
@@ -197,3 +204,54 @@ def test_a_cache_may_lie_where_no_modes_are_kept(lab, bucket):  # noqa: F811
     (planted := copy / "planted").touch()
     lab.stratum("plan", job, env=env)
     assert not planted.exists()
+
+
+def test_two_commands_may_use_a_cache_without_modes_at_once(lab, bucket):  # noqa: F811
+    shutil.copytree(lab.dataset(graphs.directed()), bucket / "d")
+    env = preloading(lab, KEEPS_NO_MODES) | {"XDG_CACHE_HOME": str(cache := lab.fresh("modeless"))}
+    job = lab.job("s3://graphs/d", training=SHORT)
+    with held_at(lab, b"GET /graphs/d/labels.bin") as (way, has_come, may_go):
+        slow = start_reference(lab, env=env | way)
+        slow.wait_for("its request", has_come.is_set)
+        slow.send_signal(signal.SIGSTOP)
+        lab.stratum("plan", job, env=env)
+        may_go.set()
+        slow.send_signal(signal.SIGCONT)
+        assert "has changed" not in slow.finish()
+    lab.stratum("plan", job, env=env)
+    assert len(copies_in(cache)) == 1
+
+
+@pytest.mark.parametrize("folder", ["cache", "modeless"])
+def test_copies_that_are_of_no_more_use_do_not_pile_up(lab, bucket, folder):  # noqa: F811
+    shutil.copytree(lab.dataset(graphs.directed()), bucket / "d")
+    lab.environment["XDG_CACHE_HOME"] = str(cache := lab.fresh(folder))
+    job = lab.job("s3://graphs/d", training=SHORT)
+    lab.stratum("plan", job, env=another_host(lab, KEEPS_NO_MODES))
+    (unchecked,) = copies_in(cache)
+    start_reference(lab, env=another_host(lab, KEEPS_NO_MODES)).finish()
+    # The first host may still be at work.
+    (checked,) = copies_in(cache) - {unchecked}
+    assert unchecked.exists()
+    for copy in (unchecked, checked):
+        os.utime(copy, (time.time() - 8 * 24 * 3600,) * 2)
+    lab.stratum("plan", job, env=another_host(lab, KEEPS_NO_MODES))
+    (left,) = copies_in(cache)
+    assert (left == checked) == (folder == "cache")
+
+
+def test_a_command_keeps_to_its_copy_when_other_hosts_pass_theirs(lab, bucket):  # noqa: F811
+    shutil.copytree(lab.dataset(graphs.directed()), bucket / "d")
+    start_reference(lab, env=another_host(lab)).finish()
+    (first,) = copies_in(lab.environment["XDG_CACHE_HOME"])
+    os.utime(first / "digests.bin", (time.time() - 60,) * 2)
+    with held_at(lab, b"GET /graphs/d/meta.json", 2) as (env, has_come, may_go):
+        command = start_reference(lab, env=env)
+        command.wait_for("its check", has_come.is_set)
+        command.send_signal(signal.SIGSTOP)
+        # So many that one is listed before the first.
+        for host in range(30):
+            shutil.copytree(first, first.with_suffix(f".{host}"), copy_function=shutil.copy)
+        may_go.set()
+        command.send_signal(signal.SIGCONT)
+        assert "has changed" not in command.finish()

@@ -3,28 +3,34 @@
 //! Hosts may share the cache without sharing its locks, as over NFS. So each host fills and checks a copy of its own, and
 //! takes another's only once that has digests. From then on nothing is written to it but what they cover.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use stratum_base::timeouts::SILENCE;
 use stratum_base::{BadInput, Corrupt, TileId, private, progress, warn};
 use stratum_graph::partial::{Origin, Part, PartialCopy, batches};
-use stratum_graph::{Dataset, NAME_FILES, NAME_LIST_FILE};
+use stratum_graph::{DIGESTS_FILE, Dataset, NAME_FILES, NAME_LIST_FILE};
 
 use crate::bucket::Bucket;
 use crate::{Genuine, Need};
 
 /// Lies in a copy that has failed its check, and so must not be used again.
 const FAILED_FILE: &str = "failed";
+/// A folder in a copy that is one command's own. That command has it locked for as long as it lives.
+const CLAIM: &str = "claim";
 const ASK_FOR_TURN_EVERY: Duration = Duration::from_millis(50);
+/// Another host's use of a copy does not show, so this is far longer than it takes to fill and check one.
+const ABANDONED_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
 
-/// Where the file system keeps no modes, anybody may have written a copy. With this secret a command resumes only its own.
-static OF_THIS_COMMAND: LazyLock<[u8; 8]> = LazyLock::new(|| RandomState::new().hash_one(()).to_le_bytes());
+/// Where the file system keeps no modes, anybody may have written a copy. So each command has its own, whose name and
+/// secret come from this.
+static THIS_COMMAND: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 
 /// The user's copy of a bucket, its turn, and a lock against this host's other commands, which may be starting the same copy.
 fn copy_of(bucket: &Bucket, go_on: &dyn Fn() -> Result<()>) -> Result<(PartialCopy, Turn, File)> {
@@ -36,31 +42,79 @@ fn copy_of(bucket: &Bucket, go_on: &dyn Fn() -> Result<()>) -> Result<(PartialCo
     while !try_for(&lock)? {
         go_on()?;
     }
-    // This cache outlives runs, so there is no secret to keep apart from it. Its folder's privacy guards it.
     let found = lock.metadata()?;
-    let secret: &[u8] = if is_private(&found) { &[] } else { &*OF_THIS_COMMAND };
-    let resume = |folder: &Path| {
-        let is_usable =
-            (!is_private(&found) || is_own(folder, found.uid())) && !folder.join(FAILED_FILE).exists();
-        is_usable.then(|| PartialCopy::resume(folder, &meta.fingerprint, secret).ok())?
-    };
+    let keeps_modes = is_private(&found);
     // The name has the description's digest, since datasets with one fingerprint may differ in their preparation.
-    let checked_elsewhere = || {
-        let folders = fs::read_dir(&cache).ok()?.flatten();
-        let folders = folders.filter(|it| it.file_name().to_string_lossy().starts_with(&digest));
-        folders.filter_map(|it| resume(&it.path())).find(|copy| copy.digests().is_some())
+    let of_this_host = format!("{digest}.{}", this_host());
+    let (ours, secret) = if keeps_modes {
+        // This cache outlives runs, so there is no secret to keep apart from it. Its folder's privacy guards it.
+        (cache.join(&of_this_host), Vec::new())
+    } else {
+        let [name, secret] = ["name", "secret"].map(|it| THIS_COMMAND.hash_one(it));
+        (cache.join(format!("{of_this_host}.{name:x}")), secret.to_le_bytes().into())
     };
-    let ours = cache.join(format!("{digest}.{}", this_host()));
+    let is_kept = |folder: &Path| keeps_modes && checked_at(folder).is_some();
+    for folder in copies(&cache, &digest).filter(|it| *it != ours && !is_kept(it)) {
+        if is_abandoned(&folder, &of_this_host) {
+            // It only takes room.
+            let _ = remove(&folder);
+        }
+    }
+    let resume = |folder: &Path| {
+        let is_usable = (!keeps_modes || is_own(folder, found.uid())) && !folder.join(FAILED_FILE).exists();
+        is_usable.then(|| PartialCopy::resume(folder, &meta.fingerprint, &secret).ok())?
+    };
+    // The first that passed, so that a command finds the same one each time that it looks.
+    let checked_elsewhere = || {
+        let checked =
+            BTreeSet::from_iter(copies(&cache, &digest).filter_map(|it| Some((checked_at(&it)?, it))));
+        checked.iter().filter_map(|(_, folder)| resume(folder)).find(|copy| copy.digests().is_some())
+    };
     let copy = match resume(&ours).or_else(checked_elsewhere) {
         Some(copy) => copy,
         None => {
             remove(&ours).with_context(|| format!("cannot use {}; remove it", ours.display()))?;
-            PartialCopy::start(&ours, &meta.fingerprint, secret, bucket)?
+            let copy = PartialCopy::start(&ours, &meta.fingerprint, &secret, bucket)?;
+            if !keeps_modes {
+                claim(&ours)?;
+            }
+            copy
         }
     };
     private::create(copy.dataset().folder())?;
     let turn = Turn(File::open(copy.dataset().folder())?);
+    // Tells other hosts that it is in use. A cache that cannot be written loses no copy either.
+    let _ = turn.0.set_modified(SystemTime::now());
     Ok((copy.audited(), turn, lock))
+}
+
+/// Every host's and every version's copies of one description.
+fn copies(cache: &Path, digest: &str) -> impl Iterator<Item = PathBuf> {
+    let all = fs::read_dir(cache).into_iter().flatten().flatten();
+    all.filter(move |it| it.file_name().to_string_lossy().starts_with(digest)).map(|it| it.path())
+}
+
+fn checked_at(copy: &Path) -> Option<SystemTime> {
+    copy.join(DIGESTS_FILE).metadata().and_then(|it| it.modified()).ok()
+}
+
+fn claim(copy: &Path) -> std::io::Result<()> {
+    fs::create_dir(copy.join(CLAIM))?;
+    let claim = File::open(copy.join(CLAIM))?;
+    claim.try_lock()?;
+    std::mem::forget(claim);
+    Ok(())
+}
+
+/// Whether it was a command's of this host that has ended, or nobody has used it for long.
+fn is_abandoned(copy: &Path, of_this_host: &str) -> bool {
+    let is_claimed = || {
+        let claim = copy.join(CLAIM);
+        claim.is_dir() && File::open(claim).is_ok_and(|it| it.try_lock().is_err())
+    };
+    let idle = copy.symlink_metadata().and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok());
+    let was_a_commands = copy.file_stem().is_some_and(|it| it == of_this_host);
+    (was_a_commands || idle > Some(ABANDONED_AFTER)) && !is_claimed()
 }
 
 /// Names all who see this command's locks. Hosts that were made from one image may share any other name.

@@ -63,6 +63,22 @@ fn a_peer_that_does_not_read_is_not_silent_and_closing_unblocks_both_ends() {
 }
 
 #[test]
+fn a_mark_is_heard_at_once_on_a_connection_that_is_younger_than_the_wait() {
+    let credentials = credentials();
+    let [left, right] = [(); 2].map(|()| listen(&credentials));
+    let addresses = [left.local_addr(), right.local_addr()];
+    let left = End::open(left, 1, [0, 1], addresses[1], false);
+    let deadline = std::time::Instant::now() + PATIENCE;
+    thread::scope(|scope| {
+        let hearer = scope.spawn(|| left.hears([1; 16], deadline));
+        thread::sleep(LATE / 10);
+        let right = End::open(right, 1, [1, 0], addresses[0], false);
+        right.say([1; 16]);
+        assert!(hearer.join().unwrap() && std::time::Instant::now() < deadline);
+    });
+}
+
+#[test]
 fn the_last_frame_outlives_its_sender() {
     for [left, right] in [false, true].map(channel) {
         left.send(1, b"bye").unwrap();

@@ -138,7 +138,8 @@ impl Channel {
                 return true;
             }
             let left = deadline.saturating_duration_since(Instant::now());
-            let nap = if is_heard { left.min(ARRIVAL_CHECK) } else { left };
+            // The mark may come on a connection that has yet to be made.
+            let nap = left.min(if is_heard { ARRIVAL_CHECK } else { POLL });
             if left.is_zero() || wait(None, interest.as_slice(), nap).is_err() {
                 return false;
             }

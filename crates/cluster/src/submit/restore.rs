@@ -135,7 +135,7 @@ impl Session<'_> {
         let is_awaited = |epoch: &Epoch| {
             !held.contains(epoch) && (self.restorer.rounds <= ROUNDS_FOR_ALL || Some(*epoch) == estate.needed)
         };
-        let lacks = estate.is_blind || estate.needed.is_some_and(|it| !held.contains(&it));
+        let lacks = estate.is_blind || estate.needed.is_some_and(|it| !held.contains(&it) || it >= synced);
         let may_come = lacks && !estate.awaited.is_empty();
         synced >= estate.known && !estate.copies.keys().any(is_awaited) && (!may_come || self.may_go_back())
     }
@@ -204,7 +204,8 @@ impl Session<'_> {
         if heirs.iter().any(|heir| slots.contains(heir)) && self.restorer.rounds <= ROUNDS_FOR_ALL {
             heirs.retain(|heir| slots.contains(heir));
         }
-        let known = if estate.known > holdings(&self.statuses).1 { estate.known } else { 0 };
+        let (held, synced) = holdings(&self.statuses);
+        let known = if estate.known > synced { estate.known } else { 0 };
         let restorer = &mut self.restorer;
         restorer.orders.clear();
         let mut turns = heirs.iter().cycle().skip(restorer.rounds as usize - 1);
@@ -214,7 +215,9 @@ impl Session<'_> {
             let new = Inheritance { from: SUBMITTER.into(), known, epochs: Vec::new() };
             restorer.orders.entry(heir.clone()).or_insert(new).epochs.extend(epoch);
         }
-        restorer.has_offered_needed |= estate.needed.is_some_and(|it| estate.copies.contains_key(&it));
+        restorer.has_offered_needed |= estate.needed.is_some_and(|it| {
+            estate.copies.contains_key(&it) || (held.contains(&it) && (synced..known).contains(&it))
+        });
         let gone = Vec::from_iter(self.given_up.iter().chain(&estate.awaited).map(String::as_str)).join(",");
         // A host may just be slow to come back, so no epoch is offered up for its sake.
         let way_out = match estate.awaits_hosts {
@@ -284,9 +287,13 @@ impl Inquiry {
     fn look(self) -> Estate {
         let mut estate = self.in_folder();
         let had = |estate: &Estate| &self.held | &estate.copies.keys().copied().collect();
-        let vital = estate.latest.iter().flat_map(|latest| latest.best_epoch().into_iter().chain([0]));
+        let mut vital = estate.latest.iter().flat_map(|latest| latest.best_epoch().into_iter().chain([0]));
+        // A machine gets a copy before its record, and no run starts from the copy alone.
+        let has_needed = |estate: &Estate| {
+            estate.needed.is_none_or(|it| had(estate).contains(&it) && it < self.synced.max(estate.known))
+        };
         let held = had(&estate);
-        if (self.is_unsettled || vital.chain(estate.needed).any(|epoch| !held.contains(&epoch)))
+        if (self.is_unsettled || !has_needed(&estate) || vital.any(|epoch| !held.contains(&epoch)))
             && let Some(Absent { hosts: absent, forgotten }) =
                 self.former_hosts.search(Search::new(held, estate.latest.as_ref(), self.gone.clone()))
         {
@@ -304,7 +311,7 @@ impl Inquiry {
             estate.awaits_hosts = estate.awaited.is_empty();
             estate.awaited.extend(absent);
         }
-        if estate.needed.is_none_or(|needed| had(&estate).contains(&needed)) {
+        if has_needed(&estate) {
             estate.awaited.clear();
         }
         estate
@@ -383,27 +390,41 @@ impl Inquiry {
     }
 }
 
-#[test]
-fn the_last_epoch_of_the_log_is_not_needed_once_the_machines_have_a_later_one() -> io::Result<()> {
-    let folder = tempfile::tempdir()?;
-    let needed = |held: &[Epoch]| {
-        let inquiry = Inquiry {
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn inquiry(folder: &tempfile::TempDir, held: &[Epoch], synced: Epoch) -> Inquiry {
+        Inquiry {
             folder: RunFolder(folder.path().into()),
             has_emulated_machines: false,
             is_unsettled: true,
             rival_size: None,
             may_go_back: false,
             gone: Vec::new(),
-            former_hosts: FormerHosts::default(),
+            former_hosts: FormerHosts::away("host"),
             held: held.iter().copied().collect(),
-            synced: 34,
+            synced,
             latest: None,
             ahead: Vec::new(),
             base: None,
             told: Some(10),
-        };
-        inquiry.in_folder().needed
-    };
-    assert_eq!([needed(&[0, 32, 33, 34]), needed(&[0, 9])], [Some(33), Some(10)]);
-    Ok(())
+        }
+    }
+
+    #[test]
+    fn the_last_epoch_of_the_log_is_not_needed_once_the_machines_have_a_later_one() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let needed = |held| inquiry(&folder, held, 34).in_folder().needed;
+        assert_eq!([needed(&[0, 32, 33, 34]), needed(&[0, 9])], [Some(33), Some(10)]);
+        Ok(())
+    }
+
+    #[test]
+    fn a_former_host_is_awaited_for_the_record_of_a_copy_that_is_at_hand() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let awaited = |synced| inquiry(&folder, &[0, 10], synced).look().awaited;
+        assert_eq!([awaited(10), awaited(11)], [vec!["host"], vec![]]);
+        Ok(())
+    }
 }

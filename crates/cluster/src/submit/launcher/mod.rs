@@ -102,6 +102,15 @@ impl FormerHosts {
         self.0.as_ref()?.send((search, reply)).ok()?;
         absent.recv().ok()
     }
+
+    /// One host, which never comes back.
+    #[cfg(test)]
+    pub fn away(host: &'static str) -> Self {
+        let (sender, requests) = mpsc::channel::<SearchRequest>();
+        let absent = move || Absent { hosts: vec![host.into()], forgotten: Vec::new() };
+        std::thread::spawn(move || requests.iter().try_for_each(|(_, reply)| reply.send(absent()).ok()));
+        Self(Some(sender))
+    }
 }
 
 /// For a command that has no machines: fetches what Ray's hosts have of `epoch` into the run's folder, and returns

@@ -1,14 +1,13 @@
 """A Ray cluster whose machines are raylets on this host, each with an address of its own."""
 
-import contextlib
 import secrets
 import shutil
+import signal
 import sys
 from pathlib import Path
 
-import psutil
-
-from harness import PACKAGE_PATH, Lab
+from audit.machines import send
+from harness import PACKAGE_PATH, Lab, wait_until
 
 HEAD = "10.0.0.1"
 ADDRESS = f"{HEAD}:6379"
@@ -49,12 +48,20 @@ class RaySite:
         )
         return int(self.lab.run(sys.executable, "-c", script).stdout.split()[-1])
 
+    def cut_power(self, ip: str) -> None:
+        """Kills all that runs on a worker, and waits until it is gone."""
+
+        def is_off() -> bool:
+            found = self.lab.processes()
+            own = [it for it in found if it.info["environ"].get("STRATUM_TEST_MACHINE") == ip]
+            send(own, signal.SIGKILL)
+            return not own
+
+        wait_until("the power to be off", is_off)
+
     def destroy(self, ip: str) -> None:
-        """Kills all that runs on a worker, and wipes its disk."""
-        for process in self.lab.processes():
-            if process.info["environ"].get("STRATUM_TEST_MACHINE") == ip:
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    process.kill()
+        """Also wipes its disk."""
+        self.cut_power(ip)
         shutil.rmtree(self.scratch / ip, ignore_errors=True)
 
     def _start(self, ip: str, *options: str) -> None:

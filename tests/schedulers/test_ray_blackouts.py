@@ -2,6 +2,7 @@
 
 import contextlib
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -91,14 +92,28 @@ def test_a_new_train_tells_in_time_that_no_machine_is_back(lab, site, job):
     wait_until("the stall", lambda: job.run.events("stalled")[earlier:], seconds=10)
 
 
-def test_an_epoch_on_a_former_host_is_not_called_lost_and_the_wait_for_it_is_a_stall(
-    lab, site, job
-):
+def leave_the_epochs_on_a_former_host(lab, site, job) -> Path:
+    """Returns its disk. The run is detached, and its machines have no copy."""
     start_on_three(lab, site, job, copies=3).train.kill()
     disk = switch_off(site, FIRST[2])
+
+    def has_settled() -> bool:
+        """A copy that is still on its way would outlast the loss of the others."""
+        before = set(site.scratch.glob("*/*/epochs/*"))
+        time.sleep(3)
+        return before == set(site.scratch.glob("*/*/epochs/*"))
+
+    wait_until("the last copies", has_settled)
     for copies in list(site.scratch.glob("*/*/epochs")):
         copies.rename(lab.fresh("lost"))
     site.add_worker(OTHERS[0])
+    return disk
+
+
+def test_an_epoch_on_a_former_host_is_not_called_lost_and_the_wait_for_it_is_a_stall(
+    lab, site, job
+):
+    disk = leave_the_epochs_on_a_former_host(lab, site, job)
 
     def verdict() -> dict | None:
         with contextlib.suppress(AssertionError):  # It is in doubt at first.

@@ -15,10 +15,9 @@ FIRST, SECOND = WORKERS, ["10.0.0.4", "10.0.0.5"]
 
 
 def switch_off(site, ip: str):
-    """Returns the worker's disk."""
-    disk = (site.scratch / ip).rename(site.lab.fresh("disk"))
-    site.destroy(ip)
-    return disk
+    """Returns the worker's disk. An agent that outlived that would save on in a new folder."""
+    site.cut_power(ip)
+    return (site.scratch / ip).rename(site.lab.fresh("disk"))
 
 
 def switch_on(site, ip: str, disk) -> None:

@@ -72,7 +72,7 @@ leaves the wrong answer wrong. Measured sizes are sound, but take about three ma
 than the fifth of an epoch that int8 saves on one host. We did not build them in the nodes, so that was not timed. Any of them would also keep two arithmetics for as long as earlier runs must resume.
 
 **A sibling.** A product's weights have one scale for each output. One weight of 30 among others under 0.2 puts the outputs 25% off, against 3% without it, and none of the trials changes that
-(`test_small_weights_outlast_a_large_one_that_reads_a_shut_column`, expected to fail). It would take a scale for each of the weights' rows too, moved into the operand.
+(`test_small_weights_outlast_a_large_one_that_reads_a_shut_column`). It is mended below.
 
 **Forms that nodes could afford.** Two kinds of scale need no maximum within a batch, and we built both in the reference, with int8's own kernels. Peaks that *lag* are those of the batch before, so they could travel with the gradients.
 Peaks of each *tile* need no messages. As before, a scale is 1 until its column is under an eighth of the largest. *A column wakes* in the even module, if one column starts as a bias of 1e-5 and Adam takes a step of 0.01.
@@ -95,8 +95,36 @@ The first column's errors are shares of the outputs' size. The test divides by t
 
 Neither went into the nodes.
 
-**The sibling, built and left out.** If most of an output's nonzero weights are under four steps, `pack` also rounds what the first rounding left over, and `product` adds a second product with that.
+**The sibling, built and at first left out.** If most of an output's nonzero weights are under four steps, `pack` also rounds what the first rounding left over, and `product` adds a second product with that.
 It is 30 lines, needs no messages, and passes the sibling's test: the outputs' error falls from 5.5% of their size to 0.6%. It doubles the packed matrices. We did not run it on nodes.
 The weights cannot tell whether their small entries matter, though. Weight decay sets it off in Cora's GCNII by epoch 80, and in half of all panels over 1,000 epochs, for the same loss of 0.826.
 So a built-in model would lose its bits for nothing, and an earlier run would keep its own only under a second arithmetic that its job file does not name, and that `stratum reference` would not compute.
 It would do as a setting of the job, or with the next change of int8's bits.
+
+**The sibling, fixed.** An output now gets the second digit if over a third of its nonzero weights are under two steps. That depends on the weights alone, so every plan decides alike. The second product is checked as the first is,
+and the packed matrices always have room for it, which the budget counts through `packed_words`.
+
+The trial of [K3](bug-resume-under-other-arithmetic.md) cannot see this change, as its four steps never set it off. So the model has a field, `two_digits`, that an int8 job sets. `train` and `reference` clear it for a run that began without,
+and earlier builds cannot read an assignment that has it. With the earlier build itself, we trained GraphSAGE 4 x 64 on Cora to epoch 80, well after the digits would have set in. This build predicted the same bytes from it, recomputed epoch 80,
+and went on to the earlier build's hash at epoch 110, also with the run's `assignment.json` deleted, and with agents of either build under the other's `train`.
+
+*Tests.* The sibling's test was a strict expected failure, and passes. `test_int8_weights.py` has plans, instruction sets and an earlier run, and `kernels/src/int8/product.rs` has the plain twin.
+
+*Cost.* We looked at every tenth of 200 epochs of GCN, GraphSAGE and GCNII on Cora, with 4 layers of 16 and of 64 columns. None sets it off without weight decay. With Adam's decay of 5e-4, GCN and GraphSAGE do from epoch 50 or 60,
+and GCNII does not, though the form above did with the 0.01 of `examples/cora`. Those runs get other bits. A panel with second digits is multiplied twice. GCNII 8 x 256 needs 66 KB more in a node. `--salvage` refuses an earlier int8 run, as the new
+folder has no assignment yet to say how it rounds.
+
+*Still open.* Weights cannot tell which of them matter. Where two thirds are large and read zeros, the rest are still lost (`and_so_do_a_few_among_many_large_ones`, expected to fail), since ordinary weights have a few small ones too.
+Second digits for all would mend that. But each product would then take twice the time, and every int8 job would get other bits.
+
+**The same idea for hidden columns.** We rounded the rows of the open test's module in torch, with one large column and with two. The figures are the outputs' error, as the test measures it.
+
+| | one large column | two |
+|---|---|---|
+| a scale for each row | 93% | 107% |
+| a second digit for far-apart rows, in products alone | 88% | 103% |
+| the same in sums over neighbours too | 3.5% | 3.7% |
+| each row's largest entry kept apart, in one more word | 0.8% | 76% |
+
+Only a product's operand has room for a second digit at no cost to the plan, and that does not help. In sums it does, but any row may come to need it, so every stash, message and buffer must be planned at two bytes an entry.
+That is a precision of 16 bits, with half of int8's saving, and would refuse jobs that fit today. It was not built.

@@ -93,7 +93,6 @@ def test_and_one_that_no_single_tensor_makes_large(bench):
     assert error_in_training(module, bench) < 0.05
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an output's weights have one scale")
 def test_small_weights_outlast_a_large_one_that_reads_a_shut_column(bench):
     torch.manual_seed(0)
     module, second = InUnits(1), nn.Linear(WIDTH, WIDTH)

@@ -70,7 +70,8 @@ impl Arithmetic {
         };
         let trial = |name: &str, job: &Job, graph: InMemoryGraph, own: Option<&Model>| {
             // A model that was checked only against the real graph must not end the command by failing on this one.
-            let attempt = AssertUnwindSafe(|| train(job, &graph, own, &scratch.path().join(name)));
+            let attempt =
+                AssertUnwindSafe(|| train(job, &graph, own, model.two_digits, &scratch.path().join(name)));
             let weights_sha256 = catch_unwind(attempt).ok()?.ok()?;
             let optimizer = serde_json::to_value(&job.optimizer).ok()?;
             Some(Self {
@@ -137,15 +138,7 @@ impl Arithmetic {
             }
             None => had_other_bits_before_trials(earlier),
         };
-        if differs {
-            bad_input!(
-                "the run in {} was begun by a build of Stratum that computes this job otherwise, so it would match \
-                 neither build's reference. Go on with that build, or export the weights and give them to a new \
-                 `run` as `initial_weights`",
-                run.display()
-            );
-        }
-        Ok(())
+        if differs { refuse_to_mix(run) } else { Ok(()) }
     }
 
     /// Says so if [`Self::require_same`] cannot tell.
@@ -156,6 +149,28 @@ impl Arithmetic {
                  \"Before you upgrade\" in the changelog lists the jobs whose bits have changed"
             ));
         }
+    }
+}
+
+/// Fails, as the epochs in `run` are of other arithmetic than this build's.
+pub(crate) fn refuse_to_mix(run: &Path) -> Result<()> {
+    bad_input!(
+        "the run in {} was begun by a build of Stratum that computes this job otherwise, so it would match \
+         neither build's reference. Go on with that build, or export the weights and give them to a new \
+         `run` as `initial_weights`",
+        run.display()
+    )
+}
+
+/// Has `model` round its weights as the `earlier` assignment's does, so that a run keeps one arithmetic to its end.
+pub(crate) fn keep_digits(model: &mut Model, earlier: Option<&Assignment>) {
+    let Some(Assignment { subject: earlier, .. }) = earlier else { return };
+    if model.two_digits && earlier.job.training.precision == Precision::Int8 && !earlier.model.two_digits {
+        model.two_digits = false;
+        warn(format_args!(
+            "the job is computed as by the build that began its run, which zeroes weights under 1/254 of their \
+             output's largest; to keep those, export the weights and give them to a new `run` as `initial_weights`"
+        ));
     }
 }
 
@@ -226,7 +241,13 @@ fn graph_like(real: &Meta, features: usize) -> InMemoryGraph {
 }
 
 /// The hash of the weights after a few steps, some of them on stale weights if the job's are.
-fn train(job: &Job, graph: &InMemoryGraph, own: Option<&Model>, folder: &Path) -> Result<String> {
+fn train(
+    job: &Job,
+    graph: &InMemoryGraph,
+    own: Option<&Model>,
+    two_digits: bool,
+    folder: &Path,
+) -> Result<String> {
     let TrainingSpec { precision, seed, loss, staleness, negatives, ref class_weights, .. } = job.training;
     let training = TrainingSpec {
         batches_per_epoch: 2,
@@ -240,6 +261,7 @@ fn train(job: &Job, graph: &InMemoryGraph, own: Option<&Model>, folder: &Path) -
     };
     let (job, dataset) = (Job { training, ..job.clone() }, graph.import(folder)?);
     let model = own.map_or_else(|| Model::for_job(&job, dataset.meta()), |own| Ok(own.clone()))?;
+    let model = Model { two_digits, ..model };
     let mut reference = Reference::new(&dataset, &model, &job)?;
     (0..2).try_for_each(|_| reference.train_epoch().map(drop))?;
     let weights = folder.with_extension("safetensors");

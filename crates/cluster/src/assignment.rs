@@ -17,7 +17,7 @@ use stratum_planner::{Planned, Resources};
 use stratum_protocol::store::Checksum;
 use stratum_protocol::{AssignmentId, Goal, Leeway, Machine, RunSpec, RunState, Training};
 
-use crate::arithmetic::Arithmetic;
+use crate::arithmetic::{Arithmetic, refuse_to_mix};
 use crate::etcd::Cluster;
 use crate::verdicts::Verdicts;
 
@@ -122,8 +122,8 @@ impl Subject {
     pub fn check_resumes(&self, earlier: &Self) -> Result<()> {
         let mut changes = Vec::new();
         differences("", &earlier.identity(), &self.identity(), &mut changes);
-        let Model { keeps_its_graph, asks_for_size, .. } = earlier.model;
-        let model = Model { keeps_its_graph, asks_for_size, ..self.model.clone() };
+        let Model { keeps_its_graph, asks_for_size, two_digits, .. } = earlier.model;
+        let model = Model { keeps_its_graph, asks_for_size, two_digits, ..self.model.clone() };
         if changes.is_empty() && !self.dataset.trains_like(&earlier.dataset) {
             let [was, is] = [earlier, self].map(|it| json!(it.dataset.pairs));
             differences("dataset.pairs", &was, &is, &mut changes);
@@ -150,6 +150,9 @@ impl Subject {
                 self.job.run.display(),
                 changes.join("; ")
             );
+        }
+        if self.model.two_digits != two_digits {
+            return refuse_to_mix(&self.job.run);
         }
         self.arithmetic.as_ref().map_or(Ok(()), |now| now.require_same(earlier, &self.job.run))
     }

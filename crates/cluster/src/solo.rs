@@ -12,6 +12,7 @@ use stratum_protocol::store::{Checksum, Manifest, Store};
 use stratum_protocol::{CommitLog, Facts, Record, Training};
 use stratum_supply::Need;
 
+use crate::arithmetic::keep_digits;
 use crate::assignment::training;
 use crate::disk::{self, Folder, store_at};
 use crate::events::{Event, Log, scores};
@@ -20,7 +21,10 @@ use crate::run_folder::{ASSIGNMENT, CREDENTIALS, DATASET, EVENTS, JOB, REFERENCE
 /// Trains `job` from the start in this process, into `dir`, and returns its commit log.
 pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> Result<CommitLog> {
     let dataset = stratum_supply::open(&job.dataset, Need::Everything)?;
-    let model = Model::for_job(job, dataset.meta())?;
+    let mut model = Model::for_job(job, dataset.meta())?;
+    if model.two_digits {
+        keep_digits(&mut model, RunFolder(job.run.clone()).assignment().ok().flatten().as_ref());
+    }
     check_memory(&model, job.training.precision, dataset.meta().vertices)?;
     // Set beside a run's results, a reference can show what was done to a dataset, so it still trains.
     match stratum_supply::check_genuine(&job.dataset, &|| Ok(())) {

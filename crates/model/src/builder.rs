@@ -34,6 +34,7 @@ impl Builder {
             draws: Default::default(),
             keeps_its_graph: false,
             asks_for_size: false,
+            two_digits: false,
             uneven: Default::default(),
             name: serde::de::IgnoredAny,
         }

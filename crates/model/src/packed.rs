@@ -71,9 +71,9 @@ impl Packed {
                     dense::pack(packed, matrix, node.width, transposed);
                     checksum::words(matrix)
                 }
-                Type::Int8 => {
-                    checksum::twice(packed, |packed| int8::pack(packed, matrix, node.width, transposed))
-                }
+                Type::Int8 => checksum::twice(packed, |packed| {
+                    int8::pack(packed, matrix, node.width, transposed, model.two_digits)
+                }),
             });
             self.places.push(Place { key, words: start..start + words, checksum });
         }

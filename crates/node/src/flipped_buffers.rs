@@ -466,7 +466,7 @@ fn a_wrong_integer_sum_in_an_8_bit_product_is_nearly_always_caught() {
     let (mut x, mut packed) =
         (vec![0.0; width * int8::row_words(width)], vec![0.0; int8::packed_words(width, width)]);
     int8::quantize(&mut x, &floats, width);
-    int8::pack(&mut packed, &floats, width, false);
+    int8::pack(&mut packed, &floats, width, false, true);
     for name in ["product", "gradient"] {
         let [caught, unseen] = count_strikes(name, Strike::FlipInRegister, || {
             let due = if name == "product" {

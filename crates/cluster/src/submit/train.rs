@@ -24,7 +24,7 @@ use super::session::Session;
 use super::standstill::Watchdog;
 use super::{News, User};
 use crate::archive::{Place, Salvage};
-use crate::arithmetic::Arithmetic;
+use crate::arithmetic::{Arithmetic, keep_digits};
 use crate::assignment::{Assignment, Subject, training};
 use crate::disk::{self, store_at};
 use crate::events::{self, Log, LogState};
@@ -66,6 +66,7 @@ fn train_under(
     let (folder, goal) = (RunFolder(job.run.clone()), Goal::Train(training(job)));
     job.cluster.machines.map_or(Ok(()), |machines| check_machines(job, machines as usize))?;
     subject.check_initial_weights()?;
+    keep_digits(&mut subject.model, folder.assignment().ok().flatten().as_ref());
     subject.arithmetic = Some(Arithmetic::of(&subject));
     check_names(&folder, &dataset)?;
     take_up_edit(watchdog, &folder, &subject, user)?;
@@ -148,7 +149,7 @@ fn train_under(
             run.session.emulate(job, &machines)?;
             run.begin(assignment, Some(prediction), &recovery)?;
         }
-        None => run.join_real_machines(&subject, goal, &recovery)?,
+        None => run.join_real_machines(&mut subject, goal, &recovery)?,
     }
     run.follow()
 }
@@ -249,11 +250,12 @@ impl Run<'_> {
     }
 
     /// Follows machines that are already at this job, and gives any others a new assignment.
-    fn join_real_machines(&mut self, subject: &Subject, goal: Goal, recovery: &Recovery) -> Result<()> {
+    fn join_real_machines(&mut self, subject: &mut Subject, goal: Goal, recovery: &Recovery) -> Result<()> {
         let found = self.session.find_cluster(&subject.job, recovery.new_etcd)?;
         if found.assignment.is_some() {
             // A new etcd is founded only once nothing can be training unseen.
             let is_own = self.session.folder.path(ASSIGNMENT).exists();
+            keep_digits(&mut subject.model, found.assignment.as_ref().filter(|_| !is_own));
             self.session.losses.knows_latest =
                 (self.session.losses.knows_latest && is_own) || recovery.new_etcd;
         }

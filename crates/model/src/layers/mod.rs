@@ -11,7 +11,7 @@ use std::cell::OnceCell;
 use anyhow::Result;
 use stratum_base::{BadInput, Refused, bad_input, warn};
 use stratum_graph::Meta;
-use stratum_job::{Job, ModelSpec};
+use stratum_job::{Job, ModelSpec, Precision};
 use stratum_kernels::binned::MOST_TERMS;
 
 use crate::builder::Builder;
@@ -57,22 +57,26 @@ impl Model {
     /// The model that a job asks for, once everything that it asks of the dataset has been checked.
     /// The user is warned of what it leaves unused.
     pub fn for_job(job: &Job, meta: &Meta) -> Result<Self> {
+        let two_digits = job.training.precision == Precision::Int8;
         let model = match job.training.epochs {
             // Such a job can only predict, which needs no labels.
             0 if job.model.graph.is_some() => {
                 let mut model = custom(&job.model)?;
                 model.check(meta.features, model.nodes.last().map_or(0, |node| node.width))?;
                 model.check_tables(meta)?;
-                // A trained model gives only embeddings on a new graph.
-                if model.decoder.take().is_none() && meta.pairs.is_some() {
-                    ends::add_decoder(&mut model, &job.model, meta)?;
+                // A trained model gives only embeddings on a new graph, and rounds as its run did.
+                if model.decoder.take().is_none() {
+                    model.two_digits = two_digits;
+                    if meta.pairs.is_some() {
+                        ends::add_decoder(&mut model, &job.model, meta)?;
+                    }
                 }
                 model
             }
             _ if meta.train == 0 => bad_input!(
                 "the dataset has no labels: import it with `y` and `train_mask`, or only predict on it with --new-graph"
             ),
-            _ => Self::for_graph(&job.model, meta)?,
+            _ => Self { two_digits, ..Self::for_graph(&job.model, meta)? },
         };
         let entries: f64 =
             model.parameters.iter().map(|it| it.shape.iter().map(|&axis| axis as f64).product::<f64>()).sum();

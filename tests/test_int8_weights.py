@@ -1,0 +1,45 @@
+"""Weights that are far apart get a second 8-bit digit, unless their run began without."""
+
+import json
+
+import pytest
+from safetensors.numpy import save_file
+
+import graphs
+from harness import grid, rewrite
+
+
+@pytest.fixture
+def far_apart(lab):
+    """Makes jobs in which one weight of each hidden matrix dwarfs its row and its column."""
+    dataset, model = lab.dataset(graphs.messy()), {"kind": "sage", "hidden_channels": 70}
+    weights = lab.export(lab.reference(lab.job(dataset, model=model)), "--epoch", 0)
+    hidden = [matrix for matrix in weights.values() if matrix.shape == (70, 70)]
+    assert hidden
+    for matrix in hidden:
+        matrix[1, 66] = 30
+    save_file(weights, path := lab.fresh("weights", ".safetensors"))
+    tables = {"model": model | {"initial_weights": str(path)}, "training": {"precision": "int8"}}
+    return lambda: lab.job(dataset, **tables)
+
+
+def test_second_digits_are_the_same_on_any_grid_and_processor(lab, far_apart):
+    job = far_apart()
+    for epochs, isa, shape in [(2, "best", (3, 2)), (4, "avx2", (1, 3)), (6, "portable", (2, 1))]:
+        job.update(training={"epochs": epochs}, **grid(*shape, {"hub_degree": 40}))
+        lab.train(job, env={"STRATUM_ISA": isa})
+    assert job.run.history() == lab.reference(far_apart()).history()
+
+
+def test_a_run_that_began_without_them_goes_on_without(lab, far_apart):
+    job = far_apart().update(training={"epochs": 0}, **grid(2, 1))
+    path = lab.train(job).folder / "assignment.json"
+    assignment = json.loads(path.read_text())
+    assert assignment["subject"]["model"].pop("two_digits")
+    rewrite(path, json.dumps(assignment))
+
+    said = lab.stratum("train", job.update(training={"epochs": 6})).stderr
+    assert "as by the build that began its run" in said
+    assert job.run.history() == lab.reference(job).history()
+    assert job.run.history()[0] != lab.reference(far_apart()).history()[0]
+    lab.stratum("verify", job.run, "--recompute", 6)

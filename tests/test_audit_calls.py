@@ -62,7 +62,10 @@ ANSWERS = {
         [export(21.3, 2), status(21.6, 1, doubt="m1 is silent")],
         "never older than an earlier answer",
     ),
-    "no epoch, in doubt": ([status(5, None, doubt="m1 is silent")], None),
+    "no epoch, in doubt, beside an old `train`": (
+        [status(5, None, doubt="m1 is silent")],
+        "never older than an announced epoch",
+    ),
     "no epoch, and no doubt": ([status(5, None)], "never older than an announced epoch"),
     "no epoch, no fault": ([status(-2, None, "training", doubt="?")], "a healthy run answers"),
     "a false state, in doubt": ([doubting(5, "stopped")], "status tells the true state"),
@@ -93,6 +96,27 @@ ANSWERS = {
 @pytest.mark.parametrize(("calls", "promise"), ANSWERS.values(), ids=ANSWERS)
 def test_the_checker_tells_answers_apart(tmp_path, calls, promise):
     assert broken_by(tmp_path, calls) == ({promise} if promise else set())
+
+
+@pytest.mark.parametrize("code", [0, 1])
+@pytest.mark.parametrize(
+    ("is_typed", "changes", "is_sound"),
+    [
+        (True, {}, True),
+        (False, {}, False),
+        (True, {"doubt": None}, False),
+        (True, {"state": "training"}, False),
+        (True, {"best": {"epoch": 1}}, False),
+    ],
+)
+def test_status_gives_no_epoch_only_of_a_stall_beside_a_train(
+    tmp_path, code, is_typed, changes, is_sound
+):
+    reply = {"state": "stalled", "epoch": None, "doubt": "m1 is silent"} | changes
+    blank = call(5, "status", code=code, reply=reply) | ({} if code else {"epoch": None})
+    notes = [*FREEZE, {"time": 4, "note": "train", "running": is_typed}]
+    found = broken_by(tmp_path, [blank], notes)
+    assert found == (set() if is_sound else {"never older than an announced epoch"})
 
 
 @pytest.mark.parametrize(

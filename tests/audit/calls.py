@@ -95,9 +95,33 @@ def never_older(record: Calls) -> Breaches:
             state = call.get("reply", {}).get("state", "")
             yield call, f"gave {state} epoch {call['epoch']}, after {told} was announced"
     for call in record.states:
-        is_blank = call["code"] == 0 and call["epoch"] is None and not call["reply"].get("doubt")
+        is_blank = call.get("epoch", call["reply"].get("epoch")) is None
         if is_blank and (told := record.announced(call["called"])):
-            yield call, f"gave no epoch and no doubt, after {told} was announced"
+            for flaw in _flaws_of_a_blank(record, call):
+                yield call, f"gave no epoch {flaw}, after {told} was announced"
+
+
+def _flaws_of_a_blank(record: Calls, call: dict) -> Iterator[str]:
+    """`status` may leave the epoch out only of a stall that it doubts, beside a `train`. To succeed
+    too, that `train` must not have got the run going yet."""
+    reply, since, until = call["reply"], call["called"], call["returned"]
+    if not reply.get("doubt"):
+        yield "and no doubt"
+    if reply["state"] != "stalled":
+        yield f"and said `{reply['state']}`"
+    if reply.get("best"):
+        yield "but a best one"
+    notes = record.notes["train"]
+    notes = [n for n in notes if n["time"] <= since][-1:] + [
+        n for n in notes if since < n["time"] <= until
+    ]
+    typed = [note["time"] for note in notes if note["running"]]
+    if not typed:
+        yield "with no `train`"
+    elif call["code"] == 0 and any(
+        typed[-1] < event["time"] < since for event in record.events("epoch_saved", "resumed")
+    ):
+        yield "with exit code 0, beside a `train` that was not new"
 
 
 def never_back(record: Calls) -> Breaches:

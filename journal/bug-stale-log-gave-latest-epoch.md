@@ -40,4 +40,5 @@ in the same state. But the state is right, and only the number could mislead. So
 The cost is that a script must expect `null`.
 
 **Tried again.** Python, the report and its metrics take no epoch from a `null`. The audit passed over one in a healthy run too, and now counts it as a refusal. `clients/client_check.py` compares
-`epoch` as a number, so it cannot judge a record that has such a call. `tests/audit/calls.py` makes the same checks.
+`epoch` as a number, so it cannot judge a record that has such a call. `tests/audit/calls.py` makes the same checks, and judges each `null` too, with either exit code. The state must be `stalled`, with a
+`doubt` and no `best`, and a `train` must run. With exit code 0, that `train` must not have resumed or logged an epoch. A made-up history in which it had, and which passed before, now fails.

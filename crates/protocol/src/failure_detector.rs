@@ -291,7 +291,10 @@ impl FailureDetector {
                         None => drop(cuts.insert((machine, host), unheard)),
                     }
                 }
-                Some(Part::Peer(peer)) => drop(cuts.entry((machine, peer)).or_insert(peer.to_string())),
+                Some(Part::Peer(peer)) => match self.just_back(peer).filter(|_| is_for_user) {
+                    Some(stall) => stalls.extend(Some(stall).filter(|it| !stalls.contains(it))),
+                    None => drop(cuts.entry((machine, peer)).or_insert(peer.to_string())),
+                },
                 Some(Part::Etcd) => without_etcd.push(machine),
                 Some(Part::Coordinator) => without_coordinator.push(machine),
             }
@@ -367,7 +370,6 @@ impl FailureDetector {
         let crawlers = |machine| self.get(machine).into_iter().flat_map(|it| &it.crawling).map(|&(id, _)| id);
         let speaker = crawlers(host).find(|&it| it == node.0).map(|it| (it, host));
         let crawler = speaker.or(crawlers(listener).next().map(|it| (it, listener)));
-        let is_back = |end: &&Machine| self.last_heartbeat(end).is_some_and(|it| it.is_just_back);
         let is_gone = self.last_heartbeat(host).is_some_and(|it| {
             match it.addresses.iter().find(|(id, _)| *id == node.0) {
                 Some(present) => *present != node,
@@ -382,13 +384,16 @@ impl FailureDetector {
             None if is_within => {
                 Some(of_node(node.0, host, &format!("at {} cannot be reached from its own machine", node.1)))
             }
-            None => {
-                let end = [host, listener].into_iter().find(is_back)?;
-                let reason = format!("{end} has just come back, and its nodes have yet to reach their peers");
-                let nodes = self.last_heartbeat(end)?.addresses.iter().map(|&(node, _)| node);
-                Some(Stall::new(Cause::Process, reason).naming(nodes).blaming([end]))
-            }
+            None => self.just_back(host).or_else(|| self.just_back(listener)),
         }
+    }
+
+    /// Blames a machine that has only just come back, and not the network, for what others still miss of it.
+    fn just_back(&self, machine: &Machine) -> Option<Stall> {
+        let heartbeat = self.last_heartbeat(machine).filter(|it| it.is_just_back)?;
+        let reason = format!("{machine} has just come back, and its nodes have yet to reach their peers");
+        let nodes = heartbeat.addresses.iter().map(|&(node, _)| node);
+        Some(Stall::new(Cause::Process, reason).naming(nodes).blaming([machine]))
     }
 }
 

@@ -473,3 +473,14 @@ fn the_last_machine_to_find_etcd_again_is_no_fault_of_the_network() {
     let stall = (0..20).map(|beat| HEARTBEAT * beat).find_map(stall_at).expect("it is told");
     assert_eq!(stall.cause, Cause::Process, "{}", stall.reason);
 }
+
+#[test]
+fn a_machine_that_has_just_come_back_is_no_cut_for_one_that_awaits_its_shard() {
+    let cause_with = |is_just_back| {
+        let waiting =
+            Heartbeat { silences: vec![(Part::Peer("b".into()), STALL_DEADLINE)], ..running_from(0) };
+        let heartbeats = [waiting, Heartbeat { is_just_back, ..running_from(0) }];
+        Monitor::snapshot(spec(), spec().machines.into_iter().zip(heartbeats).collect()).1.map(|it| it.cause)
+    };
+    assert_eq!([false, true].map(cause_with), [Some(Cause::Network), Some(Cause::Process)]);
+}

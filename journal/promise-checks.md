@@ -15,8 +15,49 @@ which also says how to repeat it. Every node is its own process, and every machi
 | eighth | 71335d2, and fixes since | 19 | 94 | 135 of 56 kinds | 2,894 | 34,184 | 35 of 187 |
 | soak | 71335d2 | 1 | 91 | 345 of 32 kinds | 5,794 | 15,829 | P62, P63, P68 |
 | ninth | b41db17 to 9b206f0 | 13 | 64 | 119 of 47 kinds | 3,454 | 22,561 | 52 of 187 |
+| tenth | 8c77284 | 19 | 79 | 125 of 56 kinds | 3,034 | 28,898 | 52 of 194 |
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
+
+## The tenth check
+
+Three ran at a time, all with clients, at a load of 17 to 250 on 32 cores. No run has the fixes since 8c77284, though the last column above counts them.
+
+| `--scenario`, seed | faults | dealt | epochs | calls | found |
+|---|---|---|---|---|---|
+| triplets 900001 | blackouts, old disks, cuts, power | 7 | 107 | 1,217 | |
+| grid 900002, Ray | the usual | 14 | 223 | 2,163 | |
+| threads 900003, Slurm | the list's | 7 | 102 | 2,129 | |
+| rechecked 900004 | the list's | 9 | 266 | 1,311 | |
+| pipeline 900005 | the list's | 8 | 259 | 2,048 | |
+| int8 900006 | the list's | 11 | 222 | 970 | |
+| triplets 900007 | new_etcd_in_a_split, lose_most_machines | 2 | 183 | 1,018 | |
+| tight 900008 | the list's | 9 | 252 | 1,809 | |
+| links 900009 | `--harsh` | 12 | 195 | 1,645 | |
+| triplets 900010, Ray | three kinds of blackout | 4 | 68 | 2,631 | |
+| pair 900011 | `--harsh` | 11 | 197 | 1,083 | [N60](bug-awaited-shard-called-a-cut.md), mended since |
+| small 900012 | the list's | 5 | 279 | 593 | |
+| flat 900013 | no_train_and_lost_machine | 1 | 59 | 1,022 | |
+| long 900014 | none was reached | 0 | 10 | 930 | failed: see below |
+| long 900014 again | cut_machine | 1 | 21 | 1,518 | failed: see below |
+| traced 900015 | `--harsh` | 4 | 60 | 2,027 | failed: see below |
+| triplets 900016 | `--harsh` | 10 | 116 | 2,099 | |
+| triplets 900017 | split_by_turns, a blackout, old and empty disks | 4 | 259 | 1,686 | |
+| links-shifting 900018 | crashes between plans, `train` typed again, freezes | 6 | 156 | 999 | |
+
+Every logged epoch, 7,848 exports and 2 predictions had the reference's bits, and no epoch was lost. No call hung; the slowest took 23 s.
+The slowest timed stall report took 8.1 s, leaving out a blackout in which the log's own machine was off. Nine answers of `status` had no epoch, and all met
+[the tightened rule](bug-stale-log-gave-latest-epoch.md). Not made: `thousand`, a soak, and the bugs' scripts.
+
+The checker failed three runs for what seems to be the load. Its limits were left as they are.
+
+| run | the verdict | the record |
+|---|---|---|
+| long 900014 | It never got going. | As the load rose to 250, epochs went from 7 s to 23 s and more, so six did not fit the audit's wait. |
+| traced 900015 | It was silent for 11.6 s. | In the same minute, before any fault, one epoch took 11.7 s. A long epoch is no stall, but this job is not marked as having them. |
+| long 900014 again | It never recovered, and took a pause for slowness. | At a load of 155 it saved nine epochs after the cut, and changed plan twice. The first move called the machine that had been cut slow. Its pace, 14.2 s, is that of the three epochs after the paused one, and the code leaves a paused epoch out. The second named other machines. That points to the load, but only a quiet host can settle it. |
+
+A fifth reading of the documents added P188 to P194. Each of the first check's 98 rows still has its words, and every test that a row names exists.
 
 ## The ninth check
 

@@ -37,3 +37,5 @@ the time to shrink. And a run that was stopped or has finished goes on with new 
 
 The simulation's `--detached` had left out a `train` that is cut off during a pass, which failed some seeds. The checker was wrong. The machines stay with the run, or go back to it, and it held the numbers of their nodes
 against a stall that it had put into the numbers of the pass. The user was told of all those nodes. It now uses one numbering, and the combination is back.
+
+**Tried again,** by reading `leeway.rs`, `resizing.rs` and how a command takes a shrunk run over. No way to lose an epoch or to hang was found. Nothing was run for it.

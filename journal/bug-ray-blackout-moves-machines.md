@@ -20,8 +20,10 @@ That founds the etcd by the same code, and stays until an epoch is saved. `test_
 itself takes 20; it now has the usual patience, and asks for 50 new epochs and the reference's bits. A first version tried only once, and hung
 when new machines had begun to count their 20 s anew. If the collector's host is gone too, the run waits for `train`.
 
-**Cost.** A member's removal may come 7.5 s later after an outage.
+**Cost.** A member's removal may come 7.5 s later after an outage. With no `train`, about 80 s pass before the run goes on, as the collector looks only every 30 s and waits for two looks.
 
 **Tried again.** With every host taken at once, as in a split, and spent permissions. The wait for rivals is no guard here, as old and new hosts have the same names.
 Only the search of former hosts is, and [N40](bug-spent-leave-ends-wait-for-hosts.md) switched that off. `train` now also looks again after that search, in case etcd is back.
 The 7.5 s before a removal have a unit test in `etcd/lease.rs`.
+
+**Tried again,** by a second reader. Running `stratum collect` in a stall had caused [N71](bug-ray-collector-ends-a-sound-run.md).

@@ -15,3 +15,5 @@ A new `train` rightly waited for that host, but logged no stall, and `status` sa
 training, nothing counts now until a machine with an assignment is heard. `test_a_new_train_tells_in_time_that_no_machine_is_back` failed before.
 The audit (triplets 860003) also showed the wait's stall offering `--redo-lost-epochs` for a host that was 6 s late (N42). It now offers `--gone`, and only the verdict
 after that offers to go back. The first test asserts that too, and failed before.
+
+**Tried again,** with no `train` at all. The collector ended such a run as lost: [N71](bug-ray-collector-ends-a-sound-run.md).

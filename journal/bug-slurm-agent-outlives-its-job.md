@@ -10,3 +10,5 @@ Once the cut had healed, and again in the job after, an agent there joined as `m
 **Test.** `schedulers/test_slurm_batch_host.py::test_an_agent_that_outlives_its_job_is_not_started_again`, with a real Slurm. It fails without the fix (seen).
 
 **Cost.** One small file is read when an agent has ended. A host that reaches the other machines but not Slurm's controller cannot learn that its job is over.
+
+**Tried again,** by reading. A supervisor gives up only on both words, the folder's and Slurm's, so a silent controller or an unreadable folder costs no agent of a live job. Nothing was found.

@@ -11,3 +11,6 @@ The old command reads the note, and ends as on Slurm's own signal.
 **Test.** `schedulers/test_slurm_batch_host.py::test_a_command_that_outlives_its_job_makes_way_for_the_next`, with a real Slurm. It fails on 71335d2 (seen).
 
 **Cost.** Two small files, one of which is read every 3 s. A command that is frozen, or has yet to start its agents, is still waited for or refused.
+
+**Tried again,** by reading. No answer of Slurm's but an end or a later start ends a command, and an array's tasks do not end one another. One flaw is left, which loses nothing:
+if a command of another launcher has the folder after a Slurm job has ended, a new job waits for it, and says so, where it used to be refused.

@@ -132,3 +132,33 @@ def test_an_epoch_on_a_former_host_is_not_called_lost_and_the_wait_for_it_is_a_s
     switch_on(site, FIRST[2], disk)
     underway.save_more()
     underway.conclude()
+
+
+def collect_until(lab, run, what: str, probe) -> None:
+    """Runs what the collector would after a minute, and may be running already."""
+
+    def look() -> bool:
+        lab.start("collect", run).finish(code=None)
+        return probe()
+
+    wait_until(what, look)
+
+
+def test_a_detached_run_gets_its_lost_epoch_from_a_former_host(lab, site, job):
+    disk = leave_the_epochs_on_a_former_host(lab, site, job)
+
+    def is_called_lost() -> bool:
+        return "taken from the run" in lab.start("status", job.run).finish(code=None)
+
+    wait_until("the machines' verdict", is_called_lost)
+    switch_on(site, FIRST[2], disk)
+    goal = latest_on(site, FIRST[2]) + 20
+
+    def has_outcome() -> bool:
+        return bool(job.run.events("failed")) or latest_on(site, OTHERS[0]) > goal
+
+    collect_until(lab, job.run, "an outcome", has_outcome)
+    assert not job.run.events("failed")
+    underway = Underway(lab, job)
+    underway.save_more()
+    underway.conclude()

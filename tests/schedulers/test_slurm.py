@@ -32,7 +32,7 @@ def test_a_preempted_job_goes_on_on_other_machines(lab, site, job):
     before = len(job.run.events())
     site.ask("sbatch", "--partition=urgent", "--nodelist=m[1-2]", "--wrap=sleep 3600")
     wait_until("the preemption", lambda: site.ask("squeue", "-h", "-pusual", "-o%T") == "PENDING")
-    assert status(lab, job.run)["state"] == "stopped"
+    assert status(lab, job.run)["state"] == "stalled"
     shutil.rmtree(lab.folder / "scratch")
     underway.await_recovery(before)
     assert site.ask("squeue", "-h", "-pusual", "-o%N") == "m[3-5]"

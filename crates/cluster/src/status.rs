@@ -18,7 +18,8 @@ use crate::archive::{Archive, PROMPT, Place};
 use crate::assignment::{Assignment, training};
 use crate::events::{Event, LogState, add_witnessed};
 use crate::process::unix_time;
-use crate::run_folder::{EVENTS, JOB, PLACEMENT, PLAN, RunFolder};
+use crate::run_folder::{ASSIGNMENT, EVENTS, JOB, KEPT, MACHINES, PLACEMENT, PLAN, RunFolder};
+use crate::submit::{held_by_slurm, wait_for_job};
 
 /// What a run is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -119,7 +120,10 @@ impl Status {
 
 /// Finds out how the run at `place` stands, as far as that can be known.
 pub fn status(place: &Place) -> Result<Status> {
-    let mut archive = Archive::open_until(place, has_heard_the_workers)?;
+    let mut archive = match Archive::open_until(place, has_heard_the_workers) {
+        Err(error) => return awaiting_first_job(place).ok_or(error),
+        Ok(archive) => archive,
+    };
     // A stall may have been told meanwhile.
     if archive.follower.is_some() && !archive.answers.awaited.is_empty() {
         archive.log = LogState::read(&archive.folder.path(EVENTS))?;
@@ -145,6 +149,10 @@ pub fn status(place: &Place) -> Result<Status> {
         }
         (State::Finished | State::Stopped, _) if wrong.is_some() => {
             (State::Stopped, wrong.map(|wrong| Stall::new(Cause::Corrupt, wrong.to_string())))
+        }
+        at_rest @ (State::Finished | State::Stopped, _) if archive.follower.is_none() => {
+            let spec = archive.assignment.as_ref().map(|it| &it.spec);
+            wait_for_job(&archive.folder, &archive.log, spec).map_or(at_rest, |it| (State::Stalled, Some(it)))
         }
         known => known,
     };
@@ -179,6 +187,29 @@ pub fn status(place: &Place) -> Result<Status> {
         is_vouched_for: state == State::Stalled && waits_for_dead_machines(&archive),
         is_best_known: !lacks_record,
         doubt,
+    })
+}
+
+/// A run that has been handed to Slurm and has yet to begin. Its folder has nothing else to show.
+fn awaiting_first_job(place: &Place) -> Option<Status> {
+    let folder = RunFolder(place.run.clone());
+    let is_absent = |name| std::fs::exists(folder.path(name)).is_ok_and(|exists| !exists);
+    let is_new = place.join.is_none() && [EVENTS, ASSIGNMENT, MACHINES, KEPT].into_iter().all(is_absent);
+    let stall = is_new.then(|| wait_for_job(&folder, &LogState::default(), None))??;
+    Some(Status {
+        state: State::Stalled,
+        epoch: 0,
+        doubt: None,
+        best: None,
+        is_best_known: true,
+        epochs: None,
+        seconds_left: None,
+        unreachable: Vec::new(),
+        reason: Some(stall.reason),
+        emulated: false,
+        is_worth_telling: true,
+        is_vouched_for: false,
+        is_only_a_stall: false,
     })
 }
 
@@ -326,7 +357,8 @@ fn followed(archive: &Archive, began: u64) -> Result<(State, Option<Stall>)> {
     // The first election may take long, and a scheduler's machines may not be open to this host at all.
     let is_under_way = heartbeats.values().any(|it| it.assignment == assignment.spec.id && it.run.is_some());
     if !is_under_way && archive.silent.is_empty() {
-        return Ok(by_log);
+        let stall = told.is_none().then(|| held_by_slurm(&archive.folder, &assignment.spec)).flatten();
+        return Ok(stall.map_or(by_log, |stall| (State::Stalled, Some(stall))));
     }
     Ok(match snapshot(archive, &assignment.spec, heartbeats) {
         (Phase::Finished | Phase::Failed, _) => by_log,

@@ -34,7 +34,9 @@ use stratum_graph::Dataset;
 use stratum_planner::Prediction;
 use stratum_protocol::monitor::Event;
 
-pub(crate) use self::launcher::{dismiss_outlived, is_left_over, search_ray_hosts};
+pub(crate) use self::launcher::{
+    dismiss_outlived, held_by_slurm, is_left_over, search_ray_hosts, wait_for_job,
+};
 pub use self::machines::check_machines;
 pub use self::predict::{Question, open_dataset, predict};
 pub use self::recompute::recompute;

@@ -129,6 +129,18 @@ impl Session<'_> {
         Ok(std::mem::take(&mut self.restorer.has_offered_needed))
     }
 
+    /// Starts again if the epoch that the machines have lost can be had from the run's folder, and tells whether so.
+    pub fn go_on_from_folder(&mut self) -> Result<bool> {
+        let mut again = self.as_placed();
+        let is_restored = self.restore(&again.spec)?;
+        if is_restored {
+            self.name_others(&mut again);
+            self.issue(again)?;
+            self.file_assignment();
+        }
+        Ok(is_restored)
+    }
+
     fn is_restored(&self) -> bool {
         let Some(estate) = &self.restorer.estate else { return false };
         let (held, synced) = holdings(&self.statuses);

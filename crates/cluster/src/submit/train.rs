@@ -16,7 +16,7 @@ use stratum_supply::Need;
 
 use super::checks::Checks;
 use super::give_back::leave_earlier_machines;
-use super::launcher::sbatch;
+use super::launcher::{held_by_slurm, sbatch};
 use super::machines::{check_machines, emulated_machines, plan};
 use super::names::{check_names, record_names};
 use super::replan::{Replanned, Replanner};
@@ -330,7 +330,7 @@ impl Run<'_> {
             let Told { epoch, stalled, .. } = self.session.told();
             match self.session.ending.clone() {
                 Some(Event::Failed(stall))
-                    if stall.cause == Cause::Corrupt && self.go_on_from_folder()? => {}
+                    if stall.cause == Cause::Corrupt && self.session.go_on_from_folder()? => {}
                 Some(Event::Failed(stall)) => return Err(self.fail(failure(stall))),
                 // A run has not finished until its last check has passed.
                 _ if !stalled && self.checks.is_due(epoch, has_finished) => self.check(has_finished)?,
@@ -353,17 +353,6 @@ impl Run<'_> {
             }
         }
         self.stop()
-    }
-
-    /// Starts again if the epoch that the machines have lost can be had from the run's folder, and tells whether so.
-    fn go_on_from_folder(&mut self) -> Result<bool> {
-        let mut again = self.session.as_placed();
-        let is_restored = self.session.restore(&again.spec)?;
-        if is_restored {
-            self.session.name_others(&mut again);
-            self.issue(again, None)?;
-        }
-        Ok(is_restored)
     }
 
     /// Lends the machines to `recompute_every`, and then trains on. A check that cannot be made stays due.
@@ -426,6 +415,17 @@ impl Run<'_> {
             self.session.retire_etcd()?;
         }
         let epoch = self.session.told().epoch;
+        // Slurm sends the same signal when it only queues the job again.
+        let stall =
+            (launcher == Launcher::Slurm).then(|| held_by_slurm(&self.session.folder, &assignment.spec));
+        if let Some(stall) = stall.flatten() {
+            self.session.close_log(&events::Event::Stalled(stall.clone()))?;
+            (self.session.user.tell)(News::Event(&Event::Stalled(stall)));
+            self.session.write_trace()?;
+            return Err(anyhow!(
+                "interrupted after epoch {epoch}; the run goes on when Slurm starts its job again"
+            ));
+        }
         self.session.close_log(&events::Event::Stopped { epoch })?;
         self.session.write_trace()?;
         if launcher.outlives_the_command() {

@@ -1,5 +1,5 @@
 //! `stratum collect`: what `stratum train` does at the end of a run, for a Ray run that has ended without it.
-//! For one that Ray has moved off its etcd, it founds another, as `train` would.
+//! For one that Ray has moved off its etcd, it founds another, and it fetches a lost epoch from a former host, as `train` would.
 //!
 //! The launcher's `Collector` starts it. Either may be cut short at any point, so it just ends when a user's command
 //! wants the folder.
@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use stratum_base::timeouts::{REPLACE_AFTER, SILENCE};
 use stratum_job::Launcher;
 use stratum_protocol::monitor::Event;
-use stratum_protocol::{Epoch, Goal};
+use stratum_protocol::{Cause, Epoch, Goal};
 
 use super::User;
 use super::launcher::release_ray_machines;
@@ -48,6 +48,12 @@ pub fn collect(run: &Path, user: &User) -> Result<()> {
         ensure!(session.stalled_since.is_none(), "the run is stalled");
         session.pump()?;
     }
+    // The machines know nothing of former hosts, which may have the epoch that they call lost.
+    if matches!(&session.ending, Some(Event::Failed(stall)) if stall.cause == Cause::Corrupt)
+        && session.go_on_from_folder()?
+    {
+        return see_it_save(&mut session);
+    }
     let epoch = session.told().epoch;
     let ending = match session.ending.clone() {
         Some(Event::Failed(stall)) => Some(events::Event::Failed { reason: stall.reason }),
@@ -75,9 +81,15 @@ fn revive(session: &mut Session, theirs: Assignment) -> Result<()> {
     session.follow(theirs)?;
     session.linger(2 * REPLACE_AFTER, |session| is_led(session) || session.has_left_etcd_behind())?;
     ensure!(session.has_left_etcd_behind(), "the run has not ended");
-    // The machines may need tiles and epochs from here. But while a command is heard, they do not shrink by themselves.
-    let epoch = session.told().epoch;
-    while session.told().epoch == epoch
+    see_it_save(session)
+}
+
+/// The machines may need tiles and epochs from here. But while a command is heard, they do not shrink by themselves.
+fn see_it_save(session: &mut Session) -> Result<()> {
+    // The log may be far behind them.
+    let theirs = session.statuses.values().filter_map(|it| it.heartbeat.stored.known.checked_sub(1));
+    let epoch = theirs.fold(session.told().epoch, Epoch::max);
+    while session.told().epoch <= epoch
         && session.ending.is_none()
         && session.placement().iter().all(|machine| session.statuses.contains_key(machine))
     {

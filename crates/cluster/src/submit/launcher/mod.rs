@@ -1,5 +1,6 @@
 //! Starting agents. A launcher does nothing else: whichever starts them, they join and are used alike.
 
+mod queue;
 mod ray;
 pub mod sbatch;
 mod slurm;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use stratum_job::{ClusterSpec, Job, Launcher};
 use stratum_protocol::{Epoch, Machine, Record};
 
+pub(crate) use self::queue::{held_by_slurm, wait_for_job};
 pub(crate) use self::slurm::{dismiss_outlived, is_left_over};
 use crate::agent::Options;
 use crate::process::background;
@@ -234,13 +236,14 @@ impl Launch {
             }
             Launcher::Slurm => {
                 let hosts = slurm::hosts(&site.cluster)?;
+                let watched = slurm::batch_host().filter(|_| site.cluster.spares > 0);
                 for (name, host) in site.machines().into_iter().zip(hosts.clone()) {
-                    let site = site.clone();
-                    launch.keep(move |handle| slurm::keep_agent(&site, &host, &name, handle));
+                    let reserve = watched.as_ref().map(|it| slurm::reserve_watchdog(&hosts, it, &host));
+                    let (site, reserve) = (site.clone(), reserve.unwrap_or_default());
+                    launch.keep(move |handle| slurm::keep_agent(&site, &host, &name, &reserve, handle));
                 }
-                let folder = folder.clone();
-                launch.keep(move |handle| slurm::keep_place(&folder, handle));
-                if let Some(host) = slurm::batch_host().filter(|_| site.cluster.spares > 0) {
+                launch.keep(move |handle| slurm::keep_place(&site, handle));
+                if let Some(host) = watched {
                     for barred in slurm::barred_to_watchdogs(&hosts, &host) {
                         let host = host.clone();
                         launch.keep(move |handle| slurm::keep_watchdog(&host, &barred, handle));

@@ -23,12 +23,13 @@ use stratum_protocol::{Epoch, REDO};
 use stratum_wire::Credentials;
 
 use super::machines_with_spares;
-use super::slurm::{ask, is_in_allocation};
+use super::queue::{held_by_slurm, note_trainer};
+use super::slurm::{ask, is_in_allocation, is_unknown_job};
 use crate::archive::Place;
 use crate::assignment::Subject;
 use crate::disk;
-use crate::events::LogState;
-use crate::process::executable;
+use crate::events::{Event, LogState, add_witnessed};
+use crate::process::{executable, host_name};
 use crate::run_folder::{CREDENTIALS, EVENTS, RunFolder, SLURM, open_own};
 use crate::status;
 use crate::submit::{Recovery, User};
@@ -211,7 +212,11 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
             None => {
                 let arguments = [vec![verb.into()], prepare()?].concat();
                 folder.write_durably(&key_file(verb), &key)?;
-                break sbatch(&name_of(verb), &arguments, cluster, folder)?;
+                let id = sbatch(&name_of(verb), &arguments, cluster, folder)?;
+                if verb == TRAIN {
+                    note_trainer(folder, (id.clone(), "0".into()));
+                }
+                break id;
             }
             Some((theirs, id)) if folder.read(&key_file(theirs))?.as_ref() == Some(&key) => {
                 user.note(format!("Slurm job {id} already runs this, and is followed from here"));
@@ -258,8 +263,13 @@ fn tell_untold_stalls(
         ));
     };
     let (mut bytes, mut grew, mut is_told) = (logged_bytes(), Instant::now(), false);
-    let mut due = grew + SILENCE;
+    let (mut due, mut ran) = (grew + SILENCE, None);
     loop {
+        if is_running.load(Ordering::Relaxed) {
+            ran = Some(Instant::now());
+        } else if ran.is_some_and(|ran| ran.elapsed() >= SCHEDULER_POLL) {
+            ran = (!log_hold(folder).unwrap_or(false)).then(Instant::now);
+        }
         let is_same = logged_bytes() == bytes;
         if !is_same || !is_running.load(Ordering::Relaxed) {
             let log = (!is_same && !is_told && grew.elapsed() >= LATE).then(|| LogState::read(&events).ok());
@@ -285,6 +295,18 @@ fn tell_untold_stalls(
             return;
         }
     }
+}
+
+/// Logs that Slurm holds a job that ran, unless its own command or one of its machines has lived to log a stall. Returns
+/// whether there was no need.
+fn log_hold(folder: &RunFolder) -> Result<bool> {
+    let seen = LogState::read(&folder.path(EVENTS))?;
+    let is_untold =
+        matches!((&seen.ending, seen.told.stalled), (None, false) | (Some(Event::Stopped { .. }), _));
+    if is_untold && let Some(stall) = folder.assignment()?.and_then(|it| held_by_slurm(folder, &it.spec)) {
+        add_witnessed(&folder.path(EVENTS), &seen, &Event::Stalled(stall), &host_name().as_str().into())?;
+    }
+    Ok(!is_untold)
 }
 
 /// The id of this user's job of that name, if one is waiting or running.
@@ -371,7 +393,7 @@ enum State {
 fn state_of(id: &str) -> Result<State> {
     let format = "--Format=State:40,exit_code:20,Reason:200";
     let answer = match ask(Command::new("squeue").args(["--noheader", "--states=all", format, "--job", id])) {
-        Err(error) if error.to_string().contains("Invalid job id") => return Err(error),
+        Err(error) if is_unknown_job(&error) => return Err(error),
         Err(_) => return Ok(State::Unknown),
         Ok(answer) => answer,
     };

@@ -14,6 +14,7 @@ use stratum_base::{BadInput, bad_input};
 use stratum_job::ClusterSpec;
 use stratum_protocol::Machine;
 
+use super::queue::note_trainer;
 use super::{LaunchHandle, Site, apart, machines_with_spares};
 use crate::disk;
 use crate::process::{Exit, Output, Process, executable, gather, host_name};
@@ -40,8 +41,14 @@ pub fn hosts(cluster: &ClusterSpec) -> Result<Vec<String>> {
     Ok(hosts)
 }
 
-/// Keeps the agent of machine `name` running on `host`.
-pub fn keep_agent(site: &Site, host: &str, name: &Machine, handle: &LaunchHandle) -> Result<()> {
+/// Keeps the agent of machine `name` running on `host`, behind the words of its [`reserve_watchdog`].
+pub fn keep_agent(
+    site: &Site,
+    host: &str,
+    name: &Machine,
+    reserve: &[String],
+    handle: &LaunchHandle,
+) -> Result<()> {
     let ((sender, outputs), began) = (mpsc::channel(), Instant::now());
     let (mut running, mut due, mut pause, mut last_complaint) =
         (None, Instant::now(), SCHEDULER_POLL, String::new());
@@ -54,7 +61,9 @@ pub fn keep_agent(site: &Site, host: &str, name: &Machine, handle: &LaunchHandle
                 last_complaint = exit.how;
             }
             let sender = sender.clone();
-            let step = Process::spawn(step(site, host, name), None, move |output| drop(sender.send(output)));
+            let step = Process::spawn(step(site, host, name, reserve), None, move |output| {
+                drop(sender.send(output))
+            });
             running = Some(step.context("cannot run srun")?);
         }
         if let Some(Output::Exit(exit)) = gather(&outputs).pop() {
@@ -109,6 +118,21 @@ pub fn barred_to_watchdogs(hosts: &[String], batch_host: &str) -> Vec<String> {
     (0..parts).map(barred).collect()
 }
 
+/// Those may all be lost too. So every other host has one in reserve, which shares its agent's step and ends with it. These
+/// are the words to put before that agent's command.
+///
+/// The n-th looks n times as rarely, so that a thousand ask Slurm no more often than eight would.
+pub fn reserve_watchdog(hosts: &[String], batch_host: &str, host: &str) -> Vec<String> {
+    let others = Vec::from_iter(hosts.iter().filter(|it| *it != batch_host));
+    let place = others.iter().position(|it| *it == host).filter(|_| others.len() > WATCHDOGS);
+    let Some(pause) = place.map(|place| (place as u64 + 1) * STALL_DEADLINE.as_secs()) else {
+        return Vec::new();
+    };
+    let sleep = r#"sleep() { command sleep "$1" && kill -0 $$; }"#;
+    let script = format!("({sleep}\n{WATCHDOG}) >/dev/null 2>&1 &\nshift; exec \"$@\"");
+    vec!["/bin/sh".into(), "-c".into(), script, batch_host.into(), pause.to_string()]
+}
+
 /// Keeps [`WATCHDOG`] running on any host that is not `barred`.
 ///
 /// A job with spares outlives its machines (`--no-kill`). Some versions of Slurm let it outlive that of its script too, and
@@ -119,7 +143,7 @@ pub fn keep_watchdog(batch_host: &str, barred: &str, handle: &LaunchHandle) -> R
         if running.is_none() && Instant::now() >= due {
             let mut command = Command::new("srun");
             without_filters(&mut command).args(ONE_TASK).arg(format!("--exclude={barred}"));
-            command.args(["sh", "-c", WATCHDOG, batch_host, &STALL_DEADLINE.as_secs().to_string()]);
+            command.args(["/bin/sh", "-c", WATCHDOG, batch_host, &STALL_DEADLINE.as_secs().to_string()]);
             let sender = sender.clone();
             let step = Process::spawn(apart(command), None, move |output| drop(sender.send(output)));
             running = Some(step.context("cannot run srun")?);
@@ -136,7 +160,7 @@ const HOLDER: &str = "slurm/holder.json";
 const OUTLIVED: &str = "slurm/outlived.json";
 
 /// A job's id, and how often it had been queued again.
-type Start = (String, String);
+pub type Start = (String, String);
 
 fn own_start() -> Option<Start> {
     Some((std::env::var("SLURM_JOB_ID").ok()?, std::env::var("SLURM_RESTART_COUNT").unwrap_or("0".into())))
@@ -144,12 +168,15 @@ fn own_start() -> Option<Start> {
 
 /// Ends this command as Slurm would have, once a later one finds that its job is over. Slurm cannot reach a host that is
 /// cut off, which may still reach the run's folder and hold its lock.
-pub fn keep_place(folder: &RunFolder, handle: &LaunchHandle) -> Result<()> {
+pub fn keep_place(Site { folder, is_lasting, .. }: &Site, handle: &LaunchHandle) -> Result<()> {
     let Some(own) = own_start() else { return Ok(()) };
     // Ids may be used again. A full disk must not end the run.
     let is_known = disk::create_private(&folder.path(SLURM)).is_ok()
         && folder.write_durably(OUTLIVED, &Start::default()).is_ok()
         && folder.write_durably(HOLDER, &own).is_ok();
+    if *is_lasting {
+        note_trainer(folder, own.clone());
+    }
     let mut due = Instant::now();
     while is_known && handle.shutdown().is_none() {
         if Instant::now() >= due {
@@ -181,29 +208,37 @@ fn has_ended((id, restarts): &Start) -> bool {
     is_over(restarts, ask(Command::new("squeue").args(options).arg(format!("--job={id}"))))
 }
 
+/// The states in which a job has ended.
+pub const ENDS: [&str; 9] = [
+    "BOOT_FAIL",
+    "CANCELLED",
+    "COMPLETED",
+    "DEADLINE",
+    "FAILED",
+    "NODE_FAIL",
+    "OUT_OF_MEMORY",
+    "PREEMPTED",
+    "TIMEOUT",
+];
+
+/// Slurm forgets a job some minutes after its end.
+pub fn is_unknown_job(error: &anyhow::Error) -> bool {
+    error.to_string().contains("Invalid job id")
+}
+
 /// Whether `squeue`'s answer shows that the start with so many `restarts` is over. An array has a line for each task.
 fn is_over(restarts: &str, answer: Result<String>) -> bool {
-    const ENDS: [&str; 8] = [
-        "CANCELLED",
-        "COMPLETED",
-        "DEADLINE",
-        "FAILED",
-        "NODE_FAIL",
-        "OUT_OF_MEMORY",
-        "PREEMPTED",
-        "TIMEOUT",
-    ];
     let is_past = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
         [state, count] => ENDS.contains(&state) || count != restarts,
         _ => false,
     };
-    answer.map_or_else(|error| error.to_string().contains("Invalid job id"), |it| it.split('\n').all(is_past))
+    answer.map_or_else(|error| is_unknown_job(&error), |it| it.split('\n').all(is_past))
 }
 
-fn step(site: &Site, host: &str, name: &Machine) -> Command {
+fn step(site: &Site, host: &str, name: &Machine, reserve: &[String]) -> Command {
     let join = format!("{}:{}", site.host().unwrap_or_else(host_name), site.address.port());
     let mut command = Command::new("srun");
-    command.args(ONE_TASK).arg(format!("--nodelist={host}"));
+    without_filters(&mut command).args(ONE_TASK).arg(format!("--nodelist={host}")).args(reserve);
     command.arg(executable()).args(["agent", "--exit-when-done", "--join", &join, "--name", name.as_str()]);
     command.arg("--credentials").arg(site.credentials()).arg("--dir").arg(site.scratch().join(name.as_str()));
     command.arg("--mirror").arg(site.folder.machine(name.as_str()));
@@ -283,8 +318,9 @@ fn only_slurms_word_shows_that_a_job_is_over() {
 }
 
 #[test]
-#[should_panic(expected = "nobody watches")] // Expected to fail: see the README's known issues.
 fn whichever_host_is_left_of_five_has_a_watchdog() {
-    let barred = barred_to_watchdogs(&["a", "b", "c", "d", "e"].map(String::from), "a");
-    assert!(barred.len() >= 4, "nobody watches");
+    let hosts = ["b", "a", "c", "d", "e"].map(String::from);
+    let pauses = hosts.each_ref().map(|host| reserve_watchdog(&hosts, "a", host).pop().unwrap_or_default());
+    assert_eq!(pauses, ["10", "", "20", "30", "40"], "nobody watches");
+    assert!(reserve_watchdog(&hosts[..4], "a", "d").is_empty(), "each of those has a step that watches");
 }

@@ -1,0 +1,17 @@
+# N70: While Slurm queued a job again, its run was called stopped (open for the log, if nobody is left to write it)
+
+**How it showed.** In [a check](promise-checks.md), `status` said `stopped` for 33 s and no stall was logged. A preempted job may wait for days.
+
+**Cause.** Slurm ends a job with the same signal whether or not it will start it again, so the command logged `stopped`. And `status` went by the folder and the agents, which cannot tell the two apart.
+
+**Fix.** `RUN/slurm/trainer.json` names the job that is to train the run. `status` asks Slurm about it when neither a command nor an agent shows how the run stands (`launcher/queue.rs`).
+That also covers the siblings: a job that is suspended was `training`, one whose hosts had all lost power was `stopped` until Slurm noticed, and a new run in the queue was no run.
+A command that gets the signal asks too, and logs a stall in place of `stopped`. If it is lost, the command on the login machine adds that line, as a witness does.
+
+**Tests.** `schedulers/test_slurm_queue.py`, with a real Slurm, whose tests fail on 8c77284 (seen), and a unit test in `queue.rs`.
+`test_a_preempted_job_goes_on_on_other_machines` demanded `stopped` of the queued job, and now demands `stalled`.
+
+**Cost.** One `squeue`, for at most 3 s, in each `status` or refresh of a live report, for a Slurm run that has not finished or failed and whose agents do not answer.
+
+**What remains.** With no command on the login machine, a job that is suspended, or ended without its script's host, leaves no process to write the log. `status` could, but it may be run by anyone
+and only reads. `test_such_a_requeue_is_logged_with_nobody_attached` is expected to fail. The wait for a job's first start is not logged either, as that job may yet be refused.

@@ -1,0 +1,141 @@
+"""A job that Slurm has queued again holds its run up, and nobody has stopped that."""
+
+import fcntl
+import shutil
+import signal
+
+import pytest
+
+import graphs
+from audit.machines import send
+from faults import Underway, assert_no_epoch_inside_a_stall, status
+from harness import grid, wait_until
+from schedulers.slurm_site import SlurmSite
+from schedulers.test_slurm_batch_host import hold, take_down, words_of
+
+pytestmark = pytest.mark.skipif(not shutil.which("slurmctld"), reason="needs slurm-wlm and munge")
+
+
+def start(lab, folder, machines: int = 2, spares: int = 0) -> tuple[SlurmSite, Underway]:
+    site = SlurmSite(lab, folder, machines=machines + spares)
+    cluster = {"machines": machines, "spares": spares, "launcher": "slurm", "scratch": "scratch"}
+    underway = Underway(lab, lab.job(lab.dataset(graphs.messy()), **grid(machines, 1, **cluster)))
+    underway.save_more()
+    return site, underway
+
+
+def state_of_job(site: SlurmSite) -> str:
+    return site.ask("squeue", "-h", "-o%T")
+
+
+def open_stall(run) -> str:
+    """The reason of the stall that the log ends in, if any."""
+    news = [it for it in run.events() if it["event"] in ("stalled", "resumed", "stopped")]
+    return news[-1].get("reason", "") if news else ""
+
+
+def await_state(lab, run, state: str, words: str = "") -> None:
+    """Slurm may be too slow to answer one call."""
+
+    def is_so() -> bool:
+        seen = status(lab, run)
+        return seen["state"] == state and words in (seen["reason"] or "")
+
+    wait_until(f"`status` to say {state}", is_so)
+
+
+def lose_all_at_once(lab, site: SlurmSite, request) -> None:
+    """Slurm queues the job again, and has no hosts to start it on."""
+    held = [process for host in ("m1", "m2") for process in hold(lab, request, host)]
+    for host in ("m1", "m2"):
+        take_down(lab, site, host)
+    send(held, signal.SIGKILL)
+    wait_until("the requeue", lambda: state_of_job(site) == "PENDING")
+
+
+def test_a_run_is_stalled_until_its_job_starts_again_or_is_cancelled(isolated, short_folder):
+    lab, (site, underway) = isolated, start(isolated, short_folder)
+    run = underway.run
+    site.ask("scontrol", "requeuehold", "1")
+    wait_until("the requeue", lambda: state_of_job(site) == "PENDING")
+    wait_until("the stall", lambda: open_stall(run))
+    await_state(lab, run, "stalled", "queued job 1 again")
+
+    before = len(run.events())
+    site.ask("scontrol", "release", "1")
+    underway.await_recovery(before)
+    assert_no_epoch_inside_a_stall(run)
+
+    site.ask("scontrol", "requeuehold", "1")
+    wait_until("the requeue", lambda: state_of_job(site) == "PENDING")
+    site.ask("scancel", "1")
+    await_state(lab, run, "stopped")
+
+
+def test_the_login_machine_logs_a_requeue_that_no_host_has_lived_to(
+    isolated, short_folder, request
+):
+    lab, (site, underway) = isolated, start(isolated, short_folder)
+    underway.wait_for("its word", lambda: "job 1 is running" in underway.train.log.read_text())
+    lose_all_at_once(lab, site, request)
+    wait_until("the stall", lambda: open_stall(underway.run))
+    await_state(lab, underway.run, "stalled", "queued job 1 again")
+
+
+@pytest.mark.xfail(strict=True, reason="no process of the run is left to write the log")
+def test_such_a_requeue_is_logged_with_nobody_attached(isolated, short_folder, request):
+    lab, (site, underway) = isolated, start(isolated, short_folder)
+    underway.train.kill()
+    underway.train.wait()
+    lose_all_at_once(lab, site, request)
+    wait_until("the stall", lambda: "queued job 1" in open_stall(underway.run), seconds=10)
+
+
+def test_a_new_run_is_stalled_while_its_first_job_waits(isolated, short_folder):
+    lab, _ = isolated, SlurmSite(isolated, short_folder, machines=2)
+    tables = grid(2, 1, launcher="slurm", scratch="scratch", sbatch=["--hold"])
+    job = lab.job(lab.dataset(graphs.messy()), **tables)
+    train = lab.start("train", job)
+    train.wait_for("the queue", lambda: "is pending" in train.log.read_text())
+
+    def is_told() -> bool:
+        said = lab.start("status", job.run).finish(code=None)
+        return "stalled" in said and "job 1 is pending" in said
+
+    wait_until("the stall", is_told)
+
+
+def test_a_suspended_job_is_a_stall_with_nobody_attached(isolated, short_folder):
+    lab, (site, underway) = isolated, start(isolated, short_folder)
+    underway.train.kill()
+    site.ask("scontrol", "suspend", "1")
+    await_state(lab, underway.run, "stalled")
+    site.ask("scontrol", "resume", "1")
+    await_state(lab, underway.run, "training")
+
+
+def test_the_last_of_six_hosts_logs_the_stall_and_has_the_job_queued_again(
+    isolated, short_folder, request
+):
+    lab, (site, underway) = isolated, start(isolated, short_folder, machines=5, spares=1)
+    underway.train.kill()
+
+    def with_steps_that_watch() -> set[str] | None:
+        found = [it for it in lab.processes() if words_of(it)[-2:] == ["m1", "10"]]
+        hosts = {it.info["environ"].get("SLURMD_NODENAME") for it in found} - {"m1", None}
+        return hosts if len(hosts) == 3 else None
+
+    watching = wait_until("the three watchdogs", with_steps_that_watch)
+    # Slurm's m1 is the run's m0.
+    working = {f"m{int(it['machine'][1:]) + 1}" for it in underway.run.events("node_started")}
+    left = min(working - watching - {"m1"})
+    lost = sorted({f"m{number}" for number in range(1, 7)} - {left})
+    # None must freeze with the log's lock.
+    with (underway.run.folder / "events.jsonl").open() as log:
+        fcntl.flock(log, fcntl.LOCK_EX)
+        for host in lost:
+            hold(lab, request, host)
+    wait_until("the stall", lambda: open_stall(underway.run))
+    for host in lost:
+        take_down(lab, site, host)
+    wait_until("the requeue", lambda: "Restarts=1" in site.ask("scontrol", "show", "job", "1"))

@@ -17,3 +17,5 @@ In `protocol/tests/late_listeners.rs`, `so_is_a_machine_that_crawls_as_a_whole` 
 The test below it has four cases that are no stall.
 
 **Cost.** An agent that crawls while its nodes run well is told of in the same words, if no epoch is committed for 5 s. Pauses of under 1.5 s are still only slowness.
+
+**Tried again,** with processes and epochs of seconds. Pauses of 2 s with 50 ms between them were told after 6.2 s, of that machine alone. Pauses of 1.1 s, and of 2 s with 1.6 s between them, were no stall.

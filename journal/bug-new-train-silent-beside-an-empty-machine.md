@@ -24,3 +24,5 @@ is real work and needs that, and to keep it to Ray would take more code.
 **Tests.** `a_thread_that_has_ended_does_no_work`, `a_thread_that_has_only_just_been_woken_does_no_work` and `rounding_is_no_work`. Each fails without its part of the fix (seen).
 
 **Cost.** A thread that gets no processor after it is woken counts as working one look later.
+
+**Tried again,** for false stalls. Three machines that shared one core with two spinning processes took 22 s for an epoch, and told none. With twelve, etcd did not answer, as before the fix.

@@ -17,3 +17,7 @@ The fault was healed in the one step in which the node had no process, and heali
 so it was not run on the old code.
 
 **Cost.** One more field in heartbeats.
+
+**Tried again.** In some 3,000 new seeds, each verdict on a first heartbeat was compared with the agent that the generation had started on. All 12,000 were right, 188 of them restarts.
+With processes, 27 restarts of `train` told no stall, beside a new spare, a replaced machine that came back, and agents of the build before. The checker's change
+took effect 26 times, and never on a host that was down.

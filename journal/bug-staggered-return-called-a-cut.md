@@ -22,3 +22,5 @@ start can have the cause `etcd` for its first 5 s.
 **Still open.** `status` with no `train` has one heartbeat from each machine, which does not say since when that is led. So it can still see a cut between the moments at which the first
 and the last find etcd, also after an outage (a sibling of N51). `nor_if_they_have_only_just_been` is expected to fail. One more field in a heartbeat would mend it. That would
 send more heartbeats, and so change what every pinned seed of the simulation replays, which a wrong word for a second or two does not justify.
+
+**Tried once more,** by reading and with 5,000 new seeds of the simulation. Only the cause and its words change, not when a stall is told or what the coordinator does.

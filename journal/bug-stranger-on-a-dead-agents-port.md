@@ -11,3 +11,5 @@ was ruled out: an agent of another version does the same, and may be training. T
 **Test.** `test_taken_ports.py`, which fails without the fix (seen). With strangers on two ports of three, it wants exit code 1 as before.
 
 **Cost.** None.
+
+**Tried again,** by reading. Wherever this gives exit code 0 in spite of a doubt, the JSON's `epoch` is `null`, so no old epoch passes for the latest.

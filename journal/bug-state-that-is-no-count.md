@@ -27,3 +27,6 @@ These cannot be moved ahead, so accepting them would let a job that is lengthene
 A module with BatchNorm that merely names the date took every step, ten times as long. One that also keeps a sum was refused. Made-up steps went into a `queue.Queue`, which was at first mended only for code that names neither `wait` nor `result` (`test_nor_if_the_code_names_a_result`).
 Now queues are private until the code does wait for another thread. That may be their reader, so it then gets what was put, or the trial would hang.
 A thread that began in the trial stayed cut off from the network for good. Counts in an array of objects and in the number of attributes are now seen.
+
+**Tried again.** That hung the trial for good in three cases which had worked: code that polls for the reader's answer, code that takes it from a `SimpleQueue`, and a bounded queue that nobody reads. Each was seen to hang, and has a test.
+Their queues are real again from the start, so made-up steps reach them (`test_nor_if_it_names_a_way_to_poll_too`, expected to fail). A timer could tell such a wait, but not from a slow step on a busy machine.

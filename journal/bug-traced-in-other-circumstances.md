@@ -27,3 +27,8 @@ The tests are in `tests/oracle/test_written_weights.py`. The harmless case `look
 **Tried again.** 158 modules, losses and splits were traced as before the fixes of H4 to H8, into the same operations or refusals. Three things broke, and are mended. A branch of a loss that cannot be traced, such as a median
 for few rows or in evaluation, was taken for no difference. `on_epoch` could add a group to the optimizer, change a group's members or change the schedule unnoticed. And `half()` there was refused if the module has a buffer.
 Each test that asks for an error or a warning, and those of 16 bits, were seen to fail without the fix.
+
+**Tried again.** 16 callbacks and 18 losses were run before and after that, on a module with tied and lazy weights, BatchNorm and an embedding. Three things had become worse, and are mended, each with a test that failed before.
+An average, or a best epoch kept from before a resumption, ended the run if it was copied in and not loaded. Now it only warns if most of the learned tensors are replaced, and the callback has exported weights or names `copy_`.
+The cost is that such a callback also gets only a warning if it means to decay every weight. `torch.cond` raised in a callback that names `clamp`.
+A loss that prints its labels when it has few rows was refused. Such a branch is now compared in torch, by value and gradient, with the same rows repeated, and accepted with a warning if they agree.

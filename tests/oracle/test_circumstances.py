@@ -93,6 +93,21 @@ def test_a_branch_that_cannot_be_traced_is_not_passed_over(bench):
         bench.job(plain, loss=in_training).save(next(bench.places))
 
 
+def test_one_that_only_prints_is_told_of_and_trains(bench):
+    def printing(factor):
+        def loss(z, y):
+            if len(y) > 100:
+                return F.cross_entropy(z, y)
+            print(y.tolist())
+            return F.cross_entropy(z * factor - z.detach() * (factor - 1), y)
+
+        return loss
+
+    with pytest.warns(stratum.StratumWarning, match="cannot be traced with 60 rows"):
+        bench.assert_trains_as_in_torch(plain, training_on(60), loss=printing(1))
+    bench.assert_refused("number of vertices", plain, training_on(60), loss=printing(2))
+
+
 BY_SIZE = {
     "a branch": lambda m, h, g: h * (2 if len(h) > 300 else 1),
     "a logarithm": lambda m, h, g: h / int(math.log2(len(h))),
@@ -168,6 +183,13 @@ def looking(job):
     return on_epoch
 
 
+def loading_others(job):
+    state = job.model.state_dict()
+    return lambda _: job.model.load_state_dict(
+        {k: it + ("scale" not in k) for k, it in state.items()}
+    )
+
+
 def stopping(job):
     def on_epoch(_):
         job.model.warmth = job.optimizer.param_groups[0]["lr"] = 0.5
@@ -187,6 +209,7 @@ IN_VAIN = {
 }
 HARMLESS = {
     "looking": looking,
+    "loading others": loading_others,
     "stopping": stopping,
     "the scheduler": lambda job: lambda _: job.scheduler.step(),
     "freezing all": lambda job: lambda _: job.model.requires_grad_(False),
@@ -214,7 +237,7 @@ def test_what_on_epoch_changes_in_vain_is_an_error(bench, monkeypatch, name):
         warnings.simplefilter("always")
         job.train(on_epoch=HARMLESS[name](job))
     told = sum("`on_epoch` has changed" in str(it.message) for it in said)
-    assert told == (name == "freezing all")
+    assert told == (name in ("freezing all", "loading others"))
 
 
 def test_the_run_that_it_stops_can_be_resumed(bench):

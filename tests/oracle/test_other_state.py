@@ -1,6 +1,7 @@
 """What is no plain count may not decide a result either: words, bulk, files, and the system."""
 
 import collections
+import contextlib
 import datetime
 import enum
 import json
@@ -189,6 +190,54 @@ def test_nor_if_the_code_names_a_result(bench):
     waiting, last = queue.Queue(), types.SimpleNamespace(result=None)
     bench.run(counting(lambda m, h, n: waiting.put_nowait(n) or last.result))
     assert 0 < max(waiting.queue) < 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may poll for the queue's reader")
+def test_nor_if_it_names_a_way_to_poll_too(bench):
+    waiting, last = queue.Queue(), types.SimpleNamespace(result=None, done=None)
+    bench.run(counting(lambda m, h, n: waiting.put_nowait(n) or last.result or last.done))
+    assert 0 < max(waiting.queue) < 20
+
+
+def test_a_full_queue_that_nobody_reads_holds_up_no_trial(bench):
+    full, is_open = queue.Queue(4), threading.Event()
+
+    def telling(m, h, n):
+        with contextlib.suppress(queue.Full):
+            full.put_nowait(n)
+        if n % 50 == 49:
+            is_open.wait(0.001)
+
+    bench.job(counting(telling), epochs=60).save(next(bench.places))
+
+
+@pytest.mark.parametrize("way", ["polling", "a simple queue"])
+def test_nor_does_a_wait_that_cannot_be_seen(bench, way):
+    asked, answered = queue.Queue(), queue.SimpleQueue()
+
+    def answer():
+        for future in iter(asked.get, None):
+            future.set_result(0)
+            answered.put(0)
+
+    def polling(m, h, n):
+        if n % 50 == 49:
+            asked.put(future := Future())
+            while not future.done():
+                time.sleep(0.01)
+            future.result()
+
+    def getting(m, h, n):
+        if n % 50 == 49:
+            asked.put(future := Future())
+            answered.get()
+            future.result()
+
+    (reader := threading.Thread(target=answer, daemon=True)).start()
+    habit = polling if way == "polling" else getting
+    bench.job(counting(habit), epochs=60).save(next(bench.places))
+    asked.put(None)
+    reader.join()
 
 
 @pytest.mark.parametrize("way", ["a future", "a queue", "joining"])

@@ -89,6 +89,8 @@ def for_a_moment(m, _):
 IN_VAIN = {
     "clamping": lambda m, _: m.first.weight.data.clamp_(min=0),
     "what it has loaded": lambda m, run: load(m, run).first.weight.data.mul_(0.9),
+    "decaying all": lambda m, _: [it.data.mul_(0.9) for it in m.parameters()],
+    "clamping all": lambda m, run: [it.data.clamp_(0, 0.1) for it in load(m, run).parameters()],
     "a row of a table": lambda m, _: m.table.weight.data[7].zero_(),
     "through numpy": lambda m, _: m.first.bias.detach().numpy().fill(1),
     "drawing anew": lambda m, _: m.last.reset_parameters(),
@@ -116,6 +118,9 @@ HARMLESS = {
     "a layer that is not trained": lambda m, _: m.probe.weight.data.clamp_(min=0),
     "for a moment": for_a_moment,
     "clamping outputs": lambda m, run: call(run.to_pyg(), GRAPH).clamp(0, 1),
+    "and `cond`": lambda *_: torch.cond(
+        torch.tensor(True), lambda x: x + 1, lambda x: x - 1, (torch.ones(3).clamp(0, 1),)
+    ),
     "assigning": lambda m, run: m.load_state_dict(run.to_pyg().state_dict(), assign=True),
 }
 
@@ -140,6 +145,24 @@ def test_an_average_may_be_loaded_and_is_told_of_once(train):
 
     (said,) = train(averaging)
     assert "weights to others than the run's" in said
+
+
+@pytest.mark.parametrize("way", ["by assignment", "with its buffers"])
+def test_so_may_it_be_brought_in_otherwise(train, way):
+    def averaging(m, run):
+        a, b = run.weights(0), run.weights(3)
+        for name, tensor in m.named_parameters():
+            tensor.data = torch.tensor((a[name] + b[name]) / 2)
+        if way == "with its buffers":
+            m.scale *= 1 + 2**-23
+
+    (said,) = train(averaging)
+    assert "weights to others than the run's" in said
+
+
+def test_parameters_that_were_kept_before_the_run_was_resumed_may_be_copied_back(train, trained):
+    best = trained[0].open().weights(2)
+    train(lambda m, _: copy_in(m, best))
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no number changes")

@@ -14,7 +14,7 @@ from stratum.tracing.layers import needed
 from stratum.tracing.module import GraphShape, as_left_by, record
 from stratum.tracing.refusal import Unsupported, definition
 from stratum.tracing.state import settings, words
-from stratum.tracing.weights import Bounds, Origins, names_a_bound
+from stratum.tracing.weights import BOUNDS, Bounds, Origins, names_any
 
 # Epochs may be short, so after a look at the module it rests so many times as long.
 _REST = 10
@@ -36,7 +36,16 @@ class _Watch:
         self.read: set[str] = set()
         self.kept, self.computed = self._kept(), self._computed()
         self.origins = Origins(self.module, set(self.read), run)
-        self.may_clamp = names_a_bound(on_epoch)
+        # Only then are `Bounds` looked for, since that slows each of torch's operators.
+        self.may_clamp = names_any(on_epoch, BOUNDS)
+        self.may_copy = names_any(on_epoch, ("copy_",))
+        groups = getattr(learning.optimizer, "param_groups", ())
+        stepped = {id(it) for group in groups for it in group["params"]}
+        self.learned = {
+            name
+            for name, it in self.origins.state().items()
+            if it.requires_grad and (id(it) in stepped or not groups)
+        }
 
     def _kept(self) -> Any:
         flags = [it.requires_grad for it in self.module.parameters()]
@@ -87,10 +96,12 @@ class _Watch:
             if is_sure and None not in (now[0], self.computed[0]) and now[0] != self.computed[0]:
                 self._refuse("how the module or the loss trains")
             self._warn("the module", _ADVICE)
-        buffers = dict(self.module.named_buffers())
-        for name, is_loaded in self.origins.strangers().items():
-            # Whole weights may well be loaded to be evaluated, as an average of epochs is.
-            if is_sure if name in buffers else not is_loaded:
+        buffers, strangers = dict(self.module.named_buffers()), self.origins.strangers()
+        # Whole weights may well be brought in to be evaluated, as an average of epochs is.
+        is_most = len(self.learned & strangers.keys()) > max(len(self.learned) / 2, 1)
+        is_whole = is_most and (self.may_copy or self.origins.has_exported)
+        for name, is_loaded in strangers.items():
+            if not is_whole and (is_sure if name in buffers else not is_loaded):
                 self._refuse(f"`{name}`", _ADVICE_ON_WEIGHTS)
             self._warn("the module's weights to others than the run's", _ADVICE_ON_WEIGHTS)
         self.due = time.monotonic() + _REST * (time.monotonic() - start)

@@ -62,6 +62,7 @@ _OUTLETS = (
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 _THREAD_WAIT_SECONDS = 1
 _WAITING = {"wait", "result"}
+_POLLING = {"sleep", "done", "is_set", "acquire", "recv", "poll", "get_nowait", "empty", "qsize"}
 _WAYS_OUT = {
     *("socket.connect", "socket.sendto", "http.client.send", "sqlite3.connect"),
     *("subprocess.Popen", "os.system", "os.posix_spawn", "os.exec", "os.fork", "os.kill"),
@@ -185,12 +186,21 @@ class _Threads:
             self.is_waiting = not thread.is_alive()
 
 
+def _is_waited_for_unseen(thing: Any) -> bool:
+    return type(thing) is queue.SimpleQueue or type(thing).__module__.startswith("multiprocessing")
+
+
 class _Queues:
     """This thread has queues of its own, until it waits for another, which may be their reader."""
 
     def __init__(self, root: Any) -> None:
-        self.may_wait = any(_WAITING & {*names_in(it.__code__)[1]} for it in own_functions(root))
-        self.real = [it for _, it in reachable(root) if type(it) is queue.Queue]
+        names = {name for it in own_functions(root) for name in names_in(it.__code__)[1]}
+        things, self.may_wait = [it for _, it in reachable(root)], bool(_WAITING & names)
+        self.real = [it for it in things if type(it) is queue.Queue]
+        if self.may_wait:
+            # Such waits cannot be seen, and a bounded queue may have no room for what was kept.
+            is_unseen = _POLLING & names or any(map(_is_waited_for_unseen, things))
+            self.real = [it for it in self.real if not is_unseen and it.maxsize <= 0]
         self.private = [queue.Queue[Any]() for _ in self.real]
         for real, private in zip(self.real, self.private, strict=True):
             private.queue.extend(real.queue.copy())

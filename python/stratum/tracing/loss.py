@@ -27,6 +27,7 @@ LOGITS_WANTED = (
 )
 # Under this name the outputs are not learned, so `no_grad` leaves no mark on a trace.
 _UNLEARNED = "unlearned"
+_MOST_SAMPLED = 2**24
 _COUNTS = "it computes with the number of vertices. Use `mean()`"
 _NO_MEAN = (
     "it is no mean of each vertex's own loss. Return a loss for each vertex or label, as with "
@@ -72,10 +73,11 @@ def _written(output: Value, terms: Value, mass: Value) -> dict[str, Any]:
 
 def in_evaluation(
     loss: Loss, module: torch.nn.Module, graph: GraphShape, is_flat: bool, batch: int, held_out: int
-) -> dict[str, Any] | None:
+) -> tuple[dict[str, Any] | None, bool]:
     """What `trace` gives for evaluation: nothing if that is the same, and None if it is no mean.
 
     It was traced with a row for each vertex. In torch it gets a `batch`, or those `held_out`.
+    The flag says that for a batch it could only be compared on samples.
     """
 
     def outline(rows: int, training: bool = True) -> Any:
@@ -88,17 +90,44 @@ def in_evaluation(
         """A number of rows that happens to be a width may be traced otherwise."""
         return all(outline(max(rows, 2) + it, training) != usual for it in (0, 1))
 
+    def agrees_on_samples(rows: int) -> bool:
+        """A mean stays the same if its rows are repeated, until they are traced as usual."""
+        tried = (2**it for it in range(1, 25) if 2**it * rows * graph.outputs <= _MOST_SAMPLED)
+        times = next((it for it in tried if outline(it * rows) == usual), 0)
+        with contextlib.suppress(Unsupported, Exception), kept([module, loss]), torch.enable_grad():
+            module.train()
+            return bool(times) and _is_same_repeated(loss, graph, is_flat, rows, times)
+        return False
+
     usual = outline(graph.vertices)
-    if usual and differs(batch, True):
+    is_sampled = bool(usual) and differs(batch, True)
+    if is_sampled and (outline(max(batch, 2)) or not agrees_on_samples(max(batch, 1))):
         raise Unsupported(_COUNTS)
     if usual and held_out and differs(held_out, False):
         with contextlib.suppress(Unsupported, Exception), kept([module, loss]):
             module.eval()
-            return _written(
-                *_record(loss, replace(graph, vertices=max(held_out, 2)), is_flat, False)
-            )
-        return None
-    return {}
+            some = replace(graph, vertices=max(held_out, 2))
+            return _written(*_record(loss, some, is_flat, False)), is_sampled
+        return None, is_sampled
+    return {}, is_sampled
+
+
+def _is_same_repeated(loss: Loss, graph: GraphShape, is_flat: bool, rows: int, times: int) -> bool:
+    """In its value and its gradient, for outputs that are small, usual and large."""
+    draws, shape = torch.Generator().manual_seed(0), (rows,) if is_flat else (rows, graph.outputs)
+    for scale in (0.1, 1, 10):
+        output = (torch.randn(shape, generator=draws) * scale).requires_grad_()
+        label = torch.rand(shape, generator=draws)
+        if graph.task == "classes":
+            label = torch.randint(graph.outputs, (rows,), generator=draws)
+        elif graph.task != "regression":
+            label = label.round()
+        orders = torch.arange(rows), torch.arange(rows).repeat(times)
+        values = [loss(output[it], label[it]).mean() for it in orders]
+        few, many = ((it, *torch.autograd.grad(it, output)) for it in values)
+        if not all((a - b).norm() <= 1e-4 * b.norm() for a, b in zip(few, many, strict=True)):
+            return False
+    return True
 
 
 def _outline(values: Sequence[Value]) -> list[Any]:

@@ -122,7 +122,12 @@ def _trace(
         if loss is not None and traced_loss:
             rows = meta["train"] // learning.batches, meta["val"]
             with as_left_by(training), quietly([module, loss]):
-                other = in_evaluation(loss, module, graph, training.is_flat, *rows)
+                other, is_sampled = in_evaluation(loss, module, graph, training.is_flat, *rows)
+            if is_sampled:
+                warn(
+                    f"`loss` cannot be traced with {rows[0]:,} rows, so the run trains with what "
+                    "it computes for more. On samples that is the same"
+                )
             if other:
                 traced_loss["evaluation"] = other
             elif other is None:

@@ -18,7 +18,7 @@ from stratum.tracing.state import names_in, own_functions
 
 # A module that is moved to one of these rounds its weights.
 _PRECISIONS = (torch.float32, torch.float16, torch.bfloat16)
-_BOUNDS = ("clamp", "clip", "renorm")
+BOUNDS = ("clamp", "clip", "renorm")
 _LOAD = Module._load_from_state_dict
 _following: list["Origins"] = []
 
@@ -42,7 +42,7 @@ class Origins:
         self.module, self.names, self.run = module, names, run
         # What the module began with or the run handed out, and what `load_state_dict` brought.
         self.own, self.loaded = _marks(self.state()), set[str]()
-        self.parts = {id(it) for it in module.modules()}
+        self.parts, self.has_exported = {id(it) for it in module.modules()}, False
 
     def state(self) -> dict[str, torch.Tensor]:
         state = state_of(self.module).items()
@@ -63,6 +63,7 @@ class Origins:
         return any(it.weights_sha256 == whole for it in self.run.history)
 
     def _exported(self, run: Run, file: PathLike) -> None:
+        self.has_exported = True
         with contextlib.suppress(OSError, safetensors.SafetensorError):
             if os.path.isfile(file) and run.path.samefile(self.run.path):
                 self.own |= _marks(safetensors.torch.load_file(file))
@@ -92,10 +93,9 @@ def _load(part: Module, *args: Any, **kwargs: Any) -> None:
         origins._has_loaded(part)
 
 
-def names_a_bound(function: Any) -> bool:
-    """Only then are `Bounds` looked for, since torch compiles nothing while they are."""
+def names_any(function: Any, beginnings: tuple[str, ...]) -> bool:
     names = (name for it in own_functions(function) for name in names_in(it.__code__)[1])
-    return any(it.startswith(_BOUNDS) for it in names)
+    return any(it.startswith(beginnings) for it in names)
 
 
 def _memory(thing: Any) -> int | None:
@@ -108,13 +108,21 @@ def _memory(thing: Any) -> int | None:
 class Bounds(TorchDispatchMode):
     """Sees a weight clamped, which changes no number if it began within the bounds."""
 
+    # Or torch raises at `cond` and the like.
+    supports_higher_order_operators = True
+
     def __init__(self, state: Mapping[str, torch.Tensor]) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self.state, self.results = state, dict[str, torch.Tensor]()
 
+    @classmethod
+    def ignore_compile_internals(cls) -> bool:
+        """Or torch compiles nothing meanwhile, and remembers that afterwards."""
+        return True
+
     def __torch_dispatch__(self, operator: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
         result = operator(*args, **kwargs or {})
-        is_bound, is_copy = (operator.__name__.startswith(it) for it in (_BOUNDS, "copy_."))
+        is_bound, is_copy = (operator.__name__.startswith(it) for it in (BOUNDS, "copy_."))
         if (is_bound or is_copy) and (memory := _memory(args[0])):
             for name in (name for name, it in self.state.items() if _memory(it) == memory):
                 earlier = self.results.get(name)

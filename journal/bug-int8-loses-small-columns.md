@@ -102,7 +102,7 @@ So a built-in model would lose its bits for nothing, and an earlier run would ke
 It would do as a setting of the job, or with the next change of int8's bits.
 
 **The sibling, fixed.** An output now gets the second digit if over a third of its nonzero weights are under two steps. That depends on the weights alone, so every plan decides alike. The second product is checked as the first is,
-and the packed matrices always have room for it, which the budget counts through `packed_words`.
+and the packed matrices of such a model always have room for it, which the budget counts through `packed_words`.
 
 The trial of [K3](bug-resume-under-other-arithmetic.md) cannot see this change, as its four steps never set it off. So the model has a field, `two_digits`, that an int8 job sets. `train` and `reference` clear it for a run that began without,
 and earlier builds cannot read an assignment that has it. With the earlier build itself, we trained GraphSAGE 4 x 64 on Cora to epoch 80, well after the digits would have set in. This build predicted the same bytes from it, recomputed epoch 80,
@@ -111,8 +111,7 @@ and went on to the earlier build's hash at epoch 110, also with the run's `assig
 *Tests.* The sibling's test was a strict expected failure, and passes. `test_int8_weights.py` has plans, instruction sets and an earlier run, and `kernels/src/int8/product.rs` has the plain twin.
 
 *Cost.* We looked at every tenth of 200 epochs of GCN, GraphSAGE and GCNII on Cora, with 4 layers of 16 and of 64 columns. None sets it off without weight decay. With Adam's decay of 5e-4, GCN and GraphSAGE do from epoch 50 or 60,
-and GCNII does not, though the form above did with the 0.01 of `examples/cora`. Those runs get other bits. A panel with second digits is multiplied twice. GCNII 8 x 256 needs 66 KB more in a node. `--salvage` refuses an earlier int8 run, as the new
-folder has no assignment yet to say how it rounds.
+and GCNII does not, though the form above did with the 0.01 of `examples/cora`. Those runs get other bits. A panel with second digits is multiplied twice. GCNII 8 x 256 needs 66 KB more in a node.
 
 *Still open.* Weights cannot tell which of them matter. Where two thirds are large and read zeros, the rest are still lost (`and_so_do_a_few_among_many_large_ones`, expected to fail), since ordinary weights have a few small ones too.
 Second digits for all would mend that. But each product would then take twice the time, and every int8 job would get other bits.
@@ -128,3 +127,13 @@ Second digits for all would mend that. But each product would then take twice th
 
 Only a product's operand has room for a second digit at no cost to the plan, and that does not help. In sums it does, but any row may come to need it, so every stash, message and buffer must be planned at two bytes an entry.
 That is a precision of 16 bits, with half of int8's saving, and would refuse jobs that fit today. It was not built.
+
+**Tried again.** The second digit had broken two things for earlier runs, and both are mended.
+
+- `--salvage` refused them. The new run now rounds as the old one did. It has epochs before it has an assignment, as when its plan is refused or its batch job waits, so `kept/salvaged` says what they are of, and arrives with them.
+  That also refuses a job that is changed meanwhile, which used to go on from the other job's epochs. Where an earlier build stopped in that state, the kept manifests tell the rounding, by their job's id.
+  `test_and_so_does_one_that_is_salvaged_from_it` fails without this.
+- They had to find room for second digits that they never use, 8 MB for GraphSAGE 3 x 2,048, so a plan that just fitted no longer did. Only a model with `two_digits` has that room now, and the planner's advice to use int8 counts it.
+
+These held, with runs that 8c77284 itself began: resuming on another grid without `assignment.json`, a traced module from Python, `verify --recompute`, and the bytes of `predict`, also with `--new-graph`.
+A new run of that wide model peaked at 1.05 GB of its planned 1.09. Weights that are NaN, infinite, zero or denormal give the same bits on each of this host's instruction sets, and no false alarm. Ray and Slurm were only read.

@@ -7,6 +7,7 @@ from safetensors.numpy import save_file
 
 import graphs
 from harness import grid, rewrite
+from test_recompute import forge
 
 
 @pytest.fixture
@@ -31,15 +32,43 @@ def test_second_digits_are_the_same_on_any_grid_and_processor(lab, far_apart):
     assert job.run.history() == lab.reference(far_apart()).history()
 
 
-def test_a_run_that_began_without_them_goes_on_without(lab, far_apart):
-    job = far_apart().update(training={"epochs": 0}, **grid(2, 1))
+def begun_without(lab, job):
+    """Saves the job's epoch 0 as a build without second digits did."""
+    job.update(training={"epochs": 0}, **grid(2, 1))
     path = lab.train(job).folder / "assignment.json"
     assignment = json.loads(path.read_text())
     assert assignment["subject"]["model"].pop("two_digits")
     rewrite(path, json.dumps(assignment))
+    return job
 
+
+def test_a_run_that_began_without_them_goes_on_without(lab, far_apart):
+    job = begun_without(lab, far_apart())
     said = lab.stratum("train", job.update(training={"epochs": 6})).stderr
     assert "as by the build that began its run" in said
     assert job.run.history() == lab.reference(job).history()
     assert job.run.history()[0] != lab.reference(far_apart()).history()[0]
     lab.stratum("verify", job.run, "--recompute", 6)
+
+
+def weights_of(run) -> list:
+    return [saved[:3] for saved in run.history()]
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_and_so_does_one_that_is_salvaged_from_it(lab, far_apart, is_interrupted):
+    old = begun_without(lab, far_apart()).update(training={"keep_epochs": "all", "epochs": 4})
+    right = weights_of(lab.train(old))
+    forge(old, lr=0.0100001)
+    lab.stratum("verify", old.run, "--recompute", 3, code=1)
+    forge(old, lr=0.01)
+
+    new, salvage = far_apart().update(optimizer={"lr": 0.01}), ["--salvage", old.run]
+    if is_interrupted:
+        # The epochs are taken over before the job is planned.
+        lab.stratum("train", new.update(cluster={"memory": "1MB"}), *salvage, code=3)
+        new.update(cluster={"memory": None}, optimizer={"lr": 0.02})
+        assert "`optimizer.lr`" in lab.stratum("train", new, code=2).stderr
+        salvage = []
+    lab.stratum("train", new.update(training={"epochs": 4}, optimizer={"lr": 0.01}), *salvage)
+    assert weights_of(new.run) == right == weights_of(lab.reference(new))

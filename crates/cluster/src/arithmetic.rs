@@ -162,9 +162,8 @@ pub(crate) fn refuse_to_mix(run: &Path) -> Result<()> {
     )
 }
 
-/// Has `model` round its weights as the `earlier` assignment's does, so that a run keeps one arithmetic to its end.
-pub(crate) fn keep_digits(model: &mut Model, earlier: Option<&Assignment>) {
-    let Some(Assignment { subject: earlier, .. }) = earlier else { return };
+/// Has `model` round its weights as the `earlier` one does, so that a run keeps one arithmetic to its end.
+pub(crate) fn keep_digits(model: &mut Model, earlier: &Subject) {
     if model.two_digits && earlier.job.training.precision == Precision::Int8 && !earlier.model.two_digits {
         model.two_digits = false;
         warn(format_args!(

@@ -17,7 +17,7 @@ use stratum_planner::{Planned, Resources};
 use stratum_protocol::store::Checksum;
 use stratum_protocol::{AssignmentId, Goal, Leeway, Machine, RunSpec, RunState, Training};
 
-use crate::arithmetic::{Arithmetic, refuse_to_mix};
+use crate::arithmetic::{Arithmetic, keep_digits, refuse_to_mix};
 use crate::etcd::Cluster;
 use crate::verdicts::Verdicts;
 
@@ -155,6 +155,15 @@ impl Subject {
             return refuse_to_mix(&self.job.run);
         }
         self.arithmetic.as_ref().map_or(Ok(()), |now| now.require_same(earlier, &self.job.run))
+    }
+
+    /// Rounds its weights as `earlier` does. A trial that it has made otherwise is made again.
+    pub(crate) fn keep_digits(&mut self, earlier: &Self) {
+        let two_digits = self.model.two_digits;
+        keep_digits(&mut self.model, earlier);
+        if self.model.two_digits != two_digits && self.arithmetic.is_some() {
+            self.arithmetic = Some(Arithmetic::of(self));
+        }
     }
 
     /// Goes on with what import had done when the run began. No weight depends on it, but what a new graph needs does.

@@ -19,6 +19,7 @@
 //! dismissed.json    the assignment after which agents that were started by hand were told to end
 //! etcd/             the submitter's member of etcd, for a run on fewer than three machines
 //! kept/             the epochs that the run keeps, fetched from real machines before they go
+//! kept/salvaged     what was trained, if the first of them were taken over from another run
 //! kept/second/      a second copy of them
 //! ray/HOST/         a host that has served the run under Ray, and what was fetched from it after it had left
 //! ```
@@ -42,7 +43,7 @@ use stratum_protocol::Machine;
 use stratum_wire::Credentials;
 
 use crate::agent::ASSIGNMENT_FILE;
-use crate::assignment::Assignment;
+use crate::assignment::{Assignment, Subject};
 use crate::disk::{self, store_at};
 use crate::events::LogState;
 use crate::process::background;
@@ -79,6 +80,8 @@ pub(crate) const KEPT: &str = "kept";
 pub(crate) const SLURM: &str = "slurm";
 pub(crate) const RAY: &str = "ray";
 const KEPT_AGAIN: &str = "kept/second";
+/// In the store of [`KEPT`].
+pub(crate) const SALVAGED: &str = "salvaged";
 const LOCK: &str = "lock";
 const TRAINING: &str = ".training";
 const COLLECTING: &str = ".collecting";
@@ -350,6 +353,16 @@ impl RunFolder {
             }
         }
         Ok(found)
+    }
+
+    /// What the run trains. One that was salvaged has epochs before it has an assignment.
+    pub(crate) fn subject(&self) -> Result<Option<Subject>> {
+        let path = self.path(KEPT).join(SALVAGED);
+        match self.assignment()? {
+            None if path.exists() => (store_at(self.path(KEPT)).load(SALVAGED).map(Some))
+                .with_context(|| format!("cannot read {}; salvage into another `run`", path.display())),
+            found => Ok(found.map(|it| it.subject)),
+        }
     }
 
     fn find_assignment(&self) -> Result<Option<Assignment>> {

@@ -22,8 +22,10 @@ use crate::run_folder::{ASSIGNMENT, CREDENTIALS, DATASET, EVENTS, JOB, REFERENCE
 pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> Result<CommitLog> {
     let dataset = stratum_supply::open(&job.dataset, Need::Everything)?;
     let mut model = Model::for_job(job, dataset.meta())?;
-    if model.two_digits {
-        keep_digits(&mut model, RunFolder(job.run.clone()).assignment().ok().flatten().as_ref());
+    if model.two_digits
+        && let Ok(Some(earlier)) = RunFolder(job.run.clone()).subject()
+    {
+        keep_digits(&mut model, &earlier);
     }
     check_memory(&model, job.training.precision, dataset.meta().vertices)?;
     // Set beside a run's results, a reference can show what was done to a dataset, so it still trains.

@@ -88,7 +88,7 @@ fn main() -> std::io::Result<()> {
     });
 
     let mut rows = Pages::new(WIDTH * int8::row_words(WIDTH))?;
-    let mut packed = Pages::new(int8::packed_words(WIDTH, WIDTH))?;
+    let mut packed = Pages::new(int8::packed_words(WIDTH, WIDTH, true))?;
     time("int8 quantize", tile, || int8::quantize(&mut rows, &x, WIDTH));
     time("int8 dequantize", tile, || int8::dequantize(&mut out, &rows, WIDTH));
     time("int8 pack", tile, || int8::pack(&mut packed, &w, WIDTH, true, true));

@@ -34,7 +34,7 @@ fn matrix_of(model: &Model, node: &OpNode) -> Option<(Key, usize)> {
     let inner = model.parameters[weight.0].entries() / node.width;
     let words = match node.types.operand {
         Type::Float32 => dense::packed_words(inner, node.width),
-        Type::Int8 => int8::packed_words(inner, node.width),
+        Type::Int8 => int8::packed_words(inner, node.width, model.two_digits),
     };
     Some(((weight, transposed, node.types.operand), words))
 }

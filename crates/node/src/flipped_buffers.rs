@@ -464,7 +464,7 @@ fn a_wrong_integer_sum_in_an_8_bit_product_is_nearly_always_caught() {
     let width = 256;
     let (floats, mut out) = (vec![1.0; width * width], vec![0.0; width * width]);
     let (mut x, mut packed) =
-        (vec![0.0; width * int8::row_words(width)], vec![0.0; int8::packed_words(width, width)]);
+        (vec![0.0; width * int8::row_words(width)], vec![0.0; int8::packed_words(width, width, true)]);
     int8::quantize(&mut x, &floats, width);
     int8::pack(&mut packed, &floats, width, false, true);
     for name in ["product", "gradient"] {

@@ -96,6 +96,6 @@ fn with_data(job: &Job) -> Result<Prediction> {
 }
 
 fn without_data(job: &Job, graph: &Description) -> Result<Prediction> {
-    let model = Model::for_graph(&job.model, &graph.meta())?;
+    let model = Model::for_graph(&job.model, &graph.meta())?.for_new_run(job);
     stratum_planner::imagine(job, &model, graph, &Resources::imagined(job, Hardware::probe(&job.run)?))
 }

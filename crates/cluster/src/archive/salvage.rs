@@ -22,7 +22,8 @@ pub struct Salvage {
 
 impl Salvage {
     /// Fails unless the run at `place` has a wrong epoch, and its earlier ones are those of `subject` too.
-    pub fn open(place: Place, subject: &Subject) -> Result<Self> {
+    /// That is then rounded as they were.
+    pub fn open(place: Place, subject: &mut Subject) -> Result<Self> {
         let archive = Archive::open(&place)?;
         let Some((wrong, theirs)) = archive.verdicts().first_wrong().zip(archive.assignment.as_ref()) else {
             bad_input!(
@@ -30,6 +31,7 @@ impl Salvage {
                 place.run.display()
             );
         };
+        subject.keep_digits(&theirs.standing().subject);
         let mut same_job = subject.clone();
         same_job.job.run.clone_from(&place.run);
         same_job.check_resumes(&theirs.standing().subject)?;

@@ -24,13 +24,14 @@ use super::session::Session;
 use super::standstill::Watchdog;
 use super::{News, User};
 use crate::archive::{Place, Salvage};
-use crate::arithmetic::{Arithmetic, keep_digits};
+use crate::arithmetic::Arithmetic;
 use crate::assignment::{Assignment, Subject, training};
 use crate::disk::{self, store_at};
 use crate::events::{self, Log, LogState};
 use crate::process::give_back_memory;
 use crate::run_folder::{
-    ASSIGNMENT, DATASET, EDITED, EVENTS, JOB, JOB_FILE, KEPT, PLAN, REFERENCE_MACHINE, RunFolder, SLURM,
+    ASSIGNMENT, DATASET, EDITED, EVENTS, JOB, JOB_FILE, KEPT, PLAN, REFERENCE_MACHINE, RunFolder, SALVAGED,
+    SLURM,
 };
 
 /// What the user allows a run that cannot go on by itself.
@@ -66,7 +67,10 @@ fn train_under(
     let (folder, goal) = (RunFolder(job.run.clone()), Goal::Train(training(job)));
     job.cluster.machines.map_or(Ok(()), |machines| check_machines(job, machines as usize))?;
     subject.check_initial_weights()?;
-    keep_digits(&mut subject.model, folder.assignment().ok().flatten().as_ref());
+    if let Some(earlier) = folder.subject().ok().flatten().or_else(|| kept_with_one_digit(&folder, &subject))
+    {
+        subject.keep_digits(&earlier);
+    }
     subject.arithmetic = Some(Arithmetic::of(&subject));
     check_names(&folder, &dataset)?;
     take_up_edit(watchdog, &folder, &subject, user)?;
@@ -79,7 +83,7 @@ fn train_under(
     let may_have_a_batch_job = sbatch::is_needed(&job.cluster) && folder.path(SLURM).exists();
     let genuine = if may_have_a_batch_job { None } else { check_dataset()? };
     let salvaged =
-        recovery.salvage.take().map_or(Ok(0), |old| salvage(old, watchdog, &folder, &subject, user))?;
+        recovery.salvage.take().map_or(Ok(0), |old| salvage(old, watchdog, &folder, &mut subject, user))?;
     if sbatch::is_needed(&job.cluster) {
         // The job that is submitted runs this command again.
         watchdog.retire();
@@ -154,13 +158,20 @@ fn train_under(
     run.follow()
 }
 
+/// `subject` without second digits, if the folder's kept epochs say that they were computed so.
+fn kept_with_one_digit(folder: &RunFolder, subject: &Subject) -> Option<Subject> {
+    let mut earlier = subject.model.two_digits.then(|| subject.clone())?;
+    earlier.model.two_digits = false;
+    store_at(folder.path(KEPT)).survey(0).jobs.contains(&earlier.job_id()).then_some(earlier)
+}
+
 /// Begins a new run with the good epochs of the `old` one, and returns the last. A run that has begun is left alone, so
 /// that the same command resumes it.
 fn salvage(
     old: PathBuf,
     watchdog: &Watchdog,
     folder: &RunFolder,
-    subject: &Subject,
+    subject: &mut Subject,
     user: &User,
 ) -> Result<Epoch> {
     let has_begun = || [KEPT, ASSIGNMENT].iter().any(|name| folder.path(name).exists());
@@ -172,7 +183,9 @@ fn salvage(
     ensure!(!has_begun(), "another `stratum` command has begun this run meanwhile");
     folder.write_durably(JOB, &subject.job)?;
     let draft = disk::scratch_in(&folder.0, ".weights-")?;
-    salvage.copy_into(&store_at(draft.path()))?;
+    let store = store_at(draft.path());
+    salvage.copy_into(&store)?;
+    store.save(SALVAGED, subject)?;
     std::fs::rename(draft.path(), folder.path(KEPT))?;
     std::fs::File::open(&folder.0)?.sync_all()?;
     user.note(format!("the run goes on after epoch {} of {}", salvage.epoch, old.display()));
@@ -200,7 +213,7 @@ fn check_folder(folder: &RunFolder, subject: &Subject) -> Result<()> {
     if folder.machine(REFERENCE_MACHINE).exists() {
         bad_input!("{} holds a reference's results; name another `run`", folder.0.display());
     }
-    folder.assignment()?.map_or(Ok(()), |earlier| subject.check_resumes(&earlier.subject))
+    folder.subject()?.map_or(Ok(()), |earlier| subject.check_resumes(&earlier))
 }
 
 /// Locks the folder, and checks it again, as another command may have had it meanwhile.
@@ -252,10 +265,12 @@ impl Run<'_> {
     /// Follows machines that are already at this job, and gives any others a new assignment.
     fn join_real_machines(&mut self, subject: &mut Subject, goal: Goal, recovery: &Recovery) -> Result<()> {
         let found = self.session.find_cluster(&subject.job, recovery.new_etcd)?;
-        if found.assignment.is_some() {
+        if let Some(theirs) = &found.assignment {
             // A new etcd is founded only once nothing can be training unseen.
             let is_own = self.session.folder.path(ASSIGNMENT).exists();
-            keep_digits(&mut subject.model, found.assignment.as_ref().filter(|_| !is_own));
+            if !is_own {
+                subject.keep_digits(&theirs.subject);
+            }
             self.session.losses.knows_latest =
                 (self.session.losses.knows_latest && is_own) || recovery.new_etcd;
         }

@@ -25,9 +25,9 @@ type Line = [u32; PANEL];
 const FEW_STEPS: f32 = 2.0;
 
 /// The words that [`pack`] makes of a matrix of `[inner, columns]`. Each panel has its first digits and their scales,
-/// and then the same for its second digits, which are zero in a column that needs none.
-pub fn packed_words(inner: usize, columns: usize) -> usize {
-    2 * row_words(inner) * columns.next_multiple_of(PANEL)
+/// and then, with `two_digits`, the same for its second digits, which are zero in a column that needs none.
+pub fn packed_words(inner: usize, columns: usize, two_digits: bool) -> usize {
+    (1 + usize::from(two_digits)) * row_words(inner) * columns.next_multiple_of(PANEL)
 }
 
 /// Rounds `w` with a scale for each column, and lays it out for [`product`]. It is `[inner, columns]`, or if
@@ -69,7 +69,9 @@ impl IntegerKernel for Pack<'_> {
         let Self { packed, w, columns, transposed, two_digits } = self;
         let inner = w.len() / columns;
         let lines: &mut [Line] = bytemuck::cast_slice_mut(packed).as_chunks_mut().0;
-        for (both, first) in lines.chunks_mut(2 * row_words(inner)).zip((0..).step_by(PANEL)) {
+        for (both, first) in
+            lines.chunks_mut(packed_words(inner, PANEL, two_digits) / PANEL).zip((0..).step_by(PANEL))
+        {
             let (panel, second) = both.split_at_mut(row_words(inner));
             let (scales, panel) = panel.split_last_mut().expect("a panel has scales");
             let width = PANEL.min(columns - first);
@@ -366,8 +368,12 @@ impl IntegerKernel for Product<'_> {
     fn run<V: Integers>(self) {
         let Self { out, x, packed, columns, checksum } = self;
         let lines: &[Line] = bytemuck::cast_slice(packed).as_chunks().0;
-        let words = lines.len() / columns.div_ceil(PANEL) / 2;
-        assert!(x.len() / words == out.len() / columns, "the shapes of a product disagree");
+        let Some(words) = x.len().checked_div(out.len() / columns) else { return };
+        let per_panel = lines.len() / columns.div_ceil(PANEL);
+        assert!(
+            x.len() / words == out.len() / columns && [words, 2 * words].contains(&per_panel),
+            "the shapes of a product disagree"
+        );
         for (out, x) in out.chunks_mut(PANEL * columns).zip(x.chunks(PANEL * words)) {
             let (mut scales, mut sums, mut copied) = ([0.0; PANEL], [0; PANEL], 0u32);
             for (r, (entries, scale)) in x.chunks_exact(words).map(parts).enumerate() {
@@ -379,11 +385,11 @@ impl IntegerKernel for Product<'_> {
             let scales = &scales[..x.len() / words];
             let left =
                 Left { words: bytemuck::cast_slice(x), row_step: words, inner_step: 1, scales, sums: &sums };
-            for (both, first) in lines.chunks(2 * words).zip((0..).step_by(PANEL)) {
-                let (panel, second) = both.split_at(words);
-                let [right, second] = [panel, second].map(|it| Right::packed(it, PANEL.min(columns - first)));
+            for (both, first) in lines.chunks(per_panel).zip((0..).step_by(PANEL)) {
+                let mut digits = both.chunks(words).map(|it| Right::packed(it, PANEL.min(columns - first)));
+                let right = digits.next().expect("a panel has first digits");
                 multiply::<V, false>(&mut out[first..], columns, left, right, checksum);
-                if second.scales != &[0.0; PANEL] {
+                if let Some(second) = digits.next().filter(|it| it.scales != &[0.0; PANEL]) {
                     multiply::<V, true>(&mut out[first..], columns, left, second, checksum);
                 }
             }
@@ -581,7 +587,7 @@ mod tests {
             }));
             for (w, transposed) in [(&w, false), (&transposed(&w, columns), true)] {
                 let (mut out, mut packed) =
-                    (vec![f32::NAN; plain.len()], vec![f32::NAN; packed_words(inner, columns)]);
+                    (vec![f32::NAN; plain.len()], vec![f32::NAN; packed_words(inner, columns, true)]);
                 isa.run_integers(Pack { packed: &mut packed, w, columns, transposed, two_digits: true });
                 let checksum = &mut 0;
                 isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns, checksum });
@@ -619,7 +625,7 @@ mod tests {
                 }));
                 let w = &if flipped { transposed(&w, columns) } else { w.clone() };
                 let (mut out, mut packed) =
-                    (vec![f32::NAN; plain.len()], vec![f32::NAN; packed_words(inner, columns)]);
+                    (vec![f32::NAN; plain.len()], vec![f32::NAN; packed_words(inner, columns, two_digits)]);
                 isa.run_integers(Pack { packed: &mut packed, w, columns, transposed: flipped, two_digits });
                 let checksum = &mut 0;
                 isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns, checksum });
@@ -634,7 +640,7 @@ mod tests {
         let inner = 32;
         let w = Vec::from_iter((0..inner).map(|k| if k < large { peak } else { 0.1 }));
         let floats = Vec::from_iter((0..inner).map(|k| if k < large { 0.0 } else { 1.0 }));
-        let (mut x, mut packed) = (vec![0.0; row_words(inner)], vec![0.0; packed_words(inner, 1)]);
+        let (mut x, mut packed) = (vec![0.0; row_words(inner)], vec![0.0; packed_words(inner, 1, true)]);
         let mut out = [0.0];
         quantize(&mut x, &floats, inner);
         pack(&mut packed, &w, 1, false, true);
@@ -685,7 +691,7 @@ mod tests {
         for (isa, entry) in Isa::all().flat_map(|isa| [(isa, 127.0), (isa, -127.0)]) {
             let (rows, columns) = (GROUP_ROWS + 1, 4 * PANEL + 5);
             let (dy, mut x) = (vec![entry; rows * columns], vec![0.0; rows * row_words(columns)]);
-            let (mut out, mut packed) = (dy.clone(), vec![0.0; packed_words(columns, columns)]);
+            let (mut out, mut packed) = (dy.clone(), vec![0.0; packed_words(columns, columns, true)]);
             let (mut w, checksum) = (vec![0.0; columns * columns], &mut 0);
             quantize(&mut x, &dy, columns);
             isa.run_integers(Gradient { out: &mut w, x: &x, dy: &dy, columns, transposed: false, checksum });
@@ -712,7 +718,8 @@ mod tests {
                     numbers
                 });
                 let (mut x, mut out) = (vec![0.0; rows * row_words(inner)], dy.clone());
-                let (mut packed, checksum) = (vec![0.0; packed_words(inner, columns)], &mut checksum_of(&w));
+                let (mut packed, checksum) =
+                    (vec![0.0; packed_words(inner, columns, true)], &mut checksum_of(&w));
                 quantize(&mut x, &floats, inner);
                 isa.run_integers(Pack { packed: &mut packed, w: &w, columns, transposed, two_digits: true });
                 isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns, checksum });
@@ -723,11 +730,47 @@ mod tests {
     }
 
     #[test]
+    fn second_digits_of_odd_weights_are_the_same_on_every_instruction_set() {
+        let odd_ones = [f32::NAN, f32::INFINITY, f32::MAX, 0.0, -0.0, 1e-45];
+        for ([rows, inner, columns], size) in
+            SHAPES.into_iter().flat_map(|it| [1e-40, 1e-30, 1.0, 1e35].map(|size| (it, size)))
+        {
+            for odd in odd_ones {
+                let (x, (mut w, _)) = (test_rows(1, rows, inner), far_apart(inner, columns));
+                w.iter_mut().for_each(|w| *w *= size);
+                w.iter_mut().skip(1).step_by(1001).for_each(|w| *w = odd);
+                let mut results = Isa::all().map(|isa| {
+                    let (mut out, mut packed) =
+                        (vec![0.0; rows * columns], vec![0.0; packed_words(inner, columns, true)]);
+                    isa.run_integers(Pack {
+                        packed: &mut packed,
+                        w: &w,
+                        columns,
+                        transposed: false,
+                        two_digits: true,
+                    });
+                    let checksum = &mut 0;
+                    isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns, checksum });
+                    assert_eq!(*checksum, checksum_of(&out), "{isa:?}, {odd}, {size}");
+                    Vec::from_iter(out.iter().map(|it| (!it.is_nan()).then(|| it.to_bits())))
+                });
+                let first = results.next().unwrap();
+                assert!(results.all(|it| it == first), "{odd}, {size}");
+            }
+        }
+    }
+
+    #[test]
+    fn weights_without_second_digits_take_no_room_for_them() {
+        assert_eq!(packed_words(4096, 4096, false), row_words(4096) * 4096);
+    }
+
+    #[test]
     fn the_largest_entries_do_not_saturate() {
         for (isa, sign) in Isa::all().flat_map(|isa| [(isa, 1.0), (isa, -1.0)]) {
             let (w, mut x) = (vec![127.0; MOST_INNER], vec![0.0; row_words(MOST_INNER)]);
             quantize(&mut x, &vec![sign * 127.0; MOST_INNER], MOST_INNER);
-            let (mut out, mut packed) = ([0.0], vec![0.0; packed_words(MOST_INNER, 1)]);
+            let (mut out, mut packed) = ([0.0], vec![0.0; packed_words(MOST_INNER, 1, true)]);
             isa.run_integers(Pack {
                 packed: &mut packed,
                 w: &w,

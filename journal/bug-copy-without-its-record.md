@@ -11,3 +11,5 @@ the second look did find it, but only a copy counted as a reason to start again.
 **Test.** `a_former_host_is_awaited_for_the_record_of_a_copy_that_is_at_hand` in `submit/restore.rs`. It was not run without the fix, but the case above was, with a real Ray, and failed.
 
 **Cost.** Such a start waits until another of those hosts is back, or all are named with `--gone`.
+
+**Tried again,** by reading, for a wait that no host could end and for endless new starts, and with the scripts of A3 and A13. Nothing was found.

@@ -11,3 +11,5 @@ It then stays until an epoch beyond the machines' latest is saved. It used to go
 **Test.** `schedulers/test_ray_blackouts.py::test_a_detached_run_gets_its_lost_epoch_from_a_former_host`. It fails on 8c77284 (seen).
 
 **Cost.** The collector holds the run's folder while it waits for a host. It gives way to any command.
+
+**Tried again,** by reading, and by repeating its test and the scripts of A1 and A3 on a loaded machine. Nothing was found.

@@ -15,3 +15,8 @@ A command that gets the signal asks too, and logs a stall in place of `stopped`.
 
 **What remains.** With no command on the login machine, a job that is suspended, or ended without its script's host, leaves no process to write the log. `status` could, but it may be run by anyone
 and only reads. `test_such_a_requeue_is_logged_with_nobody_attached` is expected to fail. The wait for a job's first start is not logged either, as that job may yet be refused.
+
+**Tried again,** with a real Slurm: suspended and resumed twice with a command attached, cancelled in each wait, with no `squeue`, with one that hangs, and from a user's own script. Two things broke.
+A job that was cancelled while it waited left the log in a stall that promised to go on, where it used to end in `stopped`. The command on the login machine now adds that line; with none attached, only `status` says so.
+And another job of the same user that got the same id made a stopped run `stalled`. The job's name must now match too, so the run of a job that has been renamed is `stopped` while that waits.
+`test_a_cancelled_wait_ends_the_log_and_the_next_job_of_that_id_is_a_stranger` fails without the first fix (seen).

@@ -18,3 +18,6 @@ The later slots now look too, each more rarely than the one before. They only ap
 
 **Its cost.** A shell on each host, and about five more questions to Slurm in 10 s for 128 hosts. The fewer and later the hosts that are left, the longer it takes: if only the last of 128 is, 21 minutes for the requeue
 and 6 for the line in the log. `status` tells the stall at once.
+
+**Tried again,** on six hosts, also with `--export=NONE`. No healthy, cancelled or finished job was queued again. But four of five reserves outlived a finished job, asleep for the rest of their pause, which is hours on a thousand hosts.
+They now look for their agent each second, which costs a `sleep` a second on each host. `a_reserve_watchdog_ends_with_its_agent_and_not_with_its_pause` in `slurm.rs` is the test; the case was seen to fail with a real Slurm.

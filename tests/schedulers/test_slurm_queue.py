@@ -1,6 +1,7 @@
 """A job that Slurm has queued again holds its run up, and nobody has stopped that."""
 
 import fcntl
+import json
 import shutil
 import signal
 
@@ -70,6 +71,24 @@ def test_a_run_is_stalled_until_its_job_starts_again_or_is_cancelled(isolated, s
     wait_until("the requeue", lambda: state_of_job(site) == "PENDING")
     site.ask("scancel", "1")
     await_state(lab, run, "stopped")
+
+
+def test_a_cancelled_wait_ends_the_log_and_the_next_job_of_that_id_is_a_stranger(
+    isolated, short_folder
+):
+    lab, (site, underway) = isolated, start(isolated, short_folder)
+    run = underway.run
+    underway.wait_for("its word", lambda: "job 1 is running" in underway.train.log.read_text())
+    site.ask("scontrol", "requeuehold", "1")
+    wait_until("the requeue", lambda: state_of_job(site) == "PENDING")
+    wait_until("the stall", lambda: "queued job 1" in open_stall(run))
+    underway.interrupt()
+    assert run.events()[-1]["event"] == "stopped"
+
+    stranger = site.ask("sbatch", "--parsable", "--hold", "--wrap=true")
+    note = run.folder / "slurm/trainer.json"
+    note.write_text(json.dumps(json.loads(note.read_text()) | {"start": [stranger, "0"]}))
+    assert status(lab, run)["state"] == "stopped"
 
 
 def test_the_login_machine_logs_a_requeue_that_no_host_has_lived_to(

@@ -9,8 +9,8 @@ use stratum_base::timeouts::PROMPT;
 use stratum_protocol::{Cause, RunSpec, Stall};
 
 use super::slurm::{ENDS, Start, ask, is_unknown_job};
-use crate::events::{Event, LogState};
-use crate::process::within;
+use crate::events::{Event, LogState, add_witnessed};
+use crate::process::{host_name, within};
 use crate::run_folder::{EVENTS, RunFolder};
 
 const TRAINER: &str = "slurm/trainer.json";
@@ -19,14 +19,18 @@ const TRAINER: &str = "slurm/trainer.json";
 #[derive(Serialize, Deserialize)]
 struct Trainer {
     start: Start,
+    /// Its name. Slurm may give the id to another job, as may another cluster that sees the folder.
+    name: Option<String>,
     /// How long the log was by then.
     logged_bytes: u64,
 }
 
 /// Notes that this `start` of a job is to train the run. A full disk must not end the run, so it may fail.
-pub fn note_trainer(folder: &RunFolder, start: Start) {
+pub fn note_trainer(folder: &RunFolder, start: Start, name: Option<String>) {
+    // `squeue` would take it for a list.
+    let name = name.filter(|it| !it.is_empty() && !it.contains(','));
     let logged_bytes = folder.path(EVENTS).metadata().map_or(0, |log| log.len());
-    let _ = folder.write_durably(TRAINER, &Trainer { start, logged_bytes });
+    let _ = folder.write_durably(TRAINER, &Trainer { start, name, logged_bytes });
 }
 
 /// How a job that is to train the run keeps it waiting.
@@ -40,12 +44,12 @@ enum Wait {
 
 /// Why a run with neither a command nor agents is stalled, if it is. A Slurm that is silent leaves that to the `log`.
 pub(crate) fn wait_for_job(folder: &RunFolder, log: &LogState, spec: Option<&RunSpec>) -> Option<Stall> {
-    let Trainer { start, logged_bytes } = folder.read(TRAINER).ok()??;
-    let ending = log.ending.as_ref().filter(|_| log.bytes > logged_bytes);
+    let trainer: Trainer = folder.read(TRAINER).ok()??;
+    let ending = log.ending.as_ref().filter(|_| log.bytes > trainer.logged_bytes);
     if matches!(ending, Some(Event::Finished { .. } | Event::Failed { .. })) {
         return None;
     }
-    match look(start) {
+    match look(trainer) {
         Ok(Some(Wait::Running(_))) if ending.is_some() => None,
         Ok(wait) => wait.map(|(Wait::Held(reason) | Wait::Running(reason))| of_all(reason, spec)),
         // It is asked from a host that has no Slurm.
@@ -56,10 +60,23 @@ pub(crate) fn wait_for_job(folder: &RunFolder, log: &LogState, spec: Option<&Run
 
 /// The stall, if Slurm itself holds the run up, whatever its command may seem to be doing.
 pub(crate) fn held_by_slurm(folder: &RunFolder, spec: &RunSpec) -> Option<Stall> {
-    match look(folder.read::<Trainer>(TRAINER).ok()??.start).ok()?? {
+    match look(folder.read(TRAINER).ok()??).ok()?? {
         Wait::Held(reason) => Some(of_all(reason, Some(spec))),
         Wait::Running(_) => None,
     }
+}
+
+/// Ends the log of a run whose job has ended while Slurm held it up, as it then has no command to do so.
+pub fn log_end_of_hold(folder: &RunFolder) -> Result<()> {
+    let seen = LogState::read(&folder.path(EVENTS))?;
+    let is_held =
+        seen.ending.is_none() && seen.stalls.last().is_some_and(|it| it.reason.starts_with("Slurm "));
+    let Some(trainer) = folder.read(TRAINER)?.filter(|_| is_held) else { return Ok(()) };
+    if look(trainer)?.is_none() && folder.follower().is_none() {
+        let stopped = Event::Stopped { epoch: seen.told.epoch };
+        add_witnessed(&folder.path(EVENTS), &seen, &stopped, &host_name().as_str().into())?;
+    }
+    Ok(())
 }
 
 fn of_all(reason: String, spec: Option<&RunSpec>) -> Stall {
@@ -67,10 +84,11 @@ fn of_all(reason: String, spec: Option<&RunSpec>) -> Stall {
     Stall::new(Cause::Machine, reason).blaming(machines).naming(slots.concat())
 }
 
-fn look(start: Start) -> Result<Option<Wait>> {
+fn look(Trainer { start, name, .. }: Trainer) -> Result<Option<Wait>> {
     let (mut squeue, fields) =
         (Command::new("squeue"), "--Format=JobID:40,State:40,RestartCnt:12,BatchFlag:4,Reason:200");
     squeue.args(["--me", "--noheader", "--states=all", fields]).arg(format!("--job={}", start.0));
+    squeue.args(name.map(|name| format!("--name={name}")));
     match within(PROMPT, move || ask(&mut squeue)) {
         None => anyhow::bail!("Slurm does not answer"),
         Some(Err(error)) if is_unknown_job(&error) => Ok(None),

@@ -23,7 +23,7 @@ use stratum_protocol::{Epoch, REDO};
 use stratum_wire::Credentials;
 
 use super::machines_with_spares;
-use super::queue::{held_by_slurm, note_trainer};
+use super::queue::{held_by_slurm, log_end_of_hold, note_trainer};
 use super::slurm::{ask, is_in_allocation, is_unknown_job};
 use crate::archive::Place;
 use crate::assignment::Subject;
@@ -214,7 +214,7 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
                 folder.write_durably(&key_file(verb), &key)?;
                 let id = sbatch(&name_of(verb), &arguments, cluster, folder)?;
                 if verb == TRAIN {
-                    note_trainer(folder, (id.clone(), "0".into()));
+                    note_trainer(folder, (id.clone(), "0".into()), Some(name_of(verb)));
                 }
                 break id;
             }
@@ -236,14 +236,18 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
         ensure!(!user.has_interrupted(), "interrupted");
     };
     let (log, is_running) = (folder.path(format!("slurm-{id}.log")), AtomicBool::new(false));
-    std::thread::scope(|scope| {
+    let outcome = std::thread::scope(|scope| {
         let (_following, ended) = mpsc::channel::<()>();
         let (id, is_running) = (&id, &is_running);
         if verb == TRAIN {
             scope.spawn(move || tell_untold_stalls(id, folder, is_running, &ended, user));
         }
         follow(id, &log, is_running, user)
-    })
+    });
+    if verb == TRAIN && outcome.is_err() {
+        let _ = log_end_of_hold(folder);
+    }
+    outcome
 }
 
 /// The job's own command tells of stalls, unless its host is the one that is lost. Slurm takes minutes to notice that.

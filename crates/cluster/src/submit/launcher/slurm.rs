@@ -128,7 +128,8 @@ pub fn reserve_watchdog(hosts: &[String], batch_host: &str, host: &str) -> Vec<S
     let Some(pause) = place.map(|place| (place as u64 + 1) * STALL_DEADLINE.as_secs()) else {
         return Vec::new();
     };
-    let sleep = r#"sleep() { command sleep "$1" && kill -0 $$; }"#;
+    // Slurm may lose track of it once the agent has ended, and the pause may be hours.
+    let sleep = r#"sleep() { n=$1; while command sleep 1 && kill -0 $$; do [ $((n -= 1)) -gt 0 ] || return 0; done; false; }"#;
     let script = format!("({sleep}\n{WATCHDOG}) >/dev/null 2>&1 &\nshift; exec \"$@\"");
     vec!["/bin/sh".into(), "-c".into(), script, batch_host.into(), pause.to_string()]
 }
@@ -175,7 +176,7 @@ pub fn keep_place(Site { folder, is_lasting, .. }: &Site, handle: &LaunchHandle)
         && folder.write_durably(OUTLIVED, &Start::default()).is_ok()
         && folder.write_durably(HOLDER, &own).is_ok();
     if *is_lasting {
-        note_trainer(folder, own.clone());
+        note_trainer(folder, own.clone(), std::env::var("SLURM_JOB_NAME").ok());
     }
     let mut due = Instant::now();
     while is_known && handle.shutdown().is_none() {
@@ -323,4 +324,14 @@ fn whichever_host_is_left_of_five_has_a_watchdog() {
     let pauses = hosts.each_ref().map(|host| reserve_watchdog(&hosts, "a", host).pop().unwrap_or_default());
     assert_eq!(pauses, ["10", "", "20", "30", "40"], "nobody watches");
     assert!(reserve_watchdog(&hosts[..4], "a", "d").is_empty(), "each of those has a step that watches");
+}
+
+#[test]
+fn a_reserve_watchdog_ends_with_its_agent_and_not_with_its_pause() -> std::io::Result<()> {
+    let hosts = Vec::from_iter((0..10).map(|host| host.to_string()));
+    let (words, began) = (reserve_watchdog(&hosts, "0", "9"), Instant::now());
+    // It inherits one more end of the pipe, which is read until all have been closed.
+    Command::new("sh").args(["-c", r#""$@" true 3>&1; exit"#, "sh"]).args(words).output()?;
+    assert!(began.elapsed() < 8 * STALL_DEADLINE);
+    Ok(())
 }

@@ -193,6 +193,13 @@ def test_a_copy_that_is_not_the_checked_one_is_refused(lab, bucket, name):  # no
     lab.stratum(name, *arguments[name])
 
 
+def test_a_request_that_gets_no_answer_is_made_again(lab, bucket):  # noqa: F811
+    shutil.copytree(lab.dataset(graphs.directed()), bucket / "d")
+    with held_at(lab, b"HEAD /graphs/d/edges_out.bin") as (env, has_come, _):
+        lab.stratum("plan", lab.job("s3://graphs/d", training=SHORT), env=env)
+        assert has_come.is_set()
+
+
 def test_a_cache_may_lie_where_no_modes_are_kept(lab, bucket):  # noqa: F811
     """As on a Windows share. Others may have written there, so no command trusts the last one's."""
     shutil.copytree(dataset := lab.dataset(graphs.directed()), bucket / "d")

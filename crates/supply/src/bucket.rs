@@ -19,7 +19,8 @@ use tokio::runtime::Runtime;
 /// The client joins ranges up to 1 MiB apart into one request, so a call can hold that much for each range.
 const RANGES_PER_CALL: usize = 64;
 const PIECE_BYTES: u64 = 16 << 20;
-const RETRY_FOR: Duration = Duration::from_secs(20);
+/// Longer than the 30 s for which the client awaits an answer, so that a request which gets none is made again.
+const RETRY_FOR: Duration = Duration::from_secs(35);
 
 pub(crate) struct Bucket {
     url: String,

@@ -10,3 +10,5 @@ an agent's wait for a shard.
 **Test.** `a_machine_that_has_just_come_back_is_no_cut_for_one_that_awaits_its_shard` in `protocol/tests/late_listeners.rs`, which failed without the fix (seen). The audit was not repeated with it.
 
 **Cost.** A real cut between two agents is called so up to 5 s later, if the one that is waited for has just been away. The stall is told as soon.
+
+**Tried again,** by reading. Each wait that gave a stall still gives one, and the coordinator's `diagnose` is as it was. Nothing was found.

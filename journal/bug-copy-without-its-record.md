@@ -8,8 +8,12 @@ the second look did find it, but only a copy counted as a reason to start again.
 
 **Fix.** The epoch to start from is at hand only with its record. Until then the former hosts are searched and waited for, and a record that comes from the folder starts the run again.
 
-**Test.** `a_former_host_is_awaited_for_the_record_of_a_copy_that_is_at_hand` in `submit/restore.rs`. It was not run without the fix, but the case above was, with a real Ray, and failed.
+**Test.** `a_former_host_is_awaited_for_the_record_of_a_copy_that_is_at_hand` in `submit/restore.rs`. It fails without the fix (seen), as did the case above with a real Ray. It covers whom a round waits for, and not the new start.
 
 **Cost.** Such a start waits until another of those hosts is back, or all are named with `--gone`.
 
 **Tried again,** by reading, for a wait that no host could end and for endless new starts, and with the scripts of A3 and A13. Nothing was found.
+
+**A test nearby.** `test_an_epoch_on_a_former_host_is_not_called_lost_and_the_wait_for_it_is_a_stall` now lets the last copies land before it takes them away. The old one was wrong: a copy that lands
+after the loss may save a new epoch, so the run rightly goes on, and the stall never comes. With the copies taken 0 to 0.3 s before the host, three runs of four went on and one stalled.
+With no wait after the host, six of six stalled. All ten ended with the reference's weights.

@@ -9,3 +9,5 @@
 **Test.** `a_mark_is_heard_at_once_on_a_connection_that_is_younger_than_the_wait`, which fails without the fix (seen).
 
 **Cost.** None.
+
+**Tried again.** The shorter sleep changes no answer and no deadline. The tests of channels and cuts pass, and the new one did 15 times on a loaded machine.

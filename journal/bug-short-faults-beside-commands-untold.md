@@ -13,8 +13,8 @@ The fault was healed in the one step in which the node had no process, and heali
 
 **Fix.** Healing lets go of that node either way, as it did a step earlier or later. What a fault holds away, and the 10 s, are as they were.
 
-**Tests.** The last two of `simulation/tests/schedules.rs` failed before (seen). `a_machine_that_restarts_before_it_is_first_heard_is_told_of` in `protocol/tests/late_listeners.rs` needs the new field,
-so it was not run on the old code.
+**Tests.** The last two of `simulation/tests/schedules.rs` failed before (seen). `a_machine_that_restarts_before_it_is_first_heard_is_told_of` in `protocol/tests/late_listeners.rs`
+fails if the monitor does not use the new field (seen).
 
 **Cost.** One more field in heartbeats.
 

@@ -32,3 +32,5 @@ Each test that asks for an error or a warning, and those of 16 bits, were seen t
 An average, or a best epoch kept from before a resumption, ended the run if it was copied in and not loaded. Now it only warns if most of the learned tensors are replaced, and the callback has exported weights or names `copy_`.
 The cost is that such a callback also gets only a warning if it means to decay every weight. `torch.cond` raised in a callback that names `clamp`.
 A loss that prints its labels when it has few rows was refused. Such a branch is now compared in torch, by value and gradient, with the same rows repeated, and accepted with a warning if they agree.
+
+Then 11 more callbacks (averages, clipped gradients, `compile`, `vmap`, checkpoints, `while_loop`), 3 losses with a branch for few rows and 4 modules with bounded queues were tried. None hung or was refused.

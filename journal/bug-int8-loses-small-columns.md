@@ -137,3 +137,7 @@ That is a precision of 16 bits, with half of int8's saving, and would refuse job
 
 These held, with runs that 8c77284 itself began: resuming on another grid without `assignment.json`, a traced module from Python, `verify --recompute`, and the bytes of `predict`, also with `--new-graph`.
 A new run of that wide model peaked at 1.05 GB of its planned 1.09. Weights that are NaN, infinite, zero or denormal give the same bits on each of this host's instruction sets, and no false alarm. Ray and Slurm were only read.
+
+**Tried again.** Salvages in float32 and int8, which 8c77284 or this build had left before their first assignment, went on to the reference's weights: with other epochs, keeping, checks and grid,
+with a moved dataset, without the old run, and after `assignment.json` was lost. One case was wrong. The manifests of c4cd5c8 name no job, so an int8 run of that build, which 8c77284 had half salvaged,
+took up second digits midway, unwarned. Such manifests now mean one digit, at no cost. `test_and_one_that_an_earlier_build_began_to_salvage[False]` fails without that (seen).

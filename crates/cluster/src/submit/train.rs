@@ -162,7 +162,10 @@ fn train_under(
 fn kept_with_one_digit(folder: &RunFolder, subject: &Subject) -> Option<Subject> {
     let mut earlier = subject.model.two_digits.then(|| subject.clone())?;
     earlier.model.two_digits = false;
-    store_at(folder.path(KEPT)).survey(0).jobs.contains(&earlier.job_id()).then_some(earlier)
+    let kept = store_at(folder.path(KEPT)).survey(0);
+    // A trained epoch that names no job is older than second digits.
+    let are_unnamed = kept.jobs.is_empty() && kept.copies.keys().any(|&epoch| epoch > 0);
+    (are_unnamed || kept.jobs.contains(&earlier.job_id())).then_some(earlier)
 }
 
 /// Begins a new run with the good epochs of the `old` one, and returns the last. A run that has begun is left alone, so

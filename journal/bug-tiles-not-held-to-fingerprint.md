@@ -86,6 +86,16 @@ No forgery got through, but three other things broke, and each one's test in `te
   Another host's use shows only when a command opens it, so a first check that took longer than that could fail, and would say so.
 - When a second host's copy passed between a command's opening and its check, the command could check that one, and was told that the dataset had changed. It now takes the first that passed.
 
+**Still open: clones.** Hosts with one boot id share a copy but not its turns. One can store a changed part after the other's check has passed, and then reads it unwarned.
+`test_a_clone_of_the_checking_host_trains_on_no_forgery_unwarned` shows it, and is expected to fail. No fix was built. These were weighed:
+
+- To look for digests just before storing a part misses one that comes during the check. To look just after does not save the command that is already reading.
+- Clones share the host's name and machine id too. An address tells them apart only where they are not behind a translator, and may change under a running command.
+- A mark made with `O_EXCL` crosses hosts, but cannot be told from that of a command which was killed. Each kill would then cost the whole copy, under a new name.
+
+**Tried again.** The removal of abandoned copies was read. It takes only entries of the cache that begin with the dataset's digest, and follows no link. Where no modes are kept, another host can
+remove the copy of a command that has run for over a week. That command has its files open, so it reads on or gets an error. At 8c77284 any second command removed it at once.
+
 **Still open.** Before a run's first start a forger can strip the seal. A mark in `meta.json` would be stripped as easily, and the result is byte for byte what 71335d2 imports from tables
 with those names, which must train. A record of imports in the user's cache would refuse a dataset that was rightly copied over from elsewhere. Only a seal that the job names could tell
 them apart. `test_no_run_begins_on_other_names_whose_seal_was_removed` is expected to fail.

@@ -10,3 +10,5 @@ the client, the test's relay and the server, was not found.
 **Test.** `test_a_request_that_gets_no_answer_is_made_again`, which fails without the fix.
 
 **Cost.** A command whose bucket hangs for good fails after 60 s, not 30.
+
+**Tried again.** Its test was repeated, and the client's limits were read. Nothing broke. A bucket that refuses connections is still given up after ten retries at most.

@@ -16,7 +16,7 @@ import numpy as np
 import pytest
 
 import graphs
-from harness import grid
+from harness import Run, grid
 from test_planted_data import FORGED, forge
 from test_supply import bucket  # noqa: F401
 
@@ -143,6 +143,22 @@ def test_a_part_that_comes_during_anothers_check_does_not_stay_in_the_cache(lab,
     shutil.copy(dataset / "labels.bin", bucket / "d")
     later, true = (lab.reference(lab.job(it, training=SHORT)) for it in ("s3://graphs/d", dataset))
     assert later.history() == true.history()
+
+
+@pytest.mark.xfail(strict=True, reason="hosts with one boot id share a copy, but not its turns")
+def test_a_clone_of_the_checking_host_trains_on_no_forgery_unwarned(lab, bucket):  # noqa: F811
+    shutil.copytree(dataset := lab.dataset(graphs.directed()), bucket / "d")
+    with held_at(lab, b"GET /graphs/d/labels.bin") as (env, has_come, may_go):
+        slow = start_reference(lab, env=env)
+        slow.wait_for("its request", has_come.is_set)
+        slow.send_signal(signal.SIGSTOP)
+        start_reference(lab, env=preloading(lab, ON_ANOTHER_HOST)).finish()
+        forge(bucket / "d", "labels.bin", np.float32(0).tobytes())
+        may_go.set()
+        slow.send_signal(signal.SIGCONT)
+        said = slow.finish()
+    true = lab.reference(lab.job(dataset, training=SHORT))
+    assert FORGED in said or Run(Path(slow.args[-1])).history() == true.history()
 
 
 def test_a_host_never_writes_unchecked_parts_to_the_copy_that_another_reads(lab, bucket):  # noqa: F811

@@ -12,7 +12,7 @@ from audit.machines import send
 from faults import Underway, assert_no_epoch_inside_a_stall, status
 from harness import grid, wait_until
 from schedulers.slurm_site import SlurmSite
-from schedulers.test_slurm_batch_host import hold, take_down, words_of
+from schedulers.test_slurm_batch_host import blind_slurm, hold, take_down, words_of
 
 pytestmark = pytest.mark.skipif(not shutil.which("slurmctld"), reason="needs slurm-wlm and munge")
 
@@ -99,6 +99,22 @@ def test_the_login_machine_logs_a_requeue_that_no_host_has_lived_to(
     lose_all_at_once(lab, site, request)
     wait_until("the stall", lambda: open_stall(underway.run))
     await_state(lab, underway.run, "stalled", "queued job 1 again")
+
+
+def test_the_login_machine_logs_the_stall_of_a_running_job_that_has_no_process_left(
+    isolated, short_folder, request
+):
+    """A script's host that crashes may take every step with it."""
+    lab, (site, underway) = isolated, start(isolated, short_folder)
+    blind_slurm(lab, request)
+
+    def of_the_job() -> list:
+        return [it for it in lab.processes() if "SLURMD_NODENAME" in it.info["environ"]]
+
+    send(of_the_job(), signal.SIGSTOP)
+    send(of_the_job(), signal.SIGKILL)
+    wait_until("the stall", lambda: open_stall(underway.run))
+    assert state_of_job(site) == "RUNNING"
 
 
 @pytest.mark.xfail(strict=True, reason="no process of the run is left to write the log")

@@ -66,11 +66,26 @@ pub(crate) fn held_by_slurm(folder: &RunFolder, spec: &RunSpec) -> Option<Stall>
     }
 }
 
+/// Whether a stall's `reason` is one that [`wait_in`] gives.
+fn is_slurms(reason: &str) -> bool {
+    reason.starts_with("Slurm ")
+}
+
+/// Logs the `reason` that `status` gave at `logged_bytes`, if the job has neither a command nor a machine left to do so.
+pub fn log_deserted_job(folder: &RunFolder, reason: &str, logged_bytes: u64) -> Result<()> {
+    let seen = LogState::read(&folder.path(EVENTS))?;
+    let is_untold = seen.bytes <= logged_bytes && seen.ending.is_none() && !seen.told.stalled;
+    if is_untold && is_slurms(reason) && folder.follower().is_none() {
+        let stall = of_all(reason.into(), folder.assignment()?.as_ref().map(|it| &it.spec));
+        add_witnessed(&folder.path(EVENTS), &seen, &Event::Stalled(stall), &host_name().as_str().into())?;
+    }
+    Ok(())
+}
+
 /// Ends the log of a run whose job has ended while Slurm held it up, as it then has no command to do so.
 pub fn log_end_of_hold(folder: &RunFolder) -> Result<()> {
     let seen = LogState::read(&folder.path(EVENTS))?;
-    let is_held =
-        seen.ending.is_none() && seen.stalls.last().is_some_and(|it| it.reason.starts_with("Slurm "));
+    let is_held = seen.ending.is_none() && seen.stalls.last().is_some_and(|it| is_slurms(&it.reason));
     let Some(trainer) = folder.read(TRAINER)?.filter(|_| is_held) else { return Ok(()) };
     if look(trainer)?.is_none() && folder.follower().is_none() {
         let stopped = Event::Stopped { epoch: seen.told.epoch };

@@ -23,7 +23,7 @@ use stratum_protocol::{Epoch, REDO};
 use stratum_wire::Credentials;
 
 use super::machines_with_spares;
-use super::queue::{held_by_slurm, log_end_of_hold, note_trainer};
+use super::queue::{held_by_slurm, log_deserted_job, log_end_of_hold, note_trainer};
 use super::slurm::{ask, is_in_allocation, is_unknown_job};
 use crate::archive::Place;
 use crate::assignment::Subject;
@@ -293,7 +293,11 @@ fn tell_untold_stalls(
             if logged_bytes() != bytes {
                 continue;
             }
-            is_told |= reason.inspect(|reason| tell(reason)).is_some();
+            if let Some(reason) = reason {
+                tell(&reason);
+                is_told = true;
+                let _ = log_deserted_job(folder, &reason, bytes);
+            }
         }
         if ended.recv_timeout(HEARTBEAT) != Err(RecvTimeoutError::Timeout) {
             return;

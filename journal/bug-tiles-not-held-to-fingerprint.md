@@ -86,8 +86,11 @@ No forgery got through, but three other things broke, and each one's test in `te
   Another host's use shows only when a command opens it, so a first check that took longer than that could fail, and would say so.
 - When a second host's copy passed between a command's opening and its check, the command could check that one, and was told that the dataset had changed. It now takes the first that passed.
 
-**Still open: clones.** Hosts with one boot id share a copy but not its turns. One can store a changed part after the other's check has passed, and then reads it unwarned.
-`test_a_clone_of_the_checking_host_trains_on_no_forgery_unwarned` shows it, and is expected to fail. No fix was built. These were weighed:
+**Clones.** Hosts with one boot id shared a copy but not its turns. One could store a changed part after the other's check had passed, and then read it unwarned.
+A turn now locks a file as well as the folder, since NFS shares the lock of a file. `test_a_clone_of_the_checking_host_trains_on_no_forgery_unwarned[of files]` fails without that.
+It uses a stand-in for NFS. The cost is that a clone waits for another's first check, and says so.
+
+**Still open: clones that share no lock,** as with `nolock`. That test's case `none` shows it, and is expected to fail. These were weighed, and not built:
 
 - To look for digests just before storing a part misses one that comes during the check. To look just after does not save the command that is already reading.
 - Clones share the host's name and machine id too. An address tells them apart only where they are not behind a translator, and may change under a running command.

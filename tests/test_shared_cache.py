@@ -45,6 +45,9 @@ int flock(int file, int how) {
 }
 """
 
+# As NFS with `nolock`.
+WITH_NO_SHARED_LOCK = "int flock(int file, int how) { return 0; }"
+
 WITH_ITS_OWN_KERNEL = """
 #include <fcntl.h>
 #include <string.h>
@@ -145,20 +148,33 @@ def test_a_part_that_comes_during_anothers_check_does_not_stay_in_the_cache(lab,
     assert later.history() == true.history()
 
 
-@pytest.mark.xfail(strict=True, reason="hosts with one boot id share a copy, but not its turns")
-def test_a_clone_of_the_checking_host_trains_on_no_forgery_unwarned(lab, bucket):  # noqa: F811
+UNLOCKED = pytest.mark.xfail(strict=True, reason="clones share a copy, and no lock at all")
+
+
+@pytest.mark.parametrize(
+    "locks",
+    [
+        pytest.param(ON_ANOTHER_HOST, id="of files"),
+        pytest.param(WITH_NO_SHARED_LOCK, id="none", marks=UNLOCKED),
+    ],
+)
+def test_a_clone_of_the_checking_host_trains_on_no_forgery_unwarned(lab, bucket, locks):  # noqa: F811
     shutil.copytree(dataset := lab.dataset(graphs.directed()), bucket / "d")
     with held_at(lab, b"GET /graphs/d/labels.bin") as (env, has_come, may_go):
         slow = start_reference(lab, env=env)
         slow.wait_for("its request", has_come.is_set)
         slow.send_signal(signal.SIGSTOP)
-        start_reference(lab, env=preloading(lab, ON_ANOTHER_HOST)).finish()
+        other = start_reference(lab, env=preloading(lab, locks))
+        slow.wait_for(
+            "the other", lambda: other.poll() is not None or "waiting" in other.log.read_text()
+        )
         forge(bucket / "d", "labels.bin", np.float32(0).tobytes())
         may_go.set()
         slow.send_signal(signal.SIGCONT)
-        said = slow.finish()
+        said = {it: it.finish() for it in (slow, other)}
     true = lab.reference(lab.job(dataset, training=SHORT))
-    assert FORGED in said or Run(Path(slow.args[-1])).history() == true.history()
+    for command, words in said.items():
+        assert FORGED in words or Run(Path(command.args[-1])).history() == true.history()
 
 
 def test_a_host_never_writes_unchecked_parts_to_the_copy_that_another_reads(lab, bucket):  # noqa: F811

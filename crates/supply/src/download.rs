@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::hash::{BuildHasher, RandomState};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
@@ -24,6 +24,8 @@ use crate::{Genuine, Need};
 const FAILED_FILE: &str = "failed";
 /// A folder in a copy that is one command's own. That command has it locked for as long as it lives.
 const CLAIM: &str = "claim";
+/// An empty file in a copy, which is locked with the copy's folder.
+const TURN_FILE: &str = "turn";
 const ASK_FOR_TURN_EVERY: Duration = Duration::from_millis(50);
 /// Another host's use of a copy does not show, so this is far longer than it takes to fill and check one.
 const ABANDONED_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -82,9 +84,9 @@ fn copy_of(bucket: &Bucket, go_on: &dyn Fn() -> Result<()>) -> Result<(PartialCo
         }
     };
     private::create(copy.dataset().folder())?;
-    let turn = Turn(File::open(copy.dataset().folder())?);
+    let turn = Turn::at(copy.dataset().folder())?;
     // Tells other hosts that it is in use. A cache that cannot be written loses no copy either.
-    let _ = turn.0.set_modified(SystemTime::now());
+    let _ = turn.folder.set_modified(SystemTime::now());
     Ok((copy.audited(), turn, lock))
 }
 
@@ -132,13 +134,27 @@ fn try_for(lock: &File) -> Result<bool> {
 }
 
 /// Until a copy has digests, one command at a time fills or checks it. A part that came during the check would escape it.
-struct Turn(File);
+struct Turn {
+    folder: File,
+    /// Clones of a running host share its copy. NFS keeps a folder's lock to one host, but can share that of a file.
+    file: Option<File>,
+}
 
 impl Turn {
+    fn at(copy: &Path) -> std::io::Result<Self> {
+        let file = File::options().create(true).append(true).mode(0o600).open(copy.join(TURN_FILE)).ok();
+        Ok(Self { folder: File::open(copy)?, file })
+    }
+
+    /// Takes it, or waits a moment and returns false. A file system need not lock files at all.
+    fn try_for(&self) -> Result<bool> {
+        Ok(try_for(&self.folder)? && self.file.as_ref().is_none_or(|file| try_for(file).unwrap_or(true)))
+    }
+
     /// Waits for it, or for the digests. Returns false if the copy has been given up meanwhile.
     fn take(&self, copy: &PartialCopy, go_on: &dyn Fn() -> Result<()>) -> Result<bool> {
         let (folder, mut untold_since) = (copy.dataset().folder(), Some(Instant::now()));
-        while copy.digests().is_none() && !try_for(&self.0)? {
+        while copy.digests().is_none() && !self.try_for()? {
             if untold_since.take_if(|since| since.elapsed() > SILENCE).is_some() {
                 warn(format_args!(
                     "waiting for another command, which is filling or checking {}",
@@ -149,9 +165,10 @@ impl Turn {
             go_on()?;
         }
         if copy.digests().is_some() {
-            self.0.unlock()?;
+            self.folder.unlock()?;
+            let _ = self.file.as_ref().map(File::unlock);
         }
-        let ours = self.0.metadata()?.ino();
+        let ours = self.folder.metadata()?.ino();
         Ok(!folder.join(FAILED_FILE).exists() && fs::metadata(folder).is_ok_and(|it| it.ino() == ours))
     }
 }

@@ -17,9 +17,9 @@ A command that gets the signal asks too, and logs a stall in place of `stopped`.
 and only reads. `test_such_a_requeue_is_logged_with_nobody_attached` is expected to fail. The wait for a job's first start is not logged either, as that job may yet be refused.
 
 **Tried again,** with a real Slurm: suspended and resumed twice with a command attached, cancelled in each wait, with no `squeue`, with one that hangs, and from a user's own script. Two things broke.
-A job that was cancelled while it waited left the log in a stall that promised to go on, where it used to end in `stopped`. The command on the login machine now adds that line; with none attached, only `status` says so.
+A job that was cancelled while it waited left the log in a stall that promised to go on, where it used to end in `stopped`. The command on the login machine now adds that line; with none attached, only `status` says so (`test_so_is_the_cancelling_of_a_job_that_waits`, expected to fail).
 And another job of the same user that got the same id made a stopped run `stalled`. The job's name must now match too, so the run of a job that has been renamed is `stopped` while that waits.
 `test_a_cancelled_wait_ends_the_log_and_the_next_job_of_that_id_is_a_stranger` fails without the first fix (seen).
 
 The audit (threads 910001, fault 2) showed a third. A crash of the script's host took every step with it, and Slurm took the job to be running for 33 s more. `status` and the terminal told the stall, but the log did not.
-The command on the login machine now logs what it tells, if no command has the folder. `test_the_login_machine_logs_the_stall_of_a_running_job_that_has_no_process_left` fails without that (seen). With none attached it stays open, as above.
+The command on the login machine now logs what it tells, if no command has the folder. `test_the_login_machine_logs_the_stall_of_a_running_job_that_has_no_process_left` fails without that (seen). With none attached it stays open (`test_so_is_the_end_of_every_step`, expected to fail).

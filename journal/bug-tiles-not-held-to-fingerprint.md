@@ -89,6 +89,8 @@ No forgery got through, but three other things broke, and each one's test in `te
 **Clones.** Hosts with one boot id shared a copy but not its turns. One could store a changed part after the other's check had passed, and then read it unwarned.
 A turn now locks a file as well as the folder, since NFS shares the lock of a file. `test_a_clone_of_the_checking_host_trains_on_no_forgery_unwarned[of files]` fails without that.
 It uses a stand-in for NFS. The cost is that a clone waits for another's first check, and says so.
+A second reader found no deadlock, as the folder is always locked before the file. But the lock made the clones of `test_a_part_that_comes_during_anothers_check_does_not_stay_in_the_cache[2]` take turns,
+so that no part came during a check. They now share no lock.
 
 **Still open: clones that share no lock,** as with `nolock`. That test's case `none` shows it, and is expected to fail. These were weighed, and not built:
 

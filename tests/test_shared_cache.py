@@ -134,7 +134,8 @@ def test_a_part_that_comes_during_anothers_check_does_not_stay_in_the_cache(lab,
         slow.wait_for("its request", has_come.is_set)
         if hosts > 1:
             slow.send_signal(signal.SIGSTOP)
-        other = start_reference(lab, env=preloading(lab, ON_ANOTHER_HOST) if hosts > 1 else {})
+        # With a lock in common, the second would wait, and no part could come during its check.
+        other = start_reference(lab, env=preloading(lab, WITH_NO_SHARED_LOCK) if hosts > 1 else {})
         slow.wait_for(
             "the other", lambda: other.poll() is not None or "waiting" in other.log.read_text()
         )

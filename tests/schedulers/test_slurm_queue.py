@@ -16,6 +16,8 @@ from schedulers.test_slurm_batch_host import blind_slurm, hold, take_down, words
 
 pytestmark = pytest.mark.skipif(not shutil.which("slurmctld"), reason="needs slurm-wlm and munge")
 
+NO_WRITER = pytest.mark.xfail(strict=True, reason="no process of the run is left to write the log")
+
 
 def start(lab, folder, machines: int = 2, spares: int = 0) -> tuple[SlurmSite, Underway]:
     site = SlurmSite(lab, folder, machines=machines + spares)
@@ -52,6 +54,16 @@ def lose_all_at_once(lab, site: SlurmSite, request) -> None:
         take_down(lab, site, host)
     send(held, signal.SIGKILL)
     wait_until("the requeue", lambda: state_of_job(site) == "PENDING")
+
+
+def end_every_step_unseen(lab, request) -> None:
+    blind_slurm(lab, request)
+
+    def of_the_job() -> list:
+        return [it for it in lab.processes() if "SLURMD_NODENAME" in it.info["environ"]]
+
+    send(of_the_job(), signal.SIGSTOP)
+    send(of_the_job(), signal.SIGKILL)
 
 
 def test_a_run_is_stalled_until_its_job_starts_again_or_is_cancelled(isolated, short_folder):
@@ -106,24 +118,40 @@ def test_the_login_machine_logs_the_stall_of_a_running_job_that_has_no_process_l
 ):
     """A script's host that crashes may take every step with it."""
     lab, (site, underway) = isolated, start(isolated, short_folder)
-    blind_slurm(lab, request)
-
-    def of_the_job() -> list:
-        return [it for it in lab.processes() if "SLURMD_NODENAME" in it.info["environ"]]
-
-    send(of_the_job(), signal.SIGSTOP)
-    send(of_the_job(), signal.SIGKILL)
+    end_every_step_unseen(lab, request)
     wait_until("the stall", lambda: open_stall(underway.run))
     assert state_of_job(site) == "RUNNING"
 
 
-@pytest.mark.xfail(strict=True, reason="no process of the run is left to write the log")
+@NO_WRITER
 def test_such_a_requeue_is_logged_with_nobody_attached(isolated, short_folder, request):
     lab, (site, underway) = isolated, start(isolated, short_folder)
     underway.train.kill()
     underway.train.wait()
     lose_all_at_once(lab, site, request)
     wait_until("the stall", lambda: "queued job 1" in open_stall(underway.run), seconds=10)
+
+
+@NO_WRITER
+def test_so_is_the_end_of_every_step(isolated, short_folder, request):
+    lab, (_, underway) = isolated, start(isolated, short_folder)
+    underway.train.kill()
+    underway.train.wait()
+    end_every_step_unseen(lab, request)
+    wait_until("the stall", lambda: "job 1 is running" in open_stall(underway.run), seconds=10)
+
+
+@NO_WRITER
+def test_so_is_the_cancelling_of_a_job_that_waits(isolated, short_folder):
+    lab, (site, underway) = isolated, start(isolated, short_folder)
+    underway.train.kill()
+    underway.train.wait()
+    site.ask("scontrol", "requeuehold", "1")
+    wait_until("the requeue", lambda: state_of_job(site) == "PENDING")
+    wait_until("the stall", lambda: "queued job 1" in open_stall(underway.run))
+    site.ask("scancel", "1")
+    await_state(lab, underway.run, "stopped")
+    assert underway.run.events()[-1]["event"] == "stopped"
 
 
 def test_a_new_run_is_stalled_while_its_first_job_waits(isolated, short_folder):

@@ -14,5 +14,5 @@ only until it may have been replaced.
 
 **Tried again.** If the coordinator's host was cut off just after it had declared an epoch, the others gave the one before. When that host does not
 answer, a reader now takes the last committed epoch, from which the run goes on in any case (`last_word` in `roll_call.rs`, with a unit test; the moment was not staged with processes).
-Still open: beside a `train` that is cut off, `status` exits 0 with a floor and a `doubt`. From there a cut cannot be told from a blackout, and the audit holds `status` to
-exit 0 and to say `stalled` while `train` follows (promise 4). Its test in `test_answers.py` is expected to fail.
+Left open, and [mended since](bug-stale-log-gave-latest-epoch.md): beside a `train` that is cut off, `status` exits 0 with a floor and a `doubt`. From there a cut cannot be told from a blackout, and the audit holds `status` to
+exit 0 and to say `stalled` while `train` follows (promise 4). Its test in `test_answers.py` now passes.

@@ -26,7 +26,7 @@ node's error that names them. Five broken lists of hosts from Slurm did no harm.
 `tests/test_special_files.py`. The test of an early Ctrl-C under Slurm held its command with a pipe as `initial_weights`, and now holds it at the same call with a lease.
 
 **Left as it is:** text may come from a pipe, so a command waits for its writer, as `cat` does. A pipe inside a store acts as a hung disk, which tests of faults rely on, so
-`export` waits for it. That has a test that is expected to fail. An agent whose folder cannot be made keeps trying, and says why, as a disk may come back.
+`export` waits for it. That was [mended since](bug-pipe-among-saved-epochs.md). An agent whose folder cannot be made keeps trying, and says why, as a disk may come back.
 
 **Tried again.** A pipe in place of `assignment.json` still held `verify --recompute`, which looks there for an edit. `test_a_pipe_in_place_of_the_assignment_holds_no_check_up`
 failed without the fix. The bounds on a plan's counts refused none of four runs of e483d90.

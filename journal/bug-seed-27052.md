@@ -15,6 +15,6 @@ failed before (seen). All four planted bugs are still caught.
 
 **Cost.** A seed deals other faults than it did, from the first round that ends with epochs committed and not yet told.
 
-**Still open.** Of seeds 0 to 29,999, only 18,686 now fails. The model holds five requests to etcd up in a row, so that no write is
+**Left open, and [mended since](bug-three-seeds-told-wrongly.md).** Of seeds 0 to 29,999, only 18,686 now fails. The model holds five requests to etcd up in a row, so that no write is
 answered in time for over 6 s. The stall is true, but calls that a refusal, and the checker does not count late requests as a fault. No
-excuse was added and no fix was tried. `an_etcd_that_is_only_slow_is_not_said_to_refuse_writes` shows it, and is expected to fail.
+excuse was added and no fix was tried. `an_etcd_that_is_only_slow_is_not_said_to_refuse_writes` showed it.

@@ -13,3 +13,6 @@ was ruled out: an agent of another version does the same, and may be training. T
 **Cost.** None.
 
 **Tried again,** by reading. Wherever this gives exit code 0 in spite of a doubt, the JSON's `epoch` is `null`, so no old epoch passes for the latest.
+
+**Still open,** by reading. Newcomers may have replaced two dead machines of three while no `train` ran, and train on with the third, from which a new `train` is cut off. Its folder knows of no newcomer, so
+`status` tells the stall with exit code 0. It sees just what it does in the test above, where that is right. The same held before the fix, once all three had been replaced. No test shows it.

@@ -263,6 +263,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 
 - [A coordinator on a spare replaced nobody](bug-spare-coordinator-replaces-nobody.md)
 - [A cut that never healed could keep a run from its sound spares](bug-wrong-end-of-a-cut-replaced.md)
+- [A machine that ran only in moments passed for slow](bug-crawling-machine-untold.md)
 - [A machine that woke during a call was believed to have heard etcd](bug-thawed-machine-believed.md)
 - [A mirrored copy that could not be read was absent on a new host](bug-unreadable-mirrored-copy-absent.md)
 - [A named pipe among saved epochs held `export` up for ever](bug-pipe-among-saved-epochs.md)
@@ -271,6 +272,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A run with `recompute_every` filled the disks that it was accepted on](bug-checks-fill-the-disk.md)
 - [A short fault put off the report of a deadlock](bug-backstop-begins-anew.md)
 - [A spare waited 10 s for tiles from the machine that it replaced](bug-spare-waits-for-the-lost-machine.md)
+- [A stranger on a dead agent's port made `status` fail](bug-stranger-on-a-dead-agents-port.md)
 - [An early Ctrl-C left a Slurm job running](bug-early-ctrl-c-leaves-slurm-job.md)
 - [An error of reading let a stale ledger replace a mirror's](bug-read-error-replaces-mirrored-ledger.md)
 - [Commands in the tests were killed from outside (cause not proved)](bug-stray-kills-in-tests.md)
@@ -281,6 +283,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [H4: State that was no plain count decided a result unseen](bug-state-that-is-no-count.md)
 - [H5, H6, H7, H8: A trace stood for circumstances that it was not made in](bug-traced-in-other-circumstances.md)
 - [H9: An infinity that no edge read ended a run as diverged](bug-pole-at-an-unread-vertex.md)
+- [N100: On a host without Slurm, a run whose job waits is called stopped (open)](bug-waiting-job-unseen-without-slurm.md)
 - [N11: Frozen askers hold up the others](bug-frozen-askers-hold-turns.md)
 - [N13: Under Slurm, nobody told of the loss of the batch script's host](bug-slurm-batch-host-lost-untold.md)
 - [N13: `status` called a Slurm job stopped that had only lost the host of `train`](bug-status-of-an-orphaned-batch-job.md)
@@ -306,13 +309,19 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [N43: Machines that came back one by one were called a cut](bug-staggered-return-called-a-cut.md)
 - [N4: `verify` said `corrupt` of copies that were only missing](bug-missing-copy-called-corrupt.md)
 - [N51: The end of an outage of etcd was given the cause `network`](bug-end-of-an-outage-called-a-cut.md)
-- [N52: Two short faults beside a command are not told (open)](bug-short-faults-beside-commands-untold.md)
+- [N52: A machine that restarted just as `train` did was not told of](bug-short-faults-beside-commands-untold.md)
 - [N53: A new `train` that heard only an empty machine sometimes told no stall](bug-new-train-silent-beside-an-empty-machine.md)
 - [N5: A submitter with an old disk told `resumed` at an old epoch](bug-old-log-resumed-at-an-old-epoch.md)
+- [N60: `status` called a thawed machine a cut, if another waited for its shard](bug-awaited-shard-called-a-cut.md)
 - [N6: The latest epoch went back by one after a spare had answered first](bug-spare-answered-first.md)
+- [N70: While Slurm queued a job again, its run was called stopped (open for the log, if nobody is left to write it)](bug-slurm-requeue-called-stopped.md)
+- [N71: The collector ended a Ray run whose latest epoch was on a former host](bug-ray-collector-ends-a-sound-run.md)
 - [N7: A crawling node was called a cut in the network](bug-crawling-node-called-a-cut.md)
 - [N8: `verify` called a commit log corrupt whose disk was only full](bug-full-disk-called-corrupt.md)
 - [N9, N10: A count of calls that decided the result passed for a message](bug-count-passes-for-a-message.md)
+- [N90: A Ray run called its latest epoch lost when the first host to return had the copy but not the record](bug-copy-without-its-record.md)
+- [N91: A wait for a mark slept through a new connection](bug-mark-awaited-on-an-old-connection.md)
+- [N92: One request to a bucket that got no answer ended the command](bug-unanswered-request-ends-command.md)
 - [Nothing held a trace against torch](bug-unchecked-against-torch.md)
 - [On short disks a stale pipeline waited for ever at an evaluation](bug-short-disks-hang-a-stale-pipeline.md)
 - [Seed 27052: A true stall is taken for one with no fault](bug-seed-27052.md)
@@ -321,4 +330,5 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [The check against torch took minutes on a busy host](bug-check-crawls-on-a-busy-host.md)
 - [The epoch before a wrong one was not collected](bug-way-back-not-collected.md)
 - [Under Ray, train waited for an epoch that was past keeping](bug-train-waits-for-a-removed-epoch.md)
+- [Work that moves and gets nowhere is not told (open)](bug-work-that-gets-nowhere.md)
 - [`predict` waited for an etcd that was not installed](bug-pass-waits-for-missing-etcd.md)

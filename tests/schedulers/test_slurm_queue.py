@@ -56,14 +56,14 @@ def lose_all_at_once(lab, site: SlurmSite, request) -> None:
     wait_until("the requeue", lambda: state_of_job(site) == "PENDING")
 
 
+def of_the_job(lab) -> list:
+    return [it for it in lab.processes() if "SLURMD_NODENAME" in it.info["environ"]]
+
+
 def end_every_step_unseen(lab, request) -> None:
     blind_slurm(lab, request)
-
-    def of_the_job() -> list:
-        return [it for it in lab.processes() if "SLURMD_NODENAME" in it.info["environ"]]
-
-    send(of_the_job(), signal.SIGSTOP)
-    send(of_the_job(), signal.SIGKILL)
+    send(of_the_job(lab), signal.SIGSTOP)
+    send(of_the_job(lab), signal.SIGKILL)
 
 
 def test_a_run_is_stalled_until_its_job_starts_again_or_is_cancelled(isolated, short_folder):
@@ -152,6 +152,17 @@ def test_so_is_the_cancelling_of_a_job_that_waits(isolated, short_folder):
     site.ask("scancel", "1")
     await_state(lab, underway.run, "stopped")
     assert underway.run.events()[-1]["event"] == "stopped"
+
+
+@pytest.mark.xfail(strict=True, reason="a job that waits and one that was cancelled leave one log")
+def test_a_host_without_slurm_sees_that_the_job_waits(isolated, short_folder):
+    lab, (site, underway) = isolated, start(isolated, short_folder)
+    site.ask("scontrol", "requeuehold", "1")
+    wait_until("the requeue", lambda: state_of_job(site) == "PENDING")
+    wait_until("its processes to end", lambda: not of_the_job(lab))
+    await_state(lab, underway.run, "stalled")
+    lab.prefix = [*lab.prefix, "env", f"PATH={short_folder}"]
+    assert status(lab, underway.run)["state"] == "stalled"
 
 
 def test_a_new_run_is_stalled_while_its_first_job_waits(isolated, short_folder):

@@ -26,6 +26,15 @@ The bits were again the same. These jobs have no attention, links or features on
 
 The bits were the same. One host pads no marks, and this one has no VNNI, with which the check of integer sums costs more.
 
+| with those and the very last, as the median of three runs | 71335d2 | 197acae | |
+|---|---|---|---|
+| float32, as above | 1.57 (1.47 to 1.64) | 1.56 (1.52 to 1.59) | no change |
+| int8, with AVX2 | 1.08 (1.07 to 1.15) | 1.10 (1.10 to 1.12) | within the spread |
+| the same for 50 epochs with weight decay | 1.11 (1.10 to 1.13) | 1.12 (1.11 to 1.15) | no change |
+| a tiny job | 0.0137 (0.0135 to 0.0145) | 0.0129 (0.0107 to 0.0154) | no change |
+
+The bits were the same, so no weight got a second digit. What those cost where they do set in, at most one more product for each, was not timed.
+
 | the whole stand-in, by `benchmarks/main_job.py --epochs 3`, on 839ce21 | grid | three runs | [ef3d3a8](speed.md), on another day's host |
 |---|---|---|---|
 | 32 layers, float32 | 10 x 4 | 57.6, 51.8, 53.4 | 47.8, 44.2 |

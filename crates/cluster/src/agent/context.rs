@@ -7,11 +7,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use stratum_base::lock;
-use stratum_base::timeouts::LATE;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
 use stratum_protocol::store::Store;
 use stratum_protocol::{Heartbeat, Machine, listed};
@@ -20,6 +18,7 @@ use stratum_wire::Credentials;
 
 use super::Options;
 use super::outbox::Outbox;
+use super::turns::Turns;
 use crate::assignment::Assignment;
 use crate::disk::Folder;
 use crate::etcd::{Participant, SUBMITTER};
@@ -62,18 +61,12 @@ pub struct AgentContext {
     /// Where the submitter was last heard from.
     pub submitter: Mutex<Option<SocketAddr>>,
     pub heartbeat: Mutex<Heartbeat>,
-    /// When that was made, by a clock that skips no pause.
-    pub beat_at: Mutex<Instant>,
+    pub turns: Turns,
     /// See [`Heartbeat::given`].
     pub given: AtomicU64,
 }
 
 impl AgentContext {
-    /// Whether the loop has been away for long enough to be late, as in the instant after a thaw.
-    pub fn is_held_up(&self) -> bool {
-        lock(&self.beat_at).elapsed() >= LATE
-    }
-
     /// The assignment in force.
     pub fn assignment(&self) -> Option<Arc<Assignment>> {
         lock(&self.assignment).clone()

@@ -12,12 +12,13 @@ mod run_log;
 mod serve;
 mod start;
 mod tiles;
+mod turns;
 mod witness;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use stratum_base::progress::{self, Pace};
@@ -165,7 +166,8 @@ impl Loop {
     /// One turn after the input, with the clock's longest `gap` since the last. Returns whether to go on.
     fn turn(&mut self, now: Time, gap: Duration) -> Result<bool> {
         self.agent.on_gap(now, gap);
-        if self.context.is_held_up() {
+        let turn = self.context.turns.begin();
+        if turn.follows_a_pause {
             self.agent.on_return(now);
         }
         self.submitters.retain(|_, (heard, _)| now < *heard + IDLE_CONNECTION);
@@ -201,7 +203,7 @@ impl Loop {
         let heartbeat = self.agent.heartbeat(now, self.agent.first_unsynced(now));
         self.agent.on_calls(self.port_watch.serve_agent(now, &heartbeat));
         *lock(&context.heartbeat) = heartbeat;
-        *lock(&context.beat_at) = Instant::now();
+        context.turns.end(turn);
         for work in works {
             match work {
                 Work::Disk(task) => {

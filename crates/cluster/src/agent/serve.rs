@@ -25,7 +25,7 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
         Query::To(machine, _) => Err(io::Error::other(format!("this is {}, not {machine}", context.name))),
         Query::Assignment => json_answer(&context.assignment()),
         Query::Heartbeat => {
-            let (is_held_up, mut heartbeat) = (context.is_held_up(), lock(&context.heartbeat).clone());
+            let (is_held_up, mut heartbeat) = (context.turns.is_held_up(), lock(&context.heartbeat).clone());
             heartbeat.is_just_back |= is_held_up;
             heartbeat.given = context.given.load(Ordering::SeqCst);
             json_answer(&heartbeat)

@@ -16,8 +16,49 @@ which also says how to repeat it. Every node is its own process, and every machi
 | soak | 71335d2 | 1 | 91 | 345 of 32 kinds | 5,794 | 15,829 | P62, P63, P68 |
 | ninth | b41db17 to 9b206f0 | 13 | 64 | 119 of 47 kinds | 3,454 | 22,561 | 52 of 187 |
 | tenth | 8c77284 | 19 | 79 | 125 of 56 kinds | 3,034 | 28,898 | 52 of 194 |
+| eleventh | 8528849 | 17 | 63 | 141 of 53 kinds | 5,625 | 22,717 | 58 of 197 |
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
+
+## The eleventh check
+
+Two ran at a time, with clients, at a load of 14 to 45 on 32 cores. `thousand` ran beside a soak only, with no clients, and raised the load to 100. No run has the fix of N101.
+
+| `--scenario`, seed | faults | dealt | epochs | calls | found |
+|---|---|---|---|---|---|
+| long 900014, a third time | the list's | 9 | 62 | 2,400 | |
+| int8 930001 | the list's | 9 | 339 | 1,009 | |
+| threads 930002, Slurm | the list's | 6 | 274 | 1,945 | |
+| traced 930003 | `--harsh` | 14 | 385 | 1,726 | |
+| triplets 930004, Ray | three kinds of blackout | 4 | 106 | 1,927 | |
+| pair 930005 | `--harsh` | 14 | 433 | 1,064 | |
+| triplets 930006 | the list's first | 5 | 457 | 1,208 | |
+| pipeline 930007 | the list's | 10 | 308 | 1,783 | |
+| rechecked 930008 | the list's | 6 | 637 | 1,223 | |
+| tight 930009 | the list's | 11 | 356 | 1,580 | |
+| grid 930010, Slurm | the usual | 17 | 260 | 1,798 | |
+| triplets 930011 | the list's second | 2 | 139 | 752 | |
+| links 930012 | `--harsh` | 12 | 267 | 1,261 | |
+| small 930013 | the list's | 7 | 892 | 716 | [N101](bug-pause-within-a-turn-forgotten.md), mended since |
+| grid 930014, Ray | the usual | 10 | 486 | 1,741 | |
+| flat 930015 | no_train_and_lost_machine | 1 | 164 | 584 | |
+| thousand 930017 | kill_node, cut_machine, power_loss | 4 | 60 | none | |
+
+The checker found no wrong bit in the logged epochs, 5,918 exports or 2 predictions, and no lost epoch. No call hung; the slowest took 20 s. The slowest timed stall report took 8.0 s,
+leaving out two runs whose worst, 51 and 53 s, was in a blackout. Runs this short do not deal every kind that they list. Not made: triplets with `--harsh`, and the bugs' scripts.
+An attempt to show N101's cause by holding an agent in a debugger never reached its breakpoint, so that cause rests on reading.
+
+A sixth reading added P195 to P197 and found [N100](bug-waiting-job-unseen-without-slurm.md). P34, P117 and P178 now count as broken, as known issues go against them.
+
+### The change of plan in long 900014
+
+It was no bug. `Training::measure` leaves out an epoch that is longer than the time since the stall ended. The paused one took 21.7 s and was saved 5.5 s after `resumed`.
+A stall also ends any review, and a move for speed must pass a trial on epochs later than those that it was chosen for. The three after the paused one took 12.7, 13.7 and 16.9 s, as the load rose from 106 to 136.
+Before the cut, the load alone had taken epochs from 5.2 s to 11.7 s. The second move named machines that no fault had touched.
+The wait for recovery asks for six epochs in a row within 120 s, and the moves came after four and five.
+
+At a load of 15 to 37 the same seed dealt the same cut, after the same epoch. Epochs took 3.5 to 4.1 s before it and 3.5 to 3.9 s after, and none of its nine faults led to a move.
+The failed record has no times for single machines, so it cannot show why m0 was the slowest in those epochs.
 
 ## The tenth check
 
@@ -55,7 +96,7 @@ The checker failed three runs for what seems to be the load. Its limits were lef
 |---|---|---|
 | long 900014 | It never got going. | As the load rose to 250, epochs went from 7 s to 23 s and more, so six did not fit the audit's wait. |
 | traced 900015 | It was silent for 11.6 s. | In the same minute, before any fault, one epoch took 11.7 s. A long epoch is no stall, but this job is not marked as having them. |
-| long 900014 again | It never recovered, and took a pause for slowness. | At a load of 155 it saved nine epochs after the cut, and changed plan twice. The first move called the machine that had been cut slow. Its pace, 14.2 s, is that of the three epochs after the paused one, and the code leaves a paused epoch out. The second named other machines. That points to the load, but only a quiet host can settle it. |
+| long 900014 again | It never recovered, and took a pause for slowness. | At a load of 106 to 155 it saved nine epochs after the cut, and changed plan twice. The first move called the machine that had been cut slow. [It was the load](#the-change-of-plan-in-long-900014). |
 
 A fifth reading of the documents added P188 to P194. Each of the first check's 98 rows still has its words, and every test that a row names exists.
 

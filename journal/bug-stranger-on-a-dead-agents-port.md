@@ -10,9 +10,11 @@ was ruled out: an agent of another version does the same, and may be training. T
 
 **Test.** `test_taken_ports.py`, which fails without the fix (seen). With strangers on two ports of three, it wants exit code 1 as before.
 
-**Cost.** None.
+**Cost.** The open case below now takes two replaced machines of three, where it took all three.
 
 **Tried again,** by reading. Wherever this gives exit code 0 in spite of a doubt, the JSON's `epoch` is `null`, so no old epoch passes for the latest.
 
-**Still open,** by reading. Newcomers may have replaced two dead machines of three while no `train` ran, and train on with the third, from which a new `train` is cut off. Its folder knows of no newcomer, so
-`status` tells the stall with exit code 0. It sees just what it does in the test above, where that is right. The same held before the fix, once all three had been replaced. No test shows it.
+**Still open.** Newcomers may have replaced two dead machines of three while no `train` ran, and train on with the third, from which a new `train` is cut off. Its folder knows of no newcomer, so
+`status` tells the stall with exit code 0. It sees just what it does in the test above, where that is right. By reading, the same held before the fix once all three had been replaced.
+`test_unknown_newcomers.py` shows it, and is expected to fail: d and e take the slots and votes of a and b, and store new epochs while `status`, in another network namespace, tells the stall.
+It failed so in 15 runs of 15. Before the fix (8c77284) it passes.

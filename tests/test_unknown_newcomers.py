@@ -1,0 +1,64 @@
+"""Machines that join while no `stratum train` runs are unknown to the run's folder."""
+
+import json
+import re
+import shutil
+
+import pytest
+
+from faults import Underway
+from harness import wait_until
+from sites import Site
+
+
+def newest_copy(site: Site, name: str) -> int:
+    return max((int(it.name) for it in site.lab.folder.glob(f"{name}/*/epochs/*")), default=0)
+
+
+def await_copies(site: Site, name: str) -> None:
+    goal = wait_until("its first copy", lambda: newest_copy(site, name)) + 20
+    wait_until("more epochs", lambda: newest_copy(site, name) >= goal)
+
+
+def replace(site: Site, lost: str, newcomer: str) -> None:
+    """Waits until the newcomer trains, and has the lost machine's vote in etcd."""
+    site.destroy(lost)
+    site.agents[newcomer] = site.join(newcomer, site.agent_address("c"))
+    vote = re.compile(rf'"name":"{newcomer}"[^}}]*"is_learner":false'.encode())
+
+    def has_vote() -> bool:
+        lists = site.lab.folder.glob(f"{newcomer}/*/etcd/cluster")
+        return any(vote.search(it.read_bytes()) for it in lists)
+
+    wait_until("its vote", has_vote)
+    await_copies(site, newcomer)
+
+
+@pytest.mark.xfail(strict=True, reason="the run's folder knows of no newcomer")
+@pytest.mark.skipif(not shutil.which("nft"), reason="a firewall needs nftables")
+def test_status_vouches_for_no_stall_while_unknown_newcomers_train(lab, request):
+    site = Site(lab, copies=3)
+    roster = site.run.folder / "roster.json"
+    wait_until("the roster", lambda: all(f'"{name}"' in roster.read_text() for name in "abc"))
+    site.underway.train.terminate()
+    site.underway.train.finish(code=1)
+    replace(site, "a", "d")
+    replace(site, "b", "e")
+
+    # Later commands are beyond a cut, where the hosts of a and b refuse calls and c is silent.
+    request.getfixturevalue("isolated")
+    a, b, c = (site.agent_address(name).rpartition(":")[2] for name in "abc")
+    rules = f"type filter hook input priority 0; tcp dport {c} drop;"
+    rules += f" tcp dport {{ {a}, {b} }} reject with tcp reset;"
+    lab.run("nft", f"table inet cut {{ chain input {{ {rules} }}; }}")
+    earlier = len(site.run.events("stalled"))
+    underway = Underway(lab, site.underway.job)
+    underway.wait_for("the stall", lambda: site.run.events("stalled")[earlier:])
+
+    # A call that is slow to hear the refusals has its doubts, so one call would not do.
+    for _ in range(5):
+        before = newest_copy(site, "e")
+        call = lab.start("status", site.run, "--json")
+        told = json.loads(re.search(r"^\{.*", call.finish(code=None), re.MULTILINE)[0])
+        assert newest_copy(site, "e") > before, "the machines train meanwhile"
+        assert (call.returncode, told["state"]) != (0, "stalled"), told

@@ -272,7 +272,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A run with `recompute_every` filled the disks that it was accepted on](bug-checks-fill-the-disk.md)
 - [A short fault put off the report of a deadlock](bug-backstop-begins-anew.md)
 - [A spare waited 10 s for tiles from the machine that it replaced](bug-spare-waits-for-the-lost-machine.md)
-- [A stranger on a dead agent's port made `status` fail](bug-stranger-on-a-dead-agents-port.md)
+- [A stranger on a dead agent's port made `status` fail (the fix was undone)](bug-stranger-on-a-dead-agents-port.md)
 - [An early Ctrl-C left a Slurm job running](bug-early-ctrl-c-leaves-slurm-job.md)
 - [An error of reading let a stale ledger replace a mirror's](bug-read-error-replaces-mirrored-ledger.md)
 - [Commands in the tests were killed from outside (cause not proved)](bug-stray-kills-in-tests.md)

@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import signal
+import socket
 from pathlib import Path
 
 import psutil
@@ -292,14 +293,29 @@ def test_a_batch_job_that_has_lost_only_the_host_of_train_is_not_called_stopped(
     assert status(lab, site.run)["state"] == "stopped"
 
 
-def test_status_gives_no_epoch_while_a_new_train_waits_for_machines_that_are_all_down(lab):
+def move_to_closed_ports(site: Site, request) -> list[socket.socket]:
+    """Other tests may take the dead agents' own ports. These refuse calls until they listen."""
+    contacts, ports = json.loads((roster := site.run.folder / "roster.json").read_text()), []
+    for name in site.agents:
+        ports.append(port := socket.socket())
+        request.addfinalizer(port.close)
+        port.bind(("127.0.0.1", 0))
+        contacts[name]["address"] = f"127.0.0.1:{port.getsockname()[1]}"
+    rewrite(roster, json.dumps(contacts))
+    return ports
+
+
+def test_status_gives_no_epoch_while_a_new_train_waits_for_machines_that_are_all_down(lab, request):
     site = Site(lab)
+    roster = site.run.folder / "roster.json"
+    wait_until("the roster", lambda: all(f'"{name}"' in roster.read_text() for name in "abc"))
     site.underway.train.kill()
     site.underway.train.wait()
     await_status(lab, site.run.latest_epoch() + 20, site.run)
     for agent in site.agents.values():
         agent.kill()
     wait_until("the power to be off", lambda: not lab.processes())
+    port, *_ = move_to_closed_ports(site, request)
     earlier = len(site.run.events("stalled"))
     Underway(lab, site.underway.job).wait_for(
         "the stall", lambda: site.run.events("stalled")[earlier:]
@@ -310,6 +326,10 @@ def test_status_gives_no_epoch_while_a_new_train_waits_for_machines_that_are_all
     assert "at least epoch" in lab.stratum("status", site.run).stdout
     assert stratum.Run(site.run.folder, "", None).status()["epoch"] is None
     assert "cannot be reached" in refusal(lab, "export", site.run)
+
+    # What listens and does not answer could be an agent that trains on with newcomers.
+    port.listen()
+    assert status_in_doubt(lab, site.run)["state"] == "stalled"
 
 
 def test_status_tells_the_stall_of_a_new_train_that_has_only_an_empty_machine(lab):

@@ -22,8 +22,9 @@ def await_copies(site: Site, name: str) -> None:
 
 def replace(site: Site, lost: str, newcomer: str) -> None:
     """Waits until the newcomer trains, and has the lost machine's vote in etcd."""
-    site.destroy(lost)
     site.agents[newcomer] = site.join(newcomer, site.agent_address("c"))
+    wait_until("it to join", lambda: any(site.lab.folder.glob(f"{newcomer}/*/assignment*")))
+    site.destroy(lost)
     vote = re.compile(rf'"name":"{newcomer}"[^}}]*"is_learner":false'.encode())
 
     def has_vote() -> bool:
@@ -34,22 +35,26 @@ def replace(site: Site, lost: str, newcomer: str) -> None:
     await_copies(site, newcomer)
 
 
-@pytest.mark.xfail(strict=True, reason="the run's folder knows of no newcomer")
+UNKNOWN = pytest.mark.xfail(strict=True, reason="the run's folder knows of no newcomer")
+
+
+@pytest.mark.parametrize("lost", ["ab", pytest.param("abc", marks=UNKNOWN)])
 @pytest.mark.skipif(not shutil.which("nft"), reason="a firewall needs nftables")
-def test_status_vouches_for_no_stall_while_unknown_newcomers_train(lab, request):
+def test_status_vouches_for_no_stall_while_unknown_newcomers_train(lab, request, lost):
     site = Site(lab, copies=3)
     roster = site.run.folder / "roster.json"
     wait_until("the roster", lambda: all(f'"{name}"' in roster.read_text() for name in "abc"))
     site.underway.train.terminate()
     site.underway.train.finish(code=1)
-    replace(site, "a", "d")
-    replace(site, "b", "e")
+    for name, newcomer in zip(lost, "def", strict=False):
+        replace(site, name, newcomer)
 
-    # Later commands are beyond a cut, where the hosts of a and b refuse calls and c is silent.
+    # Later commands are beyond a cut, where lost machines refuse calls and the rest are silent.
     request.getfixturevalue("isolated")
-    a, b, c = (site.agent_address(name).rpartition(":")[2] for name in "abc")
-    rules = f"type filter hook input priority 0; tcp dport {c} drop;"
-    rules += f" tcp dport {{ {a}, {b} }} reject with tcp reset;"
+    rules = "type filter hook input priority 0;"
+    for name in "abc":
+        port = site.agent_address(name).rpartition(":")[2]
+        rules += f" tcp dport {port} {'reject with tcp reset' if name in lost else 'drop'};"
     lab.run("nft", f"table inet cut {{ chain input {{ {rules} }}; }}")
     earlier = len(site.run.events("stalled"))
     underway = Underway(lab, site.underway.job)

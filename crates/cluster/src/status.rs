@@ -280,15 +280,12 @@ fn is_worth_telling(archive: &Archive) -> bool {
     }
 }
 
-/// Whether a `train` that has just been started has yet to meet any machine, and the hosts of most say that the agent is
-/// not running. Only a firewall that rejects calls looks the same. The rest, whose ports another program may have taken,
-/// must be too few to go on, even with as many newcomers.
-fn waits_for_dead_machines(Archive { follower, log, answers, silent, assignment, .. }: &Archive) -> bool {
-    let rest = silent.iter().filter(|machine| !answers.down.contains(machine)).count();
-    let are_too_few = |it: &Assignment| !it.standing().spec.could_run_on(2 * rest);
+/// Whether a `train` that has just been started has yet to meet any machine, and each one's host says that its agent is
+/// not running. Only a firewall that rejects calls looks the same.
+fn waits_for_dead_machines(Archive { follower, log, answers, silent, .. }: &Archive) -> bool {
     follower.is_some_and(|began| log.progress_bytes <= began)
         && answers.heartbeats.is_empty()
-        && (rest == 0 || assignment.as_ref().is_some_and(are_too_few))
+        && silent.iter().all(|machine| answers.down.contains(machine))
 }
 
 /// The state, and why it is stalled or has failed. `has_ended` says whether the latest epoch is the job's last.

@@ -17,8 +17,32 @@ which also says how to repeat it. Every node is its own process, and every machi
 | ninth | b41db17 to 9b206f0 | 13 | 64 | 119 of 47 kinds | 3,454 | 22,561 | 52 of 187 |
 | tenth | 8c77284 | 19 | 79 | 125 of 56 kinds | 3,034 | 28,898 | 52 of 194 |
 | eleventh | 8528849 | 17 | 63 | 141 of 53 kinds | 5,625 | 22,717 | 58 of 197 |
+| twelfth | 2e455aa | 5 | 15 | 48 of 19 kinds | 1,879 | 6,395 | 58 of 197 |
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
+
+## The twelfth check
+
+It came after the last fix. Two ran at a time, with clients, at a load of 12 to 40 on 32 cores. Each dealt a freeze and its thaw, and none broke a promise.
+
+| `--scenario`, seed | faults | dealt | epochs | calls |
+|---|---|---|---|---|
+| small 930013, which showed N101 | the list's | 7 | 845 | 729 |
+| triplets 940001 | `--harsh` | 10 | 298 | 1,930 |
+| pipeline 940002 | freezes, empty disks, a blackout, `train` typed again | 9 | 174 | 1,327 |
+| int8 940003 | frozen machines and etcd, one-way cuts, killed agents, power | 15 | 448 | 1,198 |
+| grid 940004, Slurm | freezes, cuts, preemption | 7 | 114 | 1,211 |
+
+The checker found no wrong bit in the logged epochs, 1,841 exports or 3 predictions, and no lost epoch. The slowest call took 13 s, and the slowest timed stall report 8.1 s.
+No thaw was called a cut. A seed does not repeat the instant that N101 needs, so that is no proof of its fix. Not made: Ray, `thousand`, a soak, and the bugs' scripts.
+
+A second reader judged the tests that changed when [a fix was undone](bug-stranger-on-a-dead-agents-port.md), and N100's. The first two passed 10 runs of 10.
+
+| the test | verdict |
+|---|---|
+| `answers::gives_no_epoch`, in place of `test_taken_ports.py` | The deleted test was wrong to want certainty beside a listener. This one keeps all its own assertions, holds its ports, and wants the doubt with one listener, not two. |
+| `test_unknown_newcomers.py[ab]` | The same assertions, which must now pass. It assumes a new copy during each `status`, which lasts 3 s: over 100 came in each that was counted. |
+| `[abc]`, and `slurm_queue::a_host_without_slurm` | Each failed at its last assertion, as meant, in two runs of two. Their marks would also forgive a failure before it. |
 
 ## The eleventh check
 

@@ -285,6 +285,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [H9: An infinity that no edge read ended a run as diverged](bug-pole-at-an-unread-vertex.md)
 - [N100: On a host without Slurm, a run whose job waits is called stopped (open)](bug-waiting-job-unseen-without-slurm.md)
 - [N101: An agent that froze within a turn of its loop did not know that it had](bug-pause-within-a-turn-forgotten.md)
+- [N102: Cancelling a Slurm job sometimes told a stall](bug-cancelled-job-tells-a-stall.md)
 - [N11: Frozen askers hold up the others](bug-frozen-askers-hold-turns.md)
 - [N13: Under Slurm, nobody told of the loss of the batch script's host](bug-slurm-batch-host-lost-untold.md)
 - [N13: `status` called a Slurm job stopped that had only lost the host of `train`](bug-status-of-an-orphaned-batch-job.md)

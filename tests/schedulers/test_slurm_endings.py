@@ -2,6 +2,7 @@
 
 import fcntl
 import json
+import os
 import shutil
 import signal
 
@@ -36,6 +37,17 @@ def test_a_cancelled_run_resumes_from_the_mirrors_of_machines_that_it_no_longer_
         (job.run.folder / "machines" / old).rename(job.run.folder / "machines" / new)
     job.update(training={"epochs": job.run.latest_epoch() + 20})
     assert lab.train(job).history() == lab.reference(job).history()
+
+
+def test_a_node_that_slurm_signals_before_its_agent_is_no_fault(lab, job):
+    underway = Underway(lab, job)
+    underway.save_more()
+    before = len(job.run.events())
+    for pid in underway.pids("node"):
+        os.kill(pid, signal.SIGTERM)
+    underway.save_more()
+    underway.interrupt()
+    assert "stalled" not in [event["event"] for event in job.run.events()[before:]]
 
 
 @pytest.mark.parametrize("name", ["10%train%j", "back\\slash%j"])

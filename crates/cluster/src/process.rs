@@ -238,6 +238,20 @@ impl Drop for Process {
     }
 }
 
+/// Slurm ends a job by signalling its processes one by one, children first. A child that went before its parent would
+/// be told of as a fault, so within a job's step it waits to die with that parent.
+pub fn outlast_slurms_signal(command: &mut Command) {
+    if std::env::var_os("SLURM_STEP_ID").is_some() {
+        // SAFETY: `signal` may be called between `fork` and `exec`, and this installs no handler.
+        unsafe {
+            command.pre_exec(|| {
+                libc::signal(libc::SIGTERM, libc::SIG_IGN);
+                Ok(())
+            })
+        };
+    }
+}
+
 fn confine(command: &mut Command, cap_bytes: Option<u64>) {
     let parent = unix::getpid();
     let most = unix::getrlimit(Resource::As).maximum.into_iter().chain(cap_bytes).min();

@@ -19,7 +19,7 @@ use stratum_protocol::{Cause, Epoch, EpochAck, Facts, GenerationId, Goal, Scores
 use super::context::AgentContext;
 use crate::assignment::Assignment;
 use crate::net::{Part, Started, Usage};
-use crate::process::{Output, Process, background, be_nice, itself};
+use crate::process::{Output, Process, background, be_nice, itself, outlast_slurms_signal};
 
 /// News about the process that was started for a node with this serial number.
 pub struct Input(NodeId, u64, News);
@@ -157,6 +157,7 @@ impl Nodes {
     fn spawn(&mut self, setup: &Setup, serial: u64) -> Result<()> {
         let mut command = itself();
         be_nice(command.arg("node"), self.niceness);
+        outlast_slurms_signal(&mut command);
         let mut listener = Listener {
             reporter: self.reporter(setup.node, serial),
             outbox_tasks: self.outbox_tasks.clone(),

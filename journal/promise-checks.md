@@ -17,13 +17,25 @@ which also says how to repeat it. Every node is its own process, and every machi
 | ninth | b41db17 to 9b206f0 | 13 | 64 | 119 of 47 kinds | 3,454 | 22,561 | 52 of 187 |
 | tenth | 8c77284 | 19 | 79 | 125 of 56 kinds | 3,034 | 28,898 | 52 of 194 |
 | eleventh | 8528849 | 17 | 63 | 141 of 53 kinds | 5,625 | 22,717 | 58 of 197 |
+| soak | 8528849 | 1 | 91 | 369 of 32 kinds | 9,948 | 15,008 | P50, P62, P63 |
 | twelfth | 2e455aa | 5 | 15 | 48 of 19 kinds | 1,879 | 6,395 | 58 of 197 |
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
 
+## The soak of 8528849
+
+Seed 920001 ran for 91 minutes with clients and 4 changes of plan. The checker found no wrong bit, no lost epoch and no late report. Its verdict was **broken**, for three moments:
+
+| fault | what |
+|---|---|
+| 64, a frozen machine, and 303, an empty disk | Commands gave epochs 1,684 and 8,341 during the stall, before the log had them. Each was the epoch after the last that was logged before the fault. That fits [N50](bug-epoch-given-in-a-stall.md), which is open. |
+| the first restart of one machine's agent | Its supervisor grew from 11.1 MB to 14.9 in one step, and not at all in the next 11 minutes. Other supervisors had 14.6 to 15.4. So it looks like no leak, but its cause was not found, it has no test, and the checker was left as it is. |
+
+Three later changes are not in this run: N101, N102 and the undoing of a fix of `status`.
+
 ## The twelfth check
 
-It came after the last fix. Two ran at a time, with clients, at a load of 12 to 40 on 32 cores. Each dealt a freeze and its thaw, and none broke a promise.
+It came after the last fix but N102. Two ran at a time, with clients, at a load of 12 to 40 on 32 cores. Each dealt a freeze and its thaw, and none broke a promise.
 
 | `--scenario`, seed | faults | dealt | epochs | calls |
 |---|---|---|---|---|
@@ -149,7 +161,7 @@ The slowest timed stall report took 8.0 s, leaving out a blackout in which the l
 Not counted: 870011's first fault again on e387c63, which has N51's fix. It held, but met no stall of that kind. Nor is a run that was ended in its first seconds, to make room. The bugs' scripts were not run, and strangers did not flood etcd.
 
 Reading the README's known issues and the documents' limits again showed 12 more rows that one of them goes against: P3, P30, P31, P32, P43, P66, P159, P167, P173, P175, P183 and P186.
-No record broke those. Each known issue has a test that is expected to fail, and the reverse. P66's limit, work that moves and gets nowhere, has neither.
+No record broke those. Each known issue has a test that is expected to fail, and the reverse. P66's limit, work that moves and gets nowhere, had neither until later.
 
 ## The soak of 71335d2
 
@@ -161,8 +173,6 @@ The verdict was **broken**, also by the checker of ab9c9d6, for two moments:
 |---|---|---|
 | [N50](bug-epoch-given-in-a-stall.md), a case of the rest of N21 | 30 | A commit that a frozen etcd had held ended in a stall, and 10 calls were given its epoch there. Open. |
 | [N51](bug-end-of-an-outage-called-a-cut.md) | 145 | A stall at the end of an outage of etcd had the cause `network`. The load may explain the stall, but not its cause. Mended since. |
-
-No soak was made of the fixes since 71335d2.
 
 ## The check of Slurm after the eighth
 

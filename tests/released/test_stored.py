@@ -1,0 +1,48 @@
+"""Each stored run opens, exports, predicts and goes on, with the release's own bits."""
+
+import hashlib
+import json
+import re
+import tarfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from harness import Lab, Run
+
+RUNS = ["float32", "int8", "stale", "embeddings", "traced", "interrupted", "crashed"]
+
+
+def unpack(lab: Lab, name: str) -> tuple[Run, int, list[tuple]]:
+    """The run, its latest epoch, and the history that the release gives it to its job's end."""
+    with tarfile.open(Path(__file__).with_name("stored.tar.xz")) as archive:
+        wanted = {name, "classes", "pairs"}
+        members = [it for it in archive if re.split("[./]", it.name[2:])[0] in wanted]
+        archive.extractall(lab.folder, members, filter="tar")
+    results = json.loads((lab.folder / f"{name}.json").read_text())
+    return Run(lab.folder / name), results["epoch"], list(map(tuple, results["history"]))
+
+
+@pytest.mark.parametrize("name", RUNS)
+def test_it_verifies_exports_and_predicts(lab: Lab, name: str) -> None:
+    run, epoch, history = unpack(lab, name)
+    assert json.loads(lab.stratum("status", run, "--json").stdout)["epoch"] == epoch
+    lab.stratum("verify", run)
+    weights = lab.export(run)
+    digest = hashlib.sha256(b"".join(weights[key].tobytes() for key in sorted(weights)))
+    assert digest.hexdigest() == history[epoch - 1][1]
+    assert lab.export(run, "--epoch", 0).keys() == weights.keys()
+
+    dataset = "pairs" if name == "embeddings" else "classes"
+    lab.stratum("predict", run, "now.npy", "--dataset", dataset)
+    now, then = (np.load(lab.folder / f"{stem}.npy") for stem in ("now", name))
+    assert now.tobytes() == then.tobytes()
+
+
+@pytest.mark.parametrize("name", RUNS)
+def test_it_goes_on(lab: Lab, name: str) -> None:
+    run, epoch, history = unpack(lab, name)
+    lab.stratum("train", f"{name}.toml")
+    assert run.events("resumed")[-1]["epoch"] == epoch
+    assert [it[:3] for it in run.history()] == [it[:3] for it in history]

@@ -36,10 +36,10 @@ def test_no_pass_waits_for_an_etcd_that_cannot_be_run(lab, job, is_there):
     assert run.started() == started
 
 
-def test_an_edit_is_taken_up_after_a_stall(lab, job):
+def test_an_edit_is_refused_after_a_stall(lab, job):
     claim_rate(lab.train(job), 0.05)
     job.update(optimizer={"lr": 0.05}, training={"recompute_every": 8})
-    assert "was edited" in after_a_stall(lab, job, code=0)
+    assert "`optimizer.lr` was 0.01" in after_a_stall(lab, job, code=2)
 
 
 def test_a_new_job_that_stalls_and_is_refused_leaves_no_folder(lab, job):

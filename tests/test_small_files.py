@@ -89,11 +89,10 @@ def test_a_rewritten_assignment_changes_no_prediction_and_lets_no_other_job_in(l
     lab.stratum("predict", run, "later.npy")
     assert np.array_equal(np.load(lab.folder / "right.npy"), np.load(lab.folder / "later.npy"))
 
-    # Only a command that puts the edit to the test takes it up.
     path.write_text(json.dumps(assignment))
-    told = lab.stratum("train", job.update(training={"recompute_every": 8, "epochs": 6})).stderr
-    assert "was edited" in told
-    assert "DIFFERS" in lab.stratum("verify", run, "--recompute", 6, code=1).stderr
+    checked = job.update(training={"recompute_every": 8, "epochs": 6})
+    assert "`optimizer.lr` was 0.01" in lab.stratum("train", checked, code=2).stderr
+    lab.stratum("verify", run, "--recompute", 6)
 
 
 def test_no_damage_to_the_assignment_passes_for_an_edit(lab):
@@ -111,19 +110,9 @@ def claim_rate(run, lr: float) -> None:
     path.write_text(json.dumps(assignment))
 
 
-@pytest.mark.parametrize("knows_job_file", [False, True])
-def test_the_mark_that_an_edit_has_caused_goes_with_the_edit(lab, knows_job_file):
+def test_a_run_trains_on_with_its_own_job_beside_an_edit(lab):
     run = lab.train(job := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
     claim_rate(run, 0.05)
-    job.update(optimizer={"lr": 0.05})
-    assert "was edited" in lab.stratum("verify", run, "--recompute", 6, code=1).stderr
-    claim_rate(run, 0.01)
-    if knows_job_file:
-        job.update(optimizer={"lr": 0.01})
-    else:
-        # Earlier builds did not note where it is.
-        (run.folder / "job_file.json").unlink()
-    lab.stratum("verify", run, "--recompute", 6)
     job.update(optimizer={"lr": 0.01}, training={"epochs": 8})
     assert lab.train(job).history() == lab.reference(job).history()
 
@@ -135,7 +124,6 @@ def test_a_bit_that_flips_in_a_reformatted_assignment_marks_no_epoch_as_wrong(la
     lab.stratum("verify", run, "--recompute", 6)
 
 
-@pytest.mark.xfail(strict=True, reason="the user's word is taken")
 def test_an_edit_of_both_files_marks_no_epoch_as_wrong(lab):
     run = lab.train(job := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
     claim_rate(run, 0.05)

@@ -3,7 +3,6 @@
 //! ```text
 //! events.jsonl      what happened
 //! job.json          the job, with every default filled in
-//! job_file.json     where the user's job file was, when `stratum train` last read it
 //! dataset.json      what its dataset says of itself: sizes, fingerprint, and what import did to the source
 //! names.json        what its columns and types are called, which a new graph must agree with
 //! plan.json         the plan, as `stratum plan --json` prints it
@@ -51,8 +50,6 @@ use crate::sealed_json::{has_seal, seal, unseal};
 use crate::submit::dismiss_outlived;
 use crate::verdicts::Verdicts;
 
-pub(crate) const EDITED: &str = "assignment.json was edited to state another optimizer, as the job file does, and the saved epochs are held to that";
-
 /// The log of events.
 pub const EVENTS: &str = "events.jsonl";
 /// The job.
@@ -66,7 +63,6 @@ pub const NODES: &str = "nodes.json";
 /// The timeline.
 pub const TRACE: &str = "trace.json";
 pub(crate) const ASSIGNMENT: &str = "assignment.json";
-pub(crate) const JOB_FILE: &str = "job_file.json";
 pub(crate) const IDS: &str = "ids.json";
 pub(crate) const DISMISSED: &str = "dismissed.json";
 pub(crate) const NAMES: &str = "names.json";
@@ -373,27 +369,6 @@ impl RunFolder {
         let from_machine = |name: Machine| store_at(self.machine(name.as_str())).load(ASSIGNMENT_FILE).ok();
         let theirs = self.machines().into_iter().filter_map(from_machine);
         theirs.max_by_key(|it: &Assignment| it.spec.id).map_or(own, |found| Ok(Some(found)))
-    }
-
-    /// The run's `assignment` with another optimizer, if `assignment.json` was edited to state the one that `job` has.
-    ///
-    /// No file can tell an edit of itself from damage. But no damage gives two files the same new value.
-    pub(crate) fn as_edited(
-        &self,
-        assignment: &Assignment,
-        job: impl FnOnce() -> Option<Job>,
-    ) -> Option<Assignment> {
-        let stated: Assignment = unseal(&input::read_plain(&self.path(ASSIGNMENT)).ok()?).ok()?;
-        let mut edited = assignment.clone();
-        edited.subject.job.optimizer = stated.subject.job.optimizer;
-        (edited.subject != assignment.subject && edited.subject.job.optimizer == job()?.optimizer)
-            .then_some(edited)
-    }
-
-    /// What the job file that the run was last trained from says now, if it is still there.
-    pub(crate) fn users_job(&self) -> Option<Job> {
-        let path = self.read::<PathBuf>(JOB_FILE).ok()??;
-        Job::parse(str::from_utf8(&input::read_plain(&path).ok()?).ok()?, "").ok()
     }
 
     /// The marks on wrong epochs, as far as this folder knows. Earlier builds left them in the log alone.

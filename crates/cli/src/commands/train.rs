@@ -38,8 +38,7 @@ pub fn run(args: Args) -> Result<()> {
     let progress = Progress::new(&job.training)?;
     let Args { redo_lost_epochs: redo_lost, redo_up_to, new_etcd, gone, salvage, .. } = args;
     let recovery = Recovery { redo_lost, redo_up_to, new_etcd, gone, salvage };
-    let train =
-        || progress.show(|user| stratum_cluster::submit::train(&job, Some(&args.job), recovery, user));
+    let train = || progress.show(|user| stratum_cluster::submit::train(&job, recovery, user));
     let commit_log = tensorboard::record_during(&job.run, train)?;
     progress.finish(&commit_log);
     Ok(())

@@ -54,6 +54,6 @@ pub(super) fn predict_on(
         },
         plan: Default::default(),
     };
-    train(&job, None, Default::default(), user)?;
+    train(&job, Default::default(), user)?;
     predict(&job.run, out, Question { embeddings, ..Question::default() }, user).map(|_| epoch)
 }

@@ -27,7 +27,7 @@ use super::session::Session;
 use crate::archive::{Place, digest_of, latest_saved, record_of};
 use crate::arithmetic::Arithmetic;
 use crate::assignment::{Assignment, Subject};
-use crate::run_folder::{EDITED, JOB, SLURM};
+use crate::run_folder::SLURM;
 use crate::verdicts::Recomputed;
 use crate::{disk, events};
 
@@ -42,10 +42,6 @@ pub fn recompute(
     user: &User,
 ) -> Result<Recomputed> {
     let (folder, assignment) = find_run(run, dataset, &|| user.go_on())?;
-    // The run's own copy of its job vouches for an edit that undoes an earlier one.
-    let undone = folder.as_edited(&assignment, || folder.read(JOB).ok()?);
-    let edited = undone.or_else(|| folder.as_edited(&assignment, || folder.users_job()));
-    let assignment = edited.inspect(|_| user.warn(EDITED)).unwrap_or(assignment);
     let job = assignment.subject.job.clone();
     let verdict_file = format!("{SLURM}/recomputed.json");
     let record = recomputable(run, epoch)?;

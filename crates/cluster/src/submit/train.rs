@@ -1,6 +1,6 @@
 //! `stratum train`: begin or resume a run, and follow it to its end.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -30,8 +30,7 @@ use crate::disk::{self, store_at};
 use crate::events::{self, Log, LogState};
 use crate::process::give_back_memory;
 use crate::run_folder::{
-    ASSIGNMENT, DATASET, EDITED, EVENTS, JOB, JOB_FILE, KEPT, PLAN, REFERENCE_MACHINE, RunFolder, SALVAGED,
-    SLURM,
+    ASSIGNMENT, DATASET, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder, SALVAGED, SLURM,
 };
 
 /// What the user allows a run that cannot go on by itself.
@@ -49,15 +48,14 @@ pub struct Recovery {
     pub salvage: Option<PathBuf>,
 }
 
-/// Trains `job`, which the user may have given as a `file`, to its end, and returns its commit log.
-pub fn train(job: &Job, file: Option<&Path>, recovery: Recovery, user: &User) -> Result<CommitLog> {
-    Watchdog::guard(user, |watchdog| train_under(watchdog, job, file, recovery, user))
+/// Trains `job` to its end, and returns its commit log.
+pub fn train(job: &Job, recovery: Recovery, user: &User) -> Result<CommitLog> {
+    Watchdog::guard(user, |watchdog| train_under(watchdog, job, recovery, user))
 }
 
 fn train_under(
     watchdog: &Arc<Watchdog>,
     job: &Job,
-    file: Option<&Path>,
     mut recovery: Recovery,
     user: &User,
 ) -> Result<CommitLog> {
@@ -73,7 +71,6 @@ fn train_under(
     }
     subject.arithmetic = Some(Arithmetic::of(&subject));
     check_names(&folder, &dataset)?;
-    take_up_edit(watchdog, &folder, &subject, user)?;
     check_folder(&folder, &subject)?;
     if let Some(earlier) = folder.assignment()? {
         subject.keep_record_of_import(&earlier.subject);
@@ -107,7 +104,6 @@ fn train_under(
         folder.write_durably(JOB, job)?;
     }
     folder.write_durably(DATASET, &subject.dataset)?;
-    let _ = folder.write(JOB_FILE, &file.and_then(|file| std::path::absolute(file).ok()));
     let log = Log::open(&folder.path(EVENTS))?;
     if let (saved, asked) = (log.state().told.epoch, job.training.epochs)
         && saved > asked
@@ -193,21 +189,6 @@ fn salvage(
     std::fs::File::open(&folder.0)?.sync_all()?;
     user.note(format!("the run goes on after epoch {} of {}", salvage.epoch, old.display()));
     Ok(salvage.epoch)
-}
-
-/// Accepts an edit of the run's record that the job file repeats, and so is no accident, if the job checks itself.
-fn take_up_edit(watchdog: &Watchdog, folder: &RunFolder, subject: &Subject, user: &User) -> Result<()> {
-    let edited = || {
-        folder
-            .as_edited(&folder.assignment().ok()??, || Some(subject.job.clone()))
-            .filter(|it| subject.check_resumes(&it.subject).is_ok())
-    };
-    if subject.job.training.recompute_every == 0 || edited().is_none() {
-        return Ok(());
-    }
-    watchdog.lock(folder)?;
-    user.warn(EDITED);
-    edited().map_or(Ok(()), |edited| folder.write_durably(ASSIGNMENT, &edited))
 }
 
 /// Fails unless the folder is free, or the run in it is this job's.

@@ -24,6 +24,8 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    // Where a sandbox forbids this, a job that needs more is refused by the limit that stays.
+    let _ = stratum_cluster::lift_open_files_limit();
     match Cli::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => failure::report(&error),

@@ -20,6 +20,7 @@ mod disk;
 mod etcd;
 mod events;
 mod net;
+mod open_files;
 mod process;
 pub mod run_folder;
 mod sealed_json;
@@ -30,4 +31,5 @@ pub mod supervisor;
 mod verdicts;
 
 pub use disk::{replace_durably, scratch_in};
+pub use open_files::lift_open_files_limit;
 pub use solo::train_alone;

@@ -27,25 +27,12 @@ pub fn main() -> Result<()> {
         libc::mallopt(libc::M_ARENA_MAX, 1);
         libc::mallopt(libc::M_MMAP_THRESHOLD, 128 << 10);
     }
-    allow_many_sockets();
     // A thread that unwound would leave the others waiting for it.
     std::panic::set_hook(Box::new(|panic| {
         eprintln!("node {panic}");
         std::process::abort()
     }));
     progress::watched(|| serve(io::BufReader::new(io::stdin()), io::stdout(), || std::process::exit(0)))
-}
-
-/// A node has two sockets for each peer, and the usual soft limit is 1,024.
-fn allow_many_sockets() {
-    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: the kernel writes one `rlimit`, and reads one.
-    unsafe {
-        if libc::getrlimit(libc::RLIMIT_NOFILE, &raw mut limit) == 0 {
-            limit.rlim_cur = limit.rlim_max;
-            libc::setrlimit(libc::RLIMIT_NOFILE, &raw const limit);
-        }
-    }
 }
 
 /// Obeys the lines of `orders` until they end. Then it calls `orphaned` at once, even while loading.

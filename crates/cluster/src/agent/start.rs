@@ -64,7 +64,6 @@ impl Options {
 /// Runs an agent under its supervisor, to which it writes on stdout.
 pub fn run(options: Options) -> Result<()> {
     exit_on_panic();
-    limit_self(Resource::Nofile, None)?;
     // The supervisor's cap is not for the nodes, which may be larger.
     limit_self(Resource::Data, None)?;
     limit_self(Resource::As, Some(CAP_BYTES))?;

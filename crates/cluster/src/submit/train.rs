@@ -16,7 +16,7 @@ use stratum_supply::Need;
 
 use super::checks::Checks;
 use super::give_back::leave_earlier_machines;
-use super::launcher::{held_by_slurm, sbatch};
+use super::launcher::{held_by_slurm, machines_with_spares, sbatch};
 use super::machines::{check_machines, emulated_machines, plan};
 use super::names::{check_names, record_names};
 use super::replan::{Replanned, Replanner};
@@ -28,6 +28,7 @@ use crate::arithmetic::Arithmetic;
 use crate::assignment::{Assignment, Subject, training};
 use crate::disk::{self, store_at};
 use crate::events::{self, Log, LogState};
+use crate::open_files::check_open_files;
 use crate::process::give_back_memory;
 use crate::run_folder::{
     ASSIGNMENT, DATASET, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder, SALVAGED, SLURM,
@@ -90,6 +91,7 @@ fn train_under(
     }
     job.cluster.etcd.iter().try_for_each(crate::etcd::check_site)?;
     // A job that is refused leaves no folder behind, and one that cannot resume is not planned in vain.
+    check_open_files(&job.cluster, machines_with_spares(&job.cluster))?;
     folder.path(EVENTS).exists().then(|| claim(watchdog, &folder, &subject)).transpose()?;
     let planned = (job.cluster.launcher == Launcher::Local).then(|| -> Result<_> {
         crate::etcd::check_program(&job.cluster)?;

@@ -23,6 +23,7 @@ use stratum_protocol::{Epoch, Machine, Record};
 pub(crate) use self::queue::{held_by_slurm, wait_for_job};
 pub(crate) use self::slurm::{dismiss_outlived, is_left_over};
 use crate::agent::Options;
+use crate::open_files::check_open_files;
 use crate::process::background;
 use crate::run_folder::{CREDENTIALS, RunFolder};
 use crate::supervisor::supervise;
@@ -194,7 +195,7 @@ impl Site {
     }
 }
 
-fn machines_with_spares(cluster: &ClusterSpec) -> usize {
+pub fn machines_with_spares(cluster: &ClusterSpec) -> usize {
     cluster.machine_count() + cluster.spares as usize
 }
 
@@ -214,6 +215,7 @@ impl Launch {
         is_lasting: bool,
         is_collector: bool,
     ) -> Result<Self> {
+        check_open_files(&job.cluster, emulated.len().max(machines_with_spares(&job.cluster)))?;
         let (sender, reports) = mpsc::channel();
         let handle = LaunchHandle { stop: Arc::default(), shutdown: Arc::default(), reports: sender };
         let mut launch = Self {

@@ -69,6 +69,7 @@ things were when they were written. For how they are now, read the [architecture
 - [new-etcd](new-etcd.md): when a new etcd may be founded.
 - [saving](saving.md): where a checkpoint's copies go.
 - [checkpoints](checkpoints.md): streaming checkpoints in pieces, and their mirror under Slurm.
+- [notices](notices.md): handing checkpoints and votes over before a machine is taken away.
 - [save-every](save-every.md): saving less often than every epoch.
 - [growth](growth.md): leaks that only a long run shows.
 

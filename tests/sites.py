@@ -1,6 +1,7 @@
 """A run on machines that are started by hand, so that nothing restarts them but the test."""
 
 import shutil
+import signal
 from pathlib import Path
 
 import graphs
@@ -32,7 +33,8 @@ class Site:
         return self.run.address_of("agent", name)
 
     def destroy(self, name: str) -> None:
-        self.agents[name].terminate()
+        """With no notice."""
+        self.agents[name].send_signal(signal.SIGINT)
         self.agents[name].finish()
         shutil.rmtree(self.lab.folder / name)
 

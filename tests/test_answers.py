@@ -124,7 +124,7 @@ def test_a_run_that_went_on_alone_is_known_by_its_machines_or_not_at_all(lab):
     holders = [name for name in "abc" if any(lab.folder.glob(f"{name}/*/epochs/000000"))]
     alone = [site.credentials, "--join", site.agent_address(holders[0])]
     for name in set("abc") - {holders[0]}:
-        site.agents[name].terminate()
+        site.agents[name].send_signal(signal.SIGINT)
         site.agents[name].finish()
     wait_until("etcd to be missed", lambda: lab.start("status", site.run).wait())
     stalled = status_in_doubt(lab, site.run)
@@ -136,7 +136,7 @@ def test_a_run_that_went_on_alone_is_known_by_its_machines_or_not_at_all(lab):
     with pytest.raises(stratum.StratumError, match="not known"):
         stratum.Run(site.run.folder, "", None).weights("best")
 
-    site.agents[holders[0]].terminate()
+    site.agents[holders[0]].send_signal(signal.SIGINT)
     site.agents[holders[0]].finish()
     assert "a, b and c cannot be reached" in refusal(lab, "status", site.run)
 

@@ -150,7 +150,7 @@ def test_an_epoch_whose_holders_are_away_is_not_called_corrupt(lab):
     holders = [name for name in "abc" if any(lab.folder.glob(f"{name}/*/epochs/000000"))]
     site.underway.train.kill()
     for name in holders:
-        site.agents[name].terminate()
+        site.agents[name].send_signal(signal.SIGINT)
     for name in holders:
         site.agents[name].finish()
     failure = lab.stratum("export", site.run, lab.fresh("weights"), "--epoch", 0, code=1).stderr

@@ -37,6 +37,9 @@ pub const STALL_DEADLINE: Duration = Duration::from_secs(10);
 /// The least default of `replace_after_seconds`. A run whose epochs take longer waits for the length of one.
 pub const REPLACE_AFTER: Duration = Duration::from_secs(20);
 
+/// How long an agent that has had notice may take to hand its checkpoints over. The usual notice is 30 s.
+pub const HAND_OVER: Duration = Duration::from_secs(25);
+
 /// How long one member of etcd may take to answer, before the next is asked.
 pub const ETCD_REQUEST: Duration = Duration::from_secs(1);
 

@@ -2,9 +2,10 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
 
 /// A flag that Ctrl-C and `kill` raise, in place of ending the process.
 pub fn interruption() -> io::Result<Arc<AtomicBool>> {
@@ -13,4 +14,18 @@ pub fn interruption() -> io::Result<Arc<AtomicBool>> {
         signal_hook::flag::register(signal, flag.clone())?;
     }
     Ok(flag)
+}
+
+/// A flag that the first SIGTERM raises, and one that a second or Ctrl-C does.
+pub fn notice_and_stop() -> io::Result<[Arc<AtomicBool>; 2]> {
+    let flags: [Arc<AtomicBool>; 2] = Default::default();
+    let (mut signals, [notice, stop]) = (Signals::new([SIGINT, SIGTERM])?, flags.clone());
+    std::thread::Builder::new().name("signals".into()).spawn(move || {
+        for signal in signals.forever() {
+            if signal == SIGINT || notice.swap(true, Ordering::Relaxed) {
+                stop.store(true, Ordering::Relaxed);
+            }
+        }
+    })?;
+    Ok(flags)
 }

@@ -1,6 +1,8 @@
 //! Keeps one machine's agent alive: a dead one is started again, and one that stays frozen for as long as the run
 //! waits for a machine is killed first.
 //!
+//! It passes a notice on to the agent, and starts no other after that.
+//!
 //! An agent leads a process group with its nodes, its etcd member and its coordinator, and they go together.
 
 use std::os::unix::process::CommandExt;
@@ -11,7 +13,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rustix::process::{self as unix, Pid, Resource, Signal, WaitOptions};
 use stratum_base::BadInput;
-use stratum_base::timeouts::{HEARTBEAT, POLL};
+use stratum_base::timeouts::{HAND_OVER, HEARTBEAT, POLL};
 use stratum_protocol::Time;
 
 use crate::agent::Options;
@@ -20,8 +22,27 @@ use crate::submit::is_left_over;
 
 const EXIT_CODE_OF_BAD_INPUT: i32 = BadInput::EXIT_CODE as i32;
 
-/// Runs agents one after another until `stop` is set, one is dismissed, or one finds its options wrong.
-pub fn supervise(options: &Options, stop: &AtomicBool, note: &dyn Fn(String)) -> Result<()> {
+/// The two ways to be told to end.
+#[derive(Clone, Copy, Debug)]
+pub struct Ending<'a> {
+    /// Hand the checkpoints over first.
+    pub notice: &'a AtomicBool,
+    /// End at once.
+    pub stop: &'a AtomicBool,
+}
+
+impl Ending<'_> {
+    pub(crate) fn has_notice(self) -> bool {
+        self.notice.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn must_stop(self) -> bool {
+        self.stop.load(Ordering::Relaxed)
+    }
+}
+
+/// Runs agents one after another until it is told to end, one is dismissed, or one finds its options wrong.
+pub fn supervise(options: &Options, ending: Ending, note: &dyn Fn(String)) -> Result<()> {
     // The agent's orphans then become ours, so we can wait until the last is gone.
     unix::set_child_subreaper(Some(unix::getpid()))?;
     // An emulated machine's supervisor is a thread of the submitter.
@@ -29,10 +50,11 @@ pub fn supervise(options: &Options, stop: &AtomicBool, note: &dyn Fn(String)) ->
         limit_self(Resource::Data, Some(CAP_BYTES))?;
     }
     let mut last_complaint = String::new();
-    while let Some(exit) = one_life(options, stop, note)? {
+    while let Some(exit) = one_life(options, ending, note)? {
         match exit.code {
             Some(0) => break,
             Some(EXIT_CODE_OF_BAD_INPUT) => return Err(BadInput(format!("the agent {}", exit.how)).into()),
+            _ if ending.has_notice() => break,
             // A new agent would take the name, and the mirror, from that of the present job.
             _ if options.run_folder().is_some_and(|folder| is_left_over(&folder)) => break,
             _ if exit.killed || exit.how == last_complaint => {}
@@ -45,8 +67,8 @@ pub fn supervise(options: &Options, stop: &AtomicBool, note: &dyn Fn(String)) ->
 }
 
 /// How the agent ended, or `None` if we were told to stop.
-fn one_life(options: &Options, stop: &AtomicBool, note: &dyn Fn(String)) -> Result<Option<Exit>> {
-    if stop.load(Ordering::Relaxed) {
+fn one_life(options: &Options, ending: Ending, note: &dyn Fn(String)) -> Result<Option<Exit>> {
+    if ending.must_stop() || ending.has_notice() {
         return Ok(None);
     }
     if !options.emulated {
@@ -63,6 +85,7 @@ fn one_life(options: &Options, stop: &AtomicBool, note: &dyn Fn(String)) -> Resu
     };
     // Before its first sign of life an agent may have to restore checkpoints, which takes any time.
     let (mut clock, mut deadline) = (Clock::new(), Time::MAX);
+    let mut last_moment = None;
     let exit = 'life: loop {
         for output in gather(&outputs) {
             match output {
@@ -73,7 +96,12 @@ fn one_life(options: &Options, stop: &AtomicBool, note: &dyn Fn(String)) -> Resu
                 Output::Exit(exit) => break 'life Some(exit),
             }
         }
-        if stop.load(Ordering::Relaxed) {
+        if ending.has_notice() && last_moment.is_none() {
+            // A signal would be the agent's second, if the first went to all of the machine's processes.
+            agent.tell(&"notice");
+            last_moment = Some(clock.now() + HAND_OVER + 2 * HEARTBEAT);
+        }
+        if ending.must_stop() || last_moment.is_some_and(|it| clock.now() >= it) {
             break None;
         } else if clock.now() >= deadline {
             break Some(Exit { code: None, killed: true, how: "froze".into() });

@@ -12,6 +12,7 @@
 //! | which epoch a run resumes from | `coordinator/base.rs` |
 //! | when a checkpoint is removed | `coordinator/removal.rs` |
 //! | when nodes start again, and when a machine is replaced | `coordinator/generation.rs` |
+//! | when a machine that has had notice may go | `coordinator/notices.rs` |
 //! | what the user is told | `monitor.rs` |
 //!
 //! `docs/protocol.md` explains the design, and `stratum-simulation` runs this code through faults.

@@ -173,6 +173,9 @@ pub struct Heartbeat {
     /// Whether its agent or a node was away a moment ago, for a listener that has not seen that.
     #[serde(default)]
     pub is_just_back: bool,
+    /// Whether it has had notice.
+    #[serde(default)]
+    pub is_leaving: bool,
     /// Whether its member of etcd is running, if it has one.
     pub etcd_member: Option<bool>,
     /// Whether, as far as it knows, a member of etcd has yet to be replaced or to catch up.
@@ -320,6 +323,9 @@ pub struct RunState {
     /// Set if the run is to shrink or grow back, while no command is there to plan for that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resizing: Option<Resizing>,
+    /// The machines that have had notice, each with its agent.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub leaving: BTreeMap<Machine, u64>,
     /// Set if this coordinator has gone back.
     pub rollback: Option<Rollback>,
     /// The latest epoch that the user may be told is saved.
@@ -372,6 +378,9 @@ pub struct Directive {
     pub roll: Roll,
     /// Its part in keeping copies.
     pub tasks: Tasks,
+    /// Whether it has nothing to wait for, should it have notice.
+    #[serde(default)]
+    pub may_leave: bool,
     /// The first epoch of which the coordinator has no record.
     pub known: Epoch,
     /// Records that the machine lacks.

@@ -163,6 +163,10 @@ impl World {
                 Work::Disk(task) => up.disk_work.push(task),
             }
         }
+        if up.agent.departure(time).is_some() {
+            self.depart(index);
+            return Ok(());
+        }
         let to_coordinator = up.leader.map(|(host, _)| (host, up.agent.heartbeat_for_coordinator(time)));
         let to_monitor = up.agent.heartbeat(time, self.monitor.commit_log().next_epoch());
         let is_current =

@@ -16,6 +16,7 @@ mod faults;
 mod host;
 mod lasting;
 mod nodes;
+mod notices;
 mod storage;
 mod submitter;
 mod world;
@@ -24,6 +25,7 @@ pub use commands::simulate_commands;
 pub use detached::simulate_detached;
 pub use faults::{Fault, simulate, simulate_saving_every};
 pub use lasting::simulate_lasting;
+pub use notices::simulate_notices;
 pub use world::{Setup, World};
 
 /// A mistake to plant, to show that the checks can fail.

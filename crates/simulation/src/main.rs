@@ -4,7 +4,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rayon::prelude::*;
-use stratum_simulation::{Bug, simulate, simulate_commands, simulate_detached, simulate_lasting};
+use stratum_simulation::{
+    Bug, simulate, simulate_commands, simulate_detached, simulate_lasting, simulate_notices,
+};
 
 /// Runs Stratum's saving and recovery through seeded schedules of faults.
 #[derive(Parser)]
@@ -27,6 +29,9 @@ struct Args {
     /// Lose machines for good, with no spare, while `stratum train` is gone or cut off.
     #[arg(long, conflicts_with_all = ["lasting", "commands"])]
     detached: bool,
+    /// Give machines notice, and then take them with their disks.
+    #[arg(long, conflicts_with_all = ["lasting", "commands", "detached"])]
+    notices: bool,
     /// Plant a bug.
     #[arg(long)]
     bug: Option<Bug>,
@@ -39,6 +44,7 @@ fn main() -> ExitCode {
         (true, _) => simulate_lasting,
         (_, true) => simulate_commands,
         _ if args.detached => simulate_detached,
+        _ if args.notices => simulate_notices,
         _ => simulate,
     };
     let outcomes: Vec<_> =

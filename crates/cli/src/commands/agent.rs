@@ -5,13 +5,16 @@ use std::path::{PathBuf, absolute};
 use anyhow::Result;
 use stratum_base::say;
 use stratum_cluster::agent::{self, Options};
-use stratum_cluster::supervisor::supervise;
+use stratum_cluster::supervisor::{Ending, supervise};
 use stratum_job::Ports;
 
 use crate::arguments::folder;
-use crate::signals::interruption;
+use crate::signals::{interruption, notice_and_stop};
 
 /// Joins this machine to a run, and keeps its processes alive until it is stopped.
+///
+/// SIGTERM is a notice: the agent first hands its saved epochs to machines that stay, for up to 25 s. A second one,
+/// or Ctrl-C, ends it at once.
 #[derive(clap::Args)]
 pub struct Args {
     /// Where `stratum train` listens, or any agent of the run.
@@ -53,7 +56,9 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let Args { name, advertise, port, ports, exit_when_done, .. } = args;
     let (Some(join), Some(credentials), Some(dir)) = (args.join, args.credentials, args.dir) else {
-        return agent::run(serde_json::from_str(&args.supervised.unwrap_or_default())?);
+        let options: Options = serde_json::from_str(&args.supervised.unwrap_or_default())?;
+        let [notice, stop] = if options.takes_notice() { notice_and_stop()? } else { Default::default() };
+        return agent::run(options, Ending { notice: &notice, stop: &stop });
     };
     let (credentials, dir) = (absolute(credentials)?, absolute(dir)?);
     let mirror = args.mirror.map(absolute).transpose()?;
@@ -69,6 +74,7 @@ pub fn run(args: Args) -> Result<()> {
         exit_when_done,
         emulated: false,
     };
-    let stop = interruption()?;
-    supervise(&options, &stop, &|note| say(note))
+    let [notice, stop] =
+        if options.takes_notice() { notice_and_stop()? } else { [Default::default(), interruption()?] };
+    supervise(&options, Ending { notice: &notice, stop: &stop }, &|note| say(note))
 }

@@ -24,7 +24,7 @@ use anyhow::Result;
 use stratum_base::progress::{self, Pace};
 use stratum_base::timeouts::{HEARTBEAT, IDLE_CONNECTION, LATE, RECONNECT, SILENCE};
 use stratum_base::{Room, lock};
-use stratum_protocol::agent::{DiskEvent, Work};
+use stratum_protocol::agent::{Departure, DiskEvent, Work};
 use stratum_protocol::{Agent, Epoch, Time};
 
 pub(crate) use self::context::ASSIGNMENT_FILE;
@@ -44,6 +44,8 @@ use crate::process::{Keepalive, Output, background};
 /// What wakes the loop.
 enum Input {
     Message(Received),
+    /// The machine is about to be taken away.
+    Notice,
     /// etcd has answered.
     Etcd,
     /// Another process has been asked the way, perhaps in vain.
@@ -114,6 +116,12 @@ impl Loop {
                 }
                 Message::Heartbeat(_) => {}
             },
+            Input::Notice => {
+                if !std::mem::replace(&mut self.context.etcd.state().is_leaving, true) {
+                    println!("machine {} has notice, and hands over what it holds", self.context.name);
+                }
+                self.agent.on_notice(now);
+            }
             Input::Etcd => {}
             Input::Discovered(found) => {
                 self.discovery.note_answer();
@@ -240,6 +248,15 @@ impl Loop {
         self.send_heartbeats(now);
         self.witness.poll(now, &self.context);
         self.keepalive.beat(now, self.agent.patience())?;
+        if let Some(departure) = self.agent.departure(now) {
+            if departure == Departure::Unfinished {
+                let dir = self.context.dir.display();
+                self.complain(format!(
+                    "could not hand all over, so {dir} may have copies that the run needs"
+                ));
+            }
+            return Ok(false);
+        }
         let dismisses =
             |(_, follow): &(Time, Follow)| follow.done && follow.assignment == self.agent.assignment();
         Ok(!(self.context.options.exit_when_done && self.submitters.values().any(dismisses)))

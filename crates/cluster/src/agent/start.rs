@@ -28,6 +28,7 @@ use crate::process::{
     CAP_BYTES, Clock, Keepalive, exit_on_panic, gather, host_name, limit_self, take_precedence,
 };
 use crate::run_folder::RunFolder;
+use crate::supervisor::Ending;
 
 /// How to run an agent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,14 +56,19 @@ pub struct Options {
 }
 
 impl Options {
+    /// Whether SIGTERM is a notice. A machine with a mirror has nothing to hand over, as that outlasts it.
+    pub fn takes_notice(&self) -> bool {
+        self.mirror.is_none()
+    }
+
     /// The run's folder, if the mirror is in one, as under Slurm.
     pub(crate) fn run_folder(&self) -> Option<RunFolder> {
         Some(RunFolder(self.mirror.as_deref()?.ancestors().nth(2)?.into()))
     }
 }
 
-/// Runs an agent under its supervisor, to which it writes on stdout.
-pub fn run(options: Options) -> Result<()> {
+/// Runs an agent under its supervisor, to which it writes on stdout. A line on stdin is a notice.
+pub fn run(options: Options, ending: Ending) -> Result<()> {
     exit_on_panic();
     // The supervisor's cap is not for the nodes, which may be larger.
     limit_self(Resource::Data, None)?;
@@ -104,10 +110,17 @@ pub fn run(options: Options) -> Result<()> {
         let context = context.clone();
         crate::process::background("log", move || super::run_log::mark_unlogged_epochs(&context));
     }
+    let from_stdin = input.clone();
+    crate::process::background("stdin", move || {
+        std::io::stdin().lines().map_while(Result::ok).try_for_each(|_| from_stdin.send(Input::Notice).ok())
+    });
     let deliver = move |message| drop(input.send(Input::Message(message)));
     let _server = Server::start(listener, deliver, move |query| serve::answer(&context, query));
     let mut clock = Clock::new();
-    while state.turn(clock.now(), clock.take_gap())? {
+    while !ending.must_stop() && state.turn(clock.now(), clock.take_gap())? {
+        if ending.has_notice() {
+            state.take(clock.now(), Input::Notice);
+        }
         gather(&inputs).into_iter().for_each(|input| state.take(clock.now(), input));
     }
     Ok(())

@@ -90,7 +90,7 @@ impl Lease<'_> {
         let (me, state) = (&self.shared.me, &self.shared.state);
         let wanted = {
             let state = lock(state);
-            let member = state.has_sound_disk.then_some(self.shared.addresses);
+            let member = (state.has_sound_disk && !state.is_leaving).then_some(self.shared.addresses);
             let (assignment, is_unled) = (state.assignment, state.is_unled);
             (state.cluster.id, Registration { contact: me.contact, assignment, member, is_unled })
         };
@@ -118,7 +118,7 @@ impl Lease<'_> {
         lock(state).renewals += 1;
         self.steady.renew(Instant::now());
         wake();
-        let is_due = self.leads || Instant::now() >= self.survey_at;
+        let is_due = self.leads || lock(state).is_leaving || Instant::now() >= self.survey_at;
         let is_settled = !is_due || self.survey(etcd, wanted.0, revision)?;
         self.resign_if_unheard(etcd)?;
         Ok(is_settled && self.leader_at.is_some())

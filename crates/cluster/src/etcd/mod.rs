@@ -71,7 +71,7 @@ pub struct Registration {
     pub contact: Contact,
     /// The assignment that it follows. Whoever has an older one asks it for this.
     pub assignment: AssignmentId,
-    /// Where its member would listen, unless its disk could not hold one.
+    /// Where its member would listen, unless its disk could not hold one or it is leaving.
     pub member: Option<MemberAddresses>,
     /// Whether it hears no coordinator. If most do not, the elected one gives way.
     #[serde(default)]
@@ -110,6 +110,8 @@ pub struct State {
     pub coordinator: Option<SocketAddr>,
     /// Whether this host could run a member.
     pub has_sound_disk: bool,
+    /// Whether it has had notice, so that another should run its member.
+    pub is_leaving: bool,
     /// Whether it hears no coordinator, though it needs one.
     pub is_unled: bool,
     /// Whether the coordinator cannot go on without a machine that it does not hear.
@@ -148,7 +150,9 @@ impl State {
     /// Whether a member has yet to be replaced or to catch up, such as that of this host, which is called `own`.
     pub fn is_changing(&self, own: &Machine) -> bool {
         let is_listed = self.members.iter().any(|member| member.name.as_ref() == Some(own));
-        !self.members_are_right || (is_listed && self.member_pid.is_none())
+        let is_notice_unread =
+            self.is_leaving && self.registrations.get(own).is_some_and(|it| it.member.is_some());
+        !self.members_are_right || (is_listed && (self.member_pid.is_none() || is_notice_unread))
     }
 
     fn endpoints_and_hints(&self) -> Vec<SocketAddr> {

@@ -5,6 +5,7 @@
 mod disk_work;
 mod log_writer;
 mod nodes;
+mod notice;
 mod storage;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,8 @@ use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE, STALL_DEADLINE};
 pub use self::disk_work::{Supply, Wanted};
 pub use self::nodes::NodeEvent;
 use self::nodes::Nodes;
+pub use self::notice::Departure;
+use self::notice::Notice;
 use self::storage::Storage;
 pub use self::storage::{DiskEvent, DiskWork};
 use crate::store::Contents;
@@ -107,6 +110,7 @@ pub struct Agent {
     etcd_is_changing: bool,
     /// The machines that it waits for an answer from, and since when.
     awaited: Vec<(Machine, Time)>,
+    notice: Option<Notice>,
     nodes: Nodes,
     storage: Storage,
     work: Vec<Work>,
@@ -145,6 +149,7 @@ impl Agent {
             etcd_member: None,
             etcd_is_changing: false,
             awaited: Vec::new(),
+            notice: None,
             work: Vec::new(),
         }
     }
@@ -574,6 +579,7 @@ impl Agent {
                 .map(|(&at, _)| at)
                 .collect(),
             is_just_back: self.returned_at.is_some_and(|at| now < at + SILENCE),
+            is_leaving: self.notice.is_some(),
             etcd_member: self.etcd_member,
             etcd_is_changing: self.etcd_is_changing,
             nodes: self.nodes_state(),

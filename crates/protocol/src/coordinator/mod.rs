@@ -7,6 +7,7 @@
 mod base;
 mod commit;
 mod generation;
+mod notices;
 mod removal;
 mod replication;
 mod resizing;
@@ -249,6 +250,7 @@ impl Coordinator {
             None => Some(Request::Load),
             Some(stored) => {
                 self.tasks.clear();
+                self.note_notices();
                 self.pass_over_spares();
                 self.hosts = self.find_hosts();
                 self.step(stored)
@@ -285,7 +287,8 @@ impl Coordinator {
     /// What to tell each machine that it hears, once it has a generation.
     pub fn directives(&self) -> impl Iterator<Item = (&Machine, Directive)> {
         let present = self.detector.present().filter(|_| self.told.generation > 0);
-        present.map(|(machine, heartbeat)| {
+        let is_dismissed = self.dismissals();
+        present.map(move |(machine, heartbeat)| {
             let mut tasks = self.tasks.get(machine).cloned().unwrap_or_default();
             // An empty disk that took an old history now would have a vote on whether that is the latest.
             let may_learn = self.run.knows_latest || matches!(self.spec.goal, Goal::Predict(_));
@@ -298,10 +301,8 @@ impl Coordinator {
             let start = self.start_for(machine, heartbeat);
             let to = Some((machine.clone(), heartbeat.incarnation.agent));
             let roll = if self.told.placement.contains(machine) { self.roll() } else { Default::default() };
-            (
-                machine,
-                Directive { to, roll, assignment, run: self.told.clone(), start, tasks, known, records },
-            )
+            let (run, may_leave) = (self.told.clone(), is_dismissed(machine));
+            (machine, Directive { to, roll, assignment, run, start, tasks, may_leave, known, records })
         })
     }
 

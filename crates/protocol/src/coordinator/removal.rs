@@ -46,7 +46,9 @@ impl Coordinator {
         } else if let Some(keepers) = self.keepers(epoch) {
             let is_superseded = keeping.is_some_and(|keeping| epoch < keeping.safe);
             having(&|machine, it| {
-                !keepers.contains(machine) && (is_superseded || !it.stored.copies.contains(&epoch))
+                !keepers.contains(machine)
+                    && !it.is_leaving
+                    && (is_superseded || !it.stored.copies.contains(&epoch))
             })
         } else {
             Vec::new()
@@ -90,16 +92,15 @@ impl Coordinator {
     ///
     /// The ranking is fixed, so however stale the heartbeats are, the best-ranked holders are never told to remove
     /// theirs. They must follow this coordinator in this generation, as the ranking may have been another before.
+    /// So too they must know who is leaving, and is not ranked.
     fn keepers(&self, epoch: Epoch) -> Option<Vec<Machine>> {
         let (mut holders, mut keepers) =
             (self.ranked(epoch, self.holders(epoch).map(|(machine, _)| machine)), Vec::new());
+        holders.retain(|machine| !self.is_leaving(machine));
         while keepers.len() < self.spec.copies {
             keepers.push(self.hosts.pick(&mut holders, &keepers)?);
         }
-        let follows = |machine| {
-            let run = self.current(machine).and_then(|it| it.run.as_ref());
-            run.is_some_and(|run| run.coordinator == self.run.coordinator)
-        };
+        let follows = |machine| self.current(machine).is_some_and(|it| self.knows_of_notices(it));
         // A copy that stands in for one on a failing disk would only be fetched again.
         let reliable = self.reliable_holders(epoch);
         let are_enough = self.are_enough(keepers.iter().filter(|keeper| reliable.contains(keeper)));

@@ -98,7 +98,7 @@ impl Coordinator {
         }
         // A machine with a slot is waited for in any case, until it has been replaced.
         let counts = |machine: &&Machine| {
-            self.run.placement.contains(machine)
+            (self.run.placement.contains(machine) && !self.is_leaving(machine))
                 || (!self.passed_over.contains_key(*machine)
                     && self.detector.get(machine).is_some_and(|it| self.is_dependable(machine, it)))
         };
@@ -117,23 +117,25 @@ impl Coordinator {
         apart(&both).or_else(|| apart(&host)).unwrap_or_else(|| by(&disk))
     }
 
-    /// Whether copies on these machines are as many, and as far apart, as an epoch's must be.
+    /// Whether copies on these machines are as many, and as far apart, as an epoch's must be. Those that leave do not count.
     pub(super) fn are_enough<'a>(&self, machines: impl IntoIterator<Item = &'a Machine>) -> bool {
-        let machines = Vec::from_iter(machines);
+        let machines = Vec::from_iter(machines.into_iter().filter(|it| !self.is_leaving(it)));
         machines.len() >= self.spec.copies && self.hosts.count(machines) >= self.hosts.wanted
     }
 
     /// Whether a machine can be given work. The silences of one with no slot raise no stall, so it must have none.
     pub(super) fn is_dependable(&self, machine: &Machine, heartbeat: &Heartbeat) -> bool {
         heartbeat.has_sound_disk()
+            && !heartbeat.is_leaving
             && (self.run.placement.contains(machine)
                 || self.detector.longest_silence(std::slice::from_ref(machine)) < LATE)
     }
 
-    /// The holders of `epoch`, but for those that will not take the record that must lie beside it.
+    /// The holders of `epoch`, but for those that leave, or will not take the record that must lie beside it.
     pub(super) fn reliable_holders(&self, epoch: Epoch) -> Vec<Machine> {
-        let counts =
-            |&(machine, it): &(_, &Heartbeat)| self.is_dependable(machine, it) || it.stored.synced > epoch;
+        let counts = |&(machine, it): &(_, &Heartbeat)| {
+            self.is_dependable(machine, it) || (it.stored.synced > epoch && !it.is_leaving)
+        };
         self.holders(epoch).filter(counts).map(|(machine, _)| machine.clone()).collect()
     }
 

@@ -62,14 +62,15 @@ impl World {
         })
     }
 
-    /// Whether epoch 0 and the whole commit log have their copies, no copy is bad, and old epochs are gone.
+    /// Whether epoch 0 and the whole commit log have their copies, no copy is bad, and old epochs but the best are gone.
     pub(crate) fn copies_are_whole(&self) -> bool {
         let disks = Vec::from_iter(self.hosts.iter().map(|host| host.store.survey(usize::MAX)));
         let oldest = self.checker.saved.saturating_sub(RECENT_SAVES * self.setup.save_every);
         let logs = disks.iter().filter(|it| it.commit_log_intact && it.commit_log.next_epoch() > oldest);
+        let is_best = |(&epoch, _): (&Epoch, &String)| Some(epoch) == self.setup.best;
         self.copies(0) >= COPIES
             && logs.count() >= COPIES
-            && disks.iter().all(|it| it.damaged.is_empty() && it.copies.range(1..oldest.max(1)).count() == 0)
+            && disks.iter().all(|it| it.damaged.is_empty() && it.copies.range(1..oldest.max(1)).all(is_best))
     }
 
     fn copies(&self, epoch: Epoch) -> usize {

@@ -26,7 +26,7 @@ use crate::agent::Options;
 use crate::open_files::check_open_files;
 use crate::process::background;
 use crate::run_folder::{CREDENTIALS, RunFolder};
-use crate::supervisor::supervise;
+use crate::supervisor::{Ending, supervise};
 
 /// Unlike `/tmp`, it is on a disk and survives a reboot.
 const DEFAULT_SCRATCH: &str = "/var/tmp";
@@ -270,7 +270,10 @@ impl Launch {
             emulated: true,
         };
         self.keep(move |handle| {
-            let outcome = supervise(&options, &handle.stop, &|note| handle.note(note));
+            let outcome =
+                supervise(&options, Ending { notice: &false.into(), stop: &handle.stop }, &|note| {
+                    handle.note(note)
+                });
             // Neither is ever read again, and etcd's is large.
             ["etcd", "outbox"]
                 .iter()

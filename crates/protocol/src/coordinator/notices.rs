@@ -1,0 +1,69 @@
+//! When machines that have had notice may go.
+//!
+//! A copy on such a machine does not count, so [replication](super::replication) makes others on those that stay. All
+//! that leave are let go together, as one may run this coordinator or a member of etcd that the others still need.
+
+use stratum_base::timeouts::LATE;
+
+use super::{Coordinator, Request};
+use crate::{Epoch, Heartbeat, Machine, Phase};
+
+impl Coordinator {
+    /// Whether a machine has had notice.
+    pub(super) fn is_leaving(&self, machine: &Machine) -> bool {
+        self.detector.get(machine).is_some_and(|it| it.is_leaving)
+    }
+
+    /// Tells all machines who is leaving, in the same directives as the tasks that follow from that.
+    pub(super) fn note_notices(&mut self) {
+        let leavers = self.detector.present().filter(|(_, it)| it.is_leaving);
+        self.run.leaving = leavers.map(|(machine, it)| (machine.clone(), it.incarnation.agent)).collect();
+    }
+
+    /// Whether a machine knows who is leaving. Until it does, it may be removing a copy that theirs had made needless.
+    pub(super) fn knows_of_notices(&self, heartbeat: &Heartbeat) -> bool {
+        let run = heartbeat.run.as_ref();
+        run.is_some_and(|run| run.coordinator == self.run.coordinator && run.leaving == self.run.leaving)
+    }
+
+    /// Tells of each machine whether to wait would save nothing, should it have notice.
+    pub(super) fn dismissals(&self) -> impl Fn(&Machine) -> bool {
+        let stays = |(_, it): &(&Machine, &Heartbeat)| !it.is_leaving && it.stored.error.is_none();
+        let heirs = Vec::from_iter(self.detector.present().filter(stays).map(|(machine, _)| machine));
+        let has_heard_all = self.now >= self.born + LATE || self.absent().next().is_none();
+        let is_done = self.run.phase == Phase::Failed || self.is_handed_over(heirs.len());
+        move |machine| {
+            let has_no_heir = heirs.iter().all(|&heir| heir == machine);
+            has_heard_all && (has_no_heir || (is_done && self.run.leaving.contains_key(machine)))
+        }
+    }
+
+    /// Whether the leavers have no vote in etcd left to give away, and no epoch that too few of the `heirs` have.
+    fn is_handed_over(&self, heirs: usize) -> bool {
+        if self.run.leaving.is_empty() || self.stored.is_none() {
+            return false;
+        }
+        // A commit that is under way may have counted on their copies.
+        let committing = match &self.request {
+            Some(Request::Commit(_, records)) => records.last().map_or(0, |last| last.epoch + 1),
+            _ => 0,
+        };
+        let (committed, keeping) = (self.commit_log.next_epoch().max(committing), self.keeping());
+        let is_safe = |&epoch: &Epoch| {
+            keeping.is_some_and(|it| !it.keeps(epoch))
+                || self.is_inherited(epoch, heirs.min(self.spec.copies))
+        };
+        self.detector.present().filter(|(_, it)| it.is_leaving).all(|(_, it)| {
+            let known = committed.max(it.stored.known).max(self.known_to_etcd);
+            !it.etcd_is_changing && it.stored.copies.range(..known).all(is_safe)
+        })
+    }
+
+    /// Whether so many machines that stay have synced `epoch` and its record, and no other is still getting it.
+    fn is_inherited(&self, epoch: Epoch, copies: usize) -> bool {
+        let lasts = |it: &Heartbeat| !it.is_leaving && it.stored.synced > epoch && self.knows_of_notices(it);
+        let mut staying = self.tasks.iter().filter(|(machine, _)| !self.is_leaving(machine));
+        self.holders(epoch).filter(|(_, it)| lasts(it)).count() >= copies
+            && !staying.any(|(_, tasks)| tasks.fetch.iter().any(|(wanted, _)| *wanted == epoch))
+    }
+}

@@ -8,7 +8,7 @@ import time
 import psutil
 import pytest
 
-from faults import await_status
+from faults import Underway, await_status
 from harness import wait_until
 from sites import Site
 
@@ -65,6 +65,8 @@ def test_both_holders_and_most_of_etcd_leave_and_the_run_goes_on(lab, give_notic
         wait_until("a coordinator", lambda: lab.start("status", *elsewhere).wait() == 0)
         saved = max(int(it.name) for it in lab.folder.glob("?/*/epochs/" + "[0-9]" * 6))
         await_status(lab, saved + 20, *elsewhere)
+        site.underway = Underway(lab, site.underway.job)
+        site.underway.wait_for("the log", lambda: site.run.latest_epoch() >= saved + 20)
     lab.stratum("export", *elsewhere, lab.fresh("weights"), "--epoch", 0)
     site.underway.conclude()
 

@@ -8,7 +8,7 @@ import time
 import psutil
 import pytest
 
-from faults import Underway, await_status
+from faults import Underway
 from harness import wait_until
 from sites import Site
 
@@ -27,6 +27,11 @@ def with_spares(lab, names: str, model: dict | None = None) -> Site:
 
 def holders_of_epoch_0(site: Site) -> list[str]:
     return [it for it in site.agents if any(site.lab.folder.glob(f"{it}/*/epochs/000000"))]
+
+
+def records_on(site: Site, name: str) -> int:
+    (ledger,) = site.lab.folder.glob(f"{name}/*/ledger")
+    return ledger.read_bytes().count(b"\n")
 
 
 def signal_agent(agent: psutil.Process) -> None:
@@ -62,9 +67,8 @@ def test_both_holders_and_most_of_etcd_leave_and_the_run_goes_on(lab, give_notic
     if is_attached:
         site.underway.save_more(20)
     else:
-        wait_until("a coordinator", lambda: lab.start("status", *elsewhere).wait() == 0)
-        saved = max(int(it.name) for it in lab.folder.glob("?/*/epochs/" + "[0-9]" * 6))
-        await_status(lab, saved + 20, *elsewhere)
+        saved = records_on(site, "d")
+        wait_until("more epochs", lambda: records_on(site, "d") > saved + 20)
         site.underway = Underway(lab, site.underway.job)
         site.underway.wait_for("the log", lambda: site.run.latest_epoch() >= saved + 20)
     lab.stratum("export", *elsewhere, lab.fresh("weights"), "--epoch", 0)

@@ -67,3 +67,25 @@ impl Coordinator {
             && !staying.any(|(_, tasks)| tasks.fetch.iter().any(|(wanted, _)| *wanted == epoch))
     }
 }
+
+#[test]
+fn a_copy_counts_only_on_a_machine_that_has_heard_of_the_notice() {
+    use crate::{Record, RunSpec, Stored, Time};
+
+    let spec = RunSpec { copies: 2, ..RunSpec::default() };
+    let mut coordinator = Coordinator::new(Time::ZERO, "a".into(), 1, spec);
+    let records = vec![Record::after(None, &Default::default(), "w".into(), Vec::new(), Default::default())];
+    let stored = Stored { copies: [0].into(), known: 1, synced: 1, ..Stored::default() };
+    coordinator.stored = Some(None);
+    let mut may_a_leave = || {
+        for name in ["a", "b", "c"] {
+            let (run, is_leaving) = (Some(coordinator.run.clone().into()), name == "a");
+            let (stored, records) = (stored.clone(), records.clone());
+            let heartbeat = Heartbeat { run, is_leaving, stored, records, ..Heartbeat::default() };
+            coordinator.hear(Time::ZERO, &name.into(), heartbeat);
+        }
+        coordinator.note_notices();
+        coordinator.dismissals()(&"a".into())
+    };
+    assert_eq!([may_a_leave(), may_a_leave()], [false, true]);
+}

@@ -32,6 +32,7 @@ things were when they were written. For how they are now, read the [architecture
 ## Graphs and plans
 
 - [import](import.md): importing under a memory cap, into a format that can be checked in pieces.
+- [sources-misread](sources-misread.md): URLs taken for folders, OGB's missing reverses, and edges held as matrices.
 - [ordering](ordering.md): the order of the vertices, which bounds traffic and cache misses.
 - [partitioning](partitioning.md): partitions that are even first, and then cheap.
 - [planning](planning.md): the planner's search, its memory budget and its cost model.
@@ -60,6 +61,7 @@ things were when they were written. For how they are now, read the [architecture
 - [reconnecting](reconnecting.md): connections that resume after a cut.
 - [link-speed](link-speed.md): what congestion control and windows cost an epoch.
 - [tls](tls.md): TLS on every connection, and what encryption costs.
+- [seals-and-drafts](seals-and-drafts.md): a bucket's cache without locks, and a seal that a job can pin.
 - [private-folders](private-folders.md): keeping other users out of scratch folders and cached tiles.
 
 ## Saving and recovery

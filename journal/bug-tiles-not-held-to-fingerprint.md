@@ -92,7 +92,7 @@ It uses a stand-in for NFS. The cost is that a clone waits for another's first c
 A second reader found no deadlock, as the folder is always locked before the file. But the lock made the clones of `test_a_part_that_comes_during_anothers_check_does_not_stay_in_the_cache[2]` take turns,
 so that no part came during a check. They now share no lock.
 
-**Still open: clones that share no lock,** as with `nolock`. That test's case `none` shows it, and is expected to fail. These were weighed, and not built:
+**Clones that share no lock,** as with `nolock`, stayed open until [drafts](seals-and-drafts.md) replaced the locks. These were weighed, and not built:
 
 - To look for digests just before storing a part misses one that comes during the check. To look just after does not save the command that is already reading.
 - Clones share the host's name and machine id too. An address tells them apart only where they are not behind a translator, and may change under a running command.

@@ -23,7 +23,7 @@ def redescribe(dataset, change):
     """Changes what the dataset says of itself, with a good checksum."""
     manifest = json.loads((dataset / "meta.json").read_text())
     change(manifest)
-    others = ("format", "index_checksum", "row_salt", "lists_names", "checksum")
+    others = ("format", "index_checksum", "row_salt", "lists_names", "needs_seal", "checksum")
     meta = {key: it for key, it in manifest.items() if key not in others}
     covered = json.dumps([meta, manifest["index_checksum"]], separators=(",", ":"))
     manifest["checksum"] = zlib.crc32(covered.encode()) ^ manifest["row_salt"]

@@ -117,7 +117,7 @@ def spoil(path: Path, draw: random.Random) -> None:
 
 def resealed(manifest: dict) -> dict:
     """A dataset's manifest with the checksum of what it now says."""
-    own = {"format", "index_checksum", "row_salt", "lists_names", "checksum"}
+    own = {"format", "index_checksum", "row_salt", "lists_names", "needs_seal", "checksum"}
     meta = {key: value for key, value in manifest.items() if key not in own}
     covered = json.dumps([meta, manifest["index_checksum"]], separators=(",", ":"))
     return manifest | {"checksum": zlib.crc32(covered.encode()) ^ manifest["row_salt"]}

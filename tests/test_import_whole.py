@@ -201,8 +201,9 @@ def test_an_ogbl_folder_is_used_whole(lab):
     archive = {"edge_index": SPLITS["train"].T, "num_nodes_list": [12], "node_feat": X}
     found = meta({"data": archive | {"edge_feat": attr}})
     assert found["edge_features"] == 2 and found == meta(PLAIN | {"edge-feat": attr})
+    assert meta(PLAIN | {"edge": SPLITS["train"][::-1], "edge-feat": attr})["edge_features"] == 2
     with pytest.warns(stratum.StratumWarning, match="raw/edge-feat"):
-        meta(PLAIN | {"edge": SPLITS["train"][::-1], "edge-feat": attr})
+        meta({"num-node-list": [12], "node-feat": X, "edge-feat": attr})
     kinds = {"num-node-dict": [["drug", "gene"], [12, 12]], "node-feat/gene/node-feat": X}
     assert meta(kinds, biokg)["features"] == 3
     with pytest.raises(stratum.BadInputError, match="num-node-list"):

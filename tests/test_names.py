@@ -61,7 +61,7 @@ def trained(lab, dataset, model=None, **options):
 
 def as_it_was_before_names_were_listed(dataset):
     meta = json.loads((dataset / "meta.json").read_text())
-    del meta["lists_names"]
+    del meta["lists_names"], meta["needs_seal"]
     (dataset / "meta.json").write_text(json.dumps(meta))
     (dataset / "columns.json").unlink()
     (dataset / "names.json").unlink()

@@ -127,15 +127,22 @@ def test_a_strangers_copy_in_the_cache_is_not_used(lab, bucket):  # noqa: F811
     shutil.copytree(dataset := lab.dataset(graphs.directed()), bucket / "d")
     job = lab.job("s3://graphs/d")
     expected = lab.reference(job).history()
-    (copy,) = lab.folder.glob("cache-*/stratum/*")
+
+    def give_away():
+        (copy,) = lab.folder.glob("cache-*/stratum/*")
+        for path in [copy, *copy.iterdir()]:
+            os.chown(path, NOBODY, NOBODY)
+        return copy
+
+    checked = give_away()
+    assert lab.reference(job).history() == expected and checked.stat().st_uid != NOBODY
     # The stranger has their own bucket supply a forgery, which so gets good tags.
     forge(bucket / "d", "labels.bin", np.float32(0).tobytes())
-    shutil.rmtree(copy)
-    assert lab.reference(job).history() != expected
-    (copy / "failed").unlink()
+    shutil.rmtree(checked)
+    (sample := lab.fresh("sample")).mkdir()
+    lab.stratum("sample", "s3://graphs/d", sample, "--vertices=100000")
+    assert (give_away() / "labels.bin").read_bytes() == (bucket / "d/labels.bin").read_bytes()
     shutil.copy(dataset / "labels.bin", bucket / "d")
-    for path in [copy, *copy.iterdir()]:
-        os.chown(path, NOBODY, NOBODY)
     assert lab.reference(job).history() == expected
 
 

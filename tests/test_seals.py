@@ -27,6 +27,7 @@ def relist(dataset, change):
 def strip(dataset):
     """Makes it a dataset from before there were seals."""
     relist(dataset, lambda it: it.pop("seal", None))
+    redescribe(dataset, lambda it: it.pop("needs_seal", None))
 
 
 def rename(dataset, file, names):
@@ -149,9 +150,39 @@ def test_a_run_of_an_early_version_does_not_adopt_other_ids_by_resuming(lab):
     assert "another ids.txt" in refusal
 
 
-@pytest.mark.xfail(strict=True, reason="it is then just what an earlier version imports")
 def test_no_run_begins_on_other_names_whose_seal_was_removed(lab):
     dataset = paired(lab, range(1, COUNT + 1)).path
-    strip(dataset)
+    relist(dataset, lambda it: it.pop("seal"))
     rename(dataset, "ids.txt", range(COUNT, 0, -1))
-    lab.stratum("train", lab.job(dataset, training=SHORT), code=2)
+    assert "names.json" in lab.stratum("train", lab.job(dataset, training=SHORT), code=2).stderr
+    with pytest.raises(stratum.BadInputError, match=r"names\.json"):
+        stratum.Dataset(dataset).ids()
+
+
+@pytest.mark.parametrize("forgery", ["passed off as an early one", "sealed anew"])
+@pytest.mark.parametrize("place", ["folder", "bucket"])
+def test_a_job_that_pins_the_seal_takes_no_other_names(lab, bucket, place, forgery):  # noqa: F811
+    true = paired(lab, range(1, COUNT + 1))
+    shutil.copytree(true, dataset := bucket / "d")
+    job = lab.job(dataset if place == "folder" else "s3://graphs/d", training=SHORT)
+    lab.stratum("plan", job.update(dataset_seal=true.seal))
+    rename(dataset, "ids.txt", range(COUNT, 0, -1))
+    if forgery == "sealed anew":
+        listed = json.loads((dataset / "names.json").read_text())["sha256"]
+        prepared = {"normalize_features": False, "undirected": False}
+        covered = [true.fingerprint, true.meta["pairs"], prepared, listed]
+        seal = hashlib.sha256(json.dumps(covered, separators=(",", ":")).encode()).hexdigest()
+        relist(dataset, lambda it: it.update(seal=seal))
+    else:
+        strip(dataset)
+    for command, *more in (["train"], ["plan"], ["reference", "--run", "plain"]):
+        assert "`dataset_seal` is" in lab.stratum(command, job, *more, code=2).stderr
+    assert not job.run.folder.exists()
+
+
+def test_python_pins_a_seal(lab):
+    ours, other = labelled(lab, columns="abc"), labelled(lab, columns="xyz")
+    assert len(trained(lab, ours, dataset_seal=ours.seal).history) == 2
+    for seal in (ours.seal, "abc"):
+        with pytest.raises(stratum.BadInputError, match="dataset_seal"):
+            trained(lab, other, dataset_seal=seal)

@@ -113,17 +113,37 @@ def start_reference(lab, **options):
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM], ids=["Ctrl-C", "SIGTERM"])
-def test_a_command_that_waits_for_its_turn_can_be_interrupted(lab, bucket, number):  # noqa: F811
+def test_a_command_that_fills_its_draft_can_be_interrupted(lab, bucket, number):  # noqa: F811
     shutil.copytree(lab.dataset(graphs.directed()), bucket / "d")
-    with held_at(lab, b"GET /graphs/d/edges") as (env, has_come, _):
+    with held_at(lab, b"GET /graphs/d/edges") as (env, has_come, may_go):
+        command = lab.start("train", lab.job("s3://graphs/d", training=SHORT), env=env)
+        command.wait_for("its request", has_come.is_set)
+        command.send_signal(number)
+        may_go.set()
+        assert "interrupted" in command.finish(1)
+
+
+def test_no_command_waits_for_another_that_is_frozen(lab, bucket):  # noqa: F811
+    shutil.copytree(lab.dataset(graphs.directed()), bucket / "d")
+    with held_at(lab, b"GET /graphs/d/edges") as (env, has_come, may_go):
         slow = start_reference(lab, env=env)
         slow.wait_for("its request", has_come.is_set)
-        # Or its request would time out, and be made again.
         slow.send_signal(signal.SIGSTOP)
-        other = lab.start("train", lab.job("s3://graphs/d", training=SHORT))
-        other.wait_for("its wait", lambda: "waiting for another" in other.log.read_text())
-        other.send_signal(number)
-        assert "interrupted" in other.finish(1)
+        history = lab.train(lab.job("s3://graphs/d", training=SHORT)).history()
+        may_go.set()
+        slow.send_signal(signal.SIGCONT)
+        assert "warning" not in slow.finish()
+    assert Run(Path(slow.args[-1])).history() == history
+    assert len(copies_in(lab.environment["XDG_CACHE_HOME"])) == 1
+
+
+def test_what_one_plan_has_fetched_serves_the_next(lab, bucket):  # noqa: F811
+    shutil.copytree(lab.dataset(graphs.directed()), bucket / "d")
+    lab.stratum("plan", job := lab.job("s3://graphs/d", training=SHORT))
+    with held_at(lab, b"GET /graphs/d/edges") as (env, has_come, may_go):
+        may_go.set()
+        lab.stratum("plan", job, env=env)
+        assert not has_come.is_set()
 
 
 @pytest.mark.parametrize("hosts", [1, 2])
@@ -149,16 +169,7 @@ def test_a_part_that_comes_during_anothers_check_does_not_stay_in_the_cache(lab,
     assert later.history() == true.history()
 
 
-UNLOCKED = pytest.mark.xfail(strict=True, reason="clones share a copy, and no lock at all")
-
-
-@pytest.mark.parametrize(
-    "locks",
-    [
-        pytest.param(ON_ANOTHER_HOST, id="of files"),
-        pytest.param(WITH_NO_SHARED_LOCK, id="none", marks=UNLOCKED),
-    ],
-)
+@pytest.mark.parametrize("locks", [ON_ANOTHER_HOST, WITH_NO_SHARED_LOCK], ids=["of files", "none"])
 def test_a_clone_of_the_checking_host_trains_on_no_forgery_unwarned(lab, bucket, locks):  # noqa: F811
     shutil.copytree(dataset := lab.dataset(graphs.directed()), bucket / "d")
     with held_at(lab, b"GET /graphs/d/labels.bin") as (env, has_come, may_go):
@@ -194,7 +205,7 @@ def test_a_host_never_writes_unchecked_parts_to_the_copy_that_another_reads(lab,
     assert (checked / "labels.bin").read_bytes() == (dataset / "labels.bin").read_bytes()
     # A third has no need of the bucket's forgery, nor of a copy of its own.
     assert FORGED not in start_reference(lab, env=another_host(lab)).finish()
-    assert len(list(cache.glob("stratum/*/meta.json"))) == 2
+    assert len(list(cache.glob("stratum/*/meta.json"))) == 1
 
 
 def test_a_forged_copy_does_not_pass_because_another_has(lab, bucket):  # noqa: F811
@@ -267,17 +278,21 @@ def test_copies_that_are_of_no_more_use_do_not_pile_up(lab, bucket, folder):  # 
     shutil.copytree(lab.dataset(graphs.directed()), bucket / "d")
     lab.environment["XDG_CACHE_HOME"] = str(cache := lab.fresh(folder))
     job = lab.job("s3://graphs/d", training=SHORT)
-    lab.stratum("plan", job, env=another_host(lab, KEEPS_NO_MODES))
+    with held_at(lab, b"GET /graphs/d/edges") as (way, has_come, _):
+        killed = lab.start("plan", job, env=another_host(lab, KEEPS_NO_MODES) | way)
+        killed.wait_for("its request", has_come.is_set)
+        killed.kill()
     (unchecked,) = copies_in(cache)
     start_reference(lab, env=another_host(lab, KEEPS_NO_MODES)).finish()
     # The first host may still be at work.
     (checked,) = copies_in(cache) - {unchecked}
     assert unchecked.exists()
+    (checked / "mark").touch()
     for copy in (unchecked, checked):
         os.utime(copy, (time.time() - 8 * 24 * 3600,) * 2)
     lab.stratum("plan", job, env=another_host(lab, KEEPS_NO_MODES))
     (left,) = copies_in(cache)
-    assert (left == checked) == (folder == "cache")
+    assert (left / "mark").exists() == (folder == "cache")
 
 
 def test_a_command_keeps_to_its_copy_when_other_hosts_pass_theirs(lab, bucket):  # noqa: F811

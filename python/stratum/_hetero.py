@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from stratum._command import warn
+from stratum._edges import with_edge_index
 from stratum.errors import BadInputError
 
 Array = NDArray[Any]
@@ -20,6 +21,8 @@ def array_of(array: Any) -> Array:
     """Dense, and in main memory. numpy has no bfloat16, and float32 holds each exactly."""
     is_narrow = any(name in str(getattr(array, "dtype", "")) for name in ("bfloat16", "float8"))
     if hasattr(array, "detach"):
+        # The dense form of PyG's `EdgeIndex` is the adjacency matrix.
+        array = array.as_tensor() if hasattr(array, "as_tensor") else array
         array = array.detach().cpu().to_dense()
         return np.asarray((array.float() if is_narrow else array).numpy(), order="C")
     return np.asarray(array, np.float32 if is_narrow else None, order="C")
@@ -27,7 +30,8 @@ def array_of(array: Any) -> Array:
 
 def flatten(data: Any) -> tuple[dict[str, Any], dict[str, Any]]:
     """The arrays, and the names of their numbers. The kinds' vertices follow one another."""
-    vertices, edges = dict(data.node_items()), dict(data.edge_items())
+    vertices = dict(data.node_items())
+    edges = {key: with_edge_index(it, f"the HeteroData's {key}") for key, it in data.edge_items()}
     paired = [key for key in edges if any(f"{it}_edge_index" in edges[key] for it in SPLITS)]
     others = {name for it in edges.values() for name in it} - _OF_EDGES
     others |= {name for name, it in data.stores[0].items() if hasattr(it, "shape")}
@@ -68,7 +72,7 @@ def flatten(data: Any) -> tuple[dict[str, Any], dict[str, Any]]:
     followed = [key for key in edges if "edge_index" in edges[key]]
     arrays: dict[str, Any] = index("edge_index", followed) | {"num_nodes": sum(counts.values())}
     arrays["x"], x = side_by_side([(k, it.get("x"), counts[k]) for k, it in vertices.items()])
-    stores = [(edges[key], edges[key].edge_index.shape[1]) for key in followed]
+    stores = [(edges[key], len(edges[key]["edge_index"][0])) for key in followed]
     for key, (store, count) in zip(followed, stores, strict=True):
         if any(len(store.get(it, range(count))) != count for it in ("edge_weight", "edge_attr")):
             raise BadInputError(f"the HeteroData's {key} needs a weight or features for each edge")

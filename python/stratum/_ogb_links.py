@@ -4,7 +4,7 @@ import gzip
 import zipfile
 import zlib
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 
@@ -15,9 +15,19 @@ from stratum.errors import BadInputError
 
 _SPLITS = {"train": "train", "val": "valid", "test": "test"}
 _ENDS = (("head", "tail"), ("source_node", "target_node"))
+_OF_EDGES = {"edge_weight": ("edge_weight",), "edge_attr": ("edge-feat", "edge_feat")}
 # These say again what the training pairs do.
 _REPEATED = {"edge", "edge_index", "edge_reltype", "num-edge-list", "num_edges_list"}
 _REPEATED |= {"triplet-type-list"}
+# OGB's `add_inverse_edge`, which is in its package and not in the download. Each dataset is known
+# by its folder's name, or else by a file that tells it from the others.
+_ADD_INVERSE_EDGE = (
+    ("ogbl_ppa", "split/throughput", True),
+    ("ogbl_ddi", "split/target", True),
+    ("ogbl_collab", "raw/edge_year.csv.gz", True),
+    ("ogbl_citation2", "raw/node_year.csv.gz", False),
+    ("ogbl_vessel", "raw/data.npz", False),
+)
 _DAMAGE = (OSError, EOFError, LookupError, TypeError, ValueError, zipfile.BadZipFile, zlib.error)
 
 
@@ -26,22 +36,41 @@ def splits_of(folder: Path) -> list[str]:
     return sorted(file.parent.name for file in folder.glob("split/*/train.pt"))
 
 
-def read(folder: Path, split: str | None) -> tuple[dict[str, Any], dict[str, Any]]:
+def read(folder: Path, split: str | None, as_listed: bool) -> tuple[dict[str, Any], dict[str, Any]]:
     """The arrays, and the names of their numbers.
 
-    The training pairs are the edges too. Those that have types also go back, as new types.
+    Edges get the reverses that OGB's loader adds, unless they are wanted `as_listed`. Those that
+    have types always go back, as new types.
     """
     names = splits_of(folder)
     if split not in names and (split or len(names) > 1):
         raise BadInputError(f"{folder} holds the splits {names}; choose one with `split`")
     try:
-        return _read(_Raw(folder / "raw"), folder / "split" / (split or names[0]))
+        arrays, named = _read(_Raw(folder / "raw"), folder / "split" / (split or names[0]))
     except BadInputError:
         raise
     except _DAMAGE as error:
         raise BadInputError(
             f"{folder} is incomplete or damaged ({error!r}): download it again"
         ) from error
+    if not as_listed and arrays["edge_type"] is None and _loader_adds_reverses(folder):
+        edges = arrays["edge_index"]
+        arrays["edge_index"] = np.stack([edges, edges[::-1]], axis=2).reshape(2, -1)
+        for name in ("edge_weight", "edge_attr"):
+            arrays[name] = None if arrays[name] is None else np.repeat(arrays[name], 2, axis=0)
+    return arrays, named
+
+
+def _loader_adds_reverses(folder: Path) -> bool:
+    own_name = folder.resolve().name.lower().replace("-", "_")
+    known = [adds for name, _, adds in _ADD_INVERSE_EDGE if name == own_name]
+    known += [adds for _, file, adds in _ADD_INVERSE_EDGE if (folder / file).exists()]
+    if not known:
+        warn(
+            f"{folder} is none of OGB's own datasets, so its edges are taken as listed; say "
+            "`undirected=True` if it lists each undirected edge once, and else `undirected=False`"
+        )
+    return any(known[:1])
 
 
 class _Raw:
@@ -72,15 +101,10 @@ class _Raw:
             raise FileNotFoundError("raw/num-node-list.csv.gz")
         return {"": int(count.item())}
 
-    def of_edges(self, edges: Array) -> dict[str, Any]:
-        """The weights and features of its own list of edges, if that is the same as `edges`."""
-        names = {"edge_weight": ("edge_weight",), "edge_attr": ("edge-feat", "edge_feat")}
-        if not self.left & {name for some in names.values() for name in some}:
-            return {}
+    def edges(self) -> Array | None:
+        """Its own list of edges, if it has one for the whole graph."""
         own = self.take("edge_index") if self.archive else self.take("edge", dtype=np.int64)
-        if own is None or not np.array_equal(own if self.archive else own.T, edges):
-            return {}
-        return {ours: self.take(*theirs) for ours, theirs in names.items()}
+        return cast(Array | None, own if own is None or self.archive else own.T)
 
 
 def _read(raw: _Raw, split: Path) -> tuple[dict[str, Any], dict[str, Any]]:
@@ -100,10 +124,17 @@ def _read(raw: _Raw, split: Path) -> tuple[dict[str, Any], dict[str, Any]]:
             weights = pairs.pop("weight", None)
         # The documents say that OGB's lists of negatives are not used.
         unused |= {f"{theirs}.pt's {it}" for it in pairs if not it.endswith("_neg")}
-    edges, types = arrays["train_edge_index"], arrays["train_edge_type"]
-    of_edges = raw.of_edges(edges)
-    if of_edges.get("edge_weight") is None:
-        of_edges["edge_weight"] = weights
+    learned, types, own = arrays["train_edge_index"], arrays["train_edge_type"], raw.edges()
+    # OGB's loader gives the folder's own list. Edges that have types are the training pairs.
+    edges = own if own is not None and types is None else learned
+    of_edges = dict.fromkeys(_OF_EDGES)
+    if own is not None and np.array_equal(own, edges):
+        of_edges = {ours: raw.take(*theirs) for ours, theirs in _OF_EDGES.items()}
+    if of_edges["edge_weight"] is None and weights is not None:
+        if np.array_equal(edges, learned):
+            of_edges["edge_weight"] = weights
+        else:
+            unused.add("train.pt's weight")
     for name, values in of_edges.items():
         arrays[name] = values if types is None or values is None else np.concatenate([values] * 2)
     arrays["edge_index"] = edges if types is None else np.hstack([edges, edges[::-1]])

@@ -26,6 +26,7 @@ _PHRASES = {
         "give that to `Job`, or this to `predict` as `new_graph`"
     ),
     "name it with --dataset": "give `Job` its new place",
+    "--directed": "`undirected=False`",
     "the same command": "the same call",
     "`stratum import`": "a `Dataset.from_` method",
 }

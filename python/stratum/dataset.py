@@ -16,7 +16,9 @@ from numpy.typing import ArrayLike, NDArray
 
 from stratum import _hetero, _ogb_links
 from stratum._command import PathLike, execute, flags, warn
+from stratum._edges import with_edge_index
 from stratum._hetero import array_of
+from stratum._paths import local, located
 from stratum.errors import BadInputError, StratumError
 
 _ARRAYS = (
@@ -38,7 +40,10 @@ class ImportOptions(TypedDict, total=False):
     task: Task
     """What `y` means. By default its type and values decide, and import says what it decided."""
     undirected: bool
-    """Adds the reverse of every edge, or only those that lack if most edges have theirs."""
+    """Adds the reverse of every edge, or only those that lack if most edges have theirs.
+
+    Left out, an OGB folder gets the reverses that OGB's loader adds. `False` keeps it as listed.
+    """
     disjoint_train_ratio: float
     """Learns only this share of the training pairs, and keeps their edges out of the messages."""
     keep_order: bool
@@ -56,7 +61,7 @@ class Dataset:
     """
 
     def __init__(self, path: PathLike) -> None:
-        self.path = Path(path).absolute()
+        self.path = local(path, "path").absolute()
         real = Path(os.path.realpath(path))
         if not real.exists() and real.with_name(f".{real.name}.importing").exists():
             # The command puts back a dataset that a killed import had set aside.
@@ -83,6 +88,7 @@ class Dataset:
         cls, sources: Sequence[PathLike], path: PathLike, options: Mapping[str, object]
     ) -> Self:
         """Runs the import, and shows what it decided."""
+        options = {**options, "directed": options.get("undirected") is False}
         print(execute("import", *sources, path, *flags(options)), end="", file=sys.stderr)
         return cls(path)
 
@@ -132,7 +138,7 @@ class Dataset:
         options: ImportOptions,
     ) -> Self:
         # Beside the dataset, since the system's temporary disk is often small.
-        Path(path).parent.mkdir(parents=True, exist_ok=True)
+        local(path, "path").parent.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(prefix=".stratum-", dir=Path(path).parent) as source:
             for name, array in arrays.items():
                 if array is not None:
@@ -151,14 +157,13 @@ class Dataset:
         """Imports a `Data` whose attributes are named as `from_arrays`' are, or a `HeteroData`."""
         if hasattr(data, "node_types"):
             return cls._import_arrays(path, *_hetero.flatten(data), options)
-        arrays: dict[str, Any] = {name: data[name] for name in _ARRAYS if name in data}
-        if "adj_t" in data and "edge_index" not in arrays:
-            arrays |= _edges_of(data["adj_t"])
+        found = with_edge_index(data, "the Data")
+        arrays: dict[str, Any] = {name: found[name] for name in _ARRAYS if name in found}
         needed = ["edge_index", "num_nodes" if "num_nodes" in arrays else "x"]
         if missing := [name for name in needed if name not in arrays]:
             raise BadInputError(f"the Data has no {', '.join(missing)}: set it before importing")
-        tensors = {name for name, it in data.items() if hasattr(it, "shape")}
-        if others := tensors - {*_ARRAYS, *["adj_t"] * ("edge_index" not in data)}:
+        tensors = {name for name, it in found.items() if hasattr(it, "shape")}
+        if others := tensors - {*_ARRAYS}:
             ignored, read = ", ".join(sorted(others)), ", ".join(_ARRAYS)
             warn(f"import ignores {ignored} in the Data; it reads {read}")
         return cls.from_arrays(path, **arrays, **options)
@@ -173,8 +178,9 @@ class Dataset:
         **options: Unpack[ImportOptions],
     ) -> Self:
         """Imports a downloaded `ogbn-*` folder, streaming it, or an `ogbl-*` one in memory."""
-        if _ogb_links.splits_of(Path(folder)):
-            return cls._import_arrays(path, *_ogb_links.read(Path(folder), split), options)
+        if _ogb_links.splits_of(folder := local(folder, "folder")):
+            read = _ogb_links.read(folder, split, as_listed=options.get("undirected") is not None)
+            return cls._import_arrays(path, *read, options)
         return cls._import([folder], path, {"split": split, **options})
 
     @classmethod
@@ -249,6 +255,11 @@ class Dataset:
         """The SHA-256 of the content, which a run records."""
         return str(self.meta["fingerprint"])
 
+    @property
+    def seal(self) -> str | None:
+        """What a job's `dataset_seal` pins, as the folder says. An early dataset has none."""
+        return self._name_list.get("seal")
+
     def ids(self) -> NDArray[Any]:
         """The user's id of each vertex: the tables' strings, or else 0, 1, 2 and so on."""
         names = self._names("ids")
@@ -282,6 +293,7 @@ class Dataset:
         digest = hashlib.sha256(text).hexdigest()
         if self.meta.get("lists_names") and (
             self._name_list.get("fingerprint") != self.fingerprint
+            or (self.meta.get("needs_seal") and not self.seal)
             or (listed != digest if listed else text and "seal" in self._name_list)
         ):
             raise BadInputError(
@@ -335,18 +347,7 @@ def _named(tables: Tables) -> list[str]:
     if not isinstance(tables, Mapping):
         return [os.fspath(tables)]
     names = (key if isinstance(key, str) else ":".join(key) for key in tables)
-    return [f"{name}={os.fspath(it)}" for name, it in zip(names, tables.values(), strict=True)]
-
-
-def _edges_of(adj_t: Any) -> dict[str, Any]:
-    """The edges of PyG's transposed sparse matrix, with its values unless they are all 1."""
-    if hasattr(adj_t, "coo"):
-        target, source, values = adj_t.coo()
-    else:
-        entries = adj_t.to_sparse_coo().coalesce()
-        (target, source), values = entries.indices(), entries.values()
-    weights = {} if values is None or (values == 1).all() else {"edge_weight": values}
-    return {"edge_index": np.stack([array_of(source), array_of(target)])} | weights
+    return [f"{name}={located(it)}" for name, it in zip(names, tables.values(), strict=True)]
 
 
 def _save(path: Path, array: Any) -> None:

@@ -17,6 +17,7 @@ import tomli_w
 
 from stratum._command import PathLike, execute, flags
 from stratum._job_file import drafted
+from stratum._paths import is_url, local, located
 from stratum._progress import Watcher
 from stratum.errors import BadInputError
 from stratum.events import Epoch, Stall
@@ -109,6 +110,11 @@ class Job:
     cluster: Mapping[str, Any] | None = None
     pin: Mapping[str, Any] | None = None
     decoder: Literal["dot", "distmult", "distmult_reciprocal"] | None = None
+    dataset_seal: str | None = None
+    """The seal that import printed. A dataset with any other is refused."""
+
+    def __post_init__(self) -> None:
+        local(self.run, "run")
 
     def save(self, path: PathLike) -> Path:
         """Writes the job file, for `stratum train` or a scheduler's script.
@@ -147,7 +153,7 @@ class Job:
             )
         from stratum.tracing import copying, guard, model, module, optimizer
 
-        meta = json.loads(execute("describe", self.dataset))
+        meta = json.loads(execute("describe", self._dataset_location()))
         if begun := self.open()._trained_operations():
             meta = copying.as_begun(self.model, meta, begun)
         graph = module.GraphShape.of(meta)
@@ -165,13 +171,14 @@ class Job:
         steps = math.prod(int(it) for it in lengths if isinstance(it, Integral))
         batches = lengths[1] if isinstance(lengths[1], Integral) else 1
         learning = dataclasses.replace(learning, steps=steps, batches=max(int(batches), 1))
-        return model.trace(self.model, self.dataset, meta, learning), learning.table
+        return model.trace(self.model, self._dataset_location(), meta, learning), learning.table
 
     def _write(self, model: Model | TracedModel, optimizer: dict[str, Any], path: PathLike) -> Path:
-        path = Path(path).absolute()
+        path = local(path, "path").absolute()
         path.parent.mkdir(parents=True, exist_ok=True)
         tables = {
             "dataset": self._dataset_location(),
+            "dataset_seal": self.dataset_seal,
             "run": Path(self.run),
             "model": model.table(path) | {"decoder": self.decoder},
             "optimizer": optimizer,
@@ -213,7 +220,7 @@ class Job:
         options = flags(
             {"redo_lost_epochs": redo_lost_epochs, "new_etcd": new_etcd, "gone": list(gone)}
         )
-        options += flags({"salvage": salvage and os.path.abspath(salvage)})
+        options += flags({"salvage": salvage and located(salvage)})
         model, optimizer = self._learning()
         write = functools.partial(self._write, model, optimizer)
         with (
@@ -229,14 +236,14 @@ class Job:
             return contextlib.nullcontext(on_epoch)
         from stratum.tracing import callbacks, guard, module
 
-        graph = module.GraphShape.of(json.loads(execute("describe", self.dataset)))
+        graph = module.GraphShape.of(json.loads(execute("describe", self._dataset_location())))
         learning = guard.Learning({}, self.loss, self.optimizer, self.scheduler)
         epochs, keeps_its_graph = self.training.epochs, traced.operations["keeps_its_graph"]
         return callbacks.watched(on_epoch, self.open(), graph, learning, epochs, keeps_its_graph)
 
     def reference(self, run: PathLike) -> Run:
         """Trains in one plain process, into `run`. A cluster gives exactly the same weights."""
-        with drafted(self._writer(), Path(run)) as (job_file, _):
+        with drafted(self._writer(), local(run, "run")) as (job_file, _):
             execute("reference", job_file, "--run", run)
         return Run(Path(run).absolute(), self._dataset_location(), self.model)
 
@@ -246,7 +253,7 @@ class Job:
 
     def _dataset_location(self) -> PathLike:
         """A bucket's URL, or a path that stays good if the working directory changes."""
-        return self.dataset if "://" in os.fspath(self.dataset) else Path(self.dataset).absolute()
+        return located(self.dataset) if is_url(self.dataset) else Path(self.dataset).absolute()
 
 
 def _plain(value: Any) -> Any:
@@ -258,5 +265,5 @@ def _plain(value: Any) -> Any:
     if isinstance(value, list | tuple):
         return [_plain(item) for item in value]
     if isinstance(value, os.PathLike):
-        return os.path.abspath(value)
+        return located(value) if is_url(value) else os.path.abspath(value)
     return value.tolist() if hasattr(value, "tolist") else value

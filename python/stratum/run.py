@@ -17,6 +17,7 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from stratum._command import PathLike, execute, flags
+from stratum._paths import is_url, local, located
 from stratum.dataset import Dataset, hidden_pairs
 from stratum.errors import BadInputError, StratumError
 from stratum.events import Epoch, Event, EventLog
@@ -93,6 +94,9 @@ class Run:
     dataset: PathLike
     model: Any
     """The job's model."""
+
+    def __post_init__(self) -> None:
+        local(self.path, "path")
 
     def events(self) -> list[Event]:
         """Every line of `events.jsonl` so far."""
@@ -201,8 +205,8 @@ class Run:
         there instead of held in memory. A `new_graph` is another dataset to predict on, which needs
         the same features and no labels.
         """
-        location = os.fspath(new_graph or self.dataset)
-        dataset = None if "://" in location else Dataset(location)
+        location = located(new_graph or self.dataset)
+        dataset = None if is_url(location) else Dataset(location)
         options = flags(
             {"embeddings": embeddings, "new_graph" if new_graph else "dataset": location}
         )

@@ -94,9 +94,22 @@ pub struct Diverged(pub String);
 #[error("{0}")]
 pub struct Corrupt(pub String);
 
-/// Whether a job's `dataset` names a bucket, and not a folder.
-pub fn is_bucket(location: &str) -> bool {
-    location.contains("://")
+/// Whether a location is a URL, and so no local path. Libraries for paths turn `s3://a` into `s3:/a`, which counts too.
+pub fn is_url(location: &str) -> bool {
+    let is_scheme = |it: &str| it.len() > 1 && it.bytes().all(|byte| byte.is_ascii_alphanumeric());
+    location.contains("://") || location.split_once(":/").is_some_and(|(start, _)| is_scheme(start))
+}
+
+/// Refuses a URL where only a local path will do. The message goes after the name of the argument or key.
+pub fn require_local(path: &std::path::Path) -> Result<(), String> {
+    if !is_url(&path.to_string_lossy()) {
+        return Ok(());
+    }
+    Err(format!(
+        "is the URL {}, and only an imported dataset can be read from a bucket; give a local path, and copy the \
+         files to or from there",
+        path.display()
+    ))
 }
 
 /// Returns early with a [`BadInput`], formatted like `format!`.

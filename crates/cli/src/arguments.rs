@@ -3,7 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use clap::builder::{PathBufValueParser, TypedValueParser};
-use stratum_base::private;
+use clap::{ArgMatches, Command};
+use stratum_base::{BadInput, private, require_local};
 use stratum_cluster::archive::Place;
 
 /// Where a run is.
@@ -31,6 +32,19 @@ pub struct Inquiry {
     /// Print one JSON object.
     #[arg(long)]
     pub json: bool,
+}
+
+/// Refuses a URL in any argument whose type is a path. One that may name a bucket is a `String`.
+pub fn refuse_urls(command: &Command, matches: &ArgMatches) -> Result<(), BadInput> {
+    for argument in command.get_arguments() {
+        let id = argument.get_id().as_str();
+        let name = argument.get_long().map_or_else(|| format!("`{id}`"), |long| format!("--{long}"));
+        for path in matches.try_get_many::<PathBuf>(id).into_iter().flatten().flatten() {
+            require_local(path).map_err(|why| BadInput(format!("{name} {why}")))?;
+        }
+    }
+    let inner = matches.subcommand().and_then(|(name, its)| Some((command.find_subcommand(name)?, its)));
+    inner.map_or(Ok(()), |(command, matches)| refuse_urls(command, matches))
 }
 
 /// A folder, which need not exist yet.

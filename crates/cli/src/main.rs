@@ -13,7 +13,7 @@ mod signals;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 /// Trains deep graph neural networks that fit no single machine, with the same bits as if they did.
 #[derive(Parser)]
@@ -23,10 +23,19 @@ struct Cli {
     command: commands::Command,
 }
 
+fn parse() -> anyhow::Result<Cli> {
+    let mut command = Cli::command();
+    let matches = command.get_matches_mut();
+    arguments::refuse_urls(&command, &matches)?;
+    Ok(Cli::from_arg_matches(&matches)?)
+}
+
 fn main() -> ExitCode {
     // Where a sandbox forbids this, a job that needs more is refused by the limit that stays.
     let _ = stratum_cluster::lift_open_files_limit();
-    match Cli::parse().command.run() {
+    let outcome = parse().and_then(|cli| cli.command.run());
+    stratum_supply::release_drafts();
+    match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => failure::report(&error),
     }

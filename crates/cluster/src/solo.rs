@@ -21,6 +21,7 @@ use crate::run_folder::{ASSIGNMENT, CREDENTIALS, DATASET, EVENTS, JOB, REFERENCE
 /// Trains `job` from the start in this process, into `dir`, and returns its commit log.
 pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> Result<CommitLog> {
     let dataset = stratum_supply::open(&job.dataset, Need::Everything)?;
+    dataset.check_seal(job.dataset_seal.as_deref(), &job.dataset)?;
     let mut model = Model::for_job(job, dataset.meta())?;
     if model.two_digits
         && let Ok(Some(earlier)) = RunFolder(job.run.clone()).subject()

@@ -61,6 +61,7 @@ pub struct Dataset {
     manifest: File,
     index: DataFile,
     pub(crate) lists_names: bool,
+    pub(crate) needs_seal: bool,
     pub(crate) name_files: BTreeMap<&'static str, File>,
     pub(crate) name_digests: std::sync::OnceLock<BTreeMap<String, String>>,
 }
@@ -85,7 +86,7 @@ impl Dataset {
 
     fn open_files(folder: Folder) -> Result<Self> {
         let manifest = folder.open(MANIFEST_FILE).context(MANIFEST_FILE)?;
-        let Manifest { meta, index_checksum, row_salt, lists_names, .. } =
+        let Manifest { meta, index_checksum, row_salt, lists_names, needs_seal, .. } =
             Manifest::parse(&read_manifest(&manifest)?).context(MANIFEST_FILE)?;
         let open_table = |table: &Table| DataFile::open(folder, table.file_name(), table.file_bytes(&meta));
         let tables = Table::ALL.iter().map(open_table).collect::<Result<_>>()?;
@@ -103,6 +104,7 @@ impl Dataset {
                 .collect::<Result<_>>()?,
             name_digests: Default::default(),
             lists_names,
+            needs_seal,
             manifest,
             index,
             tables,

@@ -253,6 +253,9 @@ pub(crate) struct Manifest {
     /// Whether its names are listed in [`NAME_LIST_FILE`](crate::NAME_LIST_FILE), as an older dataset's are not.
     #[serde(default)]
     pub lists_names: bool,
+    /// Whether that list must have a seal. An older dataset's may lack one.
+    #[serde(default)]
+    pub needs_seal: bool,
     checksum: u32,
 }
 
@@ -265,6 +268,7 @@ impl Manifest {
             index_checksum,
             row_salt,
             lists_names: true,
+            needs_seal: true,
             checksum: crc32fast::hash(&covered) ^ row_salt,
         }
     }
@@ -275,6 +279,6 @@ impl Manifest {
         let expected = Self::new(read.meta, read.index_checksum, read.row_salt);
         ensure!(read.checksum == expected.checksum, "it fails its checksum");
         ensure!(expected.meta.is_possible(), "its sizes are impossible");
-        Ok(Self { lists_names: read.lists_names, ..expected })
+        Ok(Self { lists_names: read.lists_names, needs_seal: read.needs_seal, ..expected })
     }
 }

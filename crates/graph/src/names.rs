@@ -160,9 +160,25 @@ impl Dataset {
             Some(NameList { seal: Some(said), sha256, .. }) if said != seal(self.meta(), &sha256) => {
                 Err(forged(self.folder().display()))
             }
+            None | Some(NameList { seal: None, .. }) if self.needs_seal => Err(self.lacks(NAME_LIST_FILE)),
             None if self.lists_names => Err(self.lacks(NAME_LIST_FILE)),
             _ => Ok(list),
         }
+    }
+
+    /// Refuses a dataset whose seal is not the one that a job has `pinned`, if any. Its place is called `location`.
+    ///
+    /// Whoever may write to a dataset can give it a new seal, so only one that is kept elsewhere stops a forger.
+    pub fn check_seal(&self, pinned: Option<&str>, location: &str) -> Result<()> {
+        let Some(pinned) = pinned else { return Ok(()) };
+        let found = seal(self.meta(), self.name_digests()?);
+        if !found.eq_ignore_ascii_case(pinned) {
+            bad_input!(
+                "the dataset at {location} has the seal {found}, and `dataset_seal` is {pinned}; import or copy the \
+                 dataset again, or change `dataset_seal` if this one is meant"
+            );
+        }
+        Ok(())
     }
 
     /// Which of the [`NAME_FILES`] the dataset was made with. An older dataset does not say.

@@ -18,6 +18,9 @@ pub use learning::*;
 pub struct Job {
     /// An imported dataset.
     pub dataset: String,
+    /// The seal that import printed. A dataset with any other is refused.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dataset_seal: Option<String>,
     /// The run's folder.
     pub run: PathBuf,
     /// The network to train.
@@ -39,7 +42,7 @@ pub struct Job {
 impl Job {
     /// Whether the dataset is in a bucket, and not in a folder.
     pub fn reads_a_bucket(&self) -> bool {
-        stratum_base::is_bucket(&self.dataset)
+        stratum_base::is_url(&self.dataset)
     }
 
     /// Whether emulated machines read the dataset's own folder. Otherwise they keep copies, as real ones do.

@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use stratum_base::{BadInput, bad_input};
+use stratum_base::{BadInput, bad_input, require_local};
 use toml::de::DeTable;
 
-use crate::{Job, TrainingSpec};
+use crate::{EtcdSpec, Job, TrainingSpec};
 
 const TABLES: [&str; 5] = ["model", "optimizer", "training", "cluster", "plan"];
 
@@ -31,6 +31,10 @@ impl Job {
         let mut job: Job =
             toml::from_str(text).map_err(|error| source.complain(error.span(), &explain(error.message())))?;
         job.optimizer.fill_in_for_muon(|key| source.find(&format!("optimizer.{key}")).is_some());
+        for (key, path) in job.local_paths() {
+            require_local(path)
+                .map_err(|why| source.complain(source.find(key), &format!("`{key}` {why}")))?;
+        }
         match job.first_mistake() {
             None => {
                 job.training.staleness =
@@ -56,13 +60,23 @@ impl Job {
         if !self.reads_a_bucket() {
             self.dataset = resolve(Path::new(&self.dataset)).to_string_lossy().into_owned();
         }
-        self.run = resolve(&self.run);
-        let optional = [&mut self.model.graph, &mut self.model.initial_weights, &mut self.cluster.scratch];
-        let etcd =
-            self.cluster.etcd.iter_mut().flat_map(|etcd| [&mut etcd.ca, &mut etcd.cert, &mut etcd.key]);
-        for path in optional.into_iter().chain(etcd).flatten() {
+        for (_, path) in self.local_paths() {
             *path = resolve(path);
         }
+    }
+
+    /// Every path but the dataset's, which may be a URL, with its key.
+    fn local_paths(&mut self) -> impl Iterator<Item = (&'static str, &mut PathBuf)> {
+        let etcd = self.cluster.etcd.iter_mut().flat_map(|EtcdSpec { ca, cert, key, .. }| {
+            [("cluster.etcd.ca", ca), ("cluster.etcd.cert", cert), ("cluster.etcd.key", key)]
+        });
+        let optional = [
+            ("model.graph", &mut self.model.graph),
+            ("model.initial_weights", &mut self.model.initial_weights),
+            ("cluster.scratch", &mut self.cluster.scratch),
+        ];
+        let given = optional.into_iter().chain(etcd).filter_map(|(key, path)| Some((key, path.as_mut()?)));
+        given.chain([("run", &mut self.run)])
     }
 }
 

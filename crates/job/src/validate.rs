@@ -65,6 +65,9 @@ impl Job {
 
     fn check_paths(&self) -> Checked {
         require(!self.dataset.is_empty(), "dataset", "must name a folder made by `stratum import`")?;
+        let is_seal = |it: &String| it.len() == 64 && it.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let rule = "must be the 64 digits that import printed after `seal`";
+        require(self.dataset_seal.as_ref().is_none_or(is_seal), "dataset_seal", rule)?;
         require(!self.run.as_os_str().is_empty(), "run", "must name a folder for the run")
     }
 

@@ -5,12 +5,13 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
-use stratum_base::{is_bucket, private, progress};
+use stratum_base::{is_url, private, progress};
 use stratum_graph::{DIGESTS_FILE, Dataset, Digests, Meta, Stamp};
 
 use crate::Request;
 use crate::bucket::Bucket;
-use crate::download::{self, cache_folder};
+use crate::download;
+use crate::drafts::cache_folder;
 use crate::request::Wanted;
 
 /// A smaller dataset is read in a moment, so nothing is remembered of it.
@@ -43,7 +44,7 @@ impl Genuine {
 /// a bucket only until it has passed once: machines hold whatever they take from it to its digests.
 pub fn check_genuine(location: &str, go_on: &dyn Fn() -> Result<()>) -> Result<Genuine> {
     progress::watched(|| {
-        if is_bucket(location) {
+        if is_url(location) {
             return download::check(&Bucket::open(location)?, location, go_on);
         }
         let dataset = Dataset::open(Path::new(location))?;

@@ -11,6 +11,7 @@
 mod bucket;
 mod cache;
 mod download;
+mod drafts;
 mod genuine;
 mod location;
 mod request;
@@ -19,11 +20,12 @@ mod shares;
 use std::path::Path;
 
 use anyhow::Result;
-use stratum_base::{TileId, is_bucket};
+use stratum_base::{TileId, is_url};
 use stratum_graph::{Dataset, Meta};
 
 use bucket::Bucket;
 pub use cache::TileCache;
+pub use drafts::release_drafts;
 pub use genuine::{Genuine, Source, check_genuine, hold_genuine};
 pub use request::{Network, Request, Sources, Unavailable};
 pub use shares::Shares;
@@ -41,7 +43,7 @@ pub enum Need<'a> {
 
 /// What a dataset says of itself. Nothing else of a remote one is read.
 pub fn meta(location: &str) -> Result<Meta> {
-    Ok(if is_bucket(location) {
+    Ok(if is_url(location) {
         Bucket::open(location)?.meta()?.0
     } else {
         Dataset::open(Path::new(location))?.meta().clone()
@@ -53,9 +55,9 @@ pub fn open(location: &str, need: Need) -> Result<Dataset> {
     open_while(location, need, &|| Ok(()))
 }
 
-/// As [`open`], but waits for another command that is using the cache only until `go_on` fails.
+/// As [`open`], but copies only until `go_on` fails.
 pub fn open_while(location: &str, need: Need, go_on: &dyn Fn() -> Result<()>) -> Result<Dataset> {
-    if is_bucket(location) {
+    if is_url(location) {
         download::open(&Bucket::open(location)?, need, go_on)
     } else {
         Dataset::open(Path::new(location))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use stratum_base::is_bucket;
+use stratum_base::is_url;
 use stratum_base::progress::unless_hung;
 use stratum_graph::Dataset;
 use stratum_graph::partial::{Origin, Part};
@@ -25,7 +25,7 @@ impl Location {
     pub fn open(location: &str, patience: Duration) -> Result<Self> {
         let location = location.to_owned();
         let open = move || -> Result<Arc<dyn Origin + Send + Sync>> {
-            if is_bucket(&location) {
+            if is_url(&location) {
                 return Ok(Arc::new(Bucket::open(&location)?));
             }
             // The path is the submitter's. On this machine another user may have put something else there.

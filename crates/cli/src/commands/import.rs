@@ -38,6 +38,9 @@ pub struct Args {
     /// already, add only those that lack.
     #[arg(long)]
     undirected: bool,
+    /// Keep an OGB folder's edges as they are listed. By default they get their reverses if OGB's loader adds those.
+    #[arg(long, conflicts_with = "undirected")]
+    directed: bool,
     /// For link prediction: learn only this share of the training pairs, and keep every edge between their ends out
     /// of the messages.
     #[arg(long, value_name = "SHARE")]
@@ -152,7 +155,7 @@ pub fn run(args: Args) -> Result<()> {
         TaskName::MultiLabel => Task::MultiLabel,
         TaskName::Regression => Task::Regression,
     });
-    let disjoint_train_ratio = args.disjoint_train_ratio;
+    let (disjoint_train_ratio, directed) = (args.disjoint_train_ratio, args.directed);
     let Args { source, dataset, normalize_features, keep_order, undirected, split, limits, columns, .. } =
         args;
     make_dataset(&dataset, &limits, |options| {
@@ -160,6 +163,7 @@ pub fn run(args: Args) -> Result<()> {
             normalize_features,
             keep_order,
             undirected,
+            directed,
             disjoint_train_ratio,
             ogb_split: split.as_deref(),
             task,

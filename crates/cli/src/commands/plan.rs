@@ -84,6 +84,7 @@ pub fn run(args: Args) -> Result<()> {
 
 fn with_data(job: &Job) -> Result<Prediction> {
     let dataset = stratum_supply::open(&job.dataset, Need::Structure)?;
+    dataset.check_seal(job.dataset_seal.as_deref(), &job.dataset)?;
     let model = Model::for_job(job, dataset.meta())?;
     let run_disk = RunFolder(job.run.clone()).disk(job.cluster.launcher)?;
     let resources = if job.cluster.launcher == Launcher::Local {

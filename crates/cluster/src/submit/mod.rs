@@ -98,7 +98,7 @@ impl User<'_> {
         let Some(damage) = checked.as_ref().err().filter(|it| it.is::<stratum_base::Corrupt>()) else {
             let checked = checked?;
             // The copy of a bucket is replaced only if it was bad. A folder may have been imported again.
-            if checked.meta != *seen.meta() || (stratum_base::is_bucket(location) && !checked.covers(seen)) {
+            if checked.meta != *seen.meta() || (stratum_base::is_url(location) && !checked.covers(seen)) {
                 stratum_base::bad_input!(
                     "the dataset at {location} has changed while it was being checked; try again"
                 );
@@ -113,7 +113,7 @@ impl User<'_> {
         Ok(None)
     }
 
-    /// Opens a dataset. An interrupt ends the wait for another command that is using its copy.
+    /// Opens a dataset. An interrupt ends the download of a remote one.
     fn open(&self, location: &str, need: stratum_supply::Need) -> anyhow::Result<Dataset> {
         stratum_supply::open_while(location, need, &|| self.go_on())
     }

@@ -37,6 +37,7 @@ pub(super) fn predict_on(
     let precision = stratum_model::precision_for_results(precision, trained.dataset.labels);
     let job = Job {
         dataset: location,
+        dataset_seal: None,
         run: scratch.path().join("run"),
         model: ModelSpec {
             kind: "custom".into(),

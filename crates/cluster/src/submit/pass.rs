@@ -104,7 +104,7 @@ fn is_wanted(theirs: &Assignment, folder: &RunFolder) -> bool {
 
 /// A bucket's URL as it is, and a path made absolute.
 pub fn located(given: String) -> Result<String> {
-    Ok(if stratum_base::is_bucket(&given) {
+    Ok(if stratum_base::is_url(&given) {
         given
     } else {
         std::path::absolute(given)?.to_string_lossy().into_owned()

@@ -62,6 +62,7 @@ fn train_under(
 ) -> Result<CommitLog> {
     watchdog.log_for(Some(job).filter(|_| !sbatch::is_needed(&job.cluster)));
     let dataset = user.open(&job.dataset, Need::Structure)?;
+    dataset.check_seal(job.dataset_seal.as_deref(), &job.dataset)?;
     let mut subject = Subject::new(job, dataset.meta())?;
     let (folder, goal) = (RunFolder(job.run.clone()), Goal::Train(training(job)));
     job.cluster.machines.map_or(Ok(()), |machines| check_machines(job, machines as usize))?;

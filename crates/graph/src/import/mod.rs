@@ -36,6 +36,8 @@ pub struct Options<'a> {
     pub keep_order: bool,
     /// Add the reverse of every edge but loops, or only those that lack if most edges have theirs.
     pub undirected: bool,
+    /// Add no reverses to an OGB folder, even if OGB's own loader does.
+    pub directed: bool,
     /// Learn only this share of the training pairs, and leave every edge between their ends out of the messages.
     pub disjoint_train_ratio: Option<f64>,
     /// Which of an OGB folder's splits to use, if it has several.
@@ -63,6 +65,7 @@ impl Default for Options<'_> {
             normalize_features: false,
             keep_order: false,
             undirected: false,
+            directed: false,
             disjoint_train_ratio: None,
             ogb_split: None,
             task: None,

@@ -60,6 +60,8 @@ pub(crate) enum Reverses {
     None,
     /// Each edge that is no loop also stands for its reverse.
     All,
+    /// Each edge does, so that a loop counts twice.
+    AllAndLoops,
     /// The [`Edge`]s in a scratch file, which follow the source's own.
     Listed {
         file: File,
@@ -161,7 +163,7 @@ impl Source {
         let own = self.ends[0].shape[0];
         match self.reverses {
             Reverses::None => workspace.tasks(own, edge_bytes),
-            Reverses::All => workspace.tasks(own, 2 * edge_bytes),
+            Reverses::All | Reverses::AllAndLoops => workspace.tasks(own, 2 * edge_bytes),
             Reverses::Listed { count, .. } => workspace.tasks(own + count, edge_bytes),
         }
     }
@@ -221,11 +223,15 @@ impl Source {
             kind: kinds.as_ref().map_or(0, |kinds| kinds[at]),
             weight_bits: weights.as_ref().map_or(0, |weights| weights[at].to_bits()),
         });
-        let doubles = matches!(self.reverses, Reverses::All);
+        let doubles = |edge: &Edge| match self.reverses {
+            Reverses::All => edge.from != edge.to,
+            Reverses::AllAndLoops => true,
+            Reverses::None | Reverses::Listed { .. } => false,
+        };
         Ok(listed.chain(added).filter(|edge| self.hidden.binary_search(&edge.unordered()).is_err()).flat_map(
             move |edge| {
                 let reverse = Edge { from: edge.to, to: edge.from, ..edge };
-                std::iter::once(edge).chain((doubles && edge.from != edge.to).then_some(reverse))
+                std::iter::once(edge).chain(doubles(&edge).then_some(reverse))
             },
         ))
     }

@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use stratum_base::bad_input;
+use stratum_base::{bad_input, warn};
 
 use super::npy::Arrays;
 use super::rows::{Cell, Rows, Width};
-use super::{Array, ArrayWriter, Source, require_matrix, split_edge_index, warn_of_unused};
+use super::{Array, ArrayWriter, Reverses, Source, require_matrix, split_edge_index, warn_of_unused};
 use crate::workspace::Workspace;
 
 const EDGES: &str = "raw/edge.csv.gz";
@@ -21,6 +21,15 @@ const USED: [&[&str]; 3] = [
     &["data.npz", "node-label.npz"],
     &["edge.csv.gz", "node-feat.csv.gz", "node-label.csv.gz"],
     &["edge-feat.csv.gz", "edge_weight.csv.gz", "num-node-list.csv.gz", "num-edge-list.csv.gz"],
+];
+
+/// OGB's `add_inverse_edge`, which is in its package and not in the download. Each dataset is known by its folder's
+/// name, or else by a file that tells it from the others.
+const ADD_INVERSE_EDGE: [(&str, &str, bool); 4] = [
+    ("ogbn_proteins", "split/species", true),
+    ("ogbn_products", "split/sales_ranking", true),
+    ("ogbn_arxiv", "raw/node_year.csv.gz", false),
+    ("ogbn_papers100m", ARCHIVE, false),
 ];
 
 pub(super) fn is_in(folder: &Path) -> bool {
@@ -66,7 +75,26 @@ pub(super) fn open(workspace: &Workspace, folder: &Path, split: Option<&str>) ->
     let mask = |name| read_mask(workspace, &split.join(format!("{name}.csv.gz")), x.shape[0]).map(Some);
     let masks = [mask("train")?, mask("valid")?, mask("test")?];
     let edge_weight = optional("raw/edge_weight.csv.gz")?;
-    Ok(Source { untyped_labels: true, featureless, edge_attr, edge_weight, ..Source::new(ends, x, y, masks) })
+    let is_settled = workspace.options.undirected || workspace.options.directed;
+    let reverses = if is_settled { Reverses::None } else { loaders_reverses(folder)? };
+    let plain = Source::new(ends, x, y, masks);
+    Ok(Source { untyped_labels: true, featureless, edge_attr, edge_weight, reverses, ..plain })
+}
+
+/// The edges that OGB's loader adds to those in the files.
+fn loaders_reverses(folder: &Path) -> Result<Reverses> {
+    let whole = folder.canonicalize()?;
+    let own_name = whole.file_name().unwrap_or_default().to_string_lossy().to_lowercase().replace('-', "_");
+    let by_name = ADD_INVERSE_EDGE.iter().find(|(name, ..)| *name == own_name);
+    let known = by_name.or_else(|| ADD_INVERSE_EDGE.iter().find(|(_, file, _)| folder.join(file).exists()));
+    if known.is_none() {
+        warn(format_args!(
+            "{} is none of OGB's own datasets, so its edges are taken as listed; say --undirected if it lists each \
+             undirected edge once, and else --directed",
+            folder.display()
+        ));
+    }
+    Ok(if matches!(known, Some((.., true))) { Reverses::AllAndLoops } else { Reverses::None })
 }
 
 /// The folder of the split that is named, or of the only one.

@@ -1,0 +1,20 @@
+# Sources that were misread
+
+**Decision.** Each of three silent mistakes is mended where all of its cases pass.
+
+| at 075f0b3 | now | where |
+|---|---|---|
+| an output named `s3://...` went to a local folder `s3:`, with exit code 0 | refused | `require_local`, on every argument of type `PathBuf` and every path of a job; `_paths.py` |
+| five of OGB's datasets had half their edges | the loader's graph | a table of `add_inverse_edge`, from `master.csv` in OGB's package |
+| a `HeteroData` after `ToSparseTensor` had no edges | the same dataset as before the transform | `_edges.py`, shared with `Data` |
+
+**URLs.** A parser on each argument would be forgotten on the next one, so the command walks all that it has parsed. `pathlib` makes `s3:/a` of
+`s3://a`, so a scheme and one slash at the start count too. A colon further along does not. Python has to check before it makes a path absolute, which hides the scheme.
+
+**OGB.** The flag is not in the download. Guessing from the edges cannot work, as a citation graph and an undirected graph listed once both have no reverses.
+So datasets are recognised by name, or by a file that only they have. An unknown folder gets a warning and not a refusal, since such folders imported rightly before.
+Turning on `--undirected` looked like enough, and is not: the loader doubles loops too, and never looks for reverses that are there. That option keeps its meaning, so that
+runs which used it resume on a new import. For links, the loader reads `raw/`, not the training pairs, so that list is now used. Knowledge graphs keep their
+reverse types, which the loader does not add. All of this follows the loader's source; no real download was at hand.
+
+**PyG.** `adj`, dense and scipy matrices, and values that are rows are read too. An `EdgeIndex` was a trap of its own: its `to_dense()` is the adjacency matrix.

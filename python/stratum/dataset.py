@@ -29,6 +29,7 @@ _NAMES = ("ids", "classes", "edge_types", "node_types", "pair_types")
 _PIECE_ENTRIES = 1 << 24
 
 Task = Literal["classes", "multi-label", "regression"]
+Role = Literal["vertices", "edges", "pairs"]
 Tables = PathLike | Mapping[str, PathLike] | Mapping[tuple[str, str, str], PathLike]
 
 
@@ -201,6 +202,15 @@ class Dataset:
         edge_feature_column: str | Sequence[str] = (),
         pairs: Tables | None = None,
         kind_column: str | None = None,
+        ignore_column: str | Sequence[str] = (),
+        label_separator: str | None = None,
+        similar_names: Literal["merge", "keep"] | None = None,
+        no_header: Role | Sequence[Role] = (),
+        header: Role | Sequence[Role] = (),
+        separator: str | None = None,
+        comment: str | None = None,
+        quotes: Literal["enclosing", "literal"] | None = None,
+        decimal_comma: bool = False,
         **options: Unpack[ImportOptions],
     ) -> Self:
         """Imports Parquet or CSV tables, streaming them. Ids may be strings.
@@ -214,10 +224,16 @@ class Dataset:
         `vertices` may instead have a table for each kind, as `{"drug": path}`, whose vertices are
         then called `drug:id`. The keys of `edges` and `pairs` are then as in a `HeteroData`, such
         as `("drug", "targets", "protein")`.
+
+        The options from `ignore_column` on are those of `stratum import`, and settle what a file
+        leaves in doubt. With `no_header="edges"`, those tables' columns are called "0", "1" and so
+        on. With `label_separator="|"`, a label such as `GO:1|GO:2` lists several.
         """
-        columns = {name: value for name, value in locals().items() if name.endswith("_column")}
+        given = dict(locals())
+        flagged = given.keys() - {"cls", "vertices", "path", "options"}
+        columns = {name: given[name] for name in sorted(flagged)}
         tables = {"edges": _named(edges), "pairs": pairs and _named(pairs)}
-        return cls._import(_named(vertices), path, {**tables, **columns, **options})
+        return cls._import(_named(vertices), path, {**columns, **tables, **options})
 
     @property
     def num_nodes(self) -> int:

@@ -35,7 +35,7 @@ pub use names::{
     NODE_TYPES_FILE, PAIR_TYPES_FILE, Span,
 };
 pub use pairs::{Candidate, PairEnd, Pairs};
-pub use source::{TableFile, Tables};
+pub use source::{Quotes, Role, SimilarNames, TableFile, Tables, TextFormat};
 pub use workspace::Progress;
 
 #[cfg(target_endian = "big")]

@@ -5,9 +5,12 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
+use clap::builder::{NonEmptyStringValueParser, PossibleValuesParser, TypedValueParser};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use stratum_base::{ByteSize, bad_input, say};
-use stratum_graph::{Meta, Options, Progress, TableFile, Tables, Task};
+use stratum_graph::{
+    Meta, Options, Progress, Quotes, Role, SimilarNames, TableFile, Tables, Task, TextFormat,
+};
 
 use crate::output::print;
 use crate::signals::interruption;
@@ -95,6 +98,56 @@ struct Columns {
     /// The vertices' kinds, as names or numbers. A feature that a kind lacks may then be left empty.
     #[arg(long, requires = "edges")]
     kind_column: Option<String>,
+    /// A column to leave out. Repeat it for several.
+    #[arg(long, requires = "edges")]
+    ignore_column: Vec<String>,
+    /// What parts the names in a label that lists several, as in GO:1|GO:2. The task is then multi-label.
+    #[arg(long, requires = "edges", value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
+    label_separator: Option<String>,
+    /// Whether names of classes, types or kinds are one if they differ only in case, spacing or the like
+    /// [default: refuse them]
+    #[arg(long, requires = "edges", value_parser = one_of(SIMILAR_NAMES))]
+    similar_names: Option<SimilarNames>,
+    /// The tables that have no header. Their columns are called 0, 1 and so on, and ids, or sources and targets, come
+    /// first. Repeat it for several.
+    #[arg(long, requires = "edges", value_name = "TABLES", value_parser = one_of(ROLES))]
+    no_header: Vec<Role>,
+    /// The tables whose first line is a header though it looks like a row. Repeat it for several.
+    #[arg(long, requires = "edges", value_name = "TABLES", value_parser = one_of(ROLES))]
+    header: Vec<Role>,
+    /// What parts the cells, in each table whose first line has it [default: a comma, tab, semicolon, bar or space]
+    #[arg(long, requires = "edges", value_name = "CHARACTER", value_parser = character)]
+    separator: Option<u8>,
+    /// Skip the lines that begin with this.
+    #[arg(long, requires = "edges", value_name = "CHARACTER", value_parser = character)]
+    comment: Option<u8>,
+    /// Whether quotation marks enclose cells or are characters like any other [default: they enclose cells, and one
+    /// that seems to hold rows is refused]
+    #[arg(long, requires = "edges", value_parser = one_of(QUOTES))]
+    quotes: Option<Quotes>,
+    /// Numbers are written as 12,5.
+    #[arg(long, requires = "edges")]
+    decimal_comma: bool,
+}
+
+const ROLES: &[(&str, Role)] =
+    &[("vertices", Role::Vertices), ("edges", Role::Edges), ("pairs", Role::Pairs)];
+const QUOTES: &[(&str, Quotes)] = &[("enclosing", Quotes::Enclosing), ("literal", Quotes::Literal)];
+const SIMILAR_NAMES: &[(&str, SimilarNames)] =
+    &[("merge", SimilarNames::Merge), ("keep", SimilarNames::Keep)];
+
+fn one_of<T: Copy + Send + Sync>(choices: &'static [(&str, T)]) -> impl TypedValueParser<Value = T> {
+    let chosen =
+        |word: String| choices.iter().find(|(name, _)| *name == word).expect("clap has checked it").1;
+    PossibleValuesParser::new(choices.iter().map(|(name, _)| *name)).map(chosen)
+}
+
+fn character(text: &str) -> Result<u8, &'static str> {
+    match text.as_bytes() {
+        br"\t" => Ok(b'\t'),
+        &[byte] if !b"\"\r\n".contains(&byte) => Ok(byte),
+        _ => Err("give one ASCII character that is no quote, or \\t for a tab"),
+    }
 }
 
 impl Columns {
@@ -113,6 +166,17 @@ impl Columns {
             edge_feature_columns: self.edge_feature_column,
             pairs: named(&self.pairs),
             kind_column: self.kind_column,
+            ignored_columns: self.ignore_column,
+            label_separator: self.label_separator,
+            similar_names: self.similar_names,
+            format: TextFormat {
+                separator: self.separator,
+                comment: self.comment,
+                quotes: self.quotes,
+                decimal_comma: self.decimal_comma,
+                header: self.header,
+                no_header: self.no_header,
+            },
         })
     }
 }

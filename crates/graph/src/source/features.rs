@@ -1,10 +1,12 @@
 //! Collects the features in some columns of a table, and lays those of several tables side by side.
 
+use std::path::PathBuf;
 use std::slice;
 
 use anyhow::Result;
 use stratum_base::bad_input;
 
+use super::row_numbers::Watch;
 use super::rows::{Cell, Rows};
 use super::{Array, ArrayWriter};
 use crate::names::Span;
@@ -18,6 +20,25 @@ pub(super) struct Block {
     pub spans: Vec<Span>,
 }
 
+impl Block {
+    /// The same without the columns that are not `kept`.
+    fn keeping(self, workspace: &Workspace, kept: &[bool]) -> Result<Self> {
+        let Some(all) = self.values.as_ref().filter(|_| kept.contains(&false)) else { return Ok(self) };
+        let spans = || self.spans.iter().zip(kept);
+        let stays = Vec::from_iter(spans().flat_map(|(span, &stays)| std::iter::repeat_n(stays, span.width)));
+        let (mut values, width) = (ArrayWriter::new(workspace)?, stays.iter().filter(|&&it| it).count());
+        for rows in workspace.tasks(self.rows, 12 * all.width()) {
+            let read = all.floats(&[rows])?.into_iter().zip(stays.iter().cycle());
+            values.extend(&Vec::from_iter(read.filter_map(|(value, stays)| stays.then_some(value))))?;
+        }
+        Ok(Self {
+            rows: self.rows,
+            values: (width > 0).then(|| values.finish(&all.place, width)).transpose()?,
+            spans: spans().filter(|(_, stays)| **stays).map(|(span, _)| span.clone()).collect(),
+        })
+    }
+}
+
 struct Column {
     at: usize,
     name: String,
@@ -27,11 +48,13 @@ struct Column {
     unwritten: u64,
     /// Whether it has had a missing value, as opposed to an empty list.
     has_gaps: bool,
+    /// While it may be row numbers, if the user did not choose it.
+    watch: Option<Watch>,
 }
 
 /// Collects the features of each row of one table.
 pub(super) struct Features {
-    place: String,
+    path: PathBuf,
     columns: Vec<Column>,
     /// Whether an empty cell counts as zeros.
     fills: bool,
@@ -48,10 +71,11 @@ impl Features {
             width: (!rows.may_hold_lists(at)).then_some(1),
             unwritten: 0,
             has_gaps: false,
+            watch: None,
         };
-        let (place, values) = (format!("{} (features)", rows.path.display()), ArrayWriter::new(workspace)?);
+        let values = ArrayWriter::new(workspace)?;
         Ok(Self {
-            place,
+            path: rows.path.clone(),
             columns: columns.into_iter().map(column).collect(),
             fills,
             values,
@@ -60,18 +84,25 @@ impl Features {
         })
     }
 
+    /// Leaves out the columns that turn out to be row numbers.
+    pub fn watch_for_row_numbers(&mut self) {
+        self.columns.iter_mut().for_each(|it| it.watch = Some(Watch::new(&it.name)));
+    }
+
     pub fn push(&mut self, cells: &[Cell]) -> Result<()> {
         let row = &mut self.row;
         row.clear();
-        for Column { at, name, width, unwritten, has_gaps } in &mut self.columns {
+        for Column { at, name, width, unwritten, has_gaps, watch } in &mut self.columns {
             let (held, cell) = (row.len(), cells[*at]);
+            watch.take_if(|watch| !watch.see(cell.number()));
             if self.fills && matches!(cell, Cell::Empty) {
                 *has_gaps = true;
             } else if !cell.push_numbers(row) || !row[held..].iter().all(|value| value.is_finite()) {
                 bad_input!(
-                    "column {name:?} has {:?}, which is no finite number; fill it in, or choose the features \
-                     with --feature-column",
-                    cell.text().chars().take(60).collect::<String>()
+                    "column {name:?} has {:?}, which is no finite number{}; fill it in, leave it out with \
+                     --ignore-column, or choose the features with --feature-column",
+                    cell.text().chars().take(60).collect::<String>(),
+                    cell.comma_advice()
                 );
             }
             match (row.len() - held, *width) {
@@ -91,7 +122,17 @@ impl Features {
 
     /// `owner` is the table's kind or type.
     pub fn finish(self, workspace: &Workspace, owner: Option<&str>) -> Result<Block> {
-        let Self { place, columns, values, rows, .. } = self;
+        let is_kept = |Column { name, watch, .. }: &Column| match watch {
+            Some(watch) if self.rows > 0 => watch.are_row_numbers(&self.path, name).map(|are| !are),
+            _ => Ok(true),
+        };
+        let kept = self.columns.iter().map(is_kept).collect::<Result<Vec<_>>>()?;
+        self.into_block(workspace, owner)?.keeping(workspace, &kept)
+    }
+
+    fn into_block(self, workspace: &Workspace, owner: Option<&str>) -> Result<Block> {
+        let Self { path, columns, values, rows, .. } = self;
+        let place = format!("{} (features)", path.display());
         let width_of = |it: &Column| it.width.unwrap_or(usize::from(it.has_gaps || rows == 0));
         let span = |it: &Column| Span {
             owner: owner.map(Into::into),

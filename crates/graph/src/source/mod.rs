@@ -2,14 +2,18 @@
 
 mod array;
 mod features;
+mod ids;
+mod labels;
 mod names;
 mod nesting;
 mod npy;
 mod ogb;
 mod pairs;
 mod quotes;
+mod row_numbers;
 mod rows;
 mod tables;
+mod text;
 
 use std::fs::File;
 use std::ops::Range;
@@ -22,8 +26,11 @@ use bytemuck::{Pod, Zeroable, cast_slice_mut};
 use stratum_base::{bad_input, warn};
 
 pub(crate) use array::{Array, ArrayWriter};
+pub use names::SimilarNames;
 pub(crate) use pairs::{PAIR_ARRAYS, PairList};
+pub use quotes::Quotes;
 pub use tables::{TableFile, Tables};
+pub use text::{Role, TextFormat};
 
 use crate::meta::{MAX_EDGE_FEATURES, MAX_VERTICES, MAX_WIDTH};
 use crate::workspace::Workspace;

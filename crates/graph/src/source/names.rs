@@ -6,6 +6,7 @@ use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
 
 use anyhow::Result;
+use icu_normalizer::ComposingNormalizerBorrowed as Normalizer;
 use stratum_base::bad_input;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -44,44 +45,115 @@ pub(super) fn take_from(workspace: &Workspace, source: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Turns a column into numbers: its own, or those of [`Names`]. A mix is refused: one "unknown" among numbers must
-/// not make a class of each.
+/// What to do with names of classes, types or kinds that differ only in case, spacing, a final point or the width of
+/// their letters. `Nucleus` is a slip for `nucleus`, but `Co` is none for `CO`, so by default they are refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SimilarNames {
+    /// They are one, which is written as it first was.
+    Merge,
+    /// They are different.
+    Keep,
+}
+
+/// What similar names have in common.
+fn folded(name: &str) -> String {
+    let is_invisible =
+        |it: char| it.is_control() && !it.is_whitespace() || ['\u{200b}', '\u{feff}'].contains(&it);
+    let name = Normalizer::new_nfkc().normalize(name).to_lowercase().replace(is_invisible, "");
+    Vec::from_iter(name.trim_end_matches('.').split_whitespace()).join(" ")
+}
+
+/// Turns a column into numbers: its own, or those of its names in the order of their first appearance. A mix is
+/// refused: one "unknown" among numbers must not make a class of each.
 pub(super) struct Coding<'a> {
     workspace: &'a Workspace<'a>,
     file_name: &'static str,
-    names: Option<Names>,
-    /// The first value that was not missing.
-    first: Option<String>,
+    similar: Option<SimilarNames>,
+    /// Each name as it was first written, with its accents composed.
+    names: Vec<String>,
+    /// By every spelling that has been seen.
+    numbers: HashMap<String, u32>,
+    /// By what all spellings of a name have in common.
+    numbers_by_key: HashMap<String, u32>,
+    /// The first value that was not missing, and whether it is a name.
+    first: Option<(String, bool)>,
 }
 
 impl<'a> Coding<'a> {
-    pub fn new(workspace: &'a Workspace<'a>, file_name: &'static str) -> Self {
-        Self { workspace, file_name, names: None, first: None }
+    pub fn new(workspace: &'a Workspace<'a>, file_name: &'static str, similar: Option<SimilarNames>) -> Self {
+        let (numbers, numbers_by_key) = Default::default();
+        Self { workspace, file_name, similar, names: Vec::new(), numbers, numbers_by_key, first: None }
     }
 
     /// NaN for a cell that is empty or says so.
     pub fn code(&mut self, cell: Cell) -> Result<f64> {
-        let number = cell.number();
-        if cell.says_missing() || number.is_some_and(f64::is_nan) {
-            return Ok(f64::NAN);
+        match cell.number() {
+            number if cell.says_missing() || number.is_some_and(f64::is_nan) => Ok(f64::NAN),
+            Some(number) if matches!(self.first, Some((_, false))) => Ok(number),
+            Some(number) => self.expect_numbers(&cell.text()).map(|()| number),
+            None => Ok(self.code_name(&cell.text())?.into()),
         }
-        let first = self.first.get_or_insert_with(|| cell.text().into_owned());
-        let names = match (number, &mut self.names) {
-            (Some(number), None) => return Ok(number),
-            (None, Some(names)) => names,
-            (None, none) if *first == cell.text() => none.insert(Names::new(self.workspace, self.file_name)?),
-            _ => bad_input!(
-                "{:?} is in a column that began with {first:?}; use only names or only numbers, \
-                 and leave a missing value empty",
-                cell.text()
-            ),
-        };
-        Ok(names.number(&cell.text())?.into())
     }
 
-    pub fn finish(self) -> Result<()> {
-        self.names.map_or(Ok(()), Names::finish)
+    /// Refuses `text`, which stands for numbers, in a column of names.
+    pub fn expect_numbers(&mut self, text: &str) -> Result<()> {
+        self.check_sort(text, false)
     }
+
+    fn check_sort(&mut self, text: &str, is_name: bool) -> Result<()> {
+        let (first, has_names) = self.first.get_or_insert_with(|| (text.into(), is_name));
+        if *has_names != is_name {
+            let advice = Cell::Text(if is_name { text } else { first }).comma_advice();
+            bad_input!(
+                "{text:?} is in a column that began with {first:?}; use only names or only numbers{advice}, \
+                 and leave a missing value empty"
+            );
+        }
+        Ok(())
+    }
+
+    /// The number of a name, even of one that could be read as a number.
+    pub fn code_name(&mut self, name: &str) -> Result<u32> {
+        if let Some(&number) = self.numbers.get(name) {
+            return Ok(number);
+        }
+        self.check_sort(name, true).and_then(|()| check_name(name))?;
+        // An accent is the same whether or not it is stored as a character of its own.
+        let composed = Normalizer::new_nfc().normalize(name);
+        let key = if self.similar == Some(SimilarNames::Keep) { composed.to_string() } else { folded(name) };
+        let number = *self.numbers_by_key.entry(key).or_insert(self.names.len() as u32);
+        match self.names.get(number as usize) {
+            None => self.names.push(composed.into()),
+            Some(earlier) if self.similar.is_none() && *earlier != composed => bad_input!(
+                "the names {earlier:?} and {name:?} are nearly the same; add --similar-names merge if they mean one \
+                 thing, or --similar-names keep if they do not"
+            ),
+            Some(_) => {}
+        }
+        self.numbers.insert(name.into(), number);
+        Ok(number)
+    }
+
+    pub fn names(&self) -> &[String] {
+        &self.names
+    }
+
+    /// Lists the names in the dataset's file, if there are any, and returns them.
+    pub fn finish(self) -> Result<Vec<String>> {
+        if !self.names.is_empty() {
+            self.workspace.create(self.file_name)?.write_all((self.names.join("\n") + "\n").as_bytes())?;
+        }
+        Ok(self.names)
+    }
+}
+
+fn check_name(name: &str) -> Result<()> {
+    if name.is_empty() || name.contains(['\n', '\r']) {
+        bad_input!(
+            "{name:?} cannot be an id or a name; give one that is neither empty nor broken over lines"
+        );
+    }
+    Ok(())
 }
 
 /// Numbers names in the order of their first appearance, and lists them in one of the dataset's files.
@@ -110,11 +182,7 @@ impl Names {
     }
 
     pub fn number(&mut self, name: &str) -> Result<u32> {
-        if name.is_empty() || name.contains(['\n', '\r']) {
-            bad_input!(
-                "{name:?} cannot be an id or a name; give one that is neither empty nor broken over lines"
-            );
-        }
+        check_name(name)?;
         let next = self.count();
         let number = *self.numbers.entry(Self::key(name)).or_insert(next);
         if number == next {

@@ -114,7 +114,7 @@ fn find_split(folder: &Path, name: Option<&str>) -> Result<PathBuf> {
 
 fn read_matrix(workspace: &Workspace, path: &Path) -> Result<Array> {
     let (mut values, mut width, mut row) = (ArrayWriter::new(workspace)?, Width::default(), Vec::new());
-    Rows::open(path, false)?.for_each(workspace, |cells| {
+    Rows::open_matrix(path)?.for_each(workspace, |cells| {
         row.clear();
         if let Some(cell) = cells.iter().find(|cell| !cell.push_numbers(&mut row)) {
             bad_input!("{:?} is not a number; download the dataset again", cell.text());
@@ -127,7 +127,7 @@ fn read_matrix(workspace: &Workspace, path: &Path) -> Result<Array> {
 
 fn read_edges(workspace: &Workspace, path: &Path) -> Result<[Array; 2]> {
     let (mut sources, mut targets) = (ArrayWriter::new(workspace)?, ArrayWriter::new(workspace)?);
-    Rows::open(path, false)?.for_each(workspace, |cells| {
+    Rows::open_matrix(path)?.for_each(workspace, |cells| {
         let &[from, to] = cells else { bad_input!("an edge needs two vertices; download the dataset again") };
         sources.extend(&[parse_vertex(from)?])?;
         targets.extend(&[parse_vertex(to)?])
@@ -138,7 +138,7 @@ fn read_edges(workspace: &Workspace, path: &Path) -> Result<[Array; 2]> {
 
 fn read_mask(workspace: &Workspace, path: &Path, vertices: u64) -> Result<Array> {
     let mut mask = vec![0u8; vertices as usize];
-    Rows::open(path, false)?.for_each(workspace, |cells| {
+    Rows::open_matrix(path)?.for_each(workspace, |cells| {
         let vertex = parse_vertex(cells[0])?;
         let Some(chosen) = mask.get_mut(vertex as usize) else {
             bad_input!("vertex {vertex} is out of range: there are {vertices}; download the dataset again")

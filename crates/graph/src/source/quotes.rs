@@ -1,11 +1,40 @@
-//! Finds quotes that are never closed in CSV text.
+//! Finds stray quotes in CSV text.
 //!
 //! The `csv` crate accepts any text, so such a quote makes one cell of all the rows up to the next quote.
 
 use std::io::{self, Read};
 
+/// What quotation marks mean in a table that is text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Quotes {
+    /// They enclose cells, which may hold anything.
+    Enclosing,
+    /// They are characters like any other.
+    Literal,
+}
+
+/// Whether a record has a cell of several lines that would each be a whole row, if its quotes were only characters.
+pub(super) fn swallows_rows(record: &csv::StringRecord, separator: u8) -> bool {
+    let is_rows = |(at, cell): (usize, &str)| {
+        let count = |line: &str| line.bytes().filter(|&byte| byte == separator).count();
+        let (mut lines, in_a_row) = (cell.split(['\r', '\n']), record.len() - 1);
+        let (Some(first), Some(last)) = (lines.next(), lines.next_back()) else { return false };
+        // One whole row between the two is enough, since others may be blank, cut short or comments.
+        let mut between = lines.filter(|line| !line.trim().is_empty()).peekable();
+        (at + count(first), count(last)) == (in_a_row, at)
+            && (between.peek().is_none() || between.any(|line| count(line) == in_a_row))
+    };
+    record.as_slice().contains(['\r', '\n']) && record.iter().enumerate().any(is_rows)
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the quote that opens a cell on line {0} is not closed")]
+pub(super) struct UnclosedQuote(u64);
+
 #[derive(Clone, Copy, PartialEq)]
 enum Place {
+    LineStart,
+    Comment,
     CellStart,
     Plain,
     Quoted,
@@ -17,25 +46,29 @@ enum Place {
 pub(super) struct CheckedQuotes<R> {
     text: R,
     delimiter: u8,
+    comment: Option<u8>,
     place: Place,
     line: u64,
     opening_line: u64,
 }
 
 impl<R> CheckedQuotes<R> {
-    pub fn new(text: R, delimiter: u8) -> Self {
-        Self { text, delimiter, place: Place::CellStart, line: 1, opening_line: 1 }
+    pub fn new(text: R, delimiter: u8, comment: Option<u8>) -> Self {
+        Self { text, delimiter, comment, place: Place::LineStart, line: 1, opening_line: 1 }
     }
 
     fn advance(&mut self, byte: u8) -> io::Result<()> {
         self.place = match (self.place, byte) {
-            (Place::CellStart, b'"') => {
+            (Place::LineStart, _) if Some(byte) == self.comment => Place::Comment,
+            (Place::Comment, _) if byte != b'\n' => Place::Comment,
+            (Place::LineStart | Place::CellStart, b'"') => {
                 self.opening_line = self.line;
                 Place::Quoted
             }
             (Place::Quoted, b'"') => Place::AfterQuote,
             (Place::Quoted, _) | (Place::AfterQuote, b'"') => Place::Quoted,
-            _ if [self.delimiter, b'\r', b'\n'].contains(&byte) => Place::CellStart,
+            (_, b'\r' | b'\n') => Place::LineStart,
+            _ if byte == self.delimiter => Place::CellStart,
             // What looked like the closing quote opens a later row's cell.
             (Place::AfterQuote, _) if self.line > self.opening_line => return Err(self.unclosed()),
             _ => Place::Plain,
@@ -45,7 +78,7 @@ impl<R> CheckedQuotes<R> {
     }
 
     fn unclosed(&self) -> io::Error {
-        io::Error::other(format!("the quote that opens a cell on line {} is not closed", self.opening_line))
+        io::Error::other(UnclosedQuote(self.opening_line))
     }
 }
 
@@ -68,7 +101,7 @@ mod tests {
     fn quotes_that_swallow_no_rows_are_accepted() {
         for text in ["1,\"two\nlines\"\r\n2,\"\"", "\"a \"\"b\"\"\n\",1\n", "1,5\" disk\n2,\"so\" to speak\n"]
         {
-            assert_eq!(io::read_to_string(CheckedQuotes::new(text.as_bytes(), b',')).unwrap(), text);
+            assert_eq!(io::read_to_string(CheckedQuotes::new(text.as_bytes(), b',', None)).unwrap(), text);
         }
     }
 }

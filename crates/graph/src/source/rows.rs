@@ -2,22 +2,22 @@
 
 use std::borrow::Cow;
 use std::fs::File;
-use std::io::Read;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Once;
 
 use anyhow::Result;
-use parquet::basic::{Compression, Repetition, Type};
+use parquet::basic::{Compression, ConvertedType, Repetition, Type};
 use parquet::column::page::Page;
 use parquet::data_type::ByteArray;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::Field;
-use stratum_base::input::{open_plain, open_text};
-use stratum_base::{BadInput, bad_input};
+use stratum_base::input::open_plain;
+use stratum_base::{BadInput, bad_input, warn};
 
 use super::npy::open_file;
-use super::quotes::CheckedQuotes;
+use super::row_numbers::is_index;
+use super::text::{Records, Role, TextFormat};
 use crate::workspace::Workspace;
 
 const ROWS_BETWEEN_REPORTS: u64 = 1 << 14;
@@ -33,12 +33,25 @@ const ZSTD_BYTES: usize = 3 << 16;
 pub(super) enum Cell<'a> {
     Empty,
     Text(&'a str),
+    /// Text with a comma or a point, in a file whose numbers are written as `12,5`.
+    DecimalComma(&'a str),
     Typed(&'a Field),
 }
 
 impl<'a> Cell<'a> {
     fn of_text(text: &'a str) -> Self {
         if text.trim().is_empty() { Self::Empty } else { Self::Text(text.trim()) }
+    }
+
+    fn with_decimal_comma(self) -> Self {
+        match self {
+            Self::Text(text) if text.contains([',', '.']) => Self::DecimalComma(text),
+            _ => self,
+        }
+    }
+
+    pub fn is_text(self) -> bool {
+        matches!(self, Self::Text(_) | Self::DecimalComma(_))
     }
 
     fn of_field(field: &'a Field) -> Self {
@@ -49,13 +62,46 @@ impl<'a> Cell<'a> {
         }
     }
 
-    /// The cell as a name; empty for an empty cell.
+    /// The cell as a name; empty for an empty cell. A whole number is its digits, whatever its type.
     pub fn text(self) -> Cow<'a, str> {
+        // A float that is too large to hold every whole number may have been rounded to another's id.
+        let of_float = |value: f64, digits: u32| {
+            if value.abs() < 2f64.powi(digits as i32) { format!("{value}") } else { format!("{value:E}") }
+        };
         match self {
             Self::Empty => "".into(),
-            Self::Text(text) => text.into(),
+            Self::Text(text) | Self::DecimalComma(text) => text.into(),
             Self::Typed(Field::Bytes(bytes)) => String::from_utf8_lossy(bytes.data()),
+            Self::Typed(&Field::Float(value)) if value.fract() == 0.0 => {
+                of_float(value.into(), f32::MANTISSA_DIGITS).into()
+            }
+            Self::Typed(&Field::Double(value)) if value.fract() == 0.0 => {
+                of_float(value, f64::MANTISSA_DIGITS).into()
+            }
+            Self::Typed(field @ Field::Decimal(_)) => {
+                let text = field.to_string();
+                whole_part(&text).unwrap_or(&text).to_owned().into()
+            }
             Self::Typed(field) => field.to_string().into(),
+        }
+    }
+
+    /// The names in a cell that is a list.
+    pub fn elements(self) -> Option<Vec<String>> {
+        let Self::Typed(Field::ListInternal(list)) = self else { return None };
+        Some(list.elements().iter().map(|field| Self::of_field(field).text().into()).collect())
+    }
+
+    /// What to add to the message that the cell is no number.
+    pub fn comma_advice(self) -> &'static str {
+        match self {
+            Self::Text(text) if text.replace(',', ".").parse::<f64>().is_ok() => {
+                " (add --decimal-comma, unless the comma parts thousands)"
+            }
+            Self::DecimalComma(text) if text.contains('.') => {
+                " (with --decimal-comma, no number may have a point)"
+            }
+            _ => "",
         }
     }
 
@@ -72,6 +118,9 @@ impl<'a> Cell<'a> {
             Self::Text("true" | "True" | "TRUE") | Self::Typed(Field::Bool(true)) => Some(1.0),
             Self::Text("false" | "False" | "FALSE") | Self::Typed(Field::Bool(false)) => Some(0.0),
             Self::Text(text) => text.parse().ok(),
+            // There a point may part thousands.
+            Self::DecimalComma(text) if text.contains('.') => None,
+            Self::DecimalComma(text) => text.replace(',', ".").parse().ok(),
             Self::Typed(&Field::Float(value)) => Some(value.into()),
             Self::Typed(&Field::Double(value)) => Some(value),
             Self::Typed(&Field::Float16(value)) => Some(value.into()),
@@ -92,48 +141,94 @@ impl<'a> Cell<'a> {
     }
 }
 
+/// The sign and digits of a whole number that is written as `7`, `7.` or `7.00`.
+pub(super) fn whole_part(text: &str) -> Option<&str> {
+    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let digits = whole.strip_prefix('-').unwrap_or(whole);
+    let is_whole = digits.bytes().all(|it| it.is_ascii_digit()) && fraction.bytes().all(|it| it == b'0');
+    (is_whole && !digits.is_empty()).then_some(whole)
+}
+
 enum Reader {
-    Csv(Box<csv::Reader<CheckedQuotes<Box<dyn Read>>>>),
+    Text(Box<Records>),
     Parquet(SerializedFileReader<File>),
 }
 
 /// A table in a `.parquet`, `.csv` or `.tsv` file; the last two may be gzipped.
 pub(super) struct Rows {
     pub path: PathBuf,
-    /// Empty for a file without a header.
+    /// In a file without a header they are called 0, 1 and so on.
     pub columns: Vec<String>,
+    /// A matrix has none.
+    role: Option<Role>,
+    header: Header,
+    decimal_comma: bool,
     reader: Reader,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Header {
+    Absent,
+    /// The first line is taken for one, and nobody has said that it is.
+    Assumed,
+    Certain,
+}
+
 impl Rows {
-    pub fn open(path: &Path, has_header: bool) -> Result<Self> {
+    /// Opens numbers that have no header.
+    pub fn open_matrix(path: &Path) -> Result<Self> {
+        Self::open(path, &TextFormat::default(), None)
+    }
+
+    pub fn open_table(path: &Path, format: &TextFormat, role: Role) -> Result<Self> {
+        Self::open(path, format, Some(role))
+    }
+
+    fn open(path: &Path, format: &TextFormat, role: Option<Role>) -> Result<Self> {
         let name = path.to_string_lossy();
-        let (columns, reader) = if name.ends_with(".parquet") || name.ends_with(".pq") {
-            let file = open_file(path, open_plain)?;
-            if super::nesting::is_too_deep(&file) {
-                bad_input!(
-                    "{name} nests its columns too deeply; write it again with plain columns and lists"
-                );
-            }
-            let reader = guarded(path, || SerializedFileReader::new(file))?;
-            let fields = reader.metadata().file_metadata().schema().get_fields();
-            (fields.iter().map(|field| field.name().to_owned()).collect(), Reader::Parquet(reader))
-        } else {
-            let file = open_file(path, open_text)?;
-            let text: Box<dyn Read> = if name.ends_with(".gz") {
-                Box::new(flate2::read::MultiGzDecoder::new(file))
+        let (columns, header, reader) =
+            if [".parquet", ".pq"].iter().any(|it| name.to_lowercase().ends_with(it)) {
+                let file = open_file(path, open_plain)?;
+                if super::nesting::is_too_deep(&file) {
+                    bad_input!(
+                        "{name} nests its columns too deeply; write it again with plain columns and lists"
+                    );
+                }
+                let reader = guarded(path, || SerializedFileReader::new(file))?;
+                let fields = reader.metadata().file_metadata().schema().get_fields();
+                (
+                    fields.iter().map(|field| field.name().to_owned()).collect(),
+                    Header::Certain,
+                    Reader::Parquet(reader),
+                )
             } else {
-                Box::new(file)
+                let header = match role {
+                    Some(role) if format.no_header.contains(&role) => Header::Absent,
+                    Some(role) if format.header.contains(&role) => Header::Certain,
+                    Some(_) => Header::Assumed,
+                    None => Header::Absent,
+                };
+                let records = Records::open(path, format, role)?;
+                (records.columns.clone(), header, Reader::Text(Box::new(records)))
             };
-            let delimiter = if name.trim_end_matches(".gz").ends_with(".tsv") { b'\t' } else { b',' };
-            let text = CheckedQuotes::new(text, delimiter);
-            let mut reader =
-                csv::ReaderBuilder::new().delimiter(delimiter).has_headers(has_header).from_reader(text);
-            let header = guarded(path, || reader.headers().cloned())?;
-            let columns = header.iter().filter(|_| has_header).map(|name| name.trim().to_owned()).collect();
-            (columns, Reader::Csv(Box::new(reader)))
-        };
-        Ok(Self { path: path.to_owned(), columns, reader })
+        Ok(Self { path: path.to_owned(), columns, role, header, decimal_comma: format.decimal_comma, reader })
+    }
+
+    /// Whether the header might be a row.
+    pub fn is_header_assumed(&self) -> bool {
+        self.header == Header::Assumed
+    }
+
+    /// Refuses a header that `looks_like_a_row`, unless it is known to be one.
+    pub fn check_header(&self, looks_like_a_row: bool) -> Result<()> {
+        if let Some(role) = self.role.filter(|_| looks_like_a_row && self.is_header_assumed()) {
+            bad_input!(
+                "the first line of {} looks like a row; add --no-header {role} if it is one, or --header {role} if it \
+                 names the columns",
+                self.path.display()
+            );
+        }
+        Ok(())
     }
 
     /// Whether a column's type allows more than one value in a cell.
@@ -144,19 +239,51 @@ impl Rows {
         field.is_group() || info.has_repetition() && info.repetition() == Repetition::REPEATED
     }
 
+    /// Whether a column's type is text. In CSV, columns have no types.
+    pub fn is_typed_as_text(&self, at: usize) -> bool {
+        let Reader::Parquet(reader) = &self.reader else { return false };
+        let field = &reader.metadata().file_metadata().schema().get_fields()[at];
+        field.get_basic_info().converted_type() == ConvertedType::UTF8
+    }
+
+    /// The columns of this name, or else those that have it in another case.
+    fn positions(&self, name: &str) -> Vec<usize> {
+        let those = |is_it: &dyn Fn(&str) -> bool| {
+            Vec::from_iter((0..self.columns.len()).filter(|&at| is_it(&self.columns[at])))
+        };
+        let exact = those(&|column| column == name);
+        if exact.is_empty() { those(&|column| column.eq_ignore_ascii_case(name)) } else { exact }
+    }
+
+    pub fn has(&self, name: &str) -> bool {
+        !self.positions(name).is_empty()
+    }
+
     /// The position of a column that the option `flag` names.
     pub fn column(&self, name: &str, flag: &str) -> Result<usize> {
-        let Some(position) = self.columns.iter().position(|column| column == name) else {
-            let (path, some) = (self.path.display(), &self.columns[..self.columns.len().min(20)]);
-            bad_input!(
-                "{path} has no column {name:?}; name one of its columns with {flag}: {}",
-                some.join(", ")
-            )
-        };
-        if self.columns[position + 1..].iter().any(|column| column == name) {
-            bad_input!("{} has two columns called {name:?}; rename or drop one", self.path.display());
+        let (path, some) = (self.path.display(), &self.columns[..self.columns.len().min(20)]);
+        match self.positions(name)[..] {
+            [position] => Ok(position),
+            [] => {
+                let doubt = self.role.filter(|_| self.is_header_assumed()).map(|role| {
+                    format!(
+                        ". If that first line is no header, add --no-header {role}; remove a title above the header, or \
+                         skip it with --comment; if the line is not cut into its columns, add --separator"
+                    )
+                });
+                let (some, doubt) = (some.join(", "), doubt.unwrap_or_default());
+                bad_input!(
+                    "{path} has no column {name:?}; name one of its columns with {flag}: {some}{doubt}"
+                )
+            }
+            _ => bad_input!("{path} has two columns called {name:?}; rename or drop one"),
         }
-        Ok(position)
+    }
+
+    /// The same for a column that a table without a header has at its `usual` position, unless `name` is another.
+    pub fn column_or(&self, name: &str, flag: &str, usual: usize) -> Result<usize> {
+        let is_unplaced = self.header == Header::Absent && name.parse::<usize>().is_err();
+        self.column(&if is_unplaced { usual.to_string() } else { name.into() }, flag)
     }
 
     /// The same for an option that may be repeated.
@@ -164,11 +291,23 @@ impl Rows {
         names.iter().map(|name| self.column(name, flag)).collect()
     }
 
-    /// The positions of all columns of data but those that are `taken`.
-    pub fn other_columns(&self, taken: &[usize]) -> Vec<usize> {
-        // pandas writes its index as a column without a name, or with this one.
-        let is_data = |at: &usize| !matches!(self.columns[*at].as_str(), "" | "__index_level_0__");
+    /// The positions of all columns of data but those that are `taken` or `ignored`.
+    pub fn other_columns(&self, taken: &[usize], ignored: &[String]) -> Vec<usize> {
+        let indexes = self.pandas_indexes().unwrap_or_default();
+        let left_out = Vec::from_iter(ignored.iter().chain(&indexes).flat_map(|name| self.positions(name)));
+        let is_data = |at: &usize| !is_index(&self.columns[*at]) && !left_out.contains(at);
         (0..self.columns.len()).filter(|at| !taken.contains(at) && is_data(at)).collect()
+    }
+
+    /// The columns of a Parquet file that pandas says were its frame's index, under whatever names.
+    fn pandas_indexes(&self) -> Option<Vec<String>> {
+        let Reader::Parquet(reader) = &self.reader else { return None };
+        let note =
+            reader.metadata().file_metadata().key_value_metadata()?.iter().find(|it| it.key == "pandas")?;
+        let note: serde_json::Value = serde_json::from_str(note.value.as_ref()?).ok()?;
+        Some(
+            note["index_columns"].as_array()?.iter().filter_map(|it| Some(it.as_str()?.to_owned())).collect(),
+        )
     }
 
     /// How many rows it has, if it says so.
@@ -209,10 +348,12 @@ impl Rows {
             })
         };
         match self.reader {
-            Reader::Csv(mut reader) => {
+            Reader::Text(mut records) => {
                 let mut record = csv::StringRecord::new();
-                while guarded(path, || reader.read_record(&mut record))? {
-                    visit_next(&record.iter().map(Cell::of_text).collect::<Vec<_>>(), None)?;
+                while records.next(&mut record)? {
+                    let cells = record.iter().map(Cell::of_text);
+                    let cells = cells.map(|it| if self.decimal_comma { it.with_decimal_comma() } else { it });
+                    visit_next(&cells.collect::<Vec<_>>(), None)?;
                 }
             }
             Reader::Parquet(reader) => {
@@ -228,6 +369,9 @@ impl Rows {
                     visit_next(&cells, Some(total_rows))?;
                 }
             }
+        }
+        if let Some(role) = self.role.filter(|_| row == 0) {
+            warn(format_args!("{} has a header and no rows, so it gives no {role}", path.display()));
         }
         Ok(())
     }

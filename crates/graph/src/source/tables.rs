@@ -3,21 +3,22 @@
 //! The ids are written to the dataset as they are read. Memory holds only a hash of each. A table may be given a name,
 //! which is the kind of its vertices or the type of its edges. The result is that of the same `HeteroData`.
 
-use std::borrow::Cow;
 use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use stratum_base::{bad_input, warn};
+use stratum_base::bad_input;
 
 use super::features::{Features, side_by_side};
-use super::names::{Coding, Names};
-use super::rows::{Cell, Rows, Width};
+use super::ids::{Ids, qualified};
+use super::labels::LabelColumns;
+use super::names::{Coding, SimilarNames};
+use super::rows::{Cell, Rows, whole_part};
+use super::text::{Role, TextFormat};
 use super::{Array, ArrayWriter, PairList, Source, no_labels, warn_of_unused};
 use crate::meta::MAX_VERTICES;
 use crate::names::{
-    CLASSES_FILE, COLUMNS_FILE, Columns, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, NODE_TYPES_FILE,
-    PAIR_TYPES_FILE,
+    COLUMNS_FILE, Columns, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, NODE_TYPES_FILE, PAIR_TYPES_FILE,
 };
 use crate::workspace::Workspace;
 
@@ -61,6 +62,14 @@ pub struct Tables {
     pub pairs: Vec<TableFile>,
     /// With one table of vertices, each one's kind, a name or a number. An empty feature then counts as 0.
     pub kind_column: Option<String>,
+    /// Columns that are not taken as features, and are not warned of.
+    pub ignored_columns: Vec<String>,
+    /// What parts the names in a label that lists several. The task is then multi-label.
+    pub label_separator: Option<String>,
+    /// What to do with names that are nearly the same.
+    pub similar_names: Option<SimilarNames>,
+    /// How those tables are written that are text.
+    pub format: TextFormat,
 }
 
 /// What the tables of vertices hold.
@@ -72,13 +81,22 @@ struct Vertices {
 
 impl Tables {
     pub(crate) fn open(&self, workspace: &Workspace) -> Result<Source> {
-        self.check_kinds()?;
+        self.check_options()?;
         // Every header is looked at first, so that a wrong name costs no time.
-        let edges = self.edges.iter().map(|table| self.open_links(table)).collect::<Result<Vec<_>>>()?;
-        let pairs = self.pairs.iter().map(|table| self.open_links(table)).collect::<Result<Vec<_>>>()?;
-        let mut ids = Names::new(workspace, IDS_FILE)?;
+        let open = |table: &TableFile| Rows::open_table(&table.path, &self.format, Role::Vertices);
+        let edges =
+            self.edges.iter().map(|it| self.open_links(it, Role::Edges)).collect::<Result<Vec<_>>>()?;
+        let pairs =
+            self.pairs.iter().map(|it| self.open_links(it, Role::Pairs)).collect::<Result<Vec<_>>>()?;
+        let vertices = self.vertices.iter().map(open).collect::<Result<Vec<_>>>()?;
+        let links = || edges.iter().chain(&pairs);
+        let all = vertices.iter().chain(links().map(|(rows, _)| rows));
+        require_somewhere(all, &self.ignored_columns, "--ignore-column")?;
+        let mut ids = Ids::new(workspace)?;
         let mut columns = Columns::default();
-        let Vertices { x, labelled, node_type } = self.read_vertices(workspace, &mut ids, &mut columns)?;
+        let Vertices { x, labelled, node_type } =
+            self.read_vertices(workspace, vertices, &mut ids, &mut columns)?;
+        links().try_for_each(|(rows, links)| links.check_header(rows, &ids))?;
         let featureless = x.is_none();
         let x = x.map_or_else(|| Array::zeros(workspace, "the vertices", ids.count().into()), Ok)?;
         let (y, masks) =
@@ -86,7 +104,7 @@ impl Tables {
         let (ends, [edge_weight, edge_type, edge_attr]) =
             self.read_edges(workspace, edges, &ids, &mut columns)?;
         workspace.create(COLUMNS_FILE)?.write_all(&serde_json::to_vec(&columns)?)?;
-        let untyped_labels = pairs.is_empty();
+        let untyped_labels = pairs.is_empty() && self.label_separator.is_none();
         let pairs = self.read_pairs(workspace, pairs, &ids)?;
         ids.finish()?;
         let source = Source::new(ends, x, y, masks);
@@ -106,7 +124,10 @@ impl Tables {
         self.vertices.iter().filter_map(|table| table.name.as_deref())
     }
 
-    fn check_kinds(&self) -> Result<()> {
+    fn check_options(&self) -> Result<()> {
+        if let Some(role) = self.format.header.iter().find(|role| self.format.no_header.contains(role)) {
+            bad_input!("--header {role} contradicts --no-header {role}; drop one");
+        }
         for TableFile { name, path } in &self.vertices {
             match name {
                 None if self.vertices.len() > 1 => {
@@ -129,25 +150,24 @@ impl Tables {
         Ok(())
     }
 
-    fn read_vertices(
-        &self,
+    fn read_vertices<'a>(
+        &'a self,
         workspace: &Workspace,
-        ids: &mut Names,
+        tables: Vec<Rows>,
+        ids: &mut Ids<'a>,
         columns: &mut Columns,
     ) -> Result<Vertices> {
-        let tables =
-            self.vertices.iter().map(|table| Rows::open(&table.path, true)).collect::<Result<Vec<_>>>()?;
         require_somewhere(tables.iter(), &self.feature_columns, "--feature-column")?;
-        let (mut blocks, mut feature_names, mut splits) = (Vec::new(), String::new(), Vec::new());
-        let (mut y, mut has_labels) = (LabelColumns::new(workspace)?, false);
+        let (mut blocks, mut splits, mut has_labels) = (Vec::new(), Vec::new(), false);
+        let mut y = LabelColumns::new(workspace, self.label_separator.as_deref(), self.similar_names)?;
         let (mut kinds, mut kind_names) =
-            (ArrayWriter::new(workspace)?, Coding::new(workspace, NODE_TYPES_FILE));
-        for (rows, TableFile { name, path }) in tables.into_iter().zip(&self.vertices) {
-            let id = rows.column(&self.id_column, "--id-column")?;
+            (ArrayWriter::new(workspace)?, Coding::new(workspace, NODE_TYPES_FILE, self.similar_names));
+        for (rows, file @ TableFile { name, path }) in tables.into_iter().zip(&self.vertices) {
+            let id = rows.column_or(&self.id_column, "--id-column", 0)?;
             let kind =
                 self.kind_column.as_ref().map(|name| rows.column(name, "--kind-column")).transpose()?;
             let mut named = self.label_columns.iter().chain([&self.split_column]);
-            let is_labelled = self.pairs.is_empty() && named.any(|it| rows.columns.contains(it));
+            let is_labelled = self.pairs.is_empty() && named.any(|it| rows.has(it));
             if is_labelled && kind.is_some() {
                 bad_input!(
                     "--kind-column is for a graph with --pairs, or without labels; drop it, or add --pairs"
@@ -156,35 +176,44 @@ impl Tables {
             let split = is_labelled.then(|| rows.column(&self.split_column, "--split-column")).transpose()?;
             let labels =
                 rows.all_columns(if is_labelled { &self.label_columns } else { &[] }, "--label-column")?;
+            y.are_typed_as_text = labels.iter().any(|&at| rows.is_typed_as_text(at));
+            let is_split = |at: usize| matches!(parse_split(Cell::Text(&rows.columns[at])), Ok(Some(_)));
+            rows.check_header(whole_part(&rows.columns[id]).is_some() || split.is_some_and(is_split))?;
+            ids.begin_table(file, rows.is_header_assumed().then(|| rows.columns[id].clone()));
+            let taken = [&[id], kind.as_slice(), split.as_slice(), &labels[..]].concat();
             let features = match self.feature_columns[..] {
-                [] => rows.other_columns(&[&[id], kind.as_slice(), split.as_slice(), &labels[..]].concat()),
+                [] => rows.other_columns(&taken, &self.ignored_columns),
                 _ => those_present(&rows, &self.feature_columns, "--feature-column")?,
             };
-            if features.is_empty() && name.is_none() && is_labelled {
-                bad_input!("{} has no column of features; add one, even if it is all ones", path.display());
-            }
-            feature_names.extend(
-                features.iter().map(|&at| format!("{}\n", qualified(name.as_deref(), &rows.columns[at]))),
-            );
             rows.check_room(workspace, rows.count().unwrap_or(0).min(MAX_VERTICES) + u64::from(ids.count()))?;
             let mut x = Features::new(workspace, &rows, features, kind.is_some())?;
+            if self.feature_columns.is_empty() {
+                x.watch_for_row_numbers();
+            }
             // A table with no rows keeps its number too.
             name.as_deref().map(|name| kind_names.code(Cell::Text(name))).transpose()?;
             rows.for_each(workspace, |cells| {
-                add_id(ids, name.as_deref(), cells[id])?;
+                let split = split.map_or(Ok(None), |column| parse_split(cells[column]))?;
+                ids.add(&cells[id].text(), split.is_some())?;
                 workspace.room_beside(ids.count().into())?;
                 if let Some(kind) = kind.map(|column| cells[column]).or(name.as_deref().map(Cell::Text)) {
                     kinds.extend(&[parse_type(kind, &mut kind_names)?])?;
                 }
                 x.push(cells)?;
-                splits.push(split.map_or(Ok(None), |column| parse_split(cells[column]))?);
+                splits.push(split);
                 y.push(&Vec::from_iter(labels.iter().map(|&at| cells[at])))
             })?;
-            blocks.push(x.finish(workspace, name.as_deref())?);
+            let block = x.finish(workspace, name.as_deref())?;
+            if block.spans.is_empty() && name.is_none() && is_labelled {
+                bad_input!("{} has no column of features; add one, even if it is all ones", path.display());
+            }
+            blocks.push(block);
             has_labels |= is_labelled;
         }
         kind_names.finish()?;
         columns.x = blocks.iter().flat_map(|block| block.spans.clone()).collect();
+        let names = columns.x.iter().filter_map(|it| Some(qualified(it.owner.as_deref(), it.name.as_ref()?)));
+        let feature_names: String = names.map(|name| format!("{name}\n")).collect();
         if !feature_names.is_empty() {
             let mut file = workspace.create(FEATURE_COLUMNS_FILE)?;
             file.write_all(feature_names.as_bytes()).and_then(|()| file.sync_all())?;
@@ -203,8 +232,12 @@ impl Tables {
         })
     }
 
-    fn open_links<'a>(&self, TableFile { name, path }: &'a TableFile) -> Result<(Rows, LinkColumns<'a>)> {
-        let rows = Rows::open(path, true)?;
+    fn open_links<'a>(
+        &self,
+        TableFile { name, path }: &'a TableFile,
+        role: Role,
+    ) -> Result<(Rows, LinkColumns<'a>)> {
+        let rows = Rows::open_table(path, &self.format, role)?;
         let kinds = match Vec::from_iter(name.iter().flat_map(|name| name.split(':')))[..] {
             [] | [_] => [None, None],
             [source, _, target] => [Some(source), Some(target)],
@@ -219,8 +252,8 @@ impl Tables {
             );
         }
         let ends = [
-            rows.column(&self.source_column, "--source-column")?,
-            rows.column(&self.target_column, "--target-column")?,
+            rows.column_or(&self.source_column, "--source-column", 0)?,
+            rows.column_or(&self.target_column, "--target-column", 1)?,
         ];
         let type_column = those_present(&rows, self.type_column.as_slice(), "--type-column")?.pop();
         let own_type = name.as_ref().map(|name| name.replace(':', "__"));
@@ -232,7 +265,7 @@ impl Tables {
         &self,
         workspace: &Workspace,
         tables: Vec<(Rows, LinkColumns)>,
-        ids: &Names,
+        ids: &Ids,
         columns: &mut Columns,
     ) -> Result<([Array; 2], [Option<Array>; 3])> {
         let all = || tables.iter().map(|(rows, _)| rows);
@@ -245,20 +278,22 @@ impl Tables {
         let is_typed = are_typed(&tables)?;
         let (mut sources, mut targets) = (ArrayWriter::new(workspace)?, ArrayWriter::new(workspace)?);
         let (mut weights, mut types) = (ArrayWriter::new(workspace)?, ArrayWriter::new(workspace)?);
-        let (mut type_names, mut blocks) = (Coding::new(workspace, EDGE_TYPES_FILE), Vec::new());
+        let (mut type_names, mut blocks) =
+            (Coding::new(workspace, EDGE_TYPES_FILE, self.similar_names), Vec::new());
         for (rows, links) in tables {
             let weight = those_present(&rows, self.weight_column.as_slice(), "--weight-column")?.pop();
             let features = those_present(&rows, &self.edge_feature_columns, "--edge-feature-column")?;
             links.warn_of_others(
                 &rows,
                 &[weight.as_slice(), &features].concat(),
+                &self.ignored_columns,
                 "the weight column or the type column, or as an edge feature,",
             );
             rows.check_room(workspace, ids.count().into())?;
             let mut attr = Features::new(workspace, &rows, features, false)?;
             links.number_own_type(&mut type_names)?;
             rows.for_each(workspace, |cells| {
-                let [source, target] = self.find_ends(&links, ids, cells)?;
+                let [source, target] = links.ends_of(cells, ids)?;
                 sources.extend(&[source]).and(targets.extend(&[target]))?;
                 if self.weight_column.is_some() {
                     weights.extend(&[weight.map_or(Ok(1.0), |column| parse_weight(cells[column]))?])?;
@@ -287,7 +322,7 @@ impl Tables {
         &self,
         workspace: &Workspace,
         mut tables: Vec<(Rows, LinkColumns)>,
-        ids: &Names,
+        ids: &Ids,
     ) -> Result<[Option<PairList>; 3]> {
         match &mut tables[..] {
             [] => return Ok([None, None, None]),
@@ -298,17 +333,17 @@ impl Tables {
         let is_typed = are_typed(&tables)?;
         // Heads, tails and types, for one split after another.
         let mut columns = (0..9).map(|_| ArrayWriter::<i64>::new(workspace)).collect::<Result<Vec<_>>>()?;
-        let mut type_names = Coding::new(workspace, PAIR_TYPES_FILE);
+        let mut type_names = Coding::new(workspace, PAIR_TYPES_FILE, self.similar_names);
         for (rows, links) in tables {
             let split = rows.column(&self.split_column, "--split-column")?;
-            links.warn_of_others(&rows, &[split], "the type column");
+            links.warn_of_others(&rows, &[split], &self.ignored_columns, "the type column");
             rows.check_room(workspace, ids.count().into())?;
             links.number_own_type(&mut type_names)?;
             rows.for_each(workspace, |cells| {
                 let Some(split) = parse_split(cells[split])? else {
                     bad_input!("a pair has no split; write train, val or test")
                 };
-                let [head, tail] = self.find_ends(&links, ids, cells)?;
+                let [head, tail] = links.ends_of(cells, ids)?;
                 let pair_type =
                     links.type_of(cells).map_or(Ok(0), |cell| parse_type(cell, &mut type_names))?;
                 let mut fields =
@@ -326,24 +361,6 @@ impl Tables {
             })
         }))
     }
-
-    fn find_ends(&self, links: &LinkColumns, ids: &Names, cells: &[Cell]) -> Result<[u32; 2]> {
-        let find = |end: usize| -> Result<u32> {
-            let (id, kind) = (cells[links.ends[end]].text(), links.kinds[end]);
-            if let Some(vertex) = ids.find(&qualified(kind, &id)) {
-                return Ok(vertex);
-            }
-            match self.vertices.iter().find(|table| table.name.as_deref() == kind) {
-                Some(TableFile { path, .. }) => {
-                    bad_input!("{id:?} is not an id in {}; add the vertex or drop the edge", path.display())
-                }
-                None => bad_input!(
-                    "{id:?} is no vertex; write it as KIND:ID, or name this table KIND:TYPE:KIND=FILE"
-                ),
-            }
-        };
-        Ok([find(0)?, find(1)?])
-    }
 }
 
 /// Where a table of edges or pairs has their ends and their type.
@@ -355,6 +372,19 @@ struct LinkColumns<'a> {
 }
 
 impl LinkColumns<'_> {
+    fn ends_of(&self, cells: &[Cell], ids: &Ids) -> Result<[u32; 2]> {
+        let find = |end: usize| ids.end(self.kinds[end], &cells[self.ends[end]].text());
+        Ok([find(0)?, find(1)?])
+    }
+
+    /// Refuses a header that names two vertices, as the first edge of a list without one does.
+    fn check_header(&self, rows: &Rows, ids: &Ids) -> Result<()> {
+        let names = self.ends.map(|at| rows.columns[at].as_str());
+        let are_ids = names.iter().zip(self.kinds).all(|(name, kind)| ids.find(kind, name).is_some());
+        // A graph of words may have these among its vertices.
+        rows.check_header(are_ids && names != ["source", "target"])
+    }
+
     fn type_of<'c>(&'c self, cells: &[Cell<'c>]) -> Option<Cell<'c>> {
         self.type_column.map(|column| cells[column]).or(self.own_type.as_deref().map(Cell::Text))
     }
@@ -365,8 +395,8 @@ impl LinkColumns<'_> {
         own.map_or(Ok(()), |name| names.code(Cell::Text(name)).map(drop))
     }
 
-    fn warn_of_others(&self, rows: &Rows, used: &[usize], uses: &str) {
-        let others = rows.other_columns(&[&self.ends, self.type_column.as_slice(), used].concat());
+    fn warn_of_others(&self, rows: &Rows, used: &[usize], ignored: &[String], uses: &str) {
+        let others = rows.other_columns(&[&self.ends, self.type_column.as_slice(), used].concat(), ignored);
         let others = others.iter().map(|&at| rows.columns[at].as_str());
         warn_of_unused(&rows.path, others, &format!("name a column as {uses} to use it"));
     }
@@ -390,17 +420,13 @@ fn require_somewhere<'a>(
     names: &[String],
     flag: &str,
 ) -> Result<()> {
-    let mut absent = names.iter().filter(|name| tables.clone().all(|rows| !rows.columns.contains(name)));
+    let mut absent = names.iter().filter(|name| tables.clone().all(|rows| !rows.has(name)));
     absent.try_for_each(|name| tables.clone().try_for_each(|rows| rows.column(name, flag).map(drop)))
 }
 
 /// The positions of those of the named columns that a table has.
 fn those_present(rows: &Rows, names: &[String], flag: &str) -> Result<Vec<usize>> {
-    names.iter().filter(|name| rows.columns.contains(name)).map(|name| rows.column(name, flag)).collect()
-}
-
-fn qualified<'a>(kind: Option<&str>, name: &'a str) -> Cow<'a, str> {
-    kind.map_or(name.into(), |kind| format!("{kind}:{name}").into())
+    names.iter().filter(|name| rows.has(name)).map(|name| rows.column(name, flag)).collect()
 }
 
 /// Names a part of some tables in messages.
@@ -409,18 +435,11 @@ fn place(tables: &[TableFile], what: &str) -> String {
     format!("{} ({what})", paths.join(", "))
 }
 
-fn add_id(ids: &mut Names, kind: Option<&str>, cell: Cell) -> Result<()> {
-    let (name, known) = (cell.text(), ids.count());
-    // An empty id is refused whatever its kind.
-    if ids.number(&qualified(kind.filter(|_| !name.is_empty()), &name))? < known {
-        bad_input!("the id {name:?} was given before; keep one row for each vertex");
-    }
-    Ok(())
-}
-
 fn parse_weight(cell: Cell) -> Result<f32> {
-    let Some(weight) = cell.number() else { bad_input!("the weight {:?} must be a number", cell.text()) };
-    Ok(weight as f32)
+    let Some(weight) = cell.number().map(|it| it as f32).filter(|it| it.is_finite()) else {
+        bad_input!("the weight {:?} must be a finite number{}", cell.text(), cell.comma_advice())
+    };
+    Ok(weight)
 }
 
 fn parse_type(cell: Cell, names: &mut Coding) -> Result<i64> {
@@ -433,79 +452,11 @@ fn parse_type(cell: Cell, names: &mut Coding) -> Result<i64> {
 
 /// The position of a vertex's mask in [`super::MASKS`].
 fn parse_split(cell: Cell) -> Result<Option<u8>> {
-    Ok(match cell.text().as_ref() {
+    Ok(match cell.text().to_lowercase().as_str() {
         _ if cell.says_missing() => None,
         "train" => Some(0),
         "val" | "valid" | "validation" => Some(1),
         "test" => Some(2),
-        other => bad_input!("the split {other:?} is unknown; write train, val, test or nothing"),
+        _ => bad_input!("the split {:?} is unknown; write train, val, test or nothing", cell.text()),
     })
-}
-
-/// Collects the labels of each row, with NaN for none.
-struct LabelColumns<'a> {
-    classes: Coding<'a>,
-    values: ArrayWriter<f32>,
-    width: Width,
-    /// Of each of several columns.
-    widths: Vec<Width>,
-    /// Unlabelled rows that are not written yet, since only a labelled one tells how long a list is.
-    pending_rows: u64,
-    has_warned: bool,
-}
-
-impl<'a> LabelColumns<'a> {
-    fn new(workspace: &'a Workspace<'a>) -> Result<Self> {
-        let (classes, values) = (Coding::new(workspace, CLASSES_FILE), ArrayWriter::new(workspace)?);
-        Ok(Self {
-            classes,
-            values,
-            width: Width::default(),
-            widths: Vec::new(),
-            pending_rows: 0,
-            has_warned: false,
-        })
-    }
-
-    fn push(&mut self, cells: &[Cell]) -> Result<()> {
-        let mut row = Vec::new();
-        if let Some(marker) = cells.iter().find(|cell| cell.says_missing() && !matches!(cell, Cell::Empty))
-            && !std::mem::replace(&mut self.has_warned, true)
-        {
-            warn(format_args!(
-                "the label {:?} is taken as missing; rename it if it is a class",
-                marker.text()
-            ));
-        }
-        if cells.iter().all(|cell| cell.says_missing()) {
-            self.pending_rows += 1;
-            return Ok(());
-        }
-        if let [name @ Cell::Text(_)] = *cells {
-            row.push(self.classes.code(name)? as f32);
-        } else {
-            self.widths.resize_with(cells.len(), Width::default);
-            for (&cell, width) in cells.iter().zip(&mut self.widths) {
-                let held = row.len();
-                if !if cell.says_missing() { Cell::Empty } else { cell }.push_numbers(&mut row) {
-                    bad_input!("a label is not a number; only a single column of labels may hold names");
-                }
-                width.check("labels", row.len() - held)?;
-            }
-        }
-        self.width.check("labels", row.len())?;
-        self.write_pending()?;
-        self.values.extend(&row)
-    }
-
-    fn write_pending(&mut self) -> Result<()> {
-        let count = std::mem::take(&mut self.pending_rows) * self.width.get() as u64;
-        (0..count).try_for_each(|_| self.values.extend(&[f32::NAN]))
-    }
-
-    fn finish(mut self, place: &str) -> Result<Array> {
-        self.write_pending()?;
-        self.classes.finish()?;
-        self.values.finish(place, self.width.get())
-    }
 }

@@ -1,0 +1,98 @@
+//! Tells the row numbers that data-frame libraries write from the features.
+
+use std::collections::HashSet;
+use std::path::Path;
+
+use anyhow::Result;
+use stratum_base::{bad_input, warn};
+
+/// What pandas, polars, R and Spark call row numbers, and nobody calls a measurement.
+const INDEX_NAMES: [&str; 14] = [
+    "index",
+    "level_0",
+    "idx",
+    "row_nr",
+    "row_index",
+    "row_idx",
+    "row_id",
+    "rowid",
+    "row_num",
+    "rownum",
+    "row_number",
+    "rowname",
+    "rownames",
+    "row.names",
+];
+/// What they call a first column that had no name, and other names that may be either.
+const DOUBTFUL_NAMES: [&str; 13] =
+    ["X", "X.1", "X.2", "X1", "V1", "_c0", "column_0", "column_1", "column0", "rn", "row", "id", "Column1"];
+/// So many of a doubtful column's values are compared with each other.
+const COMPARED_VALUES: usize = 1 << 12;
+/// In fewer rows than this, a column of any other name may count by chance.
+const TELLING_ROWS: u64 = 10;
+
+/// Whether a name is one that libraries give only to their index, which may then hold anything.
+pub(super) fn is_index(name: &str) -> bool {
+    let is_numbered = |prefix, suffix| {
+        let number = name.strip_prefix(prefix).and_then(|rest| rest.strip_suffix(suffix));
+        number.is_some_and(|it| it.parse::<u8>().is_ok())
+    };
+    matches!(name, "" | "Unnamed: 0" | "...1" | "__null_dask_index__")
+        || is_numbered("Unnamed: 0.", "")
+        || is_numbered("__index_level_", "__")
+}
+
+fn has_index_name(name: &str) -> bool {
+    INDEX_NAMES.iter().any(|it| it.eq_ignore_ascii_case(name))
+}
+
+/// Follows one column for as long as it holds whole numbers from 0 up.
+pub(super) struct Watch {
+    last: Option<f64>,
+    rows: u64,
+    /// The rows whose value is one more than the last. A frame that was joined from several starts again at times.
+    steps: u64,
+    /// The first values of a column that has one of those names, while all differ, as after rows were shuffled or left out.
+    distinct: Option<HashSet<u64>>,
+}
+
+impl Watch {
+    pub fn new(name: &str) -> Self {
+        let is_suspect = has_index_name(name) || DOUBTFUL_NAMES.contains(&name);
+        Self { last: None, rows: 0, steps: 0, distinct: is_suspect.then(HashSet::new) }
+    }
+
+    /// Returns whether the column may still be row numbers.
+    pub fn see(&mut self, value: Option<f64>) -> bool {
+        let Some(value) = value.filter(|it| *it >= 0.0 && it.fract() == 0.0) else { return false };
+        self.steps += u64::from(self.last.replace(value) == Some(value - 1.0));
+        self.rows += 1;
+        self.distinct.take_if(|seen| seen.len() < COMPARED_VALUES && !seen.insert(value as u64));
+        true
+    }
+
+    /// Whether to leave the column out. One that is in doubt is refused.
+    pub fn are_row_numbers(&self, path: &Path, name: &str) -> Result<bool> {
+        let (path, counts) = (path.display(), self.rows > 1 && 10 * self.steps >= 9 * (self.rows - 1));
+        let (is_named, all_differ) = (has_index_name(name), self.distinct.is_some());
+        if is_named && (counts || all_differ) || counts && DOUBTFUL_NAMES.contains(&name) {
+            warn(format_args!(
+                "import ignores {name} in {path}, which is taken as row numbers; if it is a feature, rename it, or \
+                 choose the features with --feature-column"
+            ));
+            return Ok(true);
+        }
+        if is_named || all_differ && self.rows >= TELLING_ROWS {
+            bad_input!(
+                "column {name:?} of {path} may be row numbers; leave it out with --ignore-column, or choose the \
+                 features with --feature-column"
+            );
+        }
+        if self.rows >= TELLING_ROWS && counts {
+            warn(format_args!(
+                "column {name:?} of {path} counts the rows; if it is no feature, leave it out with --ignore-column"
+            ));
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,351 @@
+"""A table as people save it gives the clean one's dataset, or is refused with the way out."""
+
+import json
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet
+import pytest
+
+import stratum
+from test_import import imported, refused, warned
+
+COUNT = 30
+ROWS = range(COUNT)
+
+
+def cycled(*values):
+    return [values[at % len(values)] for at in ROWS]
+
+
+VERTICES = {
+    "id": list(ROWS),
+    "label": cycled("nucleus", "membrane", "Golgi é"),
+    "split": cycled("train", "train", "val", "test"),
+    "mass": [at / 8 for at in ROWS],
+}
+EDGES = {"source": list(ROWS), "target": [(at + 1) % COUNT for at in ROWS]}
+
+
+def text_of(columns, separator=","):
+    rows = [list(columns), *zip(*columns.values(), strict=True)]
+    return "".join(separator.join(map(str, row)) + "\n" for row in rows)
+
+
+def headless(columns, separator=","):
+    return text_of(columns, separator).partition("\n")[2]
+
+
+def saved(lab, table, suffix=".csv"):
+    """Writes columns, an Arrow table or finished text."""
+    path = lab.fresh("table", suffix)
+    if suffix.lower() == ".parquet":
+        pyarrow.parquet.write_table(pa.table(table), path)
+    elif isinstance(table, str):
+        path.write_bytes(table.encode())
+    else:
+        path.write_text(text_of(table, "\t" if suffix.lower() == ".tsv" else ","), "utf-8")
+    return path
+
+
+def tables(lab, vertices=VERTICES, edges=EDGES, suffix=".csv"):
+    return [saved(lab, vertices, suffix), "--edges", saved(lab, edges, suffix)]
+
+
+def content(lab, source, *options):
+    """The fingerprint and the names."""
+    lab.stratum("import", source, dataset := lab.fresh("dataset"), *options)
+    names = {path.name: path.read_text("utf-8") for path in dataset.glob("*.txt")}
+    return json.loads((dataset / "meta.json").read_text())["fingerprint"], names
+
+
+def labels(lab, values, *options, suffix=".tsv"):
+    """The task, the labels as they are stored, and the classes."""
+    source, *edges = tables(lab, VERTICES | {"label": values}, suffix=suffix)
+    lab.stratum("import", source, path := lab.fresh("dataset"), *edges, "--keep-order", *options)
+    dataset = stratum.Dataset(path)
+    width = 1 if dataset.task == "classes" else dataset.num_outputs
+    stored = np.fromfile(path / "labels.bin", "<f4", COUNT * width).reshape(COUNT, width)
+    return dataset.task, stored.tolist(), dataset.classes()
+
+
+def refused_labels(lab, values, *options, suffix=".tsv"):
+    return refused(lab, *tables(lab, VERTICES | {"label": values}, suffix=suffix), *options)
+
+
+@pytest.fixture
+def clean(lab):
+    return content(lab, *tables(lab))
+
+
+def test_a_clean_table_keeps_its_fingerprint(clean):
+    assert clean[0] == "76837f2b778cb128b0eacf0710277d3f80195c707a6569091ded928dbd4dd1bd"
+
+
+LAYOUTS = {
+    "semicolons": lambda it: text_of(it, ";"),
+    "tabs in a .csv": lambda it: text_of(it, "\t"),
+    "Excel's sep= line": lambda it: "\ufeffsep=:\r\n" + text_of(it, ":"),
+    "blank rows": lambda it: text_of(it).replace("\n", "\n  \n", 2) + "," * (len(it) - 1) + "\n",
+    "names in capitals": lambda it: text_of(
+        {name if name == "mass" else name.upper(): column for name, column in it.items()}
+    ),
+    "splits in capitals": lambda it: text_of(it).replace("train", "Train"),
+    "R's write.table": lambda it: text_of({"": [at + 1 for at in ROWS]} | it, "\t")[1:],
+}
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_a_layout_changes_nothing(lab, clean, layout):
+    assert content(lab, *tables(lab, *map(LAYOUTS[layout], (VERTICES, EDGES)))) == clean
+
+
+def test_options_settle_a_layout(lab, clean):
+    commented = "# made up\n" + text_of(EDGES, " ") + '# "The end\n'
+    commas = text_of(VERTICES, ";").replace(".", ",")
+    for vertices, edges, option in [
+        (VERTICES, commented, "--comment=#"),
+        (VERTICES, text_of(EDGES, ":"), "--separator=:"),
+        (commas, EDGES, "--decimal-comma"),
+        (VERTICES | {"remark": ["checked"] * COUNT}, EDGES, "--ignore-column=remark"),
+    ]:
+        assert option.partition("=")[0] in refused(lab, *tables(lab, vertices, edges))
+        assert content(lab, *tables(lab, vertices, edges), option) == clean
+    thousands = commas.replace("0,125", "1.250")
+    assert '"1.250"' in refused(lab, *tables(lab, thousands), "--decimal-comma")
+    assert 'no column "remrak"' in refused(lab, *tables(lab), "--ignore-column=remrak")
+    assert content(lab, *tables(lab, suffix=".PARQUET")) == clean
+
+
+def test_a_header_that_lacks_a_name_shifts_no_columns(lab):
+    edges = "source,target\n1,2,3\n5,6,7\n"
+    assert "give every column a name" in refused(lab, *tables(lab, edges=edges))
+
+
+def test_text_in_another_encoding_is_called_that(lab):
+    arguments = tables(lab)
+    arguments[0].write_text(text_of(VERTICES), "cp1252")
+    assert "line 4: it is not UTF-8" in refused(lab, *arguments)
+
+
+@pytest.mark.parametrize("suffix", [".csv", ".tsv"])
+@pytest.mark.parametrize("last", [4, 20])
+@pytest.mark.parametrize("is_first", [False, True])
+def test_two_stray_quotes_swallow_no_rows(lab, clean, suffix, last, is_first):
+    notes = ["It binds."] * COUNT
+    notes[3], notes[last] = '"It binds.', 'So it does."'
+    edges = {"note": notes} | EDGES if is_first else EDGES | {"note": notes}
+    arguments = tables(lab, edges=edges, suffix=suffix)
+    message = refused(lab, *arguments)
+    assert "line 5" in message and "--quotes literal" in message
+    assert content(lab, *arguments, "--quotes=literal") == clean
+    assert imported(lab, *arguments, "--quotes=enclosing")["edges"] == COUNT - (last - 3)
+
+
+def test_a_quoted_cell_may_have_several_lines(lab, clean):
+    edges = EDGES | {"note": cycled('"one, two\nand three"', '"a\n\nb"')}
+    assert content(lab, *tables(lab, edges=edges)) == clean
+
+
+def test_a_list_without_a_header_loses_no_edge(lab, clean):
+    arguments, ends = tables(lab, edges=headless(EDGES)), ["--source-column=0", "--target-column=1"]
+    for options in ([], ends):
+        assert "--no-header edges" in refused(lab, *arguments, *options)
+        assert content(lab, *arguments, *options, "--no-header=edges") == clean
+    as_pandas_names_them = tables(lab, edges="0,1\n" + headless(EDGES))
+    assert content(lab, *as_pandas_names_them, *ends, "--header=edges") == clean
+    assert "contradicts" in refused(lab, *arguments, "--header=edges", "--no-header=edges")
+
+
+def test_no_vertex_or_pair_is_lost_for_want_of_a_header(lab, clean):
+    arguments = tables(lab, headless(VERTICES))
+    first_row = ["--id-column=0", "--label-column=nucleus", "--split-column=train"]
+    assert "--no-header vertices" in refused(lab, *arguments, *first_row)
+    places = ["--no-header=vertices", "--label-column=1", "--split-column=2"]
+    assert imported(lab, *arguments, *places)["fingerprint"] == clean[0]
+    pairs = saved(lab, headless(EDGES | {"split": ["train"] * COUNT}))
+    arguments = [*tables(lab, {"id": ROWS}, headless(EDGES)), "--pairs", pairs, "--no-header=edges"]
+    arguments += ["--source-column=0", "--target-column=1"]
+    assert "--no-header pairs" in refused(lab, *arguments, "--split-column=train")
+    assert imported(lab, *arguments, "--split-column=2", "--no-header=pairs")["train"] == COUNT
+
+
+@pytest.mark.parametrize("suffix", [".csv", ".parquet"])
+def test_a_table_with_no_rows_is_told(lab, suffix):
+    arguments = tables(lab, edges={"source": [], "target": []}, suffix=suffix)
+    assert "no rows, so it gives no edges" in warned(lab, *arguments)[1]
+
+
+def test_a_row_of_totals_is_no_vertex(lab):
+    vertices = text_of(VERTICES) + "Total,,,54.375\n"
+    assert "looks like a total" in refused(lab, *tables(lab, vertices))
+    linked = tables(lab, vertices, text_of(EDGES) + "Total,3\n")
+    assert imported(lab, *linked)["vertices"] == COUNT + 1
+
+
+SHUFFLED = [7 * at % 97 for at in ROWS]
+
+
+@pytest.mark.parametrize("suffix", [".csv", ".parquet"])
+def test_row_numbers_are_no_feature(lab, clean, suffix):
+    from_one, joined = [at + 1 for at in ROWS], [at % 15 for at in ROWS]
+    for numbers in [
+        {"Unnamed: 0.1": ROWS, "Unnamed: 0": SHUFFLED},
+        {"__index_level_0__": SHUFFLED, "__index_level_1__": joined},
+        {"level_0": ROWS, "index": SHUFFLED},
+        {"row_nr": ROWS},
+        {"...1": from_one},
+        {"X": from_one},
+        {"_c0": joined},
+    ]:
+        assert content(lab, *tables(lab, numbers | VERTICES, suffix=suffix)) == clean, numbers
+
+
+def test_what_pandas_calls_its_index_is_no_feature(lab, clean):
+    note = {"pandas": json.dumps({"index_columns": ["id", "position"]})}
+    table = pa.table(VERTICES | {"position": SHUFFLED}, metadata=note)
+    assert content(lab, *tables(lab, table, suffix=".parquet")) == clean
+
+
+def test_a_column_that_may_be_row_numbers_is_told(lab, clean):
+    def having(**column):
+        return tables(lab, VERTICES | column)
+
+    assert "--ignore-column" in refused(lab, *having(X=SHUFFLED))
+    assert "--ignore-column" in refused(lab, *having(index=cycled(3, 1, 4)))
+    assert content(lab, *having(X=SHUFFLED), "--ignore-column=X") == clean
+    assert "counts the rows" in warned(lab, *having(age=ROWS))[1]
+    assert "ignores index" in warned(lab, *having(index=ROWS))[1]
+    chosen = ["--feature-column=index", "--feature-column=mass"]
+    assert imported(lab, *having(index=ROWS), *chosen)["features"] == 2
+    for column in ({"X": cycled(3, 1, 4)}, {"index": cycled(2, 0.5)}, {"length": SHUFFLED}):
+        assert imported(lab, *having(**column))["features"] == 2
+        assert warned(lab, *having(**column))[1] == ""
+
+
+@pytest.mark.parametrize("kind", [pa.decimal128(9, 0), pa.decimal128(9, 2), pa.float64()], ids=str)
+def test_whole_numbers_are_the_same_ids_in_any_type(lab, clean, kind):
+    def typed(column):
+        return pa.array(map(Decimal, column)).cast(kind)
+
+    vertices = saved(lab, VERTICES | {"id": typed(ROWS)}, ".parquet")
+    edges = saved(lab, EDGES | {"target": typed(EDGES["target"])}, ".parquet")
+    assert content(lab, vertices, "--edges", saved(lab, EDGES)) == clean
+    assert content(lab, saved(lab, VERTICES), "--edges", edges) == clean
+
+
+def test_an_id_with_a_point_finds_its_vertex_only_where_that_is_certain(lab, clean):
+    floats = [float(at) for at in ROWS]
+    assert content(lab, *tables(lab, edges=EDGES | {"source": floats})) == clean
+    assert imported(lab, *tables(lab, VERTICES | {"id": floats}))["fingerprint"] == clean[0]
+    codes = tables(lab, {"id": ["250.0", "250.1"]}, "source,target\n250,250.1\n")
+    assert '"250" is not an id' in refused(lab, *codes)
+    rounded = {"source": pa.array([2.0**24 + 1], pa.float32()), "target": [1]}
+    arguments = tables(lab, {"id": [1, 2**24, 2**24 + 1]}, rounded, ".parquet")
+    assert "is not an id" in refused(lab, *arguments)
+
+
+def test_text_is_never_a_quantity_by_its_order(lab):
+    targets = [(COUNT - at) / 4 for at in ROWS]
+    commas = [f"{it:.2f}".replace(".", ",") for it in targets]
+    for values in (commas, [f"{it} nM" for it in targets], [f"{at}%" for at in ROWS]):
+        assert "is not a number" in refused_labels(lab, values, "--task=regression")
+        assert "looks like quantities" in refused_labels(lab, values)
+        assert labels(lab, values, "--task=classes")[2] == values
+    numbers, text = (
+        tables(lab, VERTICES | {"label": it, "mass": cycled(1, 5)}, suffix=".tsv")
+        for it in (targets, commas)
+    )
+    assert imported(lab, *text, "--decimal-comma") == imported(lab, *numbers)
+    many = {"id": range(5000), "label": [f"{at} nM" for at in range(5000)], "x": [1] * 5000}
+    assert "row 4097" in refused(lab, *tables(lab, many | {"split": ["train"] * 5000}))
+    assert "is not a number" in refused_labels(lab, cycled("high", "low"), "--task=multi-label")
+    flags = labels(lab, cycled("Yes", "no"), "--task=multi-label")
+    assert flags == ("multi-label", cycled([1], [0]), [])
+
+
+@pytest.mark.parametrize(
+    ("values", "separator"),
+    [
+        (["a|b", "a", "b|a", "c"], "|"),
+        (["a; b", "a", "b;a", "c"], ";"),
+        (["['a', 'b']", "['a']", "['b', 'a']", "['c']"], ","),
+    ],
+)
+def test_a_label_may_list_names(lab, values, separator):
+    assert f"--label-separator '{separator}'" in refused_labels(lab, cycled(*values))
+    expected = "multi-label", cycled([1, 1, 0], [1, 0, 0], [1, 1, 0], [0, 0, 1]), [*"abc"]
+    option = f"--label-separator={separator}"
+    assert labels(lab, cycled(*values), option) == expected
+    assert (
+        labels(lab, cycled([*"ab"], ["a"], [*"ba"], ["c"]), option, suffix=".parquet") == expected
+    )
+    assert labels(lab, cycled(*values), "--task=classes")[2] == values
+
+
+def test_a_vertex_that_lists_nothing_has_unknown_labels(lab):
+    stored = labels(lab, cycled("a|b", "", "[]"), "--label-separator=|")[1]
+    np.testing.assert_array_equal(stored, cycled([1, 1], [np.nan] * 2, [0, 0]))
+
+
+def test_lists_of_flags_may_be_text(lab):
+    expected = "multi-label", cycled([0, 1], [1, 1]), []
+    assert labels(lab, cycled("[0, 1]", "[1. 1.]")) == expected
+
+
+def test_codes_that_look_like_numbers_are_not_taken_for_them(lab):
+    for codes, suffix in [(["1.1", "1.10", "2.7"], ".tsv"), (["1.1", "2.7", "3.4"], ".parquet")]:
+        assert "--task classes" in refused_labels(lab, cycled(*codes), suffix=suffix)
+        found = labels(lab, cycled(*codes), "--task=classes", suffix=suffix)
+        assert found == ("classes", cycled([0], [1], [2]), codes)
+        assert labels(lab, cycled(*codes), "--task=regression", suffix=suffix)[0] == "regression"
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["T cell, naive", "T cell, memory", "T cell"],
+        ["2.7.11.1", "1.1.1.1"],
+        ["3'UTR", "5'UTR"],
+        ["CD4+", "CD4-"],
+        ["(0,10]", "(10,20]"],
+    ],
+)
+def test_ordinary_names_are_classes_unasked(lab, names):
+    assert labels(lab, cycled(*names))[::2] == ("classes", names)
+
+
+@pytest.mark.parametrize("slip", ["Nucleus", "nucleus.", "nucleus\0", "\uff4eucleus"], ids=ascii)
+def test_names_that_are_nearly_the_same_need_a_decision(lab, clean, slip):
+    values = [*VERTICES["label"][:-3], slip, *VERTICES["label"][-2:]]
+    assert "--similar-names" in refused_labels(lab, values)
+    assert (
+        content(lab, *tables(lab, VERTICES | {"label": values}), "--similar-names=merge") == clean
+    )
+    assert labels(lab, values, "--similar-names=keep")[2][3:] == [slip]
+    typed = tables(lab, edges=EDGES | {"type": values})
+    assert "--similar-names" in refused(lab, *typed, "--type-column=type")
+
+
+def test_an_accent_is_the_same_however_it_is_stored(lab, clean):
+    values = ["nucleus", "membrane", "Golgi e\u0301", *VERTICES["label"][3:]]
+    assert content(lab, *tables(lab, VERTICES | {"label": values})) == clean
+
+
+def test_python_takes_the_same_options(lab, clean):
+    vertices = text_of(VERTICES | {"note": ['"x'] * COUNT}, ":").replace(".", ",")
+    dataset = stratum.Dataset.from_tables(
+        saved(lab, vertices),
+        saved(lab, "% edges\n" + headless(EDGES)),
+        lab.fresh("dataset"),
+        ignore_column="note",
+        similar_names="merge",
+        no_header="edges",
+        header=["vertices"],
+        separator=":",
+        comment="%",
+        quotes="literal",
+        decimal_comma=True,
+    )
+    assert dataset.fingerprint == clean[0]

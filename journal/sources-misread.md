@@ -17,4 +17,4 @@ Turning on `--undirected` looked like enough, and is not: the loader doubles loo
 runs which used it resume on a new import. For links, the loader reads `raw/`, not the training pairs, so that list is now used. Knowledge graphs keep their
 reverse types, which the loader does not add. All of this follows the loader's source; no real download was at hand.
 
-**PyG.** `adj`, dense and scipy matrices, and values that are rows are read too. An `EdgeIndex` was a trap of its own: its `to_dense()` is the adjacency matrix.
+**PyG.** `adj`, dense and scipy matrices, and values that are rows are read too. A wrong guess: an `EdgeIndex` seemed to need care, as its `to_dense()` is the adjacency matrix, but `detach()` has made it a plain tensor by then.

@@ -21,8 +21,6 @@ def array_of(array: Any) -> Array:
     """Dense, and in main memory. numpy has no bfloat16, and float32 holds each exactly."""
     is_narrow = any(name in str(getattr(array, "dtype", "")) for name in ("bfloat16", "float8"))
     if hasattr(array, "detach"):
-        # The dense form of PyG's `EdgeIndex` is the adjacency matrix.
-        array = array.as_tensor() if hasattr(array, "as_tensor") else array
         array = array.detach().cpu().to_dense()
         return np.asarray((array.float() if is_narrow else array).numpy(), order="C")
     return np.asarray(array, np.float32 if is_narrow else None, order="C")

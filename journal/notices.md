@@ -16,6 +16,21 @@ moves in the same way. The coordinator lets all leaving machines go together, an
 Both holders of the latest epoch got SIGTERM, and 30 s later their disks went. The run then needed `--redo-lost-epochs`. Having every machine sync its own shards
 does not cover this alone: epoch 0, the best epoch, older kept ones and learned embeddings have no replicas in memory.
 
+## How long it takes
+
+One run each, of three machines on one busy host with a tiny model, from the signal to the last exit.
+
+| who gets notice | seconds |
+|---|---|
+| all three | 0.6 |
+| all three, and every process of theirs | 1.1 |
+| two of etcd's three members, with two spares | 2.3 |
+| one after another, while training | 1.1, 14.1, 0.6 |
+| one after another, once the run has finished | 0.8, 1.0, 0.6 |
+
+The 14 s were not traced. They are probably the wait for a new coordinator and for the first leaver's member of etcd to be replaced. A leaver that gave up its lease
+would shorten both.
+
 ## What each part is for
 
 The last three rows show that the schedules do not reach those races. They are guarded against by argument.

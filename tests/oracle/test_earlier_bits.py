@@ -1,10 +1,14 @@
 """A run of a traced model goes on only under a build that gives it the same bits."""
 
 import json
+import warnings
 
+import numpy as np
 import pytest
-from torch_geometric.nn import GAT, GCN
+import torch
+from torch_geometric.nn import GAT, GCN, GraphSAGE
 
+import graphs
 import stratum
 from harness import rewrite
 
@@ -46,3 +50,44 @@ def test_a_traced_model_is_tried_where_its_initial_weights_are_not(imported, lab
     rewrite(path, json.dumps(assignment))
     refusal = lab.stratum("verify", folder, "--recompute", 2, code=2).stderr
     assert "computes this job otherwise" in refusal
+
+
+def by_torch(module):
+    return torch.optim.Adam([{"params": it, "lr": 0.001} for it in module.parameters()])
+
+
+LARGE = {
+    "torch's": by_torch,
+    "decay by part": lambda _: stratum.Adam(weight_decay={"convs.0.lin_l": 0.01}),
+}
+
+
+@pytest.mark.parametrize("optimizer", LARGE)
+def test_a_large_model_is_tried_whatever_its_optimizer_names(imported, lab, optimizer):
+    (graph, dataset), folder = imported("messy"), lab.fresh("run")
+    module = GraphSAGE(graph["x"].shape[1], 768, 3, 5)
+    assert sum(it.numel() for it in module.parameters()) > 1 << 20
+
+    def train(epochs: int):
+        training = stratum.Training(epochs=epochs)
+        stratum.Job(dataset, folder, module, LARGE[optimizer](module), training).train()
+
+    with warnings.catch_warnings():
+        warnings.filterwarnings("error", "it cannot be checked")
+        train(1)
+        train(2)
+    assignment = json.loads((path := folder / "assignment.json").read_text())
+    assignment["subject"]["arithmetic"]["weights_sha256"] = "other"
+    rewrite(path, json.dumps(assignment))
+    with pytest.raises(stratum.BadInputError, match="computes this job otherwise"):
+        train(3)
+
+
+@pytest.mark.parametrize("name", ["links", "many classes"])
+def test_the_trial_warns_of_nothing_in_its_own_graph(lab, name):
+    graph = {key: it for key, it in graphs.linked().items() if key != "edge_type"}
+    if name == "many classes":
+        graph = graphs.messy()
+        graph["y"] = np.arange(len(graph["y"])) % 70
+    job = lab.job(lab.dataset(graph)).update(training={"epochs": 1})
+    assert "warning" not in lab.stratum("train", job).stderr

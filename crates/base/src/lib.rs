@@ -11,7 +11,7 @@ mod units;
 use serde::{Deserialize, Serialize};
 
 pub use cadence::Cadence;
-pub use process::{lock, peak_resident_bytes, say, warn};
+pub use process::{lock, peak_resident_bytes, say, warn, without_warnings};
 pub use units::{ByteRate, ByteSize};
 
 /// Memory and disk: what a machine has for a run, or what its part in one takes.

@@ -1,5 +1,6 @@
 //! Small things that most of Stratum's processes need.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::io::{self, Write};
@@ -19,9 +20,19 @@ pub fn say(line: impl Display) {
 /// package knows these lines by their first word, and raises them as warnings.
 pub fn warn(line: impl Display) {
     static TOLD: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
-    if lock(&TOLD).insert(line.to_string()) {
+    if !IS_MUTED.get() && lock(&TOLD).insert(line.to_string()) {
         say(format_args!("warning: {line}"));
     }
+}
+
+thread_local!(static IS_MUTED: Cell<bool> = const { Cell::new(false) });
+
+/// Does `work` on something that the user did not give, so this thread does not [`warn`] meanwhile.
+pub fn without_warnings<T>(work: impl FnOnce() -> T) -> T {
+    let before = IS_MUTED.replace(true);
+    let result = work();
+    IS_MUTED.set(before);
+    result
 }
 
 /// The largest resident size that this process has reached, as the kernel reports it.

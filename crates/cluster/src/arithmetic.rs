@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use stratum_base::{bad_input, warn};
 use stratum_graph::testing::InMemoryGraph;
 use stratum_graph::{Labels, Meta};
-use stratum_job::{Job, ModelSpec, OptimizerKind, Precision, TrainingSpec};
+use stratum_job::{Job, ModelSpec, OptimizerKind, OptimizerSpec, Precision, TrainingSpec, WeightDecay};
 use stratum_model::shard::{self, Snapshot};
 use stratum_model::{Init, Model, Op, OpNode, Reference, Role, Tape, Unary};
 use stratum_protocol::{Goal, Training};
@@ -112,7 +112,12 @@ impl Arithmetic {
             let model = small(&ModelSpec { kind: "gcnii".into(), dropout: 0.3, ..ModelSpec::default() });
             let TrainingSpec { precision, staleness, .. } = job.training;
             let training = TrainingSpec { precision, staleness, ..TrainingSpec::default() };
-            trial("stand-in", &Job { model, training, ..job.clone() }, graph(13, Labels::Classes(5)), None)
+            let (job, graph) = (Job { model, training, ..job.clone() }, || graph(13, Labels::Classes(5)));
+            // Runs have recorded the first of these, wherever the optimizer names nothing that the stand-in lacks.
+            trial("stand-in", &job, graph(), None).or_else(|| {
+                let optimizer = regrouped(&job.optimizer);
+                trial("stand-in, regrouped", &Job { optimizer, ..job }, graph(), None)
+            })
         })
     }
 
@@ -150,6 +155,22 @@ impl Arithmetic {
             ));
         }
     }
+}
+
+/// `optimizer` with the stand-in's parts in place of the parameters that it names. Its groups take them in turn.
+fn regrouped(optimizer: &OptimizerSpec) -> OptimizerSpec {
+    const PARTS: [&str; 3] = ["convs", "encoder", "head"];
+    let mut optimizer = optimizer.clone();
+    optimizer.groups.truncate(PARTS.len());
+    let count = optimizer.groups.len();
+    for (at, group) in optimizer.groups.iter_mut().enumerate() {
+        group.params = PARTS.into_iter().skip(at).step_by(count).map(String::from).collect();
+    }
+    if let Some(WeightDecay::Groups(decays)) = &mut optimizer.weight_decay {
+        *decays = PARTS.into_iter().map(String::from).zip(decays.values().copied()).collect();
+    }
+    optimizer.adamw.iter_mut().for_each(|group| group.params.clear());
+    optimizer
 }
 
 /// Fails, as the epochs in `run` are of other arithmetic than this build's.

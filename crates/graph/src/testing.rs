@@ -5,8 +5,9 @@ use std::path::Path;
 use anyhow::Result;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+use stratum_base::without_warnings;
 
-use crate::import::import_with;
+use crate::import::convert;
 use crate::source::{ArrayWriter, MASKS, PairList, Source};
 use crate::workspace::Workspace;
 use crate::{Dataset, Labels, Options, Task};
@@ -143,7 +144,10 @@ impl InMemoryGraph {
     pub fn import(&self, folder: &Path) -> Result<Dataset> {
         let task = Task::of(self.labels);
         let options = Options { task, keep_order: self.keep_order, threads: Some(1), ..Options::default() };
-        import_with(folder, &options, |workspace| self.source(workspace))?;
+        // The graph is made up, so its leaks and empty classes are none of the user's.
+        Workspace::build(folder, &options, |workspace| {
+            without_warnings(|| self.source(workspace).and_then(|source| convert(workspace, source)))
+        })?;
         Dataset::open(folder)
     }
 

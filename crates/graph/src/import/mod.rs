@@ -99,7 +99,7 @@ pub(crate) fn import_with(
     Workspace::build(destination, options, |workspace| open(workspace).and_then(|it| convert(workspace, it)))
 }
 
-fn convert(workspace: &mut Workspace, mut source: Source) -> Result<Meta> {
+pub(crate) fn convert(workspace: &mut Workspace, mut source: Source) -> Result<Meta> {
     // Everything is checked before the slow work begins.
     source.check_shapes()?;
     workspace.make_room_for(source.vertices(), source.pairs[0].as_ref().map(|_| 0))?;

@@ -1,5 +1,7 @@
 # C1: A module's own link decoder was never trained
 
+The fixes below were replaced: see [unfilled-arguments](unfilled-arguments.md).
+
 **How it showed.** The run reported a ROC-AUC of 0.95, and the module's decoder scored 0.52.
 
 **Cause.** Only `forward` is traced, and what it does not reach was frozen in silence.

@@ -171,6 +171,7 @@ class Job:
         steps = math.prod(int(it) for it in lengths if isinstance(it, Integral))
         batches = lengths[1] if isinstance(lengths[1], Integral) else 1
         learning = dataclasses.replace(learning, steps=steps, batches=max(int(batches), 1))
+        learning = dataclasses.replace(learning, names_its_decoder=self.decoder is not None)
         return model.trace(self.model, self._dataset_location(), meta, learning), learning.table
 
     def _write(self, model: Model | TracedModel, optimizer: dict[str, Any], path: PathLike) -> Path:

@@ -263,10 +263,10 @@ def test_a_decoder_that_would_never_be_trained_is_refused(bench, recwarn):
         partial(Linker, kinds=partial(nn.Embedding, 3, WIDTH)),
     ):
         bench.assert_refused("never trained", make, links)
-    bench.run(partial(Linker, spare=partial(nn.LayerNorm, WIDTH)), links)
+    for spare in (partial(nn.LayerNorm, WIDTH), linear):
+        bench.assert_refused("never trained: `spare.weight`", partial(Linker, spare=spare), links)
+    bench.run(partial(Linker, spare=lambda: linear().requires_grad_(False)), links)
     assert not [it for it in recwarn if "decoder" in str(it.message)]
-    with pytest.warns(stratum.StratumWarning, match="`spare`.*decoder"):
-        bench.run(partial(Linker, spare=linear), links)
 
 
 def tying(aggregate):

@@ -1,57 +1,44 @@
-"""A part that may be a decoder, and that `forward` does not use, never scores pairs untrained."""
+"""A module's own decoder, with weights or without, is never replaced by the run's in silence."""
 
-import copy
-import pickle
-import runpy
+import warnings
 from functools import partial
 
 import pytest
 import torch
+import torch_geometric.nn as pyg
 from torch import nn
 
 import graphs
 import stratum
+from graphs import FEATURES
 from oracle.plain import WIDTH, call
 from oracle.test_meanings import Linker
 
 pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
 
 square = partial(nn.Linear, WIDTH, WIDTH)
+UNTYPED = graphs.linked(types=0)
 
 
-def scores(model, z, pairs):
-    return (model.judge(z[pairs[0]]) * z[pairs[1]]).sum(1)
+def trains_unwarned(bench, make, graph=UNTYPED, **options):
+    job = bench.job(make, graph, **options)
+    with warnings.catch_warnings():
+        warnings.filterwarnings("error", ".*(never trained|decoder)")
+        return job.reference(job.run)
 
 
-def test_a_square_one_that_only_the_script_applies_is_refused(bench):
-    refusal = bench.assert_refused("never trained", partial(Linker, judge=square), graphs.linked())
-    assert "(model.judge(z[pairs[0]])" in refusal
-    bench.run(lambda: Linker(judge=lambda: square().requires_grad_(False)), graphs.linked())
+@pytest.mark.parametrize("decoder", [None, "distmult"])
+def test_a_square_one_is_refused_whoever_would_apply_it(bench, decoder):
+    make, graph = partial(Linker, other=square), graphs.linked()
+    bench.assert_refused(
+        "never trained: `other.weight`, `other.bias`", make, graph, decoder=decoder
+    )
+    trains_unwarned(bench, partial(Linker, other=lambda: square().requires_grad_(False)), graph)
 
 
-class OnTop(nn.Module):
-    def __init__(self, trained):
-        super().__init__()
-        self.trained = trained
-
-    def forward(self, x, edge_index):
-        return self.trained.get_submodule("other")(self.trained(x, edge_index))
-
-
-def test_one_that_is_applied_only_later_is_stopped_then(bench):
-    graph = graphs.linked()
-    trained = bench.run(partial(Linker, other=square), graph).to_pyg()
-    z = call(trained, graph)
-    for model in (trained, pickle.loads(pickle.dumps(trained))):
-        with pytest.raises(stratum.BadInputError, match="`other` was never trained"):
-            model.get_submodule("other")(z)
-
-    part = copy.deepcopy(trained.other).train()
-    part(z).sum().backward()
-    torch.optim.SGD(part.parameters(), lr=0.1).step()
-    part.eval()(z)
-    copy.deepcopy(trained.other).requires_grad_(False)(z)
-    call(bench.run(partial(OnTop, trained), graph).to_pyg(), graph)
+def test_so_is_a_lazy_one(bench):
+    make = partial(Linker, other=partial(nn.LazyLinear, 1))
+    bench.assert_refused("never trained: `other.weight`", make, UNTYPED)
 
 
 class WithAHead(Linker):
@@ -61,36 +48,83 @@ class WithAHead(Linker):
         return z
 
 
-def test_a_copy_still_evaluates_whatever_its_forward_calls(bench):
-    graph = graphs.linked()
-    trained = bench.run(partial(WithAHead, classes=square, final=square), graph).to_pyg()
-    assert call(trained, graph).shape == (len(graph["x"]), WIDTH)
+def test_a_part_that_forward_calls_must_get_a_gradient_too(bench):
+    def frozen():
+        return square().requires_grad_(False)
+
+    bench.assert_refused(
+        "`classes.weight`", partial(WithAHead, classes=square, final=frozen), UNTYPED
+    )
+    bench.assert_refused(
+        "`final.weight`", partial(WithAHead, classes=frozen, final=square), UNTYPED
+    )
+    trained = trains_unwarned(bench, partial(WithAHead, classes=frozen, final=frozen)).to_pyg()
+    assert call(trained, UNTYPED).shape == (len(UNTYPED["x"]), WIDTH)
 
 
-SCRIPTS = {
-    "def show(table, rows): table.head(rows)": False,
-    "def apply(x, w): torch.nn.functional.head(x, w)": False,
-    "def tune(z): net.head(z).sum().backward()": False,
-    "def score(z): net.head(z)": True,
-    "def score(run, z): best = run.to_pyg(); best.head(z)": True,
-    "def score(run, z): run.to_pyg().head(z)": True,
+def test_a_frozen_one_is_warned_of(bench):
+    with pytest.warns(stratum.StratumWarning, match="`predictor.weight`, which may be a decoder"):
+        bench.run(partial(Linker, predictor=lambda: square().requires_grad_(False)), UNTYPED)
+
+
+def with_methods(**methods):
+    return type("Net", (Linker,), methods)
+
+
+def distance(a, b):
+    return -(a - b).norm(dim=1)
+
+
+def decode(self, z, edge_label_index):
+    return (z[edge_label_index[0]] * z[edge_label_index[1]]).sum(-1)
+
+
+class Distance(nn.Module):
+    def forward(self, z, edge_index):
+        return distance(*z[edge_index])
+
+
+def optional(self, x, edge_index, query=None):
+    z = self.conv(x, edge_index)
+    return z if query is None else distance(*z[query])
+
+
+WITHOUT_WEIGHTS = {
+    "decode": with_methods(decode=lambda self, z, index: distance(*z[index])),
+    "score": with_methods(score=staticmethod(lambda a, b: distance(a, b))),
+    "predict_links": with_methods(predict_links=lambda self, z, u, v: distance(z[u], z[v])),
+    "likeness": partial(Linker, likeness=nn.CosineSimilarity),
+    "decoder": lambda: pyg.GAE(pyg.GraphSAGE(FEATURES, WIDTH, 2), Distance()),
+    "query": with_methods(forward=optional),
 }
 
 
-@pytest.mark.parametrize("line", SCRIPTS)
-def test_a_script_that_means_something_else_or_trains_it_is_not_refused(bench, tmp_path, line):
-    job = bench.job(partial(Linker, head=square), graphs.linked())
-    (script := tmp_path / "script.py").write_text(f"{line}\njob.save(path)\n")
-    given = {"job": job, "net": job.model, "path": tmp_path / "job.toml"}
-    refused = pytest.raises(stratum.UnsupportedOperationError, match="never trained")
-    with refused if SCRIPTS[line] else pytest.warns(stratum.StratumWarning, match="never trained"):
-        runpy.run_path(str(script), given)
+@pytest.mark.parametrize("name", WITHOUT_WEIGHTS)
+def test_one_without_weights_is_refused_unless_the_job_names_its_own(bench, name):
+    bench.assert_refused(f'`{name}`.*decoder="dot"', WITHOUT_WEIGHTS[name], UNTYPED)
+    trains_unwarned(bench, WITHOUT_WEIGHTS[name], decoder="dot")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a copy is marked")
-def test_nor_does_it_score_in_a_module_that_loads_the_weights(bench):
-    graph, make = graphs.linked(), partial(Linker, other=square)
-    weights, module = bench.run(make, graph).weights(), make().eval()
-    module.load_state_dict({name: torch.tensor(it) for name, it in weights.items()}, strict=False)
-    with pytest.raises(stratum.BadInputError, match="never trained"):
-        module.get_submodule("other")(call(module, graph))
+@pytest.mark.parametrize(
+    "make", [with_methods(decode=decode), lambda: pyg.GAE(pyg.GraphSAGE(FEATURES, WIDTH, 2))]
+)
+def test_the_dot_product_is_accepted_where_the_run_takes_it_too(bench, make):
+    trains_unwarned(bench, make)
+    bench.assert_refused("scores pairs by DistMult", make, graphs.linked())
+
+
+def test_a_method_that_forward_calls_is_no_decoder(bench):
+    def forward(self, x, edge_index):
+        z = self.conv(x, edge_index)
+        return z * self.score(z, z.tanh())[:, None]
+
+    trains_unwarned(bench, with_methods(forward=forward, score=lambda self, a, b: distance(a, b)))
+
+
+def test_a_method_that_may_do_more_than_score_is_warned_of_and_not_called(bench, tmp_path):
+    def report(self, z, pairs):
+        torch.save(z, tmp_path / "report")
+
+    with pytest.warns(stratum.StratumWarning, match="`report`, which may be a decoder"):
+        bench.run(with_methods(report=report), UNTYPED)
+    assert not (tmp_path / "report").exists()

@@ -12,6 +12,7 @@ Read from the bottom up:
 - `hush.py` keeps the calls that this takes from being heard.
 - `layers.py` cuts the result into layers, and `model.py` writes it down.
 - `loss.py` and `optimizer.py` do the same for the rest of a training loop.
+- `arguments.py` refuses a `forward` that would not get what it asks for.
 - `decoders.py` looks for a link decoder of the module's own.
 - `guard.py` holds the result against torch, on the small graph of `piece.py`.
 - `callbacks.py` notices an `on_epoch` that changes what was traced, or with `weights.py` a weight.

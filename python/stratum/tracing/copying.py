@@ -18,7 +18,7 @@ from torch.nn import Module
 
 from stratum._command import warn
 from stratum.errors import BadInputError, UnsupportedOperationError
-from stratum.tracing import decoders, guard, relational
+from stratum.tracing import guard, relational
 from stratum.tracing.adjacency import Adjacency
 from stratum.tracing.messages import EdgeSet, Ends
 from stratum.tracing.model import signature
@@ -105,9 +105,6 @@ def _checked_copy(
     )
     with torch.inference_mode(False):
         copied = _as_imported(_trained_copy(module, graph, state, steps), graph, preparation).eval()
-    if graph.task == "links" and steps:
-        with contextlib.suppress(Unsupported, Exception):
-            decoders.mark_untrained(copied, graph)
     verdict = guard.check_copy(copied, meta, program) if program else guard.Verdict()
     if why := meta.get("why_unknown"):
         for method in preparations(copied):

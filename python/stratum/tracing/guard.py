@@ -85,6 +85,7 @@ class Learning:
     optimizer: Any = None
     scheduler: Any = None
     clip_grad_norm: float | None = None
+    names_its_decoder: bool = False
     steps: int = 0
     batches: int = 1
 

@@ -15,7 +15,7 @@ from torch.nn import Module
 from stratum._command import PathLike, warn
 from stratum.errors import BadInputError, UnsupportedOperationError
 from stratum.models import TracedModel
-from stratum.tracing import counts, decoders, guard, outside
+from stratum.tracing import arguments, counts, decoders, guard, outside
 from stratum.tracing.bounds import bounds
 from stratum.tracing.hush import quietly
 from stratum.tracing.layers import Line, needed
@@ -41,6 +41,7 @@ from stratum.tracing.state import Bulk, Changed
 _PROBABILITIES = (
     f"it ends in a sigmoid or otherwise gives probabilities or their logarithms, {LOGITS_WANTED}"
 )
+_MOST_NAMED = 20
 _EARLIER_CALLS = "what it computes depends on earlier calls. Keep no state but parameters"
 
 
@@ -85,6 +86,7 @@ def _trace(
 
     with _explained(module):
         _check(module, meta)
+        arguments.check_named(module, contents := arguments.Contents(dataset, meta))
         materialize(module, graph)
         _check_memory(module)
         stepped = learning.optimizer and optimized(learning.optimizer)
@@ -95,9 +97,11 @@ def _trace(
         }
         training, evaluation, keeps_its_graph = _steady(module, graph, learned, judge)
         _check_calls(training, evaluation, graph)
-        if graph.task == "links":
-            decoders.check_has_none(module, learned, training)
+        arguments.check_unnamed(module, graph, contents)
         state = state_of(module)
+        _check_reached([it for it in state if it in learned - training.reached], graph)
+        if graph.task == "links" and not learning.names_its_decoder:
+            decoders.check_has_none(module, graph, training, meta["pairs"]["types"] > 0)
         weights = {name: it.detach().float().cpu().numpy().copy() for name, it in state.items()}
         written = _written(state, learned, training, evaluation, graph.vertices)
     for doubt in sorted(training.doubts):
@@ -312,6 +316,21 @@ def _check_calls(training: Call, evaluation: Call, graph: GraphShape) -> None:
     least, most = bounds([evaluation.output])
     if graph.task == "multi_label" and least > -0.01 and most < 1.01:
         raise Unsupported(_PROBABILITIES)
+
+
+def _check_reached(idle: list[str], graph: GraphShape) -> None:
+    """`idle` are to be learned, and get no gradient. For links they may be a decoder."""
+    if not idle:
+        return
+    listed = ", ".join(f"`{it}`" for it in idle[:_MOST_NAMED])
+    listed += f" and {len(idle) - _MOST_NAMED} more" * (len(idle) > _MOST_NAMED)
+    what = f"what no gradient reaches from `forward` is never trained: {listed}"
+    if graph.task == "links":
+        raise Unsupported(
+            f"{what}. Pairs are scored by `Job(decoder=...)`, and not by a decoder of the "
+            "module's own. Remove it, or if it is none, call `requires_grad_(False)` on it"
+        )
+    warn(f"{what}. If that is meant, call `requires_grad_(False)` on it")
 
 
 def _steady(

@@ -47,13 +47,14 @@ from stratum.tracing.tensors import Tensors, Traced
 # These may go by other names, but for some that say that something else is wanted.
 _FIRST = ("x", "edge_index")
 _MEANS_OTHER = re.compile("adj|weight|attr|type|mask|batch")
+_GIVEN = (*_FIRST, "edge_weight", "edge_attr", "edge_type")
 
 # Where PyG's `cached=True` keeps things.
 _PYG_CACHES = ("_cached_edge_index", "_cached_adj_t", "_cached_x", "_cached_h")
 _SIZES = (int, tuple, torch.Size)
 _SEEDERS = ("random", "secrets", "numpy")
 _DRAWS = "it draws random numbers with `random` or numpy, and a trace is made once. Use `F.dropout`"
-_LABELS = ("y", "train_mask", "val_mask", "test_mask")
+LABELS = ("y", "train_mask", "val_mask", "test_mask")
 
 
 @dataclass(frozen=True)
@@ -212,6 +213,11 @@ def materialize(module: Module, graph: GraphShape) -> None:
                 "it makes weights from the features of its first call. Make the module anew, and "
                 "call it once on your graph before the job"
             )
+    if idle := [name for name, it in module.named_parameters() if is_lazy(it)]:
+        raise Unsupported(
+            f"what `forward` does not call is never trained: `{idle[0]}`, which is lazy, does not "
+            "even get a shape. Remove it"
+        )
     # A part that makes its layers in its first call is lazy in its own way.
     restore(made)
     for part in grown:
@@ -245,19 +251,44 @@ def _matrix(inputs: dict[str, Any]) -> adjacency.Adjacency:
     return adjacency.Adjacency(inputs["edge_index"], inputs.get("edge_weight"))
 
 
+def _by_place(module: Module) -> dict[str, str]:
+    """Which of the first arguments get `x` or `edge_index`, though they have other names."""
+    names = inspect.signature(module.forward).parameters
+    if list(names)[:1] == ["data"]:
+        return {}
+    return {
+        name: usual
+        for (name, it), usual in zip(names.items(), _FIRST, strict=False)
+        if it.default is it.empty and it.kind <= it.POSITIONAL_OR_KEYWORD
+        if usual not in names and name not in _GIVEN and not _MEANS_OTHER.search(name)
+    }
+
+
+def taken_by(module: Module) -> set[str]:
+    """The names of what `forward` is given, if the dataset has it."""
+    names = inspect.signature(module.forward).parameters
+    first = list(names.values())[:1]
+    taken = {*names.keys() & {*_GIVEN, "adj_t"}, *_by_place(module).values()}
+    if any(it.name == "data" for it in first):
+        return {"data", "adj_t", *_GIVEN}
+    if any(it.kind == it.VAR_POSITIONAL for it in first):
+        return {*taken, *_FIRST}
+    return taken | ({"edge_index", "edge_weight"} if "adj_t" in names else set())
+
+
 def _call_with(module: Module, inputs: dict[str, Any], extras: dict[str, Any]) -> Any:
     arguments: list[Any] = []
-    kinds, named = inspect.Parameter, {}
+    kinds, named, by_place = inspect.Parameter, {}, _by_place(module)
     names = inspect.signature(module.forward).parameters
     parameters = list(names.values())
     if not parameters:
         raise Unsupported("its `forward` takes no graph. Write `forward(self, x, edge_index)`")
     if parameters[0].kind == kinds.VAR_POSITIONAL:
-        return module(inputs.get("x"), inputs["edge_index"])
+        arguments = [inputs.get("x"), inputs["edge_index"]]
     if parameters[0].name == "data":
         from torch_geometric.data import Data
 
-        return module(Data(**inputs, **extras))
+        inputs = inputs | {"data": Data(**inputs, **extras)}
     inputs = inputs | {name: extras[name] for name in {"adj_t"} & names.keys() & extras.keys()}
     for at, parameter in enumerate(parameters):
         name, variadic = parameter.name, parameter.kind in (kinds.VAR_POSITIONAL, kinds.VAR_KEYWORD)
@@ -266,8 +297,8 @@ def _call_with(module: Module, inputs: dict[str, Any], extras: dict[str, Any]) -
             arguments.append(inputs[name])
         elif name in inputs:
             named[name] = inputs[name]
-        elif at < 2 and is_required and _FIRST[at] not in names and not _MEANS_OTHER.search(name):
-            arguments.append(inputs.get(_FIRST[at]))
+        elif name in by_place:
+            arguments.append(inputs.get(by_place[name]))
         elif name == "x" and at == 0:
             arguments.append(None)
         elif name == "edge_weight" and is_required:
@@ -364,10 +395,30 @@ def record(
     return results
 
 
+def functions_entered(
+    module: Module, graph: GraphShape, only_users: bool = True
+) -> dict[types.CodeType, list[str]]:
+    """The functions that training and evaluating call, each with its arguments that are `None`."""
+    entered: dict[types.CodeType, list[str]] = {}
+
+    def listen(frame: types.FrameType, event: str, _: Any) -> None:
+        if event == "call" and frame.f_code not in entered and (is_users(frame) or not only_users):
+            names, _, _, values = inspect.getargvalues(frame)
+            entered[frame.f_code] = [it for it in names if values.get(it, it) is None]
+
+    before = sys.getprofile()
+    sys.setprofile(listen)
+    try:
+        record(module, graph, set(), True, False)
+    finally:
+        sys.setprofile(before)
+    return entered
+
+
 def _labels(recorder: Recorder, graph: GraphShape) -> dict[str, StandIn]:
     """The user's `Data` has them, so a module that asks must find them, and may go no further."""
     labels = {}
-    for name in _LABELS if graph.task != "links" else ():
+    for name in LABELS if graph.task != "links" else ():
         dtype = (
             torch.bool if name != "y" else torch.int64 if graph.task == "classes" else torch.float32
         )

@@ -179,27 +179,6 @@ class Prepared:
             _is_inside.reset(token)
 
 
-@dataclass(frozen=True)
-class Untrained:
-    """A hook on a layer of the part of that `name`, which a run for links has left as it was."""
-
-    name: str
-    sums: list[float]
-
-    @staticmethod
-    def sums_of(layer: Module) -> list[float]:
-        return [it.detach().cpu().double().sum().item() for it in layer.parameters(recurse=False)]
-
-    def __call__(self, layer: Module, _: Any) -> None:
-        is_learned = any(it.requires_grad for it in layer.parameters(recurse=False))
-        if is_learned and not layer.training and self.sums_of(layer) == self.sums:
-            raise BadInputError(
-                f"`{self.name}` was never trained, since `forward` does not use it. The run scored "
-                "pairs by `Job(decoder=...)`: use `run.score_pairs`. To use this part anyway, "
-                "train it in torch after `train()`, or call `requires_grad_(False)` on it"
-            )
-
-
 def preparations(module: Module) -> list[Prepared]:
     """Those anywhere in the module."""
     each = (it for part in module.modules() for it in vars(part).values())
@@ -207,13 +186,7 @@ def preparations(module: Module) -> list[Prepared]:
 
 
 def unprepare(module: Module) -> None:
-    """Makes the module take its arguments as they come, as a dataset's have been prepared.
-
-    Its untrained parts may be used again, too.
-    """
-    for hooks in (part._forward_pre_hooks for part in module.modules()):
-        for key in [key for key, it in hooks.items() if isinstance(it, Untrained)]:
-            del hooks[key]
+    """Makes the module take its arguments as they come, as a dataset's have been prepared."""
     for method in preparations(module):
         del vars(method.part)[method.name]
         vars(method.part).update({method.name: method.own} if method.own else {})

@@ -1,0 +1,129 @@
+"""Refuses a `forward` that asks for something which the dataset has, and which it would not get.
+
+Such an argument would stay at its default, and another model would train than the user's own loop
+trains. See `journal/unfilled-arguments.md`.
+"""
+
+import dis
+import inspect
+import re
+from collections.abc import Mapping
+from pathlib import Path
+from types import CodeType
+from typing import Any
+
+from torch.nn import Module
+from torch.utils._pytree import tree_leaves
+
+from stratum._command import PathLike
+from stratum._paths import is_url
+from stratum.tracing.module import LABELS, GraphShape, functions_entered, taken_by
+from stratum.tracing.refusal import Unsupported
+
+_LABELS = "which only the loss is given. To use known labels as features, add them to `x`"
+_KINDS = "and a module is given all kinds of vertex as one graph. Tell them by `x` or `edge_type`"
+_PAIRS = (
+    "and a module is given no pairs: it returns embeddings, which `Job(decoder=...)` scores. "
+    "Remove the module's own scoring"
+)
+# What PyG's own layers and models take, and is no pairs.
+_USUAL = re.compile(
+    r"batch(_size)?|ptr|size|lambda_max|(num|return)_\w+|x|y|(edge|node)_(weight|attr|type)"
+)
+
+
+class Contents:
+    """What a dataset has, under the names by which a `forward` may ask for it."""
+
+    def __init__(self, dataset: PathLike, meta: Mapping[str, Any]) -> None:
+        graph = GraphShape.of(meta)
+        has_pairs = graph.task == "links"
+        # Beside labels, only the names of the kinds are kept. A bucket may have them.
+        has_kinds = (
+            len(meta["pairs"]["kinds"]) > 1
+            if has_pairs
+            else is_url(dataset) or Path(dataset, "node_types.txt").exists()
+        )
+        given = [
+            ("x", "(node_)?feat(ure)?s?", graph.features),
+            ("edge_index", r"edges|edge_idx|adj\w*|g|graph|data", True),
+            ("edge_weight", "edge_weights|weights?", graph.weighted),
+            ("edge_attr", "edge_(attrs|feat(ure)?s?)", graph.edge_features),
+            ("edge_type", "edge_types|etypes?", graph.typed),
+        ]
+        withheld = [
+            (r"y|labels?|(train|val|valid|test|label)_(mask|idx)", _LABELS, not has_pairs),
+            (r"node_types?|ntypes?|(x|edge_\w+)_dict", _KINDS, has_kinds),
+            (r"(\w+_)?edge_label\w*|(train|val|test|pos|neg)_\w*edge_\w+", _PAIRS, has_pairs),
+        ]
+        # Each with a pattern for its other usual names.
+        self.given = {name: others for name, others, is_there in given if is_there}
+        self._withheld = {names: why for names, why, is_there in withheld if is_there}
+
+    def why_withheld(self, name: str) -> str:
+        """Empty unless the dataset has it, and no module gets it."""
+        return next((why for it, why in self._withheld.items() if re.fullmatch(it, name)), "")
+
+
+def check_named(module: Module, contents: Contents) -> None:
+    """What the signature of `forward` shows."""
+    parameters = inspect.signature(module.forward).parameters
+    for name, it in parameters.items():
+        # A flag or a number is no array, whatever its name.
+        if (why := contents.why_withheld(name)) and not isinstance(it.default, int | float | str):
+            raise Unsupported(f"its `forward` takes `{name}`, {why}")
+    taken = taken_by(module)
+    for name in _left_at_none(module):
+        for usual, others in contents.given.items():
+            if usual not in taken and re.fullmatch(others, name):
+                raise Unsupported(
+                    f"its `forward` takes `{name}`, which would stay `None`. Call it `{usual}` to "
+                    "get the dataset's, or remove it"
+                )
+
+
+def check_unnamed(module: Module, graph: GraphShape, contents: Contents) -> None:
+    """What only a call shows: a look into `data` or `**kwargs`, or what `*args` are passed to."""
+    takes_data = "data" in (taken := taken_by(module))
+    if not (takes_data or _reads_variadics(module)):
+        return
+    for code, nones in functions_entered(module, graph).items():
+        # `hasattr`, `get` and `in` take a string. A plain `data.name` fails by itself.
+        asked = [it for it in code.co_consts if isinstance(it, str)]
+        for name in asked + _passed_on(module, code, nones):
+            # A `Data` has labels, which refuse to be read.
+            if (why := contents.why_withheld(name)) and not (takes_data and name in LABELS):
+                raise Unsupported(f"`{code.co_qualname}` asks for `{name}`, {why}")
+            if name in contents.given and name not in taken:
+                raise Unsupported(
+                    f"`{code.co_qualname}` asks for `{name}`, which `*args` and `**kwargs` are not "
+                    "given. Name it among the arguments of the outermost `forward`"
+                )
+
+
+def unexplained(module: Module, graph: GraphShape) -> list[str]:
+    """The arguments that stay `None` and have a name of the user's own, so they may be anything."""
+    names = _left_at_none(module)
+    for code, nones in functions_entered(module, graph).items() if _reads_variadics(module) else ():
+        names += _passed_on(module, code, nones)
+    return [it for it in names if not _USUAL.fullmatch(it)]
+
+
+def _left_at_none(module: Module) -> list[str]:
+    parameters, taken = inspect.signature(module.forward).parameters, taken_by(module)
+    return [name for name, it in parameters.items() if it.default is None and name not in taken]
+
+
+def _passed_on(module: Module, code: CodeType, nones: list[str]) -> list[str]:
+    """Those of an inner function's `nones` that the caller of `module` could have filled."""
+    return nones if code.co_name == "forward" and _reads_variadics(module) else []
+
+
+def _reads_variadics(module: Module) -> bool:
+    """Whether `forward` does anything with `*args` or `**kwargs`."""
+    code = getattr(inspect.unwrap(module.forward), "__code__", None)
+    if code is None:
+        return False
+    *_, args, kwargs = inspect.getargs(code)
+    loads = (it.argval for it in dis.get_instructions(code) if it.opname.startswith("LOAD_"))
+    return any(it and it in (args, kwargs) for it in tree_leaves(list(loads)))

@@ -1,0 +1,132 @@
+"""What `forward` asks for, and the dataset has, is given or refused. It never stays `None`."""
+
+import warnings
+from functools import partial
+
+import pytest
+import torch
+import torch_geometric.nn as pyg
+from torch import nn
+from torch_geometric.data import HeteroData
+
+import graphs
+import stratum
+from graphs import CLASSES, FEATURES
+from oracle.plain import around
+
+pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
+
+
+def taking(arguments: str, body: str = "self.conv(x, edge_index)"):
+    """Makes a module with one graph layer, and a `forward` of these arguments."""
+
+    def begin(self):
+        nn.Module.__init__(self)
+        self.conv = pyg.GCNConv(FEATURES, CLASSES)
+
+    forward = eval(f"lambda self, {arguments}: {body}")
+    forward.__code__ = forward.__code__.replace(co_name="forward")
+    return type("Net", (nn.Module,), {"__init__": begin, "forward": forward})
+
+
+def around_a(make):
+    return lambda: pyg.GAE(make())
+
+
+LABELS = ["y", "train_mask", "val_mask", "test_mask", "labels"]
+PAIRS = ["edge_label_index", "edge_label_type", "edge_label", "train_edge_index", "neg_edge_index"]
+KINDS = ["node_type", "x_dict", "edge_index_dict"]
+
+
+@pytest.mark.parametrize("form", ["{}", "{}=None", "*, {}=None"])
+@pytest.mark.parametrize("name", LABELS + PAIRS + KINDS)
+def test_what_no_module_gets_is_refused(bench, name, form):
+    graph = graphs.messy() if name in LABELS else graphs.linked()
+    make = taking("x, edge_index, " + form.format(name))
+    assert "default" not in bench.assert_refused(f"takes `{name}`", make, graph, decoder="dot")
+
+
+def test_kinds_beside_labels_are_refused_too(tmp_path):
+    data = HeteroData()
+    data["a"].x, data["b"].num_nodes = torch.randn(50, FEATURES), 30
+    data["a"].y, data["a"].train_mask = torch.arange(50) % CLASSES, torch.arange(50) < 30
+    data["b", "to", "a"].edge_index = torch.randint(30, (2, 90))
+    dataset = stratum.Dataset.from_pyg(data, tmp_path / "data")
+    job = stratum.Job(dataset, tmp_path / "run", taking("x, edge_index, node_type=None")())
+    with pytest.raises(stratum.UnsupportedOperationError, match="takes `node_type`"):
+        job.plan()
+
+
+def test_what_the_dataset_lacks_keeps_its_default(bench):
+    absent = ", ".join(f"{it}=None" for it in [*PAIRS, *KINDS, "edge_attr", "mask", "batch"])
+    bench.assert_trains_as_in_torch(taking(f"x, edge_index, {absent}, labels=False"))
+    bench.run(taking("x, edge_index, y=None, node_type=None"), graphs.linked(kinds=1))
+
+
+@pytest.mark.parametrize(
+    ("arguments", "usual"),
+    [
+        ("x, adj=None", "edge_index"),
+        ("x, edges=None", "edge_index"),
+        ("edge_index, features=None", "x"),
+        ("x, edge_index, edge_weights=None", "edge_weight"),
+        ("x, edge_index, etype=None", "edge_type"),
+    ],
+)
+def test_another_usual_name_is_refused(bench, arguments, usual):
+    bench.assert_refused(f"Call it `{usual}`", taking(arguments), graphs.weighted())
+
+
+@pytest.mark.parametrize(
+    ("arguments", "body"),
+    [
+        ("data, edge_weight=None", "self.conv(data.x, data.edge_index, edge_weight)"),
+        ("*args, edge_weight=None", "self.conv(*args, edge_weight)"),
+    ],
+)
+def test_an_argument_after_data_or_args_is_filled(bench, arguments, body):
+    graph = graphs.weighted()
+    run = bench.run(taking(arguments, body), graph)
+    plain = taking("x, edge_index, edge_weight", "self.conv(x, edge_index, edge_weight)")
+    assert run.history[-1].weights_sha256 == bench.run(plain, graph).history[-1].weights_sha256
+
+
+def either(question: str) -> str:
+    return f"self.conv(x, edge_index) * (2 if {question} else 1)"
+
+
+def of_data(question: str):
+    return taking("data", f"self.conv(data.x, data.edge_index) * (2 if {question} else 1)")
+
+
+UNNAMED = {
+    "edge_weight": taking("x, edge_index, **more", either("more.get('edge_weight') is None")),
+    "y": taking("x, edge_index, **more", either("'y' in more")),
+    "train_mask": around_a(taking("x, edge_index, train_mask=None")),
+    "edge_type": around_a(taking("x, edge_index, edge_type=None")),
+    "edge_label_index": of_data("'edge_label_index' in data"),
+    "node_type": of_data("hasattr(data, 'node_type')"),
+}
+
+
+@pytest.mark.parametrize("name", UNNAMED)
+def test_what_is_asked_for_without_an_argument_is_refused(bench, name):
+    graph = graphs.linked() if name in PAIRS + KINDS else graphs.weighted()
+    bench.assert_refused(f"asks for `{name}`", UNNAMED[name], graph)
+
+
+@pytest.mark.parametrize("graph", [graphs.weighted(), graphs.linked()], ids=["labels", "pairs"])
+@pytest.mark.parametrize("model", [pyg.GCN, pyg.GraphSAGE, pyg.GIN, pyg.GAT, pyg.MLP])
+def test_pygs_own_models_train_as_they_are(bench, model, graph):
+    sizes = {"hidden_channels": 8, "num_layers": 2, "out_channels": CLASSES}
+    job = bench.job(partial(model, in_channels=FEATURES, **sizes), graph)
+    with warnings.catch_warnings():
+        warnings.filterwarnings("error", ".*(never trained|decoder)")
+        assert len(job.reference(job.run).history) == 3
+
+
+def test_a_parameter_that_no_gradient_reaches_is_named(bench):
+    parts = {"spare": partial(nn.Linear, 2, 2), "cut": partial(nn.Linear, 8, 8, bias=False)}
+    make = around(lambda m, h, g: h + m.cut(h).detach(), **parts)
+    with pytest.warns(match="never trained: `spare.weight`, `spare.bias`, `cut.weight`[.]"):
+        bench.assert_trains_as_in_torch(make)

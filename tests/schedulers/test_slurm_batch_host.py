@@ -97,6 +97,57 @@ def test_its_freeze_is_logged_with_nobody_attached_and_ended_when_it_thaws(
     assert_no_epoch_inside_a_stall(run)
 
 
+FREEZE_IN_A_LINE = r"""
+#define _GNU_SOURCE
+#include <signal.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
+    int freezes = getenv("SLURM_JOB_ID") && memmem(bytes, count, "epoch_saved", 11)
+        && !unlink(getenv("FREEZE_SWITCH"));
+    ssize_t written = syscall(SYS_pwrite64, file, bytes, freezes ? 20 : count, offset);
+    if (freezes) raise(SIGSTOP);
+    return written;
+}
+"""
+
+
+@pytest.mark.parametrize("thaws", [True, False], ids=["frozen", "dead"])
+def test_its_loss_in_the_middle_of_a_line_is_logged_after_the_whole_line(
+    isolated, short_folder, request, thaws
+):
+    lab, _ = isolated, SlurmSite(isolated, short_folder, machines=3)
+    (lab.folder / "freeze.c").write_text(FREEZE_IN_A_LINE)
+    lab.run("cc", "-shared", "-fPIC", "-o", "freeze.so", "freeze.c")
+    switch = lab.fresh("switch")
+    lab.environment |= {"LD_PRELOAD": str(lab.folder / "freeze.so"), "FREEZE_SWITCH": str(switch)}
+    tables = grid(3, 1, machines=3, launcher="slurm", scratch="scratch")
+    underway = Underway(lab, lab.job(lab.dataset(graphs.messy()), **tables))
+    underway.save_more()
+    underway.train.kill()
+    run, own = underway.run, blind_slurm(lab, request)
+    [command] = [it for it in own if words_of(it)[1:2] == ["train"]]
+    before = len(run.events("stalled"))
+    switch.touch()
+    wait_until("the freeze", lambda: command.status() == psutil.STATUS_STOPPED)
+    struck, logged = time.time(), run.latest_epoch()
+    send(own, signal.SIGSTOP)
+    if not thaws:
+        send(own, signal.SIGKILL)
+    [stall] = wait_until("the stall", lambda: run.events("stalled")[before:], seconds=15)
+    assert stall["time"] - struck < 10 and run.latest_epoch() > logged
+    if thaws:
+        send(own, signal.SIGCONT)
+        wait_until("more epochs", lambda: run.latest_epoch() >= logged + 20)
+    assert stall in run.events("stalled")
+    epochs = [event["epoch"] for event in run.events("epoch_saved")]
+    assert epochs == list(range(1, len(epochs) + 1))
+    assert_no_epoch_inside_a_stall(run)
+
+
 def test_a_stall_that_a_machine_has_logged_is_ended_without_the_command(isolated, short_folder):
     lab, _ = isolated, SlurmSite(isolated, short_folder, machines=3)
     cluster = {"launcher": "slurm", "scratch": "scratch", "replace_after_seconds": 600}

@@ -1,6 +1,5 @@
 """A job that Slurm has queued again holds its run up, and nobody has stopped that."""
 
-import fcntl
 import json
 import shutil
 import signal
@@ -204,11 +203,8 @@ def test_the_last_of_six_hosts_logs_the_stall_and_has_the_job_queued_again(
     working = {f"m{int(it['machine'][1:]) + 1}" for it in underway.run.events("node_started")}
     left = min(working - watching - {"m1"})
     lost = sorted({f"m{number}" for number in range(1, 7)} - {left})
-    # None must freeze with the log's lock.
-    with (underway.run.folder / "events.jsonl").open() as log:
-        fcntl.flock(log, fcntl.LOCK_EX)
-        for host in lost:
-            hold(lab, request, host)
+    for host in lost:
+        hold(lab, request, host)
     wait_until("the stall", lambda: open_stall(underway.run))
     for host in lost:
         take_down(lab, site, host)

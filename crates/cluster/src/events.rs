@@ -1,28 +1,29 @@
 //! `events.jsonl`: what a run tells, one JSON object a line.
 //!
-//! The command that follows the run writes it. Under Slurm a machine may add a stall and its end while that command is
-//! silent. So each holds the file's lock while it writes. The command does without a lock that stays taken, as its holder
-//! may be frozen or lost. That is why a machine only ever appends.
+//! The command that follows the run writes it. Under Slurm a *witness*, which is a machine or the login host, may add a stall
+//! and its end while that command is silent. Each adds its lines as a [`Claim`], so that none can hold up or cut another's.
+
+mod claims;
 
 use std::collections::{HashMap, VecDeque};
-use std::fs::{File, OpenOptions, TryLockError};
-use std::io::{self, BufRead, BufReader, Write};
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
 use std::net::SocketAddr;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
 
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use stratum_base::timeouts::{LATE, POLL};
 use stratum_base::{NodeId, lock};
 use stratum_protocol::monitor::{self, Told};
 use stratum_protocol::{Epoch, Facts, Machine, Record, Scores, Stall};
 
+pub(crate) use self::claims::merge_claims;
+use self::claims::{Claim, read_from, whole_lines};
 use crate::net::{Part, Service, Started};
 use crate::process::{background, unix_time};
-use crate::run_folder::open_own;
+use crate::run_folder::{EVENTS, RunFolder, SLURM};
 use crate::verdicts::Recomputed;
 
 /// Enough to tell a run's pace.
@@ -143,42 +144,20 @@ fn witnessed(line: &[u8]) -> Option<Event> {
     witness.and(Some(event))
 }
 
-/// Adds what the machine `witness` has seen, unless the log has changed since it was `seen`.
+/// Adds what a `witness` finds that the log lacks, unless another line gets there first.
 pub(crate) fn add_witnessed(
-    path: &Path,
-    seen: &LogState,
-    event: &Event,
+    folder: &RunFolder,
     witness: &Machine,
-) -> io::Result<()> {
-    add_witnessed_after(|| (), path, seen, event, witness)
-}
-
-/// A test acts `meanwhile`, between the look at the log and the change to it.
-fn add_witnessed_after(
-    meanwhile: impl FnOnce(),
-    path: &Path,
-    seen: &LogState,
-    event: &Event,
-    witness: &Machine,
-) -> io::Result<()> {
-    let mut file = open_own(path, File::options().read(true).append(true))?;
-    // A command that is frozen with the lock will go on to write where the log now ends.
-    file.try_lock()?;
-    let unfinished = read_from(&file, seen.bytes)?;
-    if !unfinished.contains(&b'\n') && file.metadata()?.len() >= seen.bytes {
-        meanwhile();
-        if !unfinished.is_empty() {
-            file.set_len(seen.bytes)?;
-        }
-        file.write_all(&Line::now(event, Some(witness.clone())).to_bytes())?;
-    }
-    file.unlock()?;
-    file.sync_data()
-}
-
-fn read_from(file: &File, offset: u64) -> io::Result<Vec<u8>> {
-    let mut rest = vec![0; file.metadata()?.len().saturating_sub(offset) as usize];
-    file.read_exact_at(&mut rest, offset).map(|()| rest)
+    find_untold: impl FnOnce(&LogState) -> Result<Option<Event>>,
+) -> Result<()> {
+    let path = folder.path(EVENTS);
+    ensure!(path.exists() && folder.path(SLURM).exists(), "the run has no log that takes a witness's lines");
+    merge_claims(&path)?;
+    let seen = LogState::read(&path)?;
+    let Some(event) = find_untold(&seen)? else { return Ok(()) };
+    let line = Line::now(event, Some(witness.clone())).to_bytes();
+    Claim::new(seen.bytes, line, seen.unfinished_bytes).append_to(&path)?;
+    Ok(claims::open(&path)?.sync_data()?)
 }
 
 /// The protocol's form of an evaluation.
@@ -210,6 +189,8 @@ pub struct LogState {
     processes: HashMap<(Machine, Part), Event>,
     /// The length of the whole lines that were read.
     pub bytes: u64,
+    /// The length of what follows them.
+    unfinished_bytes: usize,
 }
 
 impl LogState {
@@ -245,6 +226,7 @@ impl LogState {
             std::mem::swap(&mut line, &mut last);
             line.clear();
         }
+        state.unfinished_bytes = line.len();
         state.last_time =
             serde_json::from_slice::<serde_json::Value>(&last).ok().and_then(|it| it["time"].as_f64());
         Ok(state)
@@ -302,9 +284,11 @@ pub struct Log {
 /// The end of a log's file. Another thread may write it, and adding a line then never waits for the disk.
 #[derive(Debug)]
 pub struct Tail {
+    path: PathBuf,
+    /// For syncs.
     file: File,
-    /// It is held while more is written.
-    written: Mutex<Written>,
+    /// It is held while more is written. Beside it is the attempt that an error has left undecided.
+    written: Mutex<(Written, Option<Attempt>)>,
     unwritten: Mutex<Vec<u8>>,
     /// Wakes the thread that syncs, so that a slow disk holds up no line.
     syncs: SyncSender<()>,
@@ -319,8 +303,14 @@ struct Written {
     epoch: Epoch,
     /// Whether they have a witness's stall that nothing has ended.
     owes_resumed: bool,
-    /// Whether they were written without the lock, which is then not waited for again.
-    was_locked_out: bool,
+}
+
+/// A try at adding the first `taken_bytes` of the unwritten lines.
+#[derive(Debug)]
+struct Attempt {
+    claim: Claim,
+    taken_bytes: usize,
+    after: Written,
 }
 
 impl Written {
@@ -344,59 +334,55 @@ impl Written {
 impl Tail {
     /// Writes what has been added.
     pub fn flush(&self) -> io::Result<()> {
-        let mut written = lock(&self.written);
-        let lines = lock(&self.unwritten).clone();
-        if !lines.is_empty() {
-            // Where locks fail altogether, so does a witness's.
-            let (began, is_taken) =
-                (Instant::now(), || matches!(self.file.try_lock(), Err(TryLockError::WouldBlock)));
-            written.was_locked_out = loop {
-                match is_taken() {
-                    true if !written.was_locked_out && began.elapsed() < LATE => std::thread::sleep(POLL),
-                    is_taken => break is_taken,
-                }
+        let (written, undecided) = &mut *lock(&self.written);
+        while !lock(&self.unwritten).is_empty() {
+            let attempt = match undecided {
+                Some(attempt) => attempt,
+                None => undecided.insert(self.next_attempt(written)?),
             };
-            let outcome = self.append(&mut written, &lines);
-            let _ = self.file.unlock();
-            outcome?;
-            lock(&self.unwritten).drain(..lines.len());
-            let _ = self.syncs.try_send(());
+            if attempt.claim.append_to(&self.path)? {
+                *written = attempt.after;
+                lock(&self.unwritten).drain(..attempt.taken_bytes);
+                let _ = self.syncs.try_send(());
+            }
+            *undecided = None;
         }
         Ok(())
     }
 
-    fn append(&self, written: &mut Written, lines: &[u8]) -> io::Result<()> {
-        let added = read_from(&self.file, written.bytes)?;
-        for line in added.split_inclusive(|&byte| byte == b'\n') {
-            let Some(event) = witnessed(line) else {
-                self.file.set_len(written.bytes)?;
-                break;
-            };
-            written.bytes += line.len() as u64;
+    /// Passes over what witnesses have added, and puts the unwritten lines after it.
+    fn next_attempt(&self, written: &mut Written) -> io::Result<Attempt> {
+        let Some(added) = read_from(&self.path, written.bytes)? else {
+            // Someone has removed the log, or its end.
+            written.bytes = LogState::read(&self.path)?.bytes;
+            return self.next_attempt(written);
+        };
+        let theirs = whole_lines(&added);
+        written.bytes += theirs.len() as u64;
+        if let Some(event) = theirs.split_inclusive(|&byte| byte == b'\n').filter_map(witnessed).next_back() {
             written.owes_resumed = matches!(event, Event::Stalled(_));
         }
-        let mut after = *written;
-        let lines =
-            Vec::from_iter(lines.split_inclusive(|&byte| byte == b'\n').flat_map(|it| after.admit(it)));
-        self.file.write_all_at(&lines, after.bytes).inspect_err(|_| drop(self.file.set_len(after.bytes)))?;
-        *written = Written { bytes: after.bytes + lines.len() as u64, ..after };
-        Ok(())
+        let (own, mut after) = (lock(&self.unwritten).clone(), *written);
+        let lines = own.split_inclusive(|&byte| byte == b'\n').flat_map(|line| after.admit(line)).collect();
+        let claim = Claim::new(written.bytes, lines, added.len() - theirs.len());
+        Ok(Attempt { after: Written { bytes: claim.end(), ..after }, claim, taken_bytes: own.len() })
     }
 }
 
 impl Log {
-    /// Opens a log, and cuts off a last line that a crash left unfinished.
+    /// Opens a log. The next line takes the place of one that a crash has left unfinished for good.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let state = LogState::read(path)?;
-        let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).open(path)?;
-        file.set_len(state.bytes)?;
+        merge_claims(path)?;
+        let (state, file) = (LogState::read(path)?, claims::open(path)?);
         let ((syncs, due), synced, folder) =
             (mpsc::sync_channel(1), file.try_clone()?, File::open(path.with_file_name("."))?);
         background("sync", move || {
             folder.sync_all().map(|()| due.iter().for_each(|()| drop(synced.sync_data())))
         });
-        let written = Written { bytes: state.bytes, epoch: state.told.epoch, ..Written::default() }.into();
-        Ok(Self { tail: Arc::new(Tail { file, written, unwritten: Mutex::default(), syncs }), state })
+        let written =
+            (Written { bytes: state.bytes, epoch: state.told.epoch, owes_resumed: false }, None).into();
+        let tail = Tail { path: path.into(), file, written, unwritten: Mutex::default(), syncs };
+        Ok(Self { tail: Arc::new(tail), state })
     }
 
     pub fn state(&self) -> &LogState {
@@ -462,7 +448,7 @@ mod tests {
         let mut log = Log::open(&path)?;
         [1, 2].iter().for_each(|&epoch| log.add(&saved(epoch)));
         log.flush()?;
-        log.tail.file.set_len(lock(&log.tail.written).bytes - 5)?;
+        log.tail.file.set_len(log.tail.file.metadata()?.len() - 5)?;
 
         let mut log = Log::open(&path)?;
         assert_eq!(log.state().told.epoch, 1);
@@ -473,71 +459,86 @@ mod tests {
         Ok(())
     }
 
+    /// A run's folder under Slurm, and its log.
+    fn shared_log() -> io::Result<(tempfile::TempDir, RunFolder, PathBuf)> {
+        let scratch = tempfile::tempdir()?;
+        let folder = RunFolder(scratch.path().into());
+        let path = folder.path(EVENTS);
+        std::fs::create_dir(folder.path(SLURM)).map(|()| (scratch, folder, path))
+    }
+
+    fn logged(path: &Path) -> Result<Vec<Event>> {
+        Ok(std::fs::read_to_string(path)?.lines().map(serde_json::from_str).collect::<Result<_, _>>()?)
+    }
+
     #[test]
-    fn a_witness_s_stall_is_kept_and_ended_once_by_a_command_that_comes_back() -> io::Result<()> {
-        let folder = tempfile::tempdir()?;
-        let path = folder.path().join("events.jsonl");
+    fn a_witness_s_stall_is_kept_and_ended_once_by_a_command_that_comes_back() -> Result<()> {
+        let (_scratch, folder, path) = shared_log()?;
         let (facts, weights_sha256, machines) = Default::default();
         let first = Record::after(None, &Default::default(), weights_sha256, machines, facts);
         let saved = |epoch| Event::saved(&Record { epoch, ..first.clone() });
         let stall = Stall::new(stratum_protocol::Cause::Machine, "m0 is silent");
-        let witness =
-            |seen: &LogState| add_witnessed(&path, seen, &Event::Stalled(stall.clone()), &"m1".into());
         let (stalled, resumed) = (Event::Stalled(stall.clone()), |epoch| Event::Resumed { epoch });
 
         let mut log = Log::open(&path)?;
         for events in [vec![saved(1)], vec![saved(2), saved(3)], vec![resumed(3), saved(4)]] {
-            let earlier = LogState::read(&path)?;
-            events.iter().for_each(|event| log.add(event));
-            log.flush()?;
-            witness(&earlier)?;
+            add_witnessed(&folder, &"m1".into(), |_| {
+                events.iter().for_each(|event| log.add(event));
+                Ok(log.flush().map(|()| Some(stalled.clone()))?)
+            })?;
             let seen = LogState::read(&path)?;
             assert!(!seen.told.stalled && !seen.is_witnessed);
-            log.tail.file.lock()?;
-            assert!(witness(&seen).is_err());
-            log.tail.file.unlock()?;
-            (0..2).try_for_each(|_| witness(&seen))?;
+            add_witnessed(&folder, &"m1".into(), |_| {
+                add_witnessed(&folder, &"m2".into(), |_| Ok(Some(stalled.clone())))?;
+                Ok(Some(stalled.clone()))
+            })?;
             assert!(LogState::read(&path)?.is_witnessed);
         }
-        let lines = std::fs::read_to_string(&path)?;
-        let logged = lines.lines().map(serde_json::from_str).collect::<Result<Vec<Event>, _>>()?;
         let between = |epoch| [stalled.clone(), resumed(epoch), saved(epoch + 1)];
         assert_eq!(
-            logged,
+            logged(&path)?,
             [&[saved(1)][..], &between(1), &[saved(3)], &between(3), &between(4)[..1]].concat()
         );
         Ok(())
     }
 
     #[test]
-    #[should_panic(expected = "the command's line is gone")] // Expected to fail: see the README's known issues.
-    fn a_witness_that_freezes_over_an_unfinished_line_cuts_off_nothing_newer() {
-        let folder = tempfile::tempdir().unwrap();
-        let (path, stopped) = (folder.path().join("events.jsonl"), Event::Stopped { epoch: 1 });
-        std::fs::write(&path, "{").unwrap();
-        let command = || {
-            let mut log = Log::open(&path).unwrap();
-            log.add(&stopped);
-            log.flush().unwrap();
-        };
-        add_witnessed_after(command, &path, &LogState::default(), &Event::Resumed { epoch: 0 }, &"m1".into())
-            .unwrap();
-        assert!(std::fs::read_to_string(&path).unwrap().contains("stopped"), "the command's line is gone");
+    fn a_witness_that_freezes_over_an_unfinished_line_cuts_off_nothing_newer() -> Result<()> {
+        let (_scratch, _, path) = shared_log()?;
+        let (resumed, stopped) = (Event::Resumed { epoch: 0 }, Event::Stopped { epoch: 1 });
+        std::fs::write(&path, "{".repeat(500))?;
+        let line = Line::now(&resumed, Some("m1".into())).to_bytes();
+        let frozen = Claim::new(0, line, LogState::read(&path)?.unfinished_bytes);
+        frozen.publish(&path)?;
+        let mut log = Log::open(&path)?;
+        log.add(&stopped);
+        log.flush()?;
+        frozen.write(&path)?;
+        assert_eq!(logged(&path)?, [resumed, stopped]);
+        Ok(())
     }
 
     #[test]
-    #[should_panic(expected = "the stall is not logged")] // Expected to fail: see the README's known issues.
-    fn a_command_that_freezes_amid_a_write_keeps_no_witness_from_the_log() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("events.jsonl");
-        let frozen = Log::open(&path).unwrap();
-        frozen.tail.file.lock().unwrap();
+    fn a_command_that_freezes_amid_a_write_keeps_no_witness_from_the_log() -> Result<()> {
+        let (_scratch, folder, path) = shared_log()?;
+        let (resumed, stopped) = (Event::Resumed { epoch: 0 }, Event::Stopped { epoch: 0 });
         let stalled = Event::Stalled(Stall::new(stratum_protocol::Cause::Machine, "m0 is silent"));
-        add_witnessed(&path, &LogState::default(), &stalled, &"m1".into()).expect("the stall is not logged");
+        let mut frozen = Log::open(&path)?;
+        frozen.add(&resumed);
+        {
+            let (written, undecided) = &mut *lock(&frozen.tail.written);
+            undecided.insert(frozen.tail.next_attempt(written)?).claim.publish(&path)?;
+        }
+        add_witnessed(&folder, &"m1".into(), |_| Ok(Some(stalled.clone())))?;
+        assert_eq!(logged(&path)?, [resumed.clone(), stalled.clone()]);
+        frozen.add(&stopped);
+        frozen.flush()?;
+        assert_eq!(logged(&path)?, [resumed, stalled, stopped]);
+        Ok(())
     }
 
     #[test]
-    fn a_process_is_announced_once_and_a_node_that_has_moved_not_at_all() -> io::Result<()> {
+    fn a_process_is_announced_once_and_a_node_that_has_moved_not_at_all() -> Result<()> {
         let folder = tempfile::tempdir()?;
         let path = folder.path().join("events.jsonl");
         let processes = [Part::Service(Service::Agent), Part::Node(NodeId(0)), Part::Node(NodeId(1))]
@@ -548,9 +549,7 @@ mod tests {
         });
         log.flush()?;
 
-        let lines = std::fs::read_to_string(&path)?;
-        let logged = lines.lines().map(serde_json::from_str).collect::<Result<Vec<Event>, _>>()?;
-        assert_eq!(logged, [0, 2].map(|index| Event::started(&machine, &processes[index])));
+        assert_eq!(logged(&path)?, [0, 2].map(|index| Event::started(&machine, &processes[index])));
         Ok(())
     }
 }

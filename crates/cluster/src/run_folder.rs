@@ -12,7 +12,7 @@
 //! ids.json          how far the ids of assignments have been reserved
 //! credentials/      what every port of the run asks for
 //! machines/NAME/    an emulated machine's own folder, or the mirror of a Slurm machine's store
-//! slurm/            what the latest batch jobs were given
+//! slurm/            what the latest batch jobs were given, and lines on their way into the log
 //! roster.json       real machines' addresses
 //! placement.json    which of them had the slots, when one last changed hands
 //! dismissed.json    the assignment after which agents that were started by hand were told to end

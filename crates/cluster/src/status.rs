@@ -82,6 +82,9 @@ pub struct Status {
     /// Whether `epoch` may be from an old disk, and only the stall is to be relied on.
     #[serde(skip)]
     is_only_a_stall: bool,
+    /// What `reason` tells of, if that is more than a remark.
+    #[serde(skip)]
+    pub(crate) stall: Option<Stall>,
 }
 
 /// The best epoch, as its `epoch_saved` event has it.
@@ -180,7 +183,8 @@ pub fn status(place: &Place) -> Result<Status> {
         epochs: job.as_ref().map(|job| job.training.epochs),
         seconds_left: job.and_then(|job| seconds_left(&archive, &job)),
         unreachable: stall.as_ref().map(|stall| stall.unreachable.clone()).unwrap_or_default(),
-        reason: stall.map(|stall| stall.reason).or(remark),
+        reason: stall.as_ref().map(|stall| stall.reason.clone()).or(remark),
+        stall,
         emulated: is_local && archive.folder.has_cluster_machines(),
         is_worth_telling: has_grounds || is_only_a_stall,
         is_only_a_stall,
@@ -205,7 +209,8 @@ fn awaiting_first_job(place: &Place) -> Option<Status> {
         epochs: None,
         seconds_left: None,
         unreachable: Vec::new(),
-        reason: Some(stall.reason),
+        reason: Some(stall.reason.clone()),
+        stall: Some(stall),
         emulated: false,
         is_worth_telling: true,
         is_vouched_for: false,
@@ -216,20 +221,22 @@ fn awaiting_first_job(place: &Place) -> Option<Status> {
 /// Logs the stall that the machine `witness` sees, which does not hear the command that would. If its nodes `are_running`,
 /// it may log the end of such a stall too.
 pub(crate) fn log_untold_stall(folder: &RunFolder, witness: &Machine, are_running: bool) -> Result<()> {
-    let seen = LogState::read(&folder.path(EVENTS))?;
-    if (seen.told.stalled && !(seen.is_witnessed && are_running)) || seen.ending.is_some() {
-        return Ok(());
-    }
-    let archive = Archive::open(&Place { run: folder.0.clone(), join: None })?;
-    // The run may go on without a machine that has no slot, and it may be that one which is cut off.
-    let has_slot =
-        archive.assignment.as_ref().is_some_and(|it| placement(&archive, &it.spec).contains(witness));
-    let event = match has_slot.then(|| state(&archive, false)).transpose()? {
-        Some((State::Stalled, Some(stall))) if !seen.told.stalled => Event::Stalled(stall),
-        Some((State::Training, _)) if seen.told.stalled => Event::Resumed { epoch: seen.told.epoch },
-        _ => return Ok(()),
-    };
-    Ok(add_witnessed(&folder.path(EVENTS), &seen, &event, witness)?)
+    add_witnessed(folder, witness, |seen| {
+        if (seen.told.stalled && !(seen.is_witnessed && are_running)) || seen.ending.is_some() {
+            return Ok(None);
+        }
+        let archive = Archive::open(&Place { run: folder.0.clone(), join: None })?;
+        // The run may go on without a machine that has no slot, and it may be that one which is cut off.
+        let has_slot =
+            archive.assignment.as_ref().is_some_and(|it| placement(&archive, &it.spec).contains(witness));
+        Ok(match has_slot.then(|| state(&archive, false)).transpose()? {
+            Some((State::Stalled, Some(stall))) if !seen.told.stalled => Some(Event::Stalled(stall)),
+            Some((State::Training, _)) if seen.told.stalled => {
+                Some(Event::Resumed { epoch: seen.told.epoch })
+            }
+            _ => None,
+        })
+    })
 }
 
 /// Machines may reach the last epoch without `stratum train`, which alone makes the checks and logs them.

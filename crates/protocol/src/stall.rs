@@ -47,12 +47,15 @@ pub struct Stall {
     pub machines: Vec<Machine>,
     /// What has happened, and what the user can do about it.
     pub reason: String,
+    /// The batch job that the run waits for, if the stall is Slurm's word.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slurm_job: Option<String>,
 }
 
 impl Stall {
     /// A stall that names no node or machine.
     pub fn new(cause: Cause, reason: impl Into<String>) -> Self {
-        Self { cause, unreachable: Vec::new(), machines: Vec::new(), reason: reason.into() }
+        Self { cause, unreachable: Vec::new(), machines: Vec::new(), reason: reason.into(), slurm_job: None }
     }
 
     /// The same stall, also naming these nodes as unreachable.

@@ -49,9 +49,9 @@ pub(crate) fn wait_for_job(folder: &RunFolder, log: &LogState, spec: Option<&Run
     if matches!(ending, Some(Event::Finished { .. } | Event::Failed { .. })) {
         return None;
     }
-    match look(trainer) {
+    match look(&trainer) {
         Ok(Some(Wait::Running(_))) if ending.is_some() => None,
-        Ok(wait) => wait.map(|(Wait::Held(reason) | Wait::Running(reason))| of_all(reason, spec)),
+        Ok(wait) => wait.map(|(Wait::Held(reason) | Wait::Running(reason))| of_all(reason, &trainer, spec)),
         // It is asked from a host that has no Slurm.
         Err(error) if error.is::<BadInput>() => None,
         Err(_) => log.stalls.last().filter(|_| log.ending.is_none()).cloned(),
@@ -60,54 +60,68 @@ pub(crate) fn wait_for_job(folder: &RunFolder, log: &LogState, spec: Option<&Run
 
 /// The stall, if Slurm itself holds the run up, whatever its command may seem to be doing.
 pub(crate) fn held_by_slurm(folder: &RunFolder, spec: &RunSpec) -> Option<Stall> {
-    match look(folder.read(TRAINER).ok()??).ok()?? {
-        Wait::Held(reason) => Some(of_all(reason, Some(spec))),
+    let trainer = folder.read(TRAINER).ok()??;
+    match look(&trainer).ok()?? {
+        Wait::Held(reason) => Some(of_all(reason, &trainer, Some(spec))),
         Wait::Running(_) => None,
     }
 }
 
-/// Whether a stall's `reason` is one that [`wait_in`] gives.
-fn is_slurms(reason: &str) -> bool {
-    reason.starts_with("Slurm ")
+/// Adds the login host's word to the log.
+fn log_from_login(
+    folder: &RunFolder,
+    find_untold: impl FnOnce(&LogState) -> Result<Option<Event>>,
+) -> Result<()> {
+    add_witnessed(folder, &host_name().as_str().into(), find_untold)
 }
 
-/// Logs the `reason` that `status` gave at `logged_bytes`, if the job has neither a command nor a machine left to do so.
-pub fn log_deserted_job(folder: &RunFolder, reason: &str, logged_bytes: u64) -> Result<()> {
-    let seen = LogState::read(&folder.path(EVENTS))?;
-    let is_untold = seen.bytes <= logged_bytes && seen.ending.is_none() && !seen.told.stalled;
-    if is_untold && is_slurms(reason) && folder.follower().is_none() {
-        let stall = of_all(reason.into(), folder.assignment()?.as_ref().map(|it| &it.spec));
-        add_witnessed(&folder.path(EVENTS), &seen, &Event::Stalled(stall), &host_name().as_str().into())?;
-    }
-    Ok(())
+/// Logs that Slurm holds a job that ran, unless its own command or one of its machines has lived to log a stall. Returns
+/// whether there was no need.
+pub fn log_hold(folder: &RunFolder) -> Result<bool> {
+    let mut is_untold = false;
+    log_from_login(folder, |seen| {
+        is_untold =
+            matches!((&seen.ending, seen.told.stalled), (None, false) | (Some(Event::Stopped { .. }), _));
+        let assignment = if is_untold { folder.assignment()? } else { None };
+        Ok(assignment.and_then(|it| held_by_slurm(folder, &it.spec)).map(Event::Stalled))
+    })?;
+    Ok(!is_untold)
+}
+
+/// Logs the `stall` that `status` gave at `logged_bytes`, if the job has neither a command nor a machine left to do so.
+pub fn log_deserted_job(folder: &RunFolder, stall: Stall, logged_bytes: u64) -> Result<()> {
+    log_from_login(folder, |seen| {
+        let is_untold = seen.bytes <= logged_bytes && seen.ending.is_none() && !seen.told.stalled;
+        let is_deserted = stall.slurm_job.is_some() && folder.follower().is_none();
+        Ok((is_untold && is_deserted).then_some(Event::Stalled(stall)))
+    })
 }
 
 /// Ends the log of a run whose job has ended while Slurm held it up, as it then has no command to do so.
 pub fn log_end_of_hold(folder: &RunFolder) -> Result<()> {
-    let seen = LogState::read(&folder.path(EVENTS))?;
-    let is_held = seen.ending.is_none() && seen.stalls.last().is_some_and(|it| is_slurms(&it.reason));
-    let Some(trainer) = folder.read(TRAINER)?.filter(|_| is_held) else { return Ok(()) };
-    if look(trainer)?.is_none() && folder.follower().is_none() {
-        let stopped = Event::Stopped { epoch: seen.told.epoch };
-        add_witnessed(&folder.path(EVENTS), &seen, &stopped, &host_name().as_str().into())?;
-    }
-    Ok(())
+    log_from_login(folder, |seen| {
+        let is_held = seen.ending.is_none() && seen.stalls.last().is_some_and(|it| it.slurm_job.is_some());
+        let Some(trainer) = folder.read(TRAINER)?.filter(|_| is_held) else { return Ok(None) };
+        let has_ended = look(&trainer)?.is_none() && folder.follower().is_none();
+        Ok(has_ended.then_some(Event::Stopped { epoch: seen.told.epoch }))
+    })
 }
 
-fn of_all(reason: String, spec: Option<&RunSpec>) -> Stall {
+fn of_all(reason: String, Trainer { start: (id, _), .. }: &Trainer, spec: Option<&RunSpec>) -> Stall {
     let (machines, slots) = spec.map(|it| (&it.machines[..], &it.slots[..])).unwrap_or_default();
-    Stall::new(Cause::Machine, reason).blaming(machines).naming(slots.concat())
+    let stall = Stall::new(Cause::Machine, reason).blaming(machines).naming(slots.concat());
+    Stall { slurm_job: Some(id.clone()), ..stall }
 }
 
-fn look(Trainer { start, name, .. }: Trainer) -> Result<Option<Wait>> {
+fn look(Trainer { start, name, .. }: &Trainer) -> Result<Option<Wait>> {
     let (mut squeue, fields) =
         (Command::new("squeue"), "--Format=JobID:40,State:40,RestartCnt:12,BatchFlag:4,Reason:200");
     squeue.args(["--me", "--noheader", "--states=all", fields]).arg(format!("--job={}", start.0));
-    squeue.args(name.map(|name| format!("--name={name}")));
+    squeue.args(name.iter().map(|name| format!("--name={name}")));
     match within(PROMPT, move || ask(&mut squeue)) {
         None => anyhow::bail!("Slurm does not answer"),
         Some(Err(error)) if is_unknown_job(&error) => Ok(None),
-        Some(answer) => Ok(answer?.lines().find_map(|line| wait_in(line, &start))),
+        Some(answer) => Ok(answer?.lines().find_map(|line| wait_in(line, start))),
     }
 }
 

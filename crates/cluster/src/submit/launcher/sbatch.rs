@@ -23,13 +23,13 @@ use stratum_protocol::{Epoch, REDO};
 use stratum_wire::Credentials;
 
 use super::machines_with_spares;
-use super::queue::{held_by_slurm, log_deserted_job, log_end_of_hold, note_trainer};
+use super::queue::{log_deserted_job, log_end_of_hold, log_hold, note_trainer};
 use super::slurm::{ask, is_in_allocation, is_unknown_job};
 use crate::archive::Place;
 use crate::assignment::Subject;
 use crate::disk;
-use crate::events::{Event, LogState, add_witnessed};
-use crate::process::{executable, host_name};
+use crate::events::{LogState, merge_claims};
+use crate::process::executable;
 use crate::run_folder::{CREDENTIALS, EVENTS, RunFolder, SLURM, open_own};
 use crate::status;
 use crate::submit::{Recovery, User};
@@ -274,6 +274,8 @@ fn tell_untold_stalls(
         } else if ran.is_some_and(|ran| ran.elapsed() >= SCHEDULER_POLL) {
             ran = (!log_hold(folder).unwrap_or(false)).then(Instant::now);
         }
+        // Lines that a witness finished for a lost command would pass for a sign of its life.
+        let _ = merge_claims(&events);
         let is_same = logged_bytes() == bytes;
         if !is_same || !is_running.load(Ordering::Relaxed) {
             let log = (!is_same && !is_told && grew.elapsed() >= LATE).then(|| LogState::read(&events).ok());
@@ -285,7 +287,8 @@ fn tell_untold_stalls(
             due = Instant::now() + SCHEDULER_POLL;
             is_told = LogState::read(&events).is_ok_and(|log| log.told.stalled);
             let status = (!is_told).then(|| status::status(&place).ok()).flatten();
-            let reason = status.filter(|it| it.state == status::State::Stalled).and_then(|it| it.reason);
+            let stalled = status.filter(|it| it.state == status::State::Stalled);
+            let (reason, stall) = stalled.map(|it| (it.reason, it.stall)).unwrap_or_default();
             // One of the machines is about to log it, if any can.
             while reason.is_some() && logged_bytes() == bytes && grew.elapsed() < STANDSTILL {
                 std::thread::sleep(POLL);
@@ -296,25 +299,13 @@ fn tell_untold_stalls(
             if let Some(reason) = reason {
                 tell(&reason);
                 is_told = true;
-                let _ = log_deserted_job(folder, &reason, bytes);
+                let _ = stall.map(|stall| log_deserted_job(folder, stall, bytes));
             }
         }
         if ended.recv_timeout(HEARTBEAT) != Err(RecvTimeoutError::Timeout) {
             return;
         }
     }
-}
-
-/// Logs that Slurm holds a job that ran, unless its own command or one of its machines has lived to log a stall. Returns
-/// whether there was no need.
-fn log_hold(folder: &RunFolder) -> Result<bool> {
-    let seen = LogState::read(&folder.path(EVENTS))?;
-    let is_untold =
-        matches!((&seen.ending, seen.told.stalled), (None, false) | (Some(Event::Stopped { .. }), _));
-    if is_untold && let Some(stall) = folder.assignment()?.and_then(|it| held_by_slurm(folder, &it.spec)) {
-        add_witnessed(&folder.path(EVENTS), &seen, &Event::Stalled(stall), &host_name().as_str().into())?;
-    }
-    Ok(!is_untold)
 }
 
 /// The id of this user's job of that name, if one is waiting or running.

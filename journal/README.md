@@ -74,6 +74,7 @@ things were when they were written. For how they are now, read the [architecture
 - [saving](saving.md): where a checkpoint's copies go.
 - [checkpoints](checkpoints.md): streaming checkpoints in pieces, and their mirror under Slurm.
 - [notices](notices.md): handing checkpoints and votes over before a machine is taken away.
+- [one-writer-a-log](one-writer-a-log.md): how several hosts add to one log, with no lock.
 - [save-every](save-every.md): saving less often than every epoch.
 - [growth](growth.md): leaks that only a long run shows.
 

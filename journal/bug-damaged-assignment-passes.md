@@ -36,3 +36,5 @@ The test of the way back now edits both files. The cost is one more small file.
 **Tried again.** `verify --recompute` read the job file even with no edit, and so hung if that file's disk did. It now reads it only after an edit. `test_a_job_file_that_hangs_holds_no_check_up` fails without that (seen).
 Also, a run that an edit had marked under the build before had lost its way back, as it has no `job_file.json`. An edit back to what the run's own `job.json` states now counts too.
 The test of the way back again undoes only `assignment.json`. A run of that build failed so without the fix (seen).
+
+**Deleted.** The exception is gone, and `job_file.json` with it. An edit is damage, whatever the job file says. `test_an_edit_of_both_files_marks_no_epoch_as_wrong` now passes.

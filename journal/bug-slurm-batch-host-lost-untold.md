@@ -40,4 +40,6 @@ If it never cut, it would either spoil a line for every reader, or leave the sta
 **Still open: a command that freezes with the lock.** Of 1,000 freezes at 21 epochs a second, 3 found it held. No witness can log the stall then, and a test that freezes the command may meet that.
 A witness cannot go without the lock: a command that had yet to write would overwrite its line, or, if it appended, log an epoch inside the stall. `events.rs` has a test that is expected to fail.
 
+**Both closed** by [a log without a lock](one-writer-a-log.md).
+
 **Tried again.** With seed 840016, `resumed` came late once and not at all once: [N31](bug-slurm-witness-resumes-late.md).

@@ -25,6 +25,7 @@ mod mesh;
 mod messages;
 mod mirrors;
 mod part;
+mod partial_sums;
 mod pass;
 mod pool;
 mod references;

@@ -1,0 +1,250 @@
+//! The arithmetic of an [exchange](crate::exchange): a list's scale, its partial sum, and an owned row's total.
+
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use bytemuck::Pod;
+use stratum_base::{Corrupt, Partition, progress};
+use stratum_kernels::neighbours::{self as sums, NARROW_TERMS, Scale, Sources};
+use stratum_kernels::packing::Packer;
+use stratum_kernels::{checksum, int8, scaled};
+use stratum_model::Type;
+use stratum_model::twice::{digest, twice};
+
+use crate::all_to_all::{FrameId, Made, Turns};
+use crate::exchange::{Exchange, Request, Requests};
+use crate::long_lists::LongSum;
+use crate::references::Run;
+use crate::routes::{List, Lists};
+use crate::seals::Blocks;
+use crate::workers::{FrameBuffers, Workspace};
+
+/// How many sums ahead the total that one goes to is asked for.
+const ROWS_AHEAD: usize = 3;
+
+/// The words in the widest register.
+const MOST_LANES: usize = 16;
+
+impl Exchange<'_> {
+    pub fn make_frame(
+        &self,
+        FrameBuffers { frame, narrow, wide }: &mut FrameBuffers,
+        due: FrameId,
+        requests: &Requests,
+        long: &[LongSum],
+        mut references: Run,
+    ) -> Made {
+        let (to, lists, due) = (due.partition, &self.routes().remote, self.lists_for(due, self.round_tiles));
+        if due.is_empty() {
+            return Made::sealed::<u8>(&[]);
+        }
+        let (narrow, wide) = (&mut narrow[..self.width], &mut wide[..self.width]);
+        let (mut packer, mut check) = (self.packer(frame, to), 0i64);
+        for (at, list) in due.enumerate() {
+            let (terms, request) = (lists.terms(list), requests.of(List::Remote(list)));
+            if terms.len() > NARROW_TERMS {
+                check = check.wrapping_add(self.wide_sum(wide, narrow, List::Remote(list), request, long));
+                packer.put_wide(wide, request.wanted);
+            } else {
+                check = check.wrapping_add(self.narrow_sum(narrow, lists, terms, request));
+                packer.put(narrow, request.wanted, references.of(at));
+            }
+        }
+        Made::sealed(packer.finish(check))
+    }
+
+    /// Narrow totals build up in place in `out` if it is float32, and all others aside. Integer sums are exact, so
+    /// the totals' checksum must be the sum of their parts', or a bit has flipped on the way.
+    pub fn finish_round(
+        &self,
+        Workspace { buffers: FrameBuffers { frame, narrow: spare, wide }, totals, .. }: &mut Workspace,
+        first: usize,
+        out: &mut Blocks,
+        (requests, long, mut references): (&Requests, &[LongSum], Run),
+        turns: Turns,
+    ) -> Result<()> {
+        let (routes, width, words) = (self.routes(), self.width, self.types.result.words(self.width));
+        let (rows, request) =
+            (first..first + out.rows.len() / words, |at| requests.of(List::Local(first + at)));
+        let mut wide = wide.chunks_exact_mut(width);
+        let mut wide: Vec<_> =
+            rows.clone().map(|row| self.is_wide(row).then(|| wide.next()).flatten()).collect();
+        let mut check = 0i64;
+        let in_place = self.types.result == Type::Float32;
+        out.overwrite(words, |at, row| {
+            if !in_place {
+                scaled::fetch(totals, at + ROWS_AHEAD, width);
+            }
+            let narrow =
+                bytemuck::cast_slice_mut(if in_place { row } else { &mut totals[at * width..][..width] });
+            check = check.wrapping_add(match &mut wide[at] {
+                Some(wide) => self.wide_sum(wide, narrow, List::Local(first + at), request(at), long),
+                None => self.narrow_sum(narrow, &routes.local, self.local_terms(first + at), request(at)),
+            });
+        })?;
+        let narrow: &mut [i32] = bytemuck::cast_slice_mut(if in_place { out.rows } else { totals });
+        for turn in turns {
+            let awaited = routes.awaited(turn.partition, rows.clone());
+            let Some((mut frame, theirs)) = turn.receive_packed(frame, awaited.len())? else { continue };
+            let mut references = references.take(awaited.len());
+            for (index, sum) in awaited.iter().enumerate().rev() {
+                scaled::fetch(narrow, awaited[index.saturating_sub(ROWS_AHEAD)].row() - first, width);
+                let (at, reference) = (sum.row() - first, references.of(index));
+                match &mut wide[at] {
+                    Some(wide) => frame.add_to_wide(wide, sum.is_wide(), request(at).wanted, reference),
+                    None => frame.add_to(&mut narrow[at * width..][..width], request(at).wanted, reference),
+                }
+            }
+            check = check.wrapping_add(theirs);
+        }
+        // Each row is finished twice, from integers that the first time must leave as they are.
+        let (spare, mut begun): (&mut [f32], _) = (bytemuck::cast_slice_mut(&mut spare[..width]), None);
+        out.fill_and_seal(words, |at, row| {
+            let is_second = begun.replace(at) == Some(at);
+            let Request { scales, wanted } = request(at);
+            let finish = |floats: &mut [f32]| {
+                let checksum = match &wide[at] {
+                    Some(wide) => sums::finish_wide(floats, wide, scales),
+                    None => sums::finish_narrow(floats, scales),
+                };
+                // Zero times such a unit is not zero.
+                if wanted.is_some() && !scales.iter().all(|scale| scale.is_finite()) {
+                    sums::keep(bytemuck::cast_slice_mut(floats), wanted);
+                }
+                checksum
+            };
+            let found = if in_place {
+                if is_second {
+                    row.copy_from_slice(spare)
+                } else {
+                    spare.copy_from_slice(row)
+                }
+                finish(row)
+            } else if wide[at].is_none() && !self.edges.column_scales && scales[0].is_finite() {
+                int8::finish_sum(row, bytemuck::cast_slice(&totals[at * width..][..width]), scales[0])
+            } else {
+                spare.copy_from_slice(&totals[at * width..][..width]);
+                let checksum = finish(spare);
+                int8::quantize(row, spare, width);
+                checksum
+            };
+            check = check.wrapping_sub(if is_second { found } else { 0 });
+        });
+        ensure!(
+            check == 0,
+            Corrupt("a sum over neighbours disagrees with the checksums of its parts".into())
+        );
+        Ok(())
+    }
+
+    /// Has `fill` make `out` twice, and returns the checksum that it gave the second time. A difference ends the
+    /// generation. This is for what builds up in memory, or from messages and factors that pass through it.
+    pub fn fill_twice<T: Pod, C: Default>(&self, out: &mut [T], mut fill: impl FnMut(&mut [T]) -> C) -> C {
+        let mut checksum = C::default();
+        let outcome = twice("a vertex's messages", |_| {
+            checksum = fill(out);
+            Ok(digest(0, out))
+        });
+        outcome.unwrap_or_else(|error| self.replicas.generation.fail(&error));
+        checksum
+    }
+
+    /// Sets `sum`, and returns its checksum.
+    fn narrow_sum(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, request: Request) -> i64 {
+        // Such a sum stays in registers until it has its checksum.
+        if self.is_plain() && !self.edges.column_scales && self.width.is_multiple_of(MOST_LANES) {
+            return self.narrow_sum_once(sum, lists, terms, request);
+        }
+        self.fill_twice(sum, |sum| self.narrow_sum_once(sum, lists, terms.clone(), request))
+    }
+
+    /// A term that is not finite would overflow its bits. Its scale alone makes the result NaN, so the sum is zero.
+    fn narrow_sum_once(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, request: Request) -> i64 {
+        let (rows, list, scale) = (self.x, &lists.sources[..], request.scales[0]);
+        match (self.is_plain(), self.types.operand) {
+            _ if self.edges.column_scales => {
+                sum.fill(0);
+                self.column_terms(lists, terms, |terms| terms.add_to(sum, request.scales));
+                let each = sum.iter_mut().zip(request.scales);
+                each.for_each(|(sum, scale)| *sum = if scale.is_finite() { *sum } else { 0 });
+            }
+            _ if !scale.is_finite() => sum.fill(0),
+            (true, Type::Float32) => return Sources { rows, list }.sum(sum, terms, scale, request.wanted),
+            (true, Type::Int8) => return Sources { rows, list }.sum_bytes(sum, terms, scale, request.wanted),
+            (false, _) => self.scaled_sum(sum, lists, terms, scale),
+        }
+        sums::keep(sum, request.wanted)
+    }
+
+    /// Sets `sum`, from among the `long` ones if it is there, and returns its checksum.
+    fn wide_sum(
+        &self,
+        sum: &mut [i64],
+        narrow: &mut [i32],
+        list: List,
+        request: Request,
+        long: &[LongSum],
+    ) -> i64 {
+        if let Some(made) = long.iter().find(|made| made.list == list) {
+            sum.copy_from_slice(&made.sum);
+            return made.checksum;
+        }
+        let (lists, terms) = self.terms(list);
+        sum.fill(0);
+        self.add_terms(sum, narrow, lists, terms, request)
+    }
+
+    /// Adds to `sum`, a narrow sum at a time, and returns the checksum of what it added.
+    pub fn add_terms(
+        &self,
+        sum: &mut [i64],
+        narrow: &mut [i32],
+        lists: &Lists,
+        terms: Range<usize>,
+        request: Request,
+    ) -> i64 {
+        terms.clone().step_by(NARROW_TERMS).fold(0, |check: i64, start| {
+            let more = self.narrow_sum(narrow, lists, start..terms.end.min(start + NARROW_TERMS), request);
+            sums::add_to_wide(sum, narrow);
+            progress::note();
+            check.wrapping_add(more)
+        })
+    }
+
+    /// Sets a list's scales to the finest that hold its terms, and returns their checksum.
+    #[inline]
+    pub fn fit_scales(&self, scales: &mut [Scale], lists: &Lists, terms: Range<usize>) -> u32 {
+        if self.is_plain() && !self.edges.column_scales {
+            let each = lists.sources[terms].iter().map(|&source| Scale::holding(self.peaks[source as usize]));
+            let coarsest = each.max().unwrap_or_default();
+            scales[0] = coarsest;
+            return bytemuck::cast::<_, u8>(coarsest).into();
+        }
+        self.fill_twice(scales, |scales| {
+            if self.edges.column_scales {
+                scales.fill(Scale::default());
+                self.column_terms(lists, terms.clone(), |terms| terms.raise(scales));
+            } else {
+                scales[0] = self.scale_of_messages(lists, terms.clone());
+            }
+            checksum::bytes(scales)
+        })
+    }
+
+    /// Whether every edge counts, with a weight of one.
+    fn is_plain(&self) -> bool {
+        !self.edges.weighted && self.edges.edge_type.is_none() && self.messages.is_none()
+    }
+
+    /// Whether an owned row's total, with an added self loop, may not fit 32 bits.
+    fn is_wide(&self, row: usize) -> bool {
+        self.edges.degree(&self.part.vertices[row]) as usize >= NARROW_TERMS
+    }
+
+    /// Begins a frame. Within a host, the last half bit of a value takes longer to save than to send.
+    pub fn packer<'r>(&self, room: &'r mut [u32], to: Partition) -> Packer<'r> {
+        let leaves_host =
+            self.replicas.mesh.replicas[to.index()].as_ref().is_some_and(|peer| peer.leaves_host);
+        Packer::new(room).with_classes(leaves_host || self.references.is_some())
+    }
+}

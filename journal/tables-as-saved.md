@@ -54,13 +54,30 @@ if the column is exactly 1, 2, 3 and so on, as R writes it.
 if all the table's ids are whole numbers written alike. A float beyond its exact range finds nothing.
 
 **Lists of names.** A bar or a semicolon marks a list if a part also occurs elsewhere. That rule would refuse `T cell, naive` beside `T cell, memory`, so with a comma or
-a space every part must be a label by itself.
+a space every part must be a label by itself. That missed tables in which every vertex has several terms. So those marks, and `/`, `+` and `&`, also make lists
+if three names consist of parts that stand alone, or now first and now later. A name that repeats its first part, as the genotype `A/A` does, rules that out.
 
 **Which spelling to keep.** Keeping the first gave the right fingerprint, but the names, and so the seal, depended on which Unicode form came first. Names are now stored as NFC.
+
+## Files that the libraries wrote
+
+About 180 more tables were written with pandas, polars and DuckDB, and compared with the clean one and with 075f0b3. They showed these, each now with a test.
+
+| a file with | c2397ac1 | now |
+|---|---|---|
+| an index renamed by a join or a second reading: `Unnamed: 0_x`, `index_y`, `column00` | a feature | as other row numbers |
+| an index under the user's name, or with no header, in the first column | a feature | refused |
+| an index before the edges, and no header | row numbers as sources, with a warning of an unused column | refused |
+| a feature in pandas' index, in Parquet | dropped with no word | judged by its values, as a column called `index` is |
+| lists in which no term stands alone, lists joined by `/`, tuples, `tensor(1.5)` | a class for each text | refused, with the option |
+| the labels `01` and `1` | one class | refused |
+| ids as UUIDs, as `1e+05`, or as pandas' range index; `NaN` as a split; labels as bytes | refused | read |
 
 ## What still passes unseen
 
 - Codes that are all distinct fractions, in a CSV, are regression targets unless `--task classes` is given.
-- Lists joined by commas or spaces, none of which consists only of labels that also stand alone, are classes.
-- Shuffled row numbers under a name of the user's own are a feature.
+- Lists so few that under three of them show their terms to move are classes, unless bars or semicolons join them.
+- `?` or `-` for a missing label is a class, and so is a quantity that follows a word, as in `USD 1.5`.
+- Ids that are pandas' range index follow the rows' positions, as they do in pandas, even if another library has sorted the file since.
+- Shuffled row numbers under a name of the user's own are a feature, unless they are the first column and lie close together.
 - An unlabelled table of vertices with no header loses its first row, if the user names that row's id as the column, the id is no number, and no edge touches it.

@@ -1,6 +1,7 @@
 """A table as people save it gives the clean one's dataset, or is refused with the way out."""
 
 import json
+import uuid
 from decimal import Decimal
 
 import numpy as np
@@ -349,3 +350,124 @@ def test_python_takes_the_same_options(lab, clean):
         decimal_comma=True,
     )
     assert dataset.fingerprint == clean[0]
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "Unnamed: 0_x",
+        "Unnamed: 0_1",
+        "Unnamed: 1",
+        "index_right",
+        "level_1",
+        "_duplicated_0",
+        "column00",
+        "row_number() OVER ()",
+    ],
+)
+def test_row_numbers_are_known_after_a_join_or_a_second_reading(lab, clean, name):
+    assert content(lab, *tables(lab, VERTICES | {name: ROWS})) == clean
+
+
+def test_names_near_those_of_row_numbers_stay_features(lab):
+    near = dict.fromkeys(["level_1", "index_x", "column02", "_x", "X_1"], cycled(0, 1))
+    assert imported(lab, *tables(lab, near | VERTICES))["features"] == 6
+
+
+@pytest.mark.parametrize(
+    "numbers",
+    [ROWS, [7 * at % COUNT for at in ROWS], [5 * at // 2 for at in ROWS]],
+    ids=["counting", "shuffled", "filtered"],
+)
+def test_an_index_under_a_name_of_the_users_is_not_trained_on(lab, clean, numbers):
+    arguments = tables(lab, {"no": numbers} | VERTICES)
+    assert "--ignore-column" in refused(lab, *arguments)
+    assert content(lab, *arguments, "--ignore-column=no") == clean
+    places = ["--no-header=vertices", "--id-column=1", "--label-column=2", "--split-column=3"]
+    assert "row numbers" in refused(
+        lab, *tables(lab, headless({"no": numbers} | VERTICES)), *places
+    )
+    measured = {"length": [100 + 37 * it for it in numbers]}
+    assert imported(lab, *tables(lab, measured | VERTICES))["features"] == 2
+
+
+def test_row_numbers_are_not_taken_for_sources(lab, clean):
+    arguments = [*tables(lab, edges=headless({"": ROWS} | EDGES)), "--no-header=edges"]
+    assert "--source-column 1 --target-column 2" in refused(lab, *arguments)
+    assert content(lab, *arguments, "--source-column=1", "--target-column=2") == clean
+    counted = [*tables(lab, edges=headless(EDGES | {"count": [1] * COUNT})), "--no-header=edges"]
+    assert content(lab, *counted, "--source-column=0") == clean
+    assert imported(lab, *counted, "--weight-column=2")["edges"] == COUNT
+
+
+def test_a_named_index_in_parquet_is_used_or_told(lab, clean):
+    def indexed(columns, index):
+        table = pa.table(columns, metadata={"pandas": json.dumps({"index_columns": [index]})})
+        return tables(lab, table, suffix=".parquet")
+
+    assert "--feature-column" in refused(lab, *indexed(VERTICES | {"year": cycled(1, 5)}, "year"))
+    assert "ignores gene" in warned(lab, *indexed(VERTICES | {"gene": cycled("p53")}, "gene"))[1]
+    assert content(lab, *indexed(VERTICES, "mass")) == clean
+    rest = {name: column for name, column in VERTICES.items() if name != "id"}
+    ids = {"kind": "range", "name": "id", "start": 0, "stop": COUNT, "step": 1}
+    assert content(lab, *indexed(rest, ids)) == clean
+    assert 'no column "id"' in refused(lab, *indexed(rest, ids | {"stop": COUNT + 1}))
+
+
+def test_an_id_may_have_an_exponent_unless_it_was_rounded(lab):
+    def linking(source):
+        return tables(lab, {"id": [100000, 1234570]}, {"source": [source], "target": [1234570]})
+
+    for source in ("1e+05", f"{100000:.18e}"):
+        assert content(lab, *linking(source)) == content(lab, *linking(100000))
+    assert "is not an id" in refused(lab, *linking(f"{1234567:g}"))
+
+
+def test_binary_ids_join_to_their_text(lab):
+    ids = [uuid.UUID(bytes=bytes([0x80 + at] * 16)) for at in ROWS]
+    for kind, spell in [(pa.uuid(), str), (pa.binary(), lambda it: it.hex)]:
+        edges = saved(lab, {end: [spell(ids[at]) for at in EDGES[end]] for end in EDGES})
+        binary = {"id": pa.array([it.bytes for it in ids], kind)}
+        binary["label"] = pa.array([it.encode() for it in VERTICES["label"]])
+        text = saved(lab, VERTICES | {"id": map(spell, ids)})
+        found = content(lab, saved(lab, VERTICES | binary, ".parquet"), "--edges", edges)
+        assert found == content(lab, text, "--edges", edges)
+
+
+def test_a_split_may_be_nan(lab):
+    nan, empty = (tables(lab, VERTICES | {"split": cycled("train", it)}) for it in ("NaN", ""))
+    assert content(lab, *nan) == content(lab, *empty)
+
+
+@pytest.mark.parametrize("separator", ", /+&")
+def test_lists_are_known_though_no_name_stands_alone(lab, separator):
+    values = cycled(*map(separator.join, ["ab", "bc", "ca", "abc"]))
+    assert f"--label-separator '{separator}'" in refused_labels(lab, values)
+    assert labels(lab, values, f"--label-separator={separator}")[2] == [*"abc"]
+
+
+@pytest.mark.parametrize(
+    "names", [["A/A", "A/G", "G/A", "G/T", "T/A"], ["A", "B", "A/B"], ["(+)", "(-)"]]
+)
+def test_names_with_marks_in_them_stay_classes(lab, names):
+    assert labels(lab, cycled(*names))[::2] == ("classes", names)
+
+
+def test_labels_as_python_prints_them(lab):
+    for values in (["('a',)", "('a', 'b')"], ["[np.str_('a')]", "[np.str_('a'), np.str_('b')]"]):
+        assert "--label-separator ','" in refused_labels(lab, cycled(*values))
+        found = labels(lab, cycled(*values), "--label-separator=,")
+        assert found == ("multi-label", cycled([1, 0], [1, 1]), [*"ab"])
+    assert "looks like quantities" in refused_labels(lab, cycled("tensor(1.5)", "tensor(-2.5)"))
+
+
+def test_a_separator_that_is_missing_or_wrong_is_told(lab):
+    assert "--label-separator" in refused_labels(lab, cycled("3", "4|5"))
+    assert "still a list" in refused_labels(lab, cycled("['a', 'b']"), "--label-separator=|")
+    arguments = tables(lab, VERTICES | {"label": cycled("a;b", "a")})
+    assert "--label-separator ';'" in warned(lab, *arguments, "--label-separator=|")[1]
+
+
+def test_codes_that_differ_by_leading_zeros_are_not_merged(lab):
+    assert '"01" and "1" are one number' in refused_labels(lab, cycled("01", "1", "0"))
+    assert labels(lab, cycled("00", "01"))[:2] == ("classes", cycled([0], [1]))

@@ -85,8 +85,10 @@ impl Features {
     }
 
     /// Leaves out the columns that turn out to be row numbers.
-    pub fn watch_for_row_numbers(&mut self) {
-        self.columns.iter_mut().for_each(|it| it.watch = Some(Watch::new(&it.name)));
+    pub fn watch_for_row_numbers(&mut self, rows: &Rows) {
+        self.columns
+            .iter_mut()
+            .for_each(|it| it.watch = Some(Watch::new(&it.name, it.at == 0, rows.was_index(it.at))));
     }
 
     pub fn push(&mut self, cells: &[Cell]) -> Result<()> {

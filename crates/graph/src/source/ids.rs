@@ -77,7 +77,8 @@ impl<'a> Ids<'a> {
     pub fn find(&self, kind: Option<&str>, id: &str) -> Option<u32> {
         self.names.find(&qualified(kind, id)).or_else(|| {
             // A float has rounded a longer number.
-            let digits = whole_part(id).filter(|digits| digits.len() <= f64::DIGITS as usize)?;
+            let digits = whole_part(id).map(String::from).or_else(|| without_exponent(id));
+            let digits = digits.filter(|digits| digits.len() <= f64::DIGITS as usize)?;
             self.names.find(&qualified(kind, &format!("{digits}{}", self.table_of(kind)?.fraction.as_ref()?)))
         })
     }
@@ -110,6 +111,14 @@ impl<'a> Ids<'a> {
         }
         self.names.finish()
     }
+}
+
+/// The digits of a whole number as NumPy writes it, with all of them, or as R does where that is shorter, as in `1e+05`.
+/// Others, such as `1.23457e+06`, have been rounded.
+fn without_exponent(id: &str) -> Option<String> {
+    let (mantissa, _) = id.split_once("e+")?;
+    let digits = id.parse::<f64>().ok().filter(|it| it.fract() == 0.0)?.to_string();
+    (mantissa.len() > digits.len() || id.len() < digits.len()).then_some(digits)
 }
 
 /// A name within a kind.

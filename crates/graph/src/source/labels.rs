@@ -16,10 +16,12 @@ use crate::Task;
 use crate::names::CLASSES_FILE;
 use crate::workspace::Workspace;
 
-/// The spellings of so many fractions are compared with later ones, and so many names are enough to judge by.
+/// The spellings of so many numbers are compared with later ones, and so many names are enough to judge by.
 const COMPARED_SPELLINGS: usize = 1 << 12;
 /// More names than this that are all whole numbers with a unit, as `12 nM` is, are not taken for classes unasked.
 const MOST_GRADES: usize = 20;
+/// Fewer names than this may be made of others by chance.
+const TELLING_LISTS: usize = 3;
 const NAMES_OR_QUANTITIES: &str =
     "add --task classes if the labels are names, or --task regression if they are quantities";
 /// In the place of a count of terms.
@@ -36,7 +38,7 @@ pub(super) struct LabelColumns<'a> {
     /// Unlabelled rows that are not written yet, since only a labelled one tells how long a list is.
     pending_rows: u64,
     has_warned: bool,
-    /// How each of the first fractions was written, by its bits.
+    /// How each of the first numbers was written, by its bits.
     spellings: HashMap<u64, String>,
     terms: Option<Terms<'a>>,
     /// Whether the table that is being read says that its labels are text.
@@ -109,12 +111,19 @@ impl<'a> LabelColumns<'a> {
 
     fn class_or_number(&mut self, cell: Cell, task: Option<Task>) -> Result<Vec<f32>> {
         let (text, fraction) = (cell.text(), cell.number().filter(|it| it.fract().abs() > 0.0));
+        if let Some(number) = cell.number().filter(|_| text.bytes().all(|it| it.is_ascii_digit())) {
+            self.compare_spelling(
+                number,
+                &text,
+                "write them alike if they are one class, or put a letter before each code",
+            )?;
+        }
         match (task, fraction) {
             (Some(_), Some(_)) => return Ok(vec![self.classes.code_name(&text)? as f32]),
             (None, Some(_)) if self.are_typed_as_text => {
                 bad_input!("the label {text:?} is a number in a column of text; {NAMES_OR_QUANTITIES}")
             }
-            (None, Some(fraction)) => self.compare_spelling(fraction, &text)?,
+            (None, Some(fraction)) => self.compare_spelling(fraction, &text, NAMES_OR_QUANTITIES)?,
             (None, None) => {
                 if let Some(flags) =
                     listed_numbers(&text).filter(|all| all.iter().all(|it| [0.0, 1.0].contains(it)))
@@ -134,14 +143,14 @@ impl<'a> LabelColumns<'a> {
         Ok(vec![code as f32])
     }
 
-    /// No program writes both `1.1` and `1.10` for one number, but catalogues have both as codes.
-    fn compare_spelling(&mut self, fraction: f64, text: &str) -> Result<()> {
-        match self.spellings.get(&fraction.to_bits()) {
+    /// No program writes both `1.1` and `1.10`, or `1` and `01`, for one number, but catalogues have both as codes.
+    fn compare_spelling(&mut self, number: f64, text: &str, advice: &str) -> Result<()> {
+        match self.spellings.get(&number.to_bits()) {
             Some(earlier) if earlier != text => {
-                bad_input!("the labels {earlier:?} and {text:?} are one number; {NAMES_OR_QUANTITIES}")
+                bad_input!("the labels {earlier:?} and {text:?} are one number; {advice}")
             }
             None if self.spellings.len() < COMPARED_SPELLINGS => {
-                self.spellings.insert(fraction.to_bits(), text.into());
+                self.spellings.insert(number.to_bits(), text.into());
             }
             _ => {}
         }
@@ -178,6 +187,11 @@ impl<'a> LabelColumns<'a> {
         self.write_pending()?;
         let names = self.classes.finish()?;
         if let Some(terms) = self.terms {
+            if let Some((name, separator)) = find_list(&names).filter(|(_, it)| "|;,".contains(*it)) {
+                warn(format_args!(
+                    "{place} have {name:?} as one label; if it lists several, give --label-separator '{separator}'"
+                ));
+            }
             return terms.finish(self.workspace, place, names.len());
         }
         if self.workspace.options.task.is_none() {
@@ -202,6 +216,9 @@ impl Terms<'_> {
             let parts = within_brackets(&text).unwrap_or(&text).split(self.separator);
             parts.map(|term| unquoted(term.trim()).into()).collect()
         });
+        if let Some(term) = terms.iter().find(|term| term.contains("', '")) {
+            bad_input!("the label {term:?} is still a list; give --label-separator ','");
+        }
         let numbers = terms.iter().filter(|term| !term.is_empty()).map(|term| names.code_name(term));
         let numbers = numbers.collect::<Result<Vec<_>>>()?;
         self.counts.extend(&[numbers.len() as i64])?;
@@ -255,8 +272,13 @@ fn number_in(name: &str) -> Option<&str> {
     // Enzymes are numbered as in 2.7.11.1.
     let is_code = number.matches('.').count() > 1 && !number.contains(',');
     let is_interval = name.starts_with('[') || name.ends_with(']') || number.contains(", ");
-    (has_only_marks && !is_code && !is_interval && !name[..first].contains(char::is_alphabetic))
-        .then_some(number)
+    // As Python prints `tensor(1.5)`.
+    let is_wrapped = name[..first].trim_end_matches('-').ends_with('(') && number.contains('.');
+    (has_only_marks
+        && !is_code
+        && !is_interval
+        && (is_wrapped || !name[..first].contains(char::is_alphabetic)))
+    .then_some(number)
 }
 
 /// A name that joins others, and what it joins them with.
@@ -265,32 +287,44 @@ fn find_list(names: &[String]) -> Option<(&String, char)> {
         let has_commas = names.iter().any(|name| name.contains(','));
         return Some((names.iter().max_by_key(|name| name.len())?, if has_commas { ',' } else { ' ' }));
     }
-    let whole = HashSet::<&str>::from_iter(names.iter().map(String::as_str));
-    ['|', ';', ',', ' '].into_iter().find_map(|separator| {
+    ['|', ';', ',', ' ', '/', '+', '&'].into_iter().find_map(|mark| Some((joined_by(names, mark)?, mark)))
+}
+
+/// A name that `separator` makes a list of others, if the names show that it does.
+fn joined_by<'a>(names: &'a [String], separator: char) -> Option<&'a String> {
+    let parts = |name: &'a String| name.split(separator).map(str::trim);
+    let mut joined = names.iter().filter(|name| name.contains(separator));
+    if "|;".contains(separator) {
         let mut uses = HashMap::<&str, usize>::new();
-        names
-            .iter()
-            .flat_map(|name| name.split(separator))
-            .for_each(|it| *uses.entry(it.trim()).or_default() += 1);
-        let is_list = |name: &&String| {
-            let mut parts = name.split(separator).map(str::trim);
-            match separator {
-                '|' | ';' => parts.any(|part| uses[part] > 1),
-                // These also stand within one name, as in "T cell, naive".
-                _ => parts.all(|part| whole.contains(part)),
-            }
-        };
-        Some((names.iter().filter(|name| name.contains(separator)).find(is_list)?, separator))
-    })
+        names.iter().flat_map(parts).for_each(|it| *uses.entry(it).or_default() += 1);
+        return joined.find(|name| parts(name).any(|part| uses[part] > 1));
+    }
+    // The others also stand within one name, as in "T cell, naive". There each part has its place, or comes twice, as in
+    // the genotype "A/A". The parts of lists stand alone too, or now first and now later.
+    let whole = HashSet::<&str>::from_iter(names.iter().map(String::as_str));
+    if ", ".contains(separator)
+        && let Some(name) = joined.clone().find(|name| parts(name).all(|part| whole.contains(part)))
+    {
+        return Some(name);
+    }
+    if joined.clone().any(|name| parts(name).skip(1).any(|part| Some(part) == parts(name).next())) {
+        return None;
+    }
+    let first = HashSet::<&str>::from_iter(joined.clone().filter_map(|name| parts(name).next()));
+    let later = HashSet::<&str>::from_iter(joined.clone().flat_map(|name| parts(name).skip(1)));
+    let is_term = |part| whole.contains(part) || first.contains(part) && later.contains(part);
+    joined.filter(|name| parts(name).all(is_term)).nth(TELLING_LISTS - 1)
 }
 
 /// The inside of a list as Python, PostgreSQL or R prints it.
 fn within_brackets(text: &str) -> Option<&str> {
     let brackets = [("[", "]"), ("{", "}"), ("c(", ")")];
-    brackets.into_iter().find_map(|(open, close)| text.strip_prefix(open)?.strip_suffix(close))
+    let tuple = text.contains(',').then_some(("(", ")"));
+    brackets.into_iter().chain(tuple).find_map(|(open, close)| text.strip_prefix(open)?.strip_suffix(close))
 }
 
 fn unquoted(term: &str) -> &str {
+    let term = term.strip_prefix("np.str_(").and_then(|it| it.strip_suffix(')')).unwrap_or(term);
     ['\'', '"'].into_iter().find_map(|mark| term.strip_prefix(mark)?.strip_suffix(mark)).unwrap_or(term)
 }
 

@@ -9,6 +9,7 @@ mod nesting;
 mod npy;
 mod ogb;
 mod pairs;
+mod pandas;
 mod quotes;
 mod row_numbers;
 mod rows;

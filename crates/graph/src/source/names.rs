@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::npy::open_file;
 use super::rows::Cell;
-use crate::names::{COLUMNS_FILE, EDGE_TYPES_FILE, NAME_FILES, PAIR_TYPES_FILE};
+use crate::names::{CLASSES_FILE, COLUMNS_FILE, EDGE_TYPES_FILE, NAME_FILES, PAIR_TYPES_FILE};
 use crate::workspace::Workspace;
 
 /// Where in a folder of arrays the Python package puts any of a dataset's files of names.
@@ -104,9 +104,12 @@ impl<'a> Coding<'a> {
         let (first, has_names) = self.first.get_or_insert_with(|| (text.into(), is_name));
         if *has_names != is_name {
             let advice = Cell::Text(if is_name { text } else { first }).comma_advice();
+            let is_list =
+                self.file_name == CLASSES_FILE && [text, first].iter().any(|it| it.contains(['|', ';', ',']));
+            let lists = if is_list { "; if a label lists several, add --label-separator" } else { "" };
             bad_input!(
                 "{text:?} is in a column that began with {first:?}; use only names or only numbers{advice}, \
-                 and leave a missing value empty"
+                 and leave a missing value empty{lists}"
             );
         }
         Ok(())

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Once;
 
 use anyhow::Result;
-use parquet::basic::{Compression, ConvertedType, Repetition, Type};
+use parquet::basic::{Compression, ConvertedType, LogicalType, Repetition, Type};
 use parquet::column::page::Page;
 use parquet::data_type::ByteArray;
 use parquet::file::reader::{FileReader, SerializedFileReader};
@@ -16,6 +16,7 @@ use stratum_base::input::open_plain;
 use stratum_base::{BadInput, bad_input, warn};
 
 use super::npy::open_file;
+use super::pandas::Index;
 use super::row_numbers::is_index;
 use super::text::{Records, Role, TextFormat};
 use crate::workspace::Workspace;
@@ -58,6 +59,7 @@ impl<'a> Cell<'a> {
         match field {
             Field::Null => Self::Empty,
             Field::Str(text) => Self::of_text(text),
+            Field::Bytes(bytes) => str::from_utf8(bytes.data()).map_or(Self::Typed(field), Self::of_text),
             _ => Self::Typed(field),
         }
     }
@@ -71,7 +73,7 @@ impl<'a> Cell<'a> {
         match self {
             Self::Empty => "".into(),
             Self::Text(text) | Self::DecimalComma(text) => text.into(),
-            Self::Typed(Field::Bytes(bytes)) => String::from_utf8_lossy(bytes.data()),
+            Self::Typed(Field::Bytes(bytes)) => hexadecimal(bytes.data()).into(),
             Self::Typed(&Field::Float(value)) if value.fract() == 0.0 => {
                 of_float(value.into(), f32::MANTISSA_DIGITS).into()
             }
@@ -141,6 +143,21 @@ impl<'a> Cell<'a> {
     }
 }
 
+fn hexadecimal(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+/// A UUID as it is written in text.
+fn spell_uuid(field: &mut Field) {
+    if let Field::Bytes(bytes) = field
+        && bytes.len() == 16
+    {
+        *field = Field::Str(
+            [0..4, 4..6, 6..8, 8..10, 10..16].map(|part| hexadecimal(&bytes.data()[part])).join("-"),
+        );
+    }
+}
+
 /// The sign and digits of a whole number that is written as `7`, `7.` or `7.00`.
 pub(super) fn whole_part(text: &str) -> Option<&str> {
     let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
@@ -163,6 +180,7 @@ pub(super) struct Rows {
     role: Option<Role>,
     header: Header,
     decimal_comma: bool,
+    index: Index,
     reader: Reader,
 }
 
@@ -186,6 +204,7 @@ impl Rows {
 
     fn open(path: &Path, format: &TextFormat, role: Option<Role>) -> Result<Self> {
         let name = path.to_string_lossy();
+        let mut index = Index::default();
         let (columns, header, reader) =
             if [".parquet", ".pq"].iter().any(|it| name.to_lowercase().ends_with(it)) {
                 let file = open_file(path, open_plain)?;
@@ -196,8 +215,10 @@ impl Rows {
                 }
                 let reader = guarded(path, || SerializedFileReader::new(file))?;
                 let fields = reader.metadata().file_metadata().schema().get_fields();
+                index = Index::of(reader.metadata().file_metadata());
+                let stored = fields.iter().map(|field| field.name().to_owned());
                 (
-                    fields.iter().map(|field| field.name().to_owned()).collect(),
+                    stored.chain(index.range.as_ref().map(|it| it.name.clone())).collect(),
                     Header::Certain,
                     Reader::Parquet(reader),
                 )
@@ -211,7 +232,15 @@ impl Rows {
                 let records = Records::open(path, format, role)?;
                 (records.columns.clone(), header, Reader::Text(Box::new(records)))
             };
-        Ok(Self { path: path.to_owned(), columns, role, header, decimal_comma: format.decimal_comma, reader })
+        Ok(Self {
+            path: path.to_owned(),
+            columns,
+            role,
+            header,
+            decimal_comma: format.decimal_comma,
+            index,
+            reader,
+        })
     }
 
     /// Whether the header might be a row.
@@ -231,19 +260,22 @@ impl Rows {
         Ok(())
     }
 
+    /// The type of a column that is stored in Parquet.
+    fn field(&self, at: usize) -> Option<&parquet::schema::types::Type> {
+        let Reader::Parquet(reader) = &self.reader else { return None };
+        reader.metadata().file_metadata().schema().get_fields().get(at).map(AsRef::as_ref)
+    }
+
     /// Whether a column's type allows more than one value in a cell.
     pub fn may_hold_lists(&self, at: usize) -> bool {
-        let Reader::Parquet(reader) = &self.reader else { return false };
-        let field = &reader.metadata().file_metadata().schema().get_fields()[at];
+        let Some(field) = self.field(at) else { return false };
         let info = field.get_basic_info();
         field.is_group() || info.has_repetition() && info.repetition() == Repetition::REPEATED
     }
 
     /// Whether a column's type is text. In CSV, columns have no types.
     pub fn is_typed_as_text(&self, at: usize) -> bool {
-        let Reader::Parquet(reader) = &self.reader else { return false };
-        let field = &reader.metadata().file_metadata().schema().get_fields()[at];
-        field.get_basic_info().converted_type() == ConvertedType::UTF8
+        self.field(at).is_some_and(|field| field.get_basic_info().converted_type() == ConvertedType::UTF8)
     }
 
     /// The columns of this name, or else those that have it in another case.
@@ -282,8 +314,12 @@ impl Rows {
 
     /// The same for a column that a table without a header has at its `usual` position, unless `name` is another.
     pub fn column_or(&self, name: &str, flag: &str, usual: usize) -> Result<usize> {
-        let is_unplaced = self.header == Header::Absent && name.parse::<usize>().is_err();
-        self.column(&if is_unplaced { usual.to_string() } else { name.into() }, flag)
+        self.column(&if self.is_unplaced(name) { usual.to_string() } else { name.into() }, flag)
+    }
+
+    /// Whether neither a header nor a number says where a column is.
+    pub fn is_unplaced(&self, name: &str) -> bool {
+        self.header == Header::Absent && name.parse::<usize>().is_err()
     }
 
     /// The same for an option that may be repeated.
@@ -293,21 +329,25 @@ impl Rows {
 
     /// The positions of all columns of data but those that are `taken` or `ignored`.
     pub fn other_columns(&self, taken: &[usize], ignored: &[String]) -> Vec<usize> {
-        let indexes = self.pandas_indexes().unwrap_or_default();
-        let left_out = Vec::from_iter(ignored.iter().chain(&indexes).flat_map(|name| self.positions(name)));
-        let is_data = |at: &usize| !is_index(&self.columns[*at]) && !left_out.contains(at);
-        (0..self.columns.len()).filter(|at| !taken.contains(at) && is_data(at)).collect()
+        let ignored = Vec::from_iter(ignored.iter().flat_map(|name| self.positions(name)));
+        let is_other =
+            |at: &usize| !taken.contains(at) && !ignored.contains(at) && !is_index(&self.columns[*at]);
+        let (indexes, others): (Vec<_>, _) = (0..self.columns.len())
+            .filter(is_other)
+            .partition(|&at| self.was_index(at) && self.is_typed_as_text(at));
+        for at in indexes {
+            warn(format_args!(
+                "import ignores {} in {}, which was the data frame's index",
+                self.columns[at],
+                self.path.display()
+            ));
+        }
+        others
     }
 
-    /// The columns of a Parquet file that pandas says were its frame's index, under whatever names.
-    fn pandas_indexes(&self) -> Option<Vec<String>> {
-        let Reader::Parquet(reader) = &self.reader else { return None };
-        let note =
-            reader.metadata().file_metadata().key_value_metadata()?.iter().find(|it| it.key == "pandas")?;
-        let note: serde_json::Value = serde_json::from_str(note.value.as_ref()?).ok()?;
-        Some(
-            note["index_columns"].as_array()?.iter().filter_map(|it| Some(it.as_str()?.to_owned())).collect(),
-        )
+    /// Whether pandas says that a column was its frame's index.
+    pub fn was_index(&self, at: usize) -> bool {
+        self.index.names.contains(&self.columns[at])
     }
 
     /// How many rows it has, if it says so.
@@ -357,6 +397,11 @@ impl Rows {
                 }
             }
             Reader::Parquet(reader) => {
+                let fields = reader.metadata().file_metadata().schema().get_fields();
+                let is_uuid =
+                    |at: &usize| fields[*at].get_basic_info().logical_type_ref() == Some(&LogicalType::Uuid);
+                let uuids = Vec::from_iter((0..fields.len()).filter(is_uuid));
+                let mut range = self.index.range;
                 let total_rows = reader.metadata().file_metadata().num_rows() as u64;
                 let chunks = reader.metadata().row_groups().iter().flat_map(|group| group.columns());
                 let values = chunks.fold(0i64, |sum, chunk| sum.saturating_add(chunk.num_values()));
@@ -364,8 +409,11 @@ impl Rows {
                 let mut records =
                     guarded(path, || reader.get_row_iter(None))?.with_batch_size(batch as usize);
                 while let Some(record) = guarded(path, || records.next().transpose())? {
-                    let cells: Vec<_> =
-                        record.get_column_iter().map(|(_, field)| Cell::of_field(field)).collect();
+                    let mut record = record.into_columns();
+                    uuids.iter().for_each(|&at| spell_uuid(&mut record[at].1));
+                    let position = range.as_mut().map(|it| Field::Long(it.advance()));
+                    let fields = record.iter().map(|(_, field)| field).chain(&position);
+                    let cells: Vec<_> = fields.map(Cell::of_field).collect();
                     visit_next(&cells, Some(total_rows))?;
                 }
             }

@@ -188,7 +188,7 @@ impl Tables {
             rows.check_room(workspace, rows.count().unwrap_or(0).min(MAX_VERTICES) + u64::from(ids.count()))?;
             let mut x = Features::new(workspace, &rows, features, kind.is_some())?;
             if self.feature_columns.is_empty() {
-                x.watch_for_row_numbers();
+                x.watch_for_row_numbers(&rows);
             }
             // A table with no rows keeps its number too.
             name.as_deref().map(|name| kind_names.code(Cell::Text(name))).transpose()?;
@@ -257,7 +257,18 @@ impl Tables {
         ];
         let type_column = those_present(&rows, self.type_column.as_slice(), "--type-column")?.pop();
         let own_type = name.as_ref().map(|name| name.replace(':', "__"));
-        Ok((rows, LinkColumns { ends, kinds, type_column, own_type }))
+        let mut named = self
+            .weight_column
+            .iter()
+            .chain(&self.type_column)
+            .chain(&self.edge_feature_columns)
+            .chain(&self.ignored_columns)
+            .chain([&self.split_column]);
+        let may_be_shifted = rows.is_unplaced(&self.source_column)
+            && ends == [0, 1]
+            && rows.has("2")
+            && named.all(|name| name != "2");
+        Ok((rows, LinkColumns { ends, kinds, type_column, own_type, may_be_shifted: may_be_shifted.into() }))
     }
 
     /// The edges' ends, and their weights, types and features.
@@ -369,10 +380,18 @@ struct LinkColumns<'a> {
     kinds: [Option<&'a str>; 2],
     type_column: Option<usize>,
     own_type: Option<String>,
+    /// Until the first row is read, whether the ends were only assumed to come first, before a column with no use.
+    may_be_shifted: std::cell::Cell<bool>,
 }
 
 impl LinkColumns<'_> {
     fn ends_of(&self, cells: &[Cell], ids: &Ids) -> Result<[u32; 2]> {
+        if self.may_be_shifted.take() && ids.find(self.kinds[1], &cells[2].text()).is_some() {
+            bad_input!(
+                "its third column names a vertex too; add --source-column 1 --target-column 2 if the first has row \
+                 numbers, or --source-column 0 if it has the sources"
+            );
+        }
         let find = |end: usize| ids.end(self.kinds[end], &cells[self.ends[end]].text());
         Ok([find(0)?, find(1)?])
     }
@@ -453,7 +472,7 @@ fn parse_type(cell: Cell, names: &mut Coding) -> Result<i64> {
 /// The position of a vertex's mask in [`super::MASKS`].
 fn parse_split(cell: Cell) -> Result<Option<u8>> {
     Ok(match cell.text().to_lowercase().as_str() {
-        _ if cell.says_missing() => None,
+        split if split == "nan" || cell.says_missing() => None,
         "train" => Some(0),
         "val" | "valid" | "validation" => Some(1),
         "test" => Some(2),

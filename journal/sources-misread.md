@@ -18,3 +18,8 @@ runs which used it resume on a new import. For links, the loader reads `raw/`, n
 reverse types, which the loader does not add. All of this follows the loader's source; no real download was at hand.
 
 **PyG.** `adj`, dense and scipy matrices, and values that are rows are read too. A wrong guess: an `EdgeIndex` seemed to need care, as its `to_dense()` is the adjacency matrix, but `detach()` has made it a plain tensor by then.
+
+**A second look**, with OGB 1.3.6's own loader on small folders in its layouts, under three names each. Nine datasets gave its fingerprint. `ogbl-wikikg2` has twice
+its edges, by the reverse types; that default stays, since released runs were trained on it, and `undirected=False` now leaves them out. The loader reads a `split_dict.pt`
+first, and now import does. In PyG's data, coalescing a COO matrix had sorted its entries away from `edge_attr` and merged repeats (186 edges of 200), and block matrices
+gained their zeros (604 of 200). Entries are now taken as stored, as in `to_edge_index`. A `HeteroData` whose edges are turned round or out of place is refused.

@@ -172,3 +172,76 @@ def test_a_matrix_whose_edges_cannot_be_told_is_refused(lab, is_hetero):
     ):
         with pytest.raises(BadInputError, match=words):
             Dataset.from_pyg(held_as(name, convert)[0](small(is_hetero)), lab.fresh("data"))
+
+
+@pytest.mark.parametrize("name", ["adj_t", "adj"])
+@pytest.mark.parametrize("is_hetero", [False, True], ids=["Data", "HeteroData"])
+def test_a_matrix_that_is_not_coalesced_keeps_its_order_and_repeats(lab, is_hetero, name):
+    edges = (data := small(is_hetero)).edge_stores[0]
+    ends = edges.edge_index = edges.edge_index[:, np.random.default_rng(2).integers(200, size=200)]
+    plain = Dataset.from_pyg(data, lab.fresh("data"), keep_order=True)
+    del edges.edge_index
+    ends = ends.flip(0) if name == "adj_t" else ends
+    edges[name] = torch.sparse_coo_tensor(ends, edges.pop("edge_weight").requires_grad_())
+    assert Dataset.from_pyg(data, lab.fresh("data"), keep_order=True).meta == plain.meta
+
+
+@pytest.mark.parametrize(
+    "in_blocks",
+    [lambda it: it.to_dense().to_sparse_bsr((2, 2)), lambda it: by_scipy(it).tobsr((2, 2))],
+    ids=["torch", "scipy"],
+)
+def test_the_zeros_that_fill_a_block_are_no_edges(lab, in_blocks):
+    del (data := small(True)).edge_stores[0].edge_attr
+    plain = Dataset.from_pyg(data, lab.fresh("data"))
+    data = held_as("adj_t", in_blocks)[0](data)
+    assert Dataset.from_pyg(data, lab.fresh("data")).meta == plain.meta
+
+
+def test_no_edges_of_a_heterodata_are_turned_round_or_passed_over(lab):
+    ends = small(True).edge_stores[0].edge_index % 30
+    by_source = torch.sparse_coo_tensor(ends, torch.ones(200), (30, 40))
+    for is_global, name, held, words in (
+        (False, "adj_t", by_source, "call it `adj`"),
+        (False, "adj", by_source.t(), "call it `adj_t`"),
+        (False, "matrix", by_source, "call it `adj_t`"),
+        (False, "edge_index", ends.T, "instead of"),
+        (True, "edge_index", ends, "belongs to no type"),
+        (True, "edge_index_dict", {("drug", "targets", "gene"): ends}, "belongs to no type"),
+    ):
+        (data := small(True)).edge_stores[0].clear()
+        data.stores[0 if is_global else -1][name] = held
+        with pytest.raises(BadInputError, match=words):
+            Dataset.from_pyg(data, lab.fresh("data"))
+
+
+def test_a_heterodata_may_have_unsigned_ids(lab):
+    plain = Dataset.from_pyg(data := small(True), lab.fresh("data"))
+    data.edge_stores[0].edge_index = data.edge_stores[0].edge_index.numpy().astype(np.uint64)
+    assert Dataset.from_pyg(data, lab.fresh("data")).meta == plain.meta
+
+
+def test_splits_in_one_file_come_first_as_in_ogbs_loader(lab):
+    folder, _ = link_folder(lab, "ogbl_vessel", "spatial")
+    plain, split = Dataset.from_ogb(folder, lab.fresh("data")), folder / "split/spatial"
+    files = list(split.iterdir())
+    parts = {it.stem: torch.load(it, weights_only=False) for it in files}
+    torch.save(parts, split / "split_dict.pt")
+    for file in files:
+        file.unlink()
+        assert Dataset.from_ogb(folder, lab.fresh("data")).meta == plain.meta
+    assert "from_ogb" in lab.stratum("import", folder, "data", code=2).stderr
+
+
+def test_a_knowledge_graph_can_be_kept_as_listed(lab):
+    folder, graph = link_folder(lab, "ogbl_wikikg2", "time")
+    for ours, theirs in {"train": "train", "val": "valid", "test": "test"}.items():
+        head, tail = graph[f"{ours}_edge_index"].copy()
+        graph[f"{ours}_edge_type"] = head % 2
+        pairs = {"head": head, "tail": tail, "relation": head % 2}
+        torch.save(pairs, folder / f"split/time/{theirs}.pt")
+    del graph["edge_weight"], graph["edge_attr"]
+    graph |= {"edge_index": graph["train_edge_index"], "edge_type": graph["train_edge_type"]}
+    plain = Dataset.from_arrays(lab.fresh("data"), **graph)
+    assert Dataset.from_ogb(folder, lab.fresh("data"), undirected=False).meta == plain.meta
+    assert Dataset.from_ogb(folder, lab.fresh("data")).num_edges == 2 * plain.num_edges

@@ -186,3 +186,11 @@ def test_python_pins_a_seal(lab):
     for seal in (ours.seal, "abc"):
         with pytest.raises(stratum.BadInputError, match="dataset_seal"):
             trained(lab, other, dataset_seal=seal)
+
+
+@pytest.mark.parametrize("seal", [None, "0" * 64])
+def test_no_plan_or_reference_takes_a_folder_without_its_seal(lab, seal):
+    relist(dataset := lab.dataset(graphs.directed()), lambda it: it.update(seal=seal))
+    job = lab.job(dataset, training=SHORT)
+    for command, *more in (["plan"], ["reference", "--run", "plain"]):
+        assert "again" in lab.stratum(command, job, *more, code=2).stderr

@@ -140,3 +140,17 @@ def test_an_edit_of_one_file_alone_marks_no_epoch_as_wrong(lab):
     job.path.unlink()
     claim_rate(run, 0.05)
     lab.stratum("verify", run, "--recompute", 6)
+
+
+def test_an_edit_is_not_believed_in_a_copy_that_lacks_the_hidden_files(lab):
+    run = lab.train(job := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    for spare in run.folder.glob(".*.spare"):
+        spare.unlink()
+    claim_rate(run, 0.05)
+    job.update(optimizer={"lr": 0.05}, training={"epochs": 8})
+    assert "`optimizer.lr` was 0.01" in lab.stratum("train", job, code=2).stderr
+    lab.stratum("verify", run, "--recompute", 6)
+    (run.folder / ".assignment.json.spare").unlink(missing_ok=True)
+    claim_rate(run, 0.05)
+    shutil.rmtree(run.folder / "machines")
+    assert "assignment.json is damaged" in lab.stratum("train", job, code=1).stderr

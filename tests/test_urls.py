@@ -96,3 +96,11 @@ def test_a_bucket_that_has_become_a_path_is_still_read(lab, bucket):  # noqa: F8
 def test_a_local_name_may_have_a_colon(lab):
     lab.stratum("import", lab.source(graphs.directed()), "sets/at 12:/12:30")
     assert stratum.Dataset("sets/at 12:/12:30").num_nodes
+
+
+@pytest.mark.parametrize("url", URLS)
+def test_a_cache_is_never_kept_under_one(lab, bucket, url):  # noqa: F811
+    shutil.copytree(lab.dataset(graphs.directed()), bucket / "d")
+    (home := lab.fresh("home")).mkdir()
+    lab.stratum("plan", lab.job("s3://graphs/d"), env={"XDG_CACHE_HOME": url, "HOME": str(home)})
+    assert list(home.glob(".cache/stratum/*/meta.json"))

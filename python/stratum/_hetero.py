@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from stratum._command import warn
-from stratum._edges import with_edge_index
+from stratum._edges import HOLDERS, with_edge_index
 from stratum.errors import BadInputError
 
 Array = NDArray[Any]
@@ -29,7 +29,25 @@ def array_of(array: Any) -> Array:
 def flatten(data: Any) -> tuple[dict[str, Any], dict[str, Any]]:
     """The arrays, and the names of their numbers. The kinds' vertices follow one another."""
     vertices = dict(data.node_items())
-    edges = {key: with_edge_index(it, f"the HeteroData's {key}") for key, it in data.edge_items()}
+    counts = {
+        kind: len(store.ids) if "ids" in store else store.num_nodes
+        for kind, store in vertices.items()
+    }
+    for kind, count in counts.items():
+        if count is None or any(len(vertices[kind].get(it, range(count))) != count for it in "xy"):
+            raise BadInputError(f"the HeteroData's {kind!r} needs one `num_nodes` for its arrays")
+    for name in data.stores[0]:
+        if name.removesuffix("_dict") in HOLDERS:
+            raise BadInputError(
+                f"the HeteroData's {name} belongs to no type of edge: set each type's, as in "
+                '`data["drug", "targets", "gene"].edge_index`'
+            )
+    edges = {
+        key: with_edge_index(
+            store, f"the HeteroData's {key}", (counts.get(key[0], 0), counts.get(key[2], 0))
+        )
+        for key, store in data.edge_items()
+    }
     paired = [key for key in edges if any(f"{it}_edge_index" in edges[key] for it in SPLITS)]
     others = {name for it in edges.values() for name in it} - _OF_EDGES
     others |= {name for name, it in data.stores[0].items() if hasattr(it, "shape")}
@@ -42,13 +60,6 @@ def flatten(data: Any) -> tuple[dict[str, Any], dict[str, Any]]:
             others |= {f"{kind}.{name}" for name in set(store) & _OF_LABELLED}
     if others:
         warn(f"import ignores {', '.join(sorted(others))} in the HeteroData")
-    counts = {
-        kind: len(store.ids) if "ids" in store else store.num_nodes
-        for kind, store in vertices.items()
-    }
-    for kind, count in counts.items():
-        if count is None or any(len(vertices[kind].get(it, range(count))) != count for it in "xy"):
-            raise BadInputError(f"the HeteroData's {kind!r} needs one `num_nodes` for its arrays")
     firsts = dict(zip(counts, np.cumsum([0, *counts.values()]), strict=False))
 
     def index(name: str, keys: list[Any]) -> dict[str, Array]:
@@ -57,12 +68,18 @@ def flatten(data: Any) -> tuple[dict[str, Any], dict[str, Any]]:
         for number, key in enumerate(keys):
             if name in edges[key]:
                 ends, kinds = array_of(edges[key][name]), (key[0], key[2])
+                if ends.ndim != 2 or len(ends) != 2:
+                    raise BadInputError(
+                        f"the {name} of {key} has shape {list(ends.shape)} instead of [2, edges]"
+                    )
                 for row, kind in zip(ends, kinds, strict=True):
                     if ((row < 0) | (row >= counts.get(kind, 0))).any():
                         raise BadInputError(
                             f"the {name} of {key} is out of range: {kind!r} has "
                             f"{counts.get(kind, 0)} vertices, numbered from 0"
                         )
+                # numpy adds a signed number to a uint64 as floats.
+                ends = ends.astype(np.int64) if ends.dtype == np.uint64 else ends
                 parts.append(ends + np.array([[firsts[kind]] for kind in kinds]))
                 types.append(np.full(ends.shape[1], number))
         return {name: np.hstack(parts), name.replace("index", "type"): np.hstack(types)}

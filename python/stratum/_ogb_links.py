@@ -14,6 +14,7 @@ from stratum._hetero import Array, side_by_side
 from stratum.errors import BadInputError
 
 _SPLITS = {"train": "train", "val": "valid", "test": "test"}
+_ALL_SPLITS = "split_dict.pt"
 _ENDS = (("head", "tail"), ("source_node", "target_node"))
 _OF_EDGES = {"edge_weight": ("edge_weight",), "edge_attr": ("edge-feat", "edge_feat")}
 # These say again what the training pairs do.
@@ -33,27 +34,33 @@ _DAMAGE = (OSError, EOFError, LookupError, TypeError, ValueError, zipfile.BadZip
 
 def splits_of(folder: Path) -> list[str]:
     """The names of the ways to split its pairs. A folder for classifying vertices has none."""
-    return sorted(file.parent.name for file in folder.glob("split/*/train.pt"))
+    files = [*folder.glob("split/*/train.pt")]
+    if not any(folder.glob("raw/node-label*")):
+        files += folder.glob(f"split/*/{_ALL_SPLITS}")
+    return sorted({file.parent.name for file in files})
 
 
-def read(folder: Path, split: str | None, as_listed: bool) -> tuple[dict[str, Any], dict[str, Any]]:
+def read(
+    folder: Path, split: str | None, undirected: bool | None
+) -> tuple[dict[str, Any], dict[str, Any]]:
     """The arrays, and the names of their numbers.
 
-    Edges get the reverses that OGB's loader adds, unless they are wanted `as_listed`. Those that
-    have types always go back, as new types.
+    Edges get the reverses that OGB's loader adds, unless `undirected` is given. Those that have
+    types go back as new types, unless it is false.
     """
     names = splits_of(folder)
     if split not in names and (split or len(names) > 1):
         raise BadInputError(f"{folder} holds the splits {names}; choose one with `split`")
     try:
-        arrays, named = _read(_Raw(folder / "raw"), folder / "split" / (split or names[0]))
+        chosen = folder / "split" / (split or names[0])
+        arrays, named = _read(_Raw(folder / "raw"), chosen, types_go_back=undirected is not False)
     except BadInputError:
         raise
     except _DAMAGE as error:
         raise BadInputError(
             f"{folder} is incomplete or damaged ({error!r}): download it again"
         ) from error
-    if not as_listed and arrays["edge_type"] is None and _loader_adds_reverses(folder):
+    if undirected is None and arrays["edge_type"] is None and _loader_adds_reverses(folder):
         edges = arrays["edge_index"]
         arrays["edge_index"] = np.stack([edges, edges[::-1]], axis=2).reshape(2, -1)
         for name in ("edge_weight", "edge_attr"):
@@ -107,13 +114,16 @@ class _Raw:
         return cast(Array | None, own if own is None or self.archive else own.T)
 
 
-def _read(raw: _Raw, split: Path) -> tuple[dict[str, Any], dict[str, Any]]:
+def _read(raw: _Raw, split: Path, types_go_back: bool) -> tuple[dict[str, Any], dict[str, Any]]:
     counts = raw.counts()
     firsts = dict(zip(counts, np.cumsum([0, *counts.values()]), strict=False))
     arrays: dict[str, Any] = {"num_nodes": sum(counts.values())}
     unused, weights = set(), None
     for ours, theirs in _SPLITS.items():
-        pairs = _torch_arrays.load(split / f"{theirs}.pt")
+        if (split / _ALL_SPLITS).exists():
+            pairs = _torch_arrays.load(split / _ALL_SPLITS, theirs)
+        else:
+            pairs = _torch_arrays.load(split / f"{theirs}.pt")
         keys = _ENDS["head" not in pairs]
         ends = list(pairs.pop("edge").T) if "edge" in pairs else [pairs.pop(it) for it in keys]
         for at, key in enumerate(("head_type", "tail_type")):
@@ -135,10 +145,13 @@ def _read(raw: _Raw, split: Path) -> tuple[dict[str, Any], dict[str, Any]]:
             of_edges["edge_weight"] = weights
         else:
             unused.add("train.pt's weight")
-    for name, values in of_edges.items():
-        arrays[name] = values if types is None or values is None else np.concatenate([values] * 2)
-    arrays["edge_index"] = edges if types is None else np.hstack([edges, edges[::-1]])
-    arrays["edge_type"] = None if types is None else np.hstack([types, types + types.max() + 1])
+    arrays |= of_edges | {"edge_index": edges, "edge_type": types}
+    if types is not None and types_go_back:
+        arrays |= {
+            name: np.concatenate([it] * 2) for name, it in of_edges.items() if it is not None
+        }
+        arrays["edge_index"] = np.hstack([edges, edges[::-1]])
+        arrays["edge_type"] = np.hstack([types, types + types.max() + 1])
 
     names: dict[str, Any] = {}
     arrays["x"] = raw.take("node-feat", "node_feat")

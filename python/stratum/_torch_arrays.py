@@ -36,8 +36,8 @@ class _Array:
         self.values = values.reshape(shape, order="F" if is_fortran else "C")
 
 
-def load(path: Path) -> dict[str, NDArray[Any]]:
-    """The arrays, tensors and lists in a saved dictionary."""
+def load(path: Path, part: str | None = None) -> dict[str, NDArray[Any]]:
+    """The arrays, tensors and lists in a saved dictionary, or in the one that it has as `part`."""
     import torch
     from torch import serialization
 
@@ -53,7 +53,7 @@ def load(path: Path) -> dict[str, NDArray[Any]]:
         saved = torch.load(path, map_location="cpu", weights_only=True)
         return {
             name: it.values if isinstance(it, _Array) else np.asarray(it)
-            for name, it in saved.items()
+            for name, it in (saved[part] if part else saved).items()
         }
     except Exception as error:
         raise BadInputError(

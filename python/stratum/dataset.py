@@ -180,7 +180,7 @@ class Dataset:
     ) -> Self:
         """Imports a downloaded `ogbn-*` folder, streaming it, or an `ogbl-*` one in memory."""
         if _ogb_links.splits_of(folder := local(folder, "folder")):
-            read = _ogb_links.read(folder, split, as_listed=options.get("undirected") is not None)
+            read = _ogb_links.read(folder, split, options.get("undirected"))
             return cls._import_arrays(path, *read, options)
         return cls._import([folder], path, {"split": split, **options})
 

@@ -292,9 +292,10 @@ impl RunFolder {
     /// A JSON file, or `None` if there is none. A damaged or missing one is read from its spare, and else is an error.
     ///
     /// Only a build that writes checksums writes spares. So beside a spare, a file without a checksum has lost it.
+    /// The assignment always needs one: it says what the run trains, and a copy of the folder may lack hidden files.
     pub fn read<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
         let (path, spare) = (self.path(name), spare_of(&self.path(name)));
-        match read_json(&path, || !spare.exists()) {
+        match read_json(&path, || name != ASSIGNMENT && !spare.exists()) {
             Ok(None) => read_json(&spare, || false),
             Err(error) => read_json(&spare, || false).ok().flatten().map(Some).ok_or(error),
             found => found,

@@ -18,7 +18,7 @@ use std::sync::{LazyLock, Mutex};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use stratum_base::{lock, private};
+use stratum_base::{is_url, lock, private};
 use stratum_graph::partial::PartialCopy;
 use tempfile::TempDir;
 
@@ -163,6 +163,8 @@ pub(crate) fn remove(path: &Path) -> io::Result<()> {
 
 pub(crate) fn cache_folder() -> PathBuf {
     let default = || std::env::home_dir().unwrap_or_else(std::env::temp_dir).join(".cache");
-    let chosen = std::env::var_os("XDG_CACHE_HOME").filter(|path| !path.is_empty());
+    // XDG's specification has a value that is no valid path ignored.
+    let chosen =
+        std::env::var_os("XDG_CACHE_HOME").filter(|it| !it.is_empty() && !is_url(&it.to_string_lossy()));
     chosen.map_or_else(default, PathBuf::from).join("stratum")
 }

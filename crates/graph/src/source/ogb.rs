@@ -38,7 +38,8 @@ pub(super) fn is_in(folder: &Path) -> bool {
 
 pub(super) fn open(workspace: &Workspace, folder: &Path, split: Option<&str>) -> Result<Source> {
     let split = find_split(folder, split)?;
-    if split.join("train.pt").exists() {
+    let has_labels = ["csv.gz", "npz"].iter().any(|it| folder.join(format!("raw/node-label.{it}")).exists());
+    if split.join("train.pt").exists() || (split.join("split_dict.pt").exists() && !has_labels) {
         bad_input!(
             "{} keeps its pairs in torch's files; import it in Python, with `Dataset.from_ogb`",
             folder.display()

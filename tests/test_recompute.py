@@ -152,3 +152,14 @@ def test_separate_machines_recompute_during_a_run_and_after_it(lab):
     assert recomputed(lab, job, 40)["same"]
     assert lab.train(job.update(training={"epochs": 42})).history() == lab.reference(job).history()
     assert json.loads((job.run.folder / "plan.json").read_text())["partitions"] == 3
+
+
+def test_a_mark_goes_once_its_epoch_comes_out_as_it_was_saved(lab):
+    run = lab.train(job := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    forge(job, lr=0.05)
+    assert "DIFFERS" in lab.stratum("verify", run, "--recompute", 6, code=1).stderr
+    forge(job, lr=0.01)
+    lab.stratum("export", run, lab.fresh("weights"), code=1)
+    lab.stratum("verify", run, "--recompute", 6)
+    job.update(training={"epochs": 8})
+    assert lab.train(job).history() == lab.reference(job).history()

@@ -4,10 +4,9 @@ import contextlib
 import dataclasses
 import functools
 import json
-import math
 import os
 import tempfile
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass, field
 from numbers import Integral
 from pathlib import Path
@@ -96,6 +95,9 @@ class Job:
 
     On a dataset with pairs, the model's output is an embedding of each vertex, and `decoder` scores
     two of them. Left out, it is DistMult if pairs have types, and else the dot product.
+
+    State of a module or a loss that changes between calls is refused. `ignore_state` names that on
+    which no result depends, such as `["calls"]` for `self.calls`.
     """
 
     dataset: PathLike
@@ -110,6 +112,7 @@ class Job:
     cluster: Mapping[str, Any] | None = None
     pin: Mapping[str, Any] | None = None
     decoder: Literal["dot", "distmult", "distmult_reciprocal"] | None = None
+    ignore_state: Sequence[str] = ()
     dataset_seal: str | None = None
     """The seal that import printed. A dataset with any other is refused."""
 
@@ -151,28 +154,39 @@ class Job:
                 f"`model` is {self.model!r}: pass a `torch.nn.Module`, or a built-in model such as "
                 "`stratum.GCNII(num_layers=32, hidden_channels=64)`"
             )
+        names = self.ignore_state
+        is_list = isinstance(names, Collection) and not isinstance(names, str)
+        if not (is_list and all(it and isinstance(it, str) for it in names)):
+            raise BadInputError(f'`ignore_state` is {names!r}: pass names, as in `["calls"]`')
+        from stratum.tracing import outside
+
+        with outside.refused(self.model, self.loss, self.ignore_state):
+            return self._traced(self.model, clipping)
+
+    def _traced(
+        self, network: "torch.nn.Module", clipping: dict[str, Any]
+    ) -> tuple[TracedModel, dict[str, Any]]:
         from stratum.tracing import copying, guard, model, module, optimizer
 
         meta = json.loads(execute("describe", self._dataset_location()))
         if begun := self.open()._trained_operations():
-            meta = copying.as_begun(self.model, meta, begun)
+            meta = copying.as_begun(network, meta, begun)
         graph = module.GraphShape.of(meta)
-        if is_ours:
+        if isinstance(self.optimizer, Optimizer):
             learning = guard.Learning(_plain(self.optimizer) | clipping, self.loss)
         else:
-            model.prepare(self.model, graph)
+            model.prepare(network, graph)
             is_links = graph.task == "links"
-            table = _plain(optimizer.table(self.optimizer, self.scheduler, self.model, is_links))
+            table = _plain(optimizer.table(self.optimizer, self.scheduler, network, is_links))
             learning = guard.Learning(
                 table | clipping, self.loss, self.optimizer, self.scheduler, self.clip_grad_norm
             )
         # The command says what is wrong with any other value.
-        lengths = (self.training.epochs, self.training.batches_per_epoch)
-        steps = math.prod(int(it) for it in lengths if isinstance(it, Integral))
-        batches = lengths[1] if isinstance(lengths[1], Integral) else 1
-        learning = dataclasses.replace(learning, steps=steps, batches=max(int(batches), 1))
+        batches = self.training.batches_per_epoch
+        batches = max(int(batches), 1) if isinstance(batches, Integral) else 1
+        learning = dataclasses.replace(learning, batches=batches, ignore_state=self.ignore_state)
         learning = dataclasses.replace(learning, names_its_decoder=self.decoder is not None)
-        return model.trace(self.model, self._dataset_location(), meta, learning), learning.table
+        return model.trace(network, self._dataset_location(), meta, learning), learning.table
 
     def _write(self, model: Model | TracedModel, optimizer: dict[str, Any], path: PathLike) -> Path:
         path = local(path, "path").absolute()
@@ -238,7 +252,9 @@ class Job:
         from stratum.tracing import callbacks, guard, module
 
         graph = module.GraphShape.of(json.loads(execute("describe", self._dataset_location())))
-        learning = guard.Learning({}, self.loss, self.optimizer, self.scheduler)
+        learning = guard.Learning(
+            {}, self.loss, self.optimizer, self.scheduler, ignore_state=self.ignore_state
+        )
         epochs, keeps_its_graph = self.training.epochs, traced.operations["keeps_its_graph"]
         return callbacks.watched(on_epoch, self.open(), graph, learning, epochs, keeps_its_graph)
 

@@ -68,9 +68,9 @@ class Bench:
         job = self.job(*arguments, **options)
         return job.reference(job.run)
 
-    def assert_trains_as_in_torch(self, make, graph=None, optimizer=sgd, loss=None):
+    def assert_trains_as_in_torch(self, make, graph=None, optimizer=sgd, loss=None, **options):
         graph = graph or graphs.messy()
-        run = self.run(make, graph, optimizer, loss=loss)
+        run = self.run(make, graph, optimizer, loss=loss, **options)
         torch.manual_seed(0)
         module, mask, y = make(), graph["train_mask"], torch.tensor(graph["y"])
         stepper = optimizer(module)

@@ -126,7 +126,7 @@ def test_so_is_one_whose_graph_is_so_large_that_float32_hides_it():
     graph = GraphShape(*sizes, False, False, "classes", False, 10**9, 0, False)
 
     def asks(module):
-        _, usual, _ = model._steady(module, graph, {"first.weight"}, lambda *_, **__: None)
+        _, usual, _ = model._steady(module, graph, {"first.weight"}, ())
         return model._asks_for_size(module, graph, {"first.weight"}, usual)
 
     assert asks(around(lambda m, h, g: h - h.sum(0) / len(h))()) and not asks(plain())
@@ -163,7 +163,7 @@ def test_a_loss_saves_nothing_in_an_evaluation_that_is_made_up(bench, tmp_path):
             (tmp_path / "best").write_text("made up")
         return F.cross_entropy(z, y)
 
-    bench.job(plain, loss=loss).save(next(bench.places))
+    bench.assert_refused("`write_text` reaches outside", plain, loss=loss)
     assert not (tmp_path / "best").exists()
 
 

@@ -1,4 +1,4 @@
-"""A count may go anywhere but into the result."""
+"""A count is refused, unless it is listed in `ignore_state`."""
 
 import collections
 import itertools
@@ -102,12 +102,13 @@ DECIDING = {
 
 
 @pytest.mark.parametrize("habit", HARMLESS)
-def test_whatever_else_is_done_with_it_changes_nothing(bench, tmp_path, capsys, habit):
+def test_one_that_is_listed_changes_nothing(bench, tmp_path, capsys, habit):
     log = Logger(tmp_path / "log")
     make = around(lambda m, h, g: habit(log, h))
-    bench.run(make)
+    bench.assert_refused(r"`self.function.log.\w+` changes|`time` reaches outside", make)
+    bench.run(make, ignore_state=["log", "time.time"])
     assert not (log.n or log.lines or log.file.exists() or capsys.readouterr().out)
-    bench.assert_trains_as_in_torch(make)
+    bench.assert_trains_as_in_torch(make, ignore_state=["log", "time.time"])
 
 
 @pytest.mark.parametrize("name", DECIDING)
@@ -116,7 +117,7 @@ def test_one_that_decides_a_later_result_is_refused(bench, tmp_path, name):
     bench.assert_refused("trace is made once", around(lambda m, h, g: habit(log, h)))
 
 
-def test_so_is_one_that_cannot_be_moved_ahead(bench):
+def test_so_is_one_in_a_tuple(bench):
     state = types.SimpleNamespace(held=(0,))
 
     def counting(m, h, g):
@@ -152,7 +153,9 @@ def test_batch_norms_count_is_one_too(bench):
 
     norm = partial(nn.BatchNorm1d, WIDTH)
     bench.assert_refused("`num_batches_tracked` changes", around(warming_up, norm=norm))
-    bench.assert_trains_as_in_torch(around(telling, norm=norm))
+    bench.assert_trains_as_in_torch(
+        around(telling, norm=norm), ignore_state=["num_batches_tracked"]
+    )
 
 
 @pytest.mark.parametrize("source", ["the system's bytes", "a string"])

@@ -113,7 +113,7 @@ def test_what_is_only_counted_or_logged_changes_nothing(bench):
         count_globally()
         return F.cross_entropy(z, y)
 
-    bench.run(around(counted), loss=loss)
+    bench.run(around(counted), loss=loss, ignore_state=["log", "tally", "STEPS"])
     assert (log, tally.steps, tally.evaluations) == ([], 0, 0)
     bench.assert_refused("log` changes", around(lambda m, h, g: counted(m, h, g) * (len(log) < 99)))
 
@@ -202,7 +202,8 @@ def used_by(user, habit):
 def test_a_count_in_a_message_or_a_stored_time_changes_nothing(bench, monkeypatch, habit, user):
     for name, value in {"STEPS": 0, "STARTED": None, "SPENT": 0.0}.items():
         monkeypatch.setitem(globals(), name, value)
-    bench.assert_trains_as_in_torch(**used_by(user, habit))
+    names = ["STEPS", "STARTED", "SPENT", "time.perf_counter"]
+    bench.assert_trains_as_in_torch(**used_by(user, habit), ignore_state=names)
 
 
 @pytest.mark.parametrize("user", ["module", "loss"])
@@ -238,7 +239,7 @@ def test_a_count_may_be_formatted_for_a_logger_of_ones_own(bench):
         note(f"step {STEPS}")
         return h
 
-    bench.run(around(noting))
+    bench.run(around(noting), ignore_state=["STEPS"])
 
 
 def test_a_count_that_the_module_and_the_loss_share_is_refused(bench):

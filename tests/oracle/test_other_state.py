@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import dataclasses
 import datetime
 import enum
 import json
@@ -26,10 +27,11 @@ from torch_geometric.data import Data
 
 import stratum
 from oracle.plain import around
-from oracle.test_count_trials import counting
-from stratum.tracing import counts
+from oracle.test_late_steps import CALLS, counting
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+QUEUED = CALLS | {"ignore_state": ["calls", "waiting"]}
 
 Letter = enum.Enum("Letter", [f"l{it}" for it in range(2000)])
 
@@ -132,7 +134,7 @@ def test_also_in_a_loss(bench, tmp_path, source):
     )
 
 
-def test_none_is_refused_that_is_only_noted(bench, tmp_path):
+def test_none_is_refused_that_is_only_noted_and_is_listed(bench, tmp_path):
     state, sources = new_state(tmp_path), list(SOURCES.values())
     sources.remove(in_an_enum)
 
@@ -141,14 +143,14 @@ def test_none_is_refused_that_is_only_noted(bench, tmp_path):
         print([source(state) for source in sources])
         return h
 
-    with pytest.warns(stratum.StratumWarning, match="reads .*count") as said:
-        bench.assert_trains_as_in_torch(around(noting))
-    assert not any("call to call" in str(it.message) for it in said)
+    clocks = ["now", "today", "localtime", "strftime", "perf_counter", "process_time"]
+    names = ["state", "urandom", "uuid4", *clocks]
+    bench.assert_trains_as_in_torch(around(noting), ignore_state=names)
     assert int(state.file.read_text()) < 100
     assert type(datetime.datetime) is type and date is datetime.date
 
 
-def test_a_date_that_is_read_only_now_and_then_is_moved_then(bench):
+def test_a_date_that_is_read_only_now_and_then_is_refused(bench):
     def in_four_days(m, h, n):
         return -h if n % 50 == 49 and (date.today() - today).days == 4 else h
 
@@ -156,20 +158,9 @@ def test_a_date_that_is_read_only_now_and_then_is_moved_then(bench):
     bench.assert_refused("trace is made once", counting(in_four_days))
 
 
-def test_one_that_is_only_named_costs_few_calls(bench, monkeypatch):
-    calls, real = [], counts._Search.is_right
-    monkeypatch.setattr(counts._Search, "is_right", lambda it: calls.append(0) or real(it))
-    bench.run(around(lambda m, h, g: h if m is not None else date.today()), epochs=400)
-    assert 0 < len(calls) < 10
-
-
-def test_also_beside_batch_norm(bench, monkeypatch):
-    calls, real = [], counts._Search.is_right
-    monkeypatch.setattr(counts._Search, "is_right", lambda it: calls.append(0) or real(it))
+def test_one_that_is_only_named_is_not_refused(bench):
     norm = partial(torch.nn.BatchNorm1d, 8)
-    make = around(lambda m, h, g: m.norm(h) if m is not None else date.today(), norm=norm)
-    bench.job(make, epochs=400).save(next(bench.places))
-    assert 0 < len(calls) < 200
+    bench.run(around(lambda m, h, g: m.norm(h) if m is not None else date.today(), norm=norm))
 
 
 def test_a_sum_that_is_only_kept_is_not_refused_for_a_date_beside_it(bench):
@@ -182,24 +173,23 @@ def test_a_sum_that_is_only_kept_is_not_refused_for_a_date_beside_it(bench):
 
 def test_no_made_up_step_goes_into_a_queue(bench):
     waiting = queue.Queue()
-    bench.run(counting(lambda m, h, n: waiting.put_nowait(n)))
+    bench.run(counting(lambda m, h, n: waiting.put_nowait(n)), **QUEUED)
     assert 0 < max(waiting.queue) < 20
 
 
 def test_nor_if_the_code_names_a_result(bench):
     waiting, last = queue.Queue(), types.SimpleNamespace(result=None)
-    bench.run(counting(lambda m, h, n: waiting.put_nowait(n) or last.result))
+    bench.run(counting(lambda m, h, n: waiting.put_nowait(n) or last.result), **QUEUED)
     assert 0 < max(waiting.queue) < 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may poll for the queue's reader")
 def test_nor_if_it_names_a_way_to_poll_too(bench):
     waiting, last = queue.Queue(), types.SimpleNamespace(result=None, done=None)
-    bench.run(counting(lambda m, h, n: waiting.put_nowait(n) or last.result or last.done))
+    bench.run(counting(lambda m, h, n: waiting.put_nowait(n) or last.result or last.done), **QUEUED)
     assert 0 < max(waiting.queue) < 20
 
 
-def test_a_full_queue_that_nobody_reads_holds_up_no_trial(bench):
+def test_a_full_queue_that_nobody_reads_holds_up_no_trace(bench):
     full, is_open = queue.Queue(4), threading.Event()
 
     def telling(m, h, n):
@@ -208,7 +198,7 @@ def test_a_full_queue_that_nobody_reads_holds_up_no_trial(bench):
         if n % 50 == 49:
             is_open.wait(0.001)
 
-    bench.job(counting(telling), epochs=60).save(next(bench.places))
+    bench.job(counting(telling), epochs=60, ignore_state=["calls", "full"]).save(next(bench.places))
 
 
 @pytest.mark.parametrize("way", ["polling", "a simple queue"])
@@ -235,13 +225,13 @@ def test_nor_does_a_wait_that_cannot_be_seen(bench, way):
 
     (reader := threading.Thread(target=answer, daemon=True)).start()
     habit = polling if way == "polling" else getting
-    bench.job(counting(habit), epochs=60).save(next(bench.places))
+    bench.job(counting(habit), **CALLS).save(next(bench.places))
     asked.put(None)
     reader.join()
 
 
 @pytest.mark.parametrize("way", ["a future", "a queue", "joining"])
-def test_code_that_waits_for_the_queues_reader_gets_its_answer(bench, way):
+def test_nor_does_code_that_waits_for_the_queues_reader(bench, way):
     asked, answered = queue.Queue(), queue.Queue()
 
     def answer():
@@ -258,12 +248,12 @@ def test_code_that_waits_for_the_queues_reader_gets_its_answer(bench, way):
             future.result()
 
     (reader := threading.Thread(target=answer, daemon=True)).start()
-    bench.job(counting(asking), epochs=60).save(next(bench.places))
+    bench.job(counting(asking), **CALLS).save(next(bench.places))
     asked.put(None)
     reader.join()
 
 
-def test_a_thread_that_outlives_the_trial_is_free_again(bench):
+def test_a_thread_that_a_trace_starts_is_free(bench):
     is_over, threads, done = threading.Event(), queue.SimpleQueue(), queue.SimpleQueue()
 
     def tell():
@@ -271,11 +261,11 @@ def test_a_thread_that_outlives_the_trial_is_free_again(bench):
         done.put(sqlite3.connect(":memory:").close())
 
     def starting(m, h, n):
-        if n == 100 and threads.empty():
+        if n == 1 and threads.empty():
             threads.put(thread := threading.Thread(target=tell, daemon=True))
             thread.start()
 
-    bench.run(counting(starting))
+    bench.run(counting(starting), ignore_state=["calls", "threads", "start"])
     is_over.set()
     threads.get_nowait().join()
     assert not done.empty()
@@ -283,7 +273,7 @@ def test_a_thread_that_outlives_the_trial_is_free_again(bench):
 
 def test_a_large_log_keeps_no_made_up_step(bench):
     history = np.zeros(100_000)
-    bench.run(counting(lambda m, h, n: history.put(n, 1)))
+    bench.run(counting(lambda m, h, n: history.put(n, 1)), ignore_state=["calls", "history"])
     assert not history.any()
 
 
@@ -300,7 +290,7 @@ def test_a_loss_may_not_ask_the_scheduler_for_the_epoch(bench, is_deciding):
         with pytest.raises(stratum.UnsupportedOperationError, match="trace is made once"):
             job.save(next(bench.places))
     else:
-        job.save(next(bench.places))
+        dataclasses.replace(job, ignore_state=["scheduler"]).save(next(bench.places))
     assert (scheduler.last_epoch, job.optimizer.param_groups[0]["lr"]) == (0, 0.1)
 
 
@@ -314,15 +304,8 @@ def test_a_step_that_fails_hides_no_later_one(bench, tmp_path):
     is_deciding = True
     bench.assert_refused("trace is made once", counting(saving), epochs=100)
     is_deciding = -1
-    with pytest.warns(stratum.StratumWarning, match="failed with FileNotFoundError"):
-        bench.run(counting(saving), epochs=30)
-
-
-def test_steps_that_there_was_no_time_for_are_told_of(bench, monkeypatch):
-    monkeypatch.setattr(counts, "_MOST_SECONDS", 0)
-    job = bench.job(counting(lambda m, h, n: None), epochs=30_000)
-    with pytest.warns(stratum.StratumWarning, match="only 300 of the job's steps"):
-        job.save(next(bench.places))
+    bench.run(counting(saving), **CALLS)
+    assert not (tmp_path / "rows").exists()
 
 
 def test_a_file_that_is_kept_up_to_date_is_left_as_it_was(bench, tmp_path):
@@ -332,9 +315,7 @@ def test_a_file_that_is_kept_up_to_date_is_left_as_it_was(bench, tmp_path):
         if n % 50 == 49:
             log.write_text(json.dumps([*json.loads(log.read_text()), n]))
 
-    with pytest.warns(stratum.StratumWarning, match="reads .*log.json") as said:
-        bench.job(counting(noting), epochs=200).save(next(bench.places))
-    assert len(said) == 1
+    bench.job(counting(noting), **CALLS).save(next(bench.places))
     assert log.read_text() == "[]"
 
 
@@ -353,22 +334,17 @@ def test_no_made_up_step_is_saved_in_the_background_or_in_a_database(bench, tmp_
             database.execute("insert into steps values (?)", [n])
 
     with ThreadPoolExecutor(1) as pool:
-        bench.run(counting(saving))
+        bench.run(counting(saving), **CALLS)
     assert best.read_bytes() == b"real" and list(folder.iterdir()) == [best]
     assert not database.execute("select * from steps").fetchall()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it cannot be put back")
 def test_a_queue_that_decides_a_result_is_refused(bench):
     waiting = queue.Queue()
     make = around(lambda m, h, g: waiting.put(0) or (h if waiting.qsize() < 200 else -h))
     bench.assert_refused("trace is made once", make)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="no step that is tried shows it"
-)
-def test_so_are_a_few_steps_that_there_was_no_time_for(bench, monkeypatch):
-    monkeypatch.setattr(counts, "_MOST_SECONDS", 0)
+def test_so_are_a_few_steps_in_a_long_job(bench):
     make = counting(lambda m, h, n: -h if int(n / 7) == len("." * 7) * 17 else h)
     bench.assert_refused("trace is made once", make, epochs=30_000)

@@ -100,6 +100,18 @@ IN_VAIN = {
     "within its bounds": lambda m, _: m.gate.data.clamp_(0, 1),
     "and by assignment": lambda m, _: setattr(m.gate, "data", torch.clip(m.gate.data, 0, 1)),
     "and by a copy": lambda m, _: m.gate.data.copy_(m.gate.data.clamp(0, 1)),
+    "a sign by assignment": lambda m, _: setattr(m.gate, "data", m.gate.data.abs()),
+    "a sign by a copy": lambda m, _: m.gate.data.copy_(m.gate.detach().relu()),
+    "a sign that is loaded": lambda m, _: m.load_state_dict({"gate": m.gate.abs()}, strict=False),
+    "a sign by `out`": lambda m, _: torch.abs(m.gate.data, out=m.gate.data),
+    "a sign of all": lambda m, _: torch._foreach_abs_([m.gate.data, m.norm.weight.data]),
+    "a buffer's sign": lambda m, _: m.scale.abs_(),
+    "a mask that selects none": lambda m, _: m.norm.weight.data.masked_fill_(m.scale < 0, 0),
+    "an entry as it was": lambda m, _: m.norm.bias.data.__setitem__(0, 0),
+    "decaying zeros": lambda m, _: setattr(m.norm.bias, "data", m.norm.bias.data * 0.9),
+    "decaying all that it loaded": lambda m, run: [
+        p.data.mul_(0.9) for p in load(m, run).parameters()
+    ],
     "and evaluating": lambda m, _: (m.gate.data.clamp_(0, 1), call(m, GRAPH)),
 }
 HARMLESS = {
@@ -165,7 +177,6 @@ def test_parameters_that_were_kept_before_the_run_was_resumed_may_be_copied_back
     train(lambda m, _: copy_in(m, best))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no number changes")
 def test_a_bound_by_other_means_that_the_first_weights_keep_is_an_error(train):
     with pytest.raises(stratum.UnsupportedOperationError):
         train(lambda m, _: m.gate.data.abs_())

@@ -7,9 +7,8 @@ Read from the bottom up:
 - `tensors.py` gives both the shapes of tensors.
 - `primitives.py` and `formulas.py` say what each of torch's operators does to those.
 - `recorder.py` hears the operators from torch, and `module.py` makes the model call them.
-- `state.py` finds what the user's code keeps between calls, and `counts.py` whether that matters.
-- `outside.py` stands in for the system's time and random bytes, and sees which files are read.
-- `hush.py` keeps the calls that this takes from being heard.
+- `state.py` refuses what the user's code changes between calls, and `outside.py` what it asks of
+  the system, unless `ignore_state` lists it.
 - `layers.py` cuts the result into layers, and `model.py` writes it down.
 - `loss.py` and `optimizer.py` do the same for the rest of a training loop.
 - `arguments.py` refuses a `forward` that would not get what it asks for.

@@ -8,13 +8,12 @@ from typing import Any
 from stratum._command import warn
 from stratum.errors import UnsupportedOperationError
 from stratum.run import Run
-from stratum.tracing import guard, loss
-from stratum.tracing.hush import quietly
+from stratum.tracing import guard, loss, outside
 from stratum.tracing.layers import needed
 from stratum.tracing.module import GraphShape, as_left_by, record
 from stratum.tracing.refusal import Unsupported, definition
-from stratum.tracing.state import settings, words
-from stratum.tracing.weights import BOUNDS, Bounds, Origins, names_any
+from stratum.tracing.state import changes, kept, listed, names_any, readings
+from stratum.tracing.weights import Edit, Origins, Writes
 
 # Epochs may be short, so after a look at the module it rests so many times as long.
 _REST = 10
@@ -36,9 +35,9 @@ class _Watch:
         self.read: set[str] = set()
         self.kept, self.computed = self._kept(), self._computed()
         self.origins = Origins(self.module, set(self.read), run)
-        # Only then are `Bounds` looked for, since that slows each of torch's operators.
-        self.may_clamp = names_any(on_epoch, BOUNDS)
-        self.may_copy = names_any(on_epoch, ("copy_",))
+        self.may_copy = names_any(on_epoch, {"copy_", "load_state_dict"})
+        # The weights that the last call set to a linear function of themselves.
+        self.computed_weights: set[str] = set()
         groups = getattr(learning.optimizer, "param_groups", ())
         stepped = {id(it) for group in groups for it in group["params"]}
         self.learned = {
@@ -47,17 +46,22 @@ class _Watch:
             if it.requires_grad and (id(it) in stepped or not groups)
         }
 
-    def _kept(self) -> Any:
-        flags = [it.requires_grad for it in self.module.parameters()]
-        return settings(self.root), words(self.root), flags
+    def _kept(self) -> dict[str, Any]:
+        flags = {"requires_grad": [it.requires_grad for it in self.module.parameters()]}
+        own, its = readings(self.module, "self"), readings(self.learning.loss, "loss")
+        return flags | {name: [own.get(name), its.get(name)] for name in own | its}
 
     def _computed(self) -> tuple[Any, Any]:
         """In training and in evaluation. The first is None if it is in no state to train."""
-        with contextlib.suppress(Exception, Unsupported), quietly(self.root):
+        own, ignore_state = self.learning.loss, self.learning.ignore_state
+        with (
+            contextlib.suppress(Exception, Unsupported),
+            kept(self.root),
+            outside.refused(self.module, own, ignore_state),
+        ):
             training, evaluation = record(self.module, self.graph, set(), True, False)
             with as_left_by(training):
-                own = self.learning.loss
-                program = own and loss.trace(own, self.graph, training.is_flat)[0]
+                program = own and loss.trace(own, self.graph, training.is_flat, ignore_state)
             self.read = {name for it in needed([training.output]) for name in it.parameters}
             trained = training.outline(), training.reached, program
             return trained if training.reached else None, evaluation.outline()
@@ -76,11 +80,11 @@ class _Watch:
 
     def call(self, epoch: Any) -> None:
         before, step = self._stepping(), getattr(self.learning.scheduler, "last_epoch", None)
-        bounds = Bounds(self.origins.state()) if self.may_clamp else None
-        with bounds or contextlib.nullcontext():
+        with Writes(self.origins) as writes:
             self.on_epoch(epoch)
-        for name in bounds.kept() if bounds else ():
+        for name in sorted(writes.edited(Edit.CONSTRAINT)):
             self._refuse(f"`{name}`", _ADVICE_ON_WEIGHTS)
+        self.computed_weights = writes.edited(Edit.LINEAR)
         # The job's scheduler may well be stepped along, for its rates.
         is_stepped = step != getattr(self.learning.scheduler, "last_epoch", None)
         after = self._stepping()
@@ -92,11 +96,14 @@ class _Watch:
         """One cannot be sure of a module that changes by merely being evaluated."""
         start = time.monotonic()
         self.kept, before = self._kept(), self.kept
-        if self.kept != before and (now := self._computed()) != self.computed:
+        changed = changes(before, self.kept)
+        is_changed = set(changed) - listed(changed, self.learning.ignore_state)
+        if is_changed and (now := self._computed()) != self.computed:
             if is_sure and None not in (now[0], self.computed[0]) and now[0] != self.computed[0]:
                 self._refuse("how the module or the loss trains")
             self._warn("the module", _ADVICE)
-        buffers, strangers = dict(self.module.named_buffers()), self.origins.strangers()
+        buffers = dict(self.module.named_buffers())
+        strangers = self.origins.strangers(self.computed_weights)
         # Whole weights may well be brought in to be evaluated, as an average of epochs is.
         is_most = len(self.learned & strangers.keys()) > max(len(self.learned) / 2, 1)
         is_whole = is_most and (self.may_copy or self.origins.has_exported)

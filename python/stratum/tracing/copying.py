@@ -4,7 +4,6 @@ import contextlib
 import copy
 import functools
 import inspect
-import sys
 import types
 from collections import defaultdict
 from collections.abc import Iterator
@@ -18,7 +17,7 @@ from torch.nn import Module
 
 from stratum._command import warn
 from stratum.errors import BadInputError, UnsupportedOperationError
-from stratum.tracing import guard, relational
+from stratum.tracing import guard, outside, relational
 from stratum.tracing.adjacency import Adjacency
 from stratum.tracing.messages import EdgeSet, Ends
 from stratum.tracing.model import signature
@@ -253,15 +252,12 @@ def _roles_in_a_call(module: Module, graph: GraphShape) -> dict[tuple[int, str],
             given |= dict(enumerate(values.get(more, ())))  # type: ignore[arg-type]
             calls[part, name].append({key: _role(it, graph) for key, it in given.items()})
 
-    before = sys.getprofile()
-    sys.setprofile(listen)
     try:
-        record(module, graph, set(), False)
+        with outside.profiled(listen):
+            record(module, graph, set(), False)
     except (Unsupported, Exception):
         # A module that the user hands to `to_pyg` need not be one that can be traced.
         return {}
-    finally:
-        sys.setprofile(before)
     return {
         method: {
             key: role

@@ -12,7 +12,7 @@ import itertools
 import random
 import sys
 import warnings
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -20,7 +20,6 @@ import numpy as np
 import torch
 from torch.nn import Module, functional
 from torch.utils._python_dispatch import TorchDispatchMode
-from torch.utils._pytree import tree_leaves
 
 from stratum._command import PathLike
 from stratum.errors import BadInputError, StratumError
@@ -86,8 +85,8 @@ class Learning:
     scheduler: Any = None
     clip_grad_norm: float | None = None
     names_its_decoder: bool = False
-    steps: int = 0
     batches: int = 1
+    ignore_state: Sequence[str] = ()
 
 
 class Undecided(BaseException):
@@ -115,7 +114,8 @@ class _Twin:
         self.y, self.mask = self.extras["y"], self.extras["train_mask"]
         self.y = self.y.flatten() if is_flat else self.y
         self.keeps_ties = False
-        self.dropout: Callable[[], contextlib.AbstractContextManager[Any]] = _KeepingAll
+        self.each_pass: Callable[[], contextlib.AbstractContextManager[Any]]
+        self.each_pass = contextlib.nullcontext
         self.ones = torch.ones(arrays["edge_index"].shape[1], dtype=dtype)
 
     def weights(self) -> Arrays:
@@ -142,12 +142,13 @@ class _Twin:
 
     def predict(self, weights: Arrays, seed: int) -> Arrays:
         self.load(weights, self._shaker(seed))
-        return {_PREDICTIONS: _array(self.call(False, self._shaker(seed and -seed)))}
+        with self.each_pass():
+            return {_PREDICTIONS: _array(self.call(False, self._shaker(seed and -seed)))}
 
     def train(self, weights: Arrays, loss: Any, learned: set[str], seed: int) -> Arrays:
         """In the order in which they are made. A `seed` other than 0 shakes all inputs."""
         self.load(weights, self._shaker(seed))
-        with self.dropout(), torch.enable_grad():
+        with self.each_pass(), _KeepingAll(), torch.enable_grad():
             outputs = self.call(True, self._shaker(seed and -seed))
             results = {_OUTPUTS: _array(outputs)}
             # `checkpoint` updates statistics again on the way back, and is ignored.
@@ -322,6 +323,9 @@ def check_training(
             arrays = piece.finished(arrays, meta, task, width, simple)
             twin = _Twin(module, arrays, task, training.is_flat)
             twin.keeps_ties = provokes_ties
+            if learning.ignore_state:
+                # A count stays where a trace has seen it, so it sets off no saving of these rows.
+                twin.each_pass = lambda: kept([module, learning.loss])
             options, program = {"task": task.replace("_", "-")}, program_for(vertices)
             # Steps are then only taken to leave the first weights, which may be zeros.
             table = learning.table if learning.optimizer else {"kind": "adam", "lr": 0.01}
@@ -342,58 +346,6 @@ def check_training(
             return Verdict(difference, _parting(twin, small, _PREDICTIONS not in difference))
 
     return _judged(compare, graph)
-
-
-@contextlib.contextmanager
-def in_torch(
-    module: Module, dataset: PathLike, meta: Mapping[str, Any], learning: Learning, call: Call
-) -> Iterator[tuple[Callable[[], Arrays], Callable[[], None]]]:
-    """A function that trains and evaluates on a piece, always with the same weights and dropout.
-
-    It gives all results, and all that the calls leave behind for the optimizer. Weights that are
-    zero, and would hide what comes before them, are not. It gives nothing if no result is finite.
-    A second function steps the optimizer and the scheduler, at which the user's code may look.
-    """
-    graph, learned = GraphShape.of(meta), set(call.reached)
-    steppers = learning.optimizer, learning.scheduler
-    with _on_a_piece(module, graph, learning.loss, *steppers) as vertices:
-        unprepare(module)
-        shape = _task(graph), call.output.width, may_take_a_matrix(module)
-        arrays = piece.finished(piece.sampled(dataset, meta, vertices), meta, *shape)
-        twin, dice = _Twin(module, arrays, shape[0], call.is_flat), np.random.default_rng(0)
-        weights, twin.dropout = twin.weights(), contextlib.nullcontext
-        for name in sorted(learned):
-            it = weights[name]
-            weights[name] = np.where(it == 0, dice.uniform(0, 0.1, it.shape), it)
-
-        def rates() -> Any:
-            groups = getattr(learning.optimizer, "param_groups", ())
-            return np.array([it for it in tree_leaves(list(groups)) if type(it) is float])
-
-        def step() -> None:
-            for stepper in filter(None, steppers):
-                stepper.step()
-
-        def results() -> Arrays:
-            left: Arrays = {}
-            before = rates()
-
-            def note(when: str) -> None:
-                flags = [it.requires_grad for it in twin.state.values()]
-                left[when] = np.array([*flags, *(rates() - before)], float)
-                left.update({f"{name} {when}": it for name, it in twin.weights().items()})
-
-            def loss(outputs: torch.Tensor, y: torch.Tensor) -> Any:
-                value = (learning.loss or twin.usual_loss)(outputs, y)
-                note("after the loss")
-                return value
-
-            torch.default_generator.manual_seed(0)
-            found = twin.train(weights, loss, learned, 0)
-            note("after evaluation")
-            return found | left if any(np.isfinite(it).any() for it in found.values()) else {}
-
-        yield results, step
 
 
 def _gives_probabilities(twin: _Twin, weights: Arrays, learned: set[str]) -> bool:

@@ -11,12 +11,13 @@ from typing import Any
 
 import torch
 
+from stratum.tracing import outside
 from stratum.tracing.layers import needed
 from stratum.tracing.module import Call, GraphShape, without_randomness
 from stratum.tracing.operations import Columns, Operations, Value
 from stratum.tracing.recorder import Recorder
 from stratum.tracing.refusal import Unsupported, explained
-from stratum.tracing.state import Changed, changes, kept, settings, words
+from stratum.tracing.state import EARLIER_CALLS, changes, check_listed, kept, readings
 from stratum.tracing.tensors import Tensors, Traced
 
 Loss = Callable[[torch.Tensor, torch.Tensor], torch.Tensor]
@@ -44,19 +45,17 @@ class _Average:
     power: int = 0
 
 
-def trace(loss: Loss, graph: GraphShape, is_flat: bool) -> tuple[dict[str, Any], str, str]:
-    """And the name of a number, and of one of its `words`, that it changes from call to call.
-
-    `is_flat` says that the model's one output has no dimension of its own.
-    """
+def trace(
+    loss: Loss, graph: GraphShape, is_flat: bool, ignore_state: Sequence[str]
+) -> dict[str, Any]:
+    """`is_flat` says that the model's one output has no dimension of its own."""
     with explained("`loss`", loss, {}), without_randomness(), kept(loss):
-        first, before = _record(loss, graph, is_flat), (settings(loss), words(loss))
+        first, before = _record(loss, graph, is_flat), readings(loss, "loss")
         second = _record(loss, graph.larger(), is_flat)
-        each = map(changes, before, (settings(loss), words(loss)))
-        changed, reworded = (next(iter(it), "") for it in each)
+        check_listed(changed := changes(before, readings(loss, "loss")), ignore_state)
         if _outline(first) != _outline(second):
-            raise Changed(changed) if changed else Unsupported(_COUNTS)
-    return _written(*first), changed, reworded
+            raise Unsupported(EARLIER_CALLS if changed else _COUNTS)
+    return _written(*first)
 
 
 def _written(output: Value, terms: Value, mass: Value) -> dict[str, Any]:
@@ -157,7 +156,8 @@ def _mean(
         "label", *((1, True, torch.int64) if is_class else (graph.outputs, is_flat, torch.float32))
     )
     with recorder.recording():
-        result = loss(output, label)
+        with outside.watched():
+            result = loss(output, label)
         if not isinstance(result, torch.Tensor):
             raise Unsupported(f"it returns a {type(result).__name__}. Return a tensor")
         mean = recorder.tensors.lift(recorder.read(result.mean()))

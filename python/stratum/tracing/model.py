@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import AbstractContextManager, suppress
 from dataclasses import replace
 from typing import Any
@@ -15,9 +15,8 @@ from torch.nn import Module
 from stratum._command import PathLike, warn
 from stratum.errors import BadInputError, UnsupportedOperationError
 from stratum.models import TracedModel
-from stratum.tracing import arguments, counts, decoders, guard, outside
+from stratum.tracing import arguments, decoders, guard
 from stratum.tracing.bounds import bounds
-from stratum.tracing.hush import quietly
 from stratum.tracing.layers import Line, needed
 from stratum.tracing.loss import LOGITS_WANTED, in_evaluation
 from stratum.tracing.loss import trace as trace_loss
@@ -36,13 +35,12 @@ from stratum.tracing.optimizer import optimized
 from stratum.tracing.prepared import OPTIONS, preparations
 from stratum.tracing.recorder import Statistic
 from stratum.tracing.refusal import Unsupported, caller, definition, explained
-from stratum.tracing.state import Bulk, Changed
+from stratum.tracing.state import EARLIER_CALLS, Bulk, check_listed
 
 _PROBABILITIES = (
     f"it ends in a sigmoid or otherwise gives probabilities or their logarithms, {LOGITS_WANTED}"
 )
 _MOST_NAMED = 20
-_EARLIER_CALLS = "what it computes depends on earlier calls. Keep no state but parameters"
 
 
 def trace(
@@ -54,36 +52,15 @@ def trace(
     """The module's operations and weights, once they are seen to train as it does in torch."""
     bulk = Bulk([module, learning.loss])
     try:
-        with outside.first_file_read() as files:
-            traced = _trace(
-                module, dataset, meta, learning, lambda: bulk.put_back() or "".join(files)
-            )
+        return _trace(module, dataset, meta, learning)
     finally:
         bulk.put_back()
-    for file in files:
-        warn(f"the module or the loss reads {file}, and the run will not see a change to it")
-    return traced
 
 
 def _trace(
-    module: Module,
-    dataset: PathLike,
-    meta: Mapping[str, Any],
-    learning: guard.Learning,
-    other_state: Callable[[], str],
+    module: Module, dataset: PathLike, meta: Mapping[str, Any], learning: guard.Learning
 ) -> TracedModel:
-    """`other_state` names what the calls so far have used, and a single call does not show."""
-    graph, loss = GraphShape.of(meta), learning.loss
-    decides: list[bool | None] = []
-
-    def judge(changed: str, call: Call, is_seen: bool = True) -> None:
-        """Refuses what changes from call to call, unless no result depends on it."""
-        if changed and not decides:
-            lent = guard.in_torch(module, dataset, meta, learning, call)
-            decides.append(counts.decide_a_result([module, loss], lent, learning.steps, is_seen))
-        if changed and (is_seen if decides[0] is None else decides[0]):
-            raise Changed(changed)
-
+    graph, loss, ignore_state = GraphShape.of(meta), learning.loss, learning.ignore_state
     with _explained(module):
         _check(module, meta)
         arguments.check_named(module, contents := arguments.Contents(dataset, meta))
@@ -95,7 +72,7 @@ def _trace(
             for name, tensor in module.named_parameters()
             if tensor.requires_grad and (stepped is None or id(tensor) in stepped)
         }
-        training, evaluation, keeps_its_graph = _steady(module, graph, learned, judge)
+        training, evaluation, keeps_its_graph = _steady(module, graph, learned, ignore_state)
         _check_calls(training, evaluation, graph)
         arguments.check_unnamed(module, graph, contents)
         state = state_of(module)
@@ -117,15 +94,13 @@ def _trace(
             "a `loss` of your own takes labels: for pairs, choose `Training(loss=)`"
         )
     with as_left_by(training):
-        traced_loss, changed, reworded = (
-            trace_loss(loss, graph, training.is_flat) if loss is not None else (None, "", "")
+        traced_loss = (
+            None if loss is None else trace_loss(loss, graph, training.is_flat, ignore_state)
         )
     with explained("`loss`", loss, {}):
-        judge(changed, training)
-        judge(reworded, training, is_seen=False)
         if loss is not None and traced_loss:
             rows = meta["train"] // learning.batches, meta["val"]
-            with as_left_by(training), quietly([module, loss]):
+            with as_left_by(training):
                 other, is_sampled = in_evaluation(loss, module, graph, training.is_flat, *rows)
             if is_sampled:
                 warn(
@@ -140,8 +115,6 @@ def _trace(
                     "cannot be traced, so the run's validation loss will be the function that it "
                     "trains with"
                 )
-    with _explained(module):
-        judge(other_state() or counts.unseen_in([module, loss]), training, is_seen=False)
     rest: dict[str, Any] = {"loss": traced_loss}
 
     def checked(training: Call, provokes_ties: bool = False) -> guard.Verdict:
@@ -334,17 +307,17 @@ def _check_reached(idle: list[str], graph: GraphShape) -> None:
 
 
 def _steady(
-    module: Module, graph: GraphShape, learned: set[str], judge: Callable[..., None]
+    module: Module, graph: GraphShape, learned: set[str], ignore_state: Sequence[str]
 ) -> tuple[Call, Call, bool]:
     """A call that trains and one that evaluates, once others have shown that they stand for all.
 
     And whether later calls use something of the first one's graph.
     """
     training, again, afterwards = record(module, graph, learned, True, True, False)
-    judge(again.changed, training)
+    check_listed(again.changed, ignore_state)
     (evaluation,) = record(module, graph, learned, False)
     if (again.outline(), afterwards.outline()) != (training.outline(), evaluation.outline()):
-        raise Unsupported(_EARLIER_CALLS)
+        raise Unsupported(EARLIER_CALLS)
     with_and_without = (
         record(module, graph, set(), False, with_gradients=it) for it in (True, False)
     )
@@ -355,10 +328,9 @@ def _steady(
         )
     outlines = [training.outline(), evaluation.outline()]
     larger = record(module, graph.larger(), learned, True, False, True, False, with_caches=False)
-    judge(larger[2].changed or larger[3].changed, training)
+    check_listed(larger[2].changed + larger[3].changed, ignore_state)
     if [it.outline() for it in larger[:2]] != [it.outline() for it in larger[2:]]:
-        raise Unsupported(_EARLIER_CALLS)
-    judge(again.reworded or larger[2].reworded or larger[3].reworded, training, is_seen=False)
+        raise Unsupported(EARLIER_CALLS)
     if [it.outline() for it in larger[:2]] != outlines:
         raise Unsupported(
             "it computes with the number of vertices or edges, as in `x.sum(0) / x.size(0)`, so "
@@ -388,8 +360,7 @@ def _asks_for_size(module: Module, graph: GraphShape, learned: set[str], usual: 
     many = max(2 * graph.vertices, 2 * graph.edges, 1 << 24) + 3
     others = replace(graph, vertices=101, edges=many), replace(graph, vertices=many, edges=211)
     # A number of vertices that happens to be a width may be traced otherwise.
-    with quietly(module):
-        return any(differs(it) and differs(it.larger()) for it in others)
+    return any(differs(it) and differs(it.larger()) for it in others)
 
 
 def _written(

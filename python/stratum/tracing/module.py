@@ -4,17 +4,14 @@ import contextlib
 import hashlib
 import inspect
 import itertools
-import os
 import pickle
 import random
 import re
 import sys
-import threading
 import types
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
 from typing import Any
-from unittest import mock
 
 import numpy as np
 import torch
@@ -23,7 +20,7 @@ from torch.nn.parameter import is_lazy
 from torch.utils._pytree import tree_leaves
 
 from stratum.errors import BadInputError
-from stratum.tracing import adjacency, relational
+from stratum.tracing import adjacency, outside, relational
 from stratum.tracing.layers import head_input, needed
 from stratum.tracing.messages import EdgeSet, Ends, Types
 from stratum.tracing.operations import Operations, Value
@@ -31,16 +28,14 @@ from stratum.tracing.prepared import unprepare
 from stratum.tracing.recorder import Recorder, StandIn, Statistic
 from stratum.tracing.refusal import Unsupported, is_users
 from stratum.tracing.state import (
-    Changed,
     Snapshot,
     again,
     borrowed,
     changes,
     kept,
+    readings,
     restore,
-    settings,
     snapshot,
-    words,
 )
 from stratum.tracing.tensors import Tensors, Traced
 
@@ -52,7 +47,6 @@ _GIVEN = (*_FIRST, "edge_weight", "edge_attr", "edge_type")
 # Where PyG's `cached=True` keeps things.
 _PYG_CACHES = ("_cached_edge_index", "_cached_adj_t", "_cached_x", "_cached_h")
 _SIZES = (int, tuple, torch.Size)
-_SEEDERS = ("random", "secrets", "numpy")
 _DRAWS = "it draws random numbers with `random` or numpy, and a trace is made once. Use `F.dropout`"
 LABELS = ("y", "train_mask", "val_mask", "test_mask")
 
@@ -118,10 +112,8 @@ class Call:
     # See `layers.head_input` and `Operations.shares_ties`.
     head_input: Value | None = None
     shares_ties: bool = False
-    # The name of something that is not as it was after the first such call.
-    changed: str = ""
-    # The same, among its `words`.
-    reworded: str = ""
+    # The names of all that is not as it was after the first such call.
+    changed: tuple[str, ...] = ()
 
     def outline(self, without: str = "") -> list[Any]:
         """Equal for calls that compute the same, once operations of one kind are skipped."""
@@ -243,7 +235,7 @@ def call_with(module: Module, inputs: dict[str, Any], extras: dict[str, Any] | N
     Their `adj_t` is also given by name.
     """
     extras = {"adj_t": _matrix(inputs)} if extras is None else extras
-    with adjacency.unpacked(module):
+    with adjacency.unpacked(module), outside.watched():
         return _call_with(module, inputs, extras)
 
 
@@ -353,7 +345,7 @@ def record(
         twin.__dict__ = own | twin.__dict__
     recorder.watch(it for it in state.values() if it.requires_grad)
     results = []
-    watches: dict[bool, tuple[dict[str, Any], ...]] = {}
+    watches: dict[bool, dict[str, Any]] = {}
     with _lent(module, recorder), without_randomness(), _plain_pyg():
         state, emptied = state_of(module), forget_caches(module, graph)
         for ops.call, training in enumerate(modes):
@@ -378,13 +370,15 @@ def record(
             )
             for name, it in state_of(module).items():
                 if state.get(name) is not it:
-                    raise Changed(name)
+                    raise Unsupported(
+                        f"`{name}` changes between calls, and a trace is made once. Keep it fixed: "
+                        "only BatchNorm's statistics are followed"
+                    )
             if training in watches:
-                each = map(changes, watches[training], (settings(module), words(module)))
-                changed, reworded = (next(iter(it), "") for it in each)
-                results[-1] = replace(results[-1], changed=changed, reworded=reworded)
+                changed = changes(watches[training], readings(module, "self"))
+                results[-1] = replace(results[-1], changed=tuple(changed))
             elif modes.count(training) > 1:
-                watches[training] = settings(module), words(module)
+                watches[training] = readings(module, "self")
             if training and (unfilled := [it for part, it in emptied if vars(part)[it] is None]):
                 raise Unsupported(
                     f"`{unfilled[0]}` has a row for each vertex or edge. Put such data into the "
@@ -406,12 +400,8 @@ def functions_entered(
             names, _, _, values = inspect.getargvalues(frame)
             entered[frame.f_code] = [it for it in names if values.get(it, it) is None]
 
-    before = sys.getprofile()
-    sys.setprofile(listen)
-    try:
+    with outside.profiled(listen):
         record(module, graph, set(), True, False)
-    finally:
-        sys.setprofile(before)
     return entered
 
 
@@ -518,31 +508,11 @@ def without_randomness() -> Iterator[None]:
     def generators() -> bytes:
         return pickle.dumps((random.getstate(), np.random.get_state()))
 
-    def refuse_the_user() -> None:
-        """An unseeded generator, which no call outlives, is known by how it gets its seed."""
-        frame: Any = sys._getframe(2)
-        while frame and frame.f_globals.get("__name__", "").split(".")[0] in _SEEDERS:
-            frame = frame.f_back
-        if frame and is_users(frame) and threading.get_ident() == thread:
-            raise Unsupported(_DRAWS)
-
-    def entropy(count: int) -> bytes:
-        refuse_the_user()
-        return os.urandom(count)
-
-    def seed(self: random.Random, a: Any = None, version: int = 2) -> None:
-        if a is None:
-            refuse_the_user()
-        real_seed(self, a, version)
-
-    real_seed = random.Random.seed
-    before, thread = generators(), threading.get_ident()
-    vars(random)["_urandom"] = entropy
+    before = generators()
     try:
-        with mock.patch.object(random.Random, "seed", seed):
-            yield
+        yield
     finally:
-        vars(random)["_urandom"], is_drawn = os.urandom, generators() != before
+        is_drawn = generators() != before
         if is_drawn:
             for generator, state in zip(
                 (random.setstate, np.random.set_state), pickle.loads(before), strict=True

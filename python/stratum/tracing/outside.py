@@ -1,150 +1,202 @@
-"""What the user's code can learn from the system: the time, random bytes, and what files hold."""
+"""Refuses code that reaches outside the module: for the time, random bytes, a file or a thread.
+
+A call that keeps no state and asks nothing of the outside does the same for ever, so it is enough
+to watch the calls that a trace makes anyway. They are watched as a profiler would, on this thread
+alone, and each way out is stopped before it is taken.
+"""
 
 import contextlib
 import datetime
-import dis
-import functools
-import itertools
+import io
 import os
+import queue
+import random
 import sys
 import threading
-import time
-import timeit
-import types
-import uuid
-from collections.abc import Callable, Iterator
-from typing import Any
+from collections.abc import Callable, Iterator, Sequence
+from contextvars import ContextVar
+from types import CodeType, FrameType
+from typing import Any, NoReturn
 
-from stratum.tracing.refusal import is_users
-from stratum.tracing.state import Slot, Snapshot, names_in, own_functions, reachable, replace_held
+import torch
 
-_CLOCK_NAMES = ("time", "perf_counter", "monotonic", "process_time", "thread_time")
-_CLOCKS = [getattr(time, name + unit) for name in _CLOCK_NAMES for unit in ("", "_ns")]
-_DATES = (datetime.datetime, datetime.date)
-_NOW = ("now", "utcnow", "today")
-_CALENDARS = [*_DATES, time.localtime, time.gmtime, time.ctime, time.asctime, time.strftime]
-_ENTROPY = [os.urandom, uuid.uuid4]
-_SOURCES = {id(it): it for it in (*_CLOCKS, *_CALENDARS, *_ENTROPY)}
-# Code that draws until it gets something new must come to an end.
-_MOST_EQUAL_DRAWS = 64
-_READ_FOR_THEMSELVES = ("importlib", "linecache", "stratum")
-_reading: dict[int, list[str]] = {}
+from stratum.errors import UnsupportedOperationError
+from stratum.tracing.refusal import is_users, module_of, quoted
+from stratum.tracing.state import listed, names_in, own_modules, reachable, remedy
 
-
-def named_in(root: Any) -> list[Any]:
-    """The sources that the code of `root` holds, or takes from a module."""
-    found = [it for _, it in reachable(root)]
-    for function in own_functions(root):
-        named, every = names_in(function.__code__)
-        modules = [*map(function.__globals__.get, named), *_imported_in(function.__code__)]
-        spaces = (vars(it) for it in modules if isinstance(it, types.ModuleType))
-        found += (space.get(name) for space in spaces for name in every)
-    return list({id(it): it for it in found if id(it) in _SOURCES}.values())
-
-
-def _imported_in(code: types.CodeType) -> list[Any]:
-    steps = dis.get_instructions(code)
-    return [sys.modules.get(it.argval) for it in steps if it.opname == "IMPORT_NAME"]
+# The modules whose native functions and methods lead outside, and those among them that do not.
+_SYSTEM = {"time", os.name, "io", "_io", "_csv", "_socket", "_queue", "select", "sqlite3"}
+_HARMLESS = {"sleep", "fspath", "getpid", "getcwd", "cpu_count", "_path_normpath", "text_encoding"}
+_CALENDAR = {"now", "utcnow", "today"}
+_OF_THREADS = {
+    id(getattr(owner, name).__code__)
+    for owner, names in {
+        queue.Queue: ("put", "get", "qsize", "empty", "full"),
+        threading.Event: ("is_set", "wait"),
+        threading.Thread: ("start", "is_alive"),
+    }.items()
+    for name in names
+}
+_SEED = random.Random.seed.__code__
+# What these ask of the system is for themselves, and does not reach their caller's result.
+_SELF_CONTAINED = ("linecache", "logging", "warnings", "weakref")
+_TORCHS_FILES = ("torch.serialization", "torch.utils.tensorboard")
+# By these names an optimizer or a scheduler tells how far the job has come.
+_PROGRESS = ("last_epoch", "_step_count", "get_last_lr", "param_groups", "state", "state_dict")
+_STEPPERS = (torch.optim.Optimizer, torch.optim.lr_scheduler.LRScheduler)
 
 
-@contextlib.contextmanager
-def moved(
-    start: Snapshot, sources: list[Any], seconds: int, clock: Callable[[Any, int], Any]
-) -> Iterator[set[str]]:
-    """Meanwhile it is so many `seconds` later for the user's code, and random bytes equal that.
+class _Stopped(BaseException):
+    """It is no `Unsupported`, so that code which merely tries a trace does not go on unwatched."""
 
-    `clock` moves a reading, given how much a second is on it. Of the other sources, only those
-    that are listed are moved. What this replaces in `start`, `restore` puts back. It gives the
-    kinds that have been read: the `clock`, the `calendar` and `entropy`.
-    """
-    thread, draws, is_on, now = threading.get_ident(), itertools.count(), True, time.time
+    def __init__(self, watch: "_Watch") -> None:
+        self.watch = watch
 
-    kinds: set[str] = set()
-
-    def asks() -> bool:
-        return is_on and threading.get_ident() == thread and is_users(sys._getframe(2))
-
-    def read(real: Any, *args: Any, **kwargs: Any) -> Any:
-        value = real(*args, **kwargs)
-        if not asks():
-            return value
-        kinds.add("clock" if real in _CLOCKS else "entropy" if real in _ENTROPY else "calendar")
-        if real in _CLOCKS:
-            return clock(value, 10**9 if real.__name__.endswith("_ns") else 1)
-        if isinstance(value, datetime.date):
-            return value + datetime.timedelta(seconds=min(seconds, 10**10))
-        if real in _ENTROPY:
-            if next(draws) >= _MOST_EQUAL_DRAWS:
-                return value
-            is_bytes = isinstance(value, bytes)
-            equal = bytes([seconds % 256]) * (len(value) if is_bytes else 16)
-            return equal if is_bytes else uuid.UUID(bytes=equal, version=4)
-        later = now() + min(seconds, 10**10)
-        if len(args) > (real.__name__ == "strftime"):
-            return value
-        return real(*args, time.localtime(later) if real in _CALENDARS[-2:] else later)
-
-    def stand_in(real: Any) -> Any:
-        if real not in _DATES:
-            return functools.partial(read, real)
-        readers = (it for it in _NOW if hasattr(real, it))
-        own = {it: staticmethod(functools.partial(read, getattr(real, it))) for it in readers}
-        return _Date(real.__name__, (real,), own)
-
-    def held(thing: Any) -> Any:
-        is_method = isinstance(thing, types.BuiltinMethodType) and thing.__name__ in _NOW
-        return stand_in(thing) if is_method else stand_ins.get(id(thing), thing)
-
-    stand_ins = {id(it): stand_in(it) for it in (*_CLOCKS, *sources)}
-    with contextlib.ExitStack() as stack:
-        for space in map(vars, (time, timeit, datetime, os, uuid)):
-            for name in [name for name, it in space.items() if id(it) in stand_ins]:
-                stack.enter_context(Slot(space, name).holding(held(space[name])))
-        replace_held(start, held)
-        try:
-            yield kinds
-        finally:
-            is_on = False
+    def __del__(self) -> None:
+        """Python drops a profiler that raises, and the user's bare `except:` may go on."""
+        if self.watch.is_on and self.watch is _watch.get():
+            sys.setprofile(self.watch.listen)
 
 
-class _Date(type):
-    """Of a class that stands for its base."""
+class _Watch:
+    def __init__(self, module: torch.nn.Module, loss: Any, ignore_state: Sequence[str]) -> None:
+        self.subject, self.ignore_state = type(module).__name__, ignore_state
+        self.is_own = own_modules([module, loss])
+        held = [*reachable(loss, name="loss"), *reachable(module, name="self")]
+        # Each is kept, or another object could get its `id`.
+        self.held = {id(it): (path, it) for path, it in held}
+        self.stepper = next((path for path, it in held if isinstance(it, _STEPPERS)), "")
+        self.seen: dict[int, CodeType] = {}
+        self.refusal = ""
+        self.is_on = False
+        # Whoever was listening to this thread's calls goes on hearing them.
+        self.outer: Any = None
 
-    def __instancecheck__(cls, thing: Any) -> bool:
-        return isinstance(thing, cls.__mro__[1])
+    def listen(self, frame: FrameType, event: str, function: Any) -> None:
+        if self.outer:
+            self.outer(frame, event, function)
+        if event == "c_call":
+            if _leads_outside(function):
+                self._leaving(frame, function.__name__, function.__self__)
+        elif event == "call":
+            code = frame.f_code
+            if id(code) in _OF_THREADS or (code is _SEED and frame.f_locals["a"] is None):
+                self._leaving(frame, code.co_name, None)
+            elif id(code) not in self.seen:
+                self.seen[id(code)] = code
+                if self.is_own(module_of(frame)):
+                    self._check_names(code)
 
-    def __call__(cls, *args: Any, **kwargs: Any) -> Any:
-        return cls.__mro__[1](*args, **kwargs)
-
-
-@functools.cache
-def _watch_the_files() -> None:
-    """Python has no way to remove such a hook."""
-
-    def hook(event: str, given: Any) -> None:
-        if event != "open" or (files := _reading.get(threading.get_ident())) is None:
+    def _leaving(self, innermost: FrameType, name: str, receiver: Any) -> None:
+        """The way out is named as the user's code took it: by the object, or else the function."""
+        frames = _since_stratum(innermost)
+        users = [at for at, it in enumerate(frames) if is_users(it)]
+        if not users or any(map(_is_torchs_own, frames[: users[0]])):
             return
-        path, _, flags = given
-        frame: Any = sys._getframe(1)
-        while frame and not is_users(frame):
-            module = frame.f_globals.get("__name__", "")
-            if module.startswith(_READ_FOR_THEMSELVES) and not module.endswith(".hush"):
-                return
-            frame = frame.f_back
-        is_own = frame and "-packages" not in frame.f_code.co_filename
-        is_read = type(path) is not int and not flags & (os.O_WRONLY | os.O_TRUNC | os.O_EXCL)
-        if is_own and is_read and not files and path != os.devnull:
-            files.append(os.path.abspath(os.fsdecode(path)))
+        own = next((at for at in users if self.is_own(module_of(frames[at]))), users[-1])
+        if any(map(_is_self_contained, frames[:own])):
+            return
+        if any(module_of(it).startswith("importlib") for it in frames):
+            return
+        if own:
+            name, receiver = frames[own - 1].f_code.co_name, frames[own - 1].f_locals.get("self")
+            name = type(receiver).__name__ if name == "__init__" else name
+        if _is_console(receiver):
+            return
+        holder, _ = self.held.get(id(receiver), ("", None))
+        functions = [it.rpartition(".")[2] for it in self.ignore_state]
+        if name not in functions and not listed([holder], self.ignore_state):
+            what = "reaches outside the module, where things change"
+            self._stop(holder or name, what, frames[own].f_code, frames[own].f_lineno)
 
-    sys.addaudithook(hook)
+    def _check_names(self, code: CodeType) -> None:
+        """These change as torch trains, but not in a trace."""
+        counts = {"num_batches_tracked": "num_batches_tracked"}
+        counts |= {it: f"{self.stepper}.{it}" for it in _PROGRESS if self.stepper}
+        for name, path in counts.items():
+            if name in names_in(code)[1] and not listed([path], self.ignore_state):
+                self._stop(path, "changes", code, code.co_firstlineno)
+
+    def _stop(self, name: str, what: str, code: CodeType, line: int) -> NoReturn:
+        reason = f"`{name}` {what} between calls. {remedy(name)}{quoted(code, line)}"
+        self.refusal = f"{self.subject} cannot be traced: {reason}"
+        raise _Stopped(self)
+
+
+_watch = ContextVar[_Watch | None]("watch", default=None)
+
+
+def _leads_outside(function: Any) -> bool:
+    owner, name = function.__self__, function.__name__
+    if name in _CALENDAR:
+        return isinstance(owner, type) and issubclass(owner, datetime.date)
+    if (function.__module__ or type(owner).__module__) in _SYSTEM:
+        return name not in _HARMLESS and not isinstance(owner, io.StringIO | io.BytesIO)
+    return False
+
+
+def _since_stratum(innermost: FrameType) -> list[FrameType]:
+    frames = []
+    frame: FrameType | None = innermost
+    while frame and not module_of(frame).startswith("stratum."):
+        frames.append(frame)
+        frame = frame.f_back
+    return frames
+
+
+def _is_torchs_own(frame: FrameType) -> bool:
+    return module_of(frame).startswith("torch") and not module_of(frame).startswith(_TORCHS_FILES)
+
+
+def _is_self_contained(frame: FrameType) -> bool:
+    """So is a notebook's way to print, and what the garbage collector happens to run."""
+    if module_of(frame).startswith(_SELF_CONTAINED) or frame.f_code.co_name == "__del__":
+        return True
+    return _is_console(frame.f_locals.get("self"))
+
+
+def _is_console(thing: Any) -> bool:
+    return thing is not None and (thing is sys.stdout or thing is sys.stderr)
 
 
 @contextlib.contextmanager
-def first_file_read() -> Iterator[list[str]]:
-    """Will hold the first file that the user's code reads on this thread."""
-    _watch_the_files()
-    files = _reading[threading.get_ident()] = []
+def profiled(listen: Callable[[FrameType, str, Any], None] | None) -> Iterator[None]:
+    """`cProfile` is no function, and has its own way to go on afterwards."""
+    before: Any = sys.getprofile()
+    sys.setprofile(listen)
     try:
-        yield files
+        yield
     finally:
-        del _reading[threading.get_ident()]
+        sys.setprofile(before if callable(before) else None)
+        if hasattr(before, "enable"):
+            before.enable()
+
+
+@contextlib.contextmanager
+def refused(module: torch.nn.Module, loss: Any, ignore_state: Sequence[str]) -> Iterator[None]:
+    """Meanwhile the `watched` calls of `module` and `loss` may take only the listed ways out."""
+    watch = _Watch(module, loss, ignore_state)
+    token = _watch.set(watch)
+    try:
+        yield
+    finally:
+        _watch.reset(token)
+        if watch.refusal:
+            raise UnsupportedOperationError(watch.refusal) from None
+
+
+@contextlib.contextmanager
+def watched(is_on: bool = True) -> Iterator[None]:
+    """For a call of the user's code. It is off for Stratum's own work, which it would slow."""
+    watch = _watch.get()
+    if watch is None or watch.is_on == is_on:
+        yield
+        return
+    if is_on:
+        watch.outer = outer if callable(outer := sys.getprofile()) else None
+    with profiled(watch.listen if is_on else None):
+        watch.is_on = is_on
+        try:
+            yield
+        finally:
+            watch.is_on = not is_on

@@ -15,6 +15,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves, tree_map
 from torch.utils.checkpoint import CheckpointFunction
 
+from stratum.tracing import outside
 from stratum.tracing.edge_count import COUNTS_EDGES, EdgeCount
 from stratum.tracing.formulas import FORMULAS
 from stratum.tracing.messages import EdgeSet
@@ -247,7 +248,8 @@ class Recorder(TorchDispatchMode):
     def __torch_dispatch__(
         self, operator: Any, types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
-        return self.dispatch(operator, args, kwargs or {})
+        with outside.watched(False):
+            return self.dispatch(operator, args, kwargs or {})
 
     def dispatch(self, operator: Any, args: Any, kwargs: dict[str, Any]) -> Any:
         args, kwargs = tree_map(self._twin, (args, kwargs))

@@ -70,7 +70,7 @@ def _place(error: BaseException, function: Any, module_names: Mapping[int, str])
     frames = list(traceback.walk_tb(error.__traceback__))
     own = [at for at, (frame, _) in enumerate(frames) if is_users(frame)][-1:]
     inside = frames[own[0] + 1 :] if own else frames
-    layers = [each for each in inside if _module_of(each[0]).startswith("torch_geometric.nn.")]
+    layers = [each for each in inside if module_of(each[0]).startswith("torch_geometric.nn.")]
     lines = [] if own else [definition(function)]
     lines += [quoted(it.f_code, line) for it, line in [frames[at] for at in own] + layers[-1:]]
     selves = (frame.f_locals.get("self") for frame, _ in reversed(frames))
@@ -80,12 +80,12 @@ def _place(error: BaseException, function: Any, module_names: Mapping[int, str])
     return "".join(lines)
 
 
-def _module_of(frame: FrameType) -> str:
+def module_of(frame: FrameType) -> str:
     return str(frame.f_globals.get("__name__", ""))
 
 
 def is_users(frame: FrameType) -> bool:
-    return is_users_module(_module_of(frame))
+    return is_users_module(module_of(frame))
 
 
 def is_users_module(module: str) -> bool:

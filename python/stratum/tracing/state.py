@@ -16,11 +16,12 @@ import itertools
 import operator
 import pickle
 import random
+import re
 import socket
 import sys
 import threading
 import types
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from numbers import Number
@@ -57,6 +58,9 @@ _LIBRARY_HOLDERS = (
 _TENSOR_TABLES = ("_parameters", "_buffers")
 _ITERATOR_MODULES = ("builtins", "itertools")
 _EMPTY = object()
+_MOST_NAMED = 8
+
+EARLIER_CALLS = "what it computes depends on earlier calls. Keep no state but parameters"
 
 # Things that can change, each with a copy of what it held.
 Snapshot = Sequence[tuple[Any, Any]]
@@ -85,15 +89,6 @@ class Slot:
         else:
             (operator.setitem if is_dict else setattr)(self.owner, self.name, value)
 
-    @contextlib.contextmanager
-    def holding(self, value: Any) -> Iterator[None]:
-        before = self.get()
-        self.set(value)
-        try:
-            yield
-        finally:
-            self.set(before)
-
 
 @functools.lru_cache(4096)
 def names_in(code: types.CodeType) -> tuple[tuple[str, ...], tuple[str, ...]]:
@@ -105,17 +100,23 @@ def names_in(code: types.CodeType) -> tuple[tuple[str, ...], tuple[str, ...]]:
     return tuple(dict.fromkeys(own)), tuple(dict.fromkeys(every))
 
 
+def own_modules(root: Any) -> Callable[[Any], bool]:
+    """Tells by its name whether a Python module is the user's, or of the package of `root`."""
+    roots = root[:_MOST_ENTRIES] if type(root) in (list, tuple) else [root]
+    packages = {str(getattr(it, "__module__", "")).partition(".")[0] for it in roots}
+
+    @functools.cache
+    def is_own(module: Any) -> bool:
+        file = str(getattr(sys.modules.get(module), "__file__", ""))
+        is_foreign = "-packages" in file and module.partition(".")[0] not in packages
+        return is_users_module(str(module)) and not is_foreign
+
+    return is_own
+
+
 class _Walk:
     def __init__(self, root: Any, into_classes: bool) -> None:
-        roots = root[:_MOST_ENTRIES] if type(root) in (list, tuple) else [root]
-        self.packages = {str(getattr(it, "__module__", "")).partition(".")[0] for it in roots}
-        self.into_classes, self.is_own = into_classes, functools.cache(self._is_own)
-
-    def _is_own(self, module: Any) -> bool:
-        """The state of other installed packages, such as a progress bar's, is not the model's."""
-        file = str(getattr(sys.modules.get(module), "__file__", ""))
-        is_foreign = "-packages" in file and module.partition(".")[0] not in self.packages
-        return is_users_module(str(module)) and not is_foreign
+        self.into_classes, self.is_own = into_classes, own_modules(root)
 
     def is_holder(self, thing: Any) -> bool:
         is_open = isinstance(thing, _LIBRARY_HOLDERS) or self.is_own(type(thing).__module__)
@@ -164,6 +165,9 @@ class _Walk:
         code, prefix = function.__code__, f"{path or function.__name__}."
         for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
             yield prefix + name, Slot(cell, "cell_contents")
+        arguments = reversed(code.co_varnames[: code.co_argcount])
+        for name, default in zip(arguments, reversed(function.__defaults__ or ()), strict=False):
+            yield prefix + name, default
         for name in ("__defaults__", "__kwdefaults__", "__dict__"):
             yield prefix + name, getattr(function, name)
         if not self.is_own(function.__globals__.get("__name__")):
@@ -176,8 +180,8 @@ class _Walk:
                 inside = (it for it in attributes if it in vars(found))
                 yield from ((f"{name}.{it}", Slot(vars(found), it)) for it in inside)
 
-    def __call__(self, root: Any) -> Iterator[tuple[str, Any]]:
-        seen, waiting = {}, deque([("", root)])
+    def __call__(self, root: Any, name: str = "") -> Iterator[tuple[str, Any]]:
+        seen, waiting = {}, deque([(name, root)])
         while waiting:
             path, thing = waiting.popleft()
             if isinstance(thing, Number | torch.Tensor) or type(thing) in (str, bytes):
@@ -189,65 +193,76 @@ class _Walk:
                     waiting += self.within(path, thing)
 
 
-def reachable(root: Any, into_classes: bool = True) -> Iterator[tuple[str, Any]]:
+def reachable(root: Any, into_classes: bool = True, name: str = "") -> Iterator[tuple[str, Any]]:
     """What `root` leads to, each with a name for it. The nearest come first."""
-    return _Walk(root, into_classes)(root)
+    return _Walk(root, into_classes)(root, name)
 
 
-def own_functions(root: Any) -> Iterator[Any]:
-    """Those that `root` leads to, and that are of no installed package."""
-    functions = (it for _, it in reachable(root) if isinstance(it, types.FunctionType))
-    return (it for it in functions if "-packages" not in it.__code__.co_filename)
+def names_any(root: Any, names: set[str]) -> bool:
+    """Whether the user's own code that `root` leads to has one of those names."""
+    codes = (it.__code__ for _, it in reachable(root) if isinstance(it, types.FunctionType))
+    return any(names & {*names_in(it)[1]} for it in codes if "-packages" not in it.co_filename)
 
 
 # Seeing it change.
 
 
-def settings(root: Any) -> dict[str, Any]:
-    """Every number, and every source of them, that `root` keeps outside its weights."""
-    found = ((path, _reading(thing)) for path, thing in reachable(root))
-    return {
-        path: it for path, it in found if it is not None and "num_batches_tracked" not in path[-19:]
-    }
-
-
-def words(root: Any) -> dict[str, Any]:
-    """The strings and the like that `root` keeps, which no count can stand for."""
-    found: dict[str, Any] = {}
-    walk = _Walk(root, True)
-    for path, thing in walk(root):
-        if isinstance(thing, _WORDS):
-            found[path] = thing
-        elif isinstance(thing, (*_CONTAINERS, tuple)) and len(thing) <= _MOST_ENTRIES:
-            entries = [*thing, *thing.values()] if isinstance(thing, dict) else thing
-            found[path] = [it if isinstance(it, _WORDS) else type(it) for it in entries]
-        elif walk.is_holder(thing):
-            found[f"{path}.__dict__".removeprefix(".")] = len(getattr(thing, "__dict__", ()))
+def readings(root: Any, name: str) -> dict[str, list[Any]]:
+    """All that `root`, which is called `name`, keeps outside its weights, in a form to compare."""
+    walk, found = _Walk(root, True), defaultdict[str, list[Any]](list)
+    for path, thing in walk(root, name):
+        if not (isinstance(thing, Slot) or path.endswith("num_batches_tracked")):
+            parts = []
+            if walk.is_holder(thing):
+                # The walk passes over an attribute that is None, or that it has met already.
+                for attribute in [*getattr(thing, "__dict__", ())]:
+                    found.setdefault(f"{path}.{attribute}".removeprefix("."), [])
+            elif _has_data(thing):
+                parts = _data_in(thing) or _outermost_in(thing)
+            found[path] += map(_reading, [thing, *parts])
     return found
 
 
+def _outermost_in(thing: Any) -> list[Any]:
+    """Of an object that is in use elsewhere, such as a queue, whose depths change by themselves."""
+    return [vars(thing), *(it for it in [*vars(thing).values()] if isinstance(it, _CONTAINERS))]
+
+
 def _reading(thing: Any) -> Any:
-    if isinstance(thing, Number):
-        return repr(thing)
+    if isinstance(thing, (Number, *_WORDS)):
+        return repr(thing) if isinstance(thing, Number) else thing
     if isinstance(thing, (*_CONTAINERS, tuple)):
-        entries = thing.values() if isinstance(thing, dict) else thing
-        is_small = len(thing) <= _MOST_ENTRIES
-        return len(thing), repr(
-            [it for it in entries if isinstance(it, Number)] if is_small else []
-        )
-    if type(thing) is torch.Tensor and thing.layout == torch.strided:
-        return repr(thing.tolist()) if thing.numel() <= _MOST_ENTRIES else None
+        entries = _contents(thing) if len(thing) <= _MOST_IN_BULK else ()
+        is_plain = (Number, *_WORDS)
+        return len(thing), [_reading(it) if isinstance(it, is_plain) else None for it in entries]
     if isinstance(thing, types.GeneratorType):
         frame = thing.gi_frame
         return frame and (frame.f_lasti, [_reading(it) for it in frame.f_locals.values()])
-    if is_source(thing) or _is_small_array(thing):
+    with contextlib.suppress(Exception):
+        if type(thing) is torch.Tensor:
+            return _reading(thing.detach().cpu().flatten().contiguous().view(torch.uint8).numpy())
+        if isinstance(thing, (np.ndarray, *_BUFFERS)) and np.size(thing) <= _MOST_IN_BULK:
+            data = np.asarray(thing)
+            return _reading([*data.flat]) if data.dtype.hasobject else hash(data.tobytes())
+    if isinstance(thing, io.IOBase):
+        return _position(thing)
+    if _is_source(thing):
         with contextlib.suppress(Exception):
             return pickle.dumps(thing)
         return repr(thing), operator.length_hint(thing)
     return None
 
 
-def is_source(thing: Any) -> bool:
+def _position(stream: io.IOBase) -> Any:
+    """A file that is being iterated over cannot tell, and so never compares equal."""
+    if stream.closed or stream in (sys.stdout, sys.stderr) or not stream.seekable():
+        return None
+    with contextlib.suppress(OSError):
+        return stream.tell()
+    return object()
+
+
+def _is_source(thing: Any) -> bool:
     """Whether it is an iterator, or draws random numbers."""
     is_iterator = isinstance(thing, Iterator) and type(thing).__module__ in _ITERATOR_MODULES
     return is_iterator or isinstance(thing, _GENERATORS)
@@ -261,19 +276,45 @@ def _is_array(thing: Any) -> bool:
     return type(thing) is np.ndarray and not thing.dtype.hasobject and thing.flags.writeable
 
 
-class Changed(Unsupported):
-    """Something changes from call to call, and may decide the result."""
+def remedy(path: str) -> str:
+    return (
+        "Remove it, or list it in `ignore_state`. A trace is made once, so no result may depend on "
+        f"earlier calls or on how `{path.removeprefix('self.')}` changes, and random numbers must "
+        "come from `F.dropout`"
+    )
 
-    def __init__(self, name: str) -> None:
-        super().__init__(
-            f"`{name}` changes from call to call, and a trace is made once. Keep it fixed, and "
-            "draw random numbers with `F.dropout`; only BatchNorm's statistics are followed"
-        )
+
+class Changed(Unsupported):
+    """Something changes between calls, and may decide the result."""
+
+    def __init__(self, first: str, *others: str) -> None:
+        more = ", ".join(f"`{it}`" for it in others[:_MOST_NAMED])
+        more = f". The same goes for {more}" if others else ""
+        super().__init__(f"`{first}` changes between calls. {remedy(first)}{more}")
 
 
 def changes(before: dict[str, Any], after: dict[str, Any]) -> list[str]:
-    """The names of the `settings` that differ."""
-    return [name for name, it in before.items() if after.get(name, it) != it]
+    """The names of the `readings` that differ."""
+    return [name for name in before | after if before.get(name) != after.get(name)]
+
+
+def listed(paths: Sequence[str], ignore_state: Sequence[str]) -> set[str]:
+    """The `paths` that are named in `ignore_state`, or that lie within something named there.
+
+    A name that is neither the module's own nor a global may be any part's, such as each layer's.
+    """
+    found: set[str] = set()
+    for name in map(re.escape, ignore_state):
+        exact = {it for it in paths if re.match(rf"(self\.)?{name}($|[.[])", it)}
+        found |= exact or {it for it in paths if re.search(rf"\.{name}($|[.[])", it)}
+    return found
+
+
+def check_listed(changed: Sequence[str], ignore_state: Sequence[str]) -> None:
+    """Refuses what has changed between calls, unless the user says that no result depends on it."""
+    known = listed(changed, ignore_state)
+    if others := [it for it in dict.fromkeys(changed) if it not in known]:
+        raise Changed(*others)
 
 
 # Putting it back.
@@ -300,7 +341,7 @@ def again(earlier: Snapshot) -> Snapshot:
 
 
 def _contents(thing: Any) -> Any:
-    if isinstance(thing, _CONTAINERS):
+    if isinstance(thing, (*_CONTAINERS, tuple)):
         return [*thing, *thing.values()] if isinstance(thing, dict) else list(thing)
     if isinstance(thing, Slot):
         return thing.get()
@@ -330,30 +371,16 @@ def restore(earlier: Snapshot) -> None:
             (thing.setstate if isinstance(thing, random.Random) else thing.set_state)(held)
 
 
-def _refill(container: Any, held: list[Any]) -> bool:
-    """Returns whether it had changed."""
+def _refill(container: Any, held: list[Any]) -> None:
     now = _contents(container)
     if len(now) == len(held) and all(map(operator.is_, now, held)):
-        return False
+        return
     container.clear()
     if isinstance(container, dict):
         for key, value in zip(held[: len(held) // 2], held[len(held) // 2 :], strict=True):
             container[key] = value
     else:
         (container.update if isinstance(container, set) else container.extend)(held)
-    return True
-
-
-def replace_held(holders: Snapshot, stand_in: Callable[[Any], Any]) -> None:
-    """What the user's code holds itself, as after `from torch import save`."""
-    for holder, _ in holders:
-        if isinstance(holder, Slot):
-            if (new := stand_in(holder.get())) is not holder.get():
-                holder.set(new)
-        elif isinstance(holder, dict | list):
-            for key, it in list(holder.items() if isinstance(holder, dict) else enumerate(holder)):
-                if (new := stand_in(it)) is not it:
-                    holder[key] = new
 
 
 class Bulk:
@@ -361,8 +388,8 @@ class Bulk:
 
     def __init__(self, root: Any) -> None:
         walk = _Walk(root, True)
-        found = ((path, it) for path, thing in walk(root) for it in self._parts(thing, walk))
-        self._held = [(path, it, self._copy(it)) for path, it in found]
+        found = (it for _, thing in walk(root) for it in self._parts(thing, walk))
+        self._held = [(it, self._copy(it)) for it in found]
 
     @staticmethod
     def _parts(thing: Any, walk: _Walk) -> list[Any]:
@@ -379,23 +406,19 @@ class Bulk:
     def _copy(thing: Any) -> Any:
         return thing[:] if isinstance(thing, _BUFFERS) else _contents(thing)
 
-    def put_back(self) -> str:
-        """Returns the name of one that had changed, if any."""
-        changed = ""
-        for path, thing, held in self._held:
+    def put_back(self) -> None:
+        for thing, held in self._held:
             if isinstance(thing, _CONTAINERS):
-                changed = path if _refill(thing, held) else changed
+                _refill(thing, held)
             elif np.asarray(thing).tobytes() != np.asarray(held).tobytes():
-                changed, thing[:] = path, held
-        return changed
+                thing[:] = held
 
 
 def _has_data(thing: Any) -> bool:
-    """What torch and PyG keep, but for a `Data`, are their own caches."""
+    """What torch and PyG keep, but for a `Data`, are their own caches. So are `logging`'s."""
     home = str(type(thing).__module__)
-    is_library = (
-        home.startswith(("torch.", "torch_geometric.", "stratum.")) and ".data." not in home
-    )
+    libraries = ("torch.", "torch_geometric.", "stratum.", "logging")
+    is_library = home.startswith(libraries) and ".data." not in home
     is_code = isinstance(thing, type | types.ModuleType) or inspect.isroutine(thing)
     is_tensor = isinstance(thing, Module | torch.Tensor)
     return not (is_library or is_code or is_tensor) and hasattr(thing, "__dict__")

@@ -1,8 +1,11 @@
 """Tells a run's own weights, once they are put into its module, from any others."""
 
 import contextlib
+import enum
 import hashlib
 import os
+import traceback
+import weakref
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
@@ -10,17 +13,16 @@ import safetensors.torch
 import torch
 from torch.nn import Module
 from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._pytree import tree_leaves
 
 from stratum._command import PathLike
 from stratum.run import Run, export_listeners
 from stratum.tracing.module import state_of
-from stratum.tracing.state import names_in, own_functions
 
 # A module that is moved to one of these rounds its weights.
 _PRECISIONS = (torch.float32, torch.float16, torch.bfloat16)
-BOUNDS = ("clamp", "clip", "renorm")
-_LOAD = Module._load_from_state_dict
-_following: list["Origins"] = []
+_COPIES = ("clone", "_to_copy")
+_LINEAR = ("add", "sub", "mul", "div", "lerp", "sum", "mean", "stack", "cat", "zeros_like")
 
 
 def _sha256(tensors: Iterable[torch.Tensor]) -> str:
@@ -32,6 +34,7 @@ def _sha256(tensors: Iterable[torch.Tensor]) -> str:
 
 
 def _marks(state: Mapping[str, torch.Tensor]) -> set[tuple[str, str]]:
+    """What those tensors are known by, in any precision."""
     return {(name, _sha256([it.to(to)])) for name, it in state.items() for to in _PRECISIONS}
 
 
@@ -41,21 +44,24 @@ class Origins:
     def __init__(self, module: Module, names: set[str], run: Run) -> None:
         self.module, self.names, self.run = module, names, run
         # What the module began with or the run handed out, and what `load_state_dict` brought.
-        self.own, self.loaded = _marks(self.state()), set[str]()
-        self.parts, self.has_exported = {id(it) for it in module.modules()}, False
+        self.own, self.loaded = _marks(self.state()), set[tuple[str, str]]()
+        self.has_exported = False
 
     def state(self) -> dict[str, torch.Tensor]:
         state = state_of(self.module).items()
         return {name: it for name, it in state if name in self.names and not it.is_meta}
 
-    def strangers(self) -> dict[str, bool]:
-        """The tensors that are not the run's, each with whether it is just as it was loaded."""
+    def strangers(self, computed: set[str]) -> dict[str, bool]:
+        """The tensors that are not the run's, each with whether it is just as it was loaded.
+
+        Those that were `computed` are among them, whatever their numbers.
+        """
         state = self.state()
-        others = {(name, _sha256([it])) for name, it in state.items()} - self.own
-        if others and self._holds_a_saved_epoch():
+        found = {(name, _sha256([it])) for name, it in state.items()}
+        if not found <= self.own and self._holds_a_saved_epoch():
             self.own |= _marks(state)
-            return {}
-        return {name: digest in self.loaded for name, digest in sorted(others)}
+        others = (it for it in sorted(found) if it not in self.own or it[0] in computed)
+        return {it[0]: it in self.loaded for it in others}
 
     def _holds_a_saved_epoch(self) -> bool:
         """As one that was exported earlier, or by another process."""
@@ -68,72 +74,99 @@ class Origins:
             if os.path.isfile(file) and run.path.samefile(self.run.path):
                 self.own |= _marks(safetensors.torch.load_file(file))
 
-    def _has_loaded(self, part: Module) -> None:
-        own = part.named_parameters(recurse=False) if id(part) in self.parts else ()
-        self.loaded |= {it for _, it in _marks({k: it for k, it in own if not it.is_meta})}
-
     @contextlib.contextmanager
     def following(self) -> Iterator[None]:
-        """A hook on the module itself would go into its copies and pickles."""
-        _following.append(self)
         export_listeners.append(self._exported)
-        Module._load_from_state_dict = _load  # type: ignore[method-assign, assignment]
         try:
             yield
         finally:
             export_listeners.remove(self._exported)
-            _following.remove(self)
-            if not _following:
-                Module._load_from_state_dict = _LOAD  # type: ignore[method-assign]
 
 
-def _load(part: Module, *args: Any, **kwargs: Any) -> None:
-    _LOAD(part, *args, **kwargs)
-    for origins in list(_following):
-        origins._has_loaded(part)
+class Edit(enum.IntEnum):
+    """What was done to a weight to get some numbers."""
+
+    NONE = 0
+    # As for an average, which may be brought in to be evaluated.
+    LINEAR = 1
+    # Any other function of it, or any operator in place on a parameter.
+    CONSTRAINT = 2
 
 
-def names_any(function: Any, beginnings: tuple[str, ...]) -> bool:
-    names = (name for it in own_functions(function) for name in names_in(it.__code__)[1])
-    return any(it.startswith(beginnings) for it in names)
-
-
-def _memory(thing: Any) -> int | None:
+def _memory(thing: Any) -> torch.UntypedStorage | None:
     is_plain = type(thing) in (torch.Tensor, torch.nn.Parameter) and thing.layout == torch.strided
     with contextlib.suppress(RuntimeError):
-        return thing.untyped_storage().data_ptr() if is_plain else None
+        return thing.untyped_storage() if is_plain else None
     return None
 
 
-class Bounds(TorchDispatchMode):
-    """Sees a weight clamped, which changes no number if it began within the bounds."""
+def _memories(tensors: Any) -> list[torch.UntypedStorage]:
+    return [it for it in map(_memory, tree_leaves(tensors)) if it is not None]
+
+
+class Writes(TorchDispatchMode):
+    """Sees a weight written even if no number changes, as when it begins within its bounds.
+
+    It follows memory, since a write through `.data` leaves a tensor's version as it is.
+    """
 
     # Or torch raises at `cond` and the like.
     supports_higher_order_operators = True
 
-    def __init__(self, state: Mapping[str, torch.Tensor]) -> None:
+    def __init__(self, origins: Origins) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self.state, self.results = state, dict[str, torch.Tensor]()
+        self.origins = origins
+        self.edits = weakref.WeakKeyDictionary(dict.fromkeys(self._weights(), Edit.NONE))
 
     @classmethod
     def ignore_compile_internals(cls) -> bool:
         """Or torch compiles nothing meanwhile, and remembers that afterwards."""
         return True
 
+    def edited(self, edit: Edit) -> set[str]:
+        """The weights that now hold the result of such an edit."""
+        return {name for it, name in self._weights().items() if self.edits.get(it) == edit}
+
+    def _weights(self) -> dict[torch.UntypedStorage, str]:
+        memories = ((_memory(it), name) for name, it in self.origins.state().items())
+        return {it: name for it, name in memories if it is not None}
+
+    def _edit_of(self, operands: Any) -> Edit | None:
+        return max((self.edits[it] for it in _memories(operands) if it in self.edits), default=None)
+
     def __torch_dispatch__(self, operator: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
         result = operator(*args, **kwargs or {})
-        is_bound, is_copy = (operator.__name__.startswith(it) for it in (BOUNDS, "copy_."))
-        if (is_bound or is_copy) and (memory := _memory(args[0])):
-            for name in (name for name, it in self.state.items() if _memory(it) == memory):
-                earlier = self.results.get(name)
-                if is_copy and (earlier is None or _memory(earlier) != _memory(args[1])):
-                    self.results.pop(name, None)
-                elif is_copy or _memory(earlier) != memory:
-                    self.results[name] = result.detach()
+        schema = getattr(operator, "_schema", None)
+        if schema is None or operator.is_view or torch.Tag.inplace_view in operator.tags:
+            return result
+        name = operator.__name__.partition(".")[0].removeprefix("_foreach_").removesuffix("_")
+        given = dict(zip((it.name for it in schema.arguments), args, strict=False)) | (kwargs or {})
+        mutable = (it.name for it in schema.arguments if it.alias_info and it.alias_info.is_write)
+        written = tree_leaves([given.get(it) for it in mutable])
+        if name == "copy" and written:
+            for target, source in zip(written, tree_leaves(args[1]), strict=False):
+                self._copied(target, source)
+            return result
+        if (edit := self._edit_of(given)) is not None:
+            least = Edit.NONE if name in _COPIES else Edit.LINEAR
+            edit = max(edit, least) if name in (*_COPIES, *_LINEAR) else Edit.CONSTRAINT
+            self.edits.update(dict.fromkeys(_memories(written or result), edit))
+        if written:
+            learned = {*_memories([*self.origins.module.parameters()])}
+            self.edits.update(dict.fromkeys(learned & {*_memories(written)}, Edit.CONSTRAINT))
         return result
 
-    def kept(self) -> list[str]:
-        """The tensors that now hold what came of it."""
-        return [
-            name for name, it in self.results.items() if _memory(it) == _memory(self.state[name])
-        ]
+    def _copied(self, target: torch.Tensor, source: Any) -> None:
+        """All of a tensor may be put back, or loaded, whatever it held."""
+        if (memory := _memory(target)) is None:
+            return
+        edit, name = self._edit_of(source), self._weights().get(memory)
+        if name and target.numel() < self.origins.state()[name].numel():
+            edit = max(self._edit_of([source, target]) or Edit.NONE, Edit.LINEAR)
+        if name or edit is not None:
+            self.edits[memory] = edit or Edit.NONE
+        else:
+            self.edits.pop(memory, None)
+        callers = (frame.f_code for frame, _ in traceback.walk_stack(None))
+        if name and Module.load_state_dict.__code__ in callers:
+            self.origins.loaded |= _marks({name: target})

@@ -1,4 +1,4 @@
-"""Trying a count ahead misses no way in which it trains, and leaves no mark on the world."""
+"""A count is refused whatever it does in a late step, and no late step is ever made up."""
 
 import csv
 import importlib
@@ -21,6 +21,7 @@ from oracle.plain import around, sgd
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
 EPOCHS = 200
+CALLS = {"ignore_state": ["calls"], "epochs": EPOCHS}
 
 
 def counting(habit):
@@ -133,7 +134,7 @@ def test_a_file_that_is_open_hears_no_made_up_step(bench, tmp_path):
                 rows.writerow([n])
                 write("step")
 
-        bench.run(counting(noting))
+        bench.run(counting(noting), **CALLS)
         file.write("the end")
     assert (tmp_path / "log").read_text() == "the end"
 
@@ -142,7 +143,8 @@ def test_nor_does_tensorboard(bench, tmp_path):
     board = pytest.importorskip("torch.utils.tensorboard")
     with board.SummaryWriter(tmp_path / "board") as writer:
         (events,) = (tmp_path / "board").iterdir()
-        bench.run(counting(lambda m, h, n: n % 50 == 49 and writer.add_scalar("made up", 1, n)))
+        make = counting(lambda m, h, n: n % 50 == 49 and writer.add_scalar("made up", 1, n))
+        bench.run(make, **CALLS)
         writer.add_scalar("true", 1, 1)
     assert b"true" in events.read_bytes() and b"made up" not in events.read_bytes()
 
@@ -158,8 +160,8 @@ def test_nor_does_a_service(bench, monkeypatch):
         if n == 100:
             wandb.log(step=n)
 
-    bench.run(counting(lambda m, h, n: n == 100 and service.log(step=n)))
-    bench.run(counting(importing))
+    bench.run(counting(lambda m, h, n: n == 100 and service.log(step=n)), **CALLS)
+    bench.run(counting(importing), **CALLS)
     assert not heard
 
 
@@ -172,11 +174,11 @@ def test_a_checkpoint_is_not_overwritten_and_nobody_waits(bench, tmp_path):
             safetensors.torch.save_file(m.state_dict(), best)
             time.sleep(600)
 
-    bench.run(counting(saving))
+    bench.run(counting(saving), **CALLS)
     assert best.read_text() == "real" and not list(tmp_path.glob("step-*"))
 
 
-def test_what_cannot_be_hushed_is_not_done_and_is_refused(bench, tmp_path):
+def test_no_program_is_started_and_no_server_is_called(bench, tmp_path):
     def touching(m, h, n):
         return n == 100 and subprocess.run(["touch", tmp_path / "touched"])
 

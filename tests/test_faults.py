@@ -266,7 +266,7 @@ def test_verify_finds_a_bad_copy_and_train_restores_it(lab, job):
 
 def test_losing_every_copy_of_the_latest_epoch_stops_the_run_until_the_user_decides(lab, job):
     run = lab.train(job)
-    for copy in copies(run, 6):
+    for copy in run.folder.glob("machines/**/epochs/000006/stage-0.safetensors"):
         flip_a_bit(copy)
     job.update(training={"epochs": 10})
     assert "every copy of saved epoch 6" in lab.stratum("train", job, code=1).stderr
@@ -287,7 +287,7 @@ def test_with_no_log_the_latest_recorded_epoch_is_exported(lab, job):
 
 def test_a_run_can_go_back_further_than_its_processes_remember(lab, job):
     run = lab.train(job.update(training={"epochs": 300, "eval_every": 0}))
-    for kept in run.folder.glob("machines/*/epochs/*"):
+    for kept in list(run.folder.glob("machines/**/epochs/*")):
         if int(kept.name) > 1:
             shutil.rmtree(kept)
     assert "no longer kept" in lab.stratum("export", run, "x", "--epoch", 2, code=2).stderr
@@ -297,7 +297,7 @@ def test_a_run_can_go_back_further_than_its_processes_remember(lab, job):
 
 def test_with_no_checkpoint_left_a_run_can_go_back_to_its_initial_weights(lab, job):
     run = lab.train(job)
-    for epochs in run.folder.glob("machines/*/epochs"):
+    for epochs in list(run.folder.glob("machines/**/epochs")):
         shutil.rmtree(epochs)
     lab.stratum("train", job.update(training={"epochs": 10}), "--redo-lost-epochs")
     assert run.events("resumed")[-1]["epoch"] == 0

@@ -1,6 +1,8 @@
 """Reads saved epochs straight from the machines' disks, without Stratum's help."""
 
 import contextlib
+import itertools
+import json
 import time
 from collections import defaultdict
 from pathlib import Path
@@ -26,8 +28,29 @@ def shards(machine: Machine) -> list[Path]:
 
 
 def epochs_held(machines: list[Machine]) -> set[int]:
-    paths = (path for machine in machines for path in machine.disk.files("epochs/*/manifest"))
-    return {int(path.parent.name) for path in paths if path.parent.name.isdigit()}
+    """The epochs that have a copy, or local shards of every stage."""
+    held, stages = set(), defaultdict(set)
+    for path in (path for machine in machines for path in machine.disk.files("epochs/*/manifest")):
+        if not is_local(path):
+            held |= {int(path.parent.name)} if path.parent.name.isdigit() else set()
+            continue
+        with contextlib.suppress(OSError, ValueError, KeyError):  # It may be removed, or damaged.
+            local = json.loads(path.read_text().partition(" ")[2])
+            stages[local["epoch"], local["stages"]].update(local["shards"])
+    return held | {epoch for (epoch, count), found in stages.items() if len(found) == count}
+
+
+def is_local(path: Path) -> bool:
+    """Whether a file of an epoch's folder belongs to local shards, and not to a whole copy."""
+    return path.match("local/epochs/*/*")
+
+
+def remove_local_shards(machine: Machine) -> None:
+    """Takes them off a disk that has lost power and is not mounted."""
+    machine.disk.mount()
+    for path in filter(is_local, machine.disk.files()):
+        path.unlink()
+    machine.disk.unmount()
 
 
 def inspect(bed: Testbed) -> None:
@@ -68,9 +91,9 @@ def states(machine: Machine) -> dict[str, str]:
 
 
 def _tensors(machine: Machine, prefix: str) -> dict[Path, dict]:
-    """The tensors of one set in each epoch's folder, by their parameters' names."""
+    """The tensors of one set in each whole copy, by their parameters' names."""
     epochs, parts = defaultdict(dict), defaultdict(list)
-    for path in shards(machine):
+    for path in itertools.filterfalse(is_local, shards(machine)):
         with contextlib.suppress(SafetensorError):
             shard = load_file(path)
             for name, tensor in shard.items():

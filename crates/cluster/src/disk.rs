@@ -15,7 +15,7 @@ use rustix::fs::Advice;
 use stratum_base::input::is_special;
 use stratum_base::{BadInput, private};
 use stratum_model::shard::Snapshot;
-use stratum_protocol::store::{Disk, PIECE_BYTES, PULSE_FILE, Store};
+use stratum_protocol::store::{Disk, LOCAL_FOLDER, PIECE_BYTES, PULSE_FILE, Store};
 use stratum_protocol::{Location, Record};
 
 use self::mirror::Mirror;
@@ -88,10 +88,11 @@ impl Folder {
         self.mirror.as_ref().is_some_and(|mirror| mirror.is_lost())
     }
 
-    /// Makes a change, given the folder, here and then in the mirror.
-    fn change(&self, change: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
+    /// Makes a change to `path`, given the folder, here and then in the mirror. Local shards are to cause no traffic.
+    fn change(&self, path: &str, change: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
         change(&self.root)?;
-        self.mirror.iter().try_for_each(|mirror| mirror.change(&change))
+        let mirror = self.mirror.as_ref().filter(|_| !Path::new(path).starts_with(LOCAL_FOLDER));
+        mirror.map_or(Ok(()), |mirror| mirror.change(&change))
     }
 
     /// Hashes the weights in the shards at these paths of the folder.
@@ -120,7 +121,7 @@ impl Disk for Folder {
     }
 
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
-        self.change(|root| {
+        self.change(path, |root| {
             // Whatever holds the pulse up is told as a disk that hangs.
             if path != PULSE_FILE && is_special(&root.join(path)) {
                 remove(&root.join(path))?;
@@ -130,11 +131,11 @@ impl Disk for Folder {
     }
 
     fn append(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
-        self.change(|root| OpenOptions::new().append(true).open(root.join(path))?.write_all(bytes))
+        self.change(path, |root| OpenOptions::new().append(true).open(root.join(path))?.write_all(bytes))
     }
 
     fn sync(&self, path: &str) -> io::Result<()> {
-        self.change(|root| match root.join(path) {
+        self.change(path, |root| match root.join(path) {
             path if is_special(&path) => {
                 Err(io::Error::other(format!("{} is no plain file", path.display())))
             }
@@ -143,15 +144,15 @@ impl Disk for Folder {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.change(|root| fs::rename(root.join(from), root.join(to)))
+        self.change(to, |root| fs::rename(root.join(from), root.join(to)))
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
-        self.change(|root| remove(&root.join(path)))
+        self.change(path, |root| remove(&root.join(path)))
     }
 
     fn create_folder(&self, path: &str) -> io::Result<()> {
-        self.change(|root| {
+        self.change(path, |root| {
             fs::create_dir(root.join(path)).or_else(|error| unless(ErrorKind::AlreadyExists, error))
         })
     }

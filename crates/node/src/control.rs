@@ -111,6 +111,8 @@ pub struct Shard {
     pub path: PathBuf,
     /// The digest of the state that went into it.
     pub digest: u64,
+    /// Whether it only repeats what its stage's writer saves on another machine.
+    pub is_replica: bool,
 }
 
 /// A node acknowledges its part of an epoch. Each node sends these in order.
@@ -124,7 +126,7 @@ pub struct EpochDone {
     pub skipped: u64,
     /// Of the stage's weights and optimizer state, without its tables: equal in all replicas.
     pub digest: u64,
-    /// What this node saves, if anything: its rows of tables, and the rest of the stage if it is the stage's writer.
+    /// What this node saves, if anything: its rows of tables, and the rest of the stage if it writes that.
     pub shard: Option<Shard>,
     /// The epoch's training loss, from the last stage.
     pub loss: Option<f64>,

@@ -40,6 +40,8 @@ pub(crate) struct Trainer<'a> {
     epochs: BTreeMap<u64, Guarded<EpochDone>>,
     /// How many have ended unsaved since the last that was.
     skipped: u64,
+    /// Whether it writes its stage's shard for its own machine to keep. Tables have no replicas.
+    writes_replica: bool,
 }
 
 /// Does the task of a generation, from its saved epoch.
@@ -58,6 +60,7 @@ pub(crate) fn work(
     memory.sums.clear_gradients();
     cell.workers.each().for_each(|mut worker| worker.workspace.has_sums = false);
     generation.reporter.send(&Report::Running { generation: generation.number });
+    let setup = &cell.setup;
     let mut trainer = Trainer {
         cell,
         memory,
@@ -69,6 +72,9 @@ pub(crate) fn work(
         gradient_checksums: VecDeque::new(),
         epochs: BTreeMap::new(),
         skipped: 0,
+        writes_replica: start.task == Task::Train
+            && setup.model.tables().is_empty()
+            && setup.plan.writes_replica(setup.node),
     };
     let outcome = match start.task {
         Task::Train => trainer.train(version, Trainer::report),
@@ -355,9 +361,14 @@ impl<'a> Trainer<'a> {
         if optimizer.epoch_of(batch + 1) > epoch && setup.training.cadence().saves(epoch) {
             self.cell.peers(self.replicas).compare_mirrors(state, &mirror_rows.state)?;
             let name = format!("shard-{}-{epoch}-{}", self.replicas.generation.number, setup.node);
-            let is_writer = setup.plan.shard_writer(*stage) == setup.node;
+            let is_replica = self.writes_replica;
+            let is_writer = is_replica || setup.plan.shard_writer(*stage) == setup.node;
             let write = |path: PathBuf| {
-                shard::write(&path, &setup.model, state, is_writer).map(|digest| Shard { path, digest })
+                shard::write(&path, &setup.model, state, is_writer).map(|digest| Shard {
+                    path,
+                    digest,
+                    is_replica,
+                })
             };
             let shard = (is_writer || !state.held().ids().is_empty())
                 .then(|| write(setup.outbox.join(name)))

@@ -369,7 +369,8 @@ fn check(seed: u64, (case, input): (Case, Input), precision: Precision, folder: 
             let digest = replicas.iter().map(|done| done.digest).fold(0, u64::wrapping_add);
             assert_eq!(digest, reference.state.digests().replicated, "seed {seed}");
         }
-        shards = done.into_iter().filter_map(|done| Some(done.shard?.path)).collect();
+        shards =
+            done.into_iter().filter_map(|done| Some(done.shard.filter(|it| !it.is_replica)?.path)).collect();
         assert_eq!(shard::Snapshot::open(&shards)?.digest(), reference.state.digest(), "seed {seed}");
     }
     call_the_roll(&mut nodes, generation)?;

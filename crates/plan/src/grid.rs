@@ -157,4 +157,11 @@ impl Plan {
     pub fn shard_writer(&self, stage: Stage) -> NodeId {
         self.node(Partition(stage.0 % self.partitions()), stage)
     }
+
+    /// Whether a node saves them too, for its own machine: it is its stage's first on one that lacks the writer.
+    pub fn writes_replica(&self, node: NodeId) -> bool {
+        let ((partition, stage), machine) = (self.cell_of(node), self.cells[node.index()].machine);
+        let earlier = (0..partition.0).map(|earlier| self.node(Partition(earlier), stage));
+        earlier.chain([self.shard_writer(stage)]).all(|other| self.cells[other.index()].machine != machine)
+    }
 }

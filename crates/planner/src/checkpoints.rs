@@ -45,6 +45,8 @@ impl SetBytes {
 pub(crate) struct Checkpoints {
     replicated_bytes: u64,
     table_bytes: u64,
+    /// Whether machines keep local shards, as they do unless several partitions have rows of tables.
+    has_local_shards: bool,
     pub copies: u64,
     /// How many are saved in all, without epoch 0.
     saved: u64,
@@ -87,6 +89,7 @@ impl Checkpoints {
             // The shards, their folder, the manifest and the record.
             replicated_bytes: sets * set.replicated + FILE_BYTES * (u64::from(stages) + 3),
             table_bytes: sets * set.tables + table_files * (FILE_BYTES + sets * set.table_names),
+            has_local_shards: set.tables == 0 || partitions == 1,
             copies: job.cluster.copies().into(),
             saved,
             kept,
@@ -131,6 +134,14 @@ impl Checkpoints {
         self.bytes(all.saturating_add(machines - machines_each))
     }
 
+    /// The same with their local shards: of the latest epoch, the best, the one that is being removed, and those that
+    /// are being saved. A machine needs none of an epoch of which it has a copy.
+    pub fn store_and_local_bytes(&self, machines: u64, chance: f64) -> u64 {
+        let local = u64::from(self.has_local_shards) * self.saved.min(3 + self.unsaved + self.in_flight);
+        let all = self.store_bytes(machines, chance).saturating_add(self.bytes(machines * local));
+        all.min(self.bytes(self.epochs().saturating_mul(machines)))
+    }
+
     /// The shards that wait in the outboxes of nodes that have this `share` of the vertices between them.
     pub fn outbox_bytes(&self, share: f64) -> u64 {
         let each = self.replicated_bytes + (self.table_bytes as f64 * share.min(1.0)).ceil() as u64;
@@ -165,5 +176,19 @@ fn a_checkpoint_is_counted_at_little_more_than_it_takes() -> anyhow::Result<()> 
             (shard.metadata()?.len(), Checkpoints::new(&job, SetBytes::of(&model), 1, 1).bytes(1));
         assert!((taken..taken * 11 / 10).contains(&counted), "{more}: {counted} for {taken}");
     }
+    Ok(())
+}
+
+#[test]
+fn local_shards_take_a_few_checkpoints_on_a_machine_that_does_not_hold_every_epoch() -> anyhow::Result<()> {
+    let job = Job::parse(
+        "dataset = 'd'\nrun = 'r'\nmodel.num_layers = 2\ntraining.epochs = 500\ntraining.keep_epochs = 'all'",
+        "job",
+    )?;
+    let more = |tables, chance| {
+        let it = Checkpoints::new(&job, SetBytes { replicated: 1 << 20, tables, table_names: 0 }, 4, 1);
+        (it.store_and_local_bytes(1, chance) - it.store_bytes(1, chance)) / it.bytes(1)
+    };
+    assert_eq!([more(0, 0.1), more(0, 1.0), more(1 << 20, 0.1)], [4, 0, 0]);
     Ok(())
 }

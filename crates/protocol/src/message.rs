@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use stratum_base::timeouts::LATE;
 use stratum_base::{NodeId, Room};
 
-use crate::store::Checksum;
+use crate::store::{Checksum, LocalShards, LocalState};
 use crate::{AssignmentId, Epoch, Facts, Machine, Record, Resizing, Stall};
 
 /// Counts the starts and the ends of the nodes' work. etcd holds the current one.
@@ -29,6 +29,8 @@ pub struct EpochAck {
     pub digest: u64,
     /// Set if the node wrote a shard into its machine's outbox.
     pub shard: Option<Checksum>,
+    /// Whether that only repeats the shard of its stage's writer, which is on another machine.
+    pub is_replica: bool,
     /// What it measured.
     pub facts: Facts,
 }
@@ -113,6 +115,9 @@ pub struct Stored {
     pub damaged: BTreeSet<Epoch>,
     /// Epochs of which it has a copy that gives errors of reading. That is no verdict, and it keeps trying.
     pub unreadable: BTreeSet<Epoch>,
+    /// Its own nodes' shards of the latest epochs and the best.
+    #[serde(default)]
+    pub local: BTreeMap<Epoch, LocalState>,
     /// Whether such errors have kept it from finding all of its copies and records.
     pub is_partial: bool,
     /// Whether a new epoch has kept failing to come.
@@ -350,6 +355,8 @@ pub enum Source {
     Copies(Vec<Machine>),
     /// Shard by shard, from the nodes that have just computed it, by way of their machines' outboxes.
     Outboxes(Vec<(Machine, NodeId, Checksum)>),
+    /// Stage by stage, from the local shards of any one of the machines that have that stage.
+    Local(Vec<(Checksum, Vec<Machine>)>),
 }
 
 /// What a machine should do about copies and old records.
@@ -359,6 +366,10 @@ pub struct Tasks {
     pub fetch: Vec<(Epoch, Source)>,
     /// Epochs to remove.
     pub discard: Vec<Epoch>,
+    /// Local shards to sync, and the machine's nodes that have written them, in the same order.
+    pub keep_local: Vec<(LocalShards, Vec<NodeId>)>,
+    /// Epochs whose local shards are to be removed.
+    pub discard_local: Vec<Epoch>,
     /// Whom to ask for the next records, if it lags by more than the coordinator remembers.
     pub recall: Vec<Machine>,
 }

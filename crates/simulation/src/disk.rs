@@ -115,7 +115,7 @@ impl State {
     }
 
     fn check_readable(&self, path: &str) -> io::Result<()> {
-        let fails = self.fails_reads && !self.reads_platter && path.starts_with("epochs");
+        let fails = self.fails_reads && !self.reads_platter && path.contains("epochs");
         if fails { Err(io::Error::other("input/output error")) } else { Ok(()) }
     }
 

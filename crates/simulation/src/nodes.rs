@@ -116,13 +116,13 @@ impl World {
         } else if run.worked >= epoch_length {
             let weights = (0..save_every).fold(run.weights, |weights, _| step(weights));
             (run.epoch, run.weights, run.worked) = (run.epoch + save_every, weights, Duration::ZERO);
-            let shard = (id.0 < STAGES).then(|| run.weights.to_le_bytes());
-            up.outbox.extend(shard.map(|bytes| ((generation, run.epoch, id.index()), bytes)));
+            let shard = run.weights.to_le_bytes();
+            up.outbox.insert((generation, run.epoch, id.index()), shard);
             let mut facts =
                 Facts { seconds: epoch_length.as_secs_f64() / save_every as f64, ..Facts::default() };
             facts.scores.val_loss = (self.setup.best == Some(run.epoch)).then_some(0.0);
-            let shard = shard.map(|bytes| Checksum::of(&bytes));
-            let ack = EpochAck { node: id, epoch: run.epoch, digest: run.weights, shard, facts };
+            let (shard, is_replica) = (Some(Checksum::of(&shard)), id.0 >= STAGES);
+            let ack = EpochAck { node: id, epoch: run.epoch, digest: run.weights, shard, is_replica, facts };
             self.checker.note_finished(generation, run.epoch, id);
             events.push(NodeEvent::Acked(generation, ack));
         }

@@ -1,15 +1,41 @@
 //! What scripts about checkpoints need: a look at the disks, and harm to chosen copies.
 
 use stratum_protocol::monitor::Event;
-use stratum_protocol::store::{Disk, shard_path};
+use stratum_protocol::store::{Disk, local_shard_path, shard_path};
 use stratum_protocol::{Epoch, Record};
 
 use crate::World;
+use crate::host::Host;
 
 impl World {
     /// The hosts on which a good copy of `epoch` would outlive a loss of power.
     pub fn holders(&self, epoch: Epoch) -> Vec<usize> {
         (0..self.hosts.len()).filter(|&host| self.hosts[host].holds(epoch)).collect()
+    }
+
+    /// The hosts on which a good copy or good local shards would.
+    pub fn all_holders(&self, epoch: Epoch) -> Vec<usize> {
+        let has_any = |host: &Host| host.holds(epoch) || !host.local_stages(epoch).is_empty();
+        (0..self.hosts.len()).filter(|&host| has_any(&self.hosts[host])).collect()
+    }
+
+    /// The hosts that have a folder of local shards of `epoch`, good or bad.
+    pub fn local_folders(&self, epoch: Epoch) -> Vec<usize> {
+        let has_one = |host: &Host| host.store.list_local().is_ok_and(|epochs| epochs.contains(&epoch));
+        (0..self.hosts.len()).filter(|&host| has_one(&self.hosts[host])).collect()
+    }
+
+    /// Leaves `epoch` to its whole copies.
+    pub fn spoil_all_local(&mut self, epoch: Epoch) {
+        (0..self.hosts.len()).for_each(|host| self.spoil_local(host, epoch));
+    }
+
+    /// Overwrites the local shards of `epoch` on `host`.
+    pub fn spoil_local(&mut self, host: usize, epoch: Epoch) {
+        for stage in self.hosts[host].local_stages(epoch) {
+            let (disk, path) = (&self.hosts[host].store.0, local_shard_path(epoch, stage));
+            disk.write(&path, b"rot").and_then(|()| disk.sync(&path)).expect("the shard is there");
+        }
     }
 
     /// The epochs that have a folder on `host`, good or bad.
@@ -65,14 +91,26 @@ impl World {
         self.checker.may_go_back = true;
     }
 
-    /// Spoils every copy of every epoch but the initial one.
-    pub fn spoil_all(&mut self) {
+    /// From now on, local shards of every stage will do for a saved epoch.
+    pub fn excuse_lost_copies(&mut self) {
+        self.checker.may_lose_copies = true;
+    }
+
+    /// From now on, saved epochs may be lost, and computed again.
+    pub fn excuse_lost_epochs(&mut self) {
         (self.checker.may_lose_all, self.checker.may_go_back) = (true, true);
+    }
+
+    /// Spoils every copy and local shard of every epoch but the initial one.
+    pub fn spoil_all(&mut self) {
+        self.excuse_lost_epochs();
         for host in 0..self.hosts.len() {
             self.folders(host)
                 .into_iter()
                 .filter(|&epoch| epoch > 0)
                 .for_each(|epoch| self.spoil(host, epoch));
+            let local = self.hosts[host].store.list_local().unwrap_or_default();
+            local.into_iter().for_each(|epoch| self.spoil_local(host, epoch));
         }
     }
 

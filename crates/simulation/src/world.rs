@@ -38,6 +38,8 @@ pub struct Setup {
     pub machines_per_kernel: usize,
     /// How many machines, from the first on, have their folders on one file server.
     pub on_file_server: usize,
+    /// Whether each machine has one stage of two partitions instead, the even ones the first. They must be pairs.
+    pub splits_stages: bool,
     /// Whether the machines can read the run's log themselves.
     pub sees_log: bool,
     /// How many more nodes than its own each machine has room for.
@@ -66,6 +68,7 @@ impl Default for Setup {
             newcomers: 0,
             machines_per_kernel: 1,
             on_file_server: 0,
+            splits_stages: false,
             sees_log: false,
             vacancies: 0,
             best: None,
@@ -118,7 +121,11 @@ impl World {
     pub fn new(setup: Setup) -> Self {
         let names: Vec<Machine> =
             (0..setup.machines + setup.spares).map(|it| format!("m{it}").as_str().into()).collect();
-        let slot = |partition: u32| (0..STAGES).map(|stage| NodeId(partition * STAGES + stage)).collect();
+        let node = |machine: u32, place: u32| match setup.splits_stages {
+            true => NodeId((machine / STAGES * STAGES + place) * STAGES + machine % STAGES),
+            false => NodeId(machine * STAGES + place),
+        };
+        let slot = |machine: u32| (0..STAGES).map(|place| node(machine, place)).collect();
         let cadence = Cadence { epochs: Epoch::MAX, save_every: setup.save_every, eval_every: 0 };
         let spec = RunSpec {
             id: AssignmentId(1),

@@ -185,6 +185,7 @@ fn machines_that_were_replaced_long_ago_are_not_waited_for_after_a_blackout() ->
 fn a_holder_that_joined_late_is_waited_for() -> Outcome {
     let mut world = training(Setup { newcomers: 1, machines_per_kernel: 3, ..slow(3, 1) })?;
     let holders = world.holders(world.saved());
+    world.spoil_all_local(world.saved());
     world.strike(EmptyDisk(holders[0]));
     world.strike(Blackout);
     world.heal(EmptyDisk(holders[0]));
@@ -211,6 +212,7 @@ fn leave_to_go_back_covers_no_later_epoch_and_no_machine_that_the_user_was_not_s
             world.run_to_epoch(world.saved() + 1)?;
         }
         let holders = world.holders(world.saved());
+        world.spoil_all_local(world.saved());
         holders.iter().for_each(|&host| world.strike(Freeze(host)));
         world.run(seconds(90.0))?;
         holders.iter().for_each(|&host| world.heal(Freeze(host)));

@@ -39,6 +39,7 @@ fn spares_take_over_from_a_host_whose_folders_are_on_a_file_server() -> Outcome 
         while world.saved() < 100 && world.holders(world.committed()) != [4, 5] {
             world.run(Duration::from_millis(100))?;
         }
+        world.spoil_all_local(world.committed());
         world.kill_train();
         [4, 5].into_iter().for_each(|host| world.strike(PowerLoss(host)));
         goes_on(&mut world)?;

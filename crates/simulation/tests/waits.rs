@@ -25,6 +25,7 @@ fn name(host: usize) -> Machine {
 /// After a blackout `m3` stays away for a while, and the other holder of the latest epoch has an empty disk.
 fn leave_the_only_copy_on_m3(world: &mut World) -> Outcome {
     let other = world.holders(world.saved())[0];
+    world.spoil_all_local(world.saved());
     world.strike(EmptyDisk(other));
     world.strike(Blackout);
     world.heal(EmptyDisk(other));

@@ -6,6 +6,7 @@ import time
 
 from safetensors.numpy import load_file
 
+from .. import copies
 from ..machines import Machine
 from ..strike import Strike, powered_off
 from ..testbed import weights_sha256
@@ -71,13 +72,15 @@ def blackout_of_machines(strike):
 
 @fault(alone=True, aimed=True, kills_elders=True)
 def blackout_and_late_holder(strike):
-    """One holder of the latest epoch forgets it. The other, and the desk, come back much later."""
+    """All but one holder of the latest epoch forget it. That and the desk come back much later."""
     bed = strike.bed
     holders = [m for m in bed.machines if m.name in bed.latest("epoch_saved")["machines"]]
     forgetful, late = strike.random.sample(holders, 2)
     strike.announce("may", bed.desk, *bed.machines)
     with powered_off(strike, bed.desk, late):
         with powered_off(strike, *(machine for machine in bed.machines if machine is not late)):
+            for machine in (machine for machine in bed.machines if machine not in holders):
+                copies.remove_local_shards(machine)
             _forget(strike, forgetful)
         time.sleep(ABSENT_SECONDS)
         yield

@@ -319,6 +319,7 @@ fn ack(
     // A timeline is not worth an epoch.
     let _ = context.outbox.trace(node, stages, &done.spans);
     let shard = done.shard.as_ref().map(|shard| context.outbox.take_shard(shard, done, node)).transpose()?;
+    let is_replica = done.shard.as_ref().is_some_and(|shard| shard.is_replica);
     let facts = Facts {
         loss: done.loss,
         seconds,
@@ -329,7 +330,7 @@ fn ack(
     };
     Ok(NodeEvent::Acked(
         done.generation,
-        EpochAck { node, epoch: done.epoch, digest: done.digest, shard, facts },
+        EpochAck { node, epoch: done.epoch, digest: done.digest, shard, is_replica, facts },
     ))
 }
 

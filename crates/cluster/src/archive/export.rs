@@ -89,7 +89,13 @@ pub(super) fn fetch(
     let (mut has_bad_copy, mut hung) = (false, VecDeque::<(Machine, Duration)>::new());
     // Gives the outcome, unless another holder may do better.
     let mut try_holder = |holder, patience, unread: &mut BTreeSet<Machine>, hung: &mut VecDeque<_>| {
-        match download(&archive.holders, &record, &holder, store, patience) {
+        match download(
+            &archive.holders,
+            &record,
+            Source::Copies(vec![Machine::clone(&holder)]),
+            store,
+            patience,
+        ) {
             Err(error) if error.is::<Hung>() => hung.push_back((holder, patience)),
             Err(error) if error.is::<Unread>() => {}
             Err(error) if error.is::<Corrupt>() => {
@@ -115,6 +121,11 @@ pub(super) fn fetch(
             return outcome;
         }
     }
+    let contents = Vec::from_iter(archive.ask_patiently::<Contents>(Query::Contents(0), STORE_SCAN));
+    let found = contents.iter().map(|(name, contents)| (name, &archive.holders[name], contents));
+    if let Some(manifest) = rebuild(&record, found, store)? {
+        return Ok(manifest);
+    }
     // The run may have removed it meanwhile.
     require_kept(Archive::open_until(place, |_| true).as_ref().unwrap_or(archive), epoch)?;
     if let Some(manifest) = fetch_from_former_hosts(archive, &record, store, &mut unread, &mut has_bad_copy)?
@@ -129,6 +140,25 @@ pub(super) fn fetch(
     let lack = format!("no machine has a good copy of epoch {epoch}; see `stratum verify`");
     ensure!(has_bad_copy, lack);
     bail!(Corrupt(lack))
+}
+
+/// Puts an epoch together in `store` from the local shards that were `found`, if they make a good copy.
+pub(super) fn rebuild<'a>(
+    record: &Record,
+    found: impl Iterator<Item = (&'a Machine, &'a Holder, &'a Contents)>,
+    store: &Store<Folder>,
+) -> Result<Option<Manifest>> {
+    let found = Vec::from_iter(
+        found.filter_map(|(name, holder, it)| Some((name, holder, it.local.get(&record.epoch)?))),
+    );
+    let Some(source) = Source::from_local(found.iter().map(|&(name, _, state)| (name, state))) else {
+        return Ok(None);
+    };
+    let holders = found.iter().map(|&(name, holder, _)| (name.clone(), holder.clone())).collect();
+    match download(&holders, record, source, store, STALL_DEADLINE) {
+        Err(error) if error.is::<Corrupt>() || error.is::<Unread>() || error.is::<Hung>() => Ok(None),
+        outcome => outcome.map(Some),
+    }
 }
 
 /// Ray may have taken a host from the run with its copy on it. Those that cannot be read are added to `unread`.
@@ -154,7 +184,7 @@ fn fetch_from_former_hosts(
     let fetched = folder.stores().into_iter().filter(|(_, path)| path.starts_with(&hosts));
     let fetched = BTreeMap::from_iter(fetched.map(|(name, path)| (name, Holder::Folder(path))));
     for name in fetched.keys() {
-        match download(&fetched, record, name, store, Duration::MAX) {
+        match download(&fetched, record, Source::Copies(vec![name.clone()]), store, Duration::MAX) {
             Err(error) if error.is::<Unread>() => drop(unread.insert(name.clone())),
             Err(error) if error.is::<Corrupt>() => *has_bad_copy = true,
             outcome => return outcome.map(Some),
@@ -254,11 +284,11 @@ fn require_kept(archive: &Archive, epoch: Epoch) -> Result<()> {
 fn download(
     sources: &BTreeMap<Machine, Holder>,
     record: &Record,
-    holder: &Machine,
+    source: Source,
     store: &Store<Folder>,
     patience: Duration,
 ) -> Result<Manifest> {
-    let fetch = DiskWork::Fetch(record.epoch, Source::Copies(vec![holder.clone()]), 0);
+    let fetch = DiskWork::Fetch(record.epoch, source, 0);
     let supply = Download::new(sources, store, patience);
     match fetch.run(store, &supply) {
         DiskEvent::Fetched(epoch, sum) if sum == record.weights_sha256 => Ok(store.manifest(epoch)?),

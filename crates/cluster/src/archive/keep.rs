@@ -16,6 +16,7 @@ use stratum_protocol::store::{Contents, Store};
 use stratum_protocol::{CommitLog, Epoch, Machine, Record, Source};
 
 use super::Holder;
+use super::export::rebuild;
 use crate::disk::{self, Folder, store_at};
 use crate::events::LogState;
 use crate::net::Query;
@@ -188,6 +189,8 @@ fn copy_twice(
         has_first = has_first || fetch(record, &answers[at].1, first)?;
         failed.extend((!has_first).then_some(at));
     }
+    let found = answers.iter().map(|(name, holder, contents)| (name, holder, contents));
+    has_first = has_first || (rebuild(record, found, first)?.is_some() && is_good(first, record));
     let from_first = || fetch(record, &Holder::Folder(first.0.root.clone()), second);
     Ok(has_first && (is_good(second, record) || from_first()?))
 }

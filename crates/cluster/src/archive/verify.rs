@@ -7,8 +7,8 @@ use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use stratum_base::timeouts::STORE_SCAN;
 use stratum_job::Job;
-use stratum_protocol::store::Contents;
-use stratum_protocol::{AssignmentId, Epoch, Machine, Record, listed};
+use stratum_protocol::store::{Contents, LocalState};
+use stratum_protocol::{AssignmentId, Epoch, Machine, Record, Source, listed};
 
 use super::export::{ATTEMPTS, longest};
 use super::{Archive, Place};
@@ -17,6 +17,8 @@ use crate::run_folder::{DISMISSED, JOB};
 
 const COLLECTED: &str = "the run's folder has two good copies of each epoch listed, which `export` and `train` use, but \
     they share one disk. Start the machines' agents to have their copies checked";
+
+const IN_PIECES: &str = " (`export` and `train` put one together from the machines' local shards)";
 
 /// The copies of one epoch.
 #[derive(Clone, Debug, Serialize)]
@@ -90,7 +92,9 @@ fn read_through(archive: &Archive) -> Result<Option<Verification>> {
     }
     for finding in findings.iter().filter(|it| it.bad.is_empty() && promise.lacking(it) > 0) {
         let (epoch, has, needs) = (finding.epoch, promise.copies - promise.lacking(finding), promise.copies);
-        missing(format!("epoch {epoch} has {has} of the {needs} good copies that it needs"));
+        let local = contents.iter().filter_map(|(machine, it)| Some((machine, it.local.get(&epoch)?)));
+        let hope = if has == 0 && Source::from_local(local).is_some() { IN_PIECES } else { "" };
+        missing(format!("epoch {epoch} has {has} of the {needs} good copies that it needs{hope}"));
     }
     let is_torn = |it: &Contents| !it.commit_log_intact && !it.is_partial;
     let torn =
@@ -104,6 +108,12 @@ fn read_through(archive: &Archive) -> Result<Option<Verification>> {
     let merely_missing = problems.len();
     for Finding { epoch, good, bad } in findings.iter().filter(|it| !it.bad.is_empty()) {
         problems.push(format!("epoch {epoch} is corrupt on {}, and good on {}", listed(bad), listed(good)));
+    }
+    for Finding { epoch, .. } in &findings {
+        let is_damaged = |(_, it): &(_, &Contents)| it.local.get(epoch) == Some(&LocalState::Damaged);
+        for (machine, _) in contents.iter().filter(is_damaged) {
+            problems.push(format!("the local shards of epoch {epoch} are corrupt on {machine}"));
+        }
     }
     problems.extend(archive.verdicts().require_trusted(saved).err().map(|wrong| wrong.to_string()));
     problems.extend(damaged.iter().map(|(machine, _)| format!("the commit log on {machine} is corrupt")));

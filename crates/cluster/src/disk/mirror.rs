@@ -165,6 +165,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn local_shards_are_not_mirrored() -> io::Result<()> {
+        use stratum_protocol::store::LocalShards;
+        let folder = tempfile::tempdir()?;
+        let [own, mirror] = ["own", "mirror"].map(|name| folder.path().join(name));
+        let store = create_private(&own).and_then(|()| mirrored(&own, &mirror))?;
+        store
+            .keep_local(&LocalShards::among(1, &[Checksum::of(b"shard")], [0]), |_, _| Ok(b"shard".into()))?;
+        assert_eq!([&own, &mirror].map(|side| store_at(side).survey(usize::MAX).local.len()), [1, 0]);
+        Ok(())
+    }
+
+    #[test]
     fn either_side_restores_the_other() -> io::Result<()> {
         let folder = tempfile::tempdir()?;
         let [own, mirror] = ["own", "mirror"].map(|name| folder.path().join(name));

@@ -54,7 +54,7 @@ impl Turns {
             // One who answers with tiles may first ask others for a header, which therefore never waits for tiles.
             Query::Tiles(request) if request.is_for_header() => &self.headers,
             Query::Tiles(_) => &self.tiles,
-            Query::Epoch(Wanted::StoredShard(..)) => &self.stored_shards,
+            Query::Epoch(Wanted::StoredShard(..) | Wanted::LocalShard(..)) => &self.stored_shards,
             Query::Epoch(Wanted::FreshShard(..)) => &self.fresh_shards,
             _ => return Ok(None),
         };

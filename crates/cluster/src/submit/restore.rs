@@ -15,7 +15,9 @@ use stratum_base::timeouts::{SILENCE, STORE_SCAN};
 use stratum_job::Launcher;
 use stratum_protocol::agent::{Inheritance, Wanted};
 use stratum_protocol::store::is_verdict;
-use stratum_protocol::{AssignmentId, Cause, Epoch, Goal, Machine, Record, RunSpec, Stall, Time, listed};
+use stratum_protocol::{
+    AssignmentId, Cause, Epoch, Goal, Machine, Record, RunSpec, Source, Stall, Time, listed,
+};
 
 use super::give_back::announced;
 use super::launcher::{Absent, FormerHosts, Search};
@@ -266,10 +268,18 @@ impl Session<'_> {
     }
 }
 
-/// The epochs that some machine has, and the epoch after the last record that one has synced.
+/// The epochs that the machines have, as a copy or in local shards, and the epoch after the last record that one has synced.
 fn holdings(statuses: &BTreeMap<Machine, Status>) -> (BTreeSet<Epoch>, Epoch) {
     let stored = || statuses.values().map(|status| &status.heartbeat.stored);
-    (stored().flat_map(|it| &it.copies).copied().collect(), stored().map(|it| it.synced).max().unwrap_or(0))
+    let mut held = BTreeSet::from_iter(stored().flat_map(|it| &it.copies).copied());
+    let is_whole = |epoch: &Epoch| {
+        let local =
+            statuses.iter().filter_map(|(name, it)| Some((name, it.heartbeat.stored.local.get(epoch)?)));
+        Source::from_local(local).is_some()
+    };
+    let in_pieces = &BTreeSet::from_iter(stored().flat_map(|it| it.local.keys().copied())) - &held;
+    held.extend(in_pieces.into_iter().filter(is_whole));
+    (held, stored().map(|it| it.synced).max().unwrap_or(0))
 }
 
 /// One round's look at the folder, which takes any time.

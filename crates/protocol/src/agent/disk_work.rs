@@ -1,12 +1,13 @@
 //! Carries out disk work on a store. The real agent and the simulation share this.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
 
 use super::{DiskEvent, DiskWork};
-use crate::store::{Checksum, Disk, Manifest, Store, is_verdict};
+use crate::store::{Checksum, Disk, LocalState, Manifest, Store, is_verdict};
 use crate::{Epoch, GenerationId, Machine, Record, Source};
 
 /// A piece of an epoch, or of the commit log, that another process has.
@@ -16,6 +17,8 @@ pub enum Wanted {
     Manifest(Epoch),
     /// The piece at this offset of one of its copy's shards.
     StoredShard(Epoch, usize, u64),
+    /// The same of a stage's local shard.
+    LocalShard(Epoch, usize, u64),
     /// The same of a node's shard in its outbox, from this generation.
     FreshShard(GenerationId, Epoch, NodeId, u64),
     /// Some of its commit log from this epoch on, as JSON.
@@ -43,6 +46,7 @@ impl Wanted {
         match self {
             Self::Manifest(epoch) => Ok(serde_json::to_vec(&store.manifest(epoch)?)?),
             Self::StoredShard(epoch, stage, offset) => store.piece_of_shard(epoch, stage, offset),
+            Self::LocalShard(epoch, stage, offset) => store.piece_of_local_shard(epoch, stage, offset),
             Self::Records(epoch) => Ok(serde_json::to_vec(&store.records_from(epoch)?)?),
             Self::FreshShard(..) => Err(io::ErrorKind::NotFound.into()),
         }
@@ -90,8 +94,8 @@ impl DiskWork {
                 Err(error) if is_verdict(&error) => return DiskEvent::Rotten(*epoch),
                 Err(error) => Err(Failure::Data(error)),
             },
-            Self::List => match store.list() {
-                Ok(epochs) => return DiskEvent::Listed(epochs),
+            Self::List => match store.list().and_then(|epochs| Ok((epochs, store.list_local()?))) {
+                Ok((epochs, local)) => return DiskEvent::Listed(epochs, local),
                 Err(error) => Err(Failure::Data(error)),
             },
             Self::Label(record) => store.label(record).map_err(Failure::Data),
@@ -100,6 +104,24 @@ impl DiskWork {
                 None => Ok(()),
             },
             Self::Discard(epoch) => store.discard(*epoch).map_err(Failure::Disk),
+            Self::KeepLocal(local, machine, nodes, generation) => {
+                let writers = BTreeMap::from_iter(local.shards.keys().zip(nodes));
+                let kept = store.keep_local(local, |stage, offset| {
+                    let wanted = Wanted::FreshShard(*generation, local.epoch, *writers[&stage], offset);
+                    supply.ask(Some(machine), wanted)
+                });
+                let state = kept.map_or(LocalState::Damaged, |()| LocalState::Good(local.clone()));
+                return DiskEvent::Local(local.epoch, Some(state));
+            }
+            Self::CheckLocal(epoch) => {
+                return DiskEvent::Local(*epoch, Some(store.check_local(*epoch, &mut { usize::MAX })));
+            }
+            Self::DiscardLocal(epoch) => {
+                return DiskEvent::Local(
+                    *epoch,
+                    store.discard_local(*epoch).err().map(|_| LocalState::Damaged),
+                );
+            }
             Self::Pulse => {
                 store.pulse();
                 Ok(())
@@ -143,56 +165,82 @@ fn fetch<D: Disk>(
     source: &Source,
     generation: GenerationId,
 ) -> Result<String, Failure> {
-    let copy_from = |holder| {
+    let copy_from = |holder: Option<&Machine>| {
         let manifest =
             supply.ask(holder, Wanted::Manifest(epoch)).and_then(|json| Ok(serde_json::from_slice(&json)?));
         let Manifest { job, shards, .. } = manifest.map_err(Failure::Data)?;
         let job = if holder.is_some() { job } else { job.or_else(|| supply.job()) };
-        assemble(store, supply, epoch, job, shards, |stage, offset| {
-            supply.ask(holder, Wanted::StoredShard(epoch, stage, offset))
+        assemble(store, supply, epoch, job, shards, |stage, checksum| {
+            receive(store, epoch, stage, checksum, |at| {
+                supply.ask(holder, Wanted::StoredShard(epoch, stage, at))
+            })
         })
     };
     match source {
         Source::Submitter => copy_from(None),
-        Source::Copies(holders) => {
-            let mut outcome = Err(Failure::Data(io::ErrorKind::NotFound.into()));
-            for holder in holders {
-                outcome = copy_from(Some(holder));
-                if !matches!(outcome, Err(Failure::Data(_))) {
-                    break;
-                }
-            }
-            outcome
-        }
+        Source::Copies(holders) => from_any(holders, |holder| copy_from(Some(holder))),
         Source::Outboxes(writers) => {
             let shards = writers.iter().map(|&(.., checksum)| checksum).collect();
-            assemble(store, supply, epoch, supply.job(), shards, |shard, offset| {
+            assemble(store, supply, epoch, supply.job(), shards, |shard, checksum| {
                 let (machine, node, _) = &writers[shard];
-                supply.ask(Some(machine), Wanted::FreshShard(generation, epoch, *node, offset))
+                receive(store, epoch, shard, checksum, |offset| {
+                    supply.ask(Some(machine), Wanted::FreshShard(generation, epoch, *node, offset))
+                })
+            })
+        }
+        Source::Local(stages) => {
+            let shards = stages.iter().map(|&(checksum, _)| checksum).collect();
+            assemble(store, supply, epoch, supply.job(), shards, |stage, checksum| {
+                from_any(&stages[stage].1, |holder| {
+                    receive(store, epoch, stage, checksum, |offset| {
+                        supply.ask(Some(holder), Wanted::LocalShard(epoch, stage, offset))
+                    })
+                })
             })
         }
     }
 }
 
-/// Makes a durable copy, a piece at a time, and hashes the weights from what was written.
+/// Tries one holder after another, for as long as the fault is theirs.
+fn from_any<T>(holders: &[Machine], get: impl Fn(&Machine) -> Result<T, Failure>) -> Result<T, Failure> {
+    let mut outcome = Err(Failure::Data(io::ErrorKind::NotFound.into()));
+    for holder in holders {
+        outcome = get(holder);
+        if !matches!(outcome, Err(Failure::Data(_))) {
+            break;
+        }
+    }
+    outcome
+}
+
+/// Writes one shard of an incoming copy, a piece at a time, and returns its path.
+fn receive<D: Disk>(
+    store: &Store<D>,
+    epoch: Epoch,
+    stage: usize,
+    checksum: Checksum,
+    piece_at: impl Fn(u64) -> io::Result<Vec<u8>>,
+) -> Result<String, Failure> {
+    let (path, mut blame) =
+        (store.receive(epoch, stage, &[]).map_err(Failure::Disk)?, Failure::Data as fn(_) -> _);
+    let copied = checksum.verify(&format!("shard {stage}"), |offset| {
+        let piece = piece_at(offset)?;
+        store.0.append(&path, &piece).inspect_err(|_| blame = Failure::Disk).map(|()| piece)
+    });
+    copied.map(|()| path).map_err(blame)
+}
+
+/// Makes a durable copy of the shards that `get` receives, and hashes the weights from what was written.
 fn assemble<D: Disk>(
     store: &Store<D>,
     supply: &impl Supply,
     epoch: Epoch,
     job: Option<String>,
     shards: Vec<Checksum>,
-    get: impl Fn(usize, u64) -> io::Result<Vec<u8>>,
+    get: impl Fn(usize, Checksum) -> Result<String, Failure>,
 ) -> Result<String, Failure> {
-    let mut paths = Vec::new();
-    for (stage, checksum) in shards.iter().enumerate() {
-        let (path, mut blame) =
-            (store.receive(epoch, stage, &[]).map_err(Failure::Disk)?, Failure::Data as fn(_) -> _);
-        let copied = checksum.verify(&format!("shard {stage}"), |offset| {
-            let piece = get(stage, offset)?;
-            store.0.append(&path, &piece).inspect_err(|_| blame = Failure::Disk).map(|()| piece)
-        });
-        paths.push(copied.map(|()| path).map_err(blame)?);
-    }
+    let paths = shards.iter().enumerate().map(|(stage, &checksum)| get(stage, checksum));
+    let paths = paths.collect::<Result<Vec<_>, _>>()?;
     let weights_sha256 = supply.weights_sha256(&paths).map_err(Failure::Data)?;
     let manifest = Manifest { epoch, job, weights_sha256, shards };
     store.keep(&manifest).map_err(Failure::Disk)?;

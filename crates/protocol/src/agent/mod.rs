@@ -3,6 +3,7 @@
 //! An agent never ends a generation, and halts no node for want of a coordinator. So whatever it waits out costs no work.
 
 mod disk_work;
+mod local;
 mod log_writer;
 mod nodes;
 mod notice;
@@ -369,7 +370,9 @@ impl Agent {
                 self.directive.as_ref().is_some_and(|it| it.run.phase == Phase::Preparing { base: epoch })
                     && self.storage.shards_to_start_from(epoch).is_none()
             }
-            DiskWork::Fetch(epoch, ..) | DiskWork::Discard(epoch) => self.is_wanted(epoch),
+            DiskWork::Fetch(epoch, ..) | DiskWork::Discard(epoch) | DiskWork::DiscardLocal(epoch) => {
+                self.is_wanted(epoch)
+            }
             DiskWork::Label(ref record) => self.is_wanted(record.epoch),
             // Nodes that run wait for no machine that is late with the records of epochs which they have saved.
             DiskWork::Append(_) => !matches!(
@@ -377,7 +380,7 @@ impl Agent {
                 Some(Phase::Running { base, released })
                     if base < released && self.commit_log().next_epoch() == released + 1
             ),
-            DiskWork::CheckRecords(..) | DiskWork::Probe | DiskWork::Pulse => false,
+            DiskWork::CheckRecords(..) | DiskWork::CheckLocal(_) | DiskWork::Probe | DiskWork::Pulse => false,
             _ => true,
         }
     }
@@ -490,7 +493,9 @@ impl Agent {
             self.nodes.start(run.generation, base, peers.clone());
             self.work.push(Work::Start { generation: run.generation, base, shards, peers: peers.clone() });
         }
-        self.nodes.release(released, &mut self.work);
+        if !self.storage.local.needs_outbox(released) {
+            self.nodes.release(released, &mut self.work);
+        }
         if let Some(why) = self.storage.take_unfetchable(now) {
             self.nodes.fail_machine(Stall::new(Cause::Network, why).blaming([&self.name]));
         }

@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::mem::{Discriminant, discriminant};
 
+use stratum_base::NodeId;
 use stratum_base::timeouts::{HEARTBEAT, LATE, SCRUB_REST, SILENCE};
 
+use super::local::Local;
 use super::log_writer::LogWriter;
 use super::{Inheritance, Work};
-use crate::store::{Contents, Manifest};
+use crate::store::{Contents, LocalShards, LocalState, Manifest};
 use crate::{CommitLog, Directive, Epoch, GenerationId, Machine, Phase, Record, Source, Stored, Time};
 
 /// After each copy the scrubber rests this many times as long as it read, up to [`SCRUB_REST`].
@@ -41,6 +43,12 @@ pub enum DiskWork {
     Label(Box<Record>),
     /// Removes a copy.
     Discard(Epoch),
+    /// Syncs local shards, which these nodes of this machine have left in its outbox in that generation.
+    KeepLocal(LocalShards, Machine, Vec<NodeId>, GenerationId),
+    /// Reads an epoch's local shards through.
+    CheckLocal(Epoch),
+    /// Removes them.
+    DiscardLocal(Epoch),
     /// Reads this many records back, and asks these machines for any that are missing.
     CheckRecords(u64, Vec<Machine>),
     /// Finds out whether a disk that has refused a write has room for a copy again.
@@ -60,8 +68,10 @@ pub enum DiskEvent {
     Checked(Manifest),
     /// A copy fails its checksums, or a part of it is missing.
     Rotten(Epoch),
-    /// These epochs have a folder.
-    Listed(BTreeSet<Epoch>),
+    /// Work on an epoch's local shards has ended, and left them so, or removed.
+    Local(Epoch, Option<LocalState>),
+    /// These epochs have a copy's folder, and those one of local shards.
+    Listed(BTreeSet<Epoch>, BTreeSet<Epoch>),
     /// The commit log is mended, and this is what the disk holds.
     Mended(CommitLog),
     /// The commit log's file must be mended, and other machines had these of its missing records.
@@ -78,6 +88,7 @@ pub enum DiskEvent {
 pub(super) struct Storage {
     machine: Machine,
     log: LogWriter,
+    pub local: Local,
     /// The `weights_sha256` of each good copy, the bad copies, and those that could not be read. All are behind the disk.
     copies: BTreeMap<Epoch, String>,
     damaged: BTreeSet<Epoch>,
@@ -110,12 +121,14 @@ pub(super) struct Storage {
 
 impl Storage {
     pub fn new(now: Time, machine: Machine, contents: Contents) -> Self {
-        let Contents { commit_log, commit_log_intact, copies, damaged, unreadable, is_partial, .. } =
-            contents;
+        let Contents {
+            commit_log, commit_log_intact, copies, damaged, unreadable, is_partial, local, ..
+        } = contents;
         let (repaired, busy, retry_at, unfetched, checked, error) = Default::default();
         let mut storage = Self {
             machine,
             log: LogWriter::new(commit_log, commit_log_intact, is_partial),
+            local: Local::new(local),
             unlabelled: copies.keys().copied().collect(),
             copies,
             rotten: damaged.clone(),
@@ -200,6 +213,7 @@ impl Storage {
             Some(directive) => self.carry_out(now, directive, work),
             None => self.unfetched.clear(),
         }
+        self.local.decide(now, &self.machine, directive, work);
         self.scrub(now, directive.map_or(&[], |directive| &directive.run.placement), work);
         for epoch in Vec::from_iter(self.unreadable.iter().rev().take(AT_ONCE).copied()) {
             self.begin(now, epoch, DiskWork::Check(epoch), work);
@@ -222,7 +236,9 @@ impl Storage {
                 self.begin(now, *epoch, DiskWork::Fetch(*epoch, source.clone(), run.generation), work);
                 let was_holder =
                     self.commit_log().get(*epoch).is_some_and(|it| it.machines.contains(&self.machine));
-                self.rotten.extend((was_holder && matches!(source, Source::Copies(_))).then_some(epoch));
+                self.rotten.extend(
+                    (was_holder && matches!(source, Source::Copies(_) | Source::Local(_))).then_some(epoch),
+                );
             }
         }
         if let Phase::Preparing { base } | Phase::Running { base, .. } = run.phase
@@ -288,6 +304,7 @@ impl Storage {
             None => {
                 (self.scrubbing, self.scrub_at) = (Epoch::MAX, now + SCRUB_REST);
                 work.extend(self.log.check(peers).map(Work::Disk));
+                self.local.check(|state| matches!(state, LocalState::Good(_)), work);
             }
         }
     }
@@ -327,7 +344,9 @@ impl Storage {
                 (self.pulse_at, self.is_pulsing) = (now + HEARTBEAT, false);
             }
             DiskEvent::Done(DiskWork::Label(record)) => drop(self.busy.remove(&record.epoch)),
-            DiskEvent::Listed(epochs) => {
+            DiskEvent::Local(epoch, state) => self.local.settle(now, epoch, state),
+            DiskEvent::Listed(epochs, local) => {
+                self.local.note_listed(local);
                 let unknown = Vec::from_iter(epochs.into_iter().filter(|&epoch| !self.has_folder(epoch)));
                 self.unreadable.extend(unknown);
                 self.is_unlisted = false;
@@ -410,6 +429,7 @@ impl Storage {
             uncommitted: self.copies.range(known..).map(|(&epoch, sum)| (epoch, sum.clone())).collect(),
             damaged: self.damaged.clone(),
             unreadable: self.unreadable.clone(),
+            local: self.local.states.clone(),
             is_partial: self.is_unlisted || self.log.is_unread,
             cannot_fetch: self.unfetched.values().any(|(since, _)| now >= *since + LATE),
             repaired: self.repaired.clone(),

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use stratum_base::timeouts::{REPLACE_AFTER, SILENCE};
 
 use super::{Coordinator, Generation, Start};
+use crate::store::LocalState;
 use crate::{Cause, Epoch, Goal, Heartbeat, Machine, REDO, Rollback, Source, Stall, listed};
 
 impl Coordinator {
@@ -108,7 +109,9 @@ impl Coordinator {
     pub(super) fn choose_base(&mut self, wanted: Epoch) -> Option<Epoch> {
         let held =
             self.detector.present().filter_map(|(_, it)| it.stored.copies.range(..=wanted).next_back()).max();
-        match held.copied() {
+        let in_pieces =
+            self.local_epochs().into_iter().rfind(|&it| it <= wanted && self.source_of(it).is_some());
+        match held.copied().max(in_pieces) {
             Some(base) if base == wanted => Some(base),
             _ if !self.may_go_back(wanted) => self.miss(wanted),
             Some(base) => {
@@ -177,7 +180,11 @@ impl Coordinator {
 
     /// The machines that may have a good copy of `epoch` without saying so.
     fn may_hold(&self, epoch: Epoch) -> BTreeSet<Machine> {
-        let mut machines = self.unread(|it| it.stored.is_partial || it.stored.unreadable.contains(&epoch));
+        let mut machines = self.unread(|Heartbeat { stored, .. }| {
+            stored.is_partial
+                || stored.unreadable.contains(&epoch)
+                || stored.local.get(&epoch) == Some(&LocalState::Unreadable)
+        });
         // The assignment names all who may have an earlier one. Others have been given back, with nothing left on them.
         let record = self.commit_log.get(epoch).filter(|_| Some(epoch) > self.spec.reported);
         let first_holders = record.into_iter().flat_map(|record| &record.machines);

@@ -2,6 +2,7 @@
 //!
 //! 1. Every node **acks** it, with a digest of its stage's state. The replicas of each stage must agree.
 //! 2. Enough machines **fetch** all its shards, sync them beside a manifest, and hash the weights. They must agree too.
+//!    Meanwhile every other machine syncs its own nodes' shards, as [local shards](super::local).
 //! 3. Every machine answers a [roll call](super::roll_call), and one etcd transaction **commits** the record. That is
 //!    guarded by the generation and by every machine's lease.
 //! 4. The machines that hold it sync the record, and all answer another roll call. It is then **saved**: the user is
@@ -9,6 +10,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use stratum_base::NodeId;
+
+use super::local::Fresh;
 use super::roll_call::Ripe;
 use super::{Coordinator, Generation, Request};
 use crate::{
@@ -21,8 +25,9 @@ impl Coordinator {
         self.advance();
         let (mut records, mut has_gap) = (Vec::<Record>::new(), false);
         for epoch in self.acked_epochs() {
-            let Some((source, facts)) = self.shards_of(epoch) else { break };
-            self.assign_copies(epoch, &source);
+            let Some((shards, facts)) = self.shards_of(epoch) else { break };
+            self.assign_copies(epoch, &Source::Outboxes(shards.clone()));
+            self.order_local_shards(epoch, &shards);
             let previous = records.last().or(self.commit_log.latest()).filter(|it| !it.ends(training));
             match (previous, self.agreed_copies(epoch)) {
                 _ if epoch < self.commit_log.next_epoch() => {}
@@ -124,19 +129,19 @@ impl Coordinator {
     }
 
     /// Where the shards of `epoch` are and what was measured, once every node has acked it.
-    fn shards_of(&self, epoch: Epoch) -> Option<(Source, Facts)> {
+    fn shards_of(&self, epoch: Epoch) -> Option<(Vec<Fresh>, Facts)> {
         let acks = || self.acks().filter(|(_, ack)| ack.epoch == epoch);
         let shard = |(machine, ack): (&Machine, &EpochAck)| {
-            Some(((self.stage_of(ack), ack.node), (machine.clone(), ack.node, ack.shard?)))
+            Some(((self.stage_of(ack.node), ack.node), (machine.clone(), ack.node, ack.shard?)))
         };
-        let shards: BTreeMap<_, _> = acks().filter_map(shard).collect();
+        let shards: BTreeMap<_, _> = acks().filter(|(_, ack)| !ack.is_replica).filter_map(shard).collect();
         let facts = acks().map(|(_, ack)| ack.facts.clone()).reduce(Facts::merge)?;
         (acks().count() == self.spec.node_count() && shards.len() >= self.spec.stages as usize)
-            .then(|| (Source::Outboxes(shards.into_values().collect()), facts))
+            .then(|| (shards.into_values().collect(), facts))
     }
 
-    fn stage_of(&self, ack: &EpochAck) -> u32 {
-        ack.node.0 % self.spec.stages
+    pub(super) fn stage_of(&self, node: NodeId) -> u32 {
+        node.0 % self.spec.stages
     }
 
     /// The `weights_sha256` of an uncommitted epoch and its holders, once enough have synced it and all agree.
@@ -162,7 +167,7 @@ impl Coordinator {
     pub(super) fn disagreement(&self) -> Option<Stall> {
         let mut replicas = BTreeMap::<_, Vec<_>>::new();
         for (machine, ack) in self.acks() {
-            replicas.entry((ack.epoch, self.stage_of(ack))).or_default().push((machine, ack));
+            replicas.entry((ack.epoch, self.stage_of(ack.node))).or_default().push((machine, ack));
         }
         let partitions = self.spec.node_count() / self.spec.stages as usize;
         let ((epoch, stage), replicas) = replicas.into_iter().find(|(_, replicas)| {

@@ -7,6 +7,7 @@
 mod base;
 mod commit;
 mod generation;
+mod local;
 mod notices;
 mod removal;
 mod replication;

@@ -1,9 +1,11 @@
 //! The one place that decides to remove a checkpoint from a machine.
 //!
 //! Nothing goes on suspicion. A copy goes when it is past keeping and a newer epoch has all its copies, or when its
-//! own epoch has all its copies without it. So the last copy of a kept epoch stays, even a bad one.
+//! own epoch has all its copies without it. So the last copy of a kept epoch stays, even a bad one. Local shards
+//! go when a newer epoch has all its copies, unless their own is the best, or is kept and lacks one.
 
 use super::Coordinator;
+use crate::store::LocalState;
 use crate::{Epoch, Goal, Heartbeat, Machine, Phase, Unchecked};
 
 /// Which epochs stay.
@@ -53,6 +55,17 @@ impl Coordinator {
         } else {
             Vec::new()
         }
+    }
+
+    /// The machines that may remove their local shards of `epoch`. Those of the latest and the best go only if they are bad.
+    pub(super) fn removable_local(&self, epoch: Epoch, keeping: Option<Keeping>) -> Vec<Machine> {
+        let is_needless = |it: &Keeping| !it.keeps(epoch) || self.holders(epoch).count() >= self.spec.copies;
+        let Some(Keeping { safe, best, .. }) = keeping.filter(is_needless) else { return Vec::new() };
+        let goes = |state: &LocalState| {
+            (epoch < safe && Some(epoch) != best) || (epoch <= safe && *state == LocalState::Damaged)
+        };
+        let chosen = self.detector.present().filter(|(_, it)| it.stored.local.get(&epoch).is_some_and(goes));
+        chosen.map(|(machine, _)| machine.clone()).collect()
     }
 
     /// Which epochs stay, or `None` if all do because the latest lacks a copy.

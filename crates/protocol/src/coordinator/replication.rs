@@ -41,33 +41,43 @@ impl Hosts {
 impl Coordinator {
     /// Hands out repairs and removals, newest epoch first.
     pub(super) fn look_after_copies(&mut self) {
-        let epochs: BTreeSet<Epoch> =
-            self.detector.present().flat_map(|(_, it)| it.stored.epochs()).collect();
+        let mut epochs = self.local_epochs();
+        epochs.extend(self.detector.present().flat_map(|(_, it)| it.stored.epochs()));
         let keeping = self.keeping();
         for &epoch in epochs.iter().rev() {
             let source = self.source_of(epoch);
-            if self.run.phase == (Phase::Preparing { base: epoch }) {
-                let lacks = |machine: &&Machine| self.holders(epoch).all(|(holder, _)| holder != *machine);
+            if let Some(source) = &source
+                && self.run.phase == (Phase::Preparing { base: epoch })
+            {
+                let lacks = |machine: &&Machine| {
+                    self.detector.get(machine).is_none_or(|it| !it.stored.copies.contains(&epoch))
+                };
                 let lacking = Vec::from_iter(self.run.placement.iter().filter(lacks).cloned());
-                lacking.iter().for_each(|machine| self.order_fetch(machine, epoch, &source));
+                lacking.iter().for_each(|machine| self.order_fetch(machine, epoch, source));
             }
             let is_wanted =
                 epoch < self.commit_log.next_epoch().max(1) && keeping.is_none_or(|it| it.keeps(epoch));
-            if is_wanted && self.holders(epoch).next().is_some() {
+            if let Some(source) = source.filter(|_| is_wanted) {
                 self.assign_copies(epoch, &source);
             }
             for machine in self.removable(epoch, keeping) {
                 self.tasks.entry(machine).or_default().discard.push(epoch);
             }
+            for machine in self.removable_local(epoch, keeping) {
+                self.tasks.entry(machine).or_default().discard_local.push(epoch);
+            }
         }
     }
 
-    /// The holders of `epoch`. One whose disk may hang is asked only if there is no other.
-    fn source_of(&self, epoch: Epoch) -> Source {
+    /// The holders of `epoch`, or else local shards. A disk that may hang is asked only if the others will not do.
+    pub(super) fn source_of(&self, epoch: Epoch) -> Option<Source> {
         let answers = |heartbeat: &Heartbeat| heartbeat.has_sound_disk() || heartbeat.stored.error.is_some();
-        let any_answers = self.holders(epoch).any(|(_, it)| answers(it));
-        let holders = self.holders(epoch).filter(|(_, it)| answers(it) || !any_answers);
-        Source::Copies(holders.map(|(machine, _)| machine.clone()).collect())
+        let among = |chosen: &dyn Fn(&Heartbeat) -> bool| {
+            let holders = self.holders(epoch).filter(|(_, it)| chosen(it));
+            let holders = Vec::from_iter(holders.map(|(machine, _)| machine.clone()));
+            if holders.is_empty() { self.local_source(epoch, chosen) } else { Some(Source::Copies(holders)) }
+        };
+        among(&answers).or_else(|| among(&|_| true))
     }
 
     /// A spare that cannot get new epochs raises no stall and is never replaced, so it must not be waited for as the only
@@ -167,14 +177,23 @@ impl Coordinator {
     }
 
     fn order_fetch(&mut self, machine: &Machine, epoch: Epoch, source: &Source) {
-        let fetch = &mut self.tasks.entry(machine.clone()).or_default().fetch;
-        if !fetch.iter().any(|(queued, _)| *queued == epoch) {
+        if !self.is_fetching(machine, epoch) {
             let source = match source {
                 Source::Copies(holders) => Source::Copies(a_few_for(machine, holders)),
-                source => source.clone(),
+                Source::Local(stages) => Source::Local(
+                    stages.iter().map(|(sum, holders)| (*sum, a_few_for(machine, holders))).collect(),
+                ),
+                Source::Outboxes(shards) => {
+                    Source::Outboxes(shards.iter().map(|shard| self.nearest(machine, epoch, shard)).collect())
+                }
+                Source::Submitter => Source::Submitter,
             };
-            fetch.push((epoch, source));
+            self.tasks.entry(machine.clone()).or_default().fetch.push((epoch, source));
         }
+    }
+
+    pub(super) fn is_fetching(&self, machine: &Machine, epoch: Epoch) -> bool {
+        self.tasks.get(machine).is_some_and(|tasks| tasks.fetch.iter().any(|(queued, _)| *queued == epoch))
     }
 
     /// Who has the next records that a machine lacks, if they are forgotten here.

@@ -7,11 +7,13 @@
 //! epochs/000012/stage-0.safetensors    its shards,
 //! epochs/000012/record                 and once it is committed, its line of the commit log again
 //! incoming/000013/                     a copy on its way
+//! local/epochs/, local/incoming/       the same for the shards of the machine's own nodes, where it gets no copy
 //! ```
 //!
 //! Everything is checksummed, and whatever fails its check counts as absent. An error of reading is no such verdict.
 //! A shard may be larger than the machine's memory, so it is only ever read, written and sent a piece at a time.
 
+mod local;
 mod log_file;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,13 +22,32 @@ use std::io::{self, ErrorKind, Read};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use self::local::LOCAL;
+pub use self::local::{LOCAL_FOLDER, LocalShards, LocalState, local_shard_path};
 use self::log_file::Condition;
 use crate::{CommitLog, Epoch, Record};
 
 const LOG_FILE: &str = "ledger";
-const EPOCHS: &str = "epochs";
-const INCOMING: &str = "incoming";
 const ROOT: &str = "";
+const COPIES: Area = Area { root: ROOT, incoming: "incoming", kept: "epochs" };
+
+/// Two folders in `root`. An epoch's folder is filled in the first, and renamed into the second once it is synced.
+#[derive(Clone, Copy)]
+struct Area {
+    root: &'static str,
+    incoming: &'static str,
+    kept: &'static str,
+}
+
+impl Area {
+    fn incoming(self, epoch: Epoch) -> String {
+        format!("{}/{epoch:06}", self.incoming)
+    }
+
+    fn kept(self, epoch: Epoch) -> String {
+        format!("{}/{epoch:06}", self.kept)
+    }
+}
 
 /// The file that a running agent writes twice a second.
 pub const PULSE_FILE: &str = "pulse";
@@ -147,6 +168,9 @@ pub struct Contents {
     pub is_partial: bool,
     /// The jobs that the good copies name.
     pub jobs: BTreeSet<String>,
+    /// The local shards.
+    #[serde(default)]
+    pub local: BTreeMap<Epoch, LocalState>,
 }
 
 /// Whether an error from [`Store::check`] proves the copy bad. Any other may pass.
@@ -162,10 +186,12 @@ impl<D: Disk> Store<D> {
     /// What a starting agent may rely on. It syncs first, as its predecessor may have died just before doing so.
     pub fn recover(&self) -> Contents {
         // A disk too full or broken for these still serves reads, and fails again at the first write.
-        let _ = self.0.remove(INCOMING);
-        let synced = [LOG_FILE, EPOCHS, ROOT].iter().all(|path| match self.0.sync(path) {
-            Err(error) => error.kind() == ErrorKind::NotFound,
-            Ok(()) => true,
+        let _ = [COPIES, LOCAL].map(|area| self.0.remove(area.incoming));
+        let synced = [LOG_FILE, COPIES.kept, LOCAL.kept, LOCAL.root, ROOT].iter().all(|path| {
+            match self.0.sync(path) {
+                Err(error) => error.kind() == ErrorKind::NotFound,
+                Ok(()) => true,
+            }
         });
         let mut contents = self.survey(BYTES_CHECKED_AT_START);
         contents.commit_log_intact &= synced;
@@ -174,12 +200,12 @@ impl<D: Disk> Store<D> {
 
     /// Reads the store without changing it, checking the newest copies' shards until `budget_bytes` are read.
     pub fn survey(&self, mut budget_bytes: usize) -> Contents {
-        let ((commit_log, condition), epochs) = (self.commit_log(), self.list());
+        let ((commit_log, condition), epochs, local) = (self.commit_log(), self.list(), self.list_local());
         let mut contents = Contents {
             commit_log,
             commit_log_intact: matches!(condition, Ok(Condition::Intact)),
             commit_log_cut_short: matches!(condition, Ok(Condition::CutShort)),
-            is_partial: condition.is_err() || epochs.is_err(),
+            is_partial: condition.is_err() || epochs.is_err() || local.is_err(),
             ..Contents::default()
         };
         for epoch in epochs.unwrap_or_default().into_iter().rev() {
@@ -194,6 +220,12 @@ impl<D: Disk> Store<D> {
                 Err(_) => drop(contents.damaged.insert(epoch)),
             }
         }
+        for epoch in local.unwrap_or_default().into_iter().rev() {
+            match self.check_local(epoch, &mut budget_bytes) {
+                LocalState::Damaged if self.list_local().is_ok_and(|epochs| !epochs.contains(&epoch)) => {}
+                state => drop(contents.local.insert(epoch, state)),
+            }
+        }
         contents
     }
 
@@ -204,7 +236,11 @@ impl<D: Disk> Store<D> {
 
     /// The same, for whoever must tell an empty store from one that cannot be read.
     pub fn list(&self) -> io::Result<BTreeSet<Epoch>> {
-        match self.0.list(EPOCHS) {
+        self.list_in(COPIES)
+    }
+
+    fn list_in(&self, area: Area) -> io::Result<BTreeSet<Epoch>> {
+        match self.0.list(area.kept) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(BTreeSet::new()),
             names => Ok(names?.iter().filter_map(|name| name.parse().ok()).collect()),
         }
@@ -236,31 +272,43 @@ impl<D: Disk> Store<D> {
 
     /// Begins a shard of an incoming copy with `piece`, and returns its path. Stages must come in order.
     pub fn receive(&self, epoch: Epoch, stage: usize, piece: &[u8]) -> io::Result<String> {
-        let folder = folder(INCOMING, epoch);
-        if stage == 0 {
-            self.0.remove(&folder)?;
-            self.0.create_folder(INCOMING)?;
-            self.0.create_folder(&folder)?;
-        }
+        let folder = if stage == 0 { self.begin_incoming(COPIES, epoch)? } else { COPIES.incoming(epoch) };
         let path = shard_in(&folder, stage);
         self.0.write(&path, piece)?;
         Ok(path)
     }
 
+    fn begin_incoming(&self, area: Area, epoch: Epoch) -> io::Result<String> {
+        let folder = area.incoming(epoch);
+        self.0.remove(&folder)?;
+        self.0.create_folder(area.incoming)?;
+        self.0.create_folder(&folder).map(|()| folder)
+    }
+
     /// Turns an incoming copy into a durable one. Only after this may the machine say that it holds the epoch.
     pub fn keep(&self, manifest: &Manifest) -> io::Result<()> {
-        let (incoming, kept) = (folder(INCOMING, manifest.epoch), folder(EPOCHS, manifest.epoch));
+        self.install(COPIES, manifest.epoch, manifest, 0..manifest.shards.len())
+    }
+
+    fn install(
+        &self,
+        area: Area,
+        epoch: Epoch,
+        manifest: &impl Serialize,
+        stages: impl Iterator<Item = usize>,
+    ) -> io::Result<()> {
+        let (incoming, kept) = (area.incoming(epoch), area.kept(epoch));
         self.0.write(&manifest_in(&incoming), &seal(manifest))?;
-        for stage in 0..manifest.shards.len() {
+        for stage in stages {
             self.0.sync(&shard_in(&incoming, stage))?;
         }
         self.0.sync(&manifest_in(&incoming))?;
         self.0.sync(&incoming)?;
-        self.0.create_folder(EPOCHS)?;
+        self.0.create_folder(area.kept)?;
         self.0.remove(&kept)?;
         self.0.rename(&incoming, &kept)?;
-        self.0.sync(EPOCHS)?;
-        self.0.sync(ROOT)
+        self.0.sync(area.kept)?;
+        self.0.sync(area.root)
     }
 
     /// Receives and keeps a copy that is one small `shard`, as tests and simulations do.
@@ -272,19 +320,23 @@ impl<D: Disk> Store<D> {
 
     /// Removes what [`Store::receive`] wrote, when the rest cannot be had.
     pub fn abandon(&self, epoch: Epoch) -> io::Result<()> {
-        self.0.remove(&folder(INCOMING, epoch))
+        self.0.remove(&COPIES.incoming(epoch))
     }
 
     /// Removes a copy. It is moved away first, so that no reader takes half a copy for a damaged one.
     pub fn discard(&self, epoch: Epoch) -> io::Result<()> {
-        let (kept, leaving) = (folder(EPOCHS, epoch), folder(INCOMING, epoch));
+        self.discard_from(COPIES, epoch)
+    }
+
+    fn discard_from(&self, area: Area, epoch: Epoch) -> io::Result<()> {
+        let (kept, leaving) = (area.kept(epoch), area.incoming(epoch));
         let moved = self.0.rename(&kept, &leaving).is_ok();
         self.0.remove(if moved { &leaving } else { &kept })
     }
 
     /// A copy's description.
     pub fn manifest(&self, epoch: Epoch) -> io::Result<Manifest> {
-        let path = manifest_in(&folder(EPOCHS, epoch));
+        let path = manifest_in(&COPIES.kept(epoch));
         let manifest: Manifest = self.load(&path)?;
         if manifest.epoch == epoch { Ok(manifest) } else { Err(bad_checksum(&path)) }
     }
@@ -333,11 +385,7 @@ impl<D: Disk> Store<D> {
 
 /// Where a copy's shard lies in the store.
 pub fn shard_path(epoch: Epoch, stage: usize) -> String {
-    shard_in(&folder(EPOCHS, epoch), stage)
-}
-
-fn folder(parent: &str, epoch: Epoch) -> String {
-    format!("{parent}/{epoch:06}")
+    shard_in(&COPIES.kept(epoch), stage)
 }
 
 fn shard_in(folder: &str, stage: usize) -> String {
@@ -349,7 +397,7 @@ fn manifest_in(folder: &str) -> String {
 }
 
 fn label_path(epoch: Epoch) -> String {
-    format!("{}/record", folder(EPOCHS, epoch))
+    format!("{}/record", COPIES.kept(epoch))
 }
 
 fn bad_checksum(what: &str) -> io::Error {

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use stratum_protocol::Epoch;
-use stratum_protocol::store::Disk;
+use stratum_protocol::store::{Checksum, Disk, LocalState};
 
 use super::{COPIES, ensure};
 use crate::host::Host;
 use crate::nodes::weights_at;
-use crate::world::World;
+use crate::world::{STAGES, World};
 
 /// Beyond these, a machine holds only epoch 0. They cover the kept epochs and those on their way.
 const RECENT_SAVES: u64 = 12;
@@ -18,6 +18,14 @@ impl Host {
     pub(crate) fn holds(&self, epoch: Epoch) -> bool {
         let manifest = self.store.0.at_worst(|| self.store.check(epoch));
         manifest.is_ok_and(|it| it.weights_sha256 == weights_at(epoch).to_string())
+    }
+
+    /// The stages of which right local shards would.
+    pub(crate) fn local_stages(&self, epoch: Epoch) -> Vec<usize> {
+        let state = self.store.0.at_worst(|| self.store.check_local(epoch, &mut { usize::MAX }));
+        let LocalState::Good(local) = state else { return Vec::new() };
+        let right = Checksum::of(&weights_at(epoch).to_le_bytes());
+        local.shards.into_iter().filter(|&(_, checksum)| checksum == right).map(|(stage, _)| stage).collect()
     }
 
     /// The epochs that might, even if the disk gives errors of reading.
@@ -51,15 +59,19 @@ impl World {
     /// until harm to a disk has been repaired. If a script has destroyed them all, the initial epoch stands in until they are back.
     pub(crate) fn check_nothing_saved_is_lost(&mut self) -> Result<(), String> {
         let saved = self.checker.saved;
-        let epochs = BTreeSet::from_iter(self.hosts.iter().flat_map(Host::epochs));
+        let epochs = BTreeSet::from_iter(self.hosts.iter().flat_map(Host::epochs).chain([saved]));
         let needed = COPIES - usize::from(self.checker.lacks_a_copy);
         if self.checker.may_lose_all {
             self.checker.may_lose_all = epochs.range(saved..).all(|&epoch| self.copies(epoch) < COPIES);
             return ensure(self.copies(0) >= COPIES, || "a redo has lost a copy of the initial epoch".into());
         }
-        ensure(saved == 0 || epochs.range(saved..).any(|&epoch| self.copies(epoch) >= needed), || {
-            format!("saved epoch {saved} is left on {} machines", self.copies(saved))
-        })
+        ensure(
+            saved == 0
+                || epochs
+                    .range(saved..)
+                    .any(|&epoch| self.copies(epoch) >= needed || self.is_in_pieces(epoch)),
+            || format!("saved epoch {saved} is left on {} machines", self.copies(saved)),
+        )
     }
 
     /// Whether epoch 0 and the whole commit log have their copies, no copy is bad, and old epochs but the best are gone.
@@ -71,6 +83,15 @@ impl World {
         self.copies(0) >= COPIES
             && logs.count() >= COPIES
             && disks.iter().all(|it| it.damaged.is_empty() && it.copies.range(1..oldest.max(1)).all(is_best))
+            && disks
+                .iter()
+                .all(|it| it.local.range(..oldest).all(|(&epoch, _)| Some(epoch) == self.setup.best))
+    }
+
+    /// Whether local shards of every stage are left, if a script has taken all the whole copies.
+    fn is_in_pieces(&self, epoch: Epoch) -> bool {
+        let stages = || BTreeSet::from_iter(self.hosts.iter().flat_map(|host| host.local_stages(epoch)));
+        self.checker.may_lose_copies && stages().len() == STAGES as usize
     }
 
     fn copies(&self, epoch: Epoch) -> usize {

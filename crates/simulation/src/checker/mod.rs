@@ -28,6 +28,8 @@ pub struct Checker {
     pub may_go_back: bool,
     /// Whether it has destroyed every copy of that epoch, which has yet to be computed again.
     pub may_lose_all: bool,
+    /// Whether it may destroy the whole copies, and leave only local shards.
+    pub may_lose_copies: bool,
     /// The nodes that have finished each epoch, in each generation.
     finished: BTreeMap<Epoch, BTreeMap<GenerationId, BTreeSet<NodeId>>>,
     /// The latest saved epoch when each generation was claimed.

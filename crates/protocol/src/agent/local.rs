@@ -1,0 +1,83 @@
+//! The machine's local shards, and the work on them.
+//!
+//! An epoch is saved without them, so work that fails here is no fault of the disk's, and stalls nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stratum_base::timeouts::HEARTBEAT;
+
+use super::{DiskWork, Work};
+use crate::store::LocalState;
+use crate::{Directive, Epoch, Machine, Time};
+
+#[derive(Debug, Default)]
+pub(super) struct Local {
+    pub states: BTreeMap<Epoch, LocalState>,
+    busy: BTreeMap<Epoch, DiskWork>,
+    retry_at: BTreeMap<Epoch, Time>,
+}
+
+impl Local {
+    pub fn new(states: BTreeMap<Epoch, LocalState>) -> Self {
+        Self { states, ..Self::default() }
+    }
+
+    pub fn decide(&mut self, now: Time, own: &Machine, directive: Option<&Directive>, work: &mut Vec<Work>) {
+        self.retry_at.retain(|_, due| now < *due);
+        if let Some(Directive { tasks, run, .. }) = directive {
+            for &epoch in &tasks.discard_local {
+                if self.states.contains_key(&epoch) && self.begin(epoch, DiskWork::DiscardLocal(epoch), work)
+                {
+                    self.states.remove(&epoch);
+                }
+            }
+            for (local, nodes) in &tasks.keep_local {
+                let is_kept =
+                    matches!(self.states.get(&local.epoch), Some(LocalState::Good(it)) if it == local);
+                let keep = || DiskWork::KeepLocal(local.clone(), own.clone(), nodes.clone(), run.generation);
+                if !is_kept && self.begin(local.epoch, keep(), work) {
+                    self.states.remove(&local.epoch);
+                }
+            }
+        }
+        self.check(|state| *state == LocalState::Unreadable, work);
+    }
+
+    /// Reads through those that are in a `chosen` state.
+    pub fn check(&mut self, chosen: impl Fn(&LocalState) -> bool, work: &mut Vec<Work>) {
+        for epoch in Vec::from_iter(self.states.iter().filter(|(_, it)| chosen(it)).map(|(&epoch, _)| epoch))
+        {
+            self.begin(epoch, DiskWork::CheckLocal(epoch), work);
+        }
+    }
+
+    /// Whether shards up to `epoch` are still being read from the outbox.
+    pub fn needs_outbox(&self, epoch: Epoch) -> bool {
+        self.busy.range(..=epoch).any(|(_, task)| matches!(task, DiskWork::KeepLocal(..)))
+    }
+
+    fn begin(&mut self, epoch: Epoch, task: DiskWork, work: &mut Vec<Work>) -> bool {
+        let begins = !self.busy.contains_key(&epoch) && !self.retry_at.contains_key(&epoch);
+        if begins {
+            self.busy.insert(epoch, task.clone());
+            work.push(Work::Disk(task));
+        }
+        begins
+    }
+
+    /// These epochs have a folder.
+    pub fn note_listed(&mut self, epochs: BTreeSet<Epoch>) {
+        for epoch in epochs.into_iter().filter(|epoch| !self.busy.contains_key(epoch)) {
+            self.states.entry(epoch).or_insert(LocalState::Unreadable);
+        }
+    }
+
+    /// Takes in a [`DiskEvent::Local`](super::DiskEvent::Local).
+    pub fn settle(&mut self, now: Time, epoch: Epoch, state: Option<LocalState>) {
+        self.busy.remove(&epoch);
+        if matches!(state, Some(LocalState::Damaged | LocalState::Unreadable)) {
+            self.retry_at.insert(epoch, now + HEARTBEAT);
+        }
+        self.states.extend(state.map(|state| (epoch, state)));
+    }
+}

@@ -1,0 +1,65 @@
+//! Local shards: which machines keep them, and how they stand in for an epoch's copies when none is left.
+//!
+//! Machines are told to keep theirs only once all replicas have agreed, so they deserve the same trust as a copy.
+
+use std::collections::BTreeSet;
+
+use stratum_base::NodeId;
+
+use super::Coordinator;
+use crate::store::{Checksum, LocalShards};
+use crate::{Epoch, EpochAck, Heartbeat, Machine, Source};
+
+/// A shard in an outbox, as in [`Source::Outboxes`].
+pub(super) type Fresh = (Machine, NodeId, Checksum);
+
+impl Coordinator {
+    /// Has every machine that gets no whole copy of a new epoch keep its own nodes' shards.
+    pub(super) fn order_local_shards(&mut self, epoch: Epoch, shards: &[Fresh]) {
+        // Any more are rows of learned embeddings, which have no replicas.
+        if shards.len() > self.spec.stages as usize {
+            return;
+        }
+        let checksums = Vec::from_iter(shards.iter().map(|&(.., checksum)| checksum));
+        let has_copy = |machine: &Machine| {
+            self.current(machine).is_some_and(|it| it.stored.copies.contains(&epoch))
+                || self.is_fetching(machine, epoch)
+        };
+        let order = |machine: &Machine| {
+            let own = |(stage, shard)| Some((stage, self.twin_on(machine, epoch, shard)?));
+            let (stages, nodes): (Vec<_>, Vec<_>) = shards.iter().enumerate().filter_map(own).unzip();
+            (!nodes.is_empty())
+                .then(|| (machine.clone(), (LocalShards::among(epoch, &checksums, stages), nodes)))
+        };
+        let orders = Vec::from_iter(self.run.placement.iter().filter(|it| !has_copy(it)).filter_map(order));
+        for (machine, order) in orders {
+            self.tasks.entry(machine).or_default().keep_local.push(order);
+        }
+    }
+
+    /// Where `machine` gets a fresh shard: from its own outbox, if that has the same.
+    pub(super) fn nearest(&self, machine: &Machine, epoch: Epoch, shard: &Fresh) -> Fresh {
+        self.twin_on(machine, epoch, shard).map_or(shard.clone(), |node| (machine.clone(), node, shard.2))
+    }
+
+    /// The node of `machine` that has written this shard, or a replica of it.
+    fn twin_on(&self, machine: &Machine, epoch: Epoch, &(_, writer, checksum): &Fresh) -> Option<NodeId> {
+        let is_twin = |ack: &&EpochAck| {
+            (ack.epoch, ack.shard) == (epoch, Some(checksum))
+                && (ack.node == writer
+                    || (ack.is_replica && self.stage_of(ack.node) == self.stage_of(writer)))
+        };
+        self.current(machine)?.acks.iter().find(is_twin).map(|ack| ack.node)
+    }
+
+    /// The epochs of which any machine has local shards, good or bad.
+    pub(super) fn local_epochs(&self) -> BTreeSet<Epoch> {
+        self.detector.present().flat_map(|(_, it)| it.stored.local.keys().copied()).collect()
+    }
+
+    /// The local shards of `epoch` on the machines that are `chosen`, if they make a whole copy.
+    pub(super) fn local_source(&self, epoch: Epoch, chosen: impl Fn(&Heartbeat) -> bool) -> Option<Source> {
+        let machines = self.detector.present().filter(|(_, it)| chosen(it));
+        Source::from_local(machines.filter_map(|(machine, it)| Some((machine, it.stored.local.get(&epoch)?))))
+    }
+}

@@ -1,0 +1,110 @@
+"""An epoch outlives both of its whole copies, since every other machine keeps its nodes' shards."""
+
+import contextlib
+import shutil
+from pathlib import Path
+
+import psutil
+import pytest
+
+import graphs
+from faults import Underway
+from harness import grid
+from sites import MANUAL
+
+#: Each stage is on at least three machines. In the second, no machine has all stages.
+GRIDS = {
+    "whole": grid(4, 2, machines=4),
+    "split": grid(3, 2, machines=6),
+}
+
+
+def finished(lab, tables: dict, **model):
+    job = lab.job(
+        lab.dataset(graphs.messy()), model=model, training={"epochs": 4, "eval_every": 0}, **tables
+    )
+    lab.train(job)
+    return job
+
+
+def local_shards(job) -> list[Path]:
+    return sorted(job.run.folder.glob("machines/*/local/epochs/000004/*.safetensors"))
+
+
+def lose_both_holders(job) -> None:
+    for name in job.run.events("epoch_saved")[-1]["machines"]:
+        shutil.rmtree(job.run.folder / "machines" / name)
+    assert not any(job.run.folder.glob("machines/*/epochs/000004"))
+
+
+def exported(lab, run) -> bytes:
+    lab.stratum("export", run, out := lab.fresh("weights"))
+    return out.read_bytes()
+
+
+@pytest.mark.parametrize("name", GRIDS)
+def test_a_run_exports_and_resumes_without_both_holders_of_its_latest_epoch(lab, name):
+    job = finished(lab, GRIDS[name])
+    weights = exported(lab, job.run)
+    assert {it.name for it in job.run.folder.glob("machines/*/local/epochs/*")} == {"000004"}
+    lose_both_holders(job)
+    assert exported(lab, job.run) == weights
+    assert "local shards" in lab.start("verify", job.run).finish(code=1)
+    lab.train(job.update(training={"epochs": 7}))
+    assert job.run.history()[-1] == lab.reference(job).history()[-1]
+
+
+def test_a_bad_local_shard_is_told_of_and_never_used(lab):
+    job = finished(lab, grid(4, 1, machines=4))
+    weights = exported(lab, job.run)
+    first, second = local_shards(job)
+    first.write_bytes(first.read_bytes() + b"?")
+    assert "local shards of epoch 4 are corrupt" in lab.start("verify", job.run).finish(code=1)
+    lose_both_holders(job)
+    assert exported(lab, job.run) == weights
+    second.write_bytes(first.read_bytes())
+    lab.stratum("export", job.run, lab.fresh("weights"), code=1)
+    refusal = lab.stratum("train", job.update(training={"epochs": 5}), code=1).stderr
+    assert "every copy of saved epoch 4 is lost" in refusal
+
+
+def test_learned_embeddings_are_only_copied(lab):
+    job = finished(lab, GRIDS["whole"], embeddings="learned")
+    assert not local_shards(job)
+    lab.stratum("verify", job.run)
+
+
+def test_training_goes_on_when_both_holders_are_destroyed_without_notice(lab):
+    tables = grid(4, 2, machines=8, **MANUAL | {"replace_after_seconds": 8})
+    job = lab.job(lab.dataset(graphs.messy()), training={"batches_per_epoch": 10}, **tables)
+    underway = Underway(lab, job)
+    join = [
+        "--join",
+        underway.train.join_address(),
+        "--credentials",
+        job.run.folder / "credentials",
+    ]
+    agents = {
+        name: lab.start("agent", *join, "--name", name, "--dir", lab.folder / name)
+        for name in "abcdefghij"
+    }
+    underway.save_more()
+    # While a node is frozen nothing is saved, so the holders stay those of the latest epoch.
+    frozen = psutil.Process(underway.pids("node")[0])
+    frozen.suspend()
+    underway.wait_for("the stall", lambda: job.run.events("stalled"))
+    before, last = len(job.run.events()), job.run.events("epoch_saved")[-1]
+    holders = [psutil.Process(agents[name].pid) for name in last["machines"]]
+    doomed = [frozen, *holders, *(it for one in holders for it in one.children(recursive=True))]
+    for process in doomed:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.kill()
+    for name in last["machines"]:
+        shutil.rmtree(lab.folder / name, ignore_errors=True)
+    underway.await_recovery(before)
+    underway.interrupt()
+    assert job.run.events("resumed")[-1]["epoch"] >= last["epoch"]
+    job.update(training={"epochs": job.run.latest_epoch()})
+    assert (
+        job.run.history()[: last["epoch"] + 2] == lab.reference(job).history()[: last["epoch"] + 2]
+    )

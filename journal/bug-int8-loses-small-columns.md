@@ -1,5 +1,7 @@
 # K9: int8 zeroed small columns, and keeps few digits (partly open)
 
+What stays open below is now [measured, and ends the run](harmful-rounding.md).
+
 **How it showed.** A module with one hidden column 10,000 times as large as the rest, and weights that undo this, gave outputs in int8 that were 111% off.
 
 **Cause.** A row has one scale, so entries under 1/254 of its largest become zero.

@@ -18,7 +18,7 @@ class PlanRefusedError(StratumError):
 
 
 class DivergedError(StratumError):
-    """A loss or gradient was not finite. That epoch was not saved."""
+    """A loss or gradient was not finite, or rounding was harmful. That epoch was not saved."""
 
 
 class CorruptError(StratumError):

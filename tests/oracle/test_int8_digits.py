@@ -81,16 +81,16 @@ def test_small_columns_outlast_a_large_one_in_training_too(bench):
     assert error_in_training(InUnits(1e4), bench) < 0.05
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row has one scale")
-def test_and_one_that_no_single_tensor_makes_large(bench):
-    """As a column may become in training."""
+def test_one_that_no_single_tensor_makes_large_ends_the_run(bench):
+    """As a column may become in training. The outputs would be 98% off."""
     torch.manual_seed(0)
     module = InUnits(30)
     module.first = nn.Sequential(module.first, nn.Linear(WIDTH, WIDTH, bias=False))
     module.first[1].weight.data = torch.diag(torch.tensor([30.0] + [1.0] * (WIDTH - 1)))
     for layer in (module.convs[0].lin_l, module.convs[0].lin_r):
         layer.weight.data[:, 0] = 0
-    assert error_in_training(module, bench) < 0.05
+    with pytest.raises(stratum.DivergedError, match="epoch 1, layer .*: rounding its rows"):
+        error_in_training(module, bench)
 
 
 def test_small_weights_outlast_a_large_one_that_reads_a_shut_column(bench):
@@ -99,6 +99,15 @@ def test_small_weights_outlast_a_large_one_that_reads_a_shut_column(bench):
     module.first.bias.data[0], second.weight.data[1, 0] = -30, 30
     module.first = nn.Sequential(module.first, nn.ReLU(), second)
     assert error_in_training(module, bench) < 0.05
+
+
+def test_a_few_among_many_large_ones_end_the_run(bench):
+    torch.manual_seed(0)
+    module, second = InUnits(1), nn.Linear(WIDTH, WIDTH)
+    module.first.bias.data[:24], second.weight.data[:, :24] = -30, 30
+    module.first = nn.Sequential(module.first, nn.ReLU(), second)
+    with pytest.raises(stratum.DivergedError, match=r"rounding first\.2\.weight"):
+        error_in_training(module, bench)
 
 
 def test_a_column_that_is_only_its_bias_costs_the_others_no_digits(bench):

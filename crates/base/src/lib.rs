@@ -84,7 +84,7 @@ impl BadInput {
 #[error("{0}")]
 pub struct Refused(pub String);
 
-/// A loss or gradient is not finite. The message names the epoch and the layer.
+/// A loss or gradient is not finite, or rounding loses too much. The message names the epoch and the layer.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Diverged(pub String);

@@ -282,7 +282,7 @@ fn train(
     let (job, dataset) = (Job { training, ..job.clone() }, graph.import(folder)?);
     let model = own.map_or_else(|| Model::for_job(&job, dataset.meta()), |own| Ok(own.clone()))?;
     let model = Model { two_digits, ..model };
-    let mut reference = Reference::new(&dataset, &model, &job)?;
+    let mut reference = Reference::new(&dataset, &model, &job)?.ignoring_harm();
     (0..2).try_for_each(|_| reference.train_epoch().map(drop))?;
     let weights = folder.with_extension("safetensors");
     shard::write(&weights, &model, &reference.state, true)?;

@@ -21,6 +21,7 @@ mod optimizer;
 mod packed;
 mod precision;
 mod reference;
+pub mod rounding;
 pub mod rows;
 mod scores;
 pub mod shard;
@@ -56,4 +57,5 @@ enum Purpose {
     Batches,
     Links,
     Embeddings,
+    Rounding,
 }

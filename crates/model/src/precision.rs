@@ -17,7 +17,7 @@ use crate::ops::{Op, OpNode, Unary, Value};
 const LEAST_COLUMNS: usize = 16;
 
 /// How a row is held.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Type {
     /// A 32-bit word for each column.
     #[default]

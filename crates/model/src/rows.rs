@@ -10,13 +10,13 @@ use stratum_graph::{Dataset, Direction, Meta, TileEdges, Vertex};
 use stratum_kernels::random::Stream;
 use stratum_kernels::{binned, checksum, dense, entries, int8, signs};
 
-use crate::Purpose;
 use crate::objective::Objective;
 use crate::ops::{Degree, Op, OpNode, Param, Unary};
 use crate::packed::Packed;
 use crate::precision::Type;
 use crate::twice::{digest, twice};
 use crate::weights::Weights;
+use crate::{Purpose, rounding};
 
 /// Where a block's features and labels are.
 #[derive(Clone, Debug)]
@@ -111,6 +111,8 @@ pub struct Context<'a> {
     pub seed: u64,
     /// The batch being trained, or none when evaluating, which has no dropout.
     pub batch: Option<u64>,
+    /// Whether this is for a prediction. A batch then only measures [rounding](crate::rounding), and has no loss.
+    pub predicts: bool,
 }
 
 impl Context<'_> {
@@ -177,6 +179,7 @@ pub fn compute(
                 *out = f32::from_bits((rows.fold(0, digest) as u32 & !(1 << 30)).max(1));
             }
         }
+        (Op::LossGradient, _) if context.predicts => rounding::random_gradient(out, rows, context.seed),
         (Op::LossGradient, Some(batch)) => context.objective.gradient(out, x, rows, batch)?,
         _ => compute_with_weights(node, out, inputs, context.weights, context.packed),
     }

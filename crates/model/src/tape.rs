@@ -12,7 +12,7 @@ use crate::graph::{Model, Parameter, Role};
 use crate::loss::Given;
 use crate::messages::{Attention, Side};
 use crate::ops::{Edges, Op, OpNode, Unary, Value};
-use crate::precision;
+use crate::precision::{self, Type};
 use crate::softmax::Softmax;
 
 /// One batch as a straight line of operations: the model's, then its gradient's.
@@ -22,6 +22,8 @@ pub struct Tape {
     pub nodes: Vec<OpNode>,
     /// How many of them are the model's.
     pub forward: usize,
+    /// The gradient of each of those, if it has one. A tape that only evaluates has no list.
+    pub(crate) gradients: Vec<Option<Value>>,
     /// [`Model::evaluation`], if there is one.
     evaluation: Option<Box<Tape>>,
 }
@@ -36,14 +38,16 @@ impl Tape {
             &[model.output()],
         );
         writer.go_back(&model.nodes, seed);
+        let Writer { nodes, gradients, .. } = writer;
         if model.evaluation.is_empty() {
-            return Self::typed(model, writer.nodes, forward, precision, model.embedding);
+            return Self { gradients, ..Self::typed(model, nodes, forward, precision, model.embedding) };
         }
         let evaluation =
             Self::typed(model, model.evaluation.clone(), model.evaluation.len(), precision, model.embedding);
         Self {
             evaluation: Some(evaluation.into()),
-            ..Self::typed(model, writer.nodes, forward, precision, model.output())
+            gradients,
+            ..Self::typed(model, nodes, forward, precision, model.output())
         }
     }
 
@@ -70,7 +74,14 @@ impl Tape {
         if precision == Precision::Int8 {
             precision::choose_int8(&mut nodes, &model.parameters, forward, embedding);
         }
-        Self { nodes, forward, evaluation: None }
+        Self { nodes, forward, gradients: Vec::new(), evaluation: None }
+    }
+
+    /// Whether a node multiplies 8-bit rows by a number each. That changes their scales alone, and rounds nothing.
+    pub fn rescales(&self, node: &OpNode) -> bool {
+        let input = |position: usize| &self.nodes[node.inputs[position].0];
+        (&node.op, node.types.result) == (&Op::Multiply, Type::Int8)
+            && (input(0).types.result, input(1).width) == (Type::Int8, 1)
     }
 
     /// The tape whose forward part evaluates the model.
@@ -114,6 +125,8 @@ struct Writer<'a> {
     terms: Vec<Vec<(f32, Value)>>,
     /// For attention's scalars, the rounding error of their gradient so far, in the same form.
     errors: Vec<Vec<(f32, Value)>>,
+    /// Each forward value's finished gradient.
+    gradients: Vec<Option<Value>>,
     softmaxes: Vec<Softmax>,
     layer: usize,
 }
@@ -122,8 +135,9 @@ impl<'a> Writer<'a> {
     fn new(nodes: &[OpNode], parameters: &'a [Parameter]) -> Self {
         let (terms, layer) = (vec![Vec::new(); nodes.len()], nodes[nodes.len() - 1].layer);
         let (learned, errors) = (Vec::new(), vec![Vec::new(); nodes.len()]);
-        let softmaxes = Softmax::all(nodes);
-        let mut writer = Self { parameters, nodes: nodes.to_vec(), learned, terms, errors, softmaxes, layer };
+        let (softmaxes, gradients) = (Softmax::all(nodes), vec![None; nodes.len()]);
+        let mut writer =
+            Self { parameters, nodes: nodes.to_vec(), learned, terms, errors, gradients, softmaxes, layer };
         for node in nodes {
             let passes = !matches!(
                 node.op,
@@ -151,6 +165,7 @@ impl<'a> Writer<'a> {
                 self.layer = node.layer;
             }
             gradient = self.gradient(Value(index)).map(|sum| self.unless_cancelled(Value(index), sum));
+            self.gradients[index] = gradient;
             if let Some(gradient) = gradient {
                 self.differentiate(Value(index), node, gradient);
             }

@@ -10,6 +10,7 @@ use anyhow::Result;
 use stratum_base::{lock, progress};
 use stratum_kernels::{binned, checksum};
 use stratum_model::means::{self, Means};
+use stratum_model::rounding::{Gauge, Sample};
 use stratum_model::rows::{self, Context, Rows};
 use stratum_model::twice::{digest, twice};
 use stratum_plan::{Instruction, PREDICTED_WORDS, Room, Step, Work};
@@ -149,7 +150,9 @@ impl<'a> Pass<'a> {
             if std::mem::take(&mut workspace.has_sums) {
                 let own = split(&mut workspace.blocks, self.sum_blocks.iter().copied());
                 let mut added = self.step.instructions.iter().zip(own).filter(|(_, own)| !own.is_empty());
-                added.try_for_each(|(instruction, own)| sums.merge(&instruction.work, own))?;
+                added.try_for_each(|(instruction, own)| {
+                    sums.merge(&instruction.work, self.context.batch, own)
+                })?;
             }
         }
         Ok(())
@@ -165,10 +168,11 @@ impl<'a> Pass<'a> {
             &Work::Unspill(value) => self.spill.read(self.spilled(value, block), state.tile_buffer)?,
             Work::Compute(node) => {
                 state.words = node.op.gradient_of().map_or(0, |param| self.context.weights[param].len());
-                state.tile_buffer[..state.words].fill(0.0);
             }
+            Work::Measure(gauge) => state.words = gauge.sums(),
             _ => {}
         }
+        state.tile_buffer[..state.words].fill(0.0);
         Ok(())
     }
 
@@ -202,6 +206,13 @@ impl<'a> Pass<'a> {
                 let change = rows::add_gradient(node, &mut tile_buffer[..*words], &inputs, block.strip.len());
                 *checksum = checksum.wrapping_add(change);
             }
+            Work::Measure(gauge) => {
+                let batch = self.context.batch.filter(|_| !self.context.predicts);
+                let sums = &mut tile_buffer[..*words];
+                *checksum = checksum.wrapping_sub(checksum::words(sums));
+                gauge.add_rows(sums, inputs[0], rows, batch.map_or(Sample::All, Sample::Batch));
+                *checksum = checksum.wrapping_add(checksum::words(sums));
+            }
             &Work::Emit { embedding } => {
                 if let Some(wanted) = self.prediction.filter(|wanted| wanted.embedding == embedding) {
                     wanted.write(block.index * self.part.tile_rows + block.strip.start, rows, inputs[0])?;
@@ -227,11 +238,12 @@ impl<'a> Pass<'a> {
         match instruction.work {
             Work::Compute(ref node) => rows::add_tile_sum(node, sums, &tile_buffer[..words]),
             Work::Spill(value) => self.spill.write(self.spilled(value, block), tile_buffer)?,
+            Work::Measure(_) => Gauge::add_tile(sums, &tile_buffer[..words]),
+            // A graph that is only predicted on may have labels of another kind than the model's.
+            Work::Loss | Work::Score if self.prediction.is_some() => {}
             Work::Loss => add_twice(sums, |own| {
                 objective.add_loss(&tile_buffer[..words], rows, batch.unwrap_or(0), own)
             })?,
-            // A graph that is only predicted on may have labels of another kind than the model's.
-            Work::Score if self.prediction.is_some() => {}
             Work::Score => {
                 let outputs = &tile_buffer[..words];
                 add_twice(&mut sums[..objective.score_blocks()], |own| {

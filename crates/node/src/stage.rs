@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use stratum_base::{Stage, peak_resident_bytes, progress};
+use stratum_job::Precision;
 use stratum_kernels::{binned, checksum};
 use stratum_model::means::{self, Means};
-use stratum_model::{Scores, diverged, shard};
+use stratum_model::rounding::Harm;
+use stratum_model::{Scores, diverged, precision_for_results, shard};
 use stratum_plan::{Action, epochs_in_flight, schedule};
 
 use crate::cell::{Cell, Memory};
@@ -42,6 +44,8 @@ pub(crate) struct Trainer<'a> {
     skipped: u64,
     /// Whether it writes its stage's shard for its own machine to keep. Tables have no replicas.
     writes_replica: bool,
+    /// Whether the work is a check of saved epochs, which harmful rounding does not end.
+    recomputes: bool,
 }
 
 /// Does the task of a generation, from its saved epoch.
@@ -75,6 +79,7 @@ pub(crate) fn work(
         writes_replica: start.task == Task::Train
             && setup.model.tables().is_empty()
             && setup.plan.writes_replica(setup.node),
+        recomputes: start.task == Task::Recompute,
     };
     let outcome = match start.task {
         Task::Train => trainer.train(version, Trainer::report),
@@ -144,6 +149,10 @@ impl<'a> Trainer<'a> {
             mesh.move_bytes_sent(&mut done.bytes_sent);
             timeline.move_seconds(&mut done.seconds);
         })
+    }
+
+    fn is_first(&self) -> bool {
+        self.replicas.mesh.previous.is_none()
     }
 
     fn is_last(&self) -> bool {
@@ -263,6 +272,7 @@ impl<'a> Trainer<'a> {
 
     fn forward(&mut self, batch: u64) -> Result<()> {
         self.take_means();
+        binned::clear(self.memory.sums.rounding(batch));
         let run = self.batch_run(&self.cell.program.forward, "forward", batch)?;
         let mut note = Note::new(Vec::new());
         let [outbound, stash] = self.perform(run, Flow::Forward, &mut note, Vec::new())?;
@@ -290,28 +300,81 @@ impl<'a> Trainer<'a> {
         }
         (*table_checksum, self.memory.means) = (0, means);
         let layers = if self.clips() { model.layers() } else { 0 };
-        let mut squares = Note::made_twice("a gradient's norm", || Ok(vec![0.0; layers]))?;
-        let [outbound, _] = self.perform(run, Flow::Backward, &mut squares, stash)?;
+        let harm_words =
+            if self.cell.setup.training.precision == Precision::Float32 { 0 } else { Harm::WORDS };
+        // The later stages' squares, and then their harm.
+        let mut note = Note::made_twice("a gradient's norm", || Ok(vec![0.0; layers + harm_words]))?;
+        let [outbound, _] = self.perform(run, Flow::Backward, &mut note, stash)?;
         // The loss of pairs is found along with its gradient.
         if let Some(decoder) = &self.memory.decoder {
             let loss = decoder.links.mean_loss(&decoder.tally);
             check_sums(&decoder.tally[..1])?;
             self.record_loss(run.epoch, loss)?;
         }
+        let harm = self.add_harm(run, batch, &note.read()?[layers..])?;
+        if self.is_first() && !self.recomputes {
+            harm.check_training(model, run.epoch)?;
+        }
         if self.clips() {
             self.finish_gradient(batch)?;
             let (state, gradient) = (&self.memory.state, &self.memory.gradients[lane]);
             let of_tables =
                 self.cell.peers(self.replicas).table_squares(state.held(), gradient, state.tables())?;
-            squares = Note::made_twice("a gradient's norm", || {
+            note = Note::made_twice("a gradient's norm", || {
                 let layers = self.cell.setup.plan.layers[self.cell.stage.index()].clone();
                 let own = gradient.squares_by_layer(model, layers, &of_tables);
-                Ok(Vec::from_iter(squares.read()?.iter().zip(own).map(|(later, own)| later + own)))
+                Ok(Vec::from_iter(note.read()?.iter().zip(own).map(|(later, own)| later + own)))
             })?;
-            self.squares.push_back(squares.clone());
+            self.squares.push_back(note.clone());
             check_sums(&of_tables)?;
         }
-        self.send(Flow::Backward, batch, squares, outbound)
+        let harm = &bytemuck::cast_slice(std::slice::from_ref(&harm))[..harm_words];
+        let note = Note::made_twice("a gradient's norm", || Ok([&note.read()?[..layers], harm].concat()))?;
+        self.send(Flow::Backward, batch, note, outbound)
+    }
+
+    /// Adds the stage's harm to the `later` stages', once a batch's backward pass has `run`. The first stage then has
+    /// the whole model's, and is the one to judge it.
+    fn add_harm(&mut self, run: Run, batch: u64, later: &[f64]) -> Result<Harm> {
+        let Memory { sums, state, .. } = self.memory;
+        let (measured, later) =
+            (sums.rounding(batch), bytemuck::cast_slice(later).first().copied().unwrap_or_default());
+        if measured.is_empty() {
+            return Ok(later);
+        }
+        all_reduce(self.replicas, self.timeline, batch, measured)?;
+        let Cell { program, setup, .. } = self.cell;
+        let harm = program.rounding.add_harm(later, measured, &setup.model, run.weights(state)?);
+        check_sums(measured).map(|()| harm)
+    }
+
+    /// Fails if an epoch's weights cannot bear rounding on this graph. That takes a gradient, so they go through a
+    /// batch that has no loss and no step.
+    fn check_rounding(&mut self, epoch: u64) -> Result<()> {
+        let Cell { setup, program, .. } = self.cell;
+        let (version, nothing) =
+            (epoch * setup.training.batches_per_epoch, Prediction { file: None, embedding: false });
+        let run = |routine, name| Run {
+            routine,
+            name,
+            version,
+            batch: Some(version),
+            epoch,
+            prediction: Some(&nothing),
+        };
+        let (forward, backward) = (run(&program.forward, "forward"), run(&program.backward, "backward"));
+        let mut note = Note::new(Vec::new());
+        self.take_means();
+        binned::clear(self.memory.sums.rounding(version));
+        let [outbound, stash] = self.perform(forward, Flow::Forward, &mut note, Vec::new())?;
+        self.send(Flow::Forward, version, note, outbound)?;
+        let mut note = Note::new(vec![0.0; Harm::WORDS]);
+        let [outbound, _] = self.perform(backward, Flow::Backward, &mut note, stash)?;
+        let harm = self.add_harm(backward, version, note.read()?)?;
+        if self.is_first() {
+            harm.check_prediction(&setup.model, epoch)?;
+        }
+        self.send(Flow::Backward, version, Note::new(bytemuck::cast_slice(&[harm]).to_vec()), outbound)
     }
 
     /// Adds up the replicas' sums, and returns which of the memory's gradients holds the result.
@@ -412,7 +475,7 @@ impl<'a> Trainer<'a> {
     }
 
     fn report(&mut self, epoch: u64) -> Result<()> {
-        let Replicas { mesh, generation, .. } = self.replicas;
+        let generation = self.replicas.generation;
         let cadence = self.cell.setup.training.cadence();
         if !cadence.saves(epoch) {
             self.epochs.remove(&epoch);
@@ -426,7 +489,7 @@ impl<'a> Trainer<'a> {
         done.skipped = std::mem::take(&mut self.skipped);
         (done.peak_bytes, done.spans) = (peak_resident_bytes()?, self.timeline.take_spans());
         generation.reporter.send(&Report::Epoch(done));
-        if mesh.previous.is_none() {
+        if self.is_first() {
             let _timer = self.timeline.time("save", self.memory.state.version());
             // Later stages acknowledge an epoch only once the batches now in flight have reached them.
             let Setup { plan, training, .. } = &self.cell.setup;
@@ -451,6 +514,9 @@ impl<'a> Trainer<'a> {
 
     fn predict(&mut self, epoch: u64, embedding: bool) -> Result<()> {
         let Cell { setup, stage, .. } = self.cell;
+        if precision_for_results(setup.training.precision, setup.meta.labels) != Precision::Float32 {
+            self.check_rounding(epoch)?;
+        }
         let (wanted, generation) = (setup.model.predicted(embedding), self.replicas.generation);
         let rows = (setup.plan.layers[stage.index()].contains(&wanted.layer))
             .then(|| setup.outbox.join(format!("prediction-{}-{}", generation.number, setup.node)));

@@ -42,8 +42,9 @@ pub(crate) struct Run<'a> {
 }
 
 impl Run<'_> {
-    fn weights<'s>(&self, state: &'s State) -> Result<&'s Weights> {
-        if self.batch.is_some() { state.training_weights(self.version) } else { state.weights(self.version) }
+    pub fn weights<'s>(&self, state: &'s State) -> Result<&'s Weights> {
+        let trains = self.batch.is_some() && self.prediction.is_none();
+        if trains { state.training_weights(self.version) } else { state.weights(self.version) }
     }
 }
 
@@ -281,7 +282,14 @@ impl<'a> Steps<'a> {
         let pass = Pass {
             part,
             step,
-            context: Context { weights, packed, objective, seed: setup.training.seed, batch: run.batch },
+            context: Context {
+                weights,
+                packed,
+                objective,
+                seed: setup.training.seed,
+                batch: run.batch,
+                predicts: run.prediction.is_some(),
+            },
             means: means.read()?,
             room: Room::for_step(run.routine, step, &setup.model, part.tile_rows),
             spill,

@@ -1,9 +1,10 @@
-//! A stage's sums over its owned vertices: gradients, and the tally of loss or scores.
+//! A stage's sums over its owned vertices: gradients, what is measured of rounding, and the tally of loss or scores.
 
 use std::io;
 use std::ops::Range;
 
 use anyhow::Result;
+use bytemuck::Zeroable;
 use stratum_base::progress;
 use stratum_kernels::Pages;
 use stratum_kernels::binned::{self, Block};
@@ -22,6 +23,9 @@ pub(crate) struct Sums {
     gradients: Pages<Block>,
     /// Where each of those is in `gradients`.
     ranges: Vec<(Param, Range<usize>)>,
+    /// What the batches in flight measure of their rounding, end to end, and how many they are.
+    rounding: Vec<Block>,
+    in_flight: usize,
 }
 
 impl Sums {
@@ -32,7 +36,19 @@ impl Sums {
             end += binned::blocks_for(parameter.entries());
             ranges.push((param, start..end));
         }
-        Ok(Self { tally: Pages::new(layout.tally_blocks)?, gradients: Pages::new(end)?, ranges })
+        Ok(Self {
+            tally: Pages::new(layout.tally_blocks)?,
+            gradients: Pages::new(end)?,
+            ranges,
+            rounding: vec![Block::zeroed(); layout.in_flight * layout.rounding_blocks],
+            in_flight: layout.in_flight,
+        })
+    }
+
+    /// The sums that a batch's rounding is judged by.
+    pub fn rounding(&mut self, batch: u64) -> &mut [Block] {
+        let blocks = self.rounding.len() / self.in_flight;
+        &mut self.rounding[batch as usize % self.in_flight * blocks..][..blocks]
     }
 
     fn gradient_range(&self, work: &Work) -> Option<Range<usize>> {
@@ -51,6 +67,7 @@ impl Sums {
     pub fn blocks_for(&self, work: &Work) -> usize {
         match work {
             Work::Loss => 1,
+            Work::Measure(gauge) => gauge.blocks().len(),
             Work::Score => self.tally.len(),
             _ => self.gradient_range(work).map_or(0, |range| range.len()),
         }
@@ -77,11 +94,13 @@ impl Sums {
     }
 
     /// Adds what one thread's `work` came to.
-    pub fn merge(&mut self, work: &Work, more: &[Block]) -> Result<()> {
-        match self.gradient_range(work) {
-            Some(range) => binned::merge(&mut self.gradients[range], more),
-            None => binned::merge(&mut self.tally, more),
-        }
+    pub fn merge(&mut self, work: &Work, batch: Option<u64>, more: &[Block]) -> Result<()> {
+        let sums = match (work, batch, self.gradient_range(work)) {
+            (Work::Measure(gauge), Some(batch), _) => &mut self.rounding(batch)[gauge.blocks()],
+            (.., Some(range)) => &mut self.gradients[range],
+            _ => &mut self.tally,
+        };
+        binned::merge(sums, more);
         check_sums(more)
     }
 

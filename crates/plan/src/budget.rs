@@ -10,6 +10,7 @@ use stratum_job::{OptimizerSpec, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::{Pages, packing};
 use stratum_model::curves::{Curves, Key};
+use stratum_model::rounding::Gauge;
 use stratum_model::{Model, Objective, Op, OpNode, Optimizer, Packed, State, Type};
 
 use crate::fetching::Fetching;
@@ -193,6 +194,8 @@ pub struct Layout {
     pub pass_blocks: usize,
     /// Blocks for the loss, the scores, the batches' masses, or a mean.
     pub tally_blocks: usize,
+    /// Blocks for what each batch in flight measures of its rounding.
+    pub rounding_blocks: usize,
     /// Gradients that may await their step.
     pub gradients: usize,
     /// Words for the finished sums of mirrored rows. A node that needs more only fuses no steps.
@@ -282,7 +285,10 @@ impl Demand<'_> {
                 room.tile_buffers.iter().sum::<usize>().max(tile_buffers),
             )
         });
-        let blocks = steps().map(|step| step.nodes().map(entries).map(binned::blocks_for).sum()).max();
+        let sums = |step: &Step| {
+            step.nodes().map(entries).chain(step.gauges().map(Gauge::sums)).map(binned::blocks_for).sum()
+        };
+        let blocks = steps().map(sums).max();
         let clipped = self.optimizer.clip_grad_norm.is_some();
         // A pass that is fused to an exchange writes new peaks and wanted columns while the exchange reads the old.
         let mut matrices = program.matrices(in_flight, training.staleness > 0);
@@ -325,6 +331,7 @@ impl Demand<'_> {
             packed_words: steps().map(|step| Packed::words_for(model, step.nodes())).max().unwrap_or(0),
             pass_blocks: tally_blocks + blocks.unwrap_or(0),
             tally_blocks,
+            rounding_blocks: program.rounding.blocks(),
             gradients: if clipped { crate::in_flight(Stage(0), self.stages, training.staleness) } else { 1 },
             spilled_tile_bytes,
         }
@@ -427,10 +434,12 @@ impl Demand<'_> {
         let names = 512 * copies * self.model.parameters.len() as u64;
         // A batch's means, and the text that their digest is taken of.
         let means = self.program.routines().into_iter().flat_map(Routine::mean_widths).sum::<usize>();
+        let measured = layout.in_flight * layout.rounding_blocks * size_of::<Block>();
         let stepping = Optimizer::buffer_bytes(optimizer, self.model, self.layers.clone());
         each.sum::<u64>()
             + ((4 * layout.in_flight + 48) * means) as u64
             + Pages::<Block>::bytes_for(2 * layout.tally_blocks as u64)
+            + if measured > 0 { heap_bytes((measured + align_of::<Block>()) as u64) } else { 0 }
             + Pages::<f32>::bytes_for(layout.packed_words as u64)
             + 4 * largest as u64
             + stepping.into_iter().map(heap_bytes).sum::<u64>()

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
+use stratum_model::rounding::Rounding;
 use stratum_model::{Model, Op, OpNode, Tape, Type, Types, Value};
 
 use crate::Stash;
@@ -19,7 +20,7 @@ impl Program {
     /// The program of the stage that holds `layers`. `stash` has an entry for every layer of the model.
     pub fn compile(model: &Model, tape: &Tape, layers: Range<usize>, stash: &[Stash]) -> Self {
         let evaluate = Cut::new(model, tape.evaluating(), &layers).forward(false, &[]);
-        let mut cut = Cut::new(model, tape, &layers);
+        let mut cut = Cut { rounding: Rounding::of(tape, layers.clone()), ..Cut::new(model, tape, &layers) };
         for (value, spilled) in cut.choose_saved(stash) {
             if spilled { &mut cut.spilled } else { &mut cut.kept }.push(value);
         }
@@ -35,7 +36,7 @@ impl Program {
             (cut.forward(true, unmirrored), backward.allocate())
         };
         let (forward, whole) = with(&[]);
-        let plain = Self { forward, backward: whole, evaluate, spilled };
+        let plain = Self { forward, backward: whole, evaluate, spilled, rounding: cut.rounding.clone() };
         // The planner tries a great many ways to spill and recompute, and those keep few matrices anyway.
         if stash[layers].iter().any(|&way| way != Stash::Keep) {
             return plain;
@@ -44,7 +45,8 @@ impl Program {
         let choices = (1..=MOST_LEFT_WHOLE).map(|last| cut.unread_on_mirrors(&backward, last));
         let mut lean = choices.filter(|values| !values.is_empty()).map(|values| {
             let (forward, backward) = with(&values);
-            Self { forward, backward, evaluate: plain.evaluate.clone(), spilled: plain.spilled.clone() }
+            let (evaluate, spilled) = (plain.evaluate.clone(), plain.spilled.clone());
+            Self { forward, backward, evaluate, spilled, rounding: plain.rounding.clone() }
         });
         lean.find(|program| program.is_as_lean_as(&plain)).unwrap_or(plain)
     }
@@ -62,6 +64,8 @@ struct Cut<'a> {
     kept: Vec<Value>,
     /// What it leaves on disk.
     spilled: Vec<Value>,
+    /// What is measured, which in an evaluation is nothing.
+    rounding: Rounding,
 }
 
 impl<'a> Cut<'a> {
@@ -71,7 +75,8 @@ impl<'a> Cut<'a> {
             let cheap = node.op.is_row_wise() && node.op.parameter().is_none() && node.width > 0;
             ambient.push(cheap && node.inputs.iter().all(|input| ambient[input.0]));
         }
-        Self { model, tape, layers: layers.clone(), ambient, kept: Vec::new(), spilled: Vec::new() }
+        let (kept, spilled, rounding) = Default::default();
+        Self { model, tape, layers: layers.clone(), ambient, kept, spilled, rounding }
     }
 
     /// Whether a value is a mean that this stage makes. It then lasts through the batch as a single row.
@@ -193,7 +198,7 @@ impl<'a> Cut<'a> {
             }
             let embeds = !training && value == self.model.embedding && !arriving.contains(&value);
             uses.extend(embeds.then_some(Work::Emit { embedding: true }));
-            let register = lister.get(value);
+            let register = lister.get_measured(value);
             uses.into_iter().for_each(|work| _ = lister.listing.push(work, vec![register], 0));
             if unmirrored.contains(&value) {
                 let copy = lister.copy(value, register);
@@ -218,12 +223,14 @@ impl<'a> Cut<'a> {
     }
 
     fn backward(&self) -> Listing {
-        let mut lister = Lister::new(self, &self.crossing(self.backward_part(), self.layers.end), true);
+        let arriving = self.crossing(self.backward_part(), self.layers.end);
+        let mut lister = Lister::new(self, &arriving, true);
         for &value in &self.kept {
             let register = lister.listing.register(self.node(value).words());
             lister.listing.from_stash.push(register);
             lister.lasting.insert(value, register);
         }
+        arriving.iter().for_each(|&value| _ = lister.get_measured(value));
         let mut layer = self.layers.end;
         for value in self.own(self.backward_part()) {
             if self.node(value).layer != layer {
@@ -233,7 +240,7 @@ impl<'a> Cut<'a> {
                     .filter(|&need| self.spilled_index(need).is_none())
                     .for_each(|v| _ = lister.get(v));
             }
-            lister.get(value);
+            lister.get_measured(value);
         }
         lister.send(&self.crossing(self.backward_part(), self.layers.start));
         lister.listing
@@ -273,6 +280,20 @@ impl<'a> Lister<'a> {
 
     fn send(&mut self, outbound: &BTreeSet<Value>) {
         self.listing.outbound = outbound.iter().map(|&value| self.get(value)).collect();
+    }
+
+    /// Shows `register`, which holds `value` as the type `held`, to any gauge that reads that.
+    fn measure(&mut self, value: Value, held: Type, register: Register) {
+        if let Some(gauge) = self.cut.rounding.gauge_of(value, held) {
+            self.listing.push(Work::Measure(gauge), vec![register], 0);
+        }
+    }
+
+    /// Like [`Lister::get`], for the one time that a routine comes to `value` in its turn.
+    fn get_measured(&mut self, value: Value) -> Register {
+        let register = self.get(value);
+        self.measure(value, self.cut.node(value).types.result, register);
+        register
     }
 
     /// Lists an operation on `value` that is not on the tape.
@@ -371,10 +392,8 @@ impl<'a> Lister<'a> {
 
     fn compute(&mut self, value: Value) -> Register {
         let node = self.cut.node(value);
-        if let (Op::Multiply, Type::Int8, &[rows, factors]) = (&node.op, node.types.result, &node.inputs[..])
-            && (self.cut.node(rows).types.result, self.cut.node(factors).width) == (Type::Int8, 1)
-        {
-            let inputs = vec![self.get(rows), self.get_as(factors, Type::Float32)];
+        if self.cut.tape.rescales(node) {
+            let inputs = vec![self.get(node.inputs[0]), self.get_as(node.inputs[1], Type::Float32)];
             let types = Types { operand: Type::Int8, ..node.types };
             return self.listing.push(
                 Work::Compute(OpNode { op: Op::Rescale, types, ..node.clone() }),
@@ -401,7 +420,14 @@ impl<'a> Lister<'a> {
             return self.listing.push(Work::Compute(node.clone()), inputs, node.words());
         }
         let floats = self.listing.push(Work::Compute(OpNode { types, ..node.clone() }), inputs, node.width);
-        if types == node.types { floats } else { self.convert(value, floats, node.types.result) }
+        if types == node.types {
+            return floats;
+        }
+        // What the backward pass computes again has been measured.
+        if !self.restoring {
+            self.measure(value, Type::Float32, floats);
+        }
+        self.convert(value, floats, node.types.result)
     }
 }
 

@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 
+use stratum_model::rounding::{Gauge, Rounding};
 use stratum_model::{Op, OpNode, Value};
 
 use crate::budget::heap_bytes;
@@ -45,6 +46,8 @@ pub enum Work {
     Sum(Value),
     /// Gives every row a mean that the batch has made.
     Mean(Value),
+    /// Adds to the sums that the batch's rounding is judged by.
+    Measure(Gauge),
     /// Adds the output's loss to the tally.
     Loss,
     /// Adds the output's scores to the tally, when evaluating.
@@ -103,6 +106,14 @@ impl Step {
     pub fn nodes(&self) -> impl Iterator<Item = &OpNode> {
         self.instructions.iter().filter_map(|instruction| match &instruction.work {
             Work::Compute(node) => Some(node),
+            _ => None,
+        })
+    }
+
+    /// The gauges that it adds to.
+    pub fn gauges(&self) -> impl Iterator<Item = Gauge> {
+        self.instructions.iter().filter_map(|instruction| match instruction.work {
+            Work::Measure(gauge) => Some(gauge),
             _ => None,
         })
     }
@@ -253,6 +264,8 @@ pub struct Program {
     pub evaluate: Routine,
     /// The width of each value that waits on disk between the first two.
     pub spilled: Vec<usize>,
+    /// What the first two measure.
+    pub rounding: Rounding,
 }
 
 impl Program {
@@ -273,7 +286,7 @@ impl Program {
             let each = steps.iter().map(|step| of_step(step) + step.nodes().map(held_bytes).sum::<u64>());
             each.sum::<u64>() + list_bytes(steps) + 3 * list_bytes(slots)
         };
-        self.routines().into_iter().map(of_routine).sum()
+        self.routines().into_iter().map(of_routine).sum::<u64>() + self.rounding.bytes()
     }
 
     /// Whether it needs no more matrices of any width than `other`, and can fuse as many steps.

@@ -38,6 +38,7 @@ impl Room {
                 .filter_map(|it| it.op.gradient_of())
                 .map(|p| model.parameters[p.0].entries())
                 .sum(),
+            Work::Measure(gauge) => gauge.sums(),
             Work::Emit { .. } | Work::Mean(_) => 0,
             _ => tile_rows * instruction.places().map(width).sum::<usize>(),
         };

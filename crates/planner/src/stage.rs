@@ -225,7 +225,7 @@ impl Programs {
             self.model.replicated_of(layers.clone()).map(|(_, it)| it.entries()).collect();
         let blocks: usize = parameters.iter().copied().map(binned::blocks_for).sum();
         let tally = if layers.end == self.model.layers() { epoch.tally_blocks } else { 0.0 };
-        let spilled = program.spilled.iter().copied();
+        let (blocks, spilled) = (blocks + program.rounding.blocks(), program.spilled.iter().copied());
         let mut work = Work {
             parameters: parameters.iter().sum::<usize>() as f64,
             step_flops: Optimizer::product_flops(&self.optimizer, &self.model, layers.clone()),

@@ -3,6 +3,7 @@
 //! A row is its entries, four to a word and padded with zeros, and then a float32: what a step of one is
 //! worth. Entries lie between -127 and 127, so that negating one never overflows.
 
+pub mod errors;
 mod gather;
 mod lanes;
 mod product;

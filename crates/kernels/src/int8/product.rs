@@ -107,14 +107,23 @@ impl IntegerKernel for Pack<'_> {
 /// For each column, whether its step is too large for its weights: see [`FEW_STEPS`].
 #[inline(always)]
 fn too_coarse(steps: &[f32; PANEL], rows: usize, row: impl Fn(usize) -> [f32; PANEL]) -> [bool; PANEL] {
-    let (mut used, mut small) = ([0; PANEL], [0; PANEL]);
+    let mut votes = [0; PANEL];
     for k in 0..rows {
-        for (c, x) in row(k).into_iter().enumerate() {
-            used[c] += u32::from(x != 0.0);
-            small[c] += u32::from(x != 0.0 && x.abs() < FEW_STEPS * steps[c]);
-        }
+        row(k).into_iter().enumerate().for_each(|(c, x)| votes[c] += vote(x, steps[c]));
     }
-    std::array::from_fn(|c| 3 * small[c] > used[c])
+    votes.map(|sum| sum > 0)
+}
+
+/// The same for one column.
+#[inline(always)]
+pub(super) fn is_too_coarse(step: f32, weights: &[f32]) -> bool {
+    weights.iter().map(|&x| vote(x, step)).sum::<i32>() > 0
+}
+
+/// These add up to more than zero if over a third of the weights that are not zero are small.
+#[inline(always)]
+fn vote(weight: f32, step: f32) -> i32 {
+    i32::from(weight != 0.0) * (3 * i32::from(weight.abs() < FEW_STEPS * step) - 1)
 }
 
 /// Fills a panel from so many rows, rounded with a scale for each column, and returns the scales.
@@ -657,8 +666,8 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "small weights were lost")] // Expected to fail: see the README's known issues.
-    fn and_so_do_a_few_among_many_large_ones() {
+    #[should_panic(expected = "small weights were lost")] // A run that this harms is ended: see `super::errors`.
+    fn but_a_few_among_many_large_ones_do_not() {
         assert_small_weights_outlast(22, 300.0);
     }
 

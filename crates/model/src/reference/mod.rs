@@ -24,6 +24,7 @@ use crate::links::{Decoder, Links};
 use crate::means::{self, Means};
 use crate::ops::{Edges, Loops, Op, OpNode, Value};
 use crate::precision::Type;
+use crate::rounding::{Gauge, Harm, Rounding, Sample};
 use crate::rows::{self, Context, Rows, Stored};
 use crate::{Model, Objective, Optimizer, Packed, Scores, State, Tape, Weights, diverged, shard};
 
@@ -33,6 +34,7 @@ pub struct Reference<'a> {
     vertices: Vec<Vertex>,
     model: &'a Model,
     tape: Tape,
+    rounding: Rounding,
     objective: Objective,
     links: Option<Links>,
     optimizer: Optimizer,
@@ -47,6 +49,8 @@ struct Outcome {
     gradient: Weights,
     /// The batch's loss, if it is of pairs.
     pairs_loss: Option<f64>,
+    /// The sums that the batch's rounding is judged by.
+    measured: Vec<Block>,
 }
 
 impl<'a> Reference<'a> {
@@ -60,13 +64,20 @@ impl<'a> Reference<'a> {
         let tape = Tape::for_labels(model, training.precision, meta.labels);
         let state = shard::initial_state(model, job)?;
         let links = Links::new(model, meta, &training)?;
-        let mut this = Self { dataset, vertices, model, tape, objective, links, optimizer, training, state };
+        let rounding = Rounding::of(&tape, 0..model.layers());
+        let mut this =
+            Self { dataset, vertices, model, tape, rounding, objective, links, optimizer, training, state };
 
         let blocks = binned::blocks_for(this.training.batches_per_epoch as usize);
         let masses =
             this.sum_tiles(blocks, |tile, sums| this.objective.add_masses(&this.rows(tile), sums))?;
         this.objective.set_masses(&masses);
         Ok(this)
+    }
+
+    /// Trains on however harmful its rounding is, for those who want only the bits.
+    pub fn ignoring_harm(self) -> Self {
+        Self { rounding: Rounding::default(), ..self }
     }
 
     /// A lower bound on the memory that training takes: the weights, their gradient's sums, and the most
@@ -95,13 +106,16 @@ impl<'a> Reference<'a> {
             let (batch, model) = (self.state.version(), self.model);
             let epoch = self.optimizer.epoch_of(batch);
             let weights = self.state.training_weights(self.training.version_used_by(batch))?;
-            let Outcome { outputs, gradient, pairs_loss } =
+            let Outcome { outputs, gradient, pairs_loss, measured } =
                 self.run(&self.tape.nodes, weights, Some(batch))?;
             let sums = self.sum_tiles(1, |tile, sums| {
                 self.objective.add_loss(self.part(&outputs, tile), &self.rows(tile), batch, sums)
             })?;
             total += pairs_loss.unwrap_or_else(|| self.objective.mean_loss(batch, &sums));
             anyhow::ensure!(total.is_finite(), diverged(model, "the loss", model.layers() - 1, epoch));
+            self.rounding
+                .add_harm(Harm::default(), &measured, model, weights)
+                .check_training(model, epoch)?;
             gradient.check_finite(model, "gradient", epoch)?;
             let (held, tables) = (self.state.held(), self.state.tables());
             let squares = self.sum_tiles(tables.len(), |tile, sums| {
@@ -162,6 +176,7 @@ impl<'a> Reference<'a> {
         }
         let mut gradient = Weights::zeros(model, 0..model.layers(), held);
         let (mut values, mut pairs_loss) = (Vec::<Vec<f32>>::new(), None);
+        let mut measured = vec![Block::zeroed(); self.rounding.blocks()];
         let mut packed =
             Packed::new(nodes.iter().map(|node| Packed::words_for(model, [node])).max().unwrap_or(0))?;
 
@@ -238,14 +253,18 @@ impl<'a> Reference<'a> {
             } else {
                 packed.fill(model, weights, [node]);
                 let (objective, seed) = (&self.objective, self.training.seed);
-                let context = Context { weights, packed: &packed, objective, seed, batch };
+                let context = Context { weights, packed: &packed, objective, seed, batch, predicts: false };
                 self.fill_tiles(&mut out, |tile, out| {
                     rows::compute(node, out, &inputs(tile), &self.rows(tile), &context)
                 })?;
             }
+            self.measure(&mut measured, (Value(at), Type::Float32), &out, batch)?;
             values.push(match convert(&out, node.width, Type::Float32, node.types.result) {
                 Cow::Borrowed(_) => out,
-                Cow::Owned(rounded) => rounded,
+                Cow::Owned(rounded) => {
+                    self.measure(&mut measured, (Value(at), node.types.result), &rounded, batch)?;
+                    rounded
+                }
             });
             for input in node.inputs.iter().filter(|input| last_use[input.0] == at && input.0 != output) {
                 values[input.0] = Vec::new();
@@ -257,7 +276,26 @@ impl<'a> Reference<'a> {
         if batch.is_some() {
             means::track(&mut gradient, model, &means);
         }
-        Ok(Outcome { outputs: values.swap_remove(output), gradient, pairs_loss })
+        Ok(Outcome { outputs: values.swap_remove(output), gradient, pairs_loss, measured })
+    }
+
+    /// Shows a batch's `matrix` to the gauge that reads that value in that type, if any does.
+    fn measure(
+        &self,
+        measured: &mut [Block],
+        (value, held): (Value, Type),
+        matrix: &[f32],
+        batch: Option<u64>,
+    ) -> Result<()> {
+        let Some((gauge, batch)) = self.rounding.gauge_of(value, held).zip(batch) else { return Ok(()) };
+        let sums = self.sum_tiles(gauge.blocks().len(), |tile, sums| {
+            let mut tile_sums = vec![0.0; gauge.sums()];
+            gauge.add_rows(&mut tile_sums, self.part(matrix, tile), &self.rows(tile), Sample::Batch(batch));
+            Gauge::add_tile(sums, &tile_sums);
+            Ok(())
+        })?;
+        measured[gauge.blocks()].copy_from_slice(&sums);
+        Ok(())
     }
 
     /// Each vertex rounds its terms to a scale set by the largest, and adds them as integers.

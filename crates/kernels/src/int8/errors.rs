@@ -1,0 +1,102 @@
+//! What rounding to 8 bits loses, as squares that are added up by column.
+
+use super::product::is_too_coarse;
+use super::{nearest, parts, scale_for};
+use crate::isa::vectorized;
+
+/// The step that `row` is rounded to, and what that leaves over of any of its entries.
+#[inline(always)]
+fn rounding_of(row: &[f32]) -> (f32, impl Fn(f32) -> f32 + use<>) {
+    let [step, factor] = scale_for(row.iter().fold(0, |most, x| most.max(x.abs().to_bits())));
+    (step, move |x: f32| x - f32::from(nearest(x * factor) as i8) * step)
+}
+
+/// Adds the square of `unit` times each entry of `row` to `sums`.
+pub fn add_squares(sums: &mut [f32], row: &[f32], unit: f32) {
+    vectorized! {
+        sums.iter_mut().zip(row).for_each(|(sum, x)| *sum += (x * unit) * (x * unit));
+    }
+}
+
+/// The same for an 8-bit row.
+pub fn add_squares_of_bytes(sums: &mut [f32], row: &[f32], unit: f32) {
+    vectorized! {
+        let (entries, step) = parts(row);
+        for (sum, &entry) in sums.iter_mut().zip(entries) {
+            let x = f32::from(entry) * (step * unit);
+            *sum += x * x;
+        }
+    }
+}
+
+/// Adds to `sums` the square of what [`quantize`](super::quantize) loses of each entry of `row`.
+pub fn add_squared_errors(sums: &mut [f32], row: &[f32]) {
+    vectorized! {
+        let (_, error) = rounding_of(row);
+        sums.iter_mut().zip(row).for_each(|(sum, &x)| *sum += error(x) * error(x));
+    }
+}
+
+/// How many sizes of step [`count_step`] tells apart: one for each exponent.
+pub const STEP_SIZES: usize = 256;
+
+/// Counts a row that is known only in 8 bits by the size of its step, which is all that tells of its errors.
+pub fn count_step(counts: &mut [f32], row: &[f32]) {
+    counts[(parts(row).1.to_bits() >> 23) as usize % STEP_SIZES] += 1.0;
+}
+
+/// The mean squared error of an entry whose step has that size. Errors are even within half a step.
+pub fn expected_error(size: usize) -> f64 {
+    let step = 1.5 * f64::from(f32::from_bits((size as u32) << 23));
+    step * step / 12.0
+}
+
+/// Turns one output's `weights` into what [`pack`](super::pack) loses of them.
+pub fn keep_errors(weights: &mut [f32], two_digits: bool) {
+    vectorized! {
+        let (step, error) = rounding_of(weights);
+        let has_second = two_digits && is_too_coarse(step, weights);
+        weights.iter_mut().for_each(|x| *x = error(*x));
+        if has_second {
+            let (_, error) = rounding_of(weights);
+            weights.iter_mut().for_each(|x| *x = error(*x));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::{dequantize, pack, packed_words, product, quantize, row_words};
+    use super::*;
+    use crate::random::test_numbers;
+
+    #[test]
+    fn a_row_loses_what_quantize_takes_from_it() {
+        let mut row = test_numbers(1, 50);
+        row[3] = 40.0;
+        let (mut bytes, mut rounded, mut sums) = (vec![0.0; row_words(50)], row.clone(), vec![0.0; 50]);
+        quantize(&mut bytes, &row, 50);
+        dequantize(&mut rounded, &bytes, 50);
+        add_squared_errors(&mut sums, &row);
+        assert_eq!(sums, Vec::from_iter(row.iter().zip(rounded).map(|(x, y)| (x - y) * (x - y))));
+    }
+
+    #[test]
+    fn weights_lose_what_a_product_takes_from_them() {
+        const INNER: usize = 32;
+        for (large, two_digits) in [(0, true), (1, true), (1, false), (21, true), (22, true)] {
+            let mut weights = test_numbers(2, INNER);
+            weights[..large].fill(300.0);
+            let (mut packed, mut errors) = (vec![0.0; packed_words(INNER, 1, two_digits)], weights.clone());
+            pack(&mut packed, &weights, 1, false, two_digits);
+            keep_errors(&mut errors, two_digits);
+            for k in large..INNER {
+                let (mut unit, mut bytes, mut used) = ([0.0; INNER], [0.0; row_words(INNER)], [0.0]);
+                unit[k] = 1.0;
+                quantize(&mut bytes, &unit, INNER);
+                product(&mut used, &bytes, &packed, 1);
+                assert!((weights[k] - used[0] - errors[k]).abs() < 1e-5, "{large}, {two_digits}, {k}");
+            }
+        }
+    }
+}

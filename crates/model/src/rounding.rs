@@ -1,0 +1,303 @@
+//! Measures what rounding costs a batch, and ends the run if that is too much.
+//!
+//! No fixed width suits every model: a row has one scale, so a column that is far larger than the rest zeroes them.
+//! Whether that matters is told by the gradient. For each column of a rounded value we sum, over the rows, the squares
+//! of its entries `X`, of their rounding errors `E`, and of their gradients `G`. For a product's weights `W` with errors
+//! `D`, `X` is of its operand and `G` of its result:
+//!
+//! ```text
+//! harm of rows = sqrt(Σ E G / Σ X G)        harm of weights = sqrt(Σᵢⱼ Xᵢ Dᵢⱼ² Gⱼ / Σᵢⱼ Xᵢ Wᵢⱼ² Gⱼ)
+//! ```
+//!
+//! A tile's rows are added in order, and tiles in binned sums, so every plan finds the same number. Nothing here feeds
+//! back into training. `journal/harmful-rounding.md` has the measurements.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytemuck::{Pod, Zeroable};
+use stratum_base::{Diverged, progress};
+use stratum_kernels::binned::{self, Block};
+use stratum_kernels::int8::errors;
+use stratum_kernels::random::Stream;
+
+use crate::ops::{Op, Param, Value};
+use crate::precision::Type;
+use crate::rows::Rows;
+use crate::{Model, Purpose, Tape, Weights};
+
+/// The most harm that a batch's roundings may do, as a root mean square. Even columns lose under 1%.
+const MOST_HARM: f64 = 0.02;
+
+/// The most that any one may do, as it would hardly move the mean of a deep model. Single roundings of a sound model
+/// reach several percent where dropout happens to make a few rows very large.
+const MOST_HARM_OF_ONE: f64 = 0.2;
+
+/// A batch measures at least so many rows, and at least one in [`LONGEST_STRIDE`].
+const LEAST_SAMPLE: u64 = 8192;
+const LONGEST_STRIDE: u64 = 15;
+
+/// Gradients are small, and their squares would underflow. Harm is a ratio, so their unit cancels.
+const GRADIENT_UNIT: f32 = (1 << 24) as f32;
+
+/// The rows that are measured. Every tile has its share, and batches take turns, so none is left out for long.
+#[derive(Clone, Copy)]
+pub enum Sample {
+    /// Those of a batch.
+    Batch(u64),
+    /// All, as a prediction has no later turn.
+    All,
+}
+
+impl Sample {
+    fn positions(self, rows: &Rows) -> impl Iterator<Item = usize> {
+        let (stride, turn) = match self {
+            Sample::Batch(batch) => {
+                let stride = (rows.dataset.meta().vertices / LEAST_SAMPLE).clamp(1, LONGEST_STRIDE);
+                (stride as u32, (batch % stride) as u32)
+            }
+            Sample::All => (1, 0),
+        };
+        let ids = rows.vertices.iter().map(|vertex| vertex.original_id);
+        ids.enumerate().filter(move |(_, id)| id % stride == turn).map(|(at, _)| at)
+    }
+}
+
+/// The sums by column that are taken of one value: `G` if it is a gradient, and otherwise `X` and then `E`. Rows that
+/// are already rounded have counts of their steps in place of `E`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Gauge {
+    is_gradient: bool,
+    /// The type that it reads. A value that is rounded row by row is read before that, as float32.
+    reads: Type,
+    width: usize,
+    first_block: usize,
+}
+
+impl Gauge {
+    /// How many sums it has.
+    pub fn sums(self) -> usize {
+        match self.reads {
+            _ if self.is_gradient => self.width,
+            Type::Float32 => 2 * self.width,
+            Type::Int8 => self.width + errors::STEP_SIZES,
+        }
+    }
+
+    /// Where they are among the [`Rounding::blocks`].
+    pub fn blocks(self) -> Range<usize> {
+        self.first_block..self.first_block + binned::blocks_for(self.sums())
+    }
+
+    /// Adds a tile's next `rows` of the value to the tile's sums, which start at zero.
+    pub fn add_rows(self, tile_sums: &mut [f32], value: &[f32], rows: &Rows, sample: Sample) {
+        let (squares, losses) = tile_sums.split_at_mut(self.width);
+        let (words, unit) =
+            (self.reads.words(self.width), if self.is_gradient { GRADIENT_UNIT } else { 1.0 });
+        for row in sample.positions(rows).map(|at| &value[at * words..][..words]) {
+            match self.reads {
+                Type::Float32 => errors::add_squares(squares, row, unit),
+                Type::Int8 => errors::add_squares_of_bytes(squares, row, unit),
+            }
+            match self.reads {
+                _ if self.is_gradient => {}
+                Type::Float32 => errors::add_squared_errors(losses, row),
+                Type::Int8 => errors::count_step(losses, row),
+            }
+        }
+    }
+
+    /// Adds a tile's finished sums to the other tiles'. The columns that matter here are those that lie far apart.
+    pub fn add_tile(blocks: &mut [Block], tile_sums: &[f32]) {
+        binned::add_apart(blocks, tile_sums);
+    }
+
+    fn totals(self, blocks: &[Block]) -> Vec<f64> {
+        (0..self.sums()).map(|sum| binned::value(&blocks[self.blocks()], sum)).collect()
+    }
+}
+
+/// One rounding: of some rows, or of the weights that multiply them.
+#[derive(Clone, Debug, PartialEq)]
+struct Site {
+    layer: usize,
+    rows: Gauge,
+    /// The gradient of the rows, or of the product.
+    gradient: Gauge,
+    /// The matrix, and whether it is stored as `[out, in]`.
+    weights: Option<(Param, bool)>,
+}
+
+impl Site {
+    /// It is NaN if nothing had a gradient, or if something overflowed, which the check for divergence reports.
+    fn harm(&self, blocks: &[Block], model: &Model, weights: &Weights) -> f64 {
+        let (sums, gradients) = (self.rows.totals(blocks), self.gradient.totals(blocks));
+        let (squares, losses) = sums.split_at(self.rows.width);
+        let (mut lost, mut whole) = (0.0, 0.0);
+        if let Some((param, transposed)) = self.weights {
+            let [along, across] = if transposed { [1, squares.len()] } else { [gradients.len(), 1] };
+            let weigh = |column: &[f32]| -> f64 {
+                column.iter().zip(squares).map(|(&w, x)| f64::from(w) * f64::from(w) * x).sum()
+            };
+            for (output, g) in gradients.iter().enumerate() {
+                let column = weights[param][output * across..].iter().step_by(along).take(squares.len());
+                let mut column = Vec::from_iter(column.copied());
+                whole += weigh(&column) * g;
+                errors::keep_errors(&mut column, model.two_digits);
+                lost += weigh(&column) * g;
+            }
+        } else {
+            let losses =
+                if self.rows.reads == Type::Int8 { &expected_losses(squares, losses) } else { losses };
+            for ((x, e), g) in squares.iter().zip(losses).zip(gradients) {
+                (lost, whole) = (lost + e * g, whole + x * g);
+            }
+        }
+        (lost / whole).sqrt()
+    }
+}
+
+/// Estimates `E` from `X` and the counts of rows by their step. No entry loses more than itself, so however large its
+/// step, it is not expected to lose more than its column usually holds.
+fn expected_losses(squares: &[f64], counts: &[f64]) -> Vec<f64> {
+    let (rows, sizes) =
+        (counts.iter().sum::<f64>(), counts.iter().enumerate().filter(|(_, count)| **count > 0.0));
+    let sizes = Vec::from_iter(sizes.map(|(size, count)| (errors::expected_error(size), count)));
+    squares.iter().map(|x| sizes.iter().map(|(error, count)| error.min(x / rows) * *count).sum()).collect()
+}
+
+/// All that is measured of some layers' rounding. In float32 that is nothing.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Rounding {
+    gauges: BTreeMap<(Value, Type), Gauge>,
+    /// In the order of the tape.
+    sites: Vec<Site>,
+    blocks: usize,
+}
+
+impl Rounding {
+    /// Finds the rounded values and weights of `layers`. Those that no gradient reaches cannot be measured.
+    pub fn of(tape: &Tape, layers: Range<usize>) -> Self {
+        let (nodes, mut all) = (&tape.nodes[..tape.forward], Self::default());
+        let mut is_operand = vec![false; nodes.len()];
+        for node in nodes.iter().filter(|node| node.types.operand == Type::Int8) {
+            is_operand[node.inputs[0].0] = true;
+        }
+        for (at, node) in nodes.iter().enumerate().filter(|(_, node)| layers.contains(&node.layer)) {
+            let Some(gradient) = tape.gradients[at] else { continue };
+            let mut add = |(value, reads), weights| {
+                let rows = all.gauge(tape, value, reads);
+                let gradient = all.gauge(tape, gradient, tape.nodes[gradient.0].types.result);
+                all.sites.push(Site { layer: node.layer, rows, gradient, weights });
+            };
+            // A stage has its own layers' values before they are rounded, but for those that it never has as floats.
+            let as_read = |value: Value| {
+                let made = &nodes[value.0];
+                let has_floats = made.layer == node.layer && made.op.is_row_wise() && !tape.rescales(made);
+                (value, if has_floats { Type::Float32 } else { made.types.result })
+            };
+            if let (&Op::MatMul { weight, transposed }, Type::Int8) = (&node.op, node.types.operand) {
+                add(as_read(node.inputs[0]), Some((weight, transposed)));
+            }
+            if (is_operand[at] || node.types.result == Type::Int8) && !tape.rescales(node) {
+                add(as_read(Value(at)), None);
+            }
+        }
+        all
+    }
+
+    fn gauge(&mut self, tape: &Tape, value: Value, reads: Type) -> Gauge {
+        let (is_gradient, width) = (value.0 >= tape.forward, tape.nodes[value.0].width);
+        let new = Gauge { is_gradient, reads, width, first_block: self.blocks };
+        let gauge = *self.gauges.entry((value, reads)).or_insert(new);
+        self.blocks = self.blocks.max(gauge.blocks().end);
+        gauge
+    }
+
+    /// The gauge that must be shown each tile of `value` once a batch, while that has the type `held`.
+    pub fn gauge_of(&self, value: Value, held: Type) -> Option<Gauge> {
+        self.gauges.get(&(value, held)).copied()
+    }
+
+    /// How many blocks of sums a batch adds to.
+    pub fn blocks(&self) -> usize {
+        self.blocks
+    }
+
+    /// The memory that it takes, with what [`Rounding::add_harm`] works in.
+    pub fn bytes(&self) -> u64 {
+        let widest = self.gauges.values().map(|gauge| gauge.sums()).max().unwrap_or(0);
+        (2 * size_of_val(&self.sites[..]) + 128 * self.gauges.len() + 32 * widest) as u64
+    }
+
+    /// Adds these layers' harm to that of all `later` ones, from the sums of a batch's tiles and the `weights` that it
+    /// used. Roundings are taken from last to first, as the stages are.
+    pub fn add_harm(&self, later: Harm, blocks: &[Block], model: &Model, weights: &Weights) -> Harm {
+        let mut harm = later;
+        for site in self.sites.iter().rev() {
+            let share = progress::bounded(|| site.harm(blocks, model, weights));
+            if share.is_finite() {
+                (harm.squares, harm.count) = (harm.squares + share * share, harm.count + 1);
+            }
+            if share.is_finite() && share > harm.worst {
+                let param = site.weights.map_or(u64::MAX, |(param, _)| param.0 as u64);
+                harm = Harm { worst: share, layer: site.layer as u64, param, ..harm };
+            }
+        }
+        harm
+    }
+}
+
+/// What some roundings of a batch lose. It travels between stages as [`Harm::WORDS`] words, which begin as zeros.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C)]
+pub struct Harm {
+    /// The sum of each one's harm squared, and how many they are.
+    squares: f64,
+    count: u64,
+    /// The greatest harm, its layer, and its parameter, which is out of range if it is of rows.
+    worst: f64,
+    layer: u64,
+    param: u64,
+}
+
+impl Harm {
+    /// Its size in 64-bit words.
+    pub const WORDS: usize = size_of::<Self>() / size_of::<f64>();
+
+    /// Ends training if a whole batch's is too much.
+    pub fn check_training(self, model: &Model, epoch: u64) -> Result<(), Diverged> {
+        self.check(model, epoch, "the epoch was not saved. Export the latest saved epoch")
+    }
+
+    /// The same for a prediction.
+    pub fn check_prediction(self, model: &Model, epoch: u64) -> Result<(), Diverged> {
+        self.check(model, epoch, "nothing was predicted. Export that epoch")
+    }
+
+    fn check(self, model: &Model, epoch: u64, outcome: &str) -> Result<(), Diverged> {
+        let mean = (self.squares / self.count.max(1) as f64).sqrt();
+        if mean <= MOST_HARM && self.worst <= MOST_HARM_OF_ONE {
+            return Ok(());
+        }
+        let what = model.parameters.get(self.param as usize).map_or("its rows", |parameter| &parameter.name);
+        let [worst, mean, most, most_of_one] =
+            [self.worst, mean, MOST_HARM, MOST_HARM_OF_ONE].map(|it| 100.0 * it);
+        Err(Diverged(format!(
+            "epoch {epoch}, layer {}: rounding {what} to 8 bits loses {worst:.2}% of what the result depends on, and \
+             the model's roundings lose {mean:.2}% on average (the limits are {most_of_one}% and {most}%), so {outcome}, \
+             and give it as [model] initial_weights to a new run with [training] precision = \"float32\"",
+            model.layer_name(self.layer as usize),
+        )))
+    }
+}
+
+/// Stands in for the loss's gradient where a prediction is checked. It needs no labels, and every output counts alike.
+pub(crate) fn random_gradient(out: &mut [f32], rows: &Rows, seed: u64) {
+    let (stream, width) =
+        (Stream::new(seed).split(Purpose::Rounding as u64), out.len() / rows.vertices.len());
+    for (out, vertex) in out.chunks_exact_mut(width).zip(rows.vertices) {
+        let stream = stream.split(vertex.original_id.into());
+        out.iter_mut().zip(0..).for_each(|(out, column)| *out = stream.signed_unit(column));
+    }
+}

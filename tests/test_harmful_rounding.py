@@ -1,0 +1,97 @@
+"""A run whose rounding to 8 bits loses what matters saves nothing more, and predicts nothing."""
+
+import re
+
+import numpy as np
+import pytest
+from safetensors.numpy import save_file
+
+import graphs
+from harness import grid
+
+MODEL = {"kind": "sage", "hidden_channels": 32, "num_layers": 3}
+INT8 = {"precision": "int8"}
+GRIDS = [(1, 1), (3, 2), (2, 4)]
+
+
+def verdict(done) -> str:
+    assert "error (diverged)" in done.stderr
+    return re.findall(r"epoch \d+, layer .*", done.stderr)[-1]
+
+
+def references_verdict(lab, job) -> str:
+    return verdict(lab.stratum("reference", job, "--run", lab.fresh("reference"), code=1))
+
+
+def with_unread_column(lab, dataset, size, bias=0) -> dict:
+    """A model whose first hidden column is `size * x[0] + bias`, and is read by nothing."""
+    weights = lab.export(lab.reference(lab.job(dataset, model=MODEL, training={"epochs": 0})))
+    weights["encoder.weight"][0] = weights["encoder.weight"][:, 0] = weights["encoder.bias"][:] = 0
+    weights["encoder.weight"][0, 0], weights["encoder.bias"][0] = size, bias
+    for name in ("convs.0.lin_l.weight", "convs.0.lin_r.weight"):
+        weights[name][:, 0] = 0
+    save_file(weights, path := lab.fresh("weights", ".safetensors"))
+    return MODEL | {"initial_weights": str(path)}
+
+
+@pytest.mark.parametrize("size", [100, 1e9])
+def test_every_plan_ends_with_the_references_verdict(lab, size):
+    dataset = lab.dataset(graphs.messy())
+    tables = {"model": with_unread_column(lab, dataset, size), "training": INT8}
+    expected = references_verdict(lab, lab.job(dataset, **tables))
+    assert re.match(r"epoch 1, layer (encoder|convs\.0): .* was not saved", expected)
+    for shape, isa in zip(GRIDS, ["best", "avx2", "portable"], strict=True):
+        job = lab.job(dataset, **tables).update(**grid(*shape, {"hub_degree": 40}))
+        assert verdict(lab.stratum("train", job, code=1, env={"STRATUM_ISA": isa})) == expected
+        assert not job.run.events("epoch_saved")
+
+
+def test_harm_that_grows_in_training_ends_it_there_and_float32_goes_on(lab):
+    """Weight decay takes a tenth of all other columns at each step."""
+    dataset, decay = lab.dataset(graphs.messy()), {"encoder.weight": 1e5}
+    tables = {
+        "model": with_unread_column(lab, dataset, 0, bias=1) | {"dropout": 0.1},
+        "training": INT8 | {"epochs": 60, "batches_per_epoch": 2, "staleness": 1},
+        "optimizer": {"kind": "sgd", "lr": 1e-6, "weight_decay": decay, "clip_grad_norm": 1.0},
+    }
+    expected = references_verdict(lab, lab.job(dataset, **tables))
+    job = lab.job(dataset, **tables).update(**grid(2, 3))
+    assert verdict(lab.stratum("train", job, code=1)) == expected
+    assert 0 < job.run.latest_epoch() == int(expected.split()[1].rstrip(",")) - 1
+
+    lab.stratum("export", job.run, saved := lab.fresh("saved", ".safetensors"))
+    wider = lab.job(dataset, model=MODEL | {"initial_weights": str(saved)}, **grid(1, 1))
+    assert lab.train(wider).latest_epoch() > 0
+
+
+def test_a_prediction_is_refused_on_a_graph_that_the_weights_cannot_bear(lab):
+    graph = graphs.messy()
+    graph["x"][:, 0] = np.abs(graph["x"][:, 0]) / 1000
+    dataset, out = lab.dataset(graph), lab.fresh("predicted", ".npy")
+    tables = {"model": with_unread_column(lab, dataset, 1000), "training": INT8 | {"epochs": 0}}
+    graph["x"][:, 0] *= 1000
+    unlabelled = lab.dataset({name: graph[name] for name in ("x", "edge_index")})
+    run = lab.train(lab.job(dataset, **tables).update(**grid(2, 2)))
+    refused = verdict(lab.stratum("predict", run, out, "--new-graph", unlabelled, code=1))
+    assert "nothing was predicted" in refused and not out.exists()
+    lab.stratum("predict", run, out)
+    assert out.exists()
+
+    harmful = lab.dataset(graph)
+    runs = [lab.train(lab.job(harmful, **tables).update(**grid(*shape))) for shape in GRIDS[:2]]
+    assert {verdict(lab.stratum("predict", run, out, code=1)) for run in runs} == {refused}
+
+
+def test_a_sampled_batch_finds_harm_in_a_few_neighbouring_rows(lab):
+    """They are a hundredth of a ring, and so lie in one or two of its tiles."""
+    count, rng = 40_000, np.random.default_rng(0)
+    x, ids = rng.normal(size=(count, 4)).astype(np.float32), np.arange(count)
+    x[:, 0] = np.where(ids < count // 100, 1000, 0)
+    ring = np.stack([ids, (ids + 1) % count])
+    labels = {"y": rng.integers(3, size=count), "train_mask": ids >= 0}
+    dataset = lab.dataset({"x": x, "edge_index": ring} | labels)
+    tables = {"model": with_unread_column(lab, dataset, 1), "training": INT8 | {"eval_every": 0}}
+    expected = references_verdict(lab, lab.job(dataset, **tables))
+    assert expected.startswith("epoch 1,")
+    job = lab.job(dataset, **tables).update(**grid(3, 2))
+    assert verdict(lab.stratum("train", job, code=1)) == expected

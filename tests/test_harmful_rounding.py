@@ -11,7 +11,11 @@ from harness import grid
 
 MODEL = {"kind": "sage", "hidden_channels": 32, "num_layers": 3}
 INT8 = {"precision": "int8"}
-GRIDS = [(1, 1), (3, 2), (2, 4)]
+GRIDS = [
+    (1, 1, {"stash": "recompute"}),
+    (3, 2, {"hub_degree": 40, "stash": "spill"}),
+    (2, 4, {"hub_degree": 40}),
+]
 
 
 def verdict(done) -> str:
@@ -41,7 +45,7 @@ def test_every_plan_ends_with_the_references_verdict(lab, size):
     expected = references_verdict(lab, lab.job(dataset, **tables))
     assert re.match(r"epoch 1, layer (encoder|convs\.0): .* was not saved", expected)
     for shape, isa in zip(GRIDS, ["best", "avx2", "portable"], strict=True):
-        job = lab.job(dataset, **tables).update(**grid(*shape, {"hub_degree": 40}))
+        job = lab.job(dataset, **tables).update(**grid(*shape))
         assert verdict(lab.stratum("train", job, code=1, env={"STRATUM_ISA": isa})) == expected
         assert not job.run.events("epoch_saved")
 
@@ -80,6 +84,16 @@ def test_a_prediction_is_refused_on_a_graph_that_the_weights_cannot_bear(lab):
     harmful = lab.dataset(graph)
     runs = [lab.train(lab.job(harmful, **tables).update(**grid(*shape))) for shape in GRIDS[:2]]
     assert {verdict(lab.stratum("predict", run, out, code=1)) for run in runs} == {refused}
+
+
+def test_a_model_of_links_passes_the_check_with_pairs_and_without(lab):
+    graph, out = graphs.linked(), lab.fresh("embeddings", ".npy")
+    job = lab.job(lab.dataset(graph), model=MODEL, training=INT8, **grid(2, 2))
+    run, bare = lab.train(job), lab.dataset({name: graph[name] for name in ("x", "edge_index")})
+    lab.stratum("predict", run, out, "--embeddings")
+    own = np.load(out)
+    lab.stratum("predict", run, out, "--embeddings", "--new-graph", bare)
+    np.testing.assert_array_equal(np.load(out), own)
 
 
 def test_a_sampled_batch_finds_harm_in_a_few_neighbouring_rows(lab):

@@ -1,5 +1,7 @@
 """Which digits `precision = "int8"` keeps."""
 
+import contextlib
+
 import numpy as np
 import pytest
 import torch
@@ -81,16 +83,29 @@ def test_small_columns_outlast_a_large_one_in_training_too(bench):
     assert error_in_training(InUnits(1e4), bench) < 0.05
 
 
-def test_one_that_no_single_tensor_makes_large_ends_the_run(bench):
-    """As a column may become in training. The outputs would be 98% off."""
+def with_a_large_column():
+    """No single tensor makes it large, as a column may become in training."""
     torch.manual_seed(0)
     module = InUnits(30)
     module.first = nn.Sequential(module.first, nn.Linear(WIDTH, WIDTH, bias=False))
     module.first[1].weight.data = torch.diag(torch.tensor([30.0] + [1.0] * (WIDTH - 1)))
     for layer in (module.convs[0].lin_l, module.convs[0].lin_r):
         layer.weight.data[:, 0] = 0
+    return module
+
+
+def test_one_that_no_single_tensor_makes_large_ends_the_run(bench):
+    """The outputs would be 98% off."""
     with pytest.raises(stratum.DivergedError, match="epoch 1, layer .*: rounding its rows"):
-        error_in_training(module, bench)
+        error_in_training(with_a_large_column(), bench)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no gradient tells what matters")
+def test_or_is_borne_in_frozen_layers(bench):
+    module = with_a_large_column().requires_grad_(False)
+    module.last.requires_grad_(True)
+    with contextlib.suppress(stratum.DivergedError):
+        assert error_in_training(module, bench) < 0.05
 
 
 def test_small_weights_outlast_a_large_one_that_reads_a_shut_column(bench):

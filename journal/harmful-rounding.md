@@ -45,6 +45,9 @@ GAT 3 x 128 has nothing to measure, as all before its scores is float32. The oth
 It takes 2.3% of the processor time of GCNII 32 x 256 on the stand-in's tenth, by `perf` on one core with VNNI: 1.4% for adding tiles to the binned sums, and 0.8% for the rows. Each sum has bins of its own, as the columns that matter may
 be 10^9 apart. Batches sample rows and not tiles, because tiles are communities, and harm in one would go unseen for 14 batches of 15. The price is that every tile pays for its binned sums.
 
+Whole runs of 8 layers and 2 epochs, each beside a build without the measure on a busy host, took 3.1, 2.7, 2.4 and 2.8% more processor time, for the same weights. Beside 075f0b3's
+build, which was not compiled incrementally as those were, three took 2.7, 5.2 and 5.3% more. As other work gets faster this share will grow, and `binned::add_apart`, which is scalar, is the place to start.
+
 A prediction has no gradient. It first runs a training batch, with random numbers for the loss's gradient, which needs no labels and no memory beyond the plan's. We did not build the other ways. Predicting in float32 would change every plan's
 memory and every score, and a gradient guessed from the next weights cannot see past one layer.
 

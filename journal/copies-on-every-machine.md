@@ -39,6 +39,12 @@ its outbox, and so its nodes' leave to run further ahead, until its local shards
 - **They are not mirrored** to Slurm's shared file system, where M machines would write M times what the mirrors already have twice.
 - **A failure to keep them stalls nothing.** A disk that really fails shows at the next record.
 
+## What it costs
+
+GCNII 32 x 256 on 11 partitions by 4 stages, on 11 emulated machines and a generated graph of 3,000 vertices, has a checkpoint of 25 MB. Nine machines
+each kept four local shards, and the hashes were those of 075f0b3. From one saved epoch to the next took 6.6 and 6.1 s before, and 5.4 s in one run after. All ran on five busy cores,
+so this shows no slowdown and proves no gain. A plan counts 3 more checkpoints on each machine, and those that are being saved.
+
 ## What was missed at first
 
 The simulation's errors of reading struck only paths that began with `epochs`, so local shards were immune, and the test that they are waited for

@@ -90,7 +90,9 @@ def test_training_goes_on_when_both_holders_are_destroyed_without_notice(lab):
     }
     underway.save_more()
     # While a node is frozen nothing is saved, so the holders stay those of the latest epoch.
-    frozen = psutil.Process(underway.pids("node")[0])
+    nodes = underway.pids("node")
+    children = (psutil.Process(agent.pid).children(recursive=True) for agent in agents.values())
+    frozen = next(it for family in children for it in family if it.pid in nodes)
     frozen.suspend()
     underway.wait_for("the stall", lambda: job.run.events("stalled"))
     before, last = len(job.run.events()), job.run.events("epoch_saved")[-1]

@@ -56,6 +56,7 @@ It is always on during `on_epoch`, so each of torch's operators there passes thr
 
 ## What is left
 
-- What native code keeps or reads by itself is not seen, nor a clock that it calls for the user, as `functools.partial(time.time)` does.
+- `torch.save`, safetensors and `tofile` open their file in native code, and at first a trace overwrote it. They are now stopped by name, as are Arrow's and h5py's Python functions. `io.FileIO(path, "w")` is not.
+- What other native code keeps or reads by itself is not seen, nor a clock that it calls for the user, as `functools.partial(time.time)` does.
 - `print(file=...)` to an open file is refused by the file's position, so only after two calls have printed.
 - A write through numpy that changes no number is not seen, and neither is a whole copy of equal numbers, which is how weights are put back.

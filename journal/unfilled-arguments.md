@@ -38,6 +38,9 @@ trained copies. It could not be complete. Refusing spare layers as well costs on
 
 - Every unused part whose `forward` takes two tensors was first taken for a decoder. PyG's `GraphSAGE` holds one, `_trim`. Of torch's and PyG's own classes, only decoders, similarities, distances and `Bilinear` now count.
 - Calling any method that takes pairs would run the user's `report(z, pairs)` on made-up rows. Only those whose names say that they score are called, and the others get a warning.
+- Names alone let `edge_weight` drop out of `GAE(GCN(...))`, `DataParallel`, a wrapper around PyG's layers and `forward(x, edge_index, w=None)`. Now each array of the edges that `forward` does not name is offered to it
+  in one more trace, and the module is refused if it then computes otherwise. `GAE(GraphSAGE(...))` ignores weights, so it still trains.
+- Only a class's plain methods were searched for decoders, and only the optimizer's parameters for a missing gradient. A function in an attribute, a class method and a decoder with an optimizer of its own became the dot product.
 
 ## Two untrue warnings
 
@@ -50,6 +53,7 @@ Both came from [the trial of a build's arithmetic](bug-resume-under-other-arithm
 ## Limits
 
 - Names decide. Labels under a name that is not usual stay `None`, and only the warning of parameters that are never trained tells of it.
+- A dataset that 075f0b3 imported with labels does not say whether import was given a `node_type` array, so there that argument stays `None`.
 - A function outside the module that scores the embeddings is not seen.
 - The stand-in has the job's optimizer and precision, but not its operators. A build that changes only an operator which GCNII lacks goes unnoticed for a large model.
 - A run whose trial failed has no hash, so it is still told once that it cannot be checked.

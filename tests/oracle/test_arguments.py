@@ -130,3 +130,36 @@ def test_a_parameter_that_no_gradient_reaches_is_named(bench):
     make = around(lambda m, h, g: h + m.cut(h).detach(), **parts)
     with pytest.warns(match="never trained: `spare.weight`, `spare.bias`, `cut.weight`[.]"):
         bench.assert_trains_as_in_torch(make)
+
+
+def test_so_is_an_array_of_kinds_beside_labels(bench):
+    graph = graphs.messy()
+    graph["node_type"] = graph["y"] % 2
+    bench.assert_refused("takes `node_type`", taking("x, edge_index, node_type=None"), graph)
+    bench.assert_trains_as_in_torch(taking("x, edge_index"), graph)
+
+
+@pytest.mark.parametrize("name", ["y_train", "train_labels", "idx_train", "node_labels"])
+def test_labels_have_other_usual_names(bench, name):
+    bench.assert_refused(f"takes `{name}`", taking(f"x, edge_index, {name}=None"))
+
+
+WOULD_WEIGH = {
+    "GAE": around_a(partial(pyg.GCN, FEATURES, 8, 2, CLASSES)),
+    "DataParallel": lambda: nn.DataParallel(pyg.GCNConv(FEATURES, CLASSES)),
+    "args": taking("*args", "self.conv(*args)"),
+    "kwargs": taking("x, edge_index, **more", "self.conv(x, edge_index, **more)"),
+    "any name": taking("x, edge_index, w=None", "self.conv(x, edge_index, w)"),
+}
+
+
+@pytest.mark.parametrize("name", WOULD_WEIGH)
+def test_weights_that_would_be_passed_on_are_not_dropped(bench, name):
+    bench.assert_refused("dataset's `edge_weight`", WOULD_WEIGH[name], graphs.weighted())
+    bench.run(WOULD_WEIGH[name])
+
+
+def test_a_module_that_would_not_use_them_trains(bench):
+    bench.run(around_a(partial(pyg.GraphSAGE, FEATURES, 8, 2, CLASSES)), graphs.weighted())
+    masked = "self.conv(x if mask is None else x * mask[:, None], edge_index)"
+    bench.run(taking("x, edge_index, mask=None", masked), graphs.weighted())

@@ -18,6 +18,7 @@ from functools import partial
 
 import numpy as np
 import pytest
+import safetensors.numpy
 import torch
 from torch import nn
 from torch.nn import functional as F
@@ -212,3 +213,21 @@ def test_on_epoch_may_evaluate_a_module_that_counts(bench):
     with warnings.catch_warnings():
         warnings.simplefilter("error", stratum.StratumWarning)
         job.train(progress=False, on_epoch=lambda _: [evaluate() for _ in range(5)])
+
+
+NATIVE = {
+    "save": lambda h, file: torch.save(h, file),
+    "save_file": lambda _, file: safetensors.numpy.save_file({"rows": np.zeros(2)}, file),
+    "tofile": lambda _, file: np.zeros(2).tofile(file),
+    "fromfile": lambda _, file: np.fromfile(file, "u1"),
+}
+
+
+@pytest.mark.parametrize("layer", [partial(nn.Linear, 8, 8), partial(nn.LazyLinear, 8)])
+@pytest.mark.parametrize("name", NATIVE)
+def test_a_file_that_native_code_would_open_is_left_alone(bench, tmp_path, name, layer):
+    (file := tmp_path / "best").write_text("real")
+    way, path = NATIVE[name], str(file)
+    make = around(lambda m, h, g: (way(h, path), m.layer(h))[1], layer=layer)
+    bench.assert_refused(f"`{name}` reaches outside", make)
+    assert file.read_bytes() == b"real"

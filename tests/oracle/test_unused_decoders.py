@@ -128,3 +128,29 @@ def test_a_method_that_may_do_more_than_score_is_warned_of_and_not_called(bench,
     with pytest.warns(stratum.StratumWarning, match="`report`, which may be a decoder"):
         bench.run(with_methods(report=report), UNTYPED)
     assert not (tmp_path / "report").exists()
+
+
+HELD_OTHERWISE = {
+    "a function": partial(Linker, score=lambda: distance),
+    "a native one": partial(Linker, decoder=lambda: partial(torch.cosine_similarity, dim=1)),
+    "a class method": with_methods(score=classmethod(lambda _, a, b: distance(a, b))),
+    "optional pairs": with_methods(decode=lambda self, z, pairs=None: distance(*z[pairs])),
+    "named as a layer's": with_methods(decode=lambda self, x, edge_index: distance(*x[edge_index])),
+}
+
+
+@pytest.mark.parametrize("name", HELD_OTHERWISE)
+def test_it_is_found_however_the_module_holds_it(bench, name):
+    bench.assert_refused("scores pairs in a way", HELD_OTHERWISE[name], UNTYPED)
+
+
+def test_a_method_that_is_named_for_scoring_is_warned_of(bench):
+    with pytest.warns(stratum.StratumWarning, match="`compute_score`, which may be a decoder"):
+        bench.run(with_methods(compute_score=lambda self, a, b: distance(a, b)), UNTYPED)
+
+
+def test_one_that_has_an_optimizer_of_its_own_is_refused(bench):
+    def of_the_encoder(module):
+        return torch.optim.SGD(module.conv.parameters(), lr=0.1)
+
+    bench.assert_refused("`mlp.weight`", partial(Linker, mlp=square), UNTYPED, of_the_encoder)

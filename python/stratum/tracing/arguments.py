@@ -4,10 +4,11 @@ Such an argument would stay at its default, and another model would train than t
 trains. See `journal/unfilled-arguments.md`.
 """
 
+import contextlib
 import dis
 import inspect
 import re
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from types import CodeType
 from typing import Any
@@ -17,7 +18,7 @@ from torch.utils._pytree import tree_leaves
 
 from stratum._command import PathLike
 from stratum._paths import is_url
-from stratum.tracing.module import LABELS, GraphShape, functions_entered, taken_by
+from stratum.tracing.module import LABELS, GraphShape, Offer, functions_entered, record, taken_by
 from stratum.tracing.refusal import Unsupported
 
 _LABELS = "which only the loss is given. To use known labels as features, add them to `x`"
@@ -25,6 +26,11 @@ _KINDS = "and a module is given all kinds of vertex as one graph. Tell them by `
 _PAIRS = (
     "and a module is given no pairs: it returns embeddings, which `Job(decoder=...)` scores. "
     "Remove the module's own scoring"
+)
+_SPLIT = "(train|val|valid|test|label)"
+_LABEL_NAMES = (
+    rf"(({_SPLIT}|node|known)_)?(y|labels?)|(y|labels?)_({_SPLIT}|true)"
+    rf"|{_SPLIT}_(mask|idx|index)|(mask|idx)_{_SPLIT}"
 )
 # What PyG's own layers and models take, and is no pairs.
 _USUAL = re.compile(
@@ -52,7 +58,7 @@ class Contents:
             ("edge_type", "edge_types|etypes?", graph.typed),
         ]
         withheld = [
-            (r"y|labels?|(train|val|valid|test|label)_(mask|idx)", _LABELS, not has_pairs),
+            (_LABEL_NAMES, _LABELS, not has_pairs),
             (r"node_types?|ntypes?|(x|edge_\w+)_dict", _KINDS, has_kinds),
             (r"(\w+_)?edge_label\w*|(train|val|test|pos|neg)_\w*edge_\w+", _PAIRS, has_pairs),
         ]
@@ -99,6 +105,33 @@ def check_unnamed(module: Module, graph: GraphShape, contents: Contents) -> None
                     f"`{code.co_qualname}` asks for `{name}`, which `*args` and `**kwargs` are not "
                     "given. Name it among the arguments of the outermost `forward`"
                 )
+
+
+def check_offered(module: Module, graph: GraphShape, contents: Contents) -> None:
+    """What no name shows: that `forward` would compute otherwise, given one more of the arrays."""
+    for offer in _offers(module, contents):
+        # What fails with the array was not meant for it.
+        given = plain = record(module, graph, set(), True)
+        with contextlib.suppress(Exception, Unsupported):
+            given = record(module, graph, set(), True, offer=offer)
+        if given[0].outline() != plain[0].outline():
+            is_unnamed = offer.keyword in (offer.array, "")
+            where = "`*args` or `**kwargs`" if is_unnamed else f"`{offer.keyword}`"
+            raise Unsupported(
+                f"its `forward` would use the dataset's `{offer.array}` as {where}, and is not "
+                f"given it there. Name `{offer.array}` among the arguments of the outermost "
+                "`forward`, and pass it on if you mean to"
+            )
+
+
+def _offers(module: Module, contents: Contents) -> Iterator[Offer]:
+    kinds = {it.kind for it in inspect.signature(module.forward).parameters.values()}
+    for array in sorted(contents.given.keys() - taken_by(module) - {"x", "edge_index"}):
+        if inspect.Parameter.VAR_KEYWORD in kinds:
+            yield Offer(array, array)
+        if inspect.Parameter.VAR_POSITIONAL in kinds:
+            yield Offer(array, "")
+        yield from (Offer(array, it) for it in _left_at_none(module) if not _USUAL.fullmatch(it))
 
 
 def unexplained(module: Module, graph: GraphShape) -> list[str]:

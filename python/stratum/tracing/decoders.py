@@ -5,6 +5,7 @@ A job that names its decoder has said how it scores, and is not asked.
 """
 
 import contextlib
+import functools
 import inspect
 import re
 from collections.abc import Callable, Iterator
@@ -22,6 +23,7 @@ from stratum.tracing.state import kept
 
 _NAMED_AS_A_DECODER = re.compile(r"decod|predict|scor|link|(^|[._])rel(s|ations?)?([._]|$)")
 _NAMED_AS_PAIRS = re.compile(r"pair|edge_label|(^|_)(src|dst|tails?)($|_)")
+_NAMED_AS_SCORING = re.compile("decod|scor|energy|similarity|distance")
 _READY_MADE = re.compile("Decoder$|Similarity|Distance|Bilinear")
 # Only these are called to see what they compute. Any other method may write a file.
 _ONLY_SCORES = re.compile(
@@ -61,7 +63,14 @@ def _unused_scorers(module: Module, graph: GraphShape) -> list[tuple[str, Callab
     """The parts and methods that may score pairs, and that `forward` does not call."""
     scorers = list(_scorers(module))
     entered = functions_entered(module, graph, only_users=False) if scorers else {}
-    return [(name, it) for name, it in scorers if inspect.unwrap(it).__code__ not in entered]
+    named = {name for code in entered if code.co_name == "forward" for name in code.co_names}
+    # A native function is not seen to be entered.
+    return [
+        (name, it)
+        for name, it in scorers
+        if (code := getattr(inspect.unwrap(it), "__code__", None)) not in entered
+        if code or name.rpartition(".")[2] not in named
+    ]
 
 
 def _scorers(module: Module) -> Iterator[tuple[str, Callable[..., Any]]]:
@@ -71,22 +80,40 @@ def _scorers(module: Module) -> Iterator[tuple[str, Callable[..., Any]]]:
         kind = type(part)
         if path and (hasattr(part, "propagate") or "Loss" in kind.__name__):
             continue
-        for name, function in inspect.getmembers(kind, inspect.isfunction):
+        for name, held in vars(part).items():
+            is_function = inspect.isroutine(held) or isinstance(held, functools.partial)
+            if is_function and name != "forward" and _may_score(name, []):
+                yield f"{path}.{name}".lstrip("."), held
+        for name, function in inspect.getmembers(kind, _is_written_in_python):
             is_own = is_users_module(function.__module__) and not re.search("^__|loss", name)
             is_ready_made = name == "forward" and _READY_MADE.search(kind.__name__)
             if not (is_own or is_ready_made) or (name, path) == ("forward", ""):
                 continue
-            needs = _required(method := inspect.getattr_static(kind, name).__get__(part))
-            if len(needs) < 2 or ("x" in needs and given.issuperset(needs)):
-                continue
-            if _ONLY_SCORES.fullmatch(name) or any(map(_NAMED_AS_PAIRS.search, needs)):
+            needs = _required(method := inspect.getattr_static(kind, name).__get__(part, kind))
+            encodes = (
+                "x" in needs and given.issuperset(needs) and not _NAMED_AS_SCORING.search(name)
+            )
+            if len(needs) >= 2 and not encodes and _may_score(name, needs):
                 yield f"{path}.{name}".lstrip("."), method
 
 
+def _is_written_in_python(member: Any) -> bool:
+    return inspect.isfunction(getattr(member, "__func__", member))
+
+
+def _may_score(name: str, needs: list[str]) -> bool:
+    is_named_so = _ONLY_SCORES.fullmatch(name) or _NAMED_AS_SCORING.search(name)
+    return bool(is_named_so) or any(map(_NAMED_AS_PAIRS.search, needs))
+
+
 def _required(method: Callable[..., Any]) -> list[str]:
+    """Its arguments that have no default, or that are pairs whatever their default."""
     taken = inspect.signature(method).parameters.values()
     return [
-        it.name for it in taken if it.default is it.empty and it.kind <= it.POSITIONAL_OR_KEYWORD
+        it.name
+        for it in taken
+        if it.kind <= it.POSITIONAL_OR_KEYWORD
+        if it.default is it.empty or _NAMED_AS_PAIRS.search(it.name)
     ]
 
 

@@ -75,8 +75,12 @@ def _trace(
         training, evaluation, keeps_its_graph = _steady(module, graph, learned, ignore_state)
         _check_calls(training, evaluation, graph)
         arguments.check_unnamed(module, graph, contents)
+        arguments.check_offered(module, graph, contents)
         state = state_of(module)
-        _check_reached([it for it in state if it in learned - training.reached], graph)
+        # A decoder may well have an optimizer of its own.
+        trainable = (name for name, it in state.items() if it.requires_grad)
+        idle = [it for it in trainable if it in learned or graph.task == "links"]
+        _check_reached([it for it in idle if it not in training.reached], graph)
         if graph.task == "links" and not learning.names_its_decoder:
             decoders.check_has_none(module, graph, training, meta["pairs"]["types"] > 0)
         weights = {name: it.detach().float().cpu().numpy().copy() for name, it in state.items()}

@@ -96,6 +96,15 @@ class GraphShape:
 
 
 @dataclass(frozen=True)
+class Offer:
+    """One of the dataset's arrays that `forward` does not name, to see whether it would use it."""
+
+    array: str
+    # Without one it follows the other arguments.
+    keyword: str
+
+
+@dataclass(frozen=True)
 class Call:
     """What one call of the model computes."""
 
@@ -229,14 +238,19 @@ def may_take_a_matrix(module: Module) -> bool:
     return names[:1] == ["data"] or "adj_t" in names
 
 
-def call_with(module: Module, inputs: dict[str, Any], extras: dict[str, Any] | None = None) -> Any:
+def call_with(
+    module: Module,
+    inputs: dict[str, Any],
+    extras: dict[str, Any] | None = None,
+    offer: Offer | None = None,
+) -> Any:
     """Gives `forward` what it names. One that takes `data` gets a PyG `Data`, with `extras` too.
 
     Their `adj_t` is also given by name.
     """
     extras = {"adj_t": _matrix(inputs)} if extras is None else extras
     with adjacency.unpacked(module), outside.watched():
-        return _call_with(module, inputs, extras)
+        return _call_with(module, inputs, extras, offer)
 
 
 def _matrix(inputs: dict[str, Any]) -> adjacency.Adjacency:
@@ -268,7 +282,9 @@ def taken_by(module: Module) -> set[str]:
     return taken | ({"edge_index", "edge_weight"} if "adj_t" in names else set())
 
 
-def _call_with(module: Module, inputs: dict[str, Any], extras: dict[str, Any]) -> Any:
+def _call_with(
+    module: Module, inputs: dict[str, Any], extras: dict[str, Any], offer: Offer | None
+) -> Any:
     arguments: list[Any] = []
     kinds, named, by_place = inspect.Parameter, {}, _by_place(module)
     names = inspect.signature(module.forward).parameters
@@ -309,6 +325,10 @@ def _call_with(module: Module, inputs: dict[str, Any], extras: dict[str, Any]) -
                     else "Use those, or give it a default"
                 )
             )
+    if offer and offer.keyword:
+        named[offer.keyword] = inputs[offer.array]
+    elif offer:
+        arguments.append(inputs[offer.array])
     return module(*arguments, **named)
 
 
@@ -321,6 +341,7 @@ def record(
     with_matrix: bool = True,
     with_caches: bool = True,
     shares_ties: bool = False,
+    offer: Offer | None = None,
 ) -> list[Call]:
     """Calls the module once for each of `modes`, which say whether it is training.
 
@@ -354,7 +375,7 @@ def record(
             inputs = {k: recorder.given(it) for k, it in _inputs(recorder.tensors, graph).items()}
             extras = _labels(recorder, graph) | ({"adj_t": _matrix(inputs)} if with_matrix else {})
             with recorder.recording():
-                output = call_with(module, inputs, extras)
+                output = call_with(module, inputs, extras, offer)
             value = _output(recorder, output, graph)
             reached = frozenset(name for name, bit in bits.items() if bit & output.reaches)
             results.append(

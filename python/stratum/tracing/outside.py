@@ -11,6 +11,7 @@ import io
 import os
 import queue
 import random
+import re
 import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
@@ -27,6 +28,12 @@ from stratum.tracing.state import listed, names_in, own_modules, reachable, reme
 # The modules whose native functions and methods lead outside, and those among them that do not.
 _SYSTEM = {"time", os.name, "io", "_io", "_csv", "_socket", "_queue", "select", "sqlite3"}
 _HARMLESS = {"sleep", "fspath", "getpid", "getcwd", "cpu_count", "_path_normpath", "text_encoding"}
+# These open a file in native code, so it is their own call that must be stopped.
+_OF_FILES = {"tofile", "fromfile", "from_file"}
+_FILE_FORMATS = re.compile(
+    r"torch\.serialization\.(save|load)|safetensors\.\w+\.(save|load)_(file|model)"
+    r"|pyarrow\.[\w.]+\.(read|write)_\w+|h5py\.[\w.]+\.make_fid"
+)
 _CALENDAR = {"now", "utcnow", "today"}
 _OF_THREADS = {
     id(getattr(owner, name).__code__)
@@ -83,6 +90,8 @@ class _Watch:
             if id(code) in _OF_THREADS or (code is _SEED and frame.f_locals["a"] is None):
                 self._leaving(frame, code.co_name, None)
             elif id(code) not in self.seen:
+                if _FILE_FORMATS.fullmatch(f"{module_of(frame)}.{code.co_name}"):
+                    return self._leaving(frame, code.co_name, None)
                 self.seen[id(code)] = code
                 if self.is_own(module_of(frame)):
                     self._check_names(code)
@@ -128,6 +137,8 @@ _watch = ContextVar[_Watch | None]("watch", default=None)
 
 def _leads_outside(function: Any) -> bool:
     owner, name = function.__self__, function.__name__
+    if name in _OF_FILES:
+        return True
     if name in _CALENDAR:
         return isinstance(owner, type) and issubclass(owner, datetime.date)
     if (function.__module__ or type(owner).__module__) in _SYSTEM:

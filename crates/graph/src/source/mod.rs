@@ -154,6 +154,9 @@ impl Source {
         source.edge_type = arrays.find(workspace, "edge_type")?;
         source.edge_attr = arrays.find(workspace, "edge_attr")?;
         names::take_from(workspace, path)?;
+        if !has_pairs && let Some(node_type) = arrays.find(workspace, "node_type")? {
+            names::number_kinds(workspace, &node_type)?;
+        }
         Ok(Self { featureless, ..source })
     }
 

@@ -1,6 +1,6 @@
 //! Numbers for the names in a table: ids, classes and types of edges.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
@@ -12,7 +12,11 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::npy::open_file;
 use super::rows::Cell;
-use crate::names::{CLASSES_FILE, COLUMNS_FILE, EDGE_TYPES_FILE, NAME_FILES, PAIR_TYPES_FILE};
+use super::{Array, read_ids};
+use crate::names::{
+    CLASSES_FILE, COLUMNS_FILE, EDGE_TYPES_FILE, NAME_FILES, NODE_TYPES_FILE, PAIR_TYPES_FILE,
+};
+use crate::pairs::MAX_KINDS;
 use crate::workspace::Workspace;
 
 /// Where in a folder of arrays the Python package puts any of a dataset's files of names.
@@ -41,6 +45,23 @@ pub(super) fn take_from(workspace: &Workspace, source: &Path) -> Result<()> {
             writeln!(copy, "{line}")?;
         }
         copy.flush()?;
+    }
+    Ok(())
+}
+
+/// Names the kinds of vertex by their numbers, if there are several and they have no names.
+///
+/// Beside labels a dataset keeps only these names. By them a module that asks for `node_type` is refused.
+pub(super) fn number_kinds(workspace: &Workspace, node_type: &Array) -> Result<()> {
+    let mut kinds = BTreeSet::new();
+    for rows in workspace.tasks(node_type.shape.first().copied().unwrap_or(0), 8) {
+        kinds.extend(read_ids(node_type, &rows, MAX_KINDS, "kinds of vertex")?);
+    }
+    if let Some(&last) =
+        kinds.last().filter(|_| kinds.len() > 1 && workspace.written(NODE_TYPES_FILE).is_none())
+    {
+        let mut file = workspace.create(NODE_TYPES_FILE)?;
+        (0..=last).try_for_each(|kind| writeln!(file, "{kind}"))?;
     }
     Ok(())
 }

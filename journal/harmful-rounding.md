@@ -51,7 +51,11 @@ build, which was not compiled incrementally as those were, three took 2.7, 5.2 a
 A prediction has no gradient. It first runs a training batch, with random numbers for the loss's gradient, which needs no labels and no memory beyond the plan's. We did not build the other ways. Predicting in float32 would change every plan's
 memory and every score, and a gradient guessed from the next weights cannot see past one layer.
 
+## Layers that no gradient reaches
+
+The first version left frozen layers, and those behind a `detach`, rounded and unmeasured, and the pinned case was then as wrong as before. Weighing their columns alike would hide the small ones behind the large one, and weighing each by its own size would stop Cora.
+Carrying the gradient on into them, for the measure alone, would give them a backward pass and a stash that they do not need, and what is stashed is rounded, so their bits would change too. They now stay float32, which needs no measure. They keep no stash, so it costs bytes between nodes and little memory.
+
 ## Left open
 
-Frozen layers that no gradient reaches are not measured (`test_or_is_borne_in_frozen_layers`, expected to fail). Weighing their columns alike would hide the small ones behind the large one, and weighing each by its own size would stop Cora.
 In a model of 32 layers, one rounding that loses under 20% passes. Gradients' own rounding is not measured.

@@ -1,7 +1,5 @@
 """Which digits `precision = "int8"` keeps."""
 
-import contextlib
-
 import numpy as np
 import pytest
 import torch
@@ -100,12 +98,22 @@ def test_one_that_no_single_tensor_makes_large_ends_the_run(bench):
         error_in_training(with_a_large_column(), bench)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no gradient tells what matters")
 def test_or_is_borne_in_frozen_layers(bench):
     module = with_a_large_column().requires_grad_(False)
     module.last.requires_grad_(True)
-    with contextlib.suppress(stratum.DivergedError):
-        assert error_in_training(module, bench) < 0.05
+    assert error_in_training(module, bench) < 0.05
+
+
+class DetachedLinear(nn.Linear):
+    def forward(self, x):
+        return super().forward(x.detach())
+
+
+@pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
+def test_and_behind_a_detach(bench):
+    module = with_a_large_column()
+    module.last = DetachedLinear(module.last.in_features, module.last.out_features)
+    assert error_in_training(module, bench) < 0.05
 
 
 def test_small_weights_outlast_a_large_one_that_reads_a_shut_column(bench):

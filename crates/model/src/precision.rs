@@ -9,7 +9,7 @@ use stratum_job::Precision;
 use stratum_kernels::int8;
 
 use crate::balance::{balanced, magnified};
-use crate::graph::Parameter;
+use crate::graph::{Parameter, Role};
 use crate::messages::Attention;
 use crate::ops::{Op, OpNode, Unary, Value};
 
@@ -64,7 +64,7 @@ pub fn for_results(precision: Precision, labels: Labels) -> Precision {
 
 /// Gives 8-bit types to a tape whose first `forward` nodes are the model's.
 pub(crate) fn choose_int8(nodes: &mut [OpNode], parameters: &[Parameter], forward: usize, embedding: Value) {
-    let (head, learned) = (nodes[forward - 1].layer, learned(nodes));
+    let (head, learned) = (nodes[forward - 1].layer, learned(nodes, parameters, forward));
     // A dataset's own columns may be in any units, and the head's results are what users get.
     let scored = goes_into_scores(&nodes[..forward]);
     let in_units = in_units(nodes, parameters);
@@ -72,8 +72,9 @@ pub(crate) fn choose_int8(nodes: &mut [OpNode], parameters: &[Parameter], forwar
         let has_units = in_units[at] || node.inputs.iter().any(|input| in_units[input.0]);
         node.layer == head || at < forward && scored[at] || has_units
     };
-    let may_round =
-        |at, node: &OpNode| !is_exact(at, node) && node.inputs.first().is_some_and(|x| learned[x.0]);
+    let may_round = |at: usize, node: &OpNode| {
+        learned[at] && !is_exact(at, node) && node.inputs.first().is_some_and(|x| learned[x.0])
+    };
     for at in 0..nodes.len() {
         nodes[at].types.operand =
             Type::int8_if(may_round(at, &nodes[at]) && is_wide_product(&nodes[at], nodes));
@@ -133,11 +134,18 @@ fn in_units(nodes: &[OpNode], parameters: &[Parameter]) -> Vec<bool> {
     in_units
 }
 
-/// For each value, whether it depends on a parameter.
-fn learned(nodes: &[OpNode]) -> Vec<bool> {
+/// For each value, whether it lies between a learned parameter and the output, or is a gradient. Only those are
+/// rounded, since it takes a gradient to tell [whether rounding does harm](crate::rounding).
+fn learned(nodes: &[OpNode], parameters: &[Parameter], forward: usize) -> Vec<bool> {
+    let mut is_reached = Vec::from_iter((0..nodes.len()).map(|at| at + 1 >= forward));
+    for (at, node) in nodes[..forward].iter().enumerate().rev().filter(|(_, node)| node.op != Op::Detach) {
+        node.inputs.iter().for_each(|input| is_reached[input.0] |= is_reached[at]);
+    }
     let mut learned: Vec<bool> = Vec::with_capacity(nodes.len());
-    for node in nodes {
-        learned.push(node.parameters().next().is_some() || node.inputs.iter().any(|input| learned[input.0]));
+    for (node, is_reached) in nodes.iter().zip(is_reached) {
+        let learns = node.parameters().any(|param| parameters[param.0].role == Role::Learned);
+        let inherits = node.op != Op::Detach && node.inputs.iter().any(|input| learned[input.0]);
+        learned.push(is_reached && (learns || inherits));
     }
     learned
 }

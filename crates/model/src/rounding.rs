@@ -176,7 +176,7 @@ pub struct Rounding {
 }
 
 impl Rounding {
-    /// Finds the rounded values and weights of `layers`. Those that no gradient reaches cannot be measured.
+    /// Finds the rounded values and weights of `layers`. Nothing is rounded that no gradient reaches.
     pub fn of(tape: &Tape, layers: Range<usize>) -> Self {
         let (nodes, mut all) = (&tape.nodes[..tape.forward], Self::default());
         let mut is_operand = vec![false; nodes.len()];

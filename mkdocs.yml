@@ -59,6 +59,7 @@ nav:
       - docs/api.md
       - docs/reference.md
       - docs/glossary.md
+      - docs/known-issues.md
       - CHANGELOG.md
   - How it works:
       - docs/promises.md

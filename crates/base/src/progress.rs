@@ -372,7 +372,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it passes for work")] // Expected to fail: see the README's known issues.
+    #[should_panic(expected = "it passes for work")] // Expected to fail: a known issue.
     fn reading_the_same_file_for_ever_is_no_work() {
         let (mut gauge, mut bytes) = (Gauge::of_this_thread(), [0; 2 * POLLING_BYTES as usize]);
         let looks = (0..1000).map(|_| {

@@ -483,7 +483,7 @@ fn a_wrong_integer_sum_in_an_8_bit_product_is_nearly_always_caught() {
 }
 
 #[test]
-#[should_panic(expected = "a slip passed")] // Expected to fail: see the README's known issues.
+#[should_panic(expected = "a slip passed")] // Expected to fail: a known issue.
 fn a_processor_that_errs_for_a_moment_within_a_product_is_caught() {
     let folder = tempfile::tempdir().unwrap();
     let lines = "kind = 'gcn'\nhidden_channels = 256";

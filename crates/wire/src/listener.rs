@@ -211,7 +211,7 @@ fn made_at(socket: &TcpStream) -> Instant {
 }
 
 #[test]
-#[should_panic(expected = "it is answered again")] // Expected to fail: see the README's known issues.
+#[should_panic(expected = "it is answered again")] // Expected to fail: a known issue.
 fn a_knock_counts_only_once_however_many_have_followed_it() {
     let folder = tempfile::tempdir().unwrap();
     let credentials = Credentials::create(&folder.path().join("credentials")).unwrap();

@@ -99,7 +99,7 @@ fn every_slot_s_machine_looks_in_turn_and_few_do_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "the news waits")] // Expected to fail: see the README's known issues.
+#[should_panic(expected = "the news waits")] // Expected to fail: a known issue.
 fn a_look_that_is_under_way_does_not_delay_the_end_of_a_stall() {
     let (mut witness, (_unanswered, answers)) = (Witness::default(), std::sync::mpsc::channel());
     witness.on_command(Time::ZERO, true);

@@ -120,7 +120,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "epochs are kept")] // Expected to fail: see the README's known issues.
+    #[should_panic(expected = "epochs are kept")] // Expected to fail: a known issue.
     fn checks_that_wait_keep_no_more_than_a_plan_counts() {
         let cadence = Cadence { epochs: 50, save_every: 1, eval_every: 0 };
         let training = Training { cadence, keep: Some(1), recompute_every: 5, ..Training::default() };

@@ -1,11 +1,12 @@
 //! Keeps one machine's agent alive: a dead one is started again, and one that stays frozen for as long as the run
 //! waits for a machine is killed first.
 //!
-//! It passes a notice on to the agent, and starts no other after that.
+//! It passes a notice on to the agent, and to any that it has to start before the notice runs out.
 //!
 //! An agent leads a process group with its nodes, its etcd member and its coordinator, and they go together.
 
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc;
 use std::time::Duration;
@@ -41,6 +42,27 @@ impl Ending<'_> {
     }
 }
 
+/// Tells when to end: at once if told to, or when a notice runs out.
+struct Term<'a> {
+    ending: Ending<'a>,
+    clock: Clock,
+    last_moment: Option<Time>,
+}
+
+impl Term<'_> {
+    fn is_over(&mut self) -> bool {
+        let now = self.clock.now();
+        let has_run_out = self.ending.has_notice()
+            && now >= *self.last_moment.get_or_insert(now + HAND_OVER + 2 * HEARTBEAT);
+        self.ending.must_stop() || has_run_out
+    }
+}
+
+/// What an agent says when it goes before its notice has served its purpose.
+pub(crate) fn unfinished_hand_over(dir: &Path) -> String {
+    format!("could not hand all over, so {} may have copies that the run needs", dir.display())
+}
+
 /// Runs agents one after another until it is told to end, one is dismissed, or one finds its options wrong.
 pub fn supervise(options: &Options, ending: Ending, note: &dyn Fn(String)) -> Result<()> {
     // The agent's orphans then become ours, so we can wait until the last is gone.
@@ -50,11 +72,11 @@ pub fn supervise(options: &Options, ending: Ending, note: &dyn Fn(String)) -> Re
         limit_self(Resource::Data, Some(CAP_BYTES))?;
     }
     let mut last_complaint = String::new();
-    while let Some(exit) = one_life(options, ending, note)? {
+    let mut term = Term { ending, clock: Clock::new(), last_moment: None };
+    while let Some(exit) = one_life(options, &mut term, note)? {
         match exit.code {
-            Some(0) => break,
+            Some(0) => return Ok(()),
             Some(EXIT_CODE_OF_BAD_INPUT) => return Err(BadInput(format!("the agent {}", exit.how)).into()),
-            _ if ending.has_notice() => break,
             // A new agent would take the name, and the mirror, from that of the present job.
             _ if options.run_folder().is_some_and(|folder| is_left_over(&folder)) => break,
             _ if exit.killed || exit.how == last_complaint => {}
@@ -63,12 +85,15 @@ pub fn supervise(options: &Options, ending: Ending, note: &dyn Fn(String)) -> Re
         last_complaint = exit.how;
         std::thread::sleep(HEARTBEAT);
     }
+    if ending.has_notice() {
+        note(format!("the agent {}", unfinished_hand_over(&options.dir)));
+    }
     Ok(())
 }
 
 /// How the agent ended, or `None` if we were told to stop.
-fn one_life(options: &Options, ending: Ending, note: &dyn Fn(String)) -> Result<Option<Exit>> {
-    if ending.must_stop() || ending.has_notice() {
+fn one_life(options: &Options, term: &mut Term, note: &dyn Fn(String)) -> Result<Option<Exit>> {
+    if term.is_over() {
         return Ok(None);
     }
     if !options.emulated {
@@ -84,26 +109,24 @@ fn one_life(options: &Options, ending: Ending, note: &dyn Fn(String)) -> Result<
         }
     };
     // Before its first sign of life an agent may have to restore checkpoints, which takes any time.
-    let (mut clock, mut deadline) = (Clock::new(), Time::MAX);
-    let mut last_moment = None;
+    let (mut deadline, mut knows_of_notice) = (Time::MAX, false);
     let exit = 'life: loop {
         for output in gather(&outputs) {
             match output {
                 Output::Line(line) => match line.parse() {
-                    Ok(seconds) => deadline = clock.now() + Duration::from_secs(seconds),
+                    Ok(seconds) => deadline = term.clock.now() + Duration::from_secs(seconds),
                     Err(_) => note(line),
                 },
                 Output::Exit(exit) => break 'life Some(exit),
             }
         }
-        if ending.has_notice() && last_moment.is_none() {
+        if term.ending.has_notice() && !std::mem::replace(&mut knows_of_notice, true) {
             // A signal would be the agent's second, if the first went to all of the machine's processes.
             agent.tell(&"notice");
-            last_moment = Some(clock.now() + HAND_OVER + 2 * HEARTBEAT);
         }
-        if ending.must_stop() || last_moment.is_some_and(|it| clock.now() >= it) {
+        if term.is_over() {
             break None;
-        } else if clock.now() >= deadline {
+        } else if term.clock.now() >= deadline {
             break Some(Exit { code: None, killed: true, how: "froze".into() });
         }
     };

@@ -137,6 +137,11 @@ impl Stored {
         self.copies.iter().chain(&self.damaged).chain(&self.unreadable).copied()
     }
 
+    /// The epochs of which it has good local shards.
+    pub fn good_local(&self) -> impl Iterator<Item = Epoch> {
+        self.local.iter().filter(|(_, it)| matches!(it, LocalState::Good(_))).map(|(&epoch, _)| epoch)
+    }
+
     /// Whether it has a copy of `epoch` of any kind.
     pub fn has(&self, epoch: Epoch) -> bool {
         [&self.copies, &self.damaged, &self.unreadable].iter().any(|epochs| epochs.contains(&epoch))

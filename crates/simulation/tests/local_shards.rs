@@ -33,6 +33,11 @@ fn wipe(world: &mut World, hosts: &[usize]) {
     hosts.iter().for_each(|&host| world.heal(EmptyDisk(host)));
 }
 
+/// A disk that is lost keeps its bytes until its host is healed.
+fn copies_beside(world: &World, epoch: u64, lost: &[usize]) -> usize {
+    world.holders(epoch).iter().filter(|host| !lost.contains(host)).count()
+}
+
 fn goes_on(world: &mut World) -> Outcome {
     world.run_to_epoch(world.saved() + 3).map(drop)
 }
@@ -45,9 +50,24 @@ fn spares_take_over_from_both_holders_of_the_latest_epoch() -> Outcome {
         assert_eq!((holders.len(), world.all_holders(epoch).len()), (2, 6));
         holders.iter().for_each(|&host| world.strike(EmptyDisk(host)));
         world.run(seconds(10))?;
-        assert!(world.holders(epoch).len() >= 2, "{:?}", world.transcript());
+        assert!(copies_beside(&world, epoch, &holders) >= 2, "{:?}", world.transcript());
         goes_on(&mut world)?;
     }
+    Ok(())
+}
+
+#[test]
+fn a_leaver_hands_over_local_shards_that_are_all_that_is_left() -> Outcome {
+    let (mut world, holders) = until_held_apart_from_etcd(Setup { machines: 8, ..six(false, 3) })?;
+    world.run(seconds(1))?;
+    let epoch = world.saved();
+    let leaver = (0..8).find(|&host| world.folders(host).is_empty()).expect("one has no whole copy");
+    let others = Vec::from_iter((0..11).filter(|host| *host != leaver && !holders.contains(host)));
+    others.iter().for_each(|&host| world.spoil_local(host, epoch));
+    world.give_notice(leaver);
+    holders.iter().for_each(|&host| world.strike(EmptyDisk(host)));
+    world.run_until_gone(&[leaver])?;
+    assert!(copies_beside(&world, epoch, &holders) >= 2);
     Ok(())
 }
 

@@ -77,3 +77,30 @@ fn one_that_is_cut_off_waits_for_its_deadline_and_no_longer() -> Outcome {
     assert!(leave(&mut world, &[1])? > HAND_OVER - LATE);
     Ok(())
 }
+
+#[test]
+fn leavers_wait_for_an_heir_that_is_paused_or_has_a_full_disk() -> Outcome {
+    for fault in [Fault::Freeze, Fault::FullDisk] {
+        let mut world = training(Setup::default())?;
+        let holders = world.holders(0);
+        let heir = (0..3).find(|host| !holders.contains(host)).unwrap();
+        world.strike(fault(heir));
+        world.run(3 * LATE)?;
+        holders.iter().for_each(|&host| world.give_notice(host));
+        world.run(LATE)?;
+        world.heal(fault(heir));
+        world.run_until_gone(&holders)?;
+        assert!(world.holders(0).contains(&heir), "{:?}", fault(heir));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leaver_does_not_wait_for_a_lost_machine_to_fetch_the_base() -> Outcome {
+    let mut world = training(Setup { machines: 5, ..Setup::default() })?;
+    world.strike(Fault::PowerLoss(4));
+    world.strike(Fault::KillNode(3));
+    world.run(3 * LATE)?;
+    assert!(leave(&mut world, &[3])? < LATE);
+    Ok(())
+}

@@ -250,10 +250,7 @@ impl Loop {
         self.keepalive.beat(now, self.agent.patience())?;
         if let Some(departure) = self.agent.departure(now) {
             if departure == Departure::Unfinished {
-                let dir = self.context.dir.display();
-                self.complain(format!(
-                    "could not hand all over, so {dir} may have copies that the run needs"
-                ));
+                self.complain(crate::supervisor::unfinished_hand_over(&self.context.dir));
             }
             return Ok(false);
         }

@@ -56,9 +56,10 @@ pub struct Options {
 }
 
 impl Options {
-    /// Whether SIGTERM is a notice. A machine with a mirror has nothing to hand over, as that outlasts it.
+    /// Whether SIGTERM is a notice. A machine with a mirror has nothing to hand over, as that outlasts it. An
+    /// emulated one goes only with its command.
     pub fn takes_notice(&self) -> bool {
-        self.mirror.is_none()
+        self.mirror.is_none() && !self.emulated
     }
 
     /// The run's folder, if the mirror is in one, as under Slurm.

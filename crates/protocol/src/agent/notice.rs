@@ -32,7 +32,10 @@ impl Agent {
     pub fn departure(&mut self, now: Time) -> Option<Departure> {
         let is_dismissed = match &self.directive {
             Some(directive) => directive.may_leave,
-            None => self.storage.stored(now).copies.is_empty(),
+            None => {
+                let stored = self.storage.stored(now);
+                stored.copies.is_empty() && stored.good_local().next().is_none()
+            }
         };
         let notice = self.notice.as_mut()?;
         if !is_dismissed {

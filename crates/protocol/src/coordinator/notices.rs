@@ -3,8 +3,6 @@
 //! A copy on such a machine does not count, so [replication](super::replication) makes others on those that stay. All
 //! that leave are let go together, as one may run this coordinator or a member of etcd that the others still need.
 
-use stratum_base::timeouts::LATE;
-
 use super::{Coordinator, Request};
 use crate::{Epoch, Heartbeat, Machine, Phase};
 
@@ -28,13 +26,15 @@ impl Coordinator {
 
     /// Tells of each machine whether to wait would save nothing, should it have notice.
     pub(super) fn dismissals(&self) -> impl Fn(&Machine) -> bool {
-        let stays = |(_, it): &(&Machine, &Heartbeat)| !it.is_leaving && it.stored.error.is_none();
-        let heirs = Vec::from_iter(self.detector.present().filter(stays).map(|(machine, _)| machine));
-        let has_heard_all = self.now >= self.born + LATE || self.absent().next().is_none();
+        // One that is silent, or whose disk fails, may be well again before the notice runs out.
+        let stays =
+            |machine: &&Machine| self.detector.last_heartbeat(machine).is_none_or(|it| !it.is_leaving);
+        let present = self.detector.present().map(|(machine, _)| machine);
+        let heirs = Vec::from_iter(present.chain(self.absent()).filter(stays));
         let is_done = self.run.phase == Phase::Failed || self.is_handed_over(heirs.len());
         move |machine| {
             let has_no_heir = heirs.iter().all(|&heir| heir == machine);
-            has_heard_all && (has_no_heir || (is_done && self.run.leaving.contains_key(machine)))
+            has_no_heir || (is_done && self.run.leaving.contains_key(machine))
         }
     }
 
@@ -49,22 +49,29 @@ impl Coordinator {
             _ => 0,
         };
         let (committed, keeping) = (self.commit_log.next_epoch().max(committing), self.keeping());
-        let is_safe = |&epoch: &Epoch| {
-            keeping.is_some_and(|it| !it.keeps(epoch))
-                || self.is_inherited(epoch, heirs.min(self.spec.copies))
-        };
+        let is_kept = |&epoch: &Epoch| keeping.is_none_or(|it| it.keeps(epoch));
+        let copies = heirs.min(self.spec.copies);
+        // Local shards matter only where whole copies were lost. Each new epoch brings more, so no record is waited for.
+        let is_whole = |epoch| self.lasting_copies(epoch).count() >= copies;
         self.detector.present().filter(|(_, it)| it.is_leaving).all(|(_, it)| {
             let known = committed.max(it.stored.known).max(self.known_to_etcd);
-            !it.etcd_is_changing && it.stored.copies.range(..known).all(is_safe)
+            let counts = |epoch: &Epoch| *epoch < known && is_kept(epoch);
+            !it.etcd_is_changing
+                && it.stored.copies.iter().copied().filter(counts).all(|it| self.is_inherited(it, copies))
+                && it.stored.good_local().filter(counts).all(is_whole)
         })
+    }
+
+    /// The holders of `epoch` that stay, and have been heard since the notices.
+    fn lasting_copies(&self, epoch: Epoch) -> impl Iterator<Item = &Heartbeat> {
+        self.holders(epoch).map(|(_, it)| it).filter(|it| !it.is_leaving && self.knows_of_notices(it))
     }
 
     /// Whether so many machines that stay have synced `epoch` and its record, and no other is still getting it.
     fn is_inherited(&self, epoch: Epoch, copies: usize) -> bool {
-        let lasts = |it: &Heartbeat| !it.is_leaving && it.stored.synced > epoch && self.knows_of_notices(it);
-        let mut staying = self.tasks.iter().filter(|(machine, _)| !self.is_leaving(machine));
-        self.holders(epoch).filter(|(_, it)| lasts(it)).count() >= copies
-            && !staying.any(|(_, tasks)| tasks.fetch.iter().any(|(wanted, _)| *wanted == epoch))
+        let mut staying = self.detector.present().filter(|(_, it)| !it.is_leaving);
+        self.lasting_copies(epoch).filter(|it| it.stored.synced > epoch).count() >= copies
+            && !staying.any(|(machine, _)| self.is_fetching(machine, epoch))
     }
 }
 

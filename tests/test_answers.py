@@ -172,7 +172,7 @@ def test_a_finished_run_is_read_from_its_folder_but_not_vouched_for_without_its_
     train.finish()
     lab.stratum("verify", job.run)
     for agent in agents:
-        agent.terminate()
+        agent.send_signal(signal.SIGINT)
         agent.finish()
     assert status(lab, job.run).items() >= {"state": "finished", "epoch": 6, "doubt": None}.items()
     assert exported(lab, job.run) == 6

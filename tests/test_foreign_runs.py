@@ -98,7 +98,7 @@ def test_an_agent_does_not_take_a_run_up_under_other_arithmetic(lab):
     site = Site(lab)
     site.underway.train.kill()
     for name, change in ("a", {}), ("b", {"weights_sha256": "other"}):
-        site.agents[name].terminate()
+        site.agents[name].send_signal(signal.SIGINT)
         site.agents[name].finish()
         forge_trial(lab, name, executable=1, **change)
     same, other = (site.join(name, site.address) for name in "ab")
@@ -117,7 +117,7 @@ def stop_and_outgrow(lab, site: Site, cap_bytes: int) -> None:
 
     site.underway.train.kill()
     for name, agent in site.agents.items():
-        agent.terminate()
+        agent.send_signal(signal.SIGINT)
         agent.finish()
         forge_assignment(lab, name, outgrown)
     edit_assignment(site.run, outgrown)
@@ -192,7 +192,7 @@ def test_an_agent_of_another_build_is_checked_though_its_disk_is_empty(lab):
 
     site.underway.train.kill()
     for agent in site.agents.values():
-        agent.terminate()
+        agent.send_signal(signal.SIGINT)
         agent.finish()
     forge_trial(lab, "a", weights_sha256="other")
     holder = site.join("a", site.address)

@@ -71,7 +71,7 @@ def test_a_trace_stops_at_its_limit(lab):
 def test_a_machine_removes_the_tiles_that_a_new_plan_gives_to_others(lab):
     site = BlindSite(lab, epochs=100_000, spare_tiles=False)
     site.train.wait_for("an epoch", site.job.run.latest_epoch)
-    site.agents["d"].terminate()
+    site.agents["d"].send_signal(signal.SIGINT)
     site.agents["d"].finish()
     site.train.wait_for("a smaller plan", lambda: site.job.run.events("replanned"))
     wait_until("all tiles on three machines", lambda: sum(map(site.share_held, "abc")) >= 1)

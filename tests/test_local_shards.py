@@ -11,6 +11,7 @@ import graphs
 from faults import Underway
 from harness import grid
 from sites import MANUAL
+from test_passes import end, join
 
 #: Each stage is on at least three machines. In the second, no machine has all stages.
 GRIDS = {
@@ -110,3 +111,22 @@ def test_training_goes_on_when_both_holders_are_destroyed_without_notice(lab):
     assert (
         job.run.history()[: last["epoch"] + 2] == lab.reference(job).history()[: last["epoch"] + 2]
     )
+
+
+def test_a_new_command_goes_on_from_local_shards_and_collects_the_epoch(lab):
+    tables = grid(4, 1, machines=4, **MANUAL)
+    job = lab.job(lab.dataset(graphs.messy()), training={"epochs": 4, "eval_every": 0}, **tables)
+    train = lab.start("train", job)
+    agents = join(lab, job, train, "abcd")
+    train.finish()
+    end(*agents)
+    weights = exported(lab, job.run)
+    for copy in [job.run.folder / "kept", *lab.folder.glob("[abcd]/*/epochs/000004")]:
+        shutil.rmtree(copy)
+    train = lab.start("train", job.update(training={"epochs": 5}))
+    agents = join(lab, job, train, "abcd")
+    train.finish()
+    end(*agents)
+    lab.stratum("export", job.run, out := lab.fresh("weights"), "--epoch", 4)
+    assert out.read_bytes() == weights
+    assert job.run.history() == lab.reference(job).history()

@@ -305,7 +305,7 @@ def test_a_run_predicts_again_and_again_on_agents_that_restart(lab):
     predictions = []
     for _ in range(3):
         for agent in site.agents.values():
-            agent.terminate()
+            agent.send_signal(signal.SIGINT)
             agent.finish()
         site.agents = {name: site.join(name, site.address) for name in site.agents}
         lab.stratum("predict", site.run, out := lab.fresh("logits", ".npy"))

@@ -22,7 +22,7 @@ def join(lab: Lab, job: Job, train: Background, names: str, *flags: str) -> list
 
 def end(*agents: Background) -> None:
     for agent in agents:
-        agent.terminate()
+        agent.send_signal(signal.SIGINT)
         agent.finish()
 
 

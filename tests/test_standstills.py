@@ -166,7 +166,7 @@ def test_a_dataset_that_is_away_for_a_while_is_waited_for(lab):
 
 def test_an_agent_that_has_served_the_run_waits_for_a_name_to_resolve(lab):
     site = Site(lab)
-    site.agents["c"].terminate()
+    site.agents["c"].send_signal(signal.SIGINT)
     site.agents["c"].wait()
     agent = site.join("c", "no such host:9000")
     agent.wait_for("its complaint", lambda: "cannot resolve" in agent.log.read_text())

@@ -118,7 +118,7 @@ def test_a_newcomer_gets_a_lost_machines_tiles_with_the_submitter_gone(lab):
     site.train.wait_for("an epoch", site.job.run.latest_epoch)
     wait_until("spare tiles", lambda: sum(map(site.share_held, MACHINES)) >= 2)
     site.train.kill()
-    site.agents["d"].terminate()
+    site.agents["d"].send_signal(signal.SIGINT)
     site.agents["d"].finish()
     shutil.rmtree(lab.folder / "d")
 

@@ -53,6 +53,8 @@ The last three rows show that the schedules do not reach those races. They are g
 
 ## Wrong guesses
 
+[The thirteenth check](promise-checks.md#the-thirteenth-check) has five that were found later.
+
 - That a leaver could give up after 5 s with no coordinator. An election after a lost lease takes that long, and an outage of etcd longer. It gives up early only if
   the run is over, or if it was last told that no other machine stays. So the last machine of a run that is shut down in turn, which has no quorum, does not wait.
 - The first end-to-end test asked `status` for progress just after the coordinator had left, when `status` rightly says that it cannot know. It now reads a machine's commit log.

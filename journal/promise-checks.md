@@ -19,8 +19,61 @@ which also says how to repeat it. Every node is its own process, and every machi
 | eleventh | 8528849 | 17 | 63 | 141 of 53 kinds | 5,625 | 22,717 | 58 of 197 |
 | soak | 8528849 | 1 | 91 | 369 of 32 kinds | 9,948 | 15,008 | P50, P62, P63 |
 | twelfth | 2e455aa | 5 | 15 | 48 of 19 kinds | 1,879 | 6,395 | 58 of 197 |
+| thirteenth | 945dc4dd to a76fd9ed, and its fixes | 7 | 44 | 109 | 2,086 | 11,481 | P201 of five new rows |
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
+
+## The thirteenth check
+
+It followed notices, local shards and the log's claims. No record had a wrong bit, a lost latest or best epoch, or a late report. Scripts written to break notices found four bugs, and a record a fifth.
+Up to three runs shared four cores with tests, at a load of 40 to 200 on 32. *Before* and *after* say whether the build had the fixes below.
+
+| `--scenario`, seed | build | faults | dealt | epochs | calls | verdict |
+|---|---|---|---|---|---|---|
+| grid 710801 | 945dc4dd | the usual | 31 | 566 | 3,322 | held |
+| triplets 710802 | 945dc4dd | `--harsh` | 34 | 424 | 4,424 | **broken**, by the checker's mistake |
+| grid 812003 | before | cut links of 3 to 19 s | 15 | 156 | none | held |
+| triplets 812001 | before | the six kinds of notice | 7 | 259 | 1,065 | held, and showed N106 |
+| scattered 812002 | before | both holders, unwarned | 6 | 333 | 817 | held |
+| links 812004 | after | the six kinds of notice | 8 | 177 | 958 | held |
+| flat 812005 | after | both holders, notices, freezes, a slow disk | 8 | 171 | 895 | held, with one `--new-etcd` |
+
+**Two seeds that had failed** were run again. Their first options were not kept, so these runs had `--clients` and 8 minutes.
+
+- 710802 failed as before: `status` told a stall after 10.7 s. A node was frozen for 3.3 s, an epoch was saved, and at 4.0 s a machine was frozen. The log told that after 4.8 s and `status` after 6.7 s.
+  The checker counted from the first fault, which stalled nothing. It now counts from the second if the first was a pause, had ended, and an epoch came between. With that the same record holds.
+- 710801 did not fail again. Its one cut link lasted 1.2 s, so the run probably did not reach the first failure's fault, where an epoch came 3.4 s after the healing. Over 15 longer cuts the worst was 2.0 s. That failure remains unexplained.
+
+| bug | what happened | the fix | test |
+|---|---|---|---|
+| N103 | The only machine that stayed had been silent for 5 s. Both holders took that for having no heir, and left at once without a word. So epoch 0 went with their disks. | A machine that is silent, or whose disk fails, counts as an heir unless it has said that it leaves. | `notices_in_trouble::paused`, and a scenario |
+| N104 | An agent that died after its notice was not started again, and the command ended with 0 and no warning. So did that of a frozen agent. | The supervisor starts agents until the notice runs out, and then warns. | `notices_in_trouble::die`, `::frozen` |
+| N105 | A leaver did not wait for its local shards, even when they were all that was left of the latest epoch. | Their epoch must be whole on machines that stay. | the scenario `a_leaver_hands_over_local_shards` |
+| N106 | While a lost machine had a slot, leavers waited for it to fetch the base: 19 s, and once 25 s with a false warning. | Only machines that are heard are waited for. | the scenario `a_leaver_does_not_wait_for_a_lost_machine` |
+| N107 | SIGTERM to an emulated machine's agent ended that machine for good. A run of two then stalled for ever. | An emulated machine takes no notice. | `notices_in_trouble::emulated` |
+
+N103's fix costs time: a run that has ever lost a machine may keep its last leavers for the whole 25 s. The first fix of N105 waited for the epoch's record too, as for whole copies.
+Every new epoch brings local shards, so that kept leavers for as long as the run trained, and an existing scenario caught it.
+
+These are left:
+
+- The two holders are often most of etcd. Their loss then costs no saved epoch, but needs `--new-etcd`. That was so in one of two tries on five machines, and in none of six on eight.
+- Epoch 0 and older kept epochs have two holders only. Once epoch 0 has lost both, the run goes on, but `verify` fails for good.
+- The best epoch's local shards are not made again when their machines are replaced.
+- A notice that follows another's closely took up to 21 s with N106 fixed, which is near the deadline. That was not traced.
+- Not made: Ray, Slurm, `thousand` and a soak. So the log's claims, which only Slurm uses, were read and not tried.
+
+| the changed test | verdict |
+|---|---|
+| `Site.destroy`, and three stops in `answers` and `machines`, send SIGINT | As strict: the two signals were one before. |
+| Nine more stops of agents still sent SIGTERM, among them the losses in `shrinking_alone`, `hindered_train` and `supply` | **Weaker** with no edit, as the lost machine now handed over first. Restored to a stop with no notice. |
+| `copies_are_whole` lets the best epoch stay | The check was wrong for a run with a best epoch. Others are judged as before, and now on local shards too. |
+| `check_nothing_saved_is_lost` takes local shards for a copy | As strict: only where a new scenario asks for it. |
+| `spoil_all`, four scenarios, three tests of `faults` and `blackout_and_late_holder` also spoil local shards | As strict: the same assertions, on the same loss of every source. |
+| The audit's `epochs_held`, and its reading of copies | Stricter: local shards raise the floor of a redo, and do not count as one of the two copies. |
+| The simulated disk's errors of reading, and `same_bits` | The first now covers local shards. The second opens one shard of each stage, as before. |
+| `slurm_queue::the_last_of_six_hosts` holds no lock, and the log's unit tests | Stricter: hosts may freeze at any moment, and two expected failures must pass. The one assertion that went was of the lock. |
+| The new scenario `spares_take_over_from_both_holders` | Its count of copies included the lost disks, and so could not fail. It now leaves them out. |
 
 ## The soak of 8528849
 

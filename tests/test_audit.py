@@ -166,6 +166,30 @@ def test_a_second_victim_must_be_named_in_time(tmp_path, named_at, in_time):
     assert ("a second victim is named" not in found) == in_time
 
 
+@pytest.mark.parametrize(
+    ("between", "answered_at", "in_time"),
+    [([saved(2, 5.5)], 12.7, True), ([saved(2, 5.5)], 16.5, False), ([], 12.7, False)],
+)
+def test_status_has_its_time_from_the_fault_that_stalled(tmp_path, between, answered_at, in_time):
+    blip = [FREEZE[0], FREEZE[1] | {"time": 5}, FREEZE[2], *with_a_second(6)[3:]]
+    status = {"note": "status", "time": answered_at, "asked": 9, "reply": {"state": "stalled"}}
+    found = breaches_of(tmp_path, [*between, stalled(11, 0), resumed(2, 21)], [*blip, status])
+    assert ("stalls reported in 10 s" not in found) == in_time
+
+
+def test_a_notice_must_leave_two_copies_and_end_well(tmp_path):
+    def found(code: int, held_by_m2: list[int]) -> set[str]:
+        leaver = {"given": 2, "left": 4, "code": code, "has_nodes": True}
+        held = {"m0": [0, 1], "m1": [0, 1], "m2": held_by_m2}
+        note = {"time": 4, "note": "notice", "leavers": {"m1": leaver}, "held": held}
+        history = [STALL | {"machines": ["m1"] if code == 0 else []}, RESUME]
+        return {it for it in breaches_of(tmp_path, history, [*FREEZE, note]) if "leaver" in it}
+
+    assert found(0, [0, 1]) == set()
+    assert found(0, [0]) == found(0, [1]) == {"a leaver hands its epochs over"}
+    assert found(1, [0, 1]) == {"a leaver exits with 0 in 30 s", "a leaver's loss is told"}
+
+
 def test_silence_counts_after_the_healing_too(tmp_path):
     blip = [FREEZE[0], FREEZE[1] | {"time": 4}, FREEZE[2]]
     assert "no silent stall" in breaches_of(tmp_path, [saved(2, 14)], blip)

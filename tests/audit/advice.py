@@ -29,3 +29,10 @@ def train_again(bed: Testbed, flag: str) -> None:
         bed.notebook.write("breach", promise="a stall's advice is true", what=what)
     bed.crash(bed.desk)
     bed.start(bed.desk, *options)
+
+
+def found_new_etcd(bed: Testbed) -> None:
+    """Once the run has asked for that."""
+    wait_for(lambda: NEW_ETCD in last_word(bed).get("reason", ""), OUTWAITED_SECONDS)
+    bed.notebook.write("new_etcd", last_word=last_word(bed))
+    train_again(bed, NEW_ETCD)

@@ -9,12 +9,11 @@ from pathlib import Path
 
 from . import ledgers, stalls
 from .copies import REPAIR_SECONDS
+from .departures import KEPT
 from .ledgers import LEDGER_SECONDS
 from .pauses import REPLACE_AFTER_SECONDS
 from .record import Fault, Record, read_lines
 
-#: The default of `keep_epochs`.
-KEPT = 3
 SPOILING = ("corrupt_copies", "corrupt_files")
 #: Faults that end all of a machine's processes.
 DOWNING = ("kill_machine", "power_loss", "empty_disk", "old_disk", "corrupt_files")
@@ -222,8 +221,14 @@ def denies_nothing_saved(record: Calls) -> Breaches:
 def healthy_run_answers(record: Calls) -> Breaches:
     """While no fault is dealt and the run trains, `verify` and `export` find nothing wrong."""
     for call in record.calls:
-        if _is_refused(record, call) and not record.troubles(call) and not _has_left(record, call):
+        is_excused = _has_left(record, call) or _misses_only_destroyed_epochs(record, call)
+        if _is_refused(record, call) and not record.troubles(call) and not is_excused:
             yield call, f"{call['stderr'].strip()!r}"
+
+
+def _misses_only_destroyed_epochs(record: Calls, call: dict) -> bool:
+    named = {int(epoch) for epoch in re.findall(r"epoch (\d+)", call["stderr"])}
+    return bool(named) and named <= record.destroyed_epochs(call["returned"])
 
 
 def _has_left(record: Calls, call: dict) -> bool:

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from statistics import median
 
-from . import calls, growth, ledgers, pauses, results, stalls
+from . import calls, departures, growth, ledgers, pauses, results, stalls
 from .record import Record
 
 PROMISES: dict[str, Callable[[Record], Iterator[str]]] = {
@@ -16,6 +16,9 @@ PROMISES: dict[str, Callable[[Record], Iterator[str]]] = {
     "two durable copies": results.two_copies,
     "bad copies are restored": results.copies_restored,
     "nothing saved is lost": results.nothing_lost,
+    "a leaver hands its epochs over": departures.hand_over,
+    "a leaver exits with 0 in 30 s": departures.leave_in_time,
+    "a leaver's loss is told": departures.told_as_lost,
     "one side of a split saves": ledgers.one_side_saves,
     "nothing resumes below the disks": ledgers.none_saved_twice,
     "memory caps": results.within_caps,

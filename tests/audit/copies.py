@@ -53,6 +53,12 @@ def remove_local_shards(machine: Machine) -> None:
     machine.disk.unmount()
 
 
+def whole_epochs(machine: Machine) -> set[int]:
+    """The epochs of which it has a whole copy."""
+    paths = itertools.filterfalse(is_local, machine.disk.files("epochs/*/manifest"))
+    return {int(path.parent.name) for path in paths if path.parent.name.isdigit()}
+
+
 def inspect(bed: Testbed) -> None:
     """Notes what really is on the disks, which have lost power and are not mounted."""
     held, whole = {}, {}

@@ -34,6 +34,9 @@ run on real machines.
 | `disks` | `used_bytes` by machine, and `etcd_bytes` of them |
 | `copies` | `epoch` last announced; `hashes`: by machine, what its disk held after power loss |
 | | and `states`: for each of those, the hash of all its tensors if it has moments |
+| `notice` | `leavers`: by machine, when notice was `given`, if it `has_nodes`, when it `left` |
+| | and its `code`; `held`: by machine, the epochs of which it then had a whole copy |
+| `destroyed` | `epochs`, neither latest nor best, whose holders were all destroyed unwarned |
 | `repaired` | `ok`, and the `seconds` by which bad copies were seen to be gone |
 | `command` | `name`, `code`, `expected`, `output` |
 | `export` | `epoch`, `weights_sha256` |
@@ -150,6 +153,12 @@ class Record:
         saves = [0.0, *(event["time"] for event in self.seen("epoch_saved")), float("inf")]
         places = (bisect(saves, event["time"]) for event in self.seen("recomputed"))
         return [(saves[place - 1], saves[place]) for place in places]
+
+    def destroyed_epochs(self, until: float) -> set[int]:
+        """Older epochs whose two holders had been destroyed by then. No promise covers them."""
+        return {
+            e for note in self.notes["destroyed"] if note["time"] < until for e in note["epochs"]
+        }
 
     def had_leave(self, epoch: int, since: float, until: float) -> bool:
         """Whether, between those times, the user let the run go back as far as that epoch."""

@@ -91,6 +91,7 @@ SCENARIOS = {
     "threads": Scenario(3, 2, machines=3, spares=1, plan={"threads": 4}),
     "twins": Scenario(2, 2, machines=2, spares=2),
     "triplets": Scenario(3, 2, machines=3, spares=3),
+    "scattered": Scenario(3, 2, machines=6, spares=2, vertices=2_000, layers=4),
     "relay": Scenario(1, 4, machines=4, staleness=3, tls=True),
     "sealed": Scenario(2, 3, machines=3, spares=1, staleness=2, tls=True),
     "soak": Scenario(3, 2, machines=3, spares=1, keeps_elders=True),

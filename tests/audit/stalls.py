@@ -91,6 +91,7 @@ def reported(record: Record) -> Iterator[str]:
         printed = [n for n in record.notes["terminal"] if fault.began <= n["time"] <= deadline]
         if record.notes["seen"] and not printed:
             yield f"{fault}: nothing on the terminal"
+        deadline = _stalling_blow(record, fault, stalls[0]).began + REPORT_SECONDS
         answers = [n for n in record.notes["status"] if fault.began <= n["time"] <= deadline]
         stood = all(e["event"] == "stalled" for e in news if fault.began <= e["time"] <= deadline)
         agreed = any(note["reply"]["state"] == "stalled" for note in answers)
@@ -269,6 +270,13 @@ def _first_blows(record: Record) -> Iterator[Fault]:
         muted = any(f.kind in MUTING and f.began <= fault.began <= f.healed for f in record.faults)
         if earlier[-1:] != ["stalled"] and not troubled and not muted:
             yield fault
+
+
+def _stalling_blow(record: Record, fault: Fault, stall: dict) -> Fault:
+    """The fault, or the next one if this was a pause that had ended and an epoch came between."""
+    later = next((f for f in record.faults if fault.began < f.began <= stall["time"]), fault)
+    saved = any(fault.healed < e["time"] < later.began for e in record.seen("epoch_saved"))
+    return later if saved and not fault.kind.startswith(LASTING) else fault
 
 
 def _alone_until(record: Record, fault: Fault) -> float:

@@ -165,6 +165,12 @@ class Testbed:
         """The highest epoch ever announced."""
         return max((e["epoch"] for e in self.told if e["event"] == "epoch_saved"), default=0)
 
+    def best_epoch(self) -> int:
+        """The announced one with the least validation loss."""
+        return min(
+            ((e["val_loss"], e["epoch"]) for e in self.told if "val_loss" in e), default=(0, 0)
+        )[1]
+
     def nodes(self, machine: Machine) -> dict[int, psutil.Process]:
         """The machine's live processes that the log last named as nodes, by node."""
         pids = {e["node"]: e["pid"] for e in self.told if e["event"] == "node_started"}

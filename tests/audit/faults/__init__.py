@@ -6,6 +6,7 @@ A fault announces itself just before it strikes, with what the promises then dem
 
 from . import (
     commands,
+    departures,
     disks,
     lasting,
     network,
@@ -21,6 +22,7 @@ from .kinds import KINDS
 __all__ = [
     "KINDS",
     "commands",
+    "departures",
     "disks",
     "lasting",
     "network",

@@ -8,7 +8,6 @@ import psutil
 from .. import advice
 from ..machines import ETCD_FILES, send
 from ..strike import NoTarget, Strike, frozen
-from ..testbed import wait_for
 from .kinds import fault
 
 
@@ -98,13 +97,7 @@ def erase_etcd(strike):
             for path in machine.etcd_files() + machine.disk.files(ETCD_FILES):
                 shutil.rmtree(path.parents[2], ignore_errors=True)
         send(members, signal.SIGKILL)
-    bed = strike.bed
-    wait_for(
-        lambda: advice.NEW_ETCD in advice.last_word(bed).get("reason", ""),
-        advice.OUTWAITED_SECONDS,
-    )
-    bed.notebook.write("new_etcd", last_word=advice.last_word(bed))
-    advice.train_again(bed, advice.NEW_ETCD)
+    advice.found_new_etcd(strike.bed)
     yield
 
 

@@ -19,7 +19,7 @@ which also says how to repeat it. Every node is its own process, and every machi
 | eleventh | 8528849 | 17 | 63 | 141 of 53 kinds | 5,625 | 22,717 | 58 of 197 |
 | soak | 8528849 | 1 | 91 | 369 of 32 kinds | 9,948 | 15,008 | P50, P62, P63 |
 | twelfth | 2e455aa | 5 | 15 | 48 of 19 kinds | 1,879 | 6,395 | 58 of 197 |
-| thirteenth | 945dc4dd to a76fd9ed, and its fixes | 7 | 44 | 109 | 2,086 | 11,481 | P201 of five new rows |
+| thirteenth | 945dc4dd to a76fd9ed, and its fixes | 10 | 57 | 132 | 2,678 | 14,826 | P201 of five new rows |
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
 
@@ -37,6 +37,13 @@ Up to three runs shared four cores with tests, at a load of 40 to 200 on 32. *Be
 | scattered 812002 | before | both holders, unwarned | 6 | 333 | 817 | held |
 | links 812004 | after | the six kinds of notice | 8 | 177 | 958 | held |
 | flat 812005 | after | both holders, notices, freezes, a slow disk | 8 | 171 | 895 | held, with one `--new-etcd` |
+| triplets 812006 | after | notices in pairs with other faults, and blackouts | 17 | 402 | 1,497 | **broken** twice, by the audit's own mistakes |
+| triplets 812006 | after | `blackout_and_late_holder`, once mended | 1 | 59 | 446 | held |
+| threads 812007, Slurm | after | the batch host's loss, cuts, a freeze, a kill | 5 | 131 | 1,402 | held |
+
+In 812006, `verify` called local shards corrupt ten times. It was right: the fault had deleted their files and left their folder, and now removes the folder.
+And `status` seemed late, at 12.2 s. Three spares had left first, with epochs saved meanwhile, and the first worker had its notice at 7.4 s. The checker now counts from that.
+That call took 6 s, as `status` waits for machines that are gone.
 
 **Two seeds that had failed** were run again. Their first options were not kept, so these runs had `--clients` and 8 minutes.
 
@@ -61,7 +68,7 @@ These are left:
 - Epoch 0 and older kept epochs have two holders only. Once epoch 0 has lost both, the run goes on, but `verify` fails for good.
 - The best epoch's local shards are not made again when their machines are replaced.
 - A notice that follows another's closely took up to 21 s with N106 fixed, which is near the deadline. That was not traced.
-- Not made: Ray, Slurm, `thousand` and a soak. So the log's claims, which only Slurm uses, were read and not tried.
+- Not made: Ray, `thousand` and a soak. The log's claims met only the one short run under Slurm.
 
 | the changed test | verdict |
 |---|---|

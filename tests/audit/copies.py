@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import shutil
 import time
 from collections import defaultdict
 from pathlib import Path
@@ -48,8 +49,8 @@ def is_local(path: Path) -> bool:
 def remove_local_shards(machine: Machine) -> None:
     """Takes them off a disk that has lost power and is not mounted."""
     machine.disk.mount()
-    for path in filter(is_local, machine.disk.files()):
-        path.unlink()
+    for folder in {path.parent for path in filter(is_local, machine.disk.files())}:
+        shutil.rmtree(folder)
     machine.disk.unmount()
 
 

@@ -91,7 +91,7 @@ def reported(record: Record) -> Iterator[str]:
         printed = [n for n in record.notes["terminal"] if fault.began <= n["time"] <= deadline]
         if record.notes["seen"] and not printed:
             yield f"{fault}: nothing on the terminal"
-        deadline = _stalling_blow(record, fault, stalls[0]).began + REPORT_SECONDS
+        deadline = _stalled_since(record, fault, stalls[0]) + REPORT_SECONDS
         answers = [n for n in record.notes["status"] if fault.began <= n["time"] <= deadline]
         stood = all(e["event"] == "stalled" for e in news if fault.began <= e["time"] <= deadline)
         agreed = any(note["reply"]["state"] == "stalled" for note in answers)
@@ -272,11 +272,17 @@ def _first_blows(record: Record) -> Iterator[Fault]:
             yield fault
 
 
-def _stalling_blow(record: Record, fault: Fault, stall: dict) -> Fault:
-    """The fault, or the next one if this was a pause that had ended and an epoch came between."""
-    later = next((f for f in record.faults if fault.began < f.began <= stall["time"]), fault)
-    saved = any(fault.healed < e["time"] < later.began for e in record.seen("epoch_saved"))
-    return later if saved and not fault.kind.startswith(LASTING) else fault
+def _stalled_since(record: Record, fault: Fault, stall: dict) -> float:
+    """When the fault began, or a later blow if this one was over and an epoch came between."""
+    blows = [other.began for other in record.faults if other.began > fault.healed]
+    leavers = [it for note in record.notes["notice"] for it in note["leavers"].values()]
+    blows += [leaver["given"] for leaver in leavers if leaver["has_nodes"]]
+    later = min((at for at in blows if fault.began < at <= stall["time"]), default=fault.began)
+    # Machines that leave in turn are one fault, which may begin with spares that stall nothing.
+    spares = [it["given"] for it in leavers if fault.began < it["given"] < later]
+    over = max(spares, default=float("inf") if fault.kind.startswith(LASTING) else fault.healed)
+    saved = any(over < event["time"] < later for event in record.seen("epoch_saved"))
+    return later if saved else fault.began
 
 
 def _alone_until(record: Record, fault: Fault) -> float:

@@ -41,6 +41,7 @@ pub struct Block {
 }
 
 /// What an integer step in a bin is worth. Bin 0 holds the least float32.
+#[inline(always)]
 fn step(bin: u64) -> f64 {
     f64::from_bits((1023 - 149 + BIN_BITS as u64 * bin) << 52)
 }
@@ -119,14 +120,41 @@ impl Block {
     fn add(&mut self, first: usize, terms: &[f32]) {
         let level = level_for(terms.iter().fold(0, |most, x| most.max(x.abs().to_bits())));
         if self.is_apart() {
-            let term = |sum: usize| sum.checked_sub(first).and_then(|at| terms.get(at)).map_or(0.0, |&x| x);
-            return (0..BLOCK_SUMS)
-                .for_each(|sum| self.add_alone(sum, level, |level| slices(level)(term(sum))));
+            return self.add_apart(first, terms, level);
         }
         self.raise(level);
-        let (slices, [mut high_total, mut low_total]) = (slices(self.level), self.totals);
-        for ((high, low), &x) in self.high[first..].iter_mut().zip(&mut self.low[first..]).zip(terms) {
-            let more = slices(x);
+        let slices = slices(self.level);
+        self.add_steps(first, terms.iter().map(|&x| slices(x)));
+    }
+
+    /// The same with bins of its own for each sum, of a level that is at least `least`.
+    #[inline(never)]
+    fn add_apart(&mut self, first: usize, terms: &[f32], least: u32) {
+        let mut all = [0.0; BLOCK_SUMS];
+        all[first..][..terms.len()].copy_from_slice(terms);
+        vectorized! {
+            let (mut levels, mut rises) = ([0; BLOCK_SUMS], !self.is_apart());
+            for (pair, byte) in levels.as_chunks_mut().0.iter_mut().zip(self.own_levels) {
+                *pair = [u32::from(byte & 15).saturating_sub(1), u32::from(byte >> 4).saturating_sub(1)];
+            }
+            for (&level, x) in levels.iter().zip(all) {
+                rises |= level_for(x.abs().to_bits()).max(least) > level;
+            }
+            if rises {
+                for (sum, x) in all.into_iter().enumerate() {
+                    self.add_alone(sum, level_for(x.abs().to_bits()).max(least), |level| slices(level)(x));
+                }
+                return;
+            }
+            self.add_steps(0, levels.iter().zip(&all).map(#[inline(always)] |(&level, &x)| slices(level)(x)));
+        }
+    }
+
+    /// Adds steps in both bins to each sum from number `first` on.
+    #[inline(always)]
+    fn add_steps(&mut self, first: usize, steps: impl Iterator<Item = [i64; 2]>) {
+        let [mut high_total, mut low_total] = self.totals;
+        for ((high, low), more) in self.high[first..].iter_mut().zip(&mut self.low[first..]).zip(steps) {
             (*high, high_total) = (high.wrapping_add(more[0]), high_total.wrapping_add(more[0]));
             (*low, low_total) = (low.wrapping_add(more[1]), low_total.wrapping_add(more[1]));
         }
@@ -160,23 +188,25 @@ pub fn blocks_for(sums: usize) -> usize {
 pub fn add(blocks: &mut [Block], terms: &[f32]) {
     let (whole, rest) = terms.as_chunks::<BLOCK_SUMS>();
     vectorized! {
-        for (block, terms) in blocks[..whole.len()].iter_mut().zip(whole) {
-            prefetch(std::ptr::from_ref(block).wrapping_add(BLOCKS_AHEAD), 1);
-            block.add(0, terms);
-        }
+        add_lines(blocks, 1, whole);
         if !rest.is_empty() {
             blocks[whole.len()].add(0, rest);
         }
     }
 }
 
+/// Adds a line of terms to the first block, and to each that is `step` further on. It belongs inside a kernel.
+#[inline(always)]
+pub(crate) fn add_lines(blocks: &mut [Block], step: usize, lines: &[[f32; BLOCK_SUMS]]) {
+    for (at, terms) in lines.iter().enumerate() {
+        prefetch(blocks.as_ptr().wrapping_add((at + BLOCKS_AHEAD) * step), 1);
+        blocks[at * step].add(0, terms);
+    }
+}
+
 /// Like [`add`], and no sum loses digits because its neighbour is larger.
 pub fn add_apart(blocks: &mut [Block], terms: &[f32]) {
-    for (block, terms) in blocks.iter_mut().zip(terms.chunks(BLOCK_SUMS)) {
-        for (sum, &x) in terms.iter().enumerate() {
-            block.add_alone(sum, level_for(x.abs().to_bits()), |level| slices(level)(x));
-        }
-    }
+    blocks.iter_mut().zip(terms.chunks(BLOCK_SUMS)).for_each(|(block, terms)| block.add_apart(0, terms, 0));
 }
 
 /// Adds a term to one sum.
@@ -288,6 +318,22 @@ mod tests {
             assert_eq!(value(&early, sum).to_bits(), value(&late, sum).to_bits());
             let plain: f64 = terms.iter().map(|terms| f64::from(terms[sum])).sum();
             assert!((value(&forward, sum) - plain).abs() <= f64::from(scaled((sum, 1e-9))));
+        }
+    }
+
+    #[test]
+    fn a_block_is_added_apart_as_each_of_its_sums_would_be() {
+        let (mut blocks, mut plain) = ([Block::zeroed()], Block::zeroed());
+        for turn in 0..200 {
+            let scaled = |(sum, x): (usize, f32)| x * 10f32.powi((sum as i32 * 7 + turn / 4) % 80 - 44);
+            let mut terms = Vec::from_iter(test_numbers(turn as u64, 61).into_iter().enumerate().map(scaled));
+            terms[5] = if turn == 100 { f32::INFINITY } else { 0.0 };
+            add_apart(&mut blocks, &terms);
+            for (sum, &x) in terms.iter().enumerate() {
+                plain.add_alone(sum, level_for(x.abs().to_bits()), |level| slices(level)(x));
+            }
+            assert!(are_intact(&blocks));
+            assert!((0..BLOCK_SUMS).all(|sum| value(&blocks, sum).to_bits() == plain.value(sum).to_bits()));
         }
     }
 

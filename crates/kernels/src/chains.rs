@@ -1,6 +1,7 @@
 //! The innermost loop of a dense product: a block of chains that all stay in registers.
 
-use crate::isa::Vector;
+use crate::binned::Block;
+use crate::isa::{Prefetcher, Vector};
 
 /// Steps in one turn of the innermost loop, which then counts less often.
 const UNROLLED: usize = 4;
@@ -14,6 +15,8 @@ pub(crate) struct Chains {
     pub depth: usize,
     /// Whether the chains start from what the output holds.
     pub continued: bool,
+    /// The sums that the first row will be added to, which are fetched meanwhile, and the step to the next row's.
+    pub sums: Option<(*const Block, usize)>,
 }
 
 impl Chains {
@@ -38,6 +41,15 @@ impl Chains {
         }
     }
 
+    /// Asks for one cache line of each row's sums.
+    #[inline(always)]
+    fn fetch<const ROWS: usize>(&self, line: usize) {
+        let Some((first, step)) = self.sums else { return };
+        for r in 0..ROWS {
+            Prefetcher::NEAR.fetch(first.wrapping_add(r * step).cast::<u8>().wrapping_add(64 * line), 1);
+        }
+    }
+
     /// Takes `ROWS` rows of `VECTORS` registers, `stride` apart from `out`, through `depth` steps.
     /// Returns the checksum of what it stored, less that of what it loaded from there. Both are taken in registers.
     #[inline(always)]
@@ -55,9 +67,11 @@ impl Chains {
                 }
             }
             let before = if self.continued { checksum(&sums) } else { 0 };
-            for first in (0..self.depth / UNROLLED).map(|group| group * UNROLLED) {
+            self.fetch::<ROWS>(size_of::<Block>() / 64 - 1);
+            for group in 0..self.depth / UNROLLED {
+                self.fetch::<ROWS>(group);
                 for k in 0..UNROLLED {
-                    self.step(&mut sums, first + k);
+                    self.step(&mut sums, group * UNROLLED + k);
                 }
             }
             for k in self.depth / UNROLLED * UNROLLED..self.depth {

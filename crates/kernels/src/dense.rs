@@ -6,8 +6,10 @@
 //! A product tells the [checksum](crate::checksum::words) that its result must have. That is taken before the result
 //! reaches memory, so a bit that flips there at any moment can be found.
 
+use crate::binned::BLOCK_SUMS;
 use crate::chains::Chains;
 use crate::isa::{Isa, Kernel, Vector};
+use crate::tile_sum::{Output, TileSum};
 
 /// Packed matrices have a multiple of this many columns, which is whole registers on any processor.
 const COLUMN_MULTIPLE: usize = 16;
@@ -35,15 +37,25 @@ pub fn pack(packed: &mut [f32], w: &[f32], columns: usize, transposed: bool) {
 /// `out = x w`, for row-major `x` of `[rows, inner]` and a packed `w`. Returns the checksum of `out`.
 pub fn product(out: &mut [f32], x: &[f32], packed: &[f32], columns: usize) -> u32 {
     let mut checksum = 0;
-    Isa::chosen().run(Product::<false> { out, left: x, right: packed, columns, checksum: &mut checksum });
+    let out = Output::plain(out, columns);
+    Isa::chosen().run(Product::<false> { out, left: x, right: packed, checksum: &mut checksum });
     checksum
 }
 
 /// Continues the chains of `out = xᵀ y`, for row-major `x` of `[inner, rows]` and `y` of `[inner, columns]`.
 /// Returns what that adds to the checksum of `out`.
 pub fn add_transposed_product(out: &mut [f32], x: &[f32], y: &[f32], columns: usize) -> u32 {
+    add_transposed(Isa::chosen(), Output::plain(out, columns), x, y)
+}
+
+/// The same for a strip of a tile.
+pub fn add_strip(tile: TileSum, x: &[f32], y: &[f32], columns: usize) -> u32 {
+    tile.add_product(columns, |out| add_transposed(Isa::chosen(), out, x, y))
+}
+
+fn add_transposed(isa: Isa, out: Output, left: &[f32], right: &[f32]) -> u32 {
     let mut checksum = 0;
-    Isa::chosen().run(Product::<true> { out, left: x, right: y, columns, checksum: &mut checksum });
+    isa.run(Product::<true> { out, left, right, checksum: &mut checksum });
     checksum
 }
 
@@ -83,10 +95,9 @@ impl Kernel for Pack<'_> {
 }
 
 struct Product<'a, const TRANSPOSED: bool> {
-    out: &'a mut [f32],
+    out: Output<'a>,
     left: &'a [f32],
     right: &'a [f32],
-    columns: usize,
     checksum: &'a mut u32,
 }
 
@@ -104,23 +115,24 @@ struct Panel<'a> {
     left_stride: usize,
     first_row: usize,
     rows: usize,
+    /// Whether it completes lines of the output.
+    is_last: bool,
 }
 
 impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
     /// Checks the shapes, and returns the output's rows.
     #[inline(always)]
     fn rows(&self, inner: usize) -> usize {
-        let rows = self.out.len() / self.columns;
+        let rows = self.out.rows();
         assert!(inner > 0 && self.left.len() == rows * inner, "the shapes of a product disagree");
         rows
     }
 
-    /// Spoils the checksum if a copy of some lines, which has been used, no longer equals them. Each has its stride.
+    /// Spoils the checksum unless some lines of a copy, which has been used, still have the one that they were `given`.
     #[inline(always)]
-    fn check_copy(&mut self, copy: (&[f32], usize), source: (&[f32], usize), length: usize) {
-        let change = checksum_of_lines(copy.0, copy.1, length)
-            .wrapping_sub(checksum_of_lines(source.0, source.1, length));
-        *self.checksum = self.checksum.wrapping_add(change);
+    fn check_copy<V: Vector>(&mut self, copy: &[f32], stride: usize, length: usize, given: u32) {
+        let found = checksum_of_lines::<V>(std::hint::black_box(copy), stride, length);
+        *self.checksum = self.checksum.wrapping_add(found.wrapping_sub(given));
     }
 
     /// Takes every row's chains through `panel`.
@@ -157,34 +169,37 @@ impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
     ) -> usize {
         let depth = panel.packed.len() / (VECTORS * V::LANES);
         let (row_step, inner_step) = if TRANSPOSED { (1, panel.left_stride) } else { (panel.left_stride, 1) };
+        let (first, stride) = (panel.first_row + row, self.out.stride);
         let chains = Chains {
             left: panel.left[row * row_step..].as_ptr(),
             row_step,
             inner_step,
             right: panel.packed.as_ptr(),
             depth,
-            continued: TRANSPOSED,
+            continued: TRANSPOSED && !self.out.is_empty,
+            sums: self.out.sums_at(first, panel.column).filter(|_| TRANSPOSED && panel.is_last),
         };
-        let (out, width) = (
-            &mut self.out[(panel.first_row + row) * self.columns + panel.column..],
-            self.columns - panel.column,
-        );
+        let (width, out) = (self.out.columns - panel.column, self.out.from(first, panel.column));
         if width >= panel.width {
             // SAFETY: `rows` checked the shapes, and the block's rows and columns lie inside them.
-            let more = unsafe { chains.run::<V, ROWS, VECTORS>(out.as_mut_ptr(), self.columns) };
+            let more = unsafe { chains.run::<V, ROWS, VECTORS>(out.as_mut_ptr(), stride) };
             *self.checksum = self.checksum.wrapping_add(more);
+            if TRANSPOSED && panel.is_last {
+                *self.checksum =
+                    self.checksum.wrapping_add(self.out.finish::<V>(first..first + ROWS, panel.column));
+            }
             return ROWS;
         }
         let mut edge = [[0.0; MOST_COLUMNS]; ROWS];
-        for (line, out) in edge.iter_mut().zip(out.chunks(self.columns)).filter(|_| TRANSPOSED) {
+        for (line, out) in edge.iter_mut().zip(out.chunks(stride)).filter(|_| TRANSPOSED) {
             line[..width].copy_from_slice(&out[..width]);
         }
         // SAFETY: likewise, and `edge` is as large as the block.
         let more = unsafe { chains.run::<V, ROWS, VECTORS>(edge.as_mut_ptr().cast(), MOST_COLUMNS) };
         let padding =
-            checksum_of_lines(&edge.as_flattened()[width..], MOST_COLUMNS, VECTORS * V::LANES - width);
+            checksum_of_lines::<V>(&edge.as_flattened()[width..], MOST_COLUMNS, VECTORS * V::LANES - width);
         *self.checksum = self.checksum.wrapping_add(more.wrapping_sub(padding));
-        for (line, out) in edge.iter().zip(out.chunks_mut(self.columns)) {
+        for (line, out) in edge.iter().zip(out.chunks_mut(stride)) {
             out[..width].copy_from_slice(&line[..width]);
         }
         ROWS
@@ -194,11 +209,20 @@ impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
 impl Kernel for Product<'_, false> {
     #[inline(always)]
     fn run<V: Vector>(mut self) {
-        let inner = self.right.len() / packed_words(1, self.columns);
+        let inner = self.right.len() / packed_words(1, self.out.columns);
         let (left, right, rows) = (self.left, self.right, self.rows(inner));
-        for (column, width) in panels::<V>(self.columns) {
+        for (column, width) in panels::<V>(self.out.columns) {
             let packed = &right[column * inner..][..width * inner];
-            self.sweep::<V>(Panel { packed, column, width, left, left_stride: inner, first_row: 0, rows });
+            self.sweep::<V>(Panel {
+                packed,
+                column,
+                width,
+                left,
+                left_stride: inner,
+                first_row: 0,
+                rows,
+                is_last: false,
+            });
         }
     }
 }
@@ -208,55 +232,89 @@ impl Kernel for Product<'_, true> {
     fn run<V: Vector>(mut self) {
         let (mut near, mut panel) =
             (Aligned([0.0; DEPTH * LEFT_STRIDE]), Aligned([0.0; DEPTH * MOST_COLUMNS]));
-        let (columns, full) = (self.columns, panel_columns::<V>());
-        let all_rows = self.rows(self.right.len() / columns);
-        for (left, right) in self.left.chunks(DEPTH * all_rows).zip(self.right.chunks(DEPTH * columns)) {
+        let (columns, full) = (self.out.columns, panel_columns::<V>());
+        let inner = self.right.len() / columns;
+        let (all_rows, ends) = (self.rows(inner), (DEPTH..).step_by(DEPTH));
+        let pieces = self.left.chunks(DEPTH * all_rows).zip(self.right.chunks(DEPTH * columns));
+        for ((left, right), end) in pieces.zip(ends) {
             for first_row in (0..all_rows).step_by(LEFT_ROWS) {
                 let rows = LEFT_ROWS.min(all_rows - first_row);
                 // With wide registers a step is long enough to hide the misses, and the copy does not pay.
                 let (source, depth) = (&left[first_row..], right.len() / columns);
-                let (left, left_stride) = if V::ROOMY {
-                    (source, all_rows)
+                let (given, left, left_stride) = if V::ROOMY {
+                    (0, source, all_rows)
                 } else {
-                    copy_lines(&mut near.0, LEFT_STRIDE, source, all_rows, rows);
-                    (&near.0[..], LEFT_STRIDE)
+                    (
+                        copy_lines::<V>(&mut near.0, LEFT_STRIDE, source, all_rows, rows),
+                        &near.0[..],
+                        LEFT_STRIDE,
+                    )
                 };
                 for (column, width) in panels::<V>(columns) {
-                    let packed = &mut panel.0[..width * depth];
-                    // A copy of a known length needs no call.
-                    match columns - column {
-                        rest if rest < full => copy_lines(packed, width, &right[column..], columns, rest),
-                        _ => copy_lines(packed, full, &right[column..], columns, full),
-                    }
-                    self.sweep::<V>(Panel { packed, column, width, left, left_stride, first_row, rows });
-                    self.check_copy((packed, width), (&right[column..], columns), full.min(columns - column));
+                    let (packed, length) = (&mut panel.0[..width * depth], full.min(columns - column));
+                    let given = copy_lines::<V>(packed, width, &right[column..], columns, length);
+                    let is_last = end >= inner && (column + width).is_multiple_of(BLOCK_SUMS);
+                    self.sweep::<V>(Panel {
+                        packed,
+                        column,
+                        width,
+                        left,
+                        left_stride,
+                        first_row,
+                        rows,
+                        is_last,
+                    });
+                    self.check_copy::<V>(packed, width, length, given);
                 }
                 if !V::ROOMY {
-                    self.check_copy((&left[..depth * left_stride], left_stride), (source, all_rows), rows);
+                    self.check_copy::<V>(&left[..depth * left_stride], left_stride, rows, given);
                 }
             }
+            self.out.is_empty = false;
         }
     }
 }
 
+/// The checksum of the first `length` words of each line. It belongs inside a kernel.
 #[inline(always)]
-pub(crate) fn checksum_of_lines(lines: &[f32], stride: usize, length: usize) -> u32 {
-    let mut lanes = [0u32; COLUMN_MULTIPLE];
-    let mut rest = 0u32;
-    for line in lines.chunks(stride) {
-        let (whole, end) = line[..length].as_chunks::<COLUMN_MULTIPLE>();
-        for part in whole {
-            lanes.iter_mut().zip(part).for_each(|(lane, x)| *lane = lane.wrapping_add(x.to_bits()));
+pub(crate) fn checksum_of_lines<V: Vector>(lines: &[f32], stride: usize, length: usize) -> u32 {
+    // SAFETY: each part is a whole register.
+    unsafe {
+        let (mut lanes, mut rest) = (V::splat(0.0), 0u32);
+        for line in lines.chunks(stride) {
+            let parts = line[..length].chunks_exact(V::LANES);
+            rest = parts.remainder().iter().fold(rest, |sum, x| sum.wrapping_add(x.to_bits()));
+            for part in parts {
+                lanes = lanes.add_integers(V::load(part.as_ptr()));
+            }
         }
-        rest = end.iter().fold(rest, |sum, x| sum.wrapping_add(x.to_bits()));
+        rest.wrapping_add_signed(lanes.integer_total())
     }
-    lanes.iter().fold(rest, |sum, &lane| sum.wrapping_add(lane))
 }
 
+/// Copies the first `length` words of each line, and returns their checksum, which is taken in registers.
 #[inline(always)]
-fn copy_lines(to: &mut [f32], to_stride: usize, from: &[f32], from_stride: usize, length: usize) {
-    for (to, from) in to.chunks_exact_mut(to_stride).zip(from.chunks(from_stride)) {
-        to[..length].copy_from_slice(&from[..length]);
+fn copy_lines<V: Vector>(
+    to: &mut [f32],
+    to_stride: usize,
+    from: &[f32],
+    from_stride: usize,
+    length: usize,
+) -> u32 {
+    // SAFETY: each part is a whole register.
+    unsafe {
+        let (mut lanes, mut rest, whole) = (V::splat(0.0), 0u32, length / V::LANES * V::LANES);
+        for (to, from) in to.chunks_exact_mut(to_stride).zip(from.chunks(from_stride)) {
+            for (to, from) in to[..whole].chunks_exact_mut(V::LANES).zip(from.chunks_exact(V::LANES)) {
+                let part = V::load(from.as_ptr());
+                part.store(to.as_mut_ptr());
+                lanes = lanes.add_integers(part);
+            }
+            for (to, &x) in to[whole..length].iter_mut().zip(&from[whole..length]) {
+                (*to, rest) = (x, rest.wrapping_add(x.to_bits()));
+            }
+        }
+        rest.wrapping_add_signed(lanes.integer_total())
     }
 }
 
@@ -285,7 +343,12 @@ mod tests {
                 isa.run(Pack { packed: &mut packed, w, columns, transposed });
                 out.fill(f32::NAN);
                 let checksum = &mut 0;
-                isa.run(Product::<false> { out: &mut out, left: &x, right: &packed, columns, checksum });
+                isa.run(Product::<false> {
+                    out: Output::plain(&mut out, columns),
+                    left: &x,
+                    right: &packed,
+                    checksum,
+                });
                 assert_eq!(*checksum, crate::checksum::words(&out));
                 assert_eq!(out, plain, "{isa:?}");
             }
@@ -293,10 +356,26 @@ mod tests {
             let mut out = vec![0.0; plain.len()];
             for (left, right) in transposed(&x, inner).chunks(100 * rows).zip(w.chunks(100 * columns)) {
                 let checksum = &mut crate::checksum::words(&out);
-                isa.run(Product::<true> { out: &mut out, left, right, columns, checksum });
+                isa.run(Product::<true> { out: Output::plain(&mut out, columns), left, right, checksum });
                 assert_eq!(*checksum, crate::checksum::words(&out));
             }
             assert_eq!(out, plain, "{isa:?}");
+        }
+    }
+
+    #[test]
+    fn every_instruction_set_bins_a_tiles_plain_chains() {
+        let shapes = [(1, 1, 64), (23, 7, 5), (13, 64, 192), (531, 130, 128), (37, 70, 70)];
+        for (isa, (rows, strip, columns)) in Isa::all().flat_map(|isa| shapes.map(|shape| (isa, shape))) {
+            let (x, y) = (test_numbers(1, 3 * strip * rows), test_numbers(2, 3 * strip * columns));
+            let chain = |r: usize, c: usize| {
+                (0..3 * strip).fold(0f32, |s, k| x[k * rows + r].mul_add(y[k * columns + c], s))
+            };
+            let plain: Vec<f32> = (0..rows * columns).map(|i| chain(i / columns, i % columns)).collect();
+            crate::tile_sum::tests::assert_binned_as(&plain, |tile, at| {
+                let [x, y] = [&x, &y].map(|all| &all[at * all.len() / 3..][..all.len() / 3]);
+                tile.add_product(columns, |out| add_transposed(isa, out, x, y))
+            });
         }
     }
 }

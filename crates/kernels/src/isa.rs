@@ -194,6 +194,9 @@ pub(crate) struct Prefetcher {
 }
 
 impl Prefetcher {
+    /// For a few lines that are needed at once.
+    pub const NEAR: Self = Self { to_first_level: true };
+
     #[inline(always)]
     pub fn chosen() -> Self {
         #[cfg(target_arch = "x86_64")]

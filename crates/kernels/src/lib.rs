@@ -24,7 +24,9 @@ pub mod scaled;
 pub mod scoring;
 mod self_test;
 pub mod signs;
+mod tile_sum;
 
 pub use isa::Isa;
 pub use pages::Pages;
 pub use self_test::computes_known_bits;
+pub use tile_sum::TileSum;

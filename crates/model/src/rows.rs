@@ -8,7 +8,7 @@ use std::ops::Range;
 use anyhow::Result;
 use stratum_graph::{Dataset, Direction, Meta, TileEdges, Vertex};
 use stratum_kernels::random::Stream;
-use stratum_kernels::{binned, checksum, dense, entries, int8, signs};
+use stratum_kernels::{TileSum, binned, checksum, dense, entries, int8, signs};
 
 use crate::objective::Objective;
 use crate::ops::{Degree, Op, OpNode, Param, Unary};
@@ -392,6 +392,17 @@ pub fn add_gradient(node: &OpNode, tile_sum: &mut [f32], inputs: &[&[f32]], coun
         }
         (Op::RowGradient(_), &[dy]) => entries::add_rows(tile_sum, dy),
         (op, _) => unreachable!("{op:?} is no parameter's gradient"),
+    }
+}
+
+/// Like [`add_gradient`] for one strip, and like [`add_tile_sum`] after the last.
+pub fn add_strip(node: &OpNode, tile: TileSum, inputs: &[&[f32]], count: usize) -> u32 {
+    match (&node.op, node.types.operand, inputs) {
+        (Op::MatrixGradient { transposed: false, .. }, Type::Float32, &[left, right])
+        | (Op::MatrixGradient { transposed: true, .. }, Type::Float32, &[right, left]) => {
+            dense::add_strip(tile, left, right, right.len() / count)
+        }
+        _ => tile.add_by(|words| add_gradient(node, words, inputs, count)),
     }
 }
 

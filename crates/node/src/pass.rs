@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use stratum_base::{lock, progress};
-use stratum_kernels::{binned, checksum};
+use stratum_kernels::{TileSum, binned, checksum};
 use stratum_model::means::{self, Means};
 use stratum_model::rounding::{Gauge, Sample};
 use stratum_model::rows::{self, Context, Rows};
@@ -166,9 +166,6 @@ impl<'a> Pass<'a> {
     fn open(&self, state: &mut TileState, block: usize) -> Result<()> {
         match &state.instruction.work {
             &Work::Unspill(value) => self.spill.read(self.spilled(value, block), state.tile_buffer)?,
-            Work::Compute(node) => {
-                state.words = node.op.gradient_of().map_or(0, |param| self.context.weights[param].len());
-            }
             Work::Measure(gauge) => state.words = gauge.sums(),
             _ => {}
         }
@@ -199,12 +196,19 @@ impl<'a> Pass<'a> {
     }
 
     fn consume(&self, state: &mut TileState, block: &Block, rows: &Rows) -> Result<()> {
-        let TileState { instruction, tile_buffer, words, checksum, .. } = state;
+        let TileState { instruction, tile_buffer, sums, words, checksum } = state;
         let inputs = Vec::from_iter(instruction.inputs.iter().map(|&place| block.read(place)));
         match &instruction.work {
             Work::Compute(node) => {
-                let change = rows::add_gradient(node, &mut tile_buffer[..*words], &inputs, block.strip.len());
-                *checksum = checksum.wrapping_add(change);
+                let param = node.op.gradient_of().expect("only a gradient has no rows");
+                let tile = TileSum {
+                    words: &mut tile_buffer[..self.context.weights[param].len()],
+                    sums,
+                    is_apart: node.uneven,
+                    is_first: block.strip.start == 0,
+                    is_last: block.strip.end == self.part.rows(block.index).vertices.len(),
+                };
+                *checksum = checksum.wrapping_add(rows::add_strip(node, tile, &inputs, block.strip.len()));
             }
             Work::Measure(gauge) => {
                 let batch = self.context.batch.filter(|_| !self.context.predicts);
@@ -236,7 +240,6 @@ impl<'a> Pass<'a> {
     ) -> Result<()> {
         let Context { objective, batch, .. } = self.context;
         match instruction.work {
-            Work::Compute(ref node) => rows::add_tile_sum(node, sums, &tile_buffer[..words]),
             Work::Spill(value) => self.spill.write(self.spilled(value, block), tile_buffer)?,
             Work::Measure(_) => Gauge::add_tile(sums, &tile_buffer[..words]),
             // A graph that is only predicted on may have labels of another kind than the model's.
@@ -262,7 +265,7 @@ impl<'a> Pass<'a> {
             }
             Work::Sum(_) => means::add_tile(sums, &tile_buffer[..words])?,
             Work::Unspill(value) => return self.spill.verify(self.spilled(value, block), tile_buffer),
-            Work::Emit { .. } | Work::Mean(_) | Work::ScorePairs => {}
+            Work::Compute(_) | Work::Emit { .. } | Work::Mean(_) | Work::ScorePairs => {}
         }
         ensure_intact(checksum::words(&tile_buffer[..words]) == checksum, "a tile in a thread's hands")
     }

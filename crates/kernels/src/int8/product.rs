@@ -325,7 +325,8 @@ fn block<V: Integers, const ROWS: usize, const VECTORS: usize, const ADD: bool>(
             &right.scales[column..],
             total,
         );
-        let padding = checksum_of_lines(&edge.as_flattened()[width..], PANEL, VECTORS * V::LANES - width);
+        let padding =
+            checksum_of_lines::<V>(&edge.as_flattened()[width..], PANEL, VECTORS * V::LANES - width);
         *checksum = checksum.wrapping_add(more.wrapping_sub(padding));
         out.chunks_mut(stride)
             .zip(&edge)

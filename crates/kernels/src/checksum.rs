@@ -42,14 +42,32 @@ pub fn bytes<T: bytemuck::Pod>(data: &[T]) -> u32 {
     sum
 }
 
+/// The wrapping sums of some integers and of their high halves. Two sums of 32 bits are quicker than one of 64.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Halves(pub i32, pub i32);
+
+/// The most integers that [`Halves`] has room for.
+pub(crate) const CHECKED_AT_ONCE: usize = 1 << 15;
+
+impl Halves {
+    #[inline(always)]
+    pub fn with(self, x: i32) -> Self {
+        Self(self.0.wrapping_add(x), self.1.wrapping_add(x >> 16))
+    }
+
+    /// The exact sum. The low halves' sum is what the high halves' leaves.
+    #[inline(always)]
+    pub fn total(self) -> i64 {
+        (i64::from(self.1) << 16) + i64::from(self.0.wrapping_sub(self.1 << 16))
+    }
+}
+
 /// The exact sum of a row of integers. The checksum of a sum of rows is then the sum of their checksums.
 pub fn narrow(row: &[i32]) -> i64 {
     let mut sum = 0;
     vectorized! {
-        // Two sums of 32 bits are quicker than one of 64. The low halves' sum is what the high halves' leaves.
-        for part in row.chunks(1 << 15) {
-            let (all, high) = part.iter().fold((0i32, 0i32), |(all, high), &x| (all.wrapping_add(x), high.wrapping_add(x >> 16)));
-            sum += (i64::from(high) << 16) + i64::from(all.wrapping_sub(high << 16));
+        for part in row.chunks(CHECKED_AT_ONCE) {
+            sum += part.iter().fold(Halves::default(), |halves, &x| halves.with(x)).total();
         }
     }
     sum

@@ -79,6 +79,6 @@ fn a_column_keeps_its_digits_beside_a_huge_one() {
     let (mut scales, mut sum) = ([Scale::default(); 2], [0.0f32; 2]);
     terms.raise(&mut scales);
     terms.add_to(bytemuck::cast_slice_mut(&mut sum), &scales);
-    crate::neighbours::finish_narrow(&mut sum, &scales);
+    crate::neighbours::finish(&mut sum, None, &scales, None);
     assert!((sum[0] / 8.5e19 - 1.0).abs() < 2e-7 && (sum[1] / 2.234_567_8e-12 - 1.0).abs() < 2e-7, "{sum:?}");
 }

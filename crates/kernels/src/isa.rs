@@ -104,6 +104,20 @@ pub(crate) trait Vector: Copy {
     unsafe fn splat(x: f32) -> Self;
     unsafe fn load(from: *const f32) -> Self;
     unsafe fn store(self, to: *mut f32);
+    /// The first `count` words, and then zeros. The pointer need reach only those.
+    #[inline(always)]
+    unsafe fn load_first(from: *const f32, count: usize) -> Self {
+        let lanes: [f32; 16] =
+            std::array::from_fn(|i| if i < count { unsafe { from.add(i).read_unaligned() } } else { 0.0 });
+        unsafe { Self::load(lanes.as_ptr()) }
+    }
+    /// Writes the first `count` words, likewise.
+    #[inline(always)]
+    unsafe fn store_first(self, to: *mut f32, count: usize) {
+        let mut lanes = [0.0; 16];
+        unsafe { self.store(lanes.as_mut_ptr()) };
+        (0..Self::LANES).filter(|&i| i < count).for_each(|i| unsafe { to.add(i).write(lanes[i]) });
+    }
     /// `self + a * b`, rounded once.
     unsafe fn add_product(self, a: Self, b: Self) -> Self;
     /// `self + round(a * b)`, where `self` and the result hold integers.
@@ -120,6 +134,12 @@ pub(crate) trait Vector: Copy {
         let mut lanes = [0; 16];
         unsafe { self.store(lanes.as_mut_ptr().cast()) };
         lanes[..Self::LANES].iter().fold(0, |total: i32, &lane| total.wrapping_add(lane))
+    }
+    /// The greatest magnitude's bits among some entries of a table. An index beyond it stands for its last entry.
+    #[inline(always)]
+    unsafe fn greatest(table: &[f32], indices: &[u32]) -> u32 {
+        let entries = indices.iter().map(|&index| table[(index as usize).min(table.len() - 1)]);
+        entries.fold(0, |most, entry| most.max(entry.abs().to_bits()))
     }
     /// A bit for each lane that is positive or NaN.
     unsafe fn positive_bits(self) -> u32;
@@ -141,7 +161,7 @@ impl Vector for Plain {
     }
     #[inline(always)]
     unsafe fn load(from: *const f32) -> Self {
-        Self(unsafe { from.cast::<[f32; 4]>().read() })
+        Self(unsafe { from.cast::<[f32; 4]>().read_unaligned() })
     }
     #[inline(always)]
     unsafe fn store(self, to: *mut f32) {
@@ -194,7 +214,7 @@ pub(crate) struct Prefetcher {
 }
 
 impl Prefetcher {
-    /// For a few lines that are needed at once.
+    /// For a few lines that are needed at once, and for short rows.
     pub const NEAR: Self = Self { to_first_level: true };
 
     #[inline(always)]
@@ -203,6 +223,20 @@ impl Prefetcher {
         return Self { to_first_level: is_x86_feature_detected!("sse4a") };
         #[cfg(not(target_arch = "x86_64"))]
         Self { to_first_level: false }
+    }
+
+    /// How many words should be on their way from memory.
+    #[inline(always)]
+    pub fn words_ahead(self) -> usize {
+        if self.to_first_level { 1536 } else { 4096 }
+    }
+
+    /// Brings what was fetched a while ago into the first-level cache, unless it went there.
+    #[inline(always)]
+    pub fn lift<T>(self, address: *const T, items: usize) {
+        if !self.to_first_level {
+            Self::NEAR.fetch(address, items);
+        }
     }
 
     /// See [`prefetch`].
@@ -284,6 +318,29 @@ mod x86 {
     vector! {
         __m512, 16, __m512i, _mm512_set1_ps, _mm512_loadu_ps, _mm512_storeu_ps, _mm512_fmadd_ps, _mm512_mul_ps,
         _mm512_cvtps_epi32, _mm512_add_epi32, _mm512_srai_epi32, _mm512_castps_si512, _mm512_castsi512_ps,
+        unsafe fn load_first(from: *const f32, count: usize) -> Self {
+            unsafe { _mm512_maskz_loadu_ps(((1u32 << count) - 1) as u16, from) }
+        }
+        unsafe fn store_first(self, to: *mut f32, count: usize) {
+            unsafe { _mm512_mask_storeu_ps(to, ((1u32 << count) - 1) as u16, self) }
+        }
+        unsafe fn greatest(table: &[f32], indices: &[u32]) -> u32 {
+            // Indices have a sign, so they count from the middle of their range.
+            let (last, middle) = (table.len().saturating_sub(1) as u32, table.as_ptr().wrapping_add(1 << 31));
+            assert!(!table.is_empty() || indices.is_empty());
+            unsafe {
+                let (zero, sign) = (_mm512_setzero_si512(), _mm512_set1_epi32(i32::MIN));
+                let mut most = zero;
+                for some in indices.chunks(Self::LANES) {
+                    let there = ((1u32 << some.len()) - 1) as u16;
+                    let some = _mm512_maskz_loadu_epi32(there, some.as_ptr().cast());
+                    let some = _mm512_xor_si512(_mm512_min_epu32(some, _mm512_set1_epi32(last as i32)), sign);
+                    let entries = _mm512_mask_i32gather_epi32::<4>(zero, there, some, middle.cast());
+                    most = _mm512_max_epu32(most, _mm512_andnot_si512(sign, entries));
+                }
+                _mm512_reduce_max_epu32(most)
+            }
+        }
         unsafe fn keep(self, bits: u32) -> Self {
             unsafe { _mm512_maskz_mov_ps(bits as u16, self) }
         }
@@ -298,6 +355,12 @@ mod x86 {
     vector! {
         __m256, 8, [__m256i; 2], _mm256_set1_ps, _mm256_loadu_ps, _mm256_storeu_ps, _mm256_fmadd_ps, _mm256_mul_ps,
         _mm256_cvtps_epi32, _mm256_add_epi32, _mm256_srai_epi32, _mm256_castps_si256, _mm256_castsi256_ps,
+        unsafe fn load_first(from: *const f32, count: usize) -> Self {
+            unsafe { _mm256_maskload_ps(from, _mm256_castps_si256(as_signs((1 << count) - 1))) }
+        }
+        unsafe fn store_first(self, to: *mut f32, count: usize) {
+            unsafe { _mm256_maskstore_ps(to, _mm256_castps_si256(as_signs((1 << count) - 1)), self) }
+        }
         unsafe fn keep(self, bits: u32) -> Self {
             unsafe { _mm256_blendv_ps(_mm256_setzero_ps(), self, as_signs(bits)) }
         }

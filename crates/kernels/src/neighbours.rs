@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use crate::checksum;
-use crate::isa::{Isa, Kernel, Vector, prefetch, vectorized};
+use crate::checksum::{CHECKED_AT_ONCE, Halves};
+use crate::isa::{Isa, Kernel, Prefetcher, Vector, vectorized};
 use crate::packing::Wanted;
 
 /// A term's magnitude is under 2 to this power, in units of its scale.
@@ -18,9 +18,14 @@ pub const NARROW_TERMS: usize = (1 << (31 - TERM_BITS)) - 1;
 /// A vertex with fewer neighbours than this rounds 8-bit rows to terms of 8 bits.
 const BYTE_TERMS: u32 = 32;
 
-/// Rows are asked for early enough to keep this many words on their way from memory, but only so many edges ahead.
-const WORDS_AHEAD: usize = 1536;
+/// Rows are asked for early enough to keep memory busy, but only so many edges ahead.
 const MOST_EDGES_AHEAD: usize = 24;
+
+/// How many edges ahead they are lifted into the first-level cache.
+const EDGES_TO_LIFT: usize = 3;
+
+/// The words in a cache line.
+const LINE_WORDS: usize = 16;
 
 /// The spacing of one destination's integers. Scales order by coarseness, so they combine by `max`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, bytemuck::Pod, bytemuck::Zeroable)]
@@ -32,6 +37,14 @@ impl Scale {
     #[inline]
     pub fn holding(peak: f32) -> Self {
         Self((peak.to_bits() >> 23) as u8)
+    }
+
+    /// The scale for a list of rows, given the greatest magnitude in every row.
+    #[inline]
+    pub fn holding_all(peaks: &[f32], sources: &[u32]) -> Self {
+        let mut scale = Self::default();
+        Isa::chosen().run(Coarsest { peaks, sources, scale: &mut scale });
+        scale
     }
 
     /// Makes it the coarser of the two. Returns what that added to its byte, for a checksum to follow.
@@ -75,6 +88,20 @@ impl Scale {
     }
 }
 
+struct Coarsest<'a> {
+    peaks: &'a [f32],
+    sources: &'a [u32],
+    scale: &'a mut Scale,
+}
+
+impl Kernel for Coarsest<'_> {
+    #[inline(always)]
+    fn run<V: Vector>(self) {
+        // SAFETY: these are the kernel's own registers.
+        *self.scale = Scale::holding(f32::from_bits(unsafe { V::greatest(self.peaks, self.sources) }));
+    }
+}
+
 /// The nearest integer, ties to even, as the vector instructions round.
 #[inline(always)]
 pub fn round(x: f32) -> i32 {
@@ -109,33 +136,36 @@ pub fn keep(sum: &mut [i32], wanted: Wanted) -> i64 {
     checksum
 }
 
-/// What a [`Sum`] adds up. Each method is given the sum as it stands.
-trait Terms {
-    /// `N` registers' worth of columns from `column`.
-    fn columns<V: Vector, const N: usize>(&self, sum: &[i32], column: usize) -> [V; N];
+/// What a [`Sum`] adds up.
+pub(crate) trait Terms<V> {
+    /// Some `columns`, of which only the last of `N` registers may lack any. It is given the sum as it stands.
+    fn columns<const N: usize>(&self, sum: &[i32], columns: Range<usize>) -> [V; N];
+}
 
-    /// Sets the columns from `column` on, which do not fill a register.
-    fn last_columns(&self, sum: &mut [i32], column: usize);
+/// The `i`th of the `N` registers that `words` take, filled up with zeros.
+#[inline(always)]
+pub(crate) fn register<V: Vector, const N: usize>(words: &[f32], i: usize) -> V {
+    assert!(i < N && words.len().div_ceil(V::LANES) == N);
+    // SAFETY: only the last register is partly beyond the slice.
+    unsafe {
+        let from = words.as_ptr().add(i * V::LANES);
+        if i + 1 < N { V::load(from) } else { V::load_first(from, words.len() - i * V::LANES) }
+    }
 }
 
 /// Terms that have been added up already.
 struct Summed;
 
-impl Terms for Summed {
+impl<V: Vector> Terms<V> for Summed {
     #[inline(always)]
-    fn columns<V: Vector, const N: usize>(&self, sum: &[i32], column: usize) -> [V; N] {
-        let words = sum[column..][..N * V::LANES].as_ptr();
-        // SAFETY: the slice has `N` registers.
-        unsafe {
-            let mut sums = [V::splat(0.0); N];
-            for (i, sum) in sums.iter_mut().enumerate() {
-                *sum = V::load(words.add(i * V::LANES).cast());
-            }
-            sums
+    fn columns<const N: usize>(&self, sum: &[i32], columns: Range<usize>) -> [V; N] {
+        // SAFETY: these are the kernel's own registers.
+        let (words, mut sums) = (bytemuck::cast_slice(&sum[columns]), [unsafe { V::splat(0.0) }; N]);
+        for (i, sum) in sums.iter_mut().enumerate() {
+            *sum = register::<V, N>(words, i);
         }
+        sums
     }
-
-    fn last_columns(&self, _: &mut [i32], _: usize) {}
 }
 
 struct Gather<'a> {
@@ -144,104 +174,114 @@ struct Gather<'a> {
     multiplier: f32,
 }
 
-impl Terms for Gather<'_> {
+impl<V: Vector> Terms<V> for Gather<'_> {
     #[inline(always)]
-    fn columns<V: Vector, const N: usize>(&self, sum: &[i32], column: usize) -> [V; N] {
-        let (Sources { rows, list }, width) = (self.sources, sum.len());
-        let ahead = (WORDS_AHEAD / (N * V::LANES)).min(MOST_EDGES_AHEAD);
-        // SAFETY: every pointer that is read comes from a slice of `N` registers.
+    fn columns<const N: usize>(&self, sum: &[i32], columns: Range<usize>) -> [V; N] {
+        let (Sources { rows, list }, width, prefetcher) = (self.sources, sum.len(), Prefetcher::chosen());
+        let (ahead, count) =
+            ((prefetcher.words_ahead() / (N * V::LANES)).min(MOST_EDGES_AHEAD), columns.len());
+        let later = |term: usize| {
+            rows.as_ptr().wrapping_add(list[term.min(list.len() - 1)] as usize * width + columns.start)
+        };
+        // SAFETY: these are the kernel's own registers.
         unsafe {
             let (mut sums, multiplier) = ([V::splat(0.0); N], V::splat(self.multiplier));
             for term in self.terms.clone() {
-                let row = rows[list[term] as usize * width + column..][..N * V::LANES].as_ptr();
-                let later = list[(term + ahead).min(list.len() - 1)] as usize * width + column;
-                prefetch(rows.as_ptr().wrapping_add(later), N * V::LANES);
+                let row = &rows[list[term] as usize * width + columns.start..][..count];
+                let (far, near) = (later(term + ahead), later(term + EDGES_TO_LIFT));
+                prefetcher.fetch(far, N * V::LANES);
+                if !width.is_multiple_of(LINE_WORDS) {
+                    prefetcher.fetch(far.wrapping_add(count - 1), 1);
+                }
+                prefetcher.lift(near, N * V::LANES);
                 for (i, sum) in sums.iter_mut().enumerate() {
-                    *sum = sum.add_rounded(V::load(row.add(i * V::LANES)), multiplier);
+                    *sum = sum.add_rounded(register::<V, N>(row, i), multiplier);
                 }
             }
             sums
         }
     }
-
-    #[inline(always)]
-    fn last_columns(&self, sum: &mut [i32], column: usize) {
-        let (Sources { rows, list }, width) = (self.sources, sum.len());
-        sum[column..].fill(0);
-        for &source in &list[self.terms.clone()] {
-            for (sum, x) in sum[column..].iter_mut().zip(&rows[source as usize * width..][column..width]) {
-                *sum = sum.wrapping_add(round(x * self.multiplier));
-            }
-        }
-    }
 }
 
 /// A sum is masked and checksummed before it leaves the registers, since most lists have only a term or two.
-struct Sum<'a, T> {
-    terms: T,
-    sum: &'a mut [i32],
-    wanted: Wanted<'a>,
-    checksum: &'a mut i64,
+pub(crate) struct Sum<'a, T> {
+    pub terms: T,
+    pub sum: &'a mut [i32],
+    pub wanted: Wanted<'a>,
+    pub checksum: &'a mut i64,
 }
 
-impl<T: Terms> Sum<'_, T> {
-    /// Whether each column from `column` is wanted, as far as its word goes.
-    #[inline(always)]
-    fn wanted_from(wanted: &[u32], column: usize) -> u32 {
-        wanted[column / 32] >> (column % 32)
-    }
-
-    /// Makes `N` registers' worth of columns from `column`, and returns the next column. Each lane adds up its
+impl<T> Sum<'_, T> {
+    /// Makes up to `N` registers' worth of columns from `column`, and returns the next column. Each lane adds up its
     /// words in `all`, and their high halves in `high`.
     #[inline(always)]
-    fn columns<V: Vector, const N: usize>(&mut self, column: usize, [all, high]: &mut [V; 2]) -> usize {
-        let mut sums = self.terms.columns::<V, N>(self.sum, column);
-        let out = self.sum[column..][..N * V::LANES].as_mut_ptr();
-        // SAFETY: `out` has `N` registers.
+    fn columns<V: Vector, const N: usize>(&mut self, column: usize, [all, high]: &mut [V; 2]) -> usize
+    where
+        T: Terms<V>,
+    {
+        let end = self.sum.len().min(column + N * V::LANES);
+        let mut sums = self.terms.columns::<N>(self.sum, column..end);
+        let out: *mut f32 = self.sum[column..end].as_mut_ptr().cast();
+        // SAFETY: only the last register is partly beyond the sum.
         unsafe {
             if let Some(wanted) = self.wanted {
                 for (i, sum) in sums.iter_mut().enumerate() {
-                    *sum = sum.keep(Self::wanted_from(wanted, column + i * V::LANES));
+                    let first = column + i * V::LANES;
+                    *sum = sum.keep(wanted[first / 32] >> (first % 32));
                 }
             }
             for (i, &sum) in sums.iter().enumerate() {
-                sum.store(out.add(i * V::LANES).cast());
+                if i + 1 < N || end == column + N * V::LANES {
+                    sum.store(out.add(i * V::LANES));
+                } else {
+                    sum.store_first(out.add(i * V::LANES), end - column - i * V::LANES);
+                }
                 (*all, *high) = (all.add_integers(sum), high.add_integers(sum.high_halves()));
             }
         }
-        column + N * V::LANES
+        end
     }
-}
 
-impl<T: Terms> Kernel for Sum<'_, T> {
+    /// Makes all columns. It must be inlined into a kernel whose registers are `V`.
     #[inline(always)]
-    fn run<V: Vector>(mut self) {
+    pub fn make<V: Vector>(mut self)
+    where
+        T: Terms<V>,
+    {
         let (mut column, width) = (0, self.sum.len());
-        while column + V::LANES <= width {
+        while column < width {
             // SAFETY: these are the kernel's own registers.
-            let (end, mut totals) = (width.min(column + (1 << 15)), unsafe { [V::splat(0.0); 2] });
-            while column + V::LANES <= end {
-                column = match (end - column) / V::LANES {
+            let (end, mut totals) = (width.min(column + CHECKED_AT_ONCE), unsafe { [V::splat(0.0); 2] });
+            while column < end {
+                column = match (end - column).div_ceil(V::LANES) {
                     16.. if V::ROOMY => self.columns::<V, 16>(column, &mut totals),
                     8.. => self.columns::<V, 8>(column, &mut totals),
-                    4.. => self.columns::<V, 4>(column, &mut totals),
-                    2.. => self.columns::<V, 2>(column, &mut totals),
+                    7 => self.columns::<V, 7>(column, &mut totals),
+                    6 => self.columns::<V, 6>(column, &mut totals),
+                    5 => self.columns::<V, 5>(column, &mut totals),
+                    4 => self.columns::<V, 4>(column, &mut totals),
+                    3 => self.columns::<V, 3>(column, &mut totals),
+                    2 => self.columns::<V, 2>(column, &mut totals),
                     _ => self.columns::<V, 1>(column, &mut totals),
                 };
             }
             // SAFETY: likewise.
-            let (all, high) = unsafe { (totals[0].integer_total(), totals[1].integer_total()) };
-            // The low halves' sum is what the high halves' leaves, and so few cannot overflow.
-            *self.checksum += (i64::from(high) << 16) + i64::from(all.wrapping_sub(high << 16));
+            *self.checksum += unsafe { Halves(totals[0].integer_total(), totals[1].integer_total()) }.total();
         }
-        if column < width {
-            self.terms.last_columns(self.sum, column);
-            let wanted = self.wanted.map_or(u32::MAX, |wanted| Self::wanted_from(wanted, column));
-            for (bit, x) in self.sum[column..].iter_mut().enumerate() {
-                *x *= (wanted >> bit & 1) as i32;
-                *self.checksum += i64::from(*x);
-            }
-        }
+    }
+}
+
+impl Kernel for Sum<'_, Summed> {
+    #[inline(always)]
+    fn run<V: Vector>(self) {
+        self.make::<V>()
+    }
+}
+
+impl Kernel for Sum<'_, Gather<'_>> {
+    #[inline(always)]
+    fn run<V: Vector>(self) {
+        self.make::<V>()
     }
 }
 
@@ -271,42 +311,73 @@ fn byte_term_bits(degree: u32) -> u32 {
     (7 + u32::BITS - (degree / BYTE_TERMS).leading_zeros()).min(TERM_BITS)
 }
 
-/// Turns a complete narrow sum, held as the bits of `row`, into floats. Returns the sum's checksum.
-/// There is one scale, or one for each column.
-pub fn finish_narrow(row: &mut [f32], scales: &[Scale]) -> i64 {
-    let check = checksum::narrow(bytemuck::cast_slice(row));
-    vectorized! {
-        let finish = |x: &mut f32, unit: f32| *x = x.to_bits() as i32 as f32 * unit;
-        match *scales {
-            [scale] => row.iter_mut().for_each(|x| finish(x, scale.unit())),
-            _ => row.iter_mut().zip(scales).for_each(|(x, scale)| finish(x, scale.unit())),
-        }
-    }
-    check
+/// The checksums of a total that has become a row. Both are taken from the registers that the row was made in.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Finished {
+    /// That of the integers, which must be the sum of their parts'.
+    pub total: i64,
+    /// That of the row's words, for its seal.
+    pub row: u32,
 }
 
-/// Turns a complete wide sum into floats, likewise.
-pub fn finish_wide(row: &mut [f32], sum: &[i64], scales: &[Scale]) -> i64 {
+/// Turns a complete sum into floats. It is `wide`, or else held as the bits of `row`.
+/// There is one scale, or one for each column.
+pub fn finish(row: &mut [f32], wide: Option<&[i64]>, scales: &[Scale], wanted: Wanted) -> Finished {
+    let mut found = Finished::default();
     vectorized! {
-        let entries = row.iter_mut().zip(sum);
-        match *scales {
-            [scale] => entries.for_each(|(x, &sum)| *x = sum as f32 * scale.unit()),
-            _ => entries.zip(scales).for_each(|((x, &sum), scale)| *x = sum as f32 * scale.unit()),
-        }
+        found = match (scales, wanted) {
+            // Zero times such a unit is not zero.
+            (_, Some(wanted)) if !scales.iter().all(|scale| scale.is_finite()) => {
+                let is_wanted = |column: usize| wanted[column / 32] >> (column % 32) & 1 == 1;
+                finish_in(row, wide, |at| if is_wanted(at) { scales[at % scales.len()].unit() } else { 0.0 })
+            }
+            (&[scale], _) => finish_in(row, wide, |_| scale.unit()),
+            _ => {
+                let scales = &scales[..row.len()];
+                finish_in(row, wide, |at| scales[at].unit())
+            }
+        };
     }
-    checksum::wide(sum)
+    found
+}
+
+#[inline(always)]
+fn finish_in(row: &mut [f32], wide: Option<&[i64]>, unit: impl Fn(usize) -> f32) -> Finished {
+    let mut found = Finished::default();
+    let mut put = |out: &mut f32, at: usize, sum: f32| {
+        let finished = sum * unit(at);
+        (*out, found.row) = (finished, found.row.wrapping_add(finished.to_bits()));
+    };
+    if let Some(wide) = wide {
+        for (at, (out, &sum)) in row.iter_mut().zip(wide).enumerate() {
+            put(out, at, sum as f32);
+            found.total = found.total.wrapping_add(sum);
+        }
+        return found;
+    }
+    for (number, part) in row.chunks_mut(CHECKED_AT_ONCE).enumerate() {
+        let mut halves = Halves::default();
+        for (at, out) in part.iter_mut().enumerate() {
+            let sum = out.to_bits() as i32;
+            put(out, number * CHECKED_AT_ONCE + at, sum as f32);
+            halves = halves.with(sum);
+        }
+        found.total += halves.total();
+    }
+    found
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::checksum;
     use crate::random::{Stream, test_numbers};
 
     #[test]
     fn every_instruction_set_gives_the_plain_sum() {
         let list: Vec<u32> = (0..70).map(|i| i * 7 % 20).collect();
         let multiplier = Scale::holding(1.0).factor();
-        for width in [1, 7, 16, 50, 256, 509] {
+        for width in [1, 7, 16, 33, 50, 70, 90, 100, 250, 256, 509] {
             let rows = test_numbers(3, 20 * width);
             let term = |&source: &u32, c: usize| {
                 (rows[source as usize * width + c] * multiplier).round_ties_even() as i32
@@ -335,13 +406,46 @@ mod tests {
     }
 
     #[test]
+    fn every_instruction_set_finds_the_coarsest_scale_of_a_list() {
+        let peaks = Vec::from_iter((0..90).map(|at| f32::from_bits(Stream::new(4).bits(at))));
+        let list = Vec::from_iter((0..70).map(|at| at * 31 % 90));
+        for (isa, terms) in Isa::all().flat_map(|isa| (0..70).map(move |terms| (isa, terms))) {
+            let (sources, mut scale) = (&list[terms / 2..terms], Scale(7));
+            isa.run(Coarsest { peaks: &peaks, sources, scale: &mut scale });
+            let plain = sources.iter().map(|&source| Scale::holding(peaks[source as usize])).max();
+            assert_eq!(scale, plain.unwrap_or_default(), "{isa:?} {terms}");
+        }
+    }
+
+    #[test]
     fn the_longest_narrow_sum_of_the_largest_terms_fits() {
         for peak in [0.0, 1e-44, 1e-30, 1.0f32.next_down(), 3e30] {
             let (scale, mut sum) = (Scale::holding(peak), [0.0]);
             let sources = Sources { rows: &[peak], list: &[0; NARROW_TERMS] };
             sources.sum(bytemuck::cast_slice_mut(&mut sum), 0..NARROW_TERMS, scale, None);
-            finish_narrow(&mut sum, &[scale]);
+            finish(&mut sum, None, &[scale], None);
             assert!((sum[0] - 63.0 * peak).abs() <= 1e-5 * peak + 1e-36, "{peak} gave {sum:?}");
+        }
+    }
+
+    #[test]
+    fn a_finished_row_comes_with_its_checksum_and_that_of_its_integers() {
+        for (width, scales_a_row) in [(1, 1), (50, 1), (50, 50), (256, 1), (70_001, 70_001)] {
+            let bits = Vec::from_iter((0..width as u32).map(|at| Stream::new(2).bits(at)));
+            let is_wanted = |c: usize| bits[c / 32] >> (c % 32) & 1 == 1;
+            for (first, shift) in [(90, 0), (u8::MAX, 0), (90, 20), (u8::MAX, 20)] {
+                let scales = Vec::from_iter((0..scales_a_row).map(|c| Scale(first - c as u8 % 9)));
+                let sum = (0..width).map(|c| i64::from(bits[c] as i32 * i32::from(is_wanted(c))) << shift);
+                let sum = Vec::from_iter(sum);
+                let mut row = Vec::from_iter(sum.iter().map(|&x| f32::from_bits(x as u32)));
+                let found = finish(&mut row, (shift > 0).then_some(&sum), &scales, Some(&bits));
+                assert_eq!(found, Finished { total: checksum::wide(&sum), row: checksum::words(&row) });
+                for (c, x) in row.iter().enumerate() {
+                    let plain =
+                        if is_wanted(c) { sum[c] as f32 * scales[c % scales_a_row].unit() } else { 0.0 };
+                    assert_eq!(x.to_bits(), plain.to_bits(), "{width} {first} {c}");
+                }
+            }
         }
     }
 

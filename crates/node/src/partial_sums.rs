@@ -5,7 +5,7 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use bytemuck::Pod;
 use stratum_base::{Corrupt, Partition, progress};
-use stratum_kernels::neighbours::{self as sums, NARROW_TERMS, Scale, Sources};
+use stratum_kernels::neighbours::{self as sums, Finished, NARROW_TERMS, Scale, Sources};
 use stratum_kernels::packing::Packer;
 use stratum_kernels::{checksum, int8, scaled};
 use stratum_model::Type;
@@ -21,9 +21,6 @@ use crate::workers::{FrameBuffers, Workspace};
 
 /// How many sums ahead the total that one goes to is asked for.
 const ROWS_AHEAD: usize = 3;
-
-/// The words in the widest register.
-const MOST_LANES: usize = 16;
 
 impl Exchange<'_> {
     pub fn make_frame(
@@ -97,41 +94,27 @@ impl Exchange<'_> {
             }
             check = check.wrapping_add(theirs);
         }
-        // Each row is finished twice, from integers that the first time must leave as they are.
-        let (spare, mut begun): (&mut [f32], _) = (bytemuck::cast_slice_mut(&mut spare[..width]), None);
-        out.fill_and_seal(words, |at, row| {
-            let is_second = begun.replace(at) == Some(at);
-            let Request { scales, wanted } = request(at);
-            let finish = |floats: &mut [f32]| {
-                let checksum = match &wide[at] {
-                    Some(wide) => sums::finish_wide(floats, wide, scales),
-                    None => sums::finish_narrow(floats, scales),
-                };
-                // Zero times such a unit is not zero.
-                if wanted.is_some() && !scales.iter().all(|scale| scale.is_finite()) {
-                    sums::keep(bytemuck::cast_slice_mut(floats), wanted);
-                }
-                checksum
-            };
-            let found = if in_place {
-                if is_second {
-                    row.copy_from_slice(spare)
-                } else {
-                    spare.copy_from_slice(row)
-                }
-                finish(row)
-            } else if wide[at].is_none() && !self.edges.column_scales && scales[0].is_finite() {
+        let (spare, mut is_intact): (&mut [f32], _) = (bytemuck::cast_slice_mut(&mut spare[..width]), true);
+        out.fill_sealed(words, |at, row| {
+            let (Request { scales, wanted }, wide) = (request(at), wide[at].as_deref());
+            let finished = if in_place {
+                scaled::fetch(row, ROWS_AHEAD, width);
+                sums::finish(row, wide, scales, wanted)
+            } else if wide.is_none() && !self.edges.column_scales && scales[0].is_finite() {
+                scaled::fetch(totals, at + ROWS_AHEAD, width);
                 int8::finish_sum(row, bytemuck::cast_slice(&totals[at * width..][..width]), scales[0])
             } else {
                 spare.copy_from_slice(&totals[at * width..][..width]);
-                let checksum = finish(spare);
-                int8::quantize(row, spare, width);
-                checksum
+                let floats = sums::finish(spare, wide, scales, wanted);
+                let row = checksum::twice(row, |row| int8::quantize(row, spare, width));
+                is_intact &= checksum::words(spare) == floats.row;
+                Finished { row, ..floats }
             };
-            check = check.wrapping_sub(if is_second { found } else { 0 });
+            check = check.wrapping_sub(finished.total);
+            finished.row
         });
         ensure!(
-            check == 0,
+            check == 0 && is_intact,
             Corrupt("a sum over neighbours disagrees with the checksums of its parts".into())
         );
         Ok(())
@@ -152,7 +135,7 @@ impl Exchange<'_> {
     /// Sets `sum`, and returns its checksum.
     fn narrow_sum(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, request: Request) -> i64 {
         // Such a sum stays in registers until it has its checksum.
-        if self.is_plain() && !self.edges.column_scales && self.width.is_multiple_of(MOST_LANES) {
+        if self.is_plain() && !self.edges.column_scales {
             return self.narrow_sum_once(sum, lists, terms, request);
         }
         self.fill_twice(sum, |sum| self.narrow_sum_once(sum, lists, terms.clone(), request))
@@ -215,8 +198,7 @@ impl Exchange<'_> {
     #[inline]
     pub fn fit_scales(&self, scales: &mut [Scale], lists: &Lists, terms: Range<usize>) -> u32 {
         if self.is_plain() && !self.edges.column_scales {
-            let each = lists.sources[terms].iter().map(|&source| Scale::holding(self.peaks[source as usize]));
-            let coarsest = each.max().unwrap_or_default();
+            let coarsest = Scale::holding_all(self.peaks, &lists.sources[terms]);
             scales[0] = coarsest;
             return bytemuck::cast::<_, u8>(coarsest).into();
         }

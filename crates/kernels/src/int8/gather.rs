@@ -12,7 +12,7 @@ use super::lanes::{IntegerKernel, Integers};
 use super::row_words;
 use super::terms::{Shifts, Term};
 use crate::isa::{Isa, Prefetcher};
-use crate::neighbours::{Scale, Sources, keep};
+use crate::neighbours::{self, Scale, Sources, Sum, register};
 use crate::packing::Wanted;
 use crate::scaled::Terms;
 
@@ -20,11 +20,7 @@ use crate::scaled::Terms;
 const LOOK_AHEAD: usize = 32;
 
 /// What the terms of a 16-bit sum may add up to.
-const SHORT_ROOM: u32 = i16::MAX as u32;
-
-/// The most columns that are summed at once in 16-bit lanes, and the fewest.
-const SPAN: usize = 256;
-const LEAST_SPAN: usize = 32;
+const SHORT_ROOM: u16 = i16::MAX as u16;
 
 impl Sources<'_> {
     /// [`Sources::sum`], if the rows are 8-bit.
@@ -60,22 +56,19 @@ struct Gather<'a, const SCALED: bool> {
     groups: usize,
     /// What turns a number into steps of the sum.
     to_steps: f32,
-    prefetcher: Prefetcher,
 }
 
-/// What is left to add to some columns of one group.
+/// Some columns of one group, and the terms that they lack. Only a `SCALED` gather adds to what they hold.
 struct Span<'s> {
     sums: &'s mut [i32],
     /// The first of them.
     column: usize,
     group: usize,
-    /// The first term that they lack.
+    /// The first of those terms.
     next: usize,
-    /// Whether they are yet to be written.
-    is_new: bool,
-    /// A bit for each wanted column of the whole row, or nothing if all are.
-    wanted: &'s [u32],
-    /// Of all that was added in 16-bit lanes.
+    /// A bit for each of them that is wanted, unless all are.
+    wanted: Wanted<'s>,
+    /// Of all that was added to them.
     checksum: i64,
 }
 
@@ -90,31 +83,13 @@ impl<'a, const SCALED: bool> Gather<'a, SCALED> {
     ) -> Self {
         assert!(end <= list.len());
         let (words, groups) = (row_words(width), if SCALED { factors.len() / end } else { 1 });
-        Self {
-            rows,
-            words,
-            list,
-            end,
-            factors,
-            groups,
-            to_steps: scale.factor(),
-            prefetcher: Prefetcher::chosen(),
-        }
+        Self { rows, words, list, end, factors, groups, to_steps: scale.factor() }
     }
 
     /// Sets `sum` to the `wanted` columns of the terms from `first` on, and returns its checksum.
     #[inline(always)]
     fn set(&self, isa: Isa, sum: &mut [i32], first: usize, wanted: Wanted) -> i64 {
-        let span = Span {
-            sums: sum,
-            column: 0,
-            group: 0,
-            next: first,
-            is_new: true,
-            wanted: wanted.unwrap_or_default(),
-            checksum: 0,
-        };
-        self.fill(isa, span).unwrap_or_else(|| keep(sum, wanted))
+        self.fill(isa, Span { sums: sum, column: 0, group: 0, next: first, wanted, checksum: 0 })
     }
 
     /// Adds all terms to `sum`.
@@ -123,60 +98,55 @@ impl<'a, const SCALED: bool> Gather<'a, SCALED> {
         for (group, sums) in sum.chunks_mut(channels).enumerate() {
             self.fill(
                 isa,
-                Span {
-                    sums,
-                    column: group * channels,
-                    group,
-                    next: 0,
-                    is_new: false,
-                    wanted: &[],
-                    checksum: 0,
-                },
+                Span { sums, column: group * channels, group, next: 0, wanted: None, checksum: 0 },
             );
         }
     }
 
-    /// Returns the checksum if all was summed in 16-bit lanes, as most is. If not, nor are unwanted columns zero.
+    /// Returns the checksum of what it added.
     #[inline(always)]
-    fn fill(&self, isa: Isa, mut rest: Span) -> Option<i64> {
-        let mut is_short = true;
+    fn fill(&self, isa: Isa, mut rest: Span) -> i64 {
+        let most = isa.most_shorts();
         while !rest.sums.is_empty() {
-            let most = rest.sums.len().min(isa.most_shorts());
-            let columns = if most < LEAST_SPAN { most } else { 1 << most.ilog2() };
-            let sums = rest.sums.split_off_mut(..columns).expect("there are so many");
-            let span = &mut Span { sums, ..rest };
-            loop {
-                self.add_shorts(isa, span);
-                if span.next == self.end {
-                    break;
-                }
-                let before = span.next;
-                isa.run_integers(Words(self, span));
-                is_short &= span.next == before;
+            let sums = rest.sums.split_off_mut(..most.min(rest.sums.len())).expect("there are so many");
+            let span = &mut Span { sums, checksum: 0, ..rest };
+            while self.add_shorts(isa, span, SCALED || span.next > rest.next) && span.next < self.end {}
+            if span.next < self.end {
+                // A plain sum begins again, so that it does not come by way of memory.
+                let first = if SCALED { span.next } else { rest.next };
+                let Span { sums, column, group, wanted, checksum, .. } = span;
+                let terms = Words { gather: self, column: *column, group: *group, first };
+                *checksum = 0;
+                isa.run_integers(Sum { terms, sum: sums, wanted: *wanted, checksum });
             }
-            is_short &= columns >= LEAST_SPAN;
-            (rest.column, rest.checksum) = (rest.column + columns, span.checksum);
+            (rest.column, rest.checksum) = (rest.column + most, rest.checksum + span.checksum);
+            rest.wanted = rest.wanted.and_then(|bits| bits.get(most / 32..));
         }
-        is_short.then_some(rest.checksum)
+        rest.checksum
     }
 
+    /// Runs [`Shorts`], and returns whether it got any further.
     #[inline(always)]
-    fn add_shorts(&self, isa: Isa, span: &mut Span) {
-        match span.sums.len() {
-            SPAN => isa.run_integers(Shorts::<SCALED, SPAN>(self, span)),
-            128 => isa.run_integers(Shorts::<SCALED, 128>(self, span)),
-            64 => isa.run_integers(Shorts::<SCALED, 64>(self, span)),
-            LEAST_SPAN => isa.run_integers(Shorts::<SCALED, LEAST_SPAN>(self, span)),
-            _ => isa.run_integers(Singly(self, span)),
+    fn add_shorts(&self, isa: Isa, span: &mut Span, adds: bool) -> bool {
+        let (first, columns, most) = (span.next, span.sums.len(), isa.most_shorts());
+        match ((4 * (columns - 1)) >> most.ilog2(), (4 * columns) & (most - 1) == 0) {
+            (3, true) => isa.run_integers(Shorts::<SCALED, 4, true>(self, span, adds)),
+            (1, true) => isa.run_integers(Shorts::<SCALED, 2, true>(self, span, adds)),
+            (0, true) => isa.run_integers(Shorts::<SCALED, 1, true>(self, span, adds)),
+            (0, _) => isa.run_integers(Shorts::<SCALED, 1, false>(self, span, adds)),
+            (1, _) => isa.run_integers(Shorts::<SCALED, 2, false>(self, span, adds)),
+            (2, _) => isa.run_integers(Shorts::<SCALED, 3, false>(self, span, adds)),
+            _ => isa.run_integers(Shorts::<SCALED, 4, false>(self, span, adds)),
         }
+        span.next > first
     }
 
-    /// Where a term's row is, and what takes a group of its entries to the sum's scale.
+    /// Where a term's row is, and how many steps of the sum a step of a group of its entries is.
     ///
     /// # Safety
     /// `term` must be before the end.
     #[inline(always)]
-    unsafe fn term(&self, term: usize, group: usize) -> (*const i8, Term) {
+    unsafe fn term(&self, term: usize, group: usize) -> (*const i8, f32) {
         // SAFETY: `new` checked the end, and a row has a word or more.
         let (row, scale) = unsafe {
             let start = *self.list.get_unchecked(term) as usize * self.words;
@@ -184,8 +154,7 @@ impl<'a, const SCALED: bool> Gather<'a, SCALED> {
         };
         let worth = if SCALED { scale * self.factors[term * self.groups + group] } else { scale };
         // A row's scale is never negative, and saying so saves a few instructions.
-        let multiplier = if SCALED { worth * self.to_steps } else { (worth * self.to_steps).abs() };
-        (row.cast(), Term::new(multiplier))
+        (row.cast(), if SCALED { worth * self.to_steps } else { (worth * self.to_steps).abs() })
     }
 
     /// Asks for so many `columns` of a later term's row, and for its scale.
@@ -193,102 +162,138 @@ impl<'a, const SCALED: bool> Gather<'a, SCALED> {
     fn look_ahead(&self, term: usize, column: usize, columns: usize) {
         if let Some(&later) = self.list.get(term + LOOK_AHEAD).filter(|_| !SCALED) {
             let row = self.rows.as_ptr().wrapping_add(later as usize * self.words);
-            self.prefetcher.fetch(row.cast::<u8>().wrapping_add(column), columns);
-            self.prefetcher.fetch(row.wrapping_add(self.words - 1), 1);
+            Prefetcher::NEAR.fetch(row.cast::<u8>().wrapping_add(column), columns);
+            Prefetcher::NEAR.fetch(row.wrapping_add(self.words - 1), 1);
         }
     }
 }
 
-/// Adds as many terms as 16-bit lanes have room for, to a span of `COLUMNS`.
-struct Shorts<'k, 's, const SCALED: bool, const COLUMNS: usize>(&'k Gather<'k, SCALED>, &'k mut Span<'s>);
+/// Sums as many terms as 16-bit lanes have room for, and writes them to a span or adds them.
+/// Its bytes take `N` registers, and fill the last if it is `WHOLE`.
+struct Shorts<'k, 's, const SCALED: bool, const N: usize, const WHOLE: bool>(
+    &'k Gather<'k, SCALED>,
+    &'k mut Span<'s>,
+    bool,
+);
 
-impl<const SCALED: bool, const COLUMNS: usize> IntegerKernel for Shorts<'_, '_, SCALED, COLUMNS> {
+impl<const SCALED: bool, const N: usize, const WHOLE: bool> IntegerKernel
+    for Shorts<'_, '_, SCALED, N, WHOLE>
+{
     #[inline(always)]
     fn run<V: Integers>(self) {
-        let (Self(gather, span), lanes) = (self, 2 * V::LANES);
-        // SAFETY: a span has `COLUMNS`, which lie within a row.
+        let Self(gather, span, adds) = self;
+        let (last_words, mut next) = (span.sums.len().div_ceil(4) - (N - 1) * V::LANES, span.next);
+        assert!(if WHOLE { span.sums.len() == 4 * N * V::LANES } else { last_words <= V::LANES });
+        // SAFETY: a span lies within a row's entries, and the row's scale follows those.
         unsafe {
-            let (mut registers, mut room, mut next) = ([V::splat(0.0); 8], SHORT_ROOM, span.next);
-            let Some(sums) = registers.get_mut(..COLUMNS / lanes) else {
-                unreachable!("a span fits the registers")
-            };
+            let (mut sums, mut room) = ([[V::splat(0.0); 2]; N], SHORT_ROOM);
             while next < gather.end {
-                let (row, term) = gather.term(next, span.group);
-                let Shifts { entry, bound, .. } = *term.shifts;
-                let Some(left) = room.checked_sub(bound) else { break };
-                gather.look_ahead(next, span.column, COLUMNS);
-                let row = row.add(span.column);
-                for (i, sum) in sums.iter_mut().enumerate() {
-                    *sum = sum.add_shorts(V::short_terms(row.add(i * lanes), entry.into(), term.fraction));
+                let (row, multiplier) = gather.term(next, span.group);
+                let shifts = Shifts::of(multiplier);
+                let Some(left) = room.checked_sub(shifts.bound) else { break };
+                gather.look_ahead(next, span.column, 4 * N * V::LANES);
+                let fraction = shifts.fraction(multiplier);
+                for (i, sums) in sums.iter_mut().enumerate() {
+                    let words = row.add(span.column + 4 * i * V::LANES).cast();
+                    let bytes =
+                        if WHOLE || i + 1 < N { V::load(words) } else { V::load_first(words, last_words) };
+                    let [even, odd] = bytes.short_terms(shifts.picks, fraction);
+                    *sums = [sums[0].add_shorts(even), sums[1].add_shorts(odd)];
                 }
                 (room, next) = (left, next + 1);
             }
-            if !span.wanted.is_empty() {
-                let bits = &span.wanted[span.column / 32..][..COLUMNS / 32];
-                for (i, sum) in sums.iter_mut().enumerate() {
-                    *sum = sum.keep_shorts(bits[i * lanes / 32] >> (i * lanes % 32));
-                }
-            }
-            let (out, mut total) = (span.sums.as_mut_ptr(), V::splat(0.0));
-            for (i, sum) in sums.iter().enumerate() {
-                total = total.add_pairs(*sum);
-                sum.put_shorts(out.add(i * lanes), !span.is_new);
-            }
-            (span.next, span.is_new, span.checksum) = (next, false, span.checksum + i64::from(total.total()));
+            span.next = next;
+            span.put::<V, N, WHOLE>(sums, adds);
         }
     }
 }
 
-/// If the next term is too large for 16-bit lanes, adds it and those after it in 32.
-struct Words<'k, 's, const SCALED: bool>(&'k Gather<'k, SCALED>, &'k mut Span<'s>);
-
-impl<const SCALED: bool> IntegerKernel for Words<'_, '_, SCALED> {
+impl Span<'_> {
+    /// Writes the 16-bit sums of its even and odd columns, or `adds` them.
+    ///
+    /// # Safety
+    /// It must have the columns of `N` registers of bytes, of which the last may lack some unless it is `WHOLE`.
     #[inline(always)]
-    fn run<V: Integers>(self) {
-        let Self(gather, span) = self;
-        let (first, columns, out) = (span.next, span.sums.len(), span.sums.as_mut_ptr().cast::<f32>());
-        // SAFETY: a span is whole registers, and lies within a row.
+    unsafe fn put<V: Integers, const N: usize, const WHOLE: bool>(&mut self, sums: [[V; 2]; N], adds: bool) {
+        let (out, columns) = (self.sums.as_mut_ptr().cast::<f32>(), self.sums.len());
+        // SAFETY: as the caller vouches.
         unsafe {
-            for at in first..gather.end {
-                let (row, term) = gather.term(at, span.group);
-                if at == first && term.shifts.bound <= SHORT_ROOM {
-                    return;
-                }
-                gather.look_ahead(at, span.column, columns);
-                let (row, factor) = (row.add(span.column), V::splat(term.factor()));
-                for start in (0..columns / LEAST_SPAN).map(|i| i * LEAST_SPAN) {
-                    for column in (0..LEAST_SPAN / V::LANES).map(|i| start + i * V::LANES) {
-                        let entries = V::load_bytes(row.add(column)).to_floats();
-                        V::load(out.add(column)).add_rounded(entries, factor).store(out.add(column));
+            let mut total = V::splat(0.0);
+            for (i, pair) in sums.into_iter().enumerate() {
+                let is_whole = WHOLE || i + 1 < N;
+                for (half, mut shorts) in V::interleave_shorts(pair).into_iter().enumerate() {
+                    let first = (4 * i + 2 * half) * V::LANES;
+                    if !is_whole {
+                        if first >= columns {
+                            break;
+                        }
+                        shorts = shorts.keep_shorts(!u32::MAX.unbounded_shl((columns - first) as u32));
+                    }
+                    if let Some(wanted) = self.wanted {
+                        shorts = shorts.keep_shorts(wanted[first / 32] >> (first % 32));
+                    }
+                    total = total.add_pairs(shorts);
+                    for (quarter, more) in shorts.widen_shorts().into_iter().enumerate() {
+                        let first = first + quarter * V::LANES;
+                        if is_whole || first + V::LANES <= columns {
+                            let out = out.add(first);
+                            if adds { more.add_integers(V::load(out)) } else { more }.store(out);
+                        } else if first < columns {
+                            let (out, count) = (out.add(first), columns - first);
+                            let sum = if adds { more.add_integers(V::load_first(out, count)) } else { more };
+                            sum.store_first(out, count);
+                        }
                     }
                 }
-                span.next = at + 1;
             }
+            self.checksum += i64::from(total.total());
         }
     }
 }
 
-/// Adds all terms to a span that is too narrow for the others.
-struct Singly<'k, 's, const SCALED: bool>(&'k Gather<'k, SCALED>, &'k mut Span<'s>);
+/// The terms from the `first` on, for the columns of a [`Span`], in 32-bit lanes.
+struct Words<'k, const SCALED: bool> {
+    gather: &'k Gather<'k, SCALED>,
+    column: usize,
+    group: usize,
+    first: usize,
+}
 
-impl<const SCALED: bool> IntegerKernel for Singly<'_, '_, SCALED> {
+impl<V: Integers, const SCALED: bool> neighbours::Terms<V> for Words<'_, SCALED> {
+    #[inline(always)]
+    fn columns<const N: usize>(&self, sum: &[i32], columns: Range<usize>) -> [V; N] {
+        let (gather, column, last) =
+            (self.gather, self.column + columns.start, columns.len() - (N - 1) * V::LANES);
+        assert!(last <= V::LANES);
+        // SAFETY: a span lies within a row's entries, and the row's scale follows those.
+        unsafe {
+            let (mut sums, mut last_bytes) = ([V::splat(0.0); N], [0.0; 16]);
+            for (i, start) in sums.iter_mut().enumerate().filter(|_| SCALED) {
+                *start = register::<V, N>(bytemuck::cast_slice(&sum[columns.clone()]), i);
+            }
+            for at in self.first..gather.end {
+                let (row, multiplier) = gather.term(at, self.group);
+                gather.look_ahead(at, column, N * V::LANES);
+                let factor = V::splat(Term::new(multiplier).factor());
+                for (i, sum) in sums.iter_mut().enumerate() {
+                    let mut bytes = row.add(column + i * V::LANES);
+                    if i + 1 == N {
+                        V::load_first(bytes.cast(), last.div_ceil(4)).store(last_bytes.as_mut_ptr());
+                        bytes = last_bytes.as_ptr().cast();
+                    }
+                    *sum = sum.add_rounded(V::load_bytes(bytes).to_floats(), factor);
+                }
+            }
+            sums[N - 1] = sums[N - 1].keep((1 << last) - 1);
+            sums
+        }
+    }
+}
+
+impl<const SCALED: bool> IntegerKernel for Sum<'_, Words<'_, SCALED>> {
     #[inline(always)]
     fn run<V: Integers>(self) {
-        let Self(gather, span) = self;
-        if span.is_new {
-            span.sums.fill(0);
-        }
-        for at in std::mem::replace(&mut span.next, gather.end)..gather.end {
-            // SAFETY: a span lies within a row.
-            let (entries, term) = unsafe {
-                let (row, term) = gather.term(at, span.group);
-                (std::slice::from_raw_parts(row.add(span.column), span.sums.len()), term)
-            };
-            gather.look_ahead(at, span.column, 1);
-            for (sum, &entry) in span.sums.iter_mut().zip(entries) {
-                *sum = sum.wrapping_add(term.of(entry));
-            }
-        }
+        self.make::<V>()
     }
 }
 
@@ -306,7 +311,7 @@ mod tests {
     #[test]
     fn every_instruction_set_gives_the_plain_sum() {
         let list: Vec<u32> = (0..70).map(|i| i * 7 % 20).collect();
-        for (groups, channels) in [(1, 1), (4, 1), (3, 7), (2, 50), (1, 256), (1, 1309)] {
+        for (groups, channels) in [(1, 1), (4, 1), (3, 7), (2, 50), (1, 48), (1, 161), (1, 256), (1, 1309)] {
             let (width, factors) = (groups * channels, test_numbers(2, 63 * groups));
             let rows = test_rows(3, 20, width);
             for (isa, scale) in Isa::all().flat_map(|isa| scales().map(move |scale| (isa, scale))) {

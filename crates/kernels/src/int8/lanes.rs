@@ -18,12 +18,15 @@ pub(super) trait Integers: Vector {
     unsafe fn times(self, other: Self) -> Self;
     /// A byte for each 32-bit lane.
     unsafe fn load_bytes(from: *const i8) -> Self;
-    /// `round(byte * 2^shift * fraction / 2^15)` in each 16-bit lane. Ties go up.
-    unsafe fn short_terms(bytes: *const i8, shift: u32, fraction: i16) -> Self;
+    /// `round(byte * 2^shift * fraction / 2^15)` in 16-bit lanes, for its even bytes and for its odd ones. Ties go up.
+    /// Each word of `picks` has `2^shift` in the bytes that it stands for, and zero in the others.
+    unsafe fn short_terms(self, picks: [u32; 2], fraction: i16) -> [Self; 2];
+    /// The 16-bit lanes of two registers in turns.
+    unsafe fn interleave_shorts(pair: [Self; 2]) -> [Self; 2];
     /// `self + other`, in 16-bit lanes.
     unsafe fn add_shorts(self, other: Self) -> Self;
-    /// Writes its 16-bit lanes to as many sums, or with `add` adds them.
-    unsafe fn put_shorts(self, sums: *mut i32, add: bool);
+    /// Its 16-bit lanes in 32 bits.
+    unsafe fn widen_shorts(self) -> [Self; 2];
     /// Zeroes the 16-bit lanes whose bit is clear.
     unsafe fn keep_shorts(self, bits: u32) -> Self;
     /// Adds to each 32-bit lane its two 16-bit lanes in `shorts`.
@@ -94,9 +97,17 @@ impl Integers for Plain {
         Self(bytemuck::cast(unsafe { from.cast::<[i8; 4]>().read() }.map(i32::from)))
     }
     #[inline(always)]
-    unsafe fn short_terms(bytes: *const i8, shift: u32, fraction: i16) -> Self {
-        let term = |byte: i8| (((i32::from(byte) << shift) * i32::from(fraction) + (1 << 14)) >> 15) as i16;
-        Self(bytemuck::cast(unsafe { bytes.cast::<[i8; 8]>().read() }.map(term)))
+    unsafe fn short_terms(self, picks: [u32; 2], fraction: i16) -> [Self; 2] {
+        let term = |byte: i8| {
+            ((i32::from(byte) * i32::from(picks[0] as u8) * i32::from(fraction) + (1 << 14)) >> 15) as i16
+        };
+        let pairs: [[i8; 2]; 8] = bytemuck::cast(self.0);
+        [0, 1].map(|odd| Self(bytemuck::cast(pairs.map(|pair| term(pair[odd])))))
+    }
+    #[inline(always)]
+    unsafe fn interleave_shorts([even, odd]: [Self; 2]) -> [Self; 2] {
+        let both: [[i16; 8]; 2] = bytemuck::cast([even.0, odd.0]);
+        bytemuck::cast::<[i16; 16], [[f32; 4]; 2]>(std::array::from_fn(|i| both[i % 2][i / 2])).map(Self)
     }
     #[inline(always)]
     unsafe fn add_shorts(self, other: Self) -> Self {
@@ -104,10 +115,9 @@ impl Integers for Plain {
         Self(bytemuck::cast::<[i16; 8], _>(std::array::from_fn(|i| a[i].wrapping_add(b[i]))))
     }
     #[inline(always)]
-    unsafe fn put_shorts(self, sums: *mut i32, add: bool) {
-        let (sums, shorts): (_, [i16; 8]) =
-            (unsafe { &mut *sums.cast::<[i32; 8]>() }, bytemuck::cast(self.0));
-        *sums = std::array::from_fn(|i| i32::from(shorts[i]).wrapping_add(if add { sums[i] } else { 0 }));
+    unsafe fn widen_shorts(self) -> [Self; 2] {
+        let halves: [[i16; 4]; 2] = bytemuck::cast(self.0);
+        halves.map(|half| Self(bytemuck::cast(half.map(i32::from))))
     }
     #[inline(always)]
     unsafe fn keep_shorts(self, bits: u32) -> Self {
@@ -165,11 +175,27 @@ mod x86 {
             unsafe { _mm512_castsi512_ps(_mm512_cvtepi8_epi32(_mm_loadu_si128(from.cast()))) }
         }
         #[inline(always)]
-        unsafe fn short_terms(bytes: *const i8, shift: u32, fraction: i16) -> Self {
+        unsafe fn short_terms(self, picks: [u32; 2], fraction: i16) -> [Self; 2] {
             unsafe {
-                let entries = _mm512_cvtepi8_epi16(_mm256_loadu_si256(bytes.cast()));
-                let entries = _mm512_sll_epi16(entries, _mm_cvtsi32_si128(shift as i32));
-                _mm512_castsi512_ps(_mm512_mulhrs_epi16(entries, _mm512_set1_epi16(fraction)))
+                let (bytes, fraction) = (_mm512_castps_si512(self), _mm512_set1_epi16(fraction));
+                // One instruction picks every other byte, widens it and shifts it.
+                let even = _mm512_maddubs_epi16(_mm512_set1_epi32(picks[0] as i32), bytes);
+                let odd = _mm512_maddubs_epi16(_mm512_set1_epi32(picks[1] as i32), bytes);
+                [
+                    _mm512_castsi512_ps(_mm512_mulhrs_epi16(even, fraction)),
+                    _mm512_castsi512_ps(_mm512_mulhrs_epi16(odd, fraction)),
+                ]
+            }
+        }
+        #[inline(always)]
+        unsafe fn interleave_shorts([even, odd]: [Self; 2]) -> [Self; 2] {
+            unsafe {
+                let (even, odd) = (_mm512_castps_si512(even), _mm512_castps_si512(odd));
+                let (low, high) = (_mm512_unpacklo_epi16(even, odd), _mm512_unpackhi_epi16(even, odd));
+                let first = _mm512_permutex2var_epi64(low, _mm512_setr_epi64(0, 1, 8, 9, 2, 3, 10, 11), high);
+                let second =
+                    _mm512_permutex2var_epi64(low, _mm512_setr_epi64(4, 5, 12, 13, 6, 7, 14, 15), high);
+                [_mm512_castsi512_ps(first), _mm512_castsi512_ps(second)]
             }
         }
         #[inline(always)]
@@ -179,14 +205,14 @@ mod x86 {
             }
         }
         #[inline(always)]
-        unsafe fn put_shorts(self, sums: *mut i32, add: bool) {
+        unsafe fn widen_shorts(self) -> [Self; 2] {
             unsafe {
                 let shorts = _mm512_castps_si512(self);
                 let (low, high) = (_mm512_castsi512_si256(shorts), _mm512_extracti64x4_epi64::<1>(shorts));
-                for (sums, half) in [(sums.cast(), low), (sums.add(16).cast(), high)] {
-                    let before = if add { _mm512_loadu_si512(sums) } else { _mm512_setzero_si512() };
-                    _mm512_storeu_si512(sums, _mm512_add_epi32(before, _mm512_cvtepi16_epi32(half)));
-                }
+                [
+                    _mm512_castsi512_ps(_mm512_cvtepi16_epi32(low)),
+                    _mm512_castsi512_ps(_mm512_cvtepi16_epi32(high)),
+                ]
             }
         }
         #[inline(always)]
@@ -232,11 +258,26 @@ mod x86 {
             unsafe { _mm256_castsi256_ps(_mm256_cvtepi8_epi32(_mm_loadl_epi64(from.cast()))) }
         }
         #[inline(always)]
-        unsafe fn short_terms(bytes: *const i8, shift: u32, fraction: i16) -> Self {
+        unsafe fn short_terms(self, picks: [u32; 2], fraction: i16) -> [Self; 2] {
             unsafe {
-                let entries = _mm256_cvtepi8_epi16(_mm_loadu_si128(bytes.cast()));
-                let entries = _mm256_sll_epi16(entries, _mm_cvtsi32_si128(shift as i32));
-                _mm256_castsi256_ps(_mm256_mulhrs_epi16(entries, _mm256_set1_epi16(fraction)))
+                let (bytes, fraction) = (_mm256_castps_si256(self), _mm256_set1_epi16(fraction));
+                // One instruction picks every other byte, widens it and shifts it.
+                let even = _mm256_maddubs_epi16(_mm256_set1_epi32(picks[0] as i32), bytes);
+                let odd = _mm256_maddubs_epi16(_mm256_set1_epi32(picks[1] as i32), bytes);
+                [
+                    _mm256_castsi256_ps(_mm256_mulhrs_epi16(even, fraction)),
+                    _mm256_castsi256_ps(_mm256_mulhrs_epi16(odd, fraction)),
+                ]
+            }
+        }
+        #[inline(always)]
+        unsafe fn interleave_shorts([even, odd]: [Self; 2]) -> [Self; 2] {
+            unsafe {
+                let (even, odd) = (_mm256_castps_si256(even), _mm256_castps_si256(odd));
+                let (low, high) = (_mm256_unpacklo_epi16(even, odd), _mm256_unpackhi_epi16(even, odd));
+                let first = _mm256_permute2x128_si256::<0x20>(low, high);
+                let second = _mm256_permute2x128_si256::<0x31>(low, high);
+                [_mm256_castsi256_ps(first), _mm256_castsi256_ps(second)]
             }
         }
         #[inline(always)]
@@ -246,14 +287,14 @@ mod x86 {
             }
         }
         #[inline(always)]
-        unsafe fn put_shorts(self, sums: *mut i32, add: bool) {
+        unsafe fn widen_shorts(self) -> [Self; 2] {
             unsafe {
                 let shorts = _mm256_castps_si256(self);
                 let (low, high) = (_mm256_castsi256_si128(shorts), _mm256_extracti128_si256::<1>(shorts));
-                for (sums, half) in [(sums.cast(), low), (sums.add(8).cast(), high)] {
-                    let before = if add { _mm256_loadu_si256(sums) } else { _mm256_setzero_si256() };
-                    _mm256_storeu_si256(sums, _mm256_add_epi32(before, _mm256_cvtepi16_epi32(half)));
-                }
+                [
+                    _mm256_castsi256_ps(_mm256_cvtepi16_epi32(low)),
+                    _mm256_castsi256_ps(_mm256_cvtepi16_epi32(high)),
+                ]
             }
         }
         #[inline(always)]

@@ -12,8 +12,9 @@ mod terms;
 pub use product::{GROUP_ROWS, MOST_INNER, add_gradient, pack, packed_words, product};
 pub use terms::add_term;
 
+use crate::checksum::{CHECKED_AT_ONCE, Halves};
 use crate::isa::vectorized;
-use crate::neighbours::Scale;
+use crate::neighbours::{Finished, Scale};
 
 /// The magnitude of a row's greatest entry.
 const LIMIT: f32 = 127.0;
@@ -94,21 +95,28 @@ pub fn rescale(out: &mut [f32], rows: &[f32], factors: &[f32]) {
     }
 }
 
-/// Gives what [`quantize`] would of a complete narrow sum on `scale`, and returns the sum's checksum.
-pub fn finish_sum(out: &mut [f32], sum: &[i32], scale: Scale) -> i64 {
-    let mut checksum = 0;
+/// Gives what [`quantize`] would of a complete narrow sum on a finite `scale`.
+///
+/// The sum is read twice, and its checksum is the later reading's.
+pub fn finish_sum(out: &mut [f32], sum: &[i32], scale: Scale) -> Finished {
+    let mut found = Finished::default();
     vectorized! {
         let (unit, words) = (scale.unit(), row_words(sum.len()));
-        let (peak, all) = sum.iter().fold((0, 0i32), |(peak, all), &x| (x.unsigned_abs().max(peak), all.wrapping_add(x)));
+        let peak = sum.iter().fold(0, |peak, x| x.unsigned_abs().max(peak));
         let [scale, factor] = scale_for((peak as f32 * unit).abs().to_bits());
-        (out[words - 2], out[words - 1]) = (0.0, scale);
-        for (entry, &x) in bytemuck::cast_slice_mut::<_, u8>(out).iter_mut().zip(sum) {
-            *entry = nearest(x as f32 * unit * factor) as u8;
+        (out[words - 2], out[words - 1], found.row) = (0.0, scale, scale.to_bits());
+        let entries = bytemuck::cast_slice_mut::<_, u8>(out).chunks_mut(CHECKED_AT_ONCE);
+        for (entries, part) in entries.zip(sum.chunks(CHECKED_AT_ONCE)) {
+            let (mut halves, mut shift, mut row) = (Halves::default(), 0u32, found.row);
+            for (entry, &x) in entries.iter_mut().zip(part) {
+                let byte = nearest(x as f32 * unit * factor) & 0xff;
+                row = row.wrapping_add(byte.wrapping_shl(shift));
+                (*entry, halves, shift) = (byte as u8, halves.with(x), shift + 8);
+            }
+            found = Finished { total: found.total + halves.total(), row };
         }
-        let has_wrapped = u64::from(peak) * sum.len() as u64 > i32::MAX as u64;
-        checksum = if has_wrapped { crate::checksum::narrow(sum) } else { all.into() };
     }
-    checksum
+    found
 }
 
 /// The numbers that `rows` stand for.
@@ -187,11 +195,12 @@ mod tests {
             let sum = Vec::from_iter(test_numbers(1, columns).iter().map(|x| (x.max(-0.1) * size) as i32));
             let (mut floats, scale) = (bytemuck::cast_slice(&sum).to_vec(), Scale::holding(peak));
             let (mut plain, mut found) = (vec![1.0; row_words(columns)], vec![1.0; row_words(columns)]);
+            let total = crate::neighbours::finish(&mut floats, None, &[scale], None).total;
+            quantize(&mut plain, &floats, columns);
             assert_eq!(
                 finish_sum(&mut found, &sum, scale),
-                crate::neighbours::finish_narrow(&mut floats, &[scale])
+                Finished { total, row: crate::checksum::words(&plain) }
             );
-            quantize(&mut plain, &floats, columns);
             assert_eq!(bits(&found), bits(&plain));
         }
     }

@@ -10,29 +10,52 @@ const HALF: u32 = 126;
 #[derive(Clone, Copy)]
 pub(super) struct Shifts {
     /// How far an entry is shifted up before it is multiplied.
-    pub entry: u8,
+    entry: u8,
     /// How far the multiplier's mantissa is shifted down to make the fraction.
     mantissa: u8,
     /// No term is larger than this. It is the greatest possible for those that do not suit 16-bit sums.
-    pub bound: u32,
+    pub bound: u16,
+    /// For the others, what turns the multiplier into the fraction.
+    to_fraction: f32,
+    /// For them too, the entry's shift as a factor: in the even bytes of a word, and in the odd ones.
+    pub picks: [u32; 2],
 }
 
-/// By sign and exponent.
-static SHIFTS: [Shifts; 512] = {
-    let (mut all, mut at) = ([Shifts { entry: 0, mantissa: 0, bound: 0 }; 512], 0);
-    while at < 512 {
-        let exponent = at as u32 % 256;
+/// By exponent.
+static SHIFTS: [Shifts; 256] = {
+    let mut all = [Shifts { entry: 0, mantissa: 0, bound: u16::MAX, to_fraction: 0.0, picks: [0; 2] }; 256];
+    let mut exponent = 0;
+    while exponent < 256 {
         let (below, above) = (HALF.saturating_sub(exponent), exponent.saturating_sub(HALF));
-        all[at] = Shifts {
-            entry: above as u8,
-            mantissa: if below < 15 { 9 + below as u8 } else { 24 },
-            // With larger terms, 16-bit sums would fill up too often to pay.
-            bound: if above <= 6 { 128 << above } else { u32::MAX },
-        };
-        at += 1;
+        let shifts = &mut all[exponent as usize];
+        (shifts.entry, shifts.mantissa) = (above as u8, if below < 15 { 9 + below as u8 } else { 24 });
+        // With larger terms, 16-bit sums would fill up too often to pay.
+        if above <= 6 {
+            (shifts.bound, shifts.to_fraction) = (128 << above, (1 << (15 - above)) as f32);
+            shifts.picks = [0x0001_0001 << above, 0x0100_0100 << above];
+        }
+        exponent += 1;
     }
     all
 };
+
+impl Shifts {
+    #[inline(always)]
+    pub fn of(multiplier: f32) -> &'static Self {
+        &SHIFTS[multiplier.to_bits() as usize >> 23 & 0xff]
+    }
+
+    /// A quicker way to [`Term::fraction`].
+    ///
+    /// # Safety
+    /// These must be the multiplier's, and suit 16-bit sums.
+    #[inline(always)]
+    pub unsafe fn fraction(&self, multiplier: f32) -> i16 {
+        // SAFETY: the product is under 2^15.
+        let fraction = unsafe { (multiplier.abs() * self.to_fraction).to_int_unchecked::<i32>() } as i16 | 1;
+        if multiplier.is_sign_negative() { -fraction } else { fraction }
+    }
+}
 
 /// What takes a row's entries to a sum's scale: `round((entry << shifts.entry) * fraction / 2^15)`.
 ///
@@ -40,8 +63,8 @@ static SHIFTS: [Shifts; 512] = {
 /// and float instructions, which break ties differently, agree.
 #[derive(Clone, Copy)]
 pub(super) struct Term {
-    pub fraction: i16,
-    pub shifts: &'static Shifts,
+    fraction: i16,
+    shifts: &'static Shifts,
 }
 
 impl Term {
@@ -49,7 +72,7 @@ impl Term {
     #[inline(always)]
     pub fn new(multiplier: f32) -> Self {
         let bits = multiplier.to_bits();
-        let shifts = &SHIFTS[bits as usize >> 23];
+        let shifts = Shifts::of(multiplier);
         let fraction = (bits & 0x7f_ffff | 0x80_0000).wrapping_shr(shifts.mantissa.into()) as i16 | 1;
         Self { fraction: if multiplier.is_sign_negative() { -fraction } else { fraction }, shifts }
     }

@@ -102,9 +102,14 @@ pub fn peaks(out: &mut [f32], x: &[f32]) {
     }
 }
 
+/// The least draw that keeps an entry, and what it is then multiplied by.
+pub fn dropout_rule(chance: f32) -> (u32, f32) {
+    ((f64::from(chance) * (1u64 << 32) as f64) as u32, 1.0 / (1.0 - chance))
+}
+
 /// Zeroes each entry of one row with the given chance, and scales the others to keep the mean.
 pub fn dropout(out: &mut [f32], row: &[f32], chance: f32, stream: Stream) {
-    let (threshold, scale) = ((f64::from(chance) * (1u64 << 32) as f64) as u32, 1.0 / (1.0 - chance));
+    let (threshold, scale) = dropout_rule(chance);
     vectorized! {
         let (threshold, scale, stream) = (threshold, scale.to_bits(), stream);
         for ((out, &x), column) in out.iter_mut().zip(row).zip(0..row.len() as u32) {

@@ -46,6 +46,21 @@ pub(crate) trait Lanes: Copy {
     unsafe fn compress(self, mask: Self::Mask, to: &mut Words);
     /// Deals the first words out to the chosen lanes. The others are unspecified.
     unsafe fn expand(from: &Words, mask: Self::Mask) -> Self;
+    /// The greater of each pair, as unsigned numbers.
+    unsafe fn greater(self, other: Self) -> Self;
+    /// Each signed integer as the bits of a float.
+    unsafe fn to_floats(self) -> Self;
+    unsafe fn add_floats(self, other: Self) -> Self;
+    unsafe fn mul_floats(self, other: Self) -> Self;
+    /// The lanes whose floats are positive or NaN.
+    unsafe fn positive(self) -> Self::Mask;
+    /// Reads the chosen lanes alone. The others are zero.
+    unsafe fn load_some(from: *const u32, mask: Self::Mask) -> Self;
+    /// Writes the chosen lanes alone.
+    unsafe fn store_some(self, to: *mut u32, mask: Self::Mask);
+    /// Writes a whole cache line, past the caches. Nothing may use it before [`Lanes::end_streams`].
+    unsafe fn stream(self, to: *mut u32);
+    unsafe fn end_streams();
 }
 
 /// Defines methods that are always inlined, and whose bodies may use the processor's instructions.
@@ -98,6 +113,17 @@ impl Lanes for Words {
         }
         fn compress(self, mask: u16, to: &mut Words) { (0..LANES).for_each(|i| to[rank(mask.into(), i)] = self[i]) }
         fn expand(from: &Words, mask: u16) -> Self { each(|i| from[rank(mask.into(), i)]) }
+        fn greater(self, other: Self) -> Self { each(|i| self[i].max(other[i])) }
+        fn to_floats(self) -> Self { self.map(|x| (x as i32 as f32).to_bits()) }
+        fn add_floats(self, other: Self) -> Self { each(|i| (f32::from_bits(self[i]) + f32::from_bits(other[i])).to_bits()) }
+        fn mul_floats(self, other: Self) -> Self { each(|i| (f32::from_bits(self[i]) * f32::from_bits(other[i])).to_bits()) }
+        fn positive(self) -> u16 { crate::signs::plain_bits(&self.map(f32::from_bits)) as u16 }
+        fn load_some(from: *const u32, mask: u16) -> Self { each(|i| if mask >> i & 1 == 1 { from.add(i).read() } else { 0 }) }
+        fn store_some(self, to: *mut u32, mask: u16) {
+            (0..LANES).filter(|i| mask >> i & 1 == 1).for_each(|i| to.add(i).write(self[i]))
+        }
+        fn stream(self, to: *mut u32) { to.cast::<Words>().write(self) }
+        fn end_streams() {}
     }
 }
 
@@ -135,6 +161,19 @@ mod x86 {
             // The form that writes to memory itself is very slow on some processors.
             fn compress(self, mask: u16, to: &mut Words) { *to = _mm512_mask_compress_epi32(self, mask, self).words() }
             fn expand(from: &Words, mask: u16) -> Self { _mm512_maskz_expand_epi32(mask, Self::load(from)) }
+            fn greater(self, other: Self) -> Self { _mm512_max_epu32(self, other) }
+            fn to_floats(self) -> Self { _mm512_castps_si512(_mm512_cvtepi32_ps(self)) }
+            fn add_floats(self, other: Self) -> Self {
+                _mm512_castps_si512(_mm512_add_ps(_mm512_castsi512_ps(self), _mm512_castsi512_ps(other)))
+            }
+            fn mul_floats(self, other: Self) -> Self {
+                _mm512_castps_si512(_mm512_mul_ps(_mm512_castsi512_ps(self), _mm512_castsi512_ps(other)))
+            }
+            fn positive(self) -> u16 { _mm512_cmp_ps_mask::<_CMP_NLE_UQ>(_mm512_castsi512_ps(self), _mm512_setzero_ps()) }
+            fn load_some(from: *const u32, mask: u16) -> Self { _mm512_maskz_loadu_epi32(mask, from.cast()) }
+            fn store_some(self, to: *mut u32, mask: u16) { _mm512_mask_storeu_epi32(to.cast(), mask, self) }
+            fn stream(self, to: *mut u32) { _mm512_stream_si512(to.cast(), self) }
+            fn end_streams() { _mm_sfence() }
         }
     }
 
@@ -213,6 +252,32 @@ mod x86 {
                 let [first, second] = halves!(_mm256_loadu_si256, [from.cast(), from.add(low.count_ones() as usize).cast()]);
                 [reorder(first, &ORDERS[1][usize::from(low)]), reorder(second, &ORDERS[1][usize::from(high)])]
             }
+            fn greater(self, other: Self) -> Self { halves!(_mm256_max_epu32, self, other) }
+            fn to_floats(self) -> Self { transmute::<[__m256; 2], Self>(halves!(_mm256_cvtepi32_ps, self)) }
+            fn add_floats(self, other: Self) -> Self {
+                let [a, b] = transmute::<[Self; 2], [[__m256; 2]; 2]>([self, other]);
+                transmute::<[__m256; 2], Self>(halves!(_mm256_add_ps, a, b))
+            }
+            fn mul_floats(self, other: Self) -> Self {
+                let [a, b] = transmute::<[Self; 2], [[__m256; 2]; 2]>([self, other]);
+                transmute::<[__m256; 2], Self>(halves!(_mm256_mul_ps, a, b))
+            }
+            fn positive(self) -> Self {
+                let [x, zero] = transmute::<[Self; 2], [[__m256; 2]; 2]>([self, Self::splat(0)]);
+                transmute::<[__m256; 2], Self>(halves!(_mm256_cmp_ps::<_CMP_NLE_UQ>, x, zero))
+            }
+            fn load_some(from: *const u32, mask: Self) -> Self {
+                halves!(_mm256_maskload_epi32, [from.cast(), from.wrapping_add(8).cast()], mask)
+            }
+            fn store_some(self, to: *mut u32, mask: Self) {
+                _mm256_maskstore_epi32(to.cast(), mask[0], self[0]);
+                _mm256_maskstore_epi32(to.wrapping_add(8).cast(), mask[1], self[1]);
+            }
+            fn stream(self, to: *mut u32) {
+                _mm256_stream_si256(to.cast(), self[0]);
+                _mm256_stream_si256(to.add(8).cast(), self[1]);
+            }
+            fn end_streams() { _mm_sfence() }
         }
     }
 }

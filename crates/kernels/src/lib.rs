@@ -12,6 +12,7 @@ pub mod columns;
 pub mod dense;
 pub mod entries;
 pub mod exact;
+pub mod fused;
 pub mod int8;
 mod isa;
 mod lanes;

@@ -1,5 +1,7 @@
 //! Random numbers that are a function of a key and a counter, so anyone can draw any of them again.
 
+use crate::lanes::Lanes;
+
 /// Names a sequence of random numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stream(u64);
@@ -27,6 +29,22 @@ impl Stream {
         let x = (x ^ x >> 15).wrapping_mul(0x735a_2d97);
         let x = (x ^ x >> 15).wrapping_mul(0x846c_a68b);
         x ^ x >> 16
+    }
+
+    /// [`Stream::bits`] for each lane's counter.
+    ///
+    /// # Safety
+    /// As for any method of [`Lanes`].
+    #[inline(always)]
+    pub(crate) unsafe fn bits_of_lanes<L: Lanes>(self, counters: L) -> L {
+        unsafe {
+            let x = counters.mul(L::splat(0x9e37_79b9)).add(L::splat(self.0 as u32));
+            let x =
+                x.xor(x.shr(L::splat(16))).mul(L::splat(0x21f0_aaad)).xor(L::splat((self.0 >> 32) as u32));
+            let x = x.xor(x.shr(L::splat(15))).mul(L::splat(0x735a_2d97));
+            let x = x.xor(x.shr(L::splat(15))).mul(L::splat(0x846c_a68b));
+            x.xor(x.shr(L::splat(16)))
+        }
     }
 
     /// Number `counter` of the stream, uniform between -1 and 1.

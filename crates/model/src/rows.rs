@@ -116,7 +116,8 @@ pub struct Context<'a> {
 }
 
 impl Context<'_> {
-    fn dropouts(&self, batch: u64, key: u64) -> Stream {
+    /// The draws of one dropout in one batch. It is split by each vertex's original id.
+    pub fn dropouts(&self, batch: u64, key: u64) -> Stream {
         Stream::new(self.seed).split(Purpose::Dropout as u64).split(batch).split(key)
     }
 }
@@ -165,7 +166,7 @@ pub fn compute(
         }
         (Op::Dropout { .. }, _) => out.copy_from_slice(x),
         (Op::Quantize, _) => int8::quantize(out, x, width),
-        (Op::Rescale, _) => int8::rescale(out, x, inputs[1]),
+        (Op::Rescale, _) => _ = int8::rescale(out, x, inputs[1]),
         (Op::Dequantize, _) => int8::dequantize(out, x, width),
         (Op::Peak, _) if node.types.operand == Type::Int8 => {
             pairs(out, x, count).for_each(|(out, row)| out.fill(int8::bound(int8::parts(row).1)));

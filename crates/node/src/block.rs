@@ -1,14 +1,17 @@
 //! What a pass holds while it works on one block of rows, a strip at a time.
 //!
-//! Each value in hand has a checksum from the moment that it is written, which is checked after its last use.
+//! Each value in hand has a checksum from the moment that it is written. A [chain](crate::fusing) checks the very words
+//! that it computes with. What anything else reads is checked after its last use.
 
 use std::cell::Cell;
 use std::ops::Range;
 
 use anyhow::Result;
 use stratum_kernels::checksum::{self, Seal};
+use stratum_kernels::fused::{self, Buffer};
 use stratum_plan::{Place, Step};
 
+use crate::fusing::{Chain, Operand};
 use crate::pool::Matrix;
 use crate::seals::{Verifier, ensure_intact, seal_of};
 
@@ -46,8 +49,10 @@ pub(crate) struct BlockRef<'a> {
     held: Held<'a>,
     /// Its strips so far, as they were found.
     verifier: Verifier,
-    /// Their checksum, as they were left.
-    left: u32,
+    /// Their checksum, as they were left, unless nothing has touched them.
+    left: Option<u32>,
+    /// Whether nothing has yet touched the strip in hand, so that its checksum is not known.
+    is_untouched: bool,
     in_hand: InHand,
 }
 
@@ -65,7 +70,8 @@ impl<'a> BlockRef<'a> {
             width,
             verifier: Verifier::new(held.rows().1),
             held,
-            left: 0,
+            left: None,
+            is_untouched: true,
             in_hand: InHand::default(),
         }
     }
@@ -76,6 +82,23 @@ impl<'a> BlockRef<'a> {
 
     fn rows(&self, strip: &Range<usize>) -> &[f32] {
         &self.held.rows().0[self.words(strip)]
+    }
+
+    fn is_sealed(&self) -> bool {
+        self.held.rows().1 != 0
+    }
+
+    /// Notes the checksum that the strip in hand was found with.
+    fn touch(&mut self, checksum: u32) {
+        (self.is_untouched, self.in_hand.checksum) = (false, checksum);
+        self.verifier.add(checksum);
+    }
+
+    /// Takes the strip's checksum, unless that is known.
+    fn fetch(&mut self, strip: &Range<usize>) {
+        if self.is_untouched {
+            self.touch(checksum::words(self.rows(strip)));
+        }
     }
 }
 
@@ -117,10 +140,22 @@ impl<'a> Block<'a> {
         }
     }
 
+    /// Readies a place for [`Block::read`]. Its checksum is also what brings it into the cache.
+    pub fn fetch(&mut self, place: Place) {
+        if let Some(position) = place.slot().map(|slot| self.position(slot)) {
+            self.refs[position].fetch(&self.strip);
+        }
+    }
+
     pub fn read(&self, place: Place) -> &[f32] {
         let (rows, in_hand) = self.strip_in(place);
         in_hand.was_read.set(true);
         rows
+    }
+
+    /// Like [`Block::read`], for one who takes the checksum of what it uses, and then calls [`Block::verify`].
+    pub fn peek(&self, place: Place) -> &[f32] {
+        self.strip_in(place).0
     }
 
     /// The checksum that what [`Block::read`] gives must have.
@@ -134,13 +169,76 @@ impl<'a> Block<'a> {
         ensure_intact(!was_read.take() || checksum::words(rows) == *checksum, "rows in a thread's hands")
     }
 
+    /// Readies a place to be written over. What earlier steps left there is read only if it has a seal to be held to.
+    fn vacate(&mut self, place: Place) -> Result<()> {
+        if let Some(block) = place.slot().map(|slot| self.position(slot)).map(|at| &mut self.refs[at]) {
+            if block.is_sealed() {
+                block.fetch(&self.strip);
+            }
+            block.is_untouched = false;
+        }
+        self.retire(place)
+    }
+
+    /// Holds a place to the checksum of what was just read from it.
+    pub fn verify(&mut self, place: Place, found: u32) -> Result<()> {
+        let position = place.slot().map(|slot| self.position(slot));
+        if let Some(block) = position.map(|at| &mut self.refs[at]).filter(|block| block.is_untouched) {
+            block.touch(found);
+        }
+        let InHand { checksum, was_read } = self.strip_in(place).1;
+        was_read.set(false);
+        ensure_intact(found == *checksum, "rows in a thread's hands")
+    }
+
+    /// Takes the strip through a chain. If it `streams`, what the pass does not read goes past the caches.
+    pub fn run_chain<'b>(
+        &mut self,
+        chain: &Chain,
+        streams: bool,
+        constants: impl Fn(Operand) -> &'b [f32],
+    ) -> Result<()> {
+        for (link, op, place) in chain.places() {
+            if op.writes() && chain.places().find(|it| it.2 == place).is_some_and(|first| first.0 == link) {
+                self.vacate(place)?;
+            }
+        }
+        let position = |place| chain.operands.iter().position(|&it| it == Operand::Place(place));
+        let mut buffers =
+            Vec::from_iter(chain.operands.iter().map(|&operand| Buffer::Read(constants(operand))));
+        for (at, ((words, _), width)) in self.scratch.iter_mut().zip(&self.step.scratch).enumerate() {
+            if let Some(position) = position(Place::Scratch(at)) {
+                buffers[position] = Buffer::Write(&mut words[..self.strip.len() * width]);
+            }
+        }
+        for block in &mut self.refs {
+            let Some(position) = position(Place::Slot(block.slot)) else { continue };
+            // Rows that were just held to their seal are in the cache already.
+            let streams = streams && chain.unread.contains(&block.slot) && !block.is_sealed();
+            let (lend, words) =
+                (if streams { Buffer::Stream } else { Buffer::Write }, block.words(&self.strip));
+            buffers[position] = match &mut block.held {
+                Held::Shared(rows, _) => Buffer::Read(&rows[words]),
+                Held::Exclusive(rows, _) => lend(&mut rows[words]),
+            };
+        }
+        let checksums = fused::run(&chain.links, &mut buffers, self.strip.len(), chain.columns);
+        chain.places().try_for_each(|(link, op, place)| {
+            if op.writes() {
+                self.writable(place).1.checksum = checksums[link];
+                return Ok(());
+            }
+            self.verify(place, checksums[link])
+        })
+    }
+
     /// Lets `write` fill one place while it reads the others. It returns the checksum of what it meant to write.
     pub fn write(
         &mut self,
         place: Place,
         write: impl FnOnce(&Self, &mut [f32]) -> Result<u32>,
     ) -> Result<()> {
-        self.retire(place)?;
+        self.vacate(place)?;
         let out = std::mem::take(self.writable(place).0);
         let checksum = write(self, &mut out[self.words(place)])?;
         let (rows, in_hand) = self.writable(place);
@@ -162,19 +260,18 @@ impl<'a> Block<'a> {
         }
     }
 
-    /// Takes a strip in hand. Its checksums are also what brings it into the cache.
     pub fn open_strip(&mut self, strip: Range<usize>) {
-        for block in &mut self.refs {
-            block.in_hand.checksum = checksum::words(block.rows(&strip));
-            block.verifier.add(block.in_hand.checksum);
-        }
+        self.refs.iter_mut().for_each(|block| block.is_untouched = true);
         self.strip = strip;
     }
 
     pub fn close_strip(&mut self) -> Result<()> {
         (0..self.scratch.len()).try_for_each(|at| self.retire(Place::Scratch(at)))?;
         self.refs.iter().try_for_each(|block| self.retire(Place::Slot(block.slot)))?;
-        self.refs.iter_mut().for_each(|block| block.left = block.left.wrapping_add(block.in_hand.checksum));
+        for block in self.refs.iter_mut().filter(|block| block.is_sealed() || !block.is_untouched) {
+            block.fetch(&self.strip);
+            block.left = Some(block.in_hand.checksum.wrapping_add(block.left.unwrap_or(0)));
+        }
         Ok(())
     }
 
@@ -183,7 +280,7 @@ impl<'a> Block<'a> {
         for BlockRef { held, verifier, left, .. } in self.refs {
             verifier.finish()?;
             if let Held::Exclusive(_, noted) = held {
-                *noted = seal_of(left);
+                *noted = left.map_or(0, seal_of);
             }
         }
         Ok(())

@@ -17,6 +17,7 @@ mod flipped_bits;
 #[cfg(all(test, target_arch = "x86_64"))]
 mod flipped_buffers;
 mod formulas;
+mod fusing;
 mod generation;
 mod handoff;
 mod long_lists;

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use stratum_base::{lock, progress};
-use stratum_kernels::{TileSum, binned, checksum};
+use stratum_kernels::{TileSum, binned, checksum, int8};
 use stratum_model::means::{self, Means};
 use stratum_model::rounding::{Gauge, Sample};
 use stratum_model::rows::{self, Context, Rows};
@@ -17,12 +17,16 @@ use stratum_plan::{Instruction, PREDICTED_WORDS, Room, Step, Work};
 
 use crate::block::{Block, BlockRef, Held};
 use crate::collective::{Replicas, add_twice, split};
+use crate::fusing::{Chain, Operand, Task};
 use crate::part::Part;
 use crate::seals::ensure_intact;
 use crate::sorting::Sorter;
 use crate::spill::{Spill, SpilledTile};
 use crate::sums::Sums;
 use crate::workers::{Workers, Workspace};
+
+/// A smaller matrix may still be in a cache when it is next read.
+const LEAST_STREAMED_WORDS: usize = 2 << 20;
 
 /// A file of predictions being written.
 pub(crate) struct Prediction {
@@ -55,6 +59,22 @@ impl Prediction {
     }
 }
 
+/// Runs a [`Task::Round`].
+fn round(instruction: &Instruction, block: &mut Block) -> Result<()> {
+    let (output, count) = (instruction.output.expect("it has a result"), block.strip.len());
+    let mut found = [0; 2];
+    block.write(output, |block, out| {
+        let x = block.peek(instruction.inputs[0]);
+        let written;
+        match instruction.inputs.get(1) {
+            None => [written, found[0]] = int8::quantize_checked(out, x, x.len() / count),
+            Some(&factors) => [written, found[0], found[1]] = int8::rescale(out, x, block.peek(factors)),
+        }
+        Ok(written)
+    })?;
+    instruction.inputs.iter().zip(found).try_for_each(|(&place, found)| block.verify(place, found))
+}
+
 /// What one instruction keeps while a block's strips go by.
 struct TileState<'a> {
     instruction: &'a Instruction,
@@ -72,6 +92,8 @@ pub(crate) struct Pass<'a> {
     pub context: Context<'a>,
     pub means: &'a Means,
     pub room: Room,
+    /// What owned rows go through, and what mirrors do.
+    pub tasks: &'a [Vec<Task>; 2],
     pub spill: &'a Spill,
     pub sorter: &'a Sorter,
     pub prediction: Option<&'a Prediction>,
@@ -119,19 +141,32 @@ impl<'a> Pass<'a> {
                 words: 0,
                 checksum: 0,
             })
-            .filter(|it| index < self.part.tiles.len() || it.instruction.on_mirrors)
             .collect();
+        let is_mirrors = index >= self.part.tiles.len();
+        let runs = |state: &TileState| !is_mirrors || state.instruction.on_mirrors;
         let (refs, scratch) =
             (std::mem::take(&mut *lock(&self.lent[index])), split(scratch, room.scratch.iter().copied()));
         let mut block = Block::new(index, refs, scratch, step);
 
-        states.iter_mut().try_for_each(|state| self.open(state, index))?;
+        states.iter_mut().filter(|state| runs(state)).try_for_each(|state| self.open(state, index))?;
         for first in (0..rows.vertices.len()).step_by(room.strip_rows) {
             let strip = first..rows.vertices.len().min(first + room.strip_rows);
             let rows = rows.strip(strip.clone());
             block.open_strip(strip);
             progress::note();
-            for state in &mut states {
+            for task in &self.tasks[usize::from(is_mirrors)] {
+                let state = match task {
+                    Task::Alone(at) => &mut states[*at],
+                    Task::Round(at) => {
+                        round(&step.instructions[*at], &mut block)?;
+                        continue;
+                    }
+                    Task::Chain(chain) => {
+                        self.run_chain(chain, &mut block, &rows)?;
+                        continue;
+                    }
+                };
+                state.instruction.inputs.iter().for_each(|&place| block.fetch(place));
                 match state.instruction.output {
                     Some(place) => block.write(place, |it, out| self.produce(state, it, &rows, out))?,
                     None => self.consume(state, &block, &rows)?,
@@ -140,7 +175,7 @@ impl<'a> Pass<'a> {
             block.close_strip()?;
         }
         block.close()?;
-        states.into_iter().try_for_each(|state| self.close(state, index, &rows))
+        states.into_iter().filter(runs).try_for_each(|state| self.close(state, index, &rows))
     }
 
     /// Adds every thread's sums to the stage's.
@@ -171,6 +206,19 @@ impl<'a> Pass<'a> {
         }
         state.tile_buffer[..state.words].fill(0.0);
         Ok(())
+    }
+
+    fn run_chain(&self, chain: &Chain, block: &mut Block, rows: &Rows) -> Result<()> {
+        let vertices = if chain.operands.contains(&Operand::OriginalIds) { rows.vertices } else { &[] };
+        let original_ids = || vertices.iter().map(|vertex| vertex.original_id);
+        let ids = Vec::from_iter(original_ids());
+        let streams = self.part.used_rows() * chain.columns >= LEAST_STREAMED_WORDS;
+        block.run_chain(chain, streams, |operand| match operand {
+            Operand::Weights(param) => &self.context.weights[param],
+            Operand::OriginalIds => bytemuck::cast_slice(&ids),
+            Operand::None | Operand::Place(_) => &[],
+        })?;
+        ensure_intact(original_ids().eq(ids), "a strip's ids")
     }
 
     fn produce(

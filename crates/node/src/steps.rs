@@ -20,11 +20,12 @@ use crate::collective::Replicas;
 use crate::decoder::Pairing;
 use crate::exchange::{Exchange, Scales};
 use crate::formulas::return_messages;
+use crate::fusing;
 use crate::messages::Columns;
 use crate::mirrors::HubSums;
 use crate::pass::{Pass, Prediction};
 use crate::pool::Matrix;
-use crate::seals::Blocks;
+use crate::seals::{Blocks, ensure_intact};
 use crate::timeline::Timeline;
 use crate::workers::Workspace;
 
@@ -279,17 +280,14 @@ impl<'a> Steps<'a> {
             Work::Sum(_) => run.routine.width(step, instruction.inputs[0]),
             ref work => sums.blocks_for(work),
         };
+        let (seed, predicts) = (setup.training.seed, run.prediction.is_some());
+        let context = Context { weights, packed, objective, seed, batch: run.batch, predicts };
+        let tasks = fusing::tasks(run.routine, step, &context);
         let pass = Pass {
             part,
             step,
-            context: Context {
-                weights,
-                packed,
-                objective,
-                seed: setup.training.seed,
-                batch: run.batch,
-                predicts: run.prediction.is_some(),
-            },
+            context,
+            tasks: &tasks,
             means: means.read()?,
             room: Room::for_step(run.routine, step, &setup.model, part.tile_rows),
             spill,
@@ -322,6 +320,7 @@ impl<'a> Steps<'a> {
         }
         pass.collect(self.replicas.workers, sums)?;
         means.read()?;
+        ensure_intact(tasks == fusing::tasks(run.routine, step, &context), "a pass's tasks")?;
         packed.verify()
     }
 

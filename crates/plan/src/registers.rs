@@ -72,7 +72,8 @@ impl Listing {
 
     /// Cuts the lines into steps. A place is reused as soon as its value is dead, most recent first, so a
     /// pass mostly writes over what it has just read.
-    pub fn allocate(self) -> Routine {
+    pub fn allocate(mut self) -> Routine {
+        self.hoist_scalars();
         let (places, (on_mirrors, _)) = (vec![None; self.shapes.len()], self.on_mirrors());
         let mut allocator = Allocator { shapes: &self.shapes, ends: self.ends(), places, slots: Vec::new() };
         let mut steps = Vec::from_iter(allocator.take_in(self.inbound.iter().chain(&self.from_stash)));
@@ -86,6 +87,23 @@ impl Listing {
                 registers.iter().filter_map(|register| allocator.places[register.0]?.slot()).collect()
             });
         Routine { slots: allocator.slots, inbound, from_stash, steps, outbound, to_stash }
+    }
+
+    /// Begins each pass with the single columns that it makes of the dataset alone and uses up, such as a degree's
+    /// square root. They then interrupt no chain of entry-wise work.
+    fn hoist_scalars(&mut self) {
+        let (ends, mut is_early, mut end) = (self.ends(), vec![false; self.shapes.len()], 0);
+        for lines in self.lines.chunk_by_mut(Line::shares_a_pass_with) {
+            end += lines.len();
+            for line in &*lines {
+                if let (Work::Compute(_), Some(Register(output))) = (&line.work, line.output) {
+                    is_early[output] = self.shapes[output].width == 1
+                        && ends[output] < Some(end)
+                        && line.inputs.iter().all(|input| is_early[input.0]);
+                }
+            }
+            lines.sort_by_key(|line| !line.output.is_some_and(|output| is_early[output.0]));
+        }
     }
 
     /// The line after which each register is dead.

@@ -3,12 +3,14 @@
 //! A row is its entries, four to a word and padded with zeros, and then a float32: what a step of one is
 //! worth. Entries lie between -127 and 127, so that negating one never overflows.
 
+mod checked;
 pub mod errors;
 mod gather;
 mod lanes;
 mod product;
 mod terms;
 
+pub use checked::quantize_checked;
 pub use product::{GROUP_ROWS, MOST_INNER, add_gradient, pack, packed_words, product};
 pub use terms::add_term;
 
@@ -79,20 +81,30 @@ pub fn quantize(out: &mut [f32], x: &[f32], columns: usize) {
 }
 
 /// Gives what [`quantize`] would of each of the 8-bit `rows` times its factor, without going through floats.
-pub fn rescale(out: &mut [f32], rows: &[f32], factors: &[f32]) {
-    let words = rows.len() / factors.len();
+/// Returns the checksums of `out`, `rows` and `factors`, as those were in registers.
+pub fn rescale(out: &mut [f32], rows: &[f32], factors: &[f32]) -> [u32; 3] {
+    let (words, mut checksums) = (rows.len() / factors.len(), [0; 3]);
     vectorized! {
+        let [mut written, mut read, mut bys] = [0u32; 3];
         for ((out, row), &by) in out.chunks_exact_mut(words).zip(rows.chunks_exact(words)).zip(factors) {
             // A row's greatest entry is the limit, unless all are zero, and rounding them again moves none.
-            let (entries, before) = parts(row);
+            let before = parts(row).1;
             let [scale, factor] = scale_for((LIMIT * before * by).abs().to_bits());
-            let (kept, flips) = (-i8::from(factor > 0.0), -i8::from(by < 0.0));
-            for (out, entry) in bytemuck::cast_slice_mut::<_, i8>(out).iter_mut().zip(entries) {
-                *out = (entry ^ flips).wrapping_sub(flips) & kept;
+            let [kept, flips] = [factor > 0.0, by < 0.0].map(|it| u32::from(it).wrapping_neg());
+            for (out, four) in out.iter_mut().zip(&row[..words - 1]) {
+                // Negates each byte or none, with no carry from one to the next.
+                let flipped = four.to_bits() ^ flips;
+                let result = (((flipped & 0x7f7f_7f7f) + (flips & 0x0101_0101)) ^ (flipped & 0x8080_8080)) & kept;
+                (written, read) = (written.wrapping_add(result), read.wrapping_add(four.to_bits()));
+                *out = f32::from_bits(result);
             }
             out[words - 1] = scale;
+            (written, read) = (written.wrapping_add(scale.to_bits()), read.wrapping_add(before.to_bits()));
+            bys = bys.wrapping_add(by.to_bits());
         }
+        checksums = [written, read, bys];
     }
+    checksums
 }
 
 /// Gives what [`quantize`] would of a complete narrow sum on a finite `scale`.
@@ -181,7 +193,8 @@ mod tests {
             dequantize(&mut x, &rows, columns);
             x.iter_mut().enumerate().for_each(|(at, x)| *x *= factors[at / columns]);
             quantize(&mut plain, &x, columns);
-            rescale(&mut found, &rows, &factors);
+            let checksums = rescale(&mut found, &rows, &factors);
+            assert_eq!(checksums, [&found[..], &rows, &factors].map(crate::checksum::words));
             assert_eq!(bits(&found), bits(&plain));
         }
         let mut row = test_rows(1, 1, 4);

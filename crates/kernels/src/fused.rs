@@ -1,0 +1,504 @@
+//! Runs a chain of entry-wise operations in registers, and takes the checksums of what it reads and writes there too.
+//!
+//! This is an interpreter with one accumulator, which holds as much of a row as the registers can. An operation is
+//! looked up once for all of those entries, so that costs little. See journal/fused-passes.md.
+
+use crate::isa::{Isa, Kernel, Vector};
+use crate::lanes::{LANES, Lanes, Words};
+use crate::random::Stream;
+use crate::{checksum, int8};
+
+/// A float that equals another if their bits do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Number(u32);
+
+impl From<f32> for Number {
+    fn from(x: f32) -> Self {
+        Self(x.to_bits())
+    }
+}
+
+/// What is done to the accumulator `a`. `x` is what the operation's buffer has for the same entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Op {
+    /// `a = c`
+    Fill(Number),
+    /// `a = x`
+    Load,
+    /// The same from 8-bit rows.
+    LoadBytes,
+    /// The same from one number a row.
+    LoadScalar,
+    /// `a = c a`
+    Scale(Number),
+    /// `a = a + c`
+    Shift(Number),
+    /// `a = a a`
+    Square,
+    /// `a = p a + q x`
+    Combine(Number, Number),
+    /// The same with 8-bit rows.
+    CombineBytes(Number, Number),
+    /// `a = a x`
+    Multiply,
+    /// The same with one number a row.
+    MultiplyScalar,
+    /// The same with one row for all.
+    Gain,
+    /// `a = a + x`, with one row for all.
+    Bias,
+    /// As [`gate`](crate::signs::gate), with this slope.
+    Gate(Number),
+    /// As [`dropout`](crate::entries::dropout). Each row splits the stream by its word in the buffer.
+    Dropout {
+        /// The least draw that keeps an entry.
+        threshold: u32,
+        /// What it is then multiplied by.
+        scale: Number,
+        /// The stream of all rows.
+        stream: Stream,
+    },
+    /// Writes as [`positive`](crate::signs::positive) does.
+    Positive,
+    /// Writes as [`peaks`](crate::entries::peaks) does.
+    Peak,
+    /// Writes each row's sum, as [`sum_groups`](crate::entries::sum_groups) does.
+    Sum,
+    /// `x = a`
+    Store,
+}
+
+/// How an operation finds a row in its buffer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Layout {
+    /// A float for each entry.
+    Floats,
+    /// An [8-bit row](int8).
+    Bytes,
+    /// A bit for each entry.
+    Bits,
+    /// One word, which is read.
+    Scalar,
+    /// One float, which is written when the row ends. A chain has one such operation at most.
+    Total,
+    /// All rows share the same floats.
+    Shared,
+}
+
+impl Op {
+    /// That of its buffer, if it has one.
+    pub fn layout(self) -> Option<Layout> {
+        Some(match self {
+            Op::Fill(_) | Op::Scale(_) | Op::Shift(_) | Op::Square => return None,
+            Op::Load | Op::Combine(..) | Op::Multiply | Op::Store => Layout::Floats,
+            Op::LoadBytes | Op::CombineBytes(..) => Layout::Bytes,
+            Op::Gate(_) | Op::Positive => Layout::Bits,
+            Op::LoadScalar | Op::MultiplyScalar | Op::Dropout { .. } => Layout::Scalar,
+            Op::Peak | Op::Sum => Layout::Total,
+            Op::Gain | Op::Bias => Layout::Shared,
+        })
+    }
+
+    /// Whether it writes its buffer.
+    pub fn writes(self) -> bool {
+        matches!(self, Op::Positive | Op::Peak | Op::Sum | Op::Store)
+    }
+}
+
+/// Rows that a chain works on. All of a buffer's operations must have the same [`Layout`].
+pub enum Buffer<'a> {
+    /// They are only read.
+    Read(&'a [f32]),
+    /// They may be written and read.
+    Write(&'a mut [f32]),
+    /// They are written and not read again soon, so they may go past the caches.
+    Stream(&'a mut [f32]),
+}
+
+/// Takes `rows` of `columns` through `chain`, where each operation has the position of its buffer.
+///
+/// Returns for each operation the [checksum](crate::checksum::words) of the words that it read or wrote, as they were
+/// in registers. It is zero for a shared row.
+pub fn run(chain: &[(Op, usize)], buffers: &mut [Buffer], rows: usize, columns: usize) -> Vec<u32> {
+    run_on(Isa::chosen(), chain, buffers, rows, columns)
+}
+
+fn run_on(isa: Isa, chain: &[(Op, usize)], buffers: &mut [Buffer], rows: usize, columns: usize) -> Vec<u32> {
+    let totals = chain.iter().filter(|(op, _)| op.layout() == Some(Layout::Total));
+    assert!(totals.count() <= 1, "a chain has one register for totals");
+    let mut links = Vec::from_iter(chain.iter().map(|&(op, at)| Link::new(op, buffers, at, rows, columns)));
+    isa.run(Chain { links: &mut links, rows, columns });
+    links.iter().map(Link::checksum).collect()
+}
+
+/// An operation at work.
+#[repr(C, align(64))]
+struct Link {
+    /// The sums of the words so far, or for 8-bit rows of their bytes, by lane.
+    lane_sums: Words,
+    op: Op,
+    start: *mut u32,
+    /// The words from one row to the next.
+    stride: usize,
+    /// The sum of the words that are in no lane.
+    sum: u32,
+    streams: bool,
+}
+
+impl Link {
+    fn new(op: Op, buffers: &mut [Buffer], at: usize, rows: usize, columns: usize) -> Self {
+        let link = Self {
+            lane_sums: [0; LANES],
+            op,
+            start: std::ptr::null_mut(),
+            stride: 0,
+            sum: 0,
+            streams: false,
+        };
+        let Some(layout) = op.layout() else { return link };
+        let (start, words) = match &mut buffers[at] {
+            Buffer::Read(_) if op.writes() => panic!("{op:?} has a buffer that it may not write"),
+            Buffer::Read(words) => (words.as_ptr().cast_mut(), words.len()),
+            Buffer::Write(words) | Buffer::Stream(words) => (words.as_mut_ptr(), words.len()),
+        };
+        let stride = match layout {
+            Layout::Floats => columns,
+            Layout::Bytes => int8::row_words(columns),
+            Layout::Bits => columns.div_ceil(32),
+            Layout::Scalar | Layout::Total => 1,
+            Layout::Shared => 0,
+        };
+        let due = if layout == Layout::Shared { columns } else { rows * stride };
+        assert!(words == due, "{op:?} has a buffer of another shape");
+        let is_in_lines = start.addr().is_multiple_of(size_of::<Words>()) && columns.is_multiple_of(LANES);
+        Self {
+            start: start.cast(),
+            stride,
+            streams: is_in_lines && matches!(buffers[at], Buffer::Stream(_)),
+            ..link
+        }
+    }
+
+    fn checksum(&self) -> u32 {
+        self.sum.wrapping_add(match self.op.layout() {
+            Some(Layout::Bytes) => checksum::of_byte_lanes(self.lane_sums),
+            _ => self.lane_sums.into_iter().fold(0, u32::wrapping_add),
+        })
+    }
+}
+
+struct Chain<'a> {
+    links: &'a mut [Link],
+    rows: usize,
+    columns: usize,
+}
+
+/// The part of a row that is in the accumulator.
+#[derive(Clone, Copy)]
+struct Piece {
+    row: usize,
+    column: usize,
+    /// The row's.
+    columns: usize,
+}
+
+impl Kernel for Chain<'_> {
+    #[inline(always)]
+    fn run<V: Vector>(self) {
+        let Self { links, rows, columns } = self;
+        // SAFETY: this is a kernel, `Link::new` has checked the buffers' shapes, and the pieces lie within them.
+        unsafe {
+            for row in 0..rows {
+                let (mut piece, mut total) = (Piece { row, column: 0, columns }, V::Lanes::splat(0));
+                while V::ROOMY && piece.column + 16 * LANES <= columns {
+                    run_piece::<V::Lanes, 16, false>(links, &mut piece, &mut total);
+                }
+                while piece.column + 4 * LANES <= columns {
+                    run_piece::<V::Lanes, 4, false>(links, &mut piece, &mut total);
+                }
+                if piece.column + 2 * LANES <= columns {
+                    run_piece::<V::Lanes, 2, false>(links, &mut piece, &mut total);
+                }
+                if piece.column + LANES <= columns {
+                    run_piece::<V::Lanes, 1, false>(links, &mut piece, &mut total);
+                }
+                if piece.column < columns {
+                    run_piece::<V::Lanes, 1, true>(links, &mut piece, &mut total);
+                }
+            }
+            if links.iter().any(|link| link.streams) {
+                V::Lanes::end_streams();
+            }
+        }
+    }
+}
+
+/// Repeats a statement for each index below `N`. With a loop, the accumulator might be left in memory.
+macro_rules! unrolled {
+    ($i:ident => $body:expr) => { unrolled!($i => $body, 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15) };
+    ($i:ident => $body:expr, $($index:literal)*) => {{ $(if $index < N { let $i: usize = $index % N; $body; })* }};
+}
+
+/// Takes `N` times sixteen entries through the chain, or if `SHORT` the fewer that end a row, and moves `piece` on.
+///
+/// A number that a whole row shares is counted when the row ends. A flip that bore on any piece is still there then.
+#[inline(always)]
+unsafe fn run_piece<L: Lanes, const N: usize, const SHORT: bool>(
+    links: &mut [Link],
+    piece: &mut Piece,
+    total: &mut L,
+) {
+    let Piece { row, column, columns } = *piece;
+    piece.column += N * LANES;
+    let (is_last, length) = (piece.column >= columns, if SHORT { columns - column } else { LANES });
+    let used_bits = ((1u32 << length) - 1) as u16;
+    // SAFETY: as the caller vouches.
+    unsafe {
+        let (zero, used) = (L::splat(0), L::mask(used_bits));
+        let mut a = [zero; N];
+        for link in links {
+            let start = link.start.wrapping_add(row * link.stride);
+            let (floats, bits) =
+                (start.wrapping_add(column), start.cast::<u16>().wrapping_add(column / LANES));
+            // Sets each part of the accumulator from what was read for it, and counts that.
+            macro_rules! read {
+                ($i:ident, $x:ident = $read:expr, $counted:expr => $result:expr) => {{
+                    let mut sum = L::load(&link.lane_sums);
+                    unrolled!($i => {
+                        let $x = $read;
+                        (sum, a[$i]) = (sum.add($counted), $result);
+                    });
+                    link.lane_sums = sum.words();
+                }};
+            }
+            macro_rules! floats {
+                ($i:ident) => {
+                    if SHORT { L::load_some(floats, used) } else { L::load(&*floats.add($i * LANES).cast()) }
+                };
+            }
+            macro_rules! bytes {
+                ($i:ident) => {
+                    if SHORT {
+                        let words =
+                            L::load_some(start.add(column / 4), L::mask((1 << length.div_ceil(4)) - 1));
+                        L::widen(&*words.words().as_ptr().cast())
+                    } else {
+                        L::widen(&*start.add((column + $i * LANES) / 4).cast())
+                    }
+                };
+            }
+            macro_rules! last_word {
+                () => {{
+                    let word = start.add(link.stride - 1).read();
+                    link.sum = link.sum.wrapping_add(if is_last { word } else { 0 });
+                    word
+                }};
+            }
+            macro_rules! write_total {
+                ($word:expr) => {
+                    if is_last {
+                        let word: u32 = $word;
+                        link.sum = link.sum.wrapping_add(word);
+                        start.write(word);
+                    }
+                };
+            }
+            // A piece of two parts or more starts on a word of bits.
+            let bits_shift = |part: usize| if N == 1 { column % 32 } else { part % 2 * LANES };
+            match link.op {
+                Op::Fill(c) => a = [L::splat(c.0); N],
+                Op::Load => read!(i, x = floats!(i), x => x),
+                Op::LoadBytes => {
+                    let step = L::splat(last_word!());
+                    read!(i, x = bytes!(i), x.and(L::splat(0xff)) => x.to_floats().mul_floats(step))
+                }
+                Op::LoadScalar => a = [L::splat(last_word!()); N],
+                Op::Scale(c) => unrolled!(i => a[i] = a[i].mul_floats(L::splat(c.0))),
+                Op::Shift(c) => unrolled!(i => a[i] = a[i].add_floats(L::splat(c.0))),
+                Op::Square => unrolled!(i => a[i] = a[i].mul_floats(a[i])),
+                Op::Combine(p, q) => {
+                    let (p, q) = (L::splat(p.0), L::splat(q.0));
+                    read!(i, x = floats!(i), x => a[i].mul_floats(p).add_floats(x.mul_floats(q)))
+                }
+                Op::CombineBytes(p, q) => {
+                    let (p, q, step) = (L::splat(p.0), L::splat(q.0), L::splat(last_word!()));
+                    read!(i, x = bytes!(i), x.and(L::splat(0xff))
+                        => a[i].mul_floats(p).add_floats(x.to_floats().mul_floats(step).mul_floats(q)))
+                }
+                Op::Multiply => read!(i, x = floats!(i), x => a[i].mul_floats(x)),
+                Op::MultiplyScalar => {
+                    let factor = L::splat(last_word!());
+                    unrolled!(i => a[i] = a[i].mul_floats(factor))
+                }
+                Op::Gain => unrolled!(i => a[i] = a[i].mul_floats(floats!(i))),
+                Op::Bias => unrolled!(i => a[i] = a[i].add_floats(floats!(i))),
+                Op::Gate(slope) => {
+                    let mut sum = link.sum;
+                    unrolled!(i => {
+                        let kept = bits.add(i).read();
+                        sum = sum.wrapping_add(u32::from(kept) << bits_shift(i));
+                        a[i] = L::select(L::mask(kept), a[i], a[i].mul_floats(L::splat(slope.0)));
+                    });
+                    link.sum = sum;
+                }
+                Op::Dropout { threshold, scale, stream } => {
+                    // The compiler would otherwise begin these draws before every chain, with a dropout or not.
+                    let column = std::hint::black_box(column);
+                    let (stream, lanes) = (stream.split(last_word!().into()), L::load(&LANE_NUMBERS));
+                    unrolled!(i => {
+                        let draws = stream.bits_of_lanes(lanes.add(L::splat((column + i * LANES) as u32)));
+                        a[i] = a[i].mul_floats(L::select(draws.at_least(L::splat(threshold)), L::splat(scale.0), zero));
+                    })
+                }
+                Op::Positive => {
+                    let mut sum = link.sum;
+                    unrolled!(i => {
+                        let signs = L::bits(a[i].positive()) & used_bits;
+                        sum = sum.wrapping_add(u32::from(signs) << bits_shift(i));
+                        bits.add(i).write(signs);
+                    });
+                    link.sum = sum;
+                    if N == 1 && is_last && column.is_multiple_of(32) {
+                        bits.add(1).write(0);
+                    }
+                }
+                Op::Peak => {
+                    let magnitude = L::select(used, L::splat(u32::MAX >> 1), zero);
+                    unrolled!(i => *total = total.greater(a[i].and(magnitude)));
+                    write_total!(total.words().into_iter().fold(0, u32::max));
+                }
+                Op::Sum => {
+                    if !SHORT {
+                        unrolled!(i => *total = total.add_floats(a[i]));
+                    }
+                    let (chains, rest) = (total.words(), a[0].words());
+                    write_total!({
+                        let terms = chains.iter().chain(&rest[..length % LANES]);
+                        terms.map(|&term| f32::from_bits(term)).sum::<f32>().to_bits()
+                    });
+                }
+                Op::Store => {
+                    let mut sum = L::load(&link.lane_sums);
+                    unrolled!(i => sum = sum.add(L::select(used, a[i], zero)));
+                    link.lane_sums = sum.words();
+                    if SHORT {
+                        a[0].store_some(floats, used);
+                    } else if link.streams {
+                        unrolled!(i => a[i].stream(floats.add(i * LANES)));
+                    } else {
+                        unrolled!(i => floats.add(i * LANES).cast::<Words>().write(a[i].words()));
+                    }
+                }
+            }
+        }
+    }
+}
+
+const LANE_NUMBERS: Words = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::random::test_numbers;
+    use crate::{Pages, entries, signs};
+
+    const ROWS: usize = 3;
+
+    /// Does what `op` does with the plain kernels, to whole matrices.
+    fn run_plainly(op: Op, a: &mut [f32], x: &mut [f32], columns: usize) {
+        let (before, number) = (a.to_vec(), |it: Number| f32::from_bits(it.0));
+        let floats = match op.layout() {
+            Some(Layout::Bytes) => {
+                int8::dequantize(a, x, columns);
+                a.to_vec()
+            }
+            Some(Layout::Scalar) => x.iter().flat_map(|&x| vec![x; columns]).collect(),
+            Some(Layout::Shared) => x.repeat(ROWS),
+            _ => x.to_vec(),
+        };
+        match op {
+            Op::Fill(c) => a.fill(number(c)),
+            Op::Load | Op::LoadBytes | Op::LoadScalar => a.copy_from_slice(&floats),
+            Op::Scale(c) => entries::map(a, &before, |a| number(c) * a),
+            Op::Shift(c) => entries::map(a, &before, |a| a + number(c)),
+            Op::Square => entries::map(a, &before, |a| a * a),
+            Op::Combine(p, q) | Op::CombineBytes(p, q) => {
+                entries::zip(a, &before, &floats, |a, x| number(p) * a + number(q) * x)
+            }
+            Op::Multiply | Op::MultiplyScalar | Op::Gain => entries::zip(a, &before, &floats, |a, x| a * x),
+            Op::Bias => entries::zip(a, &before, &floats, |a, x| a + x),
+            Op::Gate(slope) => signs::gate(a, &before, bytemuck::cast_slice(x), number(slope), columns),
+            Op::Dropout { stream, .. } => {
+                for ((a, row), key) in a.chunks_mut(columns).zip(before.chunks(columns)).zip(x) {
+                    entries::dropout(a, row, 0.3, stream.split(key.to_bits().into()));
+                }
+            }
+            Op::Positive => signs::positive(bytemuck::cast_slice_mut(x), a, columns),
+            Op::Peak => entries::peaks(x, a),
+            Op::Sum => entries::sum_groups(x, a),
+            Op::Store => x.copy_from_slice(a),
+        }
+    }
+
+    fn buffer_for(op: Op, seed: u64, columns: usize) -> Vec<f32> {
+        let words = match op.layout() {
+            Some(Layout::Bytes) => return int8::test_rows(seed, ROWS, columns),
+            Some(Layout::Bits) => ROWS * columns.div_ceil(32),
+            Some(Layout::Scalar | Layout::Total) => ROWS,
+            Some(Layout::Shared) => columns,
+            Some(Layout::Floats) | None => ROWS * columns,
+        };
+        let mut buffer = test_numbers(seed, words);
+        if matches!(op, Op::Gate(_)) {
+            signs::positive(
+                bytemuck::cast_slice_mut(&mut buffer),
+                &test_numbers(seed, ROWS * columns),
+                columns,
+            );
+        }
+        buffer
+    }
+
+    #[test]
+    fn a_chain_has_the_bits_and_checksums_of_its_operations_one_by_one() -> std::io::Result<()> {
+        use Op::*;
+        let ((threshold, scale), [p, q]) = (entries::dropout_rule(0.3), [0.9, -0.37].map(Number::from));
+        let dropout = Dropout { threshold, scale: scale.into(), stream: Stream::new(1) };
+        let chains: [&[Op]; 4] = [
+            &[Load, MultiplyScalar, Combine(p, q), Store, Positive, Gate(q), dropout, Shift(p), Peak, Store],
+            &[LoadBytes, Gain, Bias, CombineBytes(p, q), Multiply, Shift(q), Sum, Store],
+            &[LoadScalar, Scale(q), Square, Positive, Store],
+            &[Fill(q), Peak, Store],
+        ];
+        let widths = [1, 7, 16, 17, 32, 40, 48, 63, 64, 100, 256, 301, 624];
+        for (isa, columns) in Isa::all().flat_map(|isa| widths.map(|columns| (isa, columns))) {
+            for (ops, streams) in chains.iter().flat_map(|&ops| [(ops, false), (ops, true)]) {
+                let (mut a, mut found, mut plain) = (vec![0.0; ROWS * columns], Vec::new(), Vec::new());
+                for (&op, seed) in ops.iter().zip(0..) {
+                    let mut buffer = buffer_for(op, seed, columns);
+                    let mut pages = Pages::new(buffer.len())?;
+                    pages.copy_from_slice(&buffer);
+                    run_plainly(op, &mut a, &mut buffer, columns);
+                    found.push(pages);
+                    plain.push(buffer);
+                }
+                let lend = if streams { Buffer::Stream } else { Buffer::Write };
+                let mut buffers = Vec::from_iter(found.iter_mut().map(|it| lend(it)));
+                let chain = Vec::from_iter(ops.iter().copied().zip(0..));
+                let checksums = run_on(isa, &chain, &mut buffers, ROWS, columns);
+                for (((op, found), plain), checksum) in ops.iter().zip(found).zip(plain).zip(checksums) {
+                    let [found, plain]: [&[u32]; 2] = [&found[..], &plain].map(bytemuck::cast_slice);
+                    assert_eq!(found, plain, "{isa:?} {columns} {op:?}");
+                    let is_counted = !matches!(op.layout(), None | Some(Layout::Shared));
+                    assert_eq!(
+                        checksum,
+                        if is_counted { checksum::words(plain) } else { 0 },
+                        "{columns} {op:?}"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+}

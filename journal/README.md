@@ -16,6 +16,7 @@ things were when they were written. For how they are now, read the [architecture
 - [tables-as-saved](tables-as-saved.md): a table gives the clean one's dataset, or is refused with the option that settles it.
 - [silent-faults](silent-faults.md): catching a flipped bit.
 - [recomputing](recomputing.md): checking an epoch by training it again on another plan.
+- [going-on-from-a-run](going-on-from-a-run.md): other settings need a new run, which inherits the old one's state and history.
 
 ## Models and Python
 

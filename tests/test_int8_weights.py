@@ -1,14 +1,12 @@
 """Weights that are far apart get a second 8-bit digit, unless their run began without."""
 
 import json
-import zlib
 
 import pytest
 from safetensors.numpy import save_file
 
 import graphs
 from harness import grid, rewrite
-from test_recompute import forge
 
 
 def with_large_weights(lab, size):
@@ -64,43 +62,7 @@ def test_unless_it_needs_them(lab):
     assert "error (diverged): epoch 1" in said and ".weight to 8 bits" in said
 
 
-def weights_of(run) -> list:
-    return [saved[:3] for saved in run.history()]
-
-
-def with_a_wrong_epoch(lab, job):
-    """An earlier build's run whose epoch 3 was found wrong, and the weights that it should have."""
-    old = begun_without(lab, job).update(training={"keep_epochs": "all", "epochs": 4})
-    right = weights_of(lab.train(old))
-    forge(old, lr=0.0100001)
-    lab.stratum("verify", old.run, "--recompute", 3, code=1)
-    forge(old, lr=0.01)
-    return old, right
-
-
-@pytest.mark.parametrize("is_interrupted", [False, True])
-def test_and_so_does_one_that_is_salvaged_from_it(lab, far_apart, is_interrupted):
-    old, right = with_a_wrong_epoch(lab, far_apart())
-    new, salvage = far_apart().update(optimizer={"lr": 0.01}), ["--salvage", old.run]
-    if is_interrupted:
-        # The epochs are taken over before the job is planned.
-        lab.stratum("train", new.update(cluster={"memory": "1MB"}), *salvage, code=3)
-        new.update(cluster={"memory": None}, optimizer={"lr": 0.02})
-        assert "`optimizer.lr`" in lab.stratum("train", new, code=2).stderr
-        salvage = []
-    lab.stratum("train", new.update(training={"epochs": 4}, optimizer={"lr": 0.01}), *salvage)
-    assert weights_of(new.run) == right == weights_of(lab.reference(new))
-
-
-@pytest.mark.parametrize("names_its_job", [True, False])
-def test_and_one_that_an_earlier_build_began_to_salvage(lab, far_apart, names_its_job):
-    old, right = with_a_wrong_epoch(lab, far_apart())
-    new = far_apart().update(optimizer={"lr": 0.01}, training={"epochs": 4})
-    lab.stratum("train", new.update(cluster={"memory": "1MB"}), "--salvage", old.run, code=3)
-    (new.run.folder / "kept/salvaged").unlink()
-    for path in [] if names_its_job else new.run.folder.glob("kept/epochs/*/manifest"):
-        manifest = json.loads(path.read_text().split(" ", 1)[1])
-        manifest.pop("job", None)
-        text = json.dumps(manifest)
-        path.write_text(f"{zlib.crc32(text.encode()):08x} {text}\n")
-    assert weights_of(lab.train(new.update(cluster={"memory": None}))) == right
+def test_and_a_run_that_goes_on_from_it_has_them(lab, far_apart):
+    old, new = begun_without(lab, far_apart()), far_apart()
+    lab.stratum("train", new, "--from", old.run)
+    assert new.run.history() == lab.reference(far_apart()).history()

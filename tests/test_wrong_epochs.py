@@ -23,7 +23,7 @@ def assert_refused(lab, job: Job) -> None:
         lab.stratum(command, job.run, lab.fresh("out", suffix), "--epoch", 4)
     assert "epoch 5 DIFFERS" in lab.stratum("verify", job.run, code=1).stderr
     job.update(training={"epochs": 10, "recompute_every": 0})
-    assert "--salvage" in lab.stratum("train", job, code=1).stderr
+    assert "--from" in lab.stratum("train", job, code=1).stderr
     found = status(lab, job.run)
     assert found["state"] == "stopped" and "DIFFERS" in found["reason"]
 
@@ -40,10 +40,10 @@ def test_a_wrong_epoch_is_refused_and_a_new_run_goes_on_from_the_one_before(lab,
     assert_refused(lab, job)
 
     forge(job, lr=0.01)
-    salvaged = {"run": lab.fresh("run").name, "optimizer": {"kind": "adam", "lr": 0.02}}
+    salvaged = {"run": lab.fresh("run").name, "optimizer": {"kind": "adamw", "lr": 0.01}}
     new = Job(lab.fresh("job", ".toml"), job.tables | salvaged)
-    assert "`optimizer.lr`" in lab.stratum("train", new, "--salvage", old, code=2).stderr
-    new.update(optimizer={"lr": 0.01}, training={"epochs": 5})
+    assert "`optimizer.kind`" in lab.stratum("train", new, "--salvage", old, code=2).stderr
+    new.update(optimizer={"kind": "adam"}, training={"epochs": 5})
     assert "after epoch 4" in lab.stratum("train", new, "--salvage", old).stderr
     lab.stratum("verify", new.run)
     lab.stratum("train", new.update(training={"epochs": 10}), "--salvage", old)
@@ -83,6 +83,6 @@ def test_the_epoch_before_a_wrong_one_is_collected_however_late_the_check(lab):
     verdict = {"epoch": 8, "base": 7, "same": False, "attempts": 2, "partitions": 1, "stages": 1}
     with (job.run.folder / "events.jsonl").open("a") as log:
         print(json.dumps({"time": time.time(), "event": "recomputed"} | verdict), file=log)
-    assert "--salvage" in lab.stratum("train", job, code=1).stderr
+    assert "--from" in lab.stratum("train", job, code=1).stderr
     end(*agents)
     lab.export(job.run, "--epoch", 7)

@@ -127,11 +127,13 @@ class Job:
         """
         return self._writer()(path)
 
-    def _writer(self) -> Callable[[PathLike], Path]:
+    def _writer(self, from_run: PathLike | None = None) -> Callable[[PathLike], Path]:
         """Traces the model now, for any number of job files."""
-        return functools.partial(self._write, *self._learning())
+        return functools.partial(self._write, *self._learning(from_run))
 
-    def _learning(self) -> tuple[Model | TracedModel, dict[str, Any]]:
+    def _learning(
+        self, from_run: PathLike | None = None
+    ) -> tuple[Model | TracedModel, dict[str, Any]]:
         """The model, and the `[optimizer]` table."""
         clipping = _plain({"clip_grad_norm": self.clip_grad_norm})
         is_ours = isinstance(self.optimizer, Optimizer)
@@ -161,15 +163,16 @@ class Job:
         from stratum.tracing import outside
 
         with outside.refused(self.model, self.loss, self.ignore_state):
-            return self._traced(self.model, clipping)
+            return self._traced(self.model, clipping, from_run)
 
     def _traced(
-        self, network: "torch.nn.Module", clipping: dict[str, Any]
+        self, network: "torch.nn.Module", clipping: dict[str, Any], from_run: PathLike | None
     ) -> tuple[TracedModel, dict[str, Any]]:
         from stratum.tracing import copying, guard, model, module, optimizer
 
         meta = json.loads(execute("describe", self._dataset_location()))
-        if begun := self.open()._trained_operations():
+        old = dataclasses.replace(self, run=from_run or self.run).open()
+        if begun := self.open()._trained_operations() or old._trained_operations():
             meta = copying.as_begun(network, meta, begun)
         graph = module.GraphShape.of(meta)
         if isinstance(self.optimizer, Optimizer):
@@ -220,6 +223,7 @@ class Job:
         redo_lost_epochs: bool = False,
         new_etcd: bool = False,
         gone: Sequence[str] = (),
+        from_run: PathLike | None = None,
         salvage: PathLike | None = None,
     ) -> Run:
         """Trains on the cluster, or resumes the run if it exists.
@@ -228,15 +232,15 @@ class Job:
         `StopTraining`. If every copy of the latest epoch is bad, this raises unless
         `redo_lost_epochs` allows going back. `new_etcd` lets a run go on that has lost most of
         etcd's members for good, and `gone` names machines that are surely not running, if it asks
-        for that. `salvage` names a run in which a recomputation has found a wrong epoch, and this
-        new one begins with the epochs before that. The job file is left beside the run as
-        `<run>.toml`, unless one of your own is there.
+        for that. With `from_run`, this new run begins with that one's epochs and optimizer state,
+        and may have another rate, schedule or precision. `salvage` is another name for it. The job
+        file is left beside the run as `<run>.toml`, unless one of your own is there.
         """
         options = flags(
             {"redo_lost_epochs": redo_lost_epochs, "new_etcd": new_etcd, "gone": list(gone)}
         )
-        options += flags({"salvage": salvage and located(salvage)})
-        model, optimizer = self._learning()
+        options += _from_flag(from_run := from_run or salvage)
+        model, optimizer = self._learning(from_run)
         write = functools.partial(self._write, model, optimizer)
         with (
             drafted(write, Path(self.run)) as (job_file, on_poll),
@@ -258,10 +262,10 @@ class Job:
         epochs, keeps_its_graph = self.training.epochs, traced.operations["keeps_its_graph"]
         return callbacks.watched(on_epoch, self.open(), graph, learning, epochs, keeps_its_graph)
 
-    def reference(self, run: PathLike) -> Run:
+    def reference(self, run: PathLike, *, from_run: PathLike | None = None) -> Run:
         """Trains in one plain process, into `run`. A cluster gives exactly the same weights."""
-        with drafted(self._writer(), local(run, "run")) as (job_file, _):
-            execute("reference", job_file, "--run", run)
+        with drafted(self._writer(from_run), local(run, "run")) as (job_file, _):
+            execute("reference", job_file, "--run", run, *_from_flag(from_run))
         return Run(Path(run).absolute(), self._dataset_location(), self.model)
 
     def open(self) -> Run:
@@ -271,6 +275,10 @@ class Job:
     def _dataset_location(self) -> PathLike:
         """A bucket's URL, or a path that stays good if the working directory changes."""
         return located(self.dataset) if is_url(self.dataset) else Path(self.dataset).absolute()
+
+
+def _from_flag(run: PathLike | None) -> list[str]:
+    return flags({"from": run and located(run)})
 
 
 def _plain(value: Any) -> Any:

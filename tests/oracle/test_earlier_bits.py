@@ -52,6 +52,44 @@ def test_a_traced_model_is_tried_where_its_initial_weights_are_not(imported, lab
     assert "computes this job otherwise" in refusal
 
 
+@pytest.mark.parametrize("width", [64, 768], ids=["tried itself", "with a stand-in"])
+def test_one_that_rounded_frozen_layers_goes_on_in_a_new_run(imported, lab, width):
+    graph, dataset = imported("messy")
+    module = GraphSAGE(graph["x"].shape[1], width, 4, 5)
+    module.convs[:2].requires_grad_(False)
+
+    def job(folder, epochs: int) -> stratum.Job:
+        training = stratum.Training(epochs=epochs, precision="int8")
+        return stratum.Job(dataset, folder, module, training=training)
+
+    old = job(folder := lab.fresh("run"), 2).train()
+    assignment = json.loads((path := folder / "assignment.json").read_text())
+    assert assignment["subject"]["arithmetic"].pop("spares_frozen")
+    rewrite(path, json.dumps(assignment))
+    with pytest.raises(stratum.BadInputError, match="computes this job otherwise.*--from"):
+        job(folder, 4).train()
+    assert len(old.predict().values) == len(graph["x"])
+    # The new run's own first weights count for nothing.
+    module.load_state_dict(old.to_pyg().state_dict())
+    new = job(lab.fresh("run"), 4)
+    weights = new.train(from_run=folder).to_pyg().state_dict()
+    expected = new.reference(lab.fresh("reference"), from_run=folder).to_pyg().state_dict()
+    assert all(torch.equal(weights[name], it) for name, it in expected.items())
+    assert not torch.equal(weights["convs.3.lin_l.weight"], module.convs[3].lin_l.weight)
+
+
+def test_another_module_does_not_go_on_from_a_run(imported, lab):
+    graph, dataset = imported("messy")
+
+    def job(**options) -> stratum.Job:
+        module = GCN(graph["x"].shape[1], 8, 2, 5, **options)
+        return stratum.Job(dataset, lab.fresh("run"), module, training=stratum.Training(epochs=1))
+
+    (old := job()).train()
+    with pytest.raises(stratum.BadInputError, match="another module"):
+        job(act="elu").train(from_run=old.run)
+
+
 def by_torch(module):
     return torch.optim.Adam([{"params": it, "lr": 0.001} for it in module.parameters()])
 

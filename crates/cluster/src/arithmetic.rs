@@ -16,7 +16,7 @@ use stratum_graph::testing::InMemoryGraph;
 use stratum_graph::{Labels, Meta};
 use stratum_job::{Job, ModelSpec, OptimizerKind, OptimizerSpec, Precision, TrainingSpec, WeightDecay};
 use stratum_model::shard::{self, Snapshot};
-use stratum_model::{Init, Model, Op, OpNode, Reference, Role, Tape, Unary};
+use stratum_model::{Init, Model, Op, OpNode, Reference, Role, Tape, Unary, spares_frozen};
 use stratum_protocol::{Goal, Training};
 use stratum_wire::Credentials;
 use xxhash_rust::xxh3::Xxh3;
@@ -44,6 +44,9 @@ pub struct Arithmetic {
     /// Whether a softmax's winner gets its gradient from the losers. A stand-in does not show that.
     #[serde(default)]
     spares_winners: bool,
+    /// Whether int8 leaves layers exact that no gradient reaches. Nor does a stand-in show that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    spares_frozen: bool,
     /// Lets an agent of the very same build do without the trial.
     #[serde(default)]
     executable: Option<u64>,
@@ -55,7 +58,9 @@ impl Arithmetic {
     pub fn of(subject: &Subject) -> Self {
         let Tape { nodes, .. } = Tape::new(&subject.model, subject.job.training.precision);
         let spares_winners = nodes.iter().any(|node| matches!(node.op, Op::Attend(it) if it.only.is_some()));
-        Self { spares_winners, ..Self::try_of(subject).unwrap_or_default() }
+        let spares_frozen =
+            subject.job.training.precision == Precision::Int8 && spares_frozen(&subject.model);
+        Self { spares_winners, spares_frozen, ..Self::try_of(subject).unwrap_or_default() }
     }
 
     fn try_of(subject: &Subject) -> Option<Self> {
@@ -138,10 +143,10 @@ impl Arithmetic {
     pub fn require_same(&self, earlier: &Subject, run: &Path) -> Result<()> {
         let differs = match &earlier.arithmetic {
             Some(earlier) => {
-                self.spares_winners != earlier.spares_winners
+                (self.spares_winners, self.spares_frozen) != (earlier.spares_winners, earlier.spares_frozen)
                     || self.is_comparable_with(earlier) && self.weights_sha256 != earlier.weights_sha256
             }
-            None => had_other_bits_before_trials(earlier),
+            None => self.spares_frozen || had_other_bits_before_trials(earlier),
         };
         if differs { refuse_to_mix(run) } else { Ok(()) }
     }
@@ -177,8 +182,8 @@ fn regrouped(optimizer: &OptimizerSpec) -> OptimizerSpec {
 pub(crate) fn refuse_to_mix(run: &Path) -> Result<()> {
     bad_input!(
         "the run in {} was begun by a build of Stratum that computes this job otherwise, so it would match \
-         neither build's reference. Go on with that build, or export the weights and give them to a new \
-         `run` as `initial_weights`",
+         neither build's reference. Go on with that build, or give the job a new `run` and train it with \
+         `--from OLD_RUN`",
         run.display()
     )
 }
@@ -189,7 +194,7 @@ pub(crate) fn keep_digits(model: &mut Model, earlier: &Subject) {
         model.two_digits = false;
         warn(format_args!(
             "the job is computed as by the build that began its run, which zeroes weights under 1/254 of their \
-             output's largest; to keep those, export the weights and give them to a new `run` as `initial_weights`"
+             output's largest; to keep those, give the job a new `run` and train it with `--from OLD_RUN`"
         ));
     }
 }

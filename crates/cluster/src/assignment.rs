@@ -1,6 +1,8 @@
 //! All that a machine needs to know of a job, and the check that a run is only ever resumed by the same job.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::discriminant;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -10,12 +12,12 @@ use sha2::{Digest, Sha256};
 use stratum_base::{ByteSize, NodeId, Room, bad_input};
 use stratum_graph::Meta;
 use stratum_job::{BestBy, ClusterSpec, Job, KeepEpochs, ModelSpec, TrainingSpec};
-use stratum_model::{Model, Tape, shard};
+use stratum_model::{Model, Optimizer, Tape, shard};
 use stratum_node::control::Task;
 use stratum_plan::{Plan, Program, Workload};
 use stratum_planner::{Planned, Resources};
 use stratum_protocol::store::Checksum;
-use stratum_protocol::{AssignmentId, Goal, Leeway, Machine, RunSpec, RunState, Training};
+use stratum_protocol::{AssignmentId, Epoch, Goal, Leeway, Machine, RunSpec, RunState, Training};
 
 use crate::arithmetic::{Arithmetic, keep_digits, refuse_to_mix};
 use crate::etcd::Cluster;
@@ -38,6 +40,20 @@ pub struct Subject {
     /// How the build that trains it computes it. Earlier builds did not say.
     #[serde(default)]
     pub arithmetic: Option<Arithmetic>,
+    /// Set if the run went on from another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inherited: Option<Inherited>,
+}
+
+/// The epochs that a run took over. They may be of other settings, so it never trains them again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inherited {
+    /// Where the other run was.
+    pub run: String,
+    /// The last of them.
+    pub epoch: Epoch,
+    /// Identifies that epoch's weights.
+    pub weights_sha256: String,
 }
 
 /// A job, planned and addressed to machines. Agents pass on the one with the highest id.
@@ -78,7 +94,7 @@ pub fn training(job: &Job) -> Training {
     };
     let best_by_score = job.training.best_by == BestBy::ValScore;
     let TrainingSpec { patience, recompute_every, .. } = job.training;
-    Training { cadence: job.training.cadence(), patience, best_by_score, keep, recompute_every }
+    Training { cadence: job.training.cadence(), patience, best_by_score, keep, recompute_every, inherited: 0 }
 }
 
 /// Identifies the job's file of initial weights as it is now, if it names one that can be read.
@@ -90,7 +106,24 @@ impl Subject {
     /// Holds no weights yet, since a model that is too large must be refused before any are made.
     pub fn new(job: &Job, dataset: &Meta) -> Result<Self> {
         let (model, initial) = (Model::for_job(job, dataset)?, checksum_of_initial_weights(job));
-        Ok(Self { job: job.clone(), model, dataset: dataset.clone(), initial, arithmetic: None })
+        Ok(Self {
+            job: job.clone(),
+            model,
+            dataset: dataset.clone(),
+            initial,
+            arithmetic: None,
+            inherited: None,
+        })
+    }
+
+    /// The last epoch that the run has not trained itself.
+    pub fn inherited_epoch(&self) -> Epoch {
+        self.inherited.as_ref().map_or(0, |it| it.epoch)
+    }
+
+    /// To train it.
+    pub fn goal(&self) -> Goal {
+        Goal::Train(Training { inherited: self.inherited_epoch(), ..training(&self.job) })
     }
 
     /// Fails unless the job's initial weights, if it names any, are this model's.
@@ -146,7 +179,8 @@ impl Subject {
         }
         if !changes.is_empty() {
             bad_input!(
-                "the run in {} was begun with another job: {}. Change that back, or name a new `run`",
+                "the run in {} was begun with another job: {}. Change that back, or name a new `run`, which \
+                 `--from` can begin with this one's epochs",
                 self.job.run.display(),
                 changes.join("; ")
             );
@@ -155,6 +189,50 @@ impl Subject {
             return refuse_to_mix(&self.job.run);
         }
         self.arithmetic.as_ref().map_or(Ok(()), |now| now.require_same(earlier, &self.job.run))
+    }
+
+    /// Refuses to go on from the `old` subject of `run` unless its state and its best epoch mean the same to this one.
+    pub fn check_goes_on_from(&self, old: &Self, run: &Path) -> Result<()> {
+        let mut changes = Vec::new();
+        differences("", &old.what_carries_over(), &self.what_carries_over(), &mut changes);
+        if changes.is_empty() && !self.dataset.trains_like(&old.dataset) {
+            changes.push("`dataset.pairs` has changed".into());
+        } else if changes.is_empty() && !self.has_model_of(old) {
+            changes.push("`model.graph` is another module, or has other parameters or another loss".into());
+        }
+        if !changes.is_empty() {
+            bad_input!(
+                "the job cannot go on from {}: {}. Change that back, or export the weights and give them to a new \
+                 `run` as `initial_weights`",
+                run.display(),
+                changes.join("; ")
+            );
+        }
+        Ok(())
+    }
+
+    /// [`Self::identity`], without the precision, the first weights, and what only says how far a step goes.
+    fn what_carries_over(&self) -> Value {
+        let (mut all, optimizer) = (self.identity(), &self.job.optimizer);
+        (all["training"]["precision"], all["model"]["initial_weights_for"]) = Default::default();
+        all["optimizer"] = json!({
+            "kind": optimizer.kind,
+            "predict_weights": optimizer.predict_weights,
+            "adamw.params": optimizer.adamw.iter().flat_map(|it| &it.params).collect::<BTreeSet<_>>(),
+            "moments (by momentum and amsgrad)": Optimizer::moments(optimizer),
+        });
+        all
+    }
+
+    /// A module's operations depend on the build that traced it and on its first weights. Its signature does not.
+    fn has_model_of(&self, old: &Self) -> bool {
+        let [new, old] = [self, old].map(|it| &it.model);
+        let [ours, theirs] = [new, old].map(|model| {
+            let tensors = model.parameters.iter().map(|it| (&it.name, (&it.shape, discriminant(&it.role))));
+            (BTreeMap::from_iter(tensors), &model.signature, &model.loss)
+        });
+        let is_told_apart = self.job.model.graph.is_none() || !new.signature.is_empty();
+        ours == theirs && (is_told_apart || new.nodes == old.nodes)
     }
 
     /// Rounds its weights as `earlier` does. A trial that it has made otherwise is made again.

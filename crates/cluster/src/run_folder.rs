@@ -352,12 +352,12 @@ impl RunFolder {
         Ok(found)
     }
 
-    /// What the run trains. One that was salvaged has epochs before it has an assignment.
+    /// What the run trains. One that goes on from another has epochs before it has an assignment.
     pub(crate) fn subject(&self) -> Result<Option<Subject>> {
         let path = self.path(KEPT).join(SALVAGED);
         match self.assignment()? {
             None if path.exists() => (store_at(self.path(KEPT)).load(SALVAGED).map(Some))
-                .with_context(|| format!("cannot read {}; salvage into another `run`", path.display())),
+                .with_context(|| format!("cannot read {}; name a new `run`", path.display())),
             found => Ok(found.map(|it| it.subject)),
         }
     }

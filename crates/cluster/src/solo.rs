@@ -8,26 +8,36 @@ use anyhow::Result;
 use stratum_base::{ByteSize, Refused, bad_input, peak_resident_bytes, warn};
 use stratum_job::{ClusterSpec, Job, Precision};
 use stratum_model::{Model, Reference, shard};
-use stratum_protocol::store::{Checksum, Manifest, Store};
+use stratum_protocol::store::{Checksum, Manifest, Store, shard_path};
 use stratum_protocol::{CommitLog, Facts, Record, Training};
 use stratum_supply::Need;
 
-use crate::arithmetic::keep_digits;
-use crate::assignment::training;
+use crate::archive::Predecessor;
+use crate::assignment::{Inherited, Subject, training};
 use crate::disk::{self, Folder, store_at};
 use crate::events::{Event, Log, scores};
 use crate::run_folder::{ASSIGNMENT, CREDENTIALS, DATASET, EVENTS, JOB, REFERENCE_MACHINE, RunFolder};
 
-/// Trains `job` from the start in this process, into `dir`, and returns its commit log.
-pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> Result<CommitLog> {
+/// Trains `job` in this process, into `dir`, and returns its commit log. It starts at epoch 0, or goes on `from` a run.
+pub fn train_alone(
+    job: &Job,
+    dir: &Path,
+    from: Option<&Path>,
+    mut on_saved: impl FnMut(&Record),
+) -> Result<CommitLog> {
     let dataset = stratum_supply::open(&job.dataset, Need::Everything)?;
     dataset.check_seal(job.dataset_seal.as_deref(), &job.dataset)?;
-    let mut model = Model::for_job(job, dataset.meta())?;
-    if model.two_digits
-        && let Ok(Some(earlier)) = RunFolder(job.run.clone()).subject()
-    {
-        keep_digits(&mut model, &earlier);
+    let (mut subject, begun) =
+        (Subject::new(job, dataset.meta())?, RunFolder(job.run.clone()).subject().ok().flatten());
+    begun.iter().for_each(|earlier| subject.keep_digits(earlier));
+    // The old run may have trained on since the job's own went on from it.
+    let inherited = begun.and_then(|it| it.inherited);
+    if let (None, Some(Inherited { run, .. })) = (from, &inherited) {
+        warn(format_args!("the job's run went on from {run}, so add --from to compare with it"));
     }
+    let predecessor =
+        from.map(|run| Predecessor::open(run, inherited.map(|it| it.epoch), &subject)).transpose()?;
+    let model = subject.model;
     check_memory(&model, job.training.precision, dataset.meta().vertices)?;
     // Set beside a run's results, a reference can show what was done to a dataset, so it still trains.
     match stratum_supply::check_genuine(&job.dataset, &|| Ok(())) {
@@ -52,8 +62,30 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
     disk::create_private(&store.0.root)?;
     let (mut log, training) =
         (Log::open(&folder.path(EVENTS))?, Training { recompute_every: 0, ..training(job) });
-    let (mut commit_log, mut epoch, mut facts) = (CommitLog::default(), 0, Facts::default());
+    let mut commit_log = CommitLog::default();
+    if let Some(predecessor) = predecessor {
+        predecessor.copy_into(&store, |record| {
+            commit_log.restore(record.clone());
+            (record.epoch > 0).then(|| log.add(&Event::saved(record)));
+        })?;
+        let epoch = predecessor.inherited().epoch;
+        let stages = 0..store.manifest(epoch)?.shards.len();
+        let shards = Vec::from_iter(stages.map(|stage| store.0.path(shard_path(epoch, stage))));
+        shard::load(&shards, &model, epoch * job.training.batches_per_epoch, &mut reference.state)?;
+    }
     loop {
+        let (epoch, facts) = match commit_log.latest() {
+            None => (0, Facts::default()),
+            Some(last) if last.ends(&training) => {
+                log.add(&Event::finished(last));
+                return Ok(log.flush().map(|()| commit_log)?);
+            }
+            Some(last) => {
+                log.flush()?;
+                let epoch = training.cadence.next_saved(last.epoch);
+                (epoch, train_epochs(&mut reference, job, last.epoch, epoch)?)
+            }
+        };
         let weights_sha256 = store_epoch(&store, epoch, &model, &reference)?;
         let holders = vec![REFERENCE_MACHINE.into()];
         let record = Record::after(commit_log.latest(), &training, weights_sha256, holders, facts);
@@ -66,13 +98,6 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
             log.add(&Event::saved(&record));
             on_saved(&record);
         }
-        if record.ends(&training) {
-            log.add(&Event::finished(&record));
-            return Ok(log.flush().map(|()| commit_log)?);
-        }
-        log.flush()?;
-        epoch = training.cadence.next_saved(record.epoch);
-        facts = train_epochs(&mut reference, job, record.epoch, epoch)?;
     }
 }
 

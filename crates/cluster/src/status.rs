@@ -241,16 +241,10 @@ pub(crate) fn log_untold_stall(folder: &RunFolder, witness: &Machine, are_runnin
 
 /// Machines may reach the last epoch without `stratum train`, which alone makes the checks and logs them.
 fn unmade_checks(archive: &Archive) -> Option<String> {
-    let every = archive
-        .assignment
-        .as_ref()
-        .filter(|_| archive.is_home)?
-        .standing()
-        .subject
-        .job
-        .training
-        .recompute_every;
-    (archive.saved.checked_div(every) > archive.log.checked().checked_div(every))
+    let subject = &archive.assignment.as_ref().filter(|_| archive.is_home)?.standing().subject;
+    let (every, checked) =
+        (subject.job.training.recompute_every, archive.log.checked().max(subject.inherited_epoch()));
+    (archive.saved.checked_div(every) > checked.checked_div(every))
         .then(|| "some checks of `recompute_every` have not been made; `stratum train` makes them".into())
 }
 

@@ -40,7 +40,7 @@ impl Recomputed {
         Err(Corrupt(format!(
             "{self}, and did on another plan too, so neither it nor any later epoch can be trusted. Test the \
              machines' memory and processors. To go on from epoch {base}, give the job a new `run`, and train it \
-             with `--salvage OLD_RUN`. If the check was at fault, `stratum verify RUN --recompute {epoch}` clears the \
+             with `--from OLD_RUN`. If the check was at fault, `stratum verify RUN --recompute {epoch}` clears the \
              epoch once it comes out the same"
         )))
     }

@@ -9,9 +9,10 @@ use stratum_job::Precision;
 use stratum_kernels::int8;
 
 use crate::balance::{balanced, magnified};
-use crate::graph::{Parameter, Role};
+use crate::graph::{Model, Parameter, Role};
 use crate::messages::Attention;
 use crate::ops::{Op, OpNode, Unary, Value};
+use crate::tape::Tape;
 
 /// Narrower values are degrees, scores and statistics. They cost little, and many are divided by.
 const LEAST_COLUMNS: usize = 16;
@@ -64,7 +65,32 @@ pub fn for_results(precision: Precision, labels: Labels) -> Precision {
 
 /// Gives 8-bit types to a tape whose first `forward` nodes are the model's.
 pub(crate) fn choose_int8(nodes: &mut [OpNode], parameters: &[Parameter], forward: usize, embedding: Value) {
-    let (head, learned) = (nodes[forward - 1].layer, learned(nodes, parameters, forward));
+    round_among(&learned(nodes, parameters, forward), nodes, parameters, forward, embedding);
+}
+
+/// Whether int8 leaves any value of `model` exact only because no gradient reaches it. Earlier builds rounded those.
+pub fn spares_frozen(model: &Model) -> bool {
+    let Tape { mut nodes, forward, .. } = Tape::new(model, Precision::Float32);
+    let mut weighted: Vec<bool> = Vec::new();
+    for node in &nodes {
+        weighted
+            .push(node.parameters().next().is_some() || node.inputs.iter().any(|input| weighted[input.0]));
+    }
+    let embedding = if model.evaluation.is_empty() { model.embedding } else { model.output() };
+    let mut all_rounded = nodes.clone();
+    round_among(&weighted, &mut all_rounded, &model.parameters, forward, embedding);
+    choose_int8(&mut nodes, &model.parameters, forward, embedding);
+    nodes != all_rounded
+}
+
+fn round_among(
+    learned: &[bool],
+    nodes: &mut [OpNode],
+    parameters: &[Parameter],
+    forward: usize,
+    embedding: Value,
+) {
+    let head = nodes[forward - 1].layer;
     // A dataset's own columns may be in any units, and the head's results are what users get.
     let scored = goes_into_scores(&nodes[..forward]);
     let in_units = in_units(nodes, parameters);
@@ -97,7 +123,7 @@ pub(crate) fn choose_int8(nodes: &mut [OpNode], parameters: &[Parameter], forwar
         }
     }
     let (balanced, magnified) = (balanced(nodes), magnified(nodes));
-    let residual = residual(nodes, forward, &learned);
+    let residual = residual(nodes, forward, learned);
     for (at, node) in nodes.iter_mut().enumerate() {
         let is_sum = matches!(node.op, Op::Aggregate(_)) && node.types.operand == Type::Int8;
         let is_even = may_be_rounded(&node.op) && balanced[at] && !magnified[at];

@@ -267,12 +267,12 @@ impl Harm {
 
     /// Ends training if a whole batch's is too much.
     pub fn check_training(self, model: &Model, epoch: u64) -> Result<(), Diverged> {
-        self.check(model, epoch, "the epoch was not saved. Export the latest saved epoch")
+        self.check(model, epoch, "the epoch was not saved")
     }
 
     /// The same for a prediction.
     pub fn check_prediction(self, model: &Model, epoch: u64) -> Result<(), Diverged> {
-        self.check(model, epoch, "nothing was predicted. Export that epoch")
+        self.check(model, epoch, "nothing was predicted")
     }
 
     fn check(self, model: &Model, epoch: u64, outcome: &str) -> Result<(), Diverged> {
@@ -285,8 +285,8 @@ impl Harm {
             [self.worst, mean, MOST_HARM, MOST_HARM_OF_ONE].map(|it| 100.0 * it);
         Err(Diverged(format!(
             "epoch {epoch}, layer {}: rounding {what} to 8 bits loses {worst:.2}% of what the result depends on, and \
-             the model's roundings lose {mean:.2}% on average (the limits are {most_of_one}% and {most}%), so {outcome}, \
-             and give it as [model] initial_weights to a new run with [training] precision = \"float32\"",
+             the model's roundings lose {mean:.2}% on average (the limits are {most_of_one}% and {most}%), so {outcome}. \
+             Give the job a new `run` and [training] precision = \"float32\", and train it with `--from OLD_RUN`",
             model.layer_name(self.layer as usize),
         )))
     }

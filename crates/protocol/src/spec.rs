@@ -83,6 +83,9 @@ pub struct Training {
     /// The multiples of this are trained again as a check, and what that needs stays until then. 0 is never.
     #[serde(default)]
     pub recompute_every: u64,
+    /// The epochs up to this were taken over from another run, and would come out otherwise if they were redone.
+    #[serde(default)]
+    pub inherited: Epoch,
 }
 
 impl Training {

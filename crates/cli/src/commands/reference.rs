@@ -16,13 +16,17 @@ pub struct Args {
     /// The folder for the events and saved epochs. An earlier reference there is replaced.
     #[arg(long, value_name = "DIR", value_parser = folder())]
     run: PathBuf,
+    /// Go on from this run, as `train --from` does. If the job's own run has done so, it is from the same epoch.
+    #[arg(long, value_name = "OLD_RUN")]
+    from: Option<PathBuf>,
 }
 
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
     let job = Job::load(&args.job)?;
     let progress = Progress::new(&job.training)?;
-    let commit_log = stratum_cluster::train_alone(&job, &args.run, |record| progress.saved(record))?;
+    let commit_log =
+        stratum_cluster::train_alone(&job, &args.run, args.from.as_deref(), |record| progress.saved(record))?;
     progress.finish(&commit_log);
     Ok(())
 }

@@ -27,17 +27,18 @@ pub struct Args {
     /// `--new-etcd` does not take them for the other side of a split.
     #[arg(long, value_delimiter = ',', value_name = "MACHINES")]
     gone: Vec<String>,
-    /// Begin this new run with the good epochs of a run of the same job, in which a recomputation has found a wrong one.
-    #[arg(long, value_name = "OLD_RUN")]
-    salvage: Option<PathBuf>,
+    /// Begin this new run with another's epochs and optimizer state, up to its latest or to the last before a wrong one.
+    /// The rate, the schedule, the precision and the build may differ.
+    #[arg(long, visible_alias = "salvage", value_name = "OLD_RUN")]
+    from: Option<PathBuf>,
 }
 
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
     let job = Job::load(&args.job)?;
     let progress = Progress::new(&job.training)?;
-    let Args { redo_lost_epochs: redo_lost, redo_up_to, new_etcd, gone, salvage, .. } = args;
-    let recovery = Recovery { redo_lost, redo_up_to, new_etcd, gone, salvage };
+    let Args { redo_lost_epochs: redo_lost, redo_up_to, new_etcd, gone, from, .. } = args;
+    let recovery = Recovery { redo_lost, redo_up_to, new_etcd, gone, from };
     let train = || progress.show(|user| stratum_cluster::submit::train(&job, recovery, user));
     let commit_log = tensorboard::record_during(&job.run, train)?;
     progress.finish(&commit_log);

@@ -4,8 +4,8 @@
 
 mod export;
 mod keep;
+mod predecessor;
 mod roll_call;
-mod salvage;
 mod verify;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,9 +29,9 @@ use stratum_wire::Credentials;
 pub use self::export::export;
 pub(crate) use self::export::{digest_of, latest_saved, record_of};
 pub(crate) use self::keep::{Collected, Collection, records_from};
+pub(crate) use self::predecessor::Predecessor;
 pub(crate) use self::roll_call::Answers;
 use self::roll_call::RollCall;
-pub(crate) use self::salvage::Salvage;
 pub use self::verify::{Finding, Verification, verify};
 use crate::agent::answer_from_store;
 use crate::assignment::Assignment;

@@ -44,6 +44,9 @@ pub fn recompute(
     let (folder, assignment) = find_run(run, dataset, &|| user.go_on())?;
     let job = assignment.subject.job.clone();
     let verdict_file = format!("{SLURM}/recomputed.json");
+    if let Some(it) = assignment.subject.inherited.as_ref().filter(|it| (1..=it.epoch).contains(&epoch)) {
+        bad_input!("epoch {epoch} was taken over from {}, so recompute it in that run", it.run);
+    }
     let record = recomputable(run, epoch)?;
     // Under other arithmetic a sound epoch would differ, and be marked as wrong.
     let now = Arithmetic::of(&assignment.subject);

@@ -1,6 +1,6 @@
 //! `stratum train`: begin or resume a run, and follow it to its end.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -11,7 +11,7 @@ use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher};
 use stratum_planner::{Prediction, Resources};
 use stratum_protocol::monitor::{Event, Told};
-use stratum_protocol::{Cause, CommitLog, Epoch, Goal, Phase, Stall, Time};
+use stratum_protocol::{Cause, CommitLog, Epoch, Phase, Stall, Time};
 use stratum_supply::Need;
 
 use super::checks::Checks;
@@ -23,9 +23,9 @@ use super::replan::{Replanned, Replanner};
 use super::session::Session;
 use super::standstill::Watchdog;
 use super::{News, User};
-use crate::archive::{Place, Salvage};
+use crate::archive::{Place, Predecessor, record_of};
 use crate::arithmetic::Arithmetic;
-use crate::assignment::{Assignment, Subject, training};
+use crate::assignment::{Assignment, Subject};
 use crate::disk::{self, store_at};
 use crate::events::{self, Log, LogState};
 use crate::open_files::check_open_files;
@@ -45,8 +45,8 @@ pub struct Recovery {
     pub new_etcd: bool,
     /// Machines of which the user has made sure that they are not running.
     pub gone: Vec<String>,
-    /// A run with a wrong epoch, whose earlier epochs this new one begins with.
-    pub salvage: Option<PathBuf>,
+    /// A run whose epochs this new one begins with.
+    pub from: Option<PathBuf>,
 }
 
 /// Trains `job` to its end, and returns its commit log.
@@ -64,12 +64,13 @@ fn train_under(
     let dataset = user.open(&job.dataset, Need::Structure)?;
     dataset.check_seal(job.dataset_seal.as_deref(), &job.dataset)?;
     let mut subject = Subject::new(job, dataset.meta())?;
-    let (folder, goal) = (RunFolder(job.run.clone()), Goal::Train(training(job)));
+    let folder = RunFolder(job.run.clone());
     job.cluster.machines.map_or(Ok(()), |machines| check_machines(job, machines as usize))?;
     subject.check_initial_weights()?;
     if let Some(earlier) = folder.subject().ok().flatten().or_else(|| kept_with_one_digit(&folder, &subject))
     {
         subject.keep_digits(&earlier);
+        subject.inherited = earlier.inherited;
     }
     subject.arithmetic = Some(Arithmetic::of(&subject));
     check_names(&folder, &dataset)?;
@@ -81,8 +82,7 @@ fn train_under(
     let check_dataset = || user.check_dataset(&job.dataset, &dataset, is_under_way);
     let may_have_a_batch_job = sbatch::is_needed(&job.cluster) && folder.path(SLURM).exists();
     let genuine = if may_have_a_batch_job { None } else { check_dataset()? };
-    let salvaged =
-        recovery.salvage.take().map_or(Ok(0), |old| salvage(old, watchdog, &folder, &mut subject, user))?;
+    recovery.from.take().map_or(Ok(()), |old| go_on_from(&old, watchdog, &folder, &mut subject, user))?;
     if sbatch::is_needed(&job.cluster) {
         // The job that is submitted runs this command again.
         watchdog.retire();
@@ -96,7 +96,7 @@ fn train_under(
     folder.path(EVENTS).exists().then(|| claim(watchdog, &folder, &subject)).transpose()?;
     let planned = (job.cluster.launcher == Launcher::Local).then(|| -> Result<_> {
         crate::etcd::check_program(&job.cluster)?;
-        plan(&subject, &dataset, Resources::local(job, folder.disk(Launcher::Local)?)?, goal)
+        plan(&subject, &dataset, Resources::local(job, folder.disk(Launcher::Local)?)?, subject.goal())
     });
     let planned = planned.transpose()?;
     claim(watchdog, &folder, &subject)?;
@@ -132,8 +132,8 @@ fn train_under(
     });
     let every = job.training.recompute_every;
     let is_new = earlier.is_none_or(|earlier| earlier.subject.job.training.recompute_every != every);
-    let checked = log.state().checked();
-    let checks = Checks::new(every, is_new, checked.max(salvaged), log.state().told.epoch.max(salvaged));
+    let (checked, inherited) = (log.state().checked(), subject.inherited_epoch());
+    let checks = Checks::new(every, is_new, checked.max(inherited), log.state().told.epoch.max(inherited));
     let (mut session, dataset) = (Session::open(job, genuine, folder, user)?, Arc::new(dataset));
     (session.log, session.watchdog) = (Some(log), watchdog.clone());
     session.losses.knows_latest = knows_latest;
@@ -141,7 +141,9 @@ fn train_under(
     session.losses.gone.extend(recovery.gone.iter().map(|name| name.as_str().into()));
     let replanner = Replanner::new(dataset.clone(), session.client.clone());
     let mut run = Run { session, dataset, replanner, checks };
-    run.session.offer_initial(&subject);
+    if subject.inherited.is_none() {
+        run.session.offer_initial(&subject);
+    }
     match planned {
         Some((mut assignment, prediction)) => {
             let machines = emulated_machines(&mut assignment, &run.session.folder);
@@ -152,7 +154,7 @@ fn train_under(
             run.session.emulate(job, &machines)?;
             run.begin(assignment, Some(prediction), &recovery)?;
         }
-        None => run.join_real_machines(&mut subject, goal, &recovery)?,
+        None => run.join_real_machines(&mut subject, &recovery)?,
     }
     run.follow()
 }
@@ -167,31 +169,53 @@ fn kept_with_one_digit(folder: &RunFolder, subject: &Subject) -> Option<Subject>
     (are_unnamed || kept.jobs.contains(&earlier.job_id())).then_some(earlier)
 }
 
-/// Begins a new run with the good epochs of the `old` one, and returns the last. A run that has begun is left alone, so
-/// that the same command resumes it.
-fn salvage(
-    old: PathBuf,
+/// Begins a new run with the epochs of the `old` one. A run that has so begun is left alone, so that the same command
+/// resumes it.
+fn go_on_from(
+    old: &Path,
     watchdog: &Watchdog,
     folder: &RunFolder,
     subject: &mut Subject,
     user: &User,
-) -> Result<Epoch> {
+) -> Result<()> {
     let has_begun = || [KEPT, ASSIGNMENT].iter().any(|name| folder.path(name).exists());
     if has_begun() {
-        return Ok(0);
+        return check_began_from(old, folder, subject);
     }
-    let salvage = Salvage::open(Place { run: old.clone(), join: None }, subject)?;
+    let predecessor = Predecessor::open(old, None, subject)?;
+    subject.inherited = Some(predecessor.inherited());
     claim(watchdog, folder, subject)?;
     ensure!(!has_begun(), "another `stratum` command has begun this run meanwhile");
     folder.write_durably(JOB, &subject.job)?;
     let draft = disk::scratch_in(&folder.0, ".weights-")?;
     let store = store_at(draft.path());
-    salvage.copy_into(&store)?;
+    predecessor.copy_into(&store, |_| {})?;
     store.save(SALVAGED, subject)?;
     std::fs::rename(draft.path(), folder.path(KEPT))?;
     std::fs::File::open(&folder.0)?.sync_all()?;
-    user.note(format!("the run goes on after epoch {} of {}", salvage.epoch, old.display()));
-    Ok(salvage.epoch)
+    user.note(format!("the run goes on after epoch {} of {}", subject.inherited_epoch(), old.display()));
+    Ok(())
+}
+
+/// Fails unless the run began from `old`, which may have been moved or removed since.
+fn check_began_from(old: &Path, folder: &RunFolder, subject: &Subject) -> Result<()> {
+    let place = Place { run: std::path::absolute(old)?, join: None };
+    let did = match &subject.inherited {
+        Some(it) => {
+            Path::new(&it.run) == place.run
+                || record_of(&place, it.epoch).is_ok_and(|found| found.weights_sha256 == it.weights_sha256)
+        }
+        // Earlier builds did not say from where.
+        None => folder.path(KEPT).join(SALVAGED).exists(),
+    };
+    if !did {
+        bad_input!(
+            "the run in {} has begun already, and not from {}; name a new `run`, or leave out --from to resume it",
+            folder.0.display(),
+            old.display()
+        );
+    }
+    Ok(())
 }
 
 /// Fails unless the folder is free, or the run in it is this job's.
@@ -250,17 +274,20 @@ impl Run<'_> {
     }
 
     /// Follows machines that are already at this job, and gives any others a new assignment.
-    fn join_real_machines(&mut self, subject: &mut Subject, goal: Goal, recovery: &Recovery) -> Result<()> {
+    fn join_real_machines(&mut self, subject: &mut Subject, recovery: &Recovery) -> Result<()> {
         let found = self.session.find_cluster(&subject.job, recovery.new_etcd)?;
         if let Some(theirs) = &found.assignment {
             // A new etcd is founded only once nothing can be training unseen.
             let is_own = self.session.folder.path(ASSIGNMENT).exists();
             if !is_own {
                 subject.keep_digits(&theirs.subject);
+                subject.inherited.clone_from(&theirs.subject.inherited);
+                self.checks.settle(self.checks.settled().max(subject.inherited_epoch()));
             }
             self.session.losses.knows_latest =
                 (self.session.losses.knows_latest && is_own) || recovery.new_etcd;
         }
+        let goal = subject.goal();
         let runs = self.session.statuses.values().filter_map(|status| status.heartbeat.run.as_ref());
         let is_running =
             runs.max_by_key(|run| run.version()).is_some_and(|it| matches!(it.phase, Phase::Running { .. }));

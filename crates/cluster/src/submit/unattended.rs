@@ -55,11 +55,12 @@ pub fn collect(run: &Path, user: &User) -> Result<()> {
         return see_it_save(&mut session);
     }
     let epoch = session.told().epoch;
+    let checked = logged.checked().max(session.assignment().subject.inherited_epoch());
     let ending = match session.ending.clone() {
         Some(Event::Failed(stall)) => Some(events::Event::Failed { reason: stall.reason }),
         _ if goal == Goal::Rest => Some(events::Event::Stopped { epoch }),
         // It has not finished until its last check has passed. What the checks need is collected too.
-        _ if epoch.checked_div(every) > logged.checked().checked_div(every) => None,
+        _ if epoch.checked_div(every) > checked.checked_div(every) => None,
         Some(Event::Finished(last)) if session.verdicts.require_trusted(epoch).is_ok() => {
             Some(events::Event::finished(&last))
         }

@@ -111,7 +111,16 @@ impl Coordinator {
             self.detector.present().filter_map(|(_, it)| it.stored.copies.range(..=wanted).next_back()).max();
         let in_pieces =
             self.local_epochs().into_iter().rfind(|&it| it <= wanted && self.source_of(it).is_some());
+        let inherited = if let Goal::Train(training) = self.spec.goal { training.inherited } else { 0 };
         match held.copied().max(in_pieces) {
+            base if base.unwrap_or(0) < inherited && (wanted < inherited || self.may_go_back(wanted)) => {
+                let reason = format!(
+                    "no copy is left of epoch {inherited} or a later one, and the run cannot redo the epochs that it \
+                     took over; give the job a new `run`, and train it with --from again"
+                );
+                self.fail(Stall::new(Cause::Corrupt, reason));
+                None
+            }
             Some(base) if base == wanted => Some(base),
             _ if !self.may_go_back(wanted) => self.miss(wanted),
             Some(base) => {

@@ -1,0 +1,116 @@
+"""`--from`: a new run goes on from another, under other settings."""
+
+import shutil
+import time
+
+import pytest
+
+import graphs
+from faults import status
+from harness import Job, Run, grid
+from test_passes import job_by_hand, join
+
+LOWER = {"lr": 0.003, "schedule": {"kind": "exponential", "gamma": 0.9}}
+
+
+def successor(lab, old: Job, epochs: int = 10, **changes) -> Job:
+    new = Job(lab.fresh("job", ".toml"), old.tables | {"run": lab.fresh("run").name})
+    return new.update(training={"epochs": epochs}).update(**changes)
+
+
+def reference_from(lab, job: Job, old: Job) -> Run:
+    lab.stratum("reference", job, "--run", run := Run(lab.fresh("reference")), "--from", old.run)
+    return run
+
+
+def contents(run: Run) -> dict:
+    return {path: path.read_bytes() for path in run.folder.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize(
+    "tables",
+    [
+        {"training": {"staleness": 2, "batches_per_epoch": 3}},
+        {"model": {"embeddings": "learned"}, "training": {"save_every": 2}},
+    ],
+    ids=["versions in flight", "embeddings"],
+)
+def test_all_of_the_state_carries_over(lab, tables):
+    old = lab.job(lab.dataset(graphs.messy()), **tables, **grid(2, 2))
+    before = contents(lab.train(old))
+    same, lower = successor(lab, old, **grid(3, 1)), successor(lab, old, optimizer=LOWER)
+    for new in (same, lower):
+        assert "after epoch 6" in lab.stratum("train", new, "--from", old.run).stderr
+        assert new.run.history() == reference_from(lab, new, old).history()
+        lab.stratum("verify", new.run)
+    hashes = lambda run: [saved[:2] for saved in run.history()]  # noqa: E731
+    assert hashes(same.run) == hashes(lab.reference(successor(lab, old))) != hashes(lower.run)
+    assert lower.run.history()[: len(old.run.history())] == old.run.history()
+    assert contents(old.run) == before
+
+
+@pytest.mark.parametrize("precisions", [("int8", "float32"), ("float32", "int8")])
+def test_inherited_epochs_are_never_trained_again(lab, precisions):
+    training = {"precision": precisions[0], "keep_epochs": "all"}
+    old = lab.job(lab.dataset(graphs.messy()), training=training, **grid(2, 1))
+    lab.train(old)
+    new = successor(lab, old, 6, training={"precision": precisions[1]}, optimizer=LOWER)
+    # The first command is refused once it has taken the epochs over.
+    lab.stratum("train", new.update(cluster={"memory": "1MB"}), "--from", old.run, code=3)
+    lab.train(new.update(cluster={"memory": None}, training={"recompute_every": 2}))
+    assert not status(lab, new.run).get("reason")
+    lab.train(old.update(training={"epochs": 7}))
+    lab.stratum("train", new.update(training={"epochs": 8}), "--from", old.run)
+    assert [(it["epoch"], it["same"]) for it in new.run.events("recomputed")] == [(8, True)]
+    assert "taken over" in lab.stratum("verify", new.run, "--recompute", 6, code=2).stderr
+    lab.stratum("verify", new.run, "--recompute", 7)
+    assert new.run.history() == reference_from(lab, new, old).history()
+
+    for epoch in (6, 7, 8):
+        for copy in list(new.run.folder.glob(f"**/epochs/{epoch:06}")):
+            shutil.rmtree(copy)
+    new.update(training={"epochs": 9})
+    assert "cannot redo" in lab.stratum("train", new, "--redo-lost-epochs", code=1).stderr
+
+
+def test_what_cannot_carry_over_is_refused_by_name(lab):
+    old = lab.job(lab.dataset(graphs.messy()))
+    lab.train(old)
+    for name, changes in {
+        "`dataset`": {"dataset": str(lab.dataset(graphs.messy() | {"x": 2 * graphs.messy()["x"]}))},
+        "`model.hidden_channels`": {"model": {"hidden_channels": 9}},
+        "`optimizer.kind`": {"optimizer": {"kind": "sgd"}},
+        "amsgrad": {"optimizer": {"amsgrad": True}},
+        "`training.staleness`": {"training": {"staleness": 1}},
+        "`training.batches_per_epoch`": {"training": {"batches_per_epoch": 7}},
+    }.items():
+        new = successor(lab, old, **changes)
+        assert name in lab.stratum("train", new, "--from", old.run, code=2).stderr
+        assert not new.run.folder.exists()
+    assert "has begun already" in lab.stratum("train", old, "--from", old.run, code=2).stderr
+    missing = lab.fresh("nothing")
+    assert "holds no run" in lab.stratum("train", new, "--from", missing, code=2).stderr
+
+
+def test_a_kill_halfway_loses_nothing(lab):
+    old = lab.job(lab.dataset(graphs.messy()), training={"keep_epochs": "all", "epochs": 40})
+    lab.train(old)
+    new = successor(lab, old, 44, optimizer=LOWER)
+    for sign in (".weights-*/epochs/*", "kept", "assignment.json"):
+        train = lab.start("train", new, "--from", old.run)
+        while train.poll() is None and not any(new.run.folder.glob(sign)):
+            time.sleep(0.001)
+        train.kill()
+        train.wait()
+    lab.stratum("train", new, "--from", old.run)
+    assert new.run.history() == reference_from(lab, new, old).history()
+
+
+def test_on_machines_that_are_started_by_hand(lab):
+    old = job_by_hand(lab)
+    join(lab, old, train := lab.start("train", old), "ab")
+    train.finish()
+    new = successor(lab, old, optimizer=LOWER)
+    join(lab, new, train := lab.start("train", new, "--from", old.run), "cd")
+    train.finish()
+    assert new.run.history() == reference_from(lab, new, old).history()

@@ -26,6 +26,7 @@ pub mod scoring;
 mod self_test;
 pub mod signs;
 mod tile_sum;
+pub mod streaming;
 
 pub use isa::Isa;
 pub use pages::Pages;

@@ -15,7 +15,7 @@ use stratum_base::NodeId;
 use stratum_wire::{Channel, Credentials, Listener, keep_connected};
 
 const FRAME_BYTES: usize = 256 << 10;
-const WINDOW_BYTES: usize = 4 << 20;
+const WINDOW_BYTES: usize = 1 << 20;
 const SENT_BYTES: usize = 2 << 30;
 
 fn main() -> Result<()> {

@@ -75,6 +75,18 @@ impl Connection {
         socket2::SockRef::from(&*self.socket).tcp_mss().map_or(usize::MAX, |bytes| bytes as usize)
     }
 
+    /// How long an acknowledgement has lately taken.
+    pub fn round_trip(&self) -> Duration {
+        let mut bytes = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: it is made of integers, and the kernel writes at most so many bytes.
+        let info = unsafe {
+            let (mut info, socket) = (std::mem::zeroed::<libc::tcp_info>(), self.socket.as_raw_fd());
+            libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, (&raw mut info).cast(), &raw mut bytes);
+            info
+        };
+        Duration::from_micros(info.tcpi_rtt.into())
+    }
+
     pub fn interest(&self, events: PollFlags) -> Interest {
         (self.socket().clone(), events)
     }

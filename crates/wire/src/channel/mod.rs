@@ -9,6 +9,7 @@
 //! a cut. Whoever must know at once has both ends [say](Channel::say) a new [`Mark`].
 
 mod receiver;
+mod ring;
 mod sender;
 
 use std::io::{self, IoSlice, Read, Write};

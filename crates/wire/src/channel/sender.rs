@@ -1,6 +1,5 @@
 //! The sending end of one direction: it keeps what is not yet acknowledged, and judges the heartbeats.
 
-use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, Write};
 use std::net::Shutdown;
 use std::time::{Duration, Instant};
@@ -9,6 +8,7 @@ use rustix::event::PollFlags;
 use socket2::SockRef;
 use stratum_base::timeouts::{HANDSHAKE, HEARTBEAT, RECONNECT, RESTING_HEARTBEAT};
 
+use super::ring::Ring;
 use super::{BUSY, Blocked, JUMBO_BYTES, Mark};
 use crate::Incoming;
 use crate::connection::{Connection, Interest};
@@ -17,7 +17,9 @@ use crate::connector::stop_timing;
 /// With less room than this in the window, a write is not worth its system calls.
 const LEAST_ROOM_BYTES: usize = 32 << 10;
 
-/// No socket tells when an acknowledgement frees the window, so it is looked at again this soon.
+/// No socket tells when an acknowledgement frees the window, so it is looked at again. A round trip frees all of it,
+/// and it is looked at this often in each, but no sooner than [`WINDOW_CHECK`].
+const CHECKS_A_ROUND_TRIP: u32 = 16;
 const WINDOW_CHECK: Duration = Duration::from_micros(500);
 
 /// Offsets count bytes from the start of the stream.
@@ -26,7 +28,7 @@ pub(crate) struct Sender {
     /// The offset up to which bytes have been taken from the caller.
     pub taken: u64,
     /// The last bytes before `taken`, which may have to be sent again. It never outgrows the window.
-    unacknowledged: VecDeque<u8>,
+    unacknowledged: Ring,
     window_bytes: usize,
     /// When a heartbeat last showed that the stream is sound, or else when the peer was first dialled.
     heard: Instant,
@@ -83,7 +85,7 @@ impl Sender {
         Self {
             current: None,
             taken: 0,
-            unacknowledged: VecDeque::with_capacity(window_bytes),
+            unacknowledged: Ring::new(window_bytes),
             window_bytes,
             heard: Instant::now(),
             peer: Peer::Undialled,
@@ -242,10 +244,10 @@ impl Sender {
         self.taken += written as u64;
 
         let kept = self.bytes_at_risk().min(self.unacknowledged.len() + written);
-        self.keep_last(kept.saturating_sub(written));
+        self.unacknowledged.keep_last(kept.saturating_sub(written));
         let (mut from, mut to) = (written.saturating_sub(kept), written);
         for piece in &fitting {
-            self.unacknowledged.extend(&piece[from.min(piece.len())..to.min(piece.len())]);
+            self.unacknowledged.push(&piece[from.min(piece.len())..to.min(piece.len())]);
             (from, to) = (from.saturating_sub(piece.len()), to.saturating_sub(piece.len()));
         }
         Ok(written)
@@ -256,9 +258,7 @@ impl Sender {
         let current = self.current.as_mut().filter(|it| it.is_accepted).ok_or(ErrorKind::WouldBlock)?;
         let mut replay = || {
             while current.written < self.taken {
-                let start = self.unacknowledged.len() - (self.taken - current.written) as usize;
-                let (front, back) = self.unacknowledged.as_slices();
-                let rest = if start < front.len() { &front[start..] } else { &back[start - front.len()..] };
+                let rest = self.unacknowledged.start_of_last((self.taken - current.written) as usize);
                 current.written += current.connection.write(rest)? as u64;
             }
             current.connection.flush()
@@ -273,7 +273,10 @@ impl Sender {
             Some(current) if has_room || current.is_behind(self.taken) => {
                 (Some(current.connection.interest(PollFlags::OUT)), longest)
             }
-            Some(_) => (None, WINDOW_CHECK.max(self.silent_for().saturating_sub(RECONNECT)).min(longest)),
+            Some(current) => {
+                let nap = WINDOW_CHECK.max(current.connection.round_trip() / CHECKS_A_ROUND_TRIP);
+                (None, nap.max(self.silent_for().saturating_sub(RECONNECT)).min(longest))
+            }
             None => (None, longest),
         }
     }
@@ -301,11 +304,7 @@ impl Sender {
 
     /// Forgets what has been acknowledged.
     fn release(&mut self) {
-        self.keep_last(self.bytes_at_risk());
-    }
-
-    fn keep_last(&mut self, bytes: usize) {
-        self.unacknowledged.drain(..self.unacknowledged.len().saturating_sub(bytes));
+        self.unacknowledged.keep_last(self.bytes_at_risk());
     }
 
     fn with_current<T>(&mut self, work: impl FnOnce(&mut Current) -> io::Result<T>) -> io::Result<T> {

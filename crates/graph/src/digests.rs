@@ -26,15 +26,25 @@ pub struct Digests {
 }
 
 impl Digests {
-    /// Collects whatever `visit` gives to its argument: a file's name, a number for the place in it, and the bytes.
-    pub(crate) fn collect(
-        visit: impl FnOnce(&mut dyn FnMut(&str, u32, &[u8])) -> Result<()>,
-    ) -> Result<Self> {
+    /// A new key, and no digests yet.
+    pub(crate) fn new() -> Result<Self> {
         let random = ring::rand::generate::<[u8; 8 * KEY_WORDS]>(&SystemRandom::new());
-        let mut words = words_of(&random.map_err(|_| anyhow!("no random numbers"))?.expose());
-        visit(&mut |name, number, bytes| words.push(digest(&words, name, number, bytes)))?;
-        progress::bounded(|| words[KEY_WORDS..].sort_unstable());
-        Ok(Self { words })
+        Ok(Self { words: words_of(&random.map_err(|_| anyhow!("no random numbers"))?.expose()) })
+    }
+
+    /// The digest of some bytes, given their file's name and a number for the place in it.
+    pub(crate) fn of(&self, name: &str, number: u32, bytes: &[u8]) -> u64 {
+        let mut digest =
+            hmac::Context::with_key(&Key::new(HMAC_SHA256, cast_slice(&self.words[..KEY_WORDS])));
+        [name.as_bytes(), &[0], &number.to_le_bytes(), bytes].iter().for_each(|part| digest.update(part));
+        pod_read_unaligned(&digest.sign().as_ref()[..8])
+    }
+
+    /// Its key with these `digests`.
+    pub(crate) fn with(&self, mut digests: Vec<u64>) -> Self {
+        progress::bounded(|| digests.sort_unstable());
+        digests.splice(..0, self.words[..KEY_WORDS].iter().copied());
+        Self { words: digests }
     }
 
     /// What [`Self::to_bytes`] gave, unless that has been damaged.
@@ -61,19 +71,13 @@ impl Digests {
     }
 
     pub(crate) fn check(&self, name: &str, number: u32, bytes: &[u8]) -> Result<()> {
-        let found = self.words[KEY_WORDS..].binary_search(&digest(&self.words, name, number, bytes));
+        let found = self.words[KEY_WORDS..].binary_search(&self.of(name, number, bytes));
         found.map(drop).map_err(|_| anyhow!("its {name} is not what the dataset's fingerprint says"))
     }
 }
 
 fn words_of(bytes: &[u8]) -> Vec<u64> {
     bytes.chunks(8).map(pod_read_unaligned).collect()
-}
-
-fn digest(words: &[u64], name: &str, number: u32, bytes: &[u8]) -> u64 {
-    let mut digest = hmac::Context::with_key(&Key::new(HMAC_SHA256, cast_slice(&words[..KEY_WORDS])));
-    [name.as_bytes(), &[0], &number.to_le_bytes(), bytes].iter().for_each(|part| digest.update(part));
-    pod_read_unaligned(&digest.sign().as_ref()[..8])
 }
 
 struct Guarded<'a> {

@@ -5,11 +5,14 @@
 
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
+use std::sync::mpsc;
+use std::thread;
 
 use anyhow::{Result, ensure};
 use bytemuck::pod_read_unaligned;
+use sha2::digest::Output;
 use sha2::{Digest, Sha256};
-use stratum_base::{BadInput, private};
+use stratum_base::{BadInput, private, progress};
 
 use crate::adjacency::INDEX_FILE;
 use crate::meta::MANIFEST_FILE;
@@ -21,6 +24,8 @@ use crate::{Candidate, Dataset, Digests, Meta, PairEnd, Pairs};
 
 /// Tables are hashed in stretches of about this size, which is therefore part of the fingerprint's definition.
 const STRETCH_BYTES: u64 = 1 << 20;
+
+const READER_STACK_BYTES: usize = 512 << 10;
 
 /// Begins a fingerprint, with what is known of a dataset before it is written.
 pub(crate) fn begin(meta: &Meta) -> Result<Sha256> {
@@ -68,23 +73,50 @@ impl Dataset {
         place: &str,
         go_on: &dyn Fn() -> Result<()>,
     ) -> Result<Digests> {
+        let (key, units) = (Digests::new()?, Part::units(self));
+        let findings = batches(self, &units).map(|batch| Findings::of(self, origin, batch, &key));
+        self.judge(findings, &key, place, go_on)
+    }
+
+    /// The same for a whole dataset, which so many `threads` read. Each holds a batch.
+    pub fn check_own_fingerprint(&self, threads: usize, go_on: &dyn Fn() -> Result<()>) -> Result<Digests> {
+        let (key, units) = (&Digests::new()?, Part::units(self));
+        let all = &Vec::from_iter(batches(self, &units));
+        thread::scope(|scope| {
+            let start_reader = |first| {
+                let (sender, found) = mpsc::sync_channel(1);
+                let mut own = all.iter().skip(first).step_by(threads);
+                let read =
+                    move || own.try_for_each(|batch| sender.send(Findings::of(self, self, batch, key)).ok());
+                let builder =
+                    thread::Builder::new().name("fingerprint".into()).stack_size(READER_STACK_BYTES);
+                builder.spawn_scoped(scope, || progress::watched(read)).map(|_| found)
+            };
+            let readers = (0..threads.min(all.len())).map(start_reader).collect::<Result<Vec<_>, _>>()?;
+            let findings = readers.iter().cycle().take(all.len()).map(|found| found.recv()?);
+            self.judge(findings, key, &self.folder().to_string_lossy(), go_on)
+        })
+    }
+
+    /// Takes the findings of all batches, in order.
+    fn judge<'a>(
+        &self,
+        findings: impl Iterator<Item = Result<Findings<'a>>>,
+        key: &Digests,
+        place: &str,
+        go_on: &dyn Fn() -> Result<()>,
+    ) -> Result<Digests> {
         let manifest = self.manifest()?;
+        let mut digests = vec![key.of(MANIFEST_FILE, 0, &manifest), key.of(INDEX_FILE, 0, &self.index())];
         let mut content = Content::begin(self)?;
-        let digests = Digests::collect(|add| {
-            add(MANIFEST_FILE, 0, &manifest);
-            add(INDEX_FILE, 0, &self.index());
-            for batch in batches(self, &Part::units(self)) {
-                Part::each_of(self, batch, &origin.parts(self, batch)?, |unit, bytes| {
-                    let (name, numbers) = unit.tagged(self);
-                    add(&name, numbers.start, bytes);
-                    content.add(unit, bytes)
-                })?;
-                go_on()?;
-            }
-            Ok(())
-        })?;
+        for found in findings {
+            let found = found?;
+            digests.extend(&found.digests);
+            content.add(found)?;
+            go_on()?;
+        }
         ensure!(self.is_described_by(&manifest) && content.gives_fingerprint(), forged(place));
-        Ok(digests)
+        Ok(key.with(digests))
     }
 
     /// Fails unless its files are as they were at this [`Stamp::digest`]. From then on so does any read of a file that
@@ -124,6 +156,98 @@ impl Dataset {
     }
 }
 
+/// What the manifest says of the pairs, where the fingerprint does not cover it.
+struct Census {
+    /// How many vertices each kind has.
+    kinds: Vec<u32>,
+    /// Which kinds are in a pair, and how many types the pairs need.
+    is_paired: [bool; MAX_KINDS as usize],
+    types: usize,
+}
+
+impl Census {
+    fn new(meta: &Meta) -> Self {
+        let kinds = vec![0; meta.pairs.as_ref().map_or(0, |pairs| pairs.kinds.len())];
+        Self { kinds, is_paired: [false; MAX_KINDS as usize], types: 1 }
+    }
+
+    fn add(&mut self, other: &Self) {
+        self.kinds.iter_mut().zip(&other.kinds).for_each(|(size, more)| *size += more);
+        self.is_paired.iter_mut().zip(other.is_paired).for_each(|(is_paired, there)| *is_paired |= there);
+        self.types = self.types.max(other.types);
+    }
+
+    fn bears_out(&self, meta: &Meta, pairs: &Pairs) -> bool {
+        let paired =
+            self.kinds.iter().zip(self.is_paired).map(|(&size, is_paired)| size * u32::from(is_paired));
+        paired.eq(pairs.kinds.iter().copied())
+            && self.kinds.last() != Some(&0)
+            && pairs.types.max(1) as usize == self.types
+            && (meta.edge_features > 0 || !pairs.symmetric_but_for_features)
+    }
+}
+
+/// All that one batch of [`Part::units`] adds to a fingerprint. It is found without knowing any other.
+struct Findings<'a> {
+    batch: &'a [Part],
+    /// Of each unit.
+    digests: Vec<u64>,
+    /// The bytes up to the first end of a block or a stretch, which an earlier batch may have begun.
+    head: Vec<u8>,
+    /// The hashes of those that follow.
+    hashes: Vec<Output<Sha256>>,
+    /// That of the bytes since the last end, once there has been one.
+    tail: Option<Sha256>,
+    census: Census,
+}
+
+impl<'a> Findings<'a> {
+    fn of(dataset: &Dataset, origin: &dyn Origin, batch: &'a [Part], key: &Digests) -> Result<Self> {
+        let (digests, head, hashes, tail) = Default::default();
+        let mut found = Self { batch, digests, head, hashes, tail, census: Census::new(dataset.meta()) };
+        Part::each_of(dataset, batch, &origin.parts(dataset, batch)?, |unit, bytes| {
+            let (name, numbers) = unit.tagged(dataset);
+            found.digests.push(key.of(&name, numbers.start, bytes));
+            found.add(dataset, unit, bytes)
+        })?;
+        Ok(found)
+    }
+
+    fn add(&mut self, dataset: &Dataset, unit: &Part, bytes: &[u8]) -> Result<()> {
+        let meta = dataset.meta();
+        let Some((table, rows)) = unit.rows() else {
+            if unit.file_name() == PAIRS_FILE {
+                for end in bytes.chunks_exact(size_of::<PairEnd>()).map(pod_read_unaligned::<PairEnd>) {
+                    self.census.is_paired[end.answer().kind as usize] = true;
+                    self.census.types = self.census.types.max(end.pair_type() + 1);
+                }
+            }
+            self.hash(bytes, unit.spans(dataset)[0].end == unit.whole().spans(dataset)[0].end);
+            return Ok(());
+        };
+        let stretch_rows = stretch_rows(meta, table);
+        for (id, row) in rows.zip(bytes.chunks(table.row_bytes(meta) as usize)) {
+            dataset.check_range(table, id, row)?;
+            if table == Table::Labels && meta.pairs.is_some() {
+                self.census.kinds[pod_read_unaligned::<Candidate>(row).kind as usize] += 1;
+            }
+            let done = u64::from(id) + 1;
+            self.hash(row, done % stretch_rows == 0 || done == meta.vertices);
+        }
+        Ok(())
+    }
+
+    fn hash(&mut self, bytes: &[u8], is_end: bool) {
+        match &mut self.tail {
+            Some(tail) => tail.update(bytes),
+            None => self.head.extend_from_slice(bytes),
+        }
+        if is_end {
+            self.hashes.extend(self.tail.replace(Sha256::new()).map(Sha256::finalize));
+        }
+    }
+}
+
 /// A fingerprint in the making.
 struct Content<'a> {
     dataset: &'a Dataset,
@@ -131,70 +255,35 @@ struct Content<'a> {
     /// Of the block or the stretch of rows that has begun.
     digest: Sha256,
     block_checksum: Option<Checksum>,
-    /// How many vertices each kind has. The manifest says so too, where the fingerprint does not cover it.
-    kinds: Vec<u32>,
-    /// Likewise which of them are in a pair, and how many types the pairs need.
-    is_paired: [bool; MAX_KINDS as usize],
-    types: usize,
+    census: Census,
 }
 
 impl<'a> Content<'a> {
     fn begin(dataset: &'a Dataset) -> Result<Self> {
-        let kinds = vec![0; dataset.meta().pairs.as_ref().map_or(0, |pairs| pairs.kinds.len())];
-        Ok(Self {
-            dataset,
-            whole: begin(dataset.meta())?,
-            digest: Sha256::new(),
-            block_checksum: None,
-            kinds,
-            is_paired: [false; MAX_KINDS as usize],
-            types: 1,
-        })
+        let (whole, census) = (begin(dataset.meta())?, Census::new(dataset.meta()));
+        Ok(Self { dataset, whole, digest: Sha256::new(), block_checksum: None, census })
     }
 
-    /// Takes the next of [`Part::units`].
-    fn add(&mut self, unit: &Part, bytes: &[u8]) -> Result<()> {
-        let (dataset, meta) = (self.dataset, self.dataset.meta());
-        if let Some((blocks, tile)) = unit.block(dataset) {
-            self.digest.update(bytes);
-            if unit.file_name() == PAIRS_FILE {
-                for end in bytes.chunks_exact(size_of::<PairEnd>()).map(pod_read_unaligned::<PairEnd>) {
-                    self.is_paired[end.answer().kind as usize] = true;
-                    self.types = self.types.max(end.pair_type() + 1);
-                }
-            }
-            self.block_checksum.get_or_insert_with(|| Checksum::at(tile.0)).update(bytes);
-            if unit.spans(dataset)[0].end == unit.whole().spans(dataset)[0].end {
-                let checksum = self.block_checksum.take().map(Checksum::finish);
-                ensure!(checksum == Some(blocks.checksum(tile)), unit.whole().damaged());
-                self.whole.update(self.digest.finalize_reset());
+    fn add(&mut self, Findings { batch, head, hashes, tail, census, .. }: Findings) -> Result<()> {
+        // All but the last of a block's pieces fill a batch, so a piece is always a batch's head.
+        if let Some((blocks, tile)) = batch[0].block(self.dataset) {
+            self.block_checksum.get_or_insert_with(|| Checksum::at(tile.0)).update(&head);
+            if let Some(checksum) = self.block_checksum.take_if(|_| tail.is_some()) {
+                ensure!(checksum.finish() == blocks.checksum(tile), batch[0].whole().damaged());
             }
         }
-        let Some((table, rows)) = unit.rows() else { return Ok(()) };
-        for (id, row) in rows.zip(bytes.chunks(table.row_bytes(meta) as usize)) {
-            dataset.check_range(table, id, row)?;
-            if table == Table::Labels && meta.pairs.is_some() {
-                self.kinds[pod_read_unaligned::<Candidate>(row).kind as usize] += 1;
-            }
-            self.digest.update(row);
-            let done = u64::from(id) + 1;
-            if done % stretch_rows(meta, table) == 0 || done == meta.vertices {
-                self.whole.update(self.digest.finalize_reset());
-            }
+        self.digest.update(&head);
+        if let Some(tail) = tail {
+            self.whole.update(std::mem::replace(&mut self.digest, tail).finalize());
         }
+        hashes.iter().for_each(|hash| self.whole.update(hash));
+        self.census.add(&census);
         Ok(())
     }
 
     fn gives_fingerprint(self) -> bool {
         let meta = self.dataset.meta();
-        let paired =
-            self.kinds.iter().zip(self.is_paired).map(|(&size, is_paired)| size * u32::from(is_paired));
-        let is_true = |pairs: &Pairs| {
-            paired.eq(pairs.kinds.iter().copied())
-                && self.kinds.last() != Some(&0)
-                && pairs.types.max(1) as usize == self.types
-                && (meta.edge_features > 0 || !pairs.symmetric_but_for_features)
-        };
-        meta.pairs.as_ref().is_none_or(is_true) && format!("{:x}", self.whole.finalize()) == meta.fingerprint
+        meta.pairs.as_ref().is_none_or(|pairs| self.census.bears_out(meta, pairs))
+            && format!("{:x}", self.whole.finalize()) == meta.fingerprint
     }
 }

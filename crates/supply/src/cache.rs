@@ -100,7 +100,8 @@ impl TileCache {
         let (stamp, mut passed) = (dataset.stamp()?, lock(&self.passed));
         let request = Request { fingerprint: fingerprint.into(), wanted: Wanted::Stamp };
         if *passed != stamp.digest && network.ask(None, &request).ok() != Some(stamp.digest.clone().into()) {
-            check_unless_marked(&dataset, &stamp, &|| Ok(()))
+            // An agent's memory is capped.
+            check_unless_marked(&dataset, &stamp, 1, &|| Ok(()))
                 .map_err(|error| Unavailable::at(location, vec![format!("{error:#}")]))?;
         }
         passed.clone_from(&stamp.digest);

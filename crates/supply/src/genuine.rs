@@ -19,6 +19,9 @@ const REMEMBERED_FROM_BYTES: u64 = 256 << 20;
 /// A file's times are coarse, so a write that comes sooner than this after another may not change them.
 const SETTLED_AFTER_SECONDS: i64 = 3;
 
+/// So many threads hash faster than any disk reads, and each holds 10 to 30 MB.
+const MOST_READERS: usize = 16;
+
 /// A dataset that has [passed](check_genuine).
 pub struct Genuine {
     /// The description that has passed, which need not be what the caller found there a moment ago.
@@ -49,7 +52,7 @@ pub fn check_genuine(location: &str, go_on: &dyn Fn() -> Result<()>) -> Result<G
         }
         let dataset = Dataset::open(Path::new(location))?;
         let stamp = dataset.stamp()?;
-        let digests = check_unless_marked(&dataset, &stamp, go_on)?;
+        let digests = check_unless_marked(&dataset, &stamp, readers(), go_on)?;
         Genuine::new(&dataset, digests, Some(stamp.digest))
     })
 }
@@ -58,8 +61,12 @@ pub fn check_genuine(location: &str, go_on: &dyn Fn() -> Result<()>) -> Result<G
 /// written to.
 pub fn hold_genuine(dataset: &Dataset) -> Result<()> {
     let stamp = dataset.stamp()?;
-    progress::watched(|| check_unless_marked(dataset, &stamp, &|| Ok(())))?;
+    progress::watched(|| check_unless_marked(dataset, &stamp, readers(), &|| Ok(())))?;
     dataset.hold_to(&stamp.digest)
+}
+
+fn readers() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(MOST_READERS)
 }
 
 /// The file that has the digests of a dataset with this stamp once it has passed, if they can safely be kept.
@@ -73,6 +80,7 @@ fn mark_of(stamp: &Stamp) -> Option<PathBuf> {
 pub(crate) fn check_unless_marked(
     dataset: &Dataset,
     stamp: &Stamp,
+    threads: usize,
     go_on: &dyn Fn() -> Result<()>,
 ) -> Result<Digests> {
     let mark = mark_of(stamp);
@@ -80,7 +88,7 @@ pub(crate) fn check_unless_marked(
         return Ok(digests);
     }
     dataset.flush_others_writes();
-    let digests = dataset.check_fingerprint(dataset, &dataset.folder().to_string_lossy(), go_on)?;
+    let digests = dataset.check_own_fingerprint(threads, go_on)?;
     // Without its mark the dataset is only read again.
     let _ = mark.map(|mark| fs::write(mark, digests.to_bytes()));
     Ok(digests)

@@ -25,8 +25,8 @@ pub mod scaled;
 pub mod scoring;
 mod self_test;
 pub mod signs;
-mod tile_sum;
 pub mod streaming;
+mod tile_sum;
 
 pub use isa::Isa;
 pub use pages::Pages;

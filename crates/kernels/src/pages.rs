@@ -34,8 +34,13 @@ impl<T: Pod> Pages<T> {
     /// Maps the array and makes it resident now, so that a lack of memory shows at once.
     pub fn resident(len: usize) -> io::Result<Self> {
         let mut pages = Self::new(len)?;
-        pages.iter_mut().step_by(PAGE_BYTES.div_ceil(size_of::<T>())).for_each(|item| *item = T::zeroed());
+        Self::touch(&mut pages);
         Ok(pages)
+    }
+
+    /// Makes a stretch of a new array resident.
+    pub fn touch(items: &mut [T]) {
+        items.iter_mut().step_by(PAGE_BYTES.div_ceil(size_of::<T>())).for_each(|item| *item = T::zeroed());
     }
 }
 

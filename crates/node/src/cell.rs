@@ -120,7 +120,7 @@ impl Cell {
         };
         let optimizer = Optimizer::new(&setup.optimizer, model, training.batches_per_epoch)?;
         let spill = Spill::new(&layout, part.blocks(), &setup.outbox.join(format!("spill-{}", setup.node)))?;
-        let (workers, pool) = (Workers::new(&layout, threads)?, Pool::new(&layout, &part)?);
+        let (pool, workers) = (Pool::new(&layout, &part, threads)?, Workers::new(&layout, threads)?);
         let references = Mutex::new(References::new(&layout)?);
         let twins = (program.clone(), optimizer.clone(), training.clone());
         Ok((

@@ -116,12 +116,13 @@ impl Part {
     /// Fills `into`, which is empty or has a row for each mirror.
     fn read_mirrors<T>(
         &self,
-        into: &mut [T],
+        mut into: &mut [T],
         read: fn(&Dataset, Range<u32>, &mut [T]) -> Result<()>,
     ) -> Result<()> {
         let width = (into.len() / self.mirrors.len().max(1)).max(1);
-        let mut rows = self.mirrors.iter().zip(into.chunks_mut(width));
-        rows.try_for_each(|(&id, row)| read(&self.dataset, id..id + 1, row))
+        let runs = self.mirrors.chunk_by(|&id, &next| id + 1 == next);
+        runs.map_while(|ids| Some((ids, into.split_off_mut(..ids.len() * width)?)))
+            .try_for_each(|(ids, rows)| read(&self.dataset, ids[0]..ids[0] + ids.len() as u32, rows))
     }
 
     /// Fails if a bit of the graph has flipped since it was loaded.
@@ -154,7 +155,7 @@ impl Part {
         for (rows, ids) in mirrored.iter_mut().zip(&listed.0) {
             rows.extend(ids.iter().filter(|&&id| sites.owner(id) == self.me).map(|&id| sites.row(id)));
         }
-        for &direction in directions {
+        for &direction in directions.iter().filter(|_| sites.has_hubs()) {
             self.each_list(direction, |vertex, edges, span| {
                 for &other in edges.neighbours[span].iter().filter(|&&other| sites.owner(other) != self.me) {
                     let rows = &mut mirrored[sites.owner(other).index()];
@@ -194,12 +195,6 @@ impl Part {
             progress::bounded(|| vertices.for_each(|(row, vertex)| visit(vertex, &edges, edges.span(row))));
         }
         Ok(())
-    }
-
-    /// The local row of a vertex that is owned or mirrored here.
-    pub fn local_row(&self, sites: &Sites, vertex: u32) -> u32 {
-        let owner = sites.owner(vertex);
-        if owner == self.me { sites.row(vertex) } else { self.mirror_row(owner, vertex) }
     }
 
     fn mirror_row(&self, owner: Partition, vertex: u32) -> u32 {

@@ -4,15 +4,19 @@ use std::io;
 use std::mem::take;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
+use std::thread;
 
 use anyhow::Result;
 use stratum_base::lock;
 use stratum_kernels::Pages;
 use stratum_kernels::checksum::Seal;
-use stratum_plan::{Layout, Shape};
+use stratum_plan::{Layout, STACK_BYTES, Shape};
 
 use crate::part::Part;
 use crate::seals::{Blocks, Verifier};
+
+/// How much of a matrix a thread makes resident at a time: four huge pages.
+const TOUCHED_WORDS: usize = 2 << 20;
 
 type Free = Arc<Mutex<Vec<FreeMatrix>>>;
 
@@ -52,17 +56,28 @@ pub(crate) struct Matrix {
 }
 
 impl Pool {
-    pub fn new(layout: &Layout, part: &Part) -> io::Result<Self> {
+    /// So many `threads` make it resident, so that a lack of memory shows at once. The budget has their stacks as long
+    /// as there are no workers.
+    pub fn new(layout: &Layout, part: &Part, threads: usize) -> io::Result<Self> {
         let shapes = layout.matrices.iter().flat_map(|(&shape, &count)| std::iter::repeat_n(shape, count));
-        let spares = shapes
-            .map(|shape| Ok(FreeMatrix { shape, rows: Pages::resident(layout.words(shape))?, seals: None }));
+        let spares =
+            shapes.map(|shape| Ok(FreeMatrix { shape, rows: Pages::new(layout.words(shape))?, seals: None }));
+        let mut spares = spares.collect::<io::Result<Vec<_>>>()?;
+        let stretches = Mutex::new(spares.iter_mut().flat_map(|spare| spare.rows.chunks_mut(TOUCHED_WORDS)));
+        let touch = || std::iter::from_fn(|| lock(&stretches).next()).for_each(Pages::touch);
+        thread::scope(|scope| {
+            let start = |_| thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, touch);
+            let others = (1..threads).map(start).collect::<io::Result<Vec<_>>>();
+            touch();
+            others.map(|all| all.into_iter().for_each(|it| it.join().expect("a panic ends the process")))
+        })?;
         let extent = Extent {
             tile_rows: part.tile_rows,
             owned_rows: part.owned_rows(),
             first_mirror_row: part.first_mirror_row(),
             used_rows: part.used_rows(),
         };
-        Ok(Self { free: Arc::new(Mutex::new(spares.collect::<io::Result<_>>()?)), extent })
+        Ok(Self { free: Arc::new(Mutex::new(spares)), extent })
     }
 
     /// A matrix with stale contents, if one is free. Whoever writes over them first checks any seals.

@@ -9,12 +9,12 @@ use stratum_base::{Partition, progress};
 use stratum_graph::{Direction, Meta, TileEdges};
 use stratum_kernels::neighbours::NARROW_TERMS;
 use stratum_model::{Edges, Loops};
-use stratum_plan::{Choices, Cover, Flow, MOST_LONG_LISTS};
+use stratum_plan::{Cover, Flow, MOST_LONG_LISTS};
 
 use crate::collective::Replicas;
 use crate::delegation::{Delegated, Delegation};
 use crate::part::Part;
-use crate::sites::Sites;
+use crate::sites::{Held, Sites};
 
 /// The type of an added self loop, which passes every filter.
 pub(crate) const EVERY_TYPE: u16 = u16::MAX;
@@ -66,10 +66,20 @@ impl Lists {
         }
     }
 
+    #[inline(always)]
     fn push(&mut self, term: Term) {
         self.sources.push(term.source);
         self.weights.iter_mut().for_each(|weights| weights.push(term.weight));
         self.types.iter_mut().for_each(|types| types.push(term.edge_type));
+    }
+
+    /// Adds one of a tile's edges, whose source has this local `row`.
+    #[inline(always)]
+    fn push_edge(&mut self, edges: &TileEdges, edge: usize, row: u32) {
+        self.push(Term::of(edges, edge, row));
+        if !edges.attrs.is_empty() {
+            self.attrs.extend_from_slice(edges.attr(edge));
+        }
     }
 
     /// Gives every array room for this many terms.
@@ -296,22 +306,28 @@ fn gathered(
     let mut terms_from = vec![0; sites.partitions()];
     let mut delegation = Delegation::new(part.dataset.meta(), sites.partitions());
     let mut cover = Cover::new(sites.partitions());
+    let held = Held::new(sites, part.me, &part.mirrors, part.first_mirror_row() as u32);
+    // Where in a vertex's list the edges are that other partitions sum.
+    let mut far = Vec::<u32>::new();
     part.each_list(direction, |vertex, edges, span| {
-        let row = sites.row(vertex);
-        cover.find(
-            part.me,
-            edges.neighbours[span.clone()].iter().map(|&source| sites.choices(source, vertex)),
-        );
-        let loops = span.clone().filter(|&edge| edges.neighbours[edge] == vertex);
-        for edge in loops.chain(span.filter(|&edge| edges.neighbours[edge] != vertex)) {
+        let (row, sources) = (sites.row(vertex), &edges.neighbours[span.clone()]);
+        if sources.contains(&vertex) {
+            let loops = span.clone().filter(|&edge| edges.neighbours[edge] == vertex);
+            loops.for_each(|edge| local.push_edge(edges, edge, row));
+        }
+        far.clear();
+        far.reserve_exact(sources.len());
+        for (at, &source) in (0..).zip(sources).filter(|&(_, &source)| source != vertex) {
+            match held.row_summed_here(source, vertex) {
+                Some(source) => local.push_edge(edges, span.start + at as usize, source),
+                None => far.push(at),
+            }
+        }
+        cover.find(part.me, far.iter().map(|&at| sites.choices(sources[at as usize], vertex)));
+        for edge in far.iter().map(|&at| span.start + at as usize) {
             let source = edges.neighbours[edge];
             let choices = sites.choices(source, vertex);
             let site = cover.site(choices);
-            if site == part.me {
-                local.push(Term::of(edges, edge, part.local_row(sites, source)));
-                local.attrs.extend_from_slice(edges.attr(edge));
-                continue;
-            }
             if !choices.mirrors.is_empty() {
                 let (position, term) = (sites.position(vertex), Term::of(edges, edge, source));
                 delegation.push(site, Delegated { position, term, attr: edges.attr(edge) });
@@ -332,8 +348,11 @@ fn gathered(
 fn scattered(part: &Part, sites: &Sites, direction: Direction, planned: &Flow) -> Result<(Lists, Vec<u32>)> {
     let mut terms = Vec::with_capacity(planned.remote_edges as usize);
     each_scattered(part, sites, direction, |term, _, _| terms.push(term))?;
-    let key =
-        |&(to, term): &(u32, Term)| (sites.position(to), term.source, term.edge_type, term.weight.to_bits());
+    let key = |&(position, term): &(u32, Term)| {
+        let [high, low] = [[position, term.source], [term.edge_type.into(), term.weight.to_bits()]]
+            .map(|[high, low]| u64::from(high) << 32 | u64::from(low));
+        u128::from(high) << 64 | u128::from(low)
+    };
     progress::bounded(|| terms.sort_unstable_by_key(key));
 
     let meta = part.dataset.meta();
@@ -341,7 +360,7 @@ fn scattered(part: &Part, sites: &Sites, direction: Direction, planned: &Flow) -
     let mut positions = Vec::with_capacity(planned.rows_out as usize);
     for list in terms.chunk_by(|a, b| a.0 == b.0) {
         progress::note();
-        positions.push(sites.position(list[0].0));
+        positions.push(list[0].0);
         list.iter().for_each(|&(_, term)| remote.push(term));
         remote.end_list();
     }
@@ -359,7 +378,7 @@ fn scattered(part: &Part, sites: &Sites, direction: Direction, planned: &Flow) -
     Ok((remote, positions))
 }
 
-/// Visits each edge that can only be summed here, for another partition: its destination and term, and its place in a tile.
+/// Visits each edge that can only be summed here, for another partition: its destination's position, its term, and its place in a tile.
 fn each_scattered(
     part: &Part,
     sites: &Sites,
@@ -367,11 +386,10 @@ fn each_scattered(
     mut visit: impl FnMut((u32, Term), &TileEdges, usize),
 ) -> Result<()> {
     part.each_list(direction, |vertex, edges, span| {
-        for edge in span {
+        for edge in if sites.is_listed(vertex) { 0..0 } else { span } {
             let destination = edges.neighbours[edge];
-            let is_fixed_here = |it: Choices| it.usual == part.me && it.mirrors.is_empty();
-            if sites.owner(destination) != part.me && is_fixed_here(sites.choices(vertex, destination)) {
-                visit((destination, Term::of(edges, edge, sites.row(vertex))), edges, edge);
+            if sites.owner(destination) != part.me && !sites.is_hub_end(vertex, destination) {
+                visit((sites.position(destination), Term::of(edges, edge, sites.row(vertex))), edges, edge);
             }
         }
     })

@@ -5,9 +5,9 @@
 //! the plan lists mirrors of a source, its edges' destinations choose among them ([`stratum_plan::Cover`]).
 
 use anyhow::Result;
-use stratum_base::{Partition, TileId};
+use stratum_base::{Partition, TileId, progress};
 use stratum_graph::Dataset;
-use stratum_plan::{Choices, MirrorIndex, Plan};
+use stratum_plan::{Choices, MirrorIndex, Plan, VertexSet};
 
 /// Every vertex's owner and place.
 pub(crate) struct Sites<'a> {
@@ -73,19 +73,61 @@ impl<'a> Sites<'a> {
         self.position(vertex) - ((self.first_ranks[self.owner(vertex).index()] as u32) << self.tile_shift)
     }
 
+    pub fn has_hubs(&self) -> bool {
+        !self.hubs.is_empty()
+    }
+
+    /// Whether a vertex has listed mirrors, so that its edges' destinations choose where they are summed.
+    pub fn is_listed(&self, vertex: u32) -> bool {
+        !self.listed.of(vertex).is_empty()
+    }
+
     fn is_hub(&self, vertex: u32) -> bool {
         self.is_hub[vertex as usize / 64] >> (vertex % 64) & 1 == 1
     }
 
     /// Whether `vertex` is the hub end of its edge with `other`.
+    #[inline]
     pub fn is_hub_end(&self, vertex: u32, other: u32) -> bool {
         let order = |hub| (self.hubs[self.hubs.partition_point(|&(id, _)| id < hub)].1, hub);
         self.is_hub(vertex) && (!self.is_hub(other) || order(vertex) > order(other))
     }
 
     /// The partitions that may add `source`'s row to `destination`'s sum.
+    #[inline]
     pub fn choices(&self, source: u32, destination: u32) -> Choices<'_> {
         let usual = self.owner(if self.is_hub_end(source, destination) { destination } else { source });
         Choices { usual, mirrors: self.listed.of(source) }
+    }
+}
+
+/// The vertices that one partition owns or mirrors.
+pub(crate) struct Held<'a> {
+    sites: &'a Sites<'a>,
+    me: Partition,
+    mirrors: VertexSet,
+    /// Of those, by id.
+    rows: Vec<u32>,
+}
+
+impl<'a> Held<'a> {
+    /// `mirrors` have consecutive rows from `first_row` on.
+    pub fn new(sites: &'a Sites, me: Partition, mirrors: &[u32], first_row: u32) -> Self {
+        let mut rows = Vec::from_iter(first_row..first_row + mirrors.len() as u32);
+        let id = |row: &u32| mirrors[(row - first_row) as usize];
+        progress::bounded(|| rows.sort_unstable_by_key(id));
+        Self { sites, me, mirrors: VertexSet::new(rows.iter().map(id)), rows }
+    }
+
+    /// The local row of `source`, if its edge to an owned `destination` is summed here. It is wherever it can be.
+    #[inline]
+    pub fn row_summed_here(&self, source: u32, destination: u32) -> Option<u32> {
+        let sites = self.sites;
+        if sites.owner(source) == self.me {
+            return Some(sites.row(source));
+        }
+        // A hub may be mirrored for other edges than this one.
+        let serves = !sites.is_hub(source) || sites.choices(source, destination).has(self.me);
+        self.mirrors.number(source).filter(|_| serves).map(|number| self.rows[number])
     }
 }

@@ -514,7 +514,8 @@ impl Demand<'_> {
             count => 48 * count + self.meta.vertices / 4 + 48 * count.min(self.largest_tile_edges),
         };
         let hubs = 3 * 16 * self.hubs + self.meta.vertices / 8 + 8 * counts.mirrored;
-        flows[0].max(flows[1]) + hubs + listed + 2 * self.largest_tile_edges * self.meta.edge_bytes()
+        let held = if counts.mirrors == 0 { 0 } else { self.meta.vertices / 4 + 4 * counts.mirrors };
+        flows[0].max(flows[1]) + hubs + listed + held + 2 * self.largest_tile_edges * self.meta.edge_bytes()
     }
 
     /// The model, its tape, the program and the plan, as parsed and as JSON.

@@ -1,16 +1,25 @@
-//! The all-to-all, in rounds, that everything among a stage's replicas is made of.
+//! The all-to-all that everything among a stage's replicas is made of.
 //!
-//! In each round a node sends to the partition one after it, then two after it, and so on, and receives
-//! from one before it, two before it, and so on. Every thread has a hand in both: it holds at most one frame
-//! to send and one round to receive, and sleeps only when neither can move.
+//! Every thread both sends and receives. It holds at most one frame to send and one round to receive, takes that
+//! round's frames from whichever peers have them, and sleeps only when nothing that it holds can move.
 //!
-//! A thread begins the earliest frame whose link is not busy, and whoever frees a link looks again before it
-//! sleeps. The earliest frame not yet delivered is then always being both written and read, so nothing
-//! deadlocks however small the sockets' buffers are.
+//! # Why it cannot deadlock
+//!
+//! Order all frames by [slot](crate::legs), and then by how far round the ring they go. Every link carries its own in
+//! that order. Take the earliest that is not yet delivered. All earlier rounds have their frames, so they end, and it
+//! becomes ready.
+//!
+//! - *It is written.* A thread claims only the earliest frame whose link is not busy, and nothing while that one is
+//!   not ready. Whoever frees a link looks again before it sleeps or leaves. So a thread holds this frame or is free to.
+//! - *It is read.* Rounds are handed out in order, so a thread has its round, and always watches the earliest frame
+//!   that it lacks. It stays with another only once that has begun to arrive, whose writer never lets go of it.
+//!
+//! Neither needs any room in the sockets' buffers.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -22,15 +31,18 @@ use stratum_kernels::packing::Unpacker;
 use stratum_wire::{Incoming, Outgoing};
 
 use crate::collective::Replicas;
-use crate::seals::ensure_intact;
-use crate::workers::{FrameBuffers, Queue, Worker, Workspace};
-
+use crate::legs::{Backlog, Leg, Slot, Slots};
 use crate::mesh::Peer;
+use crate::seals::ensure_intact;
+use crate::workers::{FrameBuffers, Queue, Worker};
 
 /// Before a round, a thread makes the frames of up to this many rounds from it. While it waits it makes any.
 const LEAD_ROUNDS: usize = 4;
 
-/// One frame's place: the partition at the other end, and the round.
+/// The most links on which a thread looks for its round's frames at a time.
+const WATCHED_LINKS: usize = 8;
+
+/// One frame's place in its leg: the partition at the other end, and the round.
 #[derive(Clone, Copy)]
 pub(crate) struct FrameId {
     pub partition: Partition,
@@ -61,22 +73,19 @@ impl Made {
     }
 }
 
-type Make<'a> = &'a (dyn Fn(&mut FrameBuffers, FrameId) -> Made + Sync);
-
-/// What the threads of one all-to-all share.
+/// What the threads of one all-to-all share. Links are listed by shift.
 struct Progress<'a> {
     replicas: Replicas<'a>,
-    make: Make<'a>,
-    /// How many rounds each partition is sent.
-    rounds_to: Vec<usize>,
-    /// How many of them have been begun.
-    begun: Mutex<Vec<usize>>,
-    /// How many frames in hand make a link busy. It is more than one only if threads outnumber links.
-    busy_frames: usize,
-    /// By partition and way, the round whose frame may use the link.
-    turns: Vec<[AtomicUsize; 2]>,
-    /// By thread and way, the ticket of a turn that it sleeps for, or zero.
-    sleepers: Vec<[AtomicUsize; 2]>,
+    /// How many all-to-alls the generation had before.
+    number: u64,
+    legs: &'a [Leg<'a>],
+    sent: &'a [Slots],
+    received: Slots,
+    backlog: Mutex<Backlog>,
+    /// By link and way, the slot whose frame may use it.
+    turns: Vec<[AtomicU64; 2]>,
+    /// By thread and way, the slot whose turn it sleeps for, or the end.
+    sleepers: Vec<[AtomicU64; 2]>,
     waiting: Mutex<Waiting>,
 }
 
@@ -96,113 +105,200 @@ impl Waiting {
     }
 }
 
+impl Replicas<'_> {
+    /// The partition that is sent to, or received from, so many places round the ring.
+    fn at(self, way: Way, shift: usize) -> Partition {
+        let (count, me) = (self.mesh.replicas.len(), self.mesh.me.index());
+        Partition(((me + if matches!(way, Way::Out) { shift } else { count - shift }) % count) as u32)
+    }
+}
+
 impl<'a> Progress<'a> {
-    fn peer(&self, due: FrameId) -> &'a Peer {
-        self.replicas.mesh.replicas[due.partition.index()].as_ref().expect("a node sends itself nothing")
+    fn peer(&self, way: Way, shift: usize) -> &'a Peer {
+        let peer = &self.replicas.mesh.replicas[self.replicas.at(way, shift).index()];
+        peer.as_ref().expect("a node sends itself nothing")
     }
 
-    /// Claims the earliest frame whose link is not busy, if it is of a round before `end`.
-    fn claim(&self, end: usize) -> Option<FrameId> {
-        let (count, me, mut begun) = (self.rounds_to.len(), self.replicas.mesh.me.index(), lock(&self.begun));
-        let is_open = |&to: &usize| {
-            let busy_from = self.turns[to][Way::Out as usize].load(SeqCst) + self.busy_frames;
-            begun[to] < end.min(self.rounds_to[to]).min(busy_from)
-        };
-        let to = (me + 1..count).chain(0..me).filter(is_open).min_by_key(|&to| begun[to])?;
-        begun[to] += 1;
-        Some(FrameId { partition: Partition(to as u32), round: begun[to] - 1 })
+    fn frame(&self, slot: Slot, shift: usize) -> FrameId {
+        FrameId { partition: self.replicas.at(Way::Out, shift), round: slot.round() }
     }
 
-    fn ticket(&self, due: FrameId) -> usize {
-        1 + due.round * self.turns.len() + due.partition.index()
+    fn has_turn(&self, way: Way, slot: Slot, shift: usize) -> bool {
+        self.turns[shift][way as usize].load(SeqCst) == slot.0
     }
 
-    fn has_turn(&self, way: Way, due: FrameId) -> bool {
-        self.turns[due.partition.index()][way as usize].load(SeqCst) == due.round
+    /// Gives a link to its next frame.
+    fn pass_turn(&self, way: Way, slot: Slot, shift: usize) {
+        let next = if matches!(way, Way::Out) { &self.sent[shift] } else { &self.received }.after(slot);
+        self.turns[shift][way as usize].store(next.0, SeqCst);
+        for (sleeper, waker) in self.sleepers.iter().zip(&self.replicas.workers.wakers) {
+            if next != Slot::END && sleeper[way as usize].load(SeqCst) == next.0 {
+                waker.wake();
+            }
+        }
     }
 
-    /// Gives the link to the next round's frame.
-    fn pass_turn(&self, way: Way, due: FrameId) {
-        let next = FrameId { round: due.round + 1, ..due };
-        self.turns[due.partition.index()][way as usize].store(next.round, SeqCst);
-        let sleeper = self.sleepers.iter().position(|it| it[way as usize].load(SeqCst) == self.ticket(next));
-        sleeper.inspect(|&thread| self.replicas.workers.wakers[thread].wake());
+    /// Wakes the threads if a frame that was not ready may be so now.
+    fn end_round(&self, thread: usize) {
+        if std::mem::take(&mut lock(&self.backlog).is_held_up) {
+            let wakers = self.replicas.workers.wakers.iter().enumerate();
+            wakers.filter(|&(other, _)| other != thread).for_each(|(_, waker)| waker.wake());
+        }
     }
 }
 
-/// One thread's sending, which it goes on with whenever it would otherwise wait.
-struct Sending<'a> {
+/// A frame in a thread's outbox.
+struct Held {
+    slot: Slot,
+    shift: usize,
+    bytes: usize,
+    outgoing: Outgoing,
+}
+
+/// A link that a round has yet to receive from.
+#[derive(Clone, Copy)]
+struct Awaited {
+    shift: usize,
+    /// Whether its socket was found empty. If not, an earlier round still had the link.
+    was_read: bool,
+}
+
+/// One thread's part in the all-to-all.
+struct Thread<'a> {
     progress: &'a Progress<'a>,
-    thread: usize,
+    number: usize,
     outbox: &'a mut FrameBuffers,
-    /// The frame in the outbox, with its length.
-    held: Option<(FrameId, usize, Outgoing)>,
+    held: Option<Held>,
+    /// The round that it receives, the links that it has yet to try, and those before them that had nothing.
+    round: Slot,
+    untried: VecDeque<usize>,
+    passed_over: Vec<Awaited>,
 }
 
-impl Sending<'_> {
+impl Thread<'_> {
     /// Sends what it can of the held frame. Returns whether the outbox is free.
     fn push(&mut self) -> Result<bool> {
-        let Some((due, bytes, frame)) = &mut self.held else { return Ok(true) };
-        let (progress, due, payload) = (self.progress, *due, self.outbox.frame_of(*bytes));
-        if !progress.has_turn(Way::Out, due)
-            || (*bytes > 0 && !progress.peer(due).try_send(frame, payload)?)
+        let Some(Held { slot, shift, bytes, outgoing }) = &mut self.held else { return Ok(true) };
+        let (progress, payload) = (self.progress, self.outbox.frame_of(*bytes));
+        if !progress.has_turn(Way::Out, *slot, *shift)
+            || (*bytes > 0 && !progress.peer(Way::Out, *shift).try_send(outgoing, payload)?)
         {
             return Ok(false);
         }
-        progress.pass_turn(Way::Out, due);
+        progress.pass_turn(Way::Out, *slot, *shift);
+        lock(&progress.backlog).release(*shift);
         self.held = None;
         Ok(true)
     }
 
-    /// Makes and sends one more frame of a round before `end`, if it can. Returns whether it made one.
-    fn advance(&mut self, end: usize) -> Result<bool> {
-        self.progress.replicas.generation.check()?;
+    /// Makes and sends one more frame of a slot before `end`, if it can. Returns whether it made one.
+    fn advance(&mut self, end: Slot) -> Result<bool> {
+        let progress = self.progress;
+        progress.replicas.generation.check()?;
         if !self.push()? {
             return Ok(false);
         }
-        let Some(due) = self.progress.claim(end) else { return Ok(false) };
-        let Made { bytes, checksum } = (self.progress.make)(self.outbox, due);
+        let is_ready = |slot: Slot, shift| (progress.legs[slot.leg()].is_ready)(progress.frame(slot, shift));
+        let Some((slot, shift)) = lock(&progress.backlog).claim(progress.sent, end, is_ready) else {
+            return Ok(false);
+        };
+        let Made { bytes, checksum } =
+            (progress.legs[slot.leg()].make)(self.outbox, progress.frame(slot, shift));
         progress::note();
         let payload = self.outbox.frame_of(bytes);
-        self.held = Some((due, bytes, Outgoing::new(due.round as u64, payload)?));
+        let outgoing = Outgoing::new(slot.tag(progress.number), payload)?;
+        self.held = Some(Held { slot, shift, bytes, outgoing });
         ensure_intact(checksum.is_none_or(|it| it == checksum::bytes(payload)), "a frame to be sent")?;
         self.push().map(|_| true)
     }
 
-    /// Sleeps until the held frame may be able to move, or the `awaited` one, which has so many bytes.
-    fn sleep(&self, awaited: Option<(FrameId, usize)>) -> Result<()> {
-        let (progress, tickets) = (self.progress, &self.progress.sleepers[self.thread]);
-        let held = self.held.as_ref().map(|&(due, bytes, _)| (due, bytes));
+    /// Sleeps until the held frame may be able to move, or a frame may be ready, or one of the `awaited` may have come.
+    fn sleep(&self, awaited: &[Awaited]) -> Result<()> {
+        let (progress, tickets) = (self.progress, &self.progress.sleepers[self.number]);
         // A turn that is passed after its ticket shows wakes the thread, and one passed before is seen here.
-        let moving = [(Way::In, awaited), (Way::Out, held)].map(|(way, frame)| {
-            tickets[way as usize].store(frame.map_or(0, |(due, _)| progress.ticket(due)), SeqCst);
-            frame.filter(|&(due, _)| progress.has_turn(way, due))
-        });
-        if moving.iter().flatten().all(|&(_, bytes)| bytes > 0) {
-            let [readable, writable] = moving.map(|frame| Some(&*progress.peer(frame?.0).link));
+        tickets[Way::In as usize].store(if awaited.is_empty() { Slot::END } else { self.round }.0, SeqCst);
+        tickets[Way::Out as usize].store(self.held.as_ref().map_or(Slot::END, |it| it.slot).0, SeqCst);
+        let held = self.held.as_ref().filter(|it| progress.has_turn(Way::Out, it.slot, it.shift));
+        let has_new_turn = |it: &Awaited| !it.was_read && progress.has_turn(Way::In, self.round, it.shift);
+        if held.is_none_or(|it| it.bytes > 0) && !awaited.iter().any(has_new_turn) {
+            let link = |way, shift| &*progress.peer(way, shift).link;
+            let readable = awaited.iter().filter(|it| it.was_read).map(|it| link(Way::In, it.shift));
+            let (writable, waker) =
+                (held.map(|it| link(Way::Out, it.shift)), &progress.replicas.workers.wakers[self.number]);
             lock(&progress.waiting).change(1, 0);
-            let woken = progress.replicas.workers.wakers[self.thread].wait(readable, writable, POLL);
+            let woken = waker.wait(readable, writable, POLL);
             lock(&progress.waiting).change(-1, 0);
             woken?;
         }
-        tickets.iter().for_each(|ticket| ticket.store(0, SeqCst));
+        tickets.iter().for_each(|ticket| ticket.store(Slot::END.0, SeqCst));
         Ok(())
+    }
+
+    /// Receives the round's frame from one link into the start of `room`, and returns its length. If none of it has
+    /// come, the link is passed over for now.
+    fn receive(&mut self, shift: usize, room: &mut [u8], incoming: &mut Incoming) -> Result<Option<usize>> {
+        let (progress, round) = (self.progress, self.round);
+        let (peer, has_turn) = (progress.peer(Way::In, shift), progress.has_turn(Way::In, round, shift));
+        let awaited = Awaited { shift, was_read: has_turn };
+        loop {
+            let found = match (has_turn, room.is_empty()) {
+                (false, _) => None,
+                (true, true) => Some(0),
+                (true, false) => peer.try_receive_up_to(incoming, round.tag(progress.number), room)?,
+            };
+            if found.is_some() {
+                progress.pass_turn(Way::In, round, shift);
+                return Ok(found);
+            }
+            if !incoming.has_begun() {
+                return self.pass_over(awaited).map(|()| None);
+            }
+            if !self.advance(Slot::END)? {
+                self.sleep(&[awaited])?;
+            }
+        }
+    }
+
+    /// Once all the watched links have had nothing, it sends or sleeps before they are tried again.
+    fn pass_over(&mut self, link: Awaited) -> Result<()> {
+        self.passed_over.push(link);
+        if self.passed_over.len() == WATCHED_LINKS || self.untried.is_empty() {
+            if !self.advance(Slot::END)? {
+                self.sleep(&self.passed_over)?;
+            }
+            self.try_again();
+        }
+        Ok(())
+    }
+
+    fn try_again(&mut self) {
+        self.passed_over.drain(..).rev().for_each(|link| self.untried.push_front(link.shift));
+    }
+
+    fn next_link(&mut self) -> Option<usize> {
+        if self.untried.is_empty() {
+            self.try_again();
+        }
+        self.untried.pop_front()
     }
 }
 
-/// The right to receive one frame. It must be used, if only on an empty frame, which is never sent.
+/// A try for one partition's frame. It must be used, if only on an empty frame, which is never sent.
+/// If the frame has yet to come, nothing is received, and the partition gets another turn.
 pub(crate) struct Turn<'t, 'a> {
     pub partition: Partition,
-    round: usize,
-    sending: &'t RefCell<Sending<'a>>,
+    shift: usize,
+    thread: &'t RefCell<Thread<'a>>,
 }
 
 impl Turn<'_, '_> {
     /// Receives a frame whose size both ends know, and gives it to `take`. The link's checksum guards it until then.
     pub fn receive<T: Pod>(self, frame: &mut [T], take: impl FnOnce(&[T])) -> Result<()> {
-        let (sender, due, mut incoming) = (self.partition, frame.len(), Incoming::default());
-        let found = self.receive_up_to(frame, &mut incoming)?.len();
-        ensure!(found == due, "partition {sender} sent {found} items in place of {due}");
+        let (sender, due, mut incoming) = (self.partition, size_of_val(frame), Incoming::default());
+        let found =
+            self.thread.borrow_mut().receive(self.shift, bytemuck::cast_slice_mut(frame), &mut incoming)?;
+        let Some(found) = found else { return Ok(()) };
+        ensure!(found == due, "partition {sender} sent {found} bytes in place of {due}");
         take(frame);
         ensure_intact(
             due == 0 || incoming.vouches_for(bytemuck::cast_slice(frame)),
@@ -210,88 +306,76 @@ impl Turn<'_, '_> {
         )
     }
 
-    /// Receives a frame into the start of `room`, and returns it. Both ends must know whether it is empty, and
-    /// then so must `room` be.
-    fn receive_up_to<'r, T: Pod>(self, room: &'r mut [T], incoming: &mut Incoming) -> Result<&'r mut [T]> {
-        let (sending, due) =
-            (&mut *self.sending.borrow_mut(), FrameId { partition: self.partition, round: self.round });
-        let (progress, bytes) = (sending.progress, bytemuck::cast_slice_mut(room));
-        loop {
-            let found = match (progress.has_turn(Way::In, due), bytes.is_empty()) {
-                (false, _) => None,
-                (true, true) => Some(0),
-                (true, false) => progress.peer(due).try_receive_up_to(incoming, due.round as u64, bytes)?,
-            };
-            if let Some(found) = found {
-                progress.pass_turn(Way::In, due);
-                return Ok(&mut room[..found / size_of::<T>()]);
-            }
-            if !sending.advance(usize::MAX)? {
-                sending.sleep(Some((due, bytes.len())))?;
-            }
-        }
-    }
-
     /// Receives a packed frame, unless it would have no rows. Returns its reader, and the checksum that it carries.
     pub fn receive_packed(self, room: &mut [u32], rows: usize) -> Result<Option<(Unpacker<'_>, i64)>> {
-        let words = if rows == 0 { 0 } else { room.len() };
-        let frame = Unpacker::new(self.receive_up_to(&mut room[..words], &mut Incoming::default())?);
-        ensure!(frame.is_some() || rows == 0, "a packed frame lacks its end");
+        let bytes: &mut [u8] = if rows == 0 { &mut [] } else { bytemuck::cast_slice_mut(room) };
+        let found = self.thread.borrow_mut().receive(self.shift, bytes, &mut Incoming::default())?;
+        let Some(found) = found.filter(|_| rows > 0) else { return Ok(None) };
+        let frame = Unpacker::new(&mut room[..found / size_of::<u32>()]);
+        ensure!(frame.is_some(), "a packed frame lacks its end");
         Ok(frame)
     }
 }
 
-/// A round's turns, one for every other partition, to be used in order.
+/// A round's turns. They go on until every other partition's frame has been received, in any order.
 pub(crate) type Turns<'i, 't, 'a> = &'i mut dyn Iterator<Item = Turn<'t, 'a>>;
 
 impl Replicas<'_> {
-    /// Calls `make` for each of the `rounds_to` each other partition, and `receive` for each of this one's `rounds`.
-    pub fn all_to_all<R>(
-        self,
-        rounds_to: impl Fn(Partition) -> usize,
-        make: impl Fn(&mut FrameBuffers, FrameId) -> Made + Sync,
-        rounds: impl ExactSizeIterator<Item = R> + Send,
-        receive: impl Fn(&mut Workspace, R, Turns) -> Result<()> + Sync,
-    ) -> Result<()> {
-        let (count, me) = (self.partitions().len() as u32, self.mesh.me);
-        let rounds_to = Vec::from_iter(self.partitions().map(|to| if to == me { 0 } else { rounds_to(to) }));
-        let threads = rounds.len().max(rounds_to.iter().sum());
+    /// Sends and receives all the frames of some `legs`.
+    pub fn all_to_all(self, legs: &[Leg]) -> Result<()> {
+        let (count, threads) = (self.partitions().len(), self.workers.wakers.len());
+        let sent_to = |shift| Slots::sent(if shift == 0 { &[] } else { legs }, self.at(Way::Out, shift));
+        let (sent, received) = (&Vec::from_iter((0..count).map(sent_to)), Slots::received(legs));
         let progress = &Progress {
             replicas: self,
-            make: &make,
-            begun: Mutex::new(vec![0; rounds_to.len()]),
-            busy_frames: self.workers.wakers.len().div_ceil((rounds_to.len() - 1).max(1)),
-            rounds_to,
-            turns: self.partitions().map(|_| Default::default()).collect(),
-            sleepers: self.workers.wakers.iter().map(|_| Default::default()).collect(),
+            number: self.generation.all_to_alls.fetch_add(1, SeqCst),
+            legs,
+            sent,
+            backlog: Mutex::new(Backlog::new(sent, threads)),
+            turns: sent.iter().map(|sent| [sent, &received].map(|it| it.first().0.into())).collect(),
+            sleepers: (0..threads).map(|_| [Slot::END.0; 2].map(AtomicU64::new)).collect(),
+            received,
             waiting: Mutex::new(Waiting {
                 asleep: 0,
-                idle: self.workers.wakers.len() as i32,
+                idle: threads as i32,
                 since: Instant::now(),
                 total: Duration::ZERO,
             }),
         };
-        let rounds = Queue::new(rounds.enumerate());
-        let outcome = self.workers.run(self.generation, threads, |Worker { number, workspace, outbox }| {
+        let onward = |first| std::iter::successors(Some(first), |&slot| Some(progress.received.after(slot)));
+        let rounds = Queue::new(onward(progress.received.first()).take(progress.received.len()));
+        let tasks = progress.received.len().max(sent.iter().map(Slots::len).sum());
+        let outcome = self.workers.run(self.generation, tasks, |Worker { number, workspace, outbox }| {
             lock(&progress.waiting).change(0, -1);
-            let sending = RefCell::new(Sending { progress, thread: *number, outbox, held: None });
-            rounds.drain(self.generation, |(round, task)| {
-                while sending.borrow_mut().advance(round + LEAD_ROUNDS)? {}
-                let turn = |shift| Turn {
-                    partition: Partition((me.0 + count - shift) % count),
-                    round,
-                    sending: &sending,
-                };
-                receive(workspace, task, &mut (1..count).map(turn))
+            let (number, untried, passed_over) = (*number, VecDeque::new(), Vec::new());
+            let thread =
+                Thread { progress, number, outbox, held: None, round: Slot::END, untried, passed_over };
+            let thread = RefCell::new(thread);
+            rounds.drain(self.generation, |round| {
+                {
+                    let (mut thread, end) = (thread.borrow_mut(), onward(round).nth(LEAD_ROUNDS));
+                    while thread.advance(end.unwrap_or(Slot::END))? {}
+                    thread.round = round;
+                    thread.untried.extend(1..count);
+                }
+                let turn = |shift| Turn { partition: self.at(Way::In, shift), shift, thread: &thread };
+                let turns = std::iter::from_fn(|| thread.borrow_mut().next_link());
+                (legs[round.leg()].receive)(workspace, round.round(), &mut turns.map(turn))?;
+                progress.end_round(number);
+                Ok(())
             })?;
-            let mut sending = sending.into_inner();
+            let mut thread = thread.into_inner();
             loop {
-                while sending.advance(usize::MAX)? {}
-                if sending.held.is_none() {
+                while thread.advance(Slot::END)? {}
+                let backlog = lock(&progress.backlog);
+                let (has_open, is_held_up) = (backlog.has_open(), backlog.is_held_up);
+                drop(backlog);
+                if thread.held.is_some() || (has_open && is_held_up) {
+                    thread.sleep(&[])?;
+                } else if !has_open {
                     lock(&progress.waiting).change(0, 1);
                     return Ok(());
                 }
-                sending.sleep(None)?;
             }
         });
         self.workers.count_link_wait(lock(&progress.waiting).total);

@@ -9,9 +9,13 @@ use stratum_model::twice::made_twice;
 
 use crate::all_to_all::{FrameId, Made};
 use crate::generation::Generation;
+use crate::legs::Leg;
 use crate::mesh::Mesh;
 use crate::seals::ensure_intact;
 use crate::workers::{Workers, Workspace};
+
+/// The bytes in a frame of rows that are only copied. A socket takes one whole, and sends it while the thread works on.
+const DELIVERY_BYTES: usize = 128 << 10;
 
 /// A stage's replicas, as one of them sees them.
 #[derive(Clone, Copy)]
@@ -38,13 +42,27 @@ impl Replicas<'_> {
         from: Vec<&mut [T]>,
         arrived: impl Fn(&[T]) + Sync,
     ) -> Result<()> {
+        self.all_to_all(&[self.delivery(width, count_for, row_for, from, arrived)])
+    }
+
+    /// The leg that does that.
+    pub fn delivery<'l, 'r, T: Pod + Send + Sync>(
+        self,
+        width: usize,
+        count_for: impl Fn(Partition) -> usize,
+        row_for: impl Fn(Partition, usize) -> &'r [T] + Sync + 'l,
+        from: Vec<&'l mut [T]>,
+        arrived: impl Fn(&[T]) + Sync + 'l,
+    ) -> Leg<'l> {
         // A frame may begin and end within a row, which may be longer than a frame.
-        let most = self.workers.frame_bytes / size_of::<T>();
-        self.all_to_all(
-            |to| (count_for(to) * width).div_ceil(most),
-            |buffers, FrameId { partition, round }| {
+        let most = DELIVERY_BYTES.min(self.workers.frame_bytes) / size_of::<T>();
+        let items = Vec::from_iter(self.partitions().map(|to| count_for(to) * width));
+        let rounds_to = Vec::from_iter(items.iter().map(|items| items.div_ceil(most)));
+        Leg::new(
+            move |to| rounds_to[to.index()],
+            move |buffers, FrameId { partition, round }| {
                 let first = round * most;
-                let frame = buffers.frame_of(most.min(count_for(partition) * width - first));
+                let frame = buffers.frame_of(most.min(items[partition.index()] - first));
                 let (mut row, skipped, mut copied) = (first / width, first % width, 0u32);
                 let mut copy = |to: &mut [T], from: &[T]| {
                     to.copy_from_slice(&from[..to.len()]);
@@ -59,7 +77,7 @@ impl Replicas<'_> {
                 Made::plain(frame, copied)
             },
             by_round(from, most),
-            |_, mut from, turns| {
+            move |_, mut from, turns| {
                 for turn in turns {
                     let frame = &mut *from[turn.partition.index()];
                     turn.receive(frame, &arrived)?;
@@ -76,7 +94,7 @@ impl Replicas<'_> {
         let mut shares = split(blocks, (0..count).map(|p| total * (p + 1) / count - total * p / count));
         let own = std::mem::take(&mut shares[self.mesh.me.index()]);
         let frame_blocks = self.workers.frame_bytes / size_of::<Block>();
-        self.all_to_all(
+        self.all_to_all(&[Leg::new(
             |to| shares[to.index()].len().div_ceil(frame_blocks),
             |buffers, FrameId { partition, round }| {
                 let theirs = shares[partition.index()].chunks(frame_blocks).nth(round).unwrap_or_default();
@@ -91,7 +109,7 @@ impl Replicas<'_> {
                 }
                 Ok(())
             },
-        )?;
+        )])?;
         // Merging trusts a block's level, so those that were sent are checked too.
         shares.iter().chain([&own]).try_for_each(|share| check_sums(share))?;
         self.deliver(1, |_| own.len(), |_, block| &own[block..=block], shares, |_| ())?;

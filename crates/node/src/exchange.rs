@@ -1,9 +1,9 @@
 //! A layer's exchange: one exact sum over neighbours, across all of a stage's partitions.
 //!
-//! 1. Owners learn how large their vertices' terms are, wherever those are summed, and choose the scales.
-//! 2. They send their *requests* to the partitions that sum for them: the scale, and the columns that they want.
-//! 3. Those send integer partial sums, packed, and the owners add them up.
-//! 4. Owners send their hubs' totals to the mirrors.
+//! 1. Owners learn how large their vertices' terms are, wherever those are summed, and choose the scales. Meanwhile
+//!    they tell the partitions that sum for them which columns they want.
+//! 2. They tell them the scales, which complete their *requests*.
+//! 3. Those send integer partial sums, packed, and the owners add them up. Hubs' totals go on to their mirrors.
 
 use std::ops::Range;
 use std::sync::Mutex;
@@ -19,7 +19,9 @@ use stratum_model::{Edges, Type, Types};
 use crate::all_to_all::{FrameId, Made};
 use crate::collective::{Replicas, split};
 use crate::formulas::Formulated;
+use crate::legs::Leg;
 use crate::messages::Messages;
+use crate::mirrors::Totals;
 use crate::part::Part;
 use crate::pool::Matrix;
 use crate::references::{Dealt, References};
@@ -101,28 +103,41 @@ pub(crate) struct Exchange<'a> {
 impl Exchange<'_> {
     /// Fills `out`, mirrors' rows included. No row of `x` leaves this node. `told` is room for others' wanted columns.
     pub fn run(&self, out: &mut Matrix, scales: &mut Scales, told: &mut [f32]) -> Result<()> {
-        let [mut owned, mirrors] = out.sides();
-        self.sum_owned(owned.reborrow(), scales, told, |_, _, _| Ok(()))?;
-        self.fill_mirrors(owned.rows, mirrors)
+        let totals = Totals::in_place(self, out.width);
+        let [owned, mirrors] = out.sides();
+        self.sum(owned, totals.to_mirrors(mirrors, |_, _, _| Ok(())), scales, told, |_, round, sums| {
+            totals.lend(round, sums.rows);
+            Ok(())
+        })
     }
 
-    /// Fills and seals the owned rows. As each round of them is finished, `then` gets it with the number of its first.
-    pub fn sum_owned<'o>(
+    /// Fills and seals the owned rows. As each round of them is finished, `then` gets it with its number, and must
+    /// give it to the [`Totals`] that go `to_mirrors`.
+    pub fn sum<'o>(
         &self,
         owned: Blocks<'o>,
+        to_mirrors: Leg,
         scales: &mut Scales,
         told: &mut [f32],
         then: impl Fn(&mut Workspace, usize, Blocks<'o>) -> Result<()> + Sync,
     ) -> Result<()> {
         let (scales_a_row, wanted_words) = (self.scales_a_row(), self.width.div_ceil(32));
-        let own_scales = self.find_scales(&mut scales.owned[..self.part.owned_rows() * scales_a_row])?;
+        let own = &mut scales.owned[..self.part.owned_rows() * scales_a_row];
+        let told_words = self.wanted.map_or(0, |_| self.routes().remote.len() * wanted_words);
+        let (told, checksums) =
+            (bytemuck::cast_slice_mut(&mut told[..told_words]), <[Checksum; 2]>::default());
+        // The wanted columns are many bytes and no work, and the scales the reverse.
+        let wanted = self.wanted.map(|wanted| self.telling(wanted, wanted_words, told, &checksums[1]));
+        let finding = self.finding_scales(own, &checksums[0]);
+        self.replicas.all_to_all(&Vec::from_iter(wanted.into_iter().chain([finding])))?;
+        let [of_own, of_told] = checksums.map(Checksum::total);
+        let own_scales = Checksummed { values: own, checksum: of_own };
+        let told_wanted = Checksummed { values: told, checksum: of_told };
         let told_scales = self.tell(own_scales.values, scales_a_row, &mut scales.remote)?;
-        let told = bytemuck::cast_slice_mut(told);
-        let told_wanted = self.wanted.map(|own| self.tell(own, wanted_words, told)).transpose()?;
         let requests = &Requests {
             scales: [own_scales.values, told_scales.values],
             scales_a_row,
-            wanted: self.wanted.zip(told_wanted.as_ref()).map(|(own, told)| [own, told.values]),
+            wanted: self.wanted.map(|own| [own, told_wanted.values]),
             wanted_words,
         };
         let long = &self.sum_long_lists(requests)?;
@@ -130,17 +145,23 @@ impl Exchange<'_> {
         let round_rows = self.round_tiles * self.part.tile_rows;
         let mut references = self.references.map(lock);
         let references = references.as_mut().map_or_else(Dealt::default, |it| it.deal(self));
-        self.replicas.all_to_all(
+        let sums = Leg::new(
             |to| self.rounds_to(to),
             |buffers, due| self.make_frame(buffers, due, requests, long, references.sent(due)),
             owned.runs(self.round_tiles).enumerate(),
             |workspace, (round, mut out), turns| {
-                let (first, references) = (round * round_rows, references.received(round));
-                self.finish_round(workspace, first, &mut out, (requests, long, references), turns)?;
-                then(workspace, first, out)
+                self.finish_round(
+                    workspace,
+                    round * round_rows,
+                    &mut out,
+                    (requests, long, &references),
+                    turns,
+                )?;
+                then(workspace, round, out)
             },
-        )?;
-        told_wanted.iter().try_for_each(|wanted| wanted.verify("the columns that neighbours want"))?;
+        );
+        self.replicas.all_to_all(&[sums, to_mirrors])?;
+        told_wanted.verify("the columns that neighbours want")?;
         [own_scales, told_scales]
             .iter()
             .try_for_each(|scales| scales.verify("the scales of sums over neighbours"))
@@ -151,14 +172,14 @@ impl Exchange<'_> {
     }
 
     /// Each owner learns the coarsest scale that any partition needs for each of its vertices.
-    fn find_scales<'g>(&self, scales: &'g mut [Scale]) -> Result<Checksummed<'g, Scale>> {
+    fn finding_scales<'l>(&'l self, scales: &'l mut [Scale], checksum: &'l Checksum) -> Leg<'l> {
         let (routes, each) = (self.routes(), self.scales_a_row());
         let rows = SCALE_ROUND_ROWS * self.replicas.partitions().len().clamp(2, 8);
         let tiles = if each == 1 { rows.div_ceil(self.part.tile_rows) } else { self.round_tiles };
-        let (round_rows, checksum) = (tiles * self.part.tile_rows, Checksum::default());
-        self.replicas.all_to_all(
-            |to| self.part.ranks_of(to).len().div_ceil(tiles),
-            |buffers, due| {
+        let round_rows = tiles * self.part.tile_rows;
+        Leg::new(
+            move |to| self.part.ranks_of(to).len().div_ceil(tiles),
+            move |buffers, due| {
                 let lists = self.lists_for(due, tiles);
                 let frame = buffers.frame_of(lists.len() * each);
                 let fitted = frame
@@ -169,7 +190,7 @@ impl Exchange<'_> {
                 Made::plain(frame, check)
             },
             scales.chunks_mut(round_rows * each).enumerate(),
-            |Workspace { buffers, .. }, (round, scales), turns| {
+            move |Workspace { buffers, .. }, (round, scales), turns| {
                 let rows = round * round_rows..round * round_rows + scales.len() / each;
                 let fitted = rows
                     .clone()
@@ -196,8 +217,7 @@ impl Exchange<'_> {
                 checksum.add(check);
                 Ok(())
             },
-        )?;
-        Ok(Checksummed { values: scales, checksum: checksum.total() })
+        )
     }
 
     /// Each owner tells `width` numbers of each vertex's to the partitions that sum for the vertex.
@@ -207,18 +227,29 @@ impl Exchange<'_> {
         width: usize,
         room: &'t mut [T],
     ) -> Result<Checksummed<'t, T>> {
+        let (told, checksum) = (&mut room[..self.routes().remote.len() * width], Checksum::default());
+        self.replicas.all_to_all(&[self.telling(owned, width, told, &checksum)])?;
+        Ok(Checksummed { values: told, checksum: checksum.total() })
+    }
+
+    /// The leg that does that. It fills `told`, and adds to `checksum`.
+    fn telling<'l, T: Pod + Send + Sync>(
+        &'l self,
+        owned: &'l [T],
+        width: usize,
+        told: &'l mut [T],
+        checksum: &'l Checksum,
+    ) -> Leg<'l> {
         let (routes, partitions, rows) = (self.routes(), self.replicas.partitions(), self.part.owned_rows());
         let awaited: Vec<_> = partitions.clone().map(|from| routes.awaited(from, 0..rows)).collect();
         let lists = partitions.map(|owner| routes.lists_for(self.part.ranks_of(owner)).len());
-        let (told, checksum) = (&mut room[..routes.remote.len() * width], Checksum::default());
-        self.replicas.deliver(
+        self.replicas.delivery(
             width,
-            |to| awaited[to.index()].len(),
-            |to, index| &owned[awaited[to.index()][index].row() * width..][..width],
+            |to| routes.awaited(to, 0..rows).len(),
+            move |to, index| &owned[awaited[to.index()][index].row() * width..][..width],
             split(told, lists.map(|lists| lists * width)),
             |rows| checksum.add(checksum::bytes(rows)),
-        )?;
-        Ok(Checksummed { values: told, checksum: checksum.total() })
+        )
     }
 
     pub fn routes(&self) -> &Routes {

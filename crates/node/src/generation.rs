@@ -4,7 +4,7 @@
 //! on a peer returns at once.
 
 use std::io::Write;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::Instant;
 
@@ -83,6 +83,8 @@ impl Counter {
 /// What a generation's threads share with those that talk to the agent.
 pub(crate) struct Generation {
     pub number: u64,
+    /// How many all-to-alls have begun. Frames carry the number of theirs.
+    pub all_to_alls: AtomicU64,
     pub reporter: Reporter,
     /// The last saved epoch.
     pub saved: Counter,
@@ -95,7 +97,7 @@ pub(crate) struct Generation {
 impl Generation {
     pub fn new(number: u64, reporter: Reporter) -> Self {
         let (saved, over, links, unheard) = Default::default();
-        Self { number, reporter, saved, over, links, unheard }
+        Self { number, all_to_alls: AtomicU64::new(0), reporter, saved, over, links, unheard }
     }
 
     pub fn check(&self) -> Result<()> {

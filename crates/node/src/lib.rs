@@ -20,6 +20,7 @@ mod formulas;
 mod fusing;
 mod generation;
 mod handoff;
+mod legs;
 mod long_lists;
 mod maximum;
 mod mesh;
@@ -29,6 +30,8 @@ mod part;
 mod partial_sums;
 mod pass;
 mod pool;
+#[cfg(test)]
+mod random_flows;
 mod references;
 mod routes;
 mod seals;

@@ -8,6 +8,8 @@ use stratum_kernels::{checksum, maximum, scaled};
 
 use crate::all_to_all::Made;
 use crate::exchange::Exchange;
+use crate::legs::Leg;
+use crate::mirrors::Totals;
 use crate::pool::Matrix;
 use crate::routes::Lists;
 use crate::seals::ensure_intact;
@@ -21,7 +23,7 @@ impl Exchange<'_> {
     pub fn maximum(&self, out: &mut Matrix, names: &[f32]) -> Result<()> {
         let (routes, columns) = (self.routes(), self.width / 2);
         let round_rows = self.round_tiles * self.part.tile_rows;
-        let [mut owned, mirrors] = out.sides();
+        let ([owned, mirrors], totals) = (out.sides(), Totals::in_place(self, self.width));
         let find = |keys: &mut [u64], lists: &Lists, terms: Range<usize>| {
             keys.fill(0);
             progress::note();
@@ -38,7 +40,7 @@ impl Exchange<'_> {
                 maximum::raise(keys, &self.x[source * columns..][..columns], weight, names[source].to_bits());
             }
         };
-        self.replicas.all_to_all(
+        let maxima = Leg::new(
             |to| self.part.ranks_of(to).len().div_ceil(self.round_tiles),
             |buffers, due| {
                 let lists = self.lists_for(due, self.round_tiles);
@@ -52,7 +54,7 @@ impl Exchange<'_> {
                 }
                 Made::plain(frame, check)
             },
-            owned.reborrow().runs(self.round_tiles).enumerate(),
+            owned.runs(self.round_tiles).enumerate(),
             |Workspace { buffers: FrameBuffers { frame, wide, .. }, .. }, (round, mut out), turns| {
                 out.unseal()?;
                 let rows = round * round_rows..round * round_rows + out.rows.len() / self.width;
@@ -78,9 +80,11 @@ impl Exchange<'_> {
                 out.fill_and_seal(self.width, |at, row| {
                     maximum::finish(row, &keys[at * columns..][..columns])
                 });
-                ensure_intact(checksum::wide(bytemuck::cast_slice(keys)) == check, "a partial maximum")
+                ensure_intact(checksum::wide(bytemuck::cast_slice(keys)) == check, "a partial maximum")?;
+                totals.lend(round, out.rows);
+                Ok(())
             },
-        )?;
-        self.fill_mirrors(owned.rows, mirrors)
+        );
+        self.replicas.all_to_all(&[maxima, totals.to_mirrors(mirrors, |_, _, _| Ok(()))])
     }
 }

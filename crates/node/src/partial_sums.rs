@@ -14,7 +14,7 @@ use stratum_model::twice::{digest, twice};
 use crate::all_to_all::{FrameId, Made, Turns};
 use crate::exchange::{Exchange, Request, Requests};
 use crate::long_lists::LongSum;
-use crate::references::Run;
+use crate::references::{Dealt, Run};
 use crate::routes::{List, Lists};
 use crate::seals::Blocks;
 use crate::workers::{FrameBuffers, Workspace};
@@ -57,7 +57,7 @@ impl Exchange<'_> {
         Workspace { buffers: FrameBuffers { frame, narrow: spare, wide }, totals, .. }: &mut Workspace,
         first: usize,
         out: &mut Blocks,
-        (requests, long, mut references): (&Requests, &[LongSum], Run),
+        (requests, long, references): (&Requests, &[LongSum], &Dealt),
         turns: Turns,
     ) -> Result<()> {
         let (routes, width, words) = (self.routes(), self.width, self.types.result.words(self.width));
@@ -81,9 +81,13 @@ impl Exchange<'_> {
         })?;
         let narrow: &mut [i32] = bytemuck::cast_slice_mut(if in_place { out.rows } else { totals });
         for turn in turns {
+            let due = FrameId {
+                partition: turn.partition,
+                round: first / (self.round_tiles * self.part.tile_rows),
+            };
             let awaited = routes.awaited(turn.partition, rows.clone());
             let Some((mut frame, theirs)) = turn.receive_packed(frame, awaited.len())? else { continue };
-            let mut references = references.take(awaited.len());
+            let mut references = references.received(due);
             for (index, sum) in awaited.iter().enumerate().rev() {
                 scaled::fetch(narrow, awaited[index.saturating_sub(ROWS_AHEAD)].row() - first, width);
                 let (at, reference) = (sum.row() - first, references.of(index));

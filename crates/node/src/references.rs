@@ -32,10 +32,9 @@ pub(crate) struct Run<'a> {
 /// One exchange's references, for its threads to take.
 #[derive(Default)]
 pub(crate) struct Dealt<'a> {
-    /// By partition and round.
+    /// Both are by partition and round.
     sent: Vec<Vec<Mutex<Run<'a>>>>,
-    /// By round, and within it in the order of the turns.
-    received: Vec<Mutex<Run<'a>>>,
+    received: Vec<Vec<Mutex<Run<'a>>>>,
 }
 
 impl References {
@@ -55,27 +54,31 @@ impl References {
             Vec::from_iter((0..exchange.rounds_to(partition)).map(|round| rest.take(lists(round)).into()))
         }));
         let round_rows = round_tiles * part.tile_rows;
-        let received = (0..part.owned_rows()).step_by(round_rows).map(|first| {
-            let awaited = |from| exchange.routes().awaited(from, first..first + round_rows).len();
-            rest.take(replicas.partitions().map(awaited).sum()).into()
+        let received = replicas.partitions().map(|from| {
+            let awaited = |first| exchange.routes().awaited(from, first..first + round_rows).len();
+            (0..part.owned_rows()).step_by(round_rows).map(|first| rest.take(awaited(first)).into()).collect()
         });
         Dealt { sent, received: received.collect() }
     }
 }
 
 impl<'a> Dealt<'a> {
-    pub fn sent(&self, FrameId { partition, round }: FrameId) -> Run<'a> {
-        self.sent.get(partition.index()).map_or_else(Run::default, |frames| take(&mut lock(&frames[round])))
+    pub fn sent(&self, due: FrameId) -> Run<'a> {
+        Self::take(&self.sent, due)
     }
 
-    pub fn received(&self, round: usize) -> Run<'a> {
-        self.received.get(round).map_or_else(Run::default, |run| take(&mut lock(run)))
+    pub fn received(&self, due: FrameId) -> Run<'a> {
+        Self::take(&self.received, due)
+    }
+
+    fn take(runs: &[Vec<Mutex<Run<'a>>>], FrameId { partition, round }: FrameId) -> Run<'a> {
+        runs.get(partition.index()).map_or_else(Run::default, |frames| take(&mut lock(&frames[round])))
     }
 }
 
 impl Run<'_> {
     /// Splits off those of the first so many sums.
-    pub fn take(&mut self, sums: usize) -> Self {
+    fn take(&mut self, sums: usize) -> Self {
         let bytes = self.bytes.split_off_mut(..sums * self.bytes_each).expect("the budget counts every sum");
         Self { bytes, bytes_each: self.bytes_each }
     }

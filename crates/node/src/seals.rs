@@ -123,10 +123,6 @@ pub(crate) struct Blocks<'a> {
 }
 
 impl<'a> Blocks<'a> {
-    pub fn reborrow(&mut self) -> Blocks<'_> {
-        Blocks { rows: self.rows, seals: self.seals, block_words: self.block_words }
-    }
-
     /// Cuts them into runs of `count`.
     pub fn runs(self, count: usize) -> impl ExactSizeIterator<Item = Self> {
         let Self { rows, seals, block_words } = self;

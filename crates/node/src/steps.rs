@@ -22,7 +22,7 @@ use crate::exchange::{Exchange, Scales};
 use crate::formulas::return_messages;
 use crate::fusing;
 use crate::messages::Columns;
-use crate::mirrors::HubSums;
+use crate::mirrors::Totals;
 use crate::pass::{Pass, Prediction};
 use crate::pool::Matrix;
 use crate::seals::{Blocks, ensure_intact};
@@ -334,17 +334,19 @@ impl<'a> Steps<'a> {
         [told, hub_sums]: [&mut [f32]; 2],
     ) -> Result<()> {
         let (part, width) = (&self.cell.part, out.width);
-        let ([owned, mirrors], hub_sums) = (out.sides(), HubSums::new(exchange, hub_sums, width));
+        let ([owned, mirrors], totals) = (out.sides(), Totals::copied(exchange, width, hub_sums));
         let run = |workspace: &mut Workspace, first: usize, blocks: Blocks<'p>| {
             let count = blocks.seals.len();
             let each = blocks.runs(1).map(|block| Held::Exclusive(block.rows, &mut block.seals[0]));
             pass.lend(slot, width, each, first);
             (first..first + count).try_for_each(|block| pass.run_block(workspace, block))
         };
-        exchange.sum_owned(owned, scales, told, |workspace, first_row, sums| {
-            hub_sums.keep(first_row, sums.rows);
-            run(workspace, first_row / part.tile_rows, sums)
+        let to_mirrors = totals
+            .to_mirrors(mirrors, |workspace, index, block| run(workspace, part.tiles.len() + index, block));
+        exchange.sum(owned, to_mirrors, scales, told, |workspace, round, sums| {
+            totals.keep(round, sums.rows);
+            run(workspace, round * exchange.round_tiles, sums)
         })?;
-        hub_sums.deliver(mirrors, |workspace, index, block| run(workspace, part.tiles.len() + index, block))
+        totals.verify()
     }
 }

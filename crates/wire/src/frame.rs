@@ -66,6 +66,11 @@ impl Incoming {
         u32::from_le_bytes(self.header.as_chunks().0[at / 4])
     }
 
+    /// Whether any of it has been read.
+    pub fn has_begun(&self) -> bool {
+        self.header_read > 0
+    }
+
     /// Whether `payload` is, or still is, what the header says.
     pub fn vouches_for(&self, payload: &[u8]) -> bool {
         crc32fast::hash(payload) == self.word(12)

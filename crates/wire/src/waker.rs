@@ -24,16 +24,16 @@ impl Waker {
         let _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
     }
 
-    /// Sleeps for at most `timeout`, until it is woken, `readable` may have data, or `writable` may have room.
-    pub fn wait(
+    /// Sleeps for at most `timeout`, until it is woken, one of `readable` may have data, or `writable` may have room.
+    pub fn wait<'a>(
         &self,
-        readable: Option<&Channel>,
+        readable: impl IntoIterator<Item = &'a Channel>,
         writable: Option<&Channel>,
         mut timeout: Duration,
     ) -> io::Result<()> {
-        let blocked = [readable.map(Channel::blocked_receiving), writable.map(Channel::blocked_sending)];
+        let blocked = readable.into_iter().map(Channel::blocked_receiving);
         let mut interests = Vec::new();
-        for (interest, longest) in blocked.into_iter().flatten() {
+        for (interest, longest) in blocked.chain(writable.map(Channel::blocked_sending)) {
             interests.extend(interest);
             timeout = timeout.min(longest);
         }

@@ -2,15 +2,13 @@
 
 mod common;
 
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use common::firewall::{in_a_namespace, shell, with_rule};
 use common::{End, PATIENCE, channel, wait_until};
 use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE};
-
-const OUTER_NAMESPACE: &str = "STRATUM_TEST_OUTER_NAMESPACE";
 
 /// TCP retries 6.5 s into a cut, and then not until 13 s.
 const CUT: Duration = Duration::from_secs(7);
@@ -19,36 +17,6 @@ const CUT: Duration = Duration::from_secs(7);
 const RECOVERY: Duration = Duration::from_secs(3);
 
 const MOST_FRAME_BYTES: usize = 300_000;
-
-fn shell(command: &str) -> bool {
-    Command::new("sh").args(["-c", command]).status().is_ok_and(|status| status.success())
-}
-
-/// Runs the current test again in a new namespace, and there runs `test`.
-fn in_a_namespace(test: impl FnOnce()) {
-    let namespace = std::fs::read_link("/proc/self/ns/net").unwrap();
-    if std::env::var_os(OUTER_NAMESPACE).is_some_and(|outer| outer != namespace) {
-        assert!(shell("ip link set lo up"));
-        return test();
-    }
-    if !shell("unshare --net sh -c 'ip link set lo up && nft list ruleset'") {
-        return eprintln!("skipped: needs root, iproute2 and nftables");
-    }
-    let mut again = Command::new("unshare");
-    again.arg("--net").arg(std::env::current_exe().unwrap()).env(OUTER_NAMESPACE, namespace);
-    assert!(
-        again.args(["--nocapture", "--exact", thread::current().name().unwrap()]).status().unwrap().success()
-    );
-}
-
-/// Adds a firewall's `rule` for as long as `during` runs.
-fn with_rule(rule: &str, during: impl FnOnce()) {
-    assert!(shell(&format!(
-        "nft 'table inet cut {{ chain c {{ type filter hook input priority 0; {rule}; }}; }}'"
-    )));
-    during();
-    assert!(shell("nft delete table inet cut"));
-}
 
 /// Columns of the kernel's table of what devices have received.
 const BYTES: usize = 0;

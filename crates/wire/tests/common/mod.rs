@@ -1,6 +1,8 @@
 //! Links and channels over loopback.
 #![allow(dead_code, reason = "each test file uses a part")]
 
+pub mod firewall;
+
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Deref;
 use std::sync::Arc;

@@ -1,0 +1,159 @@
+//! Tests of the argument against deadlock: random legs, whose frames outgrow the sockets, under delays and cuts.
+
+#[path = "../../wire/tests/common/firewall.rs"]
+mod firewall;
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use stratum_base::{NodeId, lock};
+use stratum_graph::testing::InMemoryGraph;
+use stratum_kernels::random::Stream;
+use stratum_model::Model;
+use stratum_plan::Stash;
+use stratum_wire::{Credentials, Listener};
+
+use crate::all_to_all::{FrameId, Made};
+use crate::collective::Replicas;
+use crate::control::{Start, Task};
+use crate::flipped_bits::cell_on;
+use crate::generation::{Generation, Reporter};
+use crate::legs::{Leg, MOST_ROUNDS};
+use crate::mesh::Mesh;
+use crate::workers::Workers;
+
+const WINDOW_BYTES: usize = 80 << 10;
+
+/// The words in a frame: none, a few, or more than both ends' sockets hold.
+const FRAME_WORDS: [usize; 5] = [0, 1, 300, WINDOW_BYTES / 4, 3 * WINDOW_BYTES / 4];
+
+/// Replicas that have not all finished by then are deadlocked.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Has `count` linked replicas do `work`, each with the threads that it is given.
+fn on_replicas(
+    count: usize,
+    threads: impl Fn(usize) -> usize,
+    work: impl Fn(Replicas) -> Result<()> + Sync,
+) -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let credentials = Credentials::create(&folder.path().join("credentials"))?;
+    let listen = |_| Listener::bind(([127, 0, 0, 1], 0).into(), credentials.clone()).map(Arc::new);
+    let listeners = (0..count).map(listen).collect::<Result<Vec<_>, _>>()?;
+    let peers = listeners.iter().map(|it| it.local_addr()).collect();
+    let start = Start { generation: 1, peers, epoch: 0, shards: Vec::new(), task: Task::Train };
+    let model = ("kind = 'gcn'", Model::for_job as _);
+    let (mut cell, _) = cell_on(folder.path(), &InMemoryGraph::awkward(0), model, Stash::Keep)?;
+    let plan = &mut cell.setup.plan;
+    (plan.counts, plan.cells) = (vec![plan.counts[0]; count], vec![plan.cells[0]; count]);
+    cell.layout.window_bytes = WINDOW_BYTES;
+    let (mut nodes, reports) = (Vec::new(), Arc::new(Mutex::new(Vec::new())));
+    for (node, listener) in listeners.iter().enumerate() {
+        cell.setup.node = NodeId(node as u32);
+        let generation = Arc::new(Generation::new(1, Reporter(reports.clone())));
+        let mesh = Mesh::open(&cell, listener, &start, &generation)?.0;
+        nodes.push((mesh, Workers::new(&cell.layout, threads(node))?, generation));
+    }
+    let (done, finished) = mpsc::channel();
+    scope(|scope| {
+        for (mesh, workers, generation) in &nodes {
+            let (done, work) = (done.clone(), &work);
+            scope.spawn(move || {
+                mesh.wait_until_connected();
+                _ = done.send(work(Replicas { mesh, workers, generation }));
+            });
+        }
+        let outcome = (0..count).try_for_each(|_| finished.recv_timeout(PATIENCE)?);
+        nodes.iter().for_each(|(_, _, generation)| generation.end());
+        outcome.map_err(|error| error.context(String::from_utf8_lossy(&lock(&reports)).into_owned()))
+    })
+}
+
+/// One random all-to-all: two legs side by side, and a third that follows. Every frame must arrive once, and whole.
+fn random_flow(replicas: Replicas, dice: Stream) -> Result<()> {
+    let (me, count) = (replicas.mesh.me.index(), replicas.partitions().len());
+    let draw = move |keys: &[usize]| keys.iter().fold(dice, |it, &key| it.split(key as u64)).bits(0) as usize;
+    let rounds = move |leg: usize, to: usize| draw(&[0, leg, to]) % 6;
+    let frame = move |leg: usize, from: usize, to: usize, round: usize| {
+        let word = draw(&[1, leg, from, to, round]);
+        vec![word as u32; FRAME_WORDS[word % FRAME_WORDS.len()]]
+    };
+    let dawdle = move |keys: [usize; 4]| {
+        let micros = [0, 0, 0, 0, 0, 200, 1000, 5000][draw(&keys) % 8];
+        sleep(Duration::from_micros(micros));
+    };
+    let over = &Vec::from_iter((0..rounds(0, me)).map(|_| AtomicBool::new(false)));
+    let is_ready = move |FrameId { partition, round }| {
+        let needed = draw(&[2, me, partition.index(), round]) % (over.len() + 1);
+        over[..needed].iter().all(|it| it.load(SeqCst))
+    };
+    let arrived = &AtomicUsize::new(0);
+    let leg = |leg: usize| {
+        Leg::new(
+            move |to| rounds(leg, to.index()),
+            move |buffers, due| {
+                assert!(leg < 2 || is_ready(due));
+                let to = due.partition.index();
+                let round = if leg < 2 { due.round } else { due.round + rounds(leg, to) - MOST_ROUNDS };
+                dawdle([3, me, to, round]);
+                let words = frame(leg, me, to, round);
+                buffers.frame_of(words.len()).copy_from_slice(&words);
+                Made::sealed(&words)
+            },
+            0..rounds(leg, me),
+            move |workspace, round, turns| {
+                for turn in turns {
+                    let due = frame(leg, turn.partition.index(), me, round);
+                    turn.receive(workspace.buffers.frame_of::<u32>(due.len()), |found| {
+                        arrived.fetch_add(usize::from(found == due), SeqCst);
+                    })?;
+                }
+                dawdle([4, me, leg, round]);
+                over.get(round).filter(|_| leg == 0).inspect(|it| it.store(true, SeqCst));
+                Ok(())
+            },
+        )
+    };
+    replicas.all_to_all(&[leg(0), leg(1), leg(2).following(is_ready)])?;
+    let (found, due) = (arrived.load(SeqCst), (0..3).map(|leg| rounds(leg, me) * (count - 1)).sum::<usize>());
+    ensure!(found == due, "{found} frames of {due} arrived whole");
+    Ok(())
+}
+
+#[test]
+fn random_flows_end_under_random_delays() -> Result<()> {
+    // Some have more threads than links, and some more links than a thread watches.
+    for (seed, count) in (0..).zip([2, 3, 3, 4, 5, 11]) {
+        let dice = Stream::new(seed);
+        let threads = |node| [1, 1, 2, 4][dice.bits(node as u32) as usize % 4];
+        on_replicas(count, threads, |replicas| {
+            (0..30).try_for_each(|at| random_flow(replicas, dice.split(at)))
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn random_flows_end_under_cuts() {
+    firewall::in_a_namespace(|| {
+        let dice = Stream::new(7);
+        let work = |replicas: Replicas| {
+            for at in 0..60 {
+                scope(|scope| {
+                    // The first cut outlasts the connections.
+                    let cut =
+                        Duration::from_millis(if at == 5 { 4000 } else { u64::from(dice.bits(at)) % 300 });
+                    if replicas.mesh.me.index() == 0 && at % 10 == 5 {
+                        scope.spawn(move || firewall::with_rule("drop", || sleep(cut)));
+                    }
+                    (0..3).try_for_each(|more| random_flow(replicas, dice.split(at.into()).split(more)))
+                })?;
+            }
+            Ok(())
+        };
+        on_replicas(4, |node| 1 + node % 3, work).unwrap();
+    });
+}

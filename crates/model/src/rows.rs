@@ -403,6 +403,9 @@ pub fn add_strip(node: &OpNode, tile: TileSum, inputs: &[&[f32]], count: usize) 
         | (Op::MatrixGradient { transposed: true, .. }, Type::Float32, &[right, left]) => {
             dense::add_strip(tile, left, right, right.len() / count)
         }
+        (&Op::MatrixGradient { transposed, .. }, Type::Int8, &[x, dy]) => {
+            int8::add_strip(tile, x, dy, dy.len() / count, transposed)
+        }
         _ => tile.add_by(|words| add_gradient(node, words, inputs, count)),
     }
 }

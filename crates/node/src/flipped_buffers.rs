@@ -458,6 +458,24 @@ fn no_bit_that_flips_in_an_8_bit_gradients_operands_changes_it_unseen() {
     );
 }
 
+/// Only AMX leaves them there, so other processors have nothing to catch.
+#[test]
+fn no_bit_that_flips_in_an_8_bit_products_sums_on_the_stack_changes_it_unseen() {
+    let width = 256;
+    let (floats, mut out) = (vec![1.0; width * width], vec![0.0; width * width]);
+    let (mut x, mut packed) =
+        (vec![0.0; width * int8::row_words(width)], vec![0.0; int8::packed_words(width, width, false)]);
+    int8::quantize(&mut x, &floats, width);
+    int8::pack(&mut packed, &floats, width, false, false);
+    let strike = |draws| Strike::FlipOnStack(draws, [127 * (127 + 128) * width as u32; 2]);
+    let [_, unseen] = count_strikes("sums", strike, || {
+        let due = int8::product(&mut out, &x, &packed, width);
+        anyhow::ensure!(checksum::words(&out) == due);
+        Ok(due.into())
+    });
+    assert_eq!(unseen, 0);
+}
+
 /// The compiler may count a sum a few instructions before it scales it, so a rare flip falls between the two.
 #[test]
 fn a_wrong_integer_sum_in_an_8_bit_product_is_nearly_always_caught() {

@@ -3,15 +3,18 @@
 //! A row is its entries, four to a word and padded with zeros, and then a float32: what a step of one is
 //! worth. Entries lie between -127 and 127, so that negating one never overflows.
 
+mod amx;
 mod checked;
 pub mod errors;
 mod gather;
 mod lanes;
+mod multiplier;
 mod product;
 mod terms;
 
+pub(crate) use amx::has_used_amx;
 pub use checked::quantize_checked;
-pub use product::{GROUP_ROWS, MOST_INNER, add_gradient, pack, packed_words, product};
+pub use product::{GROUP_ROWS, MOST_INNER, add_gradient, add_strip, pack, packed_words, product};
 pub use terms::add_term;
 
 use crate::checksum::{CHECKED_AT_ONCE, Halves};

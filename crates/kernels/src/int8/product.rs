@@ -1,10 +1,12 @@
 //! Dense products of 8-bit integers. Their sums are exact, so any order and any instruction gives the same.
 
+use super::amx::{self, Amx};
 use super::lanes::{IntegerKernel, Integers};
+use super::multiplier::{Left, Multiplier, Right};
 use super::{nearest, parts, row_words, scale_for};
 use crate::checksum::{spoiled_unless_equal, words as checksum_of};
-use crate::dense::checksum_of_lines;
 use crate::isa::Isa;
+use crate::tile_sum::{Output, TileSum};
 
 /// The longest inner dimension whose sums are sure to fit 32 bits.
 pub const MOST_INNER: usize = 1 << 17;
@@ -13,13 +15,13 @@ pub const MOST_INNER: usize = 1 << 17;
 pub const GROUP_ROWS: usize = 64;
 
 /// The right side is cut into panels of this many columns. A word of one holds four inner steps of a column.
-const PANEL: usize = 64;
+pub(super) const PANEL: usize = 64;
 
 /// How many panels of a gradient's operand are prepared at a time.
 const PANELS: usize = 4;
 
 /// A line of a panel.
-type Line = [u32; PANEL];
+pub(super) type Line = [u32; PANEL];
 
 /// A column gets a second digit if over a third of its weights that are not zero are under this many steps.
 const FEW_STEPS: f32 = 2.0;
@@ -40,7 +42,14 @@ pub fn pack(packed: &mut [f32], w: &[f32], columns: usize, transposed: bool, two
 /// `out = x w`, for 8-bit rows `x` and a packed `w`. Returns the checksum of `out`, as a [dense](crate::dense) product does.
 pub fn product(out: &mut [f32], x: &[f32], packed: &[f32], columns: usize) -> u32 {
     let mut checksum = 0;
-    Isa::chosen().run_integers(Product { out, x, packed, columns, checksum: &mut checksum });
+    Isa::chosen().run_integers(Product {
+        out,
+        x,
+        packed,
+        columns,
+        amx: Amx::chosen(),
+        checksum: &mut checksum,
+    });
     checksum
 }
 
@@ -50,8 +59,23 @@ pub fn product(out: &mut [f32], x: &[f32], packed: &[f32], columns: usize) -> u3
 /// rounded by columns, [`GROUP_ROWS`] rows at a time.
 /// Returns what that adds to the checksum of `out`.
 pub fn add_gradient(out: &mut [f32], x: &[f32], dy: &[f32], columns: usize, transposed: bool) -> u32 {
+    let out = Output::plain(out, gradient_width(out.len(), columns, transposed));
+    add_to((Isa::chosen(), Amx::chosen()), out, x, dy, transposed)
+}
+
+/// The same for a strip of a tile.
+pub fn add_strip(tile: TileSum, x: &[f32], dy: &[f32], columns: usize, transposed: bool) -> u32 {
+    let width = gradient_width(tile.words.len(), columns, transposed);
+    tile.add_product(width, |out| add_to((Isa::chosen(), Amx::chosen()), out, x, dy, transposed))
+}
+
+fn gradient_width(entries: usize, columns: usize, transposed: bool) -> usize {
+    if transposed { entries / columns } else { columns }
+}
+
+fn add_to((isa, amx): (Isa, Option<Amx>), out: Output, x: &[f32], dy: &[f32], transposed: bool) -> u32 {
     let mut checksum = 0;
-    Isa::chosen().run_integers(Gradient { out, x, dy, columns, transposed, checksum: &mut checksum });
+    isa.run_integers(Gradient { out, x, dy, transposed, amx, checksum: &mut checksum });
     checksum
 }
 
@@ -141,20 +165,57 @@ fn round_columns(
     for c in 0..PANEL {
         [scales[c], factors[c]] = scale_for(peaks[c]);
     }
+    join_rows(
+        panel,
+        rows,
+        offset,
+        #[inline(always)]
+        |k| {
+            let (row, mut bytes) = (row(k), [0; PANEL]);
+            (0..PANEL).for_each(|c| bytes[c] = nearest(row[c] * factors[c]));
+            bytes
+        },
+    );
+    scales
+}
+
+/// Fills a panel from so many rows, of whose entries the low bytes count. Returns scales of one.
+#[inline(always)]
+fn join_rows<T: Copy + Into<i64>>(
+    panel: &mut [Line],
+    rows: usize,
+    offset: u8,
+    row: impl Fn(usize) -> [T; PANEL],
+) -> [f32; PANEL] {
     for (line, first) in panel.iter_mut().zip((0..rows).step_by(4)) {
         let mut words = [u32::from_ne_bytes([offset; 4]); PANEL];
-        for k in first..rows.min(first + 4) {
-            let row = row(k);
-            (0..PANEL).for_each(|c| words[c] ^= (nearest(row[c] * factors[c]) & 0xff) << (8 * (k - first)));
+        for k in 0..4 {
+            if first + k >= rows {
+                break;
+            }
+            let row = row(first + k);
+            (0..PANEL).for_each(|c| words[c] ^= (row[c].into() as u32 & 0xff) << (8 * k));
         }
         *line = words;
     }
-    scales
+    [1.0; PANEL]
+}
+
+#[inline(always)]
+fn times(mut row: [f32; PANEL], scale: f32) -> [f32; PANEL] {
+    row.iter_mut().for_each(|entry| *entry *= scale);
+    row
+}
+
+/// The first columns of a `row` that has at least as many as a panel.
+#[inline(always)]
+fn whole<T: Copy>(row: &[T]) -> [T; PANEL] {
+    *row.first_chunk().expect("the panel is whole")
 }
 
 /// The first columns of `row`, as many as a panel has, padded with zeros.
 #[inline(always)]
-fn padded<T: Copy + Default>(row: &[T]) -> [T; PANEL] {
+pub(super) fn padded<T: Copy + Default>(row: &[T]) -> [T; PANEL] {
     row.first_chunk().copied().unwrap_or_else(|| {
         let mut whole = [T::default(); PANEL];
         whole[..row.len()].copy_from_slice(row);
@@ -162,221 +223,19 @@ fn padded<T: Copy + Default>(row: &[T]) -> [T; PANEL] {
     })
 }
 
-/// Up to a panel's worth of a product's left rows.
-#[derive(Clone, Copy)]
-struct Left<'a> {
-    /// Four inner steps of a row to a word.
-    words: &'a [u32],
-    row_step: usize,
-    inner_step: usize,
-    /// One for each row.
-    scales: &'a [f32],
-    /// Each row's sum, for undoing [`Integers::RIGHT_OFFSET`].
-    sums: &'a [i32],
-}
-
-/// One panel, and how many of its columns count.
-#[derive(Clone, Copy)]
-struct Right<'a> {
-    lines: &'a [Line],
-    scales: &'a [f32; PANEL],
-    width: usize,
-}
-
-impl<'a> Right<'a> {
-    #[inline(always)]
-    fn packed(panel: &'a [Line], width: usize) -> Self {
-        let (scales, lines) = panel.split_last().expect("a panel has scales");
-        Self { lines, scales: bytemuck::cast_ref(scales), width }
-    }
-}
-
-/// Writes `left right` from the start of `out`, whose rows are `stride` apart, or with `ADD` adds it.
-/// Adds to `checksum` what it stores, less what it loads, and spoils it if the integer sums have not their due total.
-#[inline(always)]
-fn multiply<V: Integers, const ADD: bool>(
-    out: &mut [f32],
-    stride: usize,
-    left: Left,
-    right: Right,
-    checksum: &mut u32,
-) {
-    let rows = left.scales.len();
-    assert!((rows - 1) * left.row_step + (right.lines.len() - 1) * left.inner_step < left.words.len());
-    let mut total = 0;
-    for column in (0..right.width).step_by(V::LANES * if V::ROOMY { 4 } else { 2 }) {
-        let mut row = 0;
-        while row < rows {
-            let (out, corner) = (&mut out[row * stride + column..], [row, column]);
-            let totals = [&mut *checksum, &mut total];
-            row += match (V::ROOMY, rows - row) {
-                (true, 6..) => block::<V, 6, 4, ADD>(out, stride, left, right, corner, totals),
-                (true, 4..) => block::<V, 4, 4, ADD>(out, stride, left, right, corner, totals),
-                (true, _) => block::<V, 1, 4, ADD>(out, stride, left, right, corner, totals),
-                (false, 4..) => block::<V, 4, 2, ADD>(out, stride, left, right, corner, totals),
-                (false, _) => block::<V, 1, 2, ADD>(out, stride, left, right, corner, totals),
-            };
-        }
-    }
-    *checksum = checksum.wrapping_add(spoiled_unless_equal(total, due_total::<V>(left, right)));
-}
-
-/// The wrapping total of all the integer sums of `left right`, found another way: the left rows are added up first.
-/// A sum that the processor got wrong then shows, even if it would get it wrong again.
-#[inline(always)]
-fn due_total<V: Integers>(left: Left, right: Right) -> u32 {
-    const TOPS: u32 = 0x8080_8080;
-    let rows = left.scales.len();
-    let offsets = checksum_of(&left.sums[..rows]).wrapping_mul(PANEL as u32 * u32::from(V::RIGHT_OFFSET));
-    let mut due = offsets.wrapping_neg();
-    for (lines, first) in right.lines.chunks(PANEL).zip((0..).step_by(PANEL)) {
-        // The even and the odd bytes of each inner word, each made unsigned and summed in 16 bits.
-        let (mut even, mut odd) = ([0u32; PANEL], [0u32; PANEL]);
-        let add = |even: &mut u32, odd: &mut u32, word: u32| {
-            *even = even.wrapping_add((word ^ TOPS) & 0x00ff_00ff);
-            *odd = odd.wrapping_add((word ^ TOPS) >> 8 & 0x00ff_00ff);
-        };
-        let words = &left.words[first * left.inner_step..];
-        if left.inner_step == 1 {
-            for row in words.chunks(left.row_step).take(rows) {
-                let sums = even.iter_mut().zip(&mut odd).zip(&row[..lines.len()]);
-                sums.for_each(|((even, odd), &word)| add(even, odd, word));
-            }
-        } else {
-            for (k, line) in words.chunks(left.inner_step).take(lines.len()).enumerate() {
-                line[..rows].iter().for_each(|&word| add(&mut even[k], &mut odd[k], word));
-            }
-        }
-        // The row of sums is 128 times one row of bytes plus another.
-        let digits =
-            |k: usize, shift: u32| even[k] >> shift & 0x007f_007f | (odd[k] >> shift & 0x007f_007f) << 8;
-        // SAFETY: a line is whole registers.
-        unsafe {
-            let [mut lows, mut highs] = [V::splat(0.0); 2];
-            for (k, line) in lines.iter().enumerate() {
-                let high = ((digits(k, 7) | TOPS) - rows as u32 * 0x0101_0101) ^ TOPS;
-                let (low, high) = (V::splat(f32::from_bits(digits(k, 0))), V::splat(f32::from_bits(high)));
-                let [mut of_low, mut of_high] = [V::splat(0.0); 2];
-                for column in (0..PANEL).step_by(V::LANES) {
-                    let columns = V::load(line.as_ptr().add(column).cast());
-                    (of_low, of_high) = (of_low.add_dots(low, columns), of_high.add_dots(high, columns));
-                }
-                (lows, highs) = (lows.add_integers(of_low), highs.add_integers(of_high));
-            }
-            due = due.wrapping_add(lows.integer_total().wrapping_add(highs.integer_total() << 7) as u32);
-        }
-    }
-    due
-}
-
-/// The part of [`multiply`] whose sums stay in registers. Adds them to `total`, and returns `ROWS`.
-#[inline(always)]
-fn block<V: Integers, const ROWS: usize, const VECTORS: usize, const ADD: bool>(
-    out: &mut [f32],
-    stride: usize,
-    left: Left,
-    right: Right,
-    [row, column]: [usize; 2],
-    [checksum, total]: [&mut u32; 2],
-) -> usize {
-    let width = (VECTORS * V::LANES).min(right.width - column);
-    let (out, row_sums) = (&mut out[..(ROWS - 1) * stride + width], &left.sums[row..][..ROWS]);
-    // SAFETY: `multiply` checked the left side, a panel is whole blocks wide, and `out` was cut to size above.
-    unsafe {
-        let mut sums = [[V::splat(0.0); VECTORS]; ROWS];
-        for (sums, &row_sum) in sums.iter_mut().zip(row_sums) {
-            *sums =
-                [V::splat(f32::from_bits(row_sum.wrapping_mul(-i32::from(V::RIGHT_OFFSET)) as u32)); VECTORS];
-        }
-        let mut words: *const f32 = left.words.as_ptr().add(row * left.row_step).cast();
-        for line in right.lines {
-            let mut columns = [V::splat(0.0); VECTORS];
-            for (v, columns) in columns.iter_mut().enumerate() {
-                *columns = V::load(line.as_ptr().add(column + v * V::LANES).cast());
-            }
-            for (r, sums) in sums.iter_mut().enumerate() {
-                let steps = V::splat(*words.add(r * left.row_step));
-                for (sum, &columns) in sums.iter_mut().zip(&columns) {
-                    *sum = sum.add_dots(steps, columns);
-                }
-            }
-            words = words.wrapping_add(left.inner_step);
-        }
-        let scales = &left.scales[row..][..ROWS];
-        if width == VECTORS * V::LANES {
-            let more = finish::<V, ROWS, VECTORS, ADD>(
-                out.as_mut_ptr(),
-                stride,
-                sums,
-                scales,
-                &right.scales[column..],
-                total,
-            );
-            *checksum = checksum.wrapping_add(more);
-            return ROWS;
-        }
-        let mut edge = [[0.0; PANEL]; ROWS];
-        edge.iter_mut().zip(out.chunks(stride)).for_each(|(line, out)| *line = padded(&out[..width]));
-        let more = finish::<V, ROWS, VECTORS, ADD>(
-            edge.as_mut_ptr().cast(),
-            PANEL,
-            sums,
-            scales,
-            &right.scales[column..],
-            total,
-        );
-        let padding =
-            checksum_of_lines::<V>(&edge.as_flattened()[width..], PANEL, VECTORS * V::LANES - width);
-        *checksum = checksum.wrapping_add(more.wrapping_sub(padding));
-        out.chunks_mut(stride)
-            .zip(&edge)
-            .for_each(|(out, line)| out[..width].copy_from_slice(&line[..width]));
-    }
-    ROWS
-}
-
-/// Each entry is its sum times the product of its two scales, added with one rounding. A sum is counted into `total`
-/// only then, as it may have waited long in its register.
-#[inline(always)]
-unsafe fn finish<V: Integers, const ROWS: usize, const VECTORS: usize, const ADD: bool>(
-    out: *mut f32,
-    stride: usize,
-    sums: [[V; VECTORS]; ROWS],
-    row_scales: &[f32],
-    column_scales: &[f32],
-    total: &mut u32,
-) -> u32 {
-    // SAFETY: the caller vouches for `ROWS` rows of `VECTORS` registers.
-    unsafe {
-        let [mut loaded, mut stored, mut summed] = [V::splat(0.0); 3];
-        for (r, sums) in sums.into_iter().enumerate() {
-            for (v, sum) in sums.into_iter().enumerate() {
-                let scale = V::splat(row_scales[r]).times(V::load(column_scales.as_ptr().add(v * V::LANES)));
-                let out = out.add(r * stride + v * V::LANES);
-                let old = if ADD { V::load(out) } else { V::splat(0.0) };
-                let new = old.add_product(sum.to_floats(), scale);
-                new.store(out);
-                summed = summed.add_integers(sum);
-                (loaded, stored) = (loaded.add_integers(old), stored.add_integers(new));
-            }
-        }
-        *total = total.wrapping_add(summed.integer_total() as u32);
-        stored.integer_total().wrapping_sub(loaded.integer_total()) as u32
-    }
-}
-
 struct Product<'a> {
     out: &'a mut [f32],
     x: &'a [f32],
     packed: &'a [f32],
     columns: usize,
+    amx: Option<Amx>,
     checksum: &'a mut u32,
 }
 
 impl IntegerKernel for Product<'_> {
     #[inline(always)]
     fn run<V: Integers>(self) {
-        let Self { out, x, packed, columns, checksum } = self;
+        let Self { out, x, packed, columns, amx, checksum } = self;
         let lines: &[Line] = bytemuck::cast_slice(packed).as_chunks().0;
         let Some(words) = x.len().checked_div(out.len() / columns) else { return };
         let per_panel = lines.len() / columns.div_ceil(PANEL);
@@ -384,6 +243,7 @@ impl IntegerKernel for Product<'_> {
             x.len() / words == out.len() / columns && [words, 2 * words].contains(&per_panel),
             "the shapes of a product disagree"
         );
+        let mut multiplier = Multiplier::<V>::new(amx, x.len() / words, words - 1);
         for (out, x) in out.chunks_mut(PANEL * columns).zip(x.chunks(PANEL * words)) {
             let (mut scales, mut sums, mut copied) = ([0.0; PANEL], [0; PANEL], 0u32);
             for (r, (entries, scale)) in x.chunks_exact(words).map(parts).enumerate() {
@@ -395,27 +255,40 @@ impl IntegerKernel for Product<'_> {
             let scales = &scales[..x.len() / words];
             let left =
                 Left { words: bytemuck::cast_slice(x), row_step: words, inner_step: 1, scales, sums: &sums };
-            for (both, first) in lines.chunks(per_panel).zip((0..).step_by(PANEL)) {
-                let mut digits = both.chunks(words).map(|it| Right::packed(it, PANEL.min(columns - first)));
-                let right = digits.next().expect("a panel has first digits");
-                multiply::<V, false>(&mut out[first..], columns, left, right, checksum);
-                if let Some(second) = digits.next().filter(|it| it.scales != &[0.0; PANEL]) {
-                    multiply::<V, true>(&mut out[first..], columns, left, second, checksum);
-                }
+            let rights = lines.chunks(words).enumerate().map(|(at, panel)| {
+                let (column, is_first) =
+                    (at * words / per_panel * PANEL, (at * words).is_multiple_of(per_panel));
+                (Right::packed(panel, column, columns), is_first)
+            });
+            let rights = rights.filter(|(right, is_first)| *is_first || right.scales != &[0.0; PANEL]);
+            let mut out = Output::plain(out, columns);
+            for (right, is_first) in rights.clone() {
+                out.is_empty = is_first;
+                multiplier.multiply(&mut out, 0, left, right, false);
             }
+            multiplier.check(left, rights.map(|(right, _)| right.lines));
             let found = checksum_of(scales).wrapping_add(checksum_of(&sums));
             *checksum = checksum.wrapping_add(spoiled_unless_equal(copied, found));
         }
+        *checksum = checksum.wrapping_add(multiplier.checksum());
     }
 }
 
 struct Gradient<'a> {
-    out: &'a mut [f32],
+    out: Output<'a>,
+    x: &'a [f32],
+    dy: &'a [f32],
+    transposed: bool,
+    amx: Option<Amx>,
+    checksum: &'a mut u32,
+}
+
+/// Up to [`GROUP_ROWS`] of a gradient's rows. Those of `dy` have so many `columns`.
+#[derive(Clone, Copy)]
+struct Group<'a> {
     x: &'a [f32],
     dy: &'a [f32],
     columns: usize,
-    transposed: bool,
-    checksum: &'a mut u32,
 }
 
 /// Some columns of a group of rows, ready to be either side of a product over those rows.
@@ -457,34 +330,42 @@ impl Operand {
 
     /// Takes the columns from `first` of the group's rows of `dy` if `rounded`, and otherwise of `x`.
     #[inline(always)]
-    fn fill(&mut self, group: &Gradient, rounded: bool, first: usize, offset: u8) {
-        let Gradient { x, dy, columns, .. } = *group;
+    fn fill(&mut self, group: &Group, rounded: bool, first: usize, offset: u8) {
+        let Group { x, dy, columns } = *group;
         let rows = dy.len() / columns;
         let words = x.len() / rows;
-        if rounded {
-            self.scales = round_columns(
-                &mut self.lines,
+        let (lines, scale) = (&mut self.lines, |k: usize| x[(k + 1) * words - 1]);
+        // A whole panel's rows stay in registers, which those that may need padding do not.
+        self.scales = match (rounded, first + PANEL <= if rounded { columns } else { 4 * (words - 1) }) {
+            (true, true) => round_columns(
+                lines,
                 rows,
                 offset,
                 #[inline(always)]
-                |k| {
-                    let (mut row, scale) =
-                        (padded(&dy[k * columns..][first..columns]), x[(k + 1) * words - 1]);
-                    row.iter_mut().for_each(|entry| *entry *= scale);
-                    row
-                },
-            );
-            return;
-        }
-        self.scales = [1.0; PANEL];
-        for (line, four) in self.lines.iter_mut().zip(x.chunks(4 * words)) {
-            let mut joined = [u32::from_ne_bytes([offset; 4]); PANEL];
-            for (k, row) in four.chunks_exact(words).enumerate() {
-                let entries = padded(&parts(row).0[first..]);
-                (0..PANEL).for_each(|c| joined[c] ^= u32::from(entries[c] as u8) << (8 * k));
-            }
-            *line = joined;
-        }
+                |k| times(whole(&dy[k * columns + first..]), scale(k)),
+            ),
+            (true, false) => round_columns(
+                lines,
+                rows,
+                offset,
+                #[inline(always)]
+                |k| times(padded(&dy[k * columns..][first..columns]), scale(k)),
+            ),
+            (false, true) => join_rows(
+                lines,
+                rows,
+                offset,
+                #[inline(always)]
+                |k| whole(&parts(&x[k * words..][..words]).0[first..]),
+            ),
+            (false, false) => join_rows(
+                lines,
+                rows,
+                offset,
+                #[inline(always)]
+                |k| padded(&parts(&x[k * words..][..words]).0[first..]),
+            ),
+        };
     }
 
     /// The sum of each column's entries in the first lines.
@@ -508,10 +389,13 @@ impl Operand {
 impl IntegerKernel for Gradient<'_> {
     #[inline(always)]
     fn run<V: Integers>(self) {
-        let Self { out, x, dy, columns, transposed, checksum } = self;
-        let x_columns = out.len() / columns;
-        assert!(x.len() / row_words(x_columns) == dy.len() / columns, "the shapes of a product disagree");
-        let (height, width) = if transposed { (columns, x_columns) } else { (x_columns, columns) };
+        let Self { mut out, x, dy, transposed, amx, checksum } = self;
+        let (height, width) = (out.rows(), out.columns);
+        let (columns, x_columns) = if transposed { (height, width) } else { (width, height) };
+        let all_rows = dy.len() / columns;
+        assert!(x.len() / row_words(x_columns) == all_rows, "the shapes of a product disagree");
+        let mut multiplier = Multiplier::<V>::new(amx, height, all_rows.div_ceil(4));
+        let mut turned = amx::Turned([[0; amx::LINES]; PANEL]);
         let mut left = Operand {
             lines: [[0; PANEL]; GROUP_ROWS / 4],
             scales: [0.0; PANEL],
@@ -519,11 +403,9 @@ impl IntegerKernel for Gradient<'_> {
             checksum: 0,
         };
         let mut rights = [left; PANELS];
-        for (x, dy) in x.chunks(GROUP_ROWS * row_words(x_columns)).zip(dy.chunks(GROUP_ROWS * columns)) {
-            let (group, depth) = (
-                Gradient { out: &mut [], x, dy, columns, transposed, checksum: &mut 0 },
-                (dy.len() / columns).div_ceil(4),
-            );
+        let groups = x.chunks(GROUP_ROWS * row_words(x_columns)).zip(dy.chunks(GROUP_ROWS * columns));
+        for ((x, dy), end) in groups.zip((GROUP_ROWS..).step_by(GROUP_ROWS)) {
+            let (group, depth) = (Group { x, dy, columns }, (dy.len() / columns).div_ceil(4));
             for start in (0..width).step_by(PANELS * PANEL) {
                 let firsts = (start..width).step_by(PANEL);
                 for (right, first) in rights.iter_mut().zip(firsts.clone()) {
@@ -548,15 +430,37 @@ impl IntegerKernel for Gradient<'_> {
                         scales,
                         sums,
                     };
-                    for (Operand { lines, scales, .. }, first) in rights.iter().zip(firsts.clone()) {
-                        let right = Right { lines: &lines[..depth], scales, width: PANEL.min(width - first) };
-                        multiply::<V, true>(&mut out[row * width + first..], width, rows, right, checksum);
+                    // A bit that flips in the turned copy shows in the total, which is due from the original.
+                    let by_row = match &multiplier.registers {
+                        Some(registers) => {
+                            registers.turn(&mut turned, &left.lines);
+                            Left {
+                                words: turned.0.as_flattened(),
+                                row_step: amx::LINES,
+                                inner_step: 1,
+                                ..rows
+                            }
+                        }
+                        None => rows,
+                    };
+                    for (Operand { lines, scales, .. }, column) in rights.iter().zip(firsts.clone()) {
+                        let right = Right {
+                            lines: &lines[..depth],
+                            scales,
+                            column,
+                            width: PANEL.min(width - column),
+                        };
+                        multiplier.multiply(&mut out, row, by_row, right, end >= all_rows);
                     }
+                    multiplier
+                        .check(rows, rights.iter().zip(firsts.clone()).map(|(it, _)| &it.lines[..depth]));
                     left.check(checksum);
                 }
                 rights.iter().zip(firsts).for_each(|(right, _)| right.check(checksum));
             }
+            out.is_empty = false;
         }
+        *checksum = checksum.wrapping_add(multiplier.checksum());
     }
 }
 
@@ -568,6 +472,12 @@ mod tests {
 
     const SHAPES: [[usize; 3]; 6] =
         [[1, 1, 1], [23, 7, 5], [9, 3, 48], [131, 70, 17], [37, 300, 70], [70, 64, 321]];
+
+    /// Each set of instructions, and again with AMX if it goes with that.
+    fn every_set() -> impl Iterator<Item = (Isa, Option<Amx>)> {
+        let with_amx = Isa::all().map(|isa| (isa, Amx::beside(isa))).filter(|set| set.1.is_some());
+        Isa::all().map(|isa| (isa, None)).chain(with_amx)
+    }
 
     fn transposed(x: &[f32], columns: usize) -> Vec<f32> {
         (0..columns).flat_map(|column| x.iter().skip(column).step_by(columns).copied()).collect()
@@ -586,7 +496,7 @@ mod tests {
 
     #[test]
     fn every_instruction_set_gives_the_plain_product() {
-        for (isa, [rows, inner, columns]) in Isa::all().flat_map(|isa| SHAPES.map(|shape| (isa, shape))) {
+        for (isa, [rows, inner, columns]) in every_set().flat_map(|isa| SHAPES.map(|shape| (isa, shape))) {
             let (x, w) = (test_rows(1, rows, inner), test_numbers(2, inner * columns));
             let rounded = rounded_columns(&w, columns);
             let plain = Vec::from_iter(x.chunks(row_words(inner)).map(parts).flat_map(|(a, s)| {
@@ -598,9 +508,16 @@ mod tests {
             for (w, transposed) in [(&w, false), (&transposed(&w, columns), true)] {
                 let (mut out, mut packed) =
                     (vec![f32::NAN; plain.len()], vec![f32::NAN; packed_words(inner, columns, true)]);
-                isa.run_integers(Pack { packed: &mut packed, w, columns, transposed, two_digits: true });
+                isa.0.run_integers(Pack { packed: &mut packed, w, columns, transposed, two_digits: true });
                 let checksum = &mut 0;
-                isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns, checksum });
+                isa.0.run_integers(Product {
+                    out: &mut out,
+                    x: &x,
+                    packed: &packed,
+                    columns,
+                    amx: isa.1,
+                    checksum,
+                });
                 assert_eq!(*checksum, crate::checksum::words(&out));
                 assert_eq!(out, plain, "{isa:?}");
             }
@@ -617,7 +534,7 @@ mod tests {
 
     #[test]
     fn every_instruction_set_adds_the_plain_second_digits_where_weights_are_far_apart() {
-        for (isa, [rows, inner, columns]) in Isa::all().flat_map(|isa| SHAPES.map(|shape| (isa, shape))) {
+        for (isa, [rows, inner, columns]) in every_set().flat_map(|isa| SHAPES.map(|shape| (isa, shape))) {
             let (x, (w, is_far)) = (test_rows(1, rows, inner), far_apart(inner, columns));
             let firsts = rounded_columns(&w, columns);
             let left_over = Vec::from_iter(w.iter().enumerate().map(|(at, &w)| {
@@ -636,9 +553,16 @@ mod tests {
                 let w = &if flipped { transposed(&w, columns) } else { w.clone() };
                 let (mut out, mut packed) =
                     (vec![f32::NAN; plain.len()], vec![f32::NAN; packed_words(inner, columns, two_digits)]);
-                isa.run_integers(Pack { packed: &mut packed, w, columns, transposed: flipped, two_digits });
+                isa.0.run_integers(Pack { packed: &mut packed, w, columns, transposed: flipped, two_digits });
                 let checksum = &mut 0;
-                isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns, checksum });
+                isa.0.run_integers(Product {
+                    out: &mut out,
+                    x: &x,
+                    packed: &packed,
+                    columns,
+                    amx: isa.1,
+                    checksum,
+                });
                 assert_eq!(*checksum, crate::checksum::words(&out));
                 assert_eq!(out, plain, "{isa:?}");
             }
@@ -674,7 +598,7 @@ mod tests {
 
     #[test]
     fn every_instruction_set_gives_the_plain_gradient() {
-        for (isa, [rows, inner, columns]) in Isa::all().flat_map(|isa| SHAPES.map(|shape| (isa, shape))) {
+        for (isa, [rows, inner, columns]) in every_set().flat_map(|isa| SHAPES.map(|shape| (isa, shape))) {
             let (x, dy) = (test_rows(1, rows, inner), test_numbers(2, rows * columns));
             let mut plain = vec![0.0; inner * columns];
             for (x, dy) in x.chunks(GROUP_ROWS * row_words(inner)).zip(dy.chunks(GROUP_ROWS * columns)) {
@@ -689,7 +613,8 @@ mod tests {
             for (plain, transposed) in [(&plain, false), (&transposed(&plain, columns), true)] {
                 let mut out = vec![0.0; plain.len()];
                 let checksum = &mut crate::checksum::words(&out);
-                isa.run_integers(Gradient { out: &mut out, x: &x, dy: &dy, columns, transposed, checksum });
+                let sums = Output::plain(&mut out, if transposed { inner } else { columns });
+                isa.0.run_integers(Gradient { out: sums, x: &x, dy: &dy, transposed, amx: isa.1, checksum });
                 assert_eq!(*checksum, crate::checksum::words(&out));
                 assert_eq!(&out, plain, "{isa:?}");
             }
@@ -697,22 +622,54 @@ mod tests {
     }
 
     #[test]
+    fn every_instruction_set_bins_a_tiles_plain_gradient() {
+        let shapes = [[64, 1, 64], [64, 70, 17], [128, 100, 192], [64, 320, 320]];
+        for (set, [strip, inner, columns]) in every_set().flat_map(|set| shapes.map(|shape| (set, shape))) {
+            let rows = 3 * strip - 9;
+            let (x, dy) = (test_rows(1, rows, inner), test_numbers(2, rows * columns));
+            let strips = Vec::from_iter(x.chunks(strip * row_words(inner)).zip(dy.chunks(strip * columns)));
+            for (transposed, width) in [(false, columns), (true, inner)] {
+                let mut plain = vec![0.0; inner * columns];
+                add_to((Isa::Portable, None), Output::plain(&mut plain, width), &x, &dy, transposed);
+                crate::tile_sum::tests::assert_binned_as(&plain, |tile, at| {
+                    tile.add_product(width, |out| add_to(set, out, strips[at].0, strips[at].1, transposed))
+                });
+            }
+        }
+    }
+
+    #[test]
     fn whole_groups_of_the_largest_entries_have_their_due_total() {
-        for (isa, entry) in Isa::all().flat_map(|isa| [(isa, 127.0), (isa, -127.0)]) {
+        for (isa, entry) in every_set().flat_map(|isa| [(isa, 127.0), (isa, -127.0)]) {
             let (rows, columns) = (GROUP_ROWS + 1, 4 * PANEL + 5);
             let (dy, mut x) = (vec![entry; rows * columns], vec![0.0; rows * row_words(columns)]);
             let (mut out, mut packed) = (dy.clone(), vec![0.0; packed_words(columns, columns, true)]);
             let (mut w, checksum) = (vec![0.0; columns * columns], &mut 0);
             quantize(&mut x, &dy, columns);
-            isa.run_integers(Gradient { out: &mut w, x: &x, dy: &dy, columns, transposed: false, checksum });
-            isa.run_integers(Pack {
+            let sums = Output::plain(&mut w, columns);
+            isa.0.run_integers(Gradient {
+                out: sums,
+                x: &x,
+                dy: &dy,
+                transposed: false,
+                amx: isa.1,
+                checksum,
+            });
+            isa.0.run_integers(Pack {
                 packed: &mut packed,
                 w: &w,
                 columns,
                 transposed: false,
                 two_digits: true,
             });
-            isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns, checksum });
+            isa.0.run_integers(Product {
+                out: &mut out,
+                x: &x,
+                packed: &packed,
+                columns,
+                amx: isa.1,
+                checksum,
+            });
             assert_eq!(*checksum, checksum_of(&w).wrapping_add(checksum_of(&out)), "{isa:?}");
         }
     }
@@ -720,7 +677,7 @@ mod tests {
     #[test]
     fn numbers_that_overflow_or_are_not_finite_raise_no_false_alarm() {
         let odd_ones = [f32::NAN, f32::NEG_INFINITY, f32::MAX, 1e-45];
-        for (isa, [rows, inner, columns]) in Isa::all().flat_map(|isa| SHAPES.map(|shape| (isa, shape))) {
+        for (isa, [rows, inner, columns]) in every_set().flat_map(|isa| SHAPES.map(|shape| (isa, shape))) {
             for (odd, transposed) in odd_ones.into_iter().flat_map(|odd| [(odd, false), (odd, true)]) {
                 let [floats, mut w, dy] = [rows * inner, inner * columns, rows * columns].map(|entries| {
                     let mut numbers = test_numbers(1, entries);
@@ -731,9 +688,23 @@ mod tests {
                 let (mut packed, checksum) =
                     (vec![0.0; packed_words(inner, columns, true)], &mut checksum_of(&w));
                 quantize(&mut x, &floats, inner);
-                isa.run_integers(Pack { packed: &mut packed, w: &w, columns, transposed, two_digits: true });
-                isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns, checksum });
-                isa.run_integers(Gradient { out: &mut w, x: &x, dy: &dy, columns, transposed, checksum });
+                isa.0.run_integers(Pack {
+                    packed: &mut packed,
+                    w: &w,
+                    columns,
+                    transposed,
+                    two_digits: true,
+                });
+                isa.0.run_integers(Product {
+                    out: &mut out,
+                    x: &x,
+                    packed: &packed,
+                    columns,
+                    amx: isa.1,
+                    checksum,
+                });
+                let sums = Output::plain(&mut w, if transposed { inner } else { columns });
+                isa.0.run_integers(Gradient { out: sums, x: &x, dy: &dy, transposed, amx: isa.1, checksum });
                 assert_eq!(*checksum, checksum_of(&w).wrapping_add(checksum_of(&out)), "{isa:?}, {odd}");
             }
         }
@@ -749,10 +720,10 @@ mod tests {
                 let (x, (mut w, _)) = (test_rows(1, rows, inner), far_apart(inner, columns));
                 w.iter_mut().for_each(|w| *w *= size);
                 w.iter_mut().skip(1).step_by(1001).for_each(|w| *w = odd);
-                let mut results = Isa::all().map(|isa| {
+                let mut results = every_set().map(|isa| {
                     let (mut out, mut packed) =
                         (vec![0.0; rows * columns], vec![0.0; packed_words(inner, columns, true)]);
-                    isa.run_integers(Pack {
+                    isa.0.run_integers(Pack {
                         packed: &mut packed,
                         w: &w,
                         columns,
@@ -760,7 +731,14 @@ mod tests {
                         two_digits: true,
                     });
                     let checksum = &mut 0;
-                    isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns, checksum });
+                    isa.0.run_integers(Product {
+                        out: &mut out,
+                        x: &x,
+                        packed: &packed,
+                        columns,
+                        amx: isa.1,
+                        checksum,
+                    });
                     assert_eq!(*checksum, checksum_of(&out), "{isa:?}, {odd}, {size}");
                     Vec::from_iter(out.iter().map(|it| (!it.is_nan()).then(|| it.to_bits())))
                 });
@@ -777,11 +755,11 @@ mod tests {
 
     #[test]
     fn the_largest_entries_do_not_saturate() {
-        for (isa, sign) in Isa::all().flat_map(|isa| [(isa, 1.0), (isa, -1.0)]) {
+        for (isa, sign) in every_set().flat_map(|isa| [(isa, 1.0), (isa, -1.0)]) {
             let (w, mut x) = (vec![127.0; MOST_INNER], vec![0.0; row_words(MOST_INNER)]);
             quantize(&mut x, &vec![sign * 127.0; MOST_INNER], MOST_INNER);
             let (mut out, mut packed) = ([0.0], vec![0.0; packed_words(MOST_INNER, 1, true)]);
-            isa.run_integers(Pack {
+            isa.0.run_integers(Pack {
                 packed: &mut packed,
                 w: &w,
                 columns: 1,
@@ -789,7 +767,14 @@ mod tests {
                 two_digits: true,
             });
             let checksum = &mut 0;
-            isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns: 1, checksum });
+            isa.0.run_integers(Product {
+                out: &mut out,
+                x: &x,
+                packed: &packed,
+                columns: 1,
+                amx: isa.1,
+                checksum,
+            });
             assert_eq!(*checksum, crate::checksum::words(&out));
             assert_eq!(out, [sign * 127.0 * 127.0 * MOST_INNER as f32], "{isa:?}");
         }

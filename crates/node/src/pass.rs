@@ -22,8 +22,8 @@ use crate::part::Part;
 use crate::seals::ensure_intact;
 use crate::sorting::Sorter;
 use crate::spill::{Spill, SpilledTile};
-use crate::sums::Sums;
-use crate::workers::{Workers, Workspace};
+use crate::sums::{Sums, merge_threads};
+use crate::workers::Workspace;
 
 /// A smaller matrix may still be in a cache when it is next read.
 const LEAST_STREAMED_WORDS: usize = 2 << 20;
@@ -179,8 +179,9 @@ impl<'a> Pass<'a> {
     }
 
     /// Adds every thread's sums to the stage's.
-    pub fn collect(&self, workers: &Workers, sums: &mut Sums) -> Result<()> {
-        for mut worker in workers.each() {
+    pub fn collect(&self, replicas: Replicas, sums: &mut Sums) -> Result<()> {
+        merge_threads(replicas, self.sum_blocks.iter().sum())?;
+        for mut worker in replicas.workers.each() {
             let workspace = &mut worker.workspace;
             if std::mem::take(&mut workspace.has_sums) {
                 let own = split(&mut workspace.blocks, self.sum_blocks.iter().copied());

@@ -318,7 +318,7 @@ impl<'a> Steps<'a> {
         } else {
             pass.run(self.replicas, 0..part.blocks())?;
         }
-        pass.collect(self.replicas.workers, sums)?;
+        pass.collect(self.replicas, sums)?;
         means.read()?;
         ensure_intact(tasks == fusing::tasks(run.routine, step, &context), "a pass's tasks")?;
         packed.verify()

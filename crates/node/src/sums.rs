@@ -15,6 +15,28 @@ use stratum_plan::{Layout, Work};
 use crate::collective::{Replicas, check_sums};
 use crate::seals::Guarded;
 
+/// One thread merges this many blocks in about the time that others take to wake.
+const FEW_BLOCKS: usize = 256;
+
+/// Merges the first so many `blocks` of the threads' sums in pairs, so that the time grows only with the logarithm of
+/// their number. If they are few, each thread is left with its own.
+pub(crate) fn merge_threads(Replicas { workers, generation, .. }: Replicas, blocks: usize) -> Result<()> {
+    if blocks <= FEW_BLOCKS {
+        return Ok(());
+    }
+    workers.reduce(generation, |own, other| {
+        if !std::mem::take(&mut other.has_sums) {
+            return Ok(());
+        }
+        if !std::mem::replace(&mut own.has_sums, true) {
+            std::mem::swap(&mut own.blocks, &mut other.blocks);
+            return Ok(());
+        }
+        progress::bounded(|| binned::merge(&mut own.blocks[..blocks], &other.blocks[..blocks]));
+        check_sums(&other.blocks[..blocks])
+    })
+}
+
 /// What passes add to.
 pub(crate) struct Sums {
     /// The loss, the scores, the batches' masses, or a mean.

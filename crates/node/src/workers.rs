@@ -143,6 +143,23 @@ impl Workers {
         generation.check()
     }
 
+    /// Has half of the threads each `take_in` another's workspace, and so on until only the first is left.
+    pub fn reduce(
+        &self,
+        generation: &Generation,
+        take_in: impl Fn(&mut Workspace, &mut Workspace) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let mut left = self.all.len();
+        while left > 1 {
+            let kept = left.div_ceil(2);
+            self.run(generation, left - kept, |worker| {
+                take_in(&mut worker.workspace, &mut lock(&self.all[kept + worker.number]).workspace)
+            })?;
+            left = kept;
+        }
+        Ok(())
+    }
+
     /// Hands `tasks` out to the threads, in order.
     pub fn share<T>(
         &self,

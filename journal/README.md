@@ -51,6 +51,7 @@ things were when they were written. For how they are now, read the [architecture
 - [baseline](baseline.md): the first complete run, which later versions are measured against.
 - [speed](speed.md): tuning the main job, side by side with PyTorch Geometric.
 - [processor-time](processor-time.md): where an epoch's core-seconds go, prefetching, and TLS without copies.
+- [products-at-the-limit](products-at-the-limit.md): binning a gradient as its product ends, AMX, and merging threads' sums.
 - [strips](strips.md): taking a pass in strips that fit the cache.
 - [pipeline](pipeline.md): keeping the pipeline full with a stash of fixed size.
 - [all-to-all](all-to-all.md): the threads and bytes of the exchange between partitions.

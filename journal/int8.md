@@ -71,7 +71,7 @@ which is then rounded by columns, 64 rows at a time. Those groups are counted fr
 | rounding the tile's rows, and widening them again | | 4.4 and 2.8 |
 
 `vpmaddubsw` saturates, so the AVX2 kernel moves one operand's sign to the other first, and no entry is -128. No machine that
-we had offered AMX, so there is no kernel for it.
+we had then offered AMX, whose kernel [came later](products-at-the-limit.md).
 
 ## Wrong guesses
 

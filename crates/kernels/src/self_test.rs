@@ -10,8 +10,6 @@ use crate::{binned, checksum, dense, entries, int8};
 
 const KNOWN: [u32; 5] = [167444257, 78554942, 3609505821, 3896828167, 3606574793];
 
-const KNOWN_OF_MANY_BYTES: u32 = 2832180821;
-
 const WIDTH: usize = 70;
 
 /// Two square matrices. Drawing them takes half as long as the test itself.
@@ -20,8 +18,7 @@ static INPUTS: LazyLock<[Vec<f32>; 2]> =
 
 /// Whether each kind of kernel gives, on this processor, what it gives on all others.
 pub fn computes_known_bits() -> bool {
-    // A run in float32 does not wake AMX only to test it.
-    fingerprint() == KNOWN && (!int8::has_used_amx() || many_bytes() == KNOWN_OF_MANY_BYTES)
+    fingerprint() == KNOWN && int8::amx_is_sound()
 }
 
 fn fingerprint() -> [u32; 5] {
@@ -48,19 +45,20 @@ fn fingerprint() -> [u32; 5] {
         checksum::words(&sum),
         checksum::words(&summed),
         checksum::words(&dropped),
-        bytes(&int8::test_rows(1, 11, WIDTH), weights),
+        bytes(weights),
     ]
 }
 
 /// The same for the kernels on 8-bit rows, which use other parts of the processor.
-fn bytes(rows: &[f32], weights: &[f32]) -> u32 {
-    let (count, mut packed) =
-        (rows.len() / int8::row_words(WIDTH), vec![0.0; int8::packed_words(WIDTH, WIDTH, true)]);
-    let (mut product, mut gradient, mut sum) = (vec![0.0; count * WIDTH], weights.to_vec(), [0; WIDTH]);
+fn bytes(weights: &[f32]) -> u32 {
+    const ROWS: usize = 11;
+    let (rows, mut packed) =
+        (int8::test_rows(1, ROWS, WIDTH), vec![0.0; int8::packed_words(WIDTH, WIDTH, true)]);
+    let (mut product, mut gradient, mut sum) = ([0.0; ROWS * WIDTH], weights.to_vec(), [0; WIDTH]);
     int8::pack(&mut packed, weights, WIDTH, false, true);
-    int8::product(&mut product, rows, &packed, WIDTH);
-    int8::add_gradient(&mut gradient, rows, &product, WIDTH, false);
-    Sources { rows, list: &[3, 1, 4, 0, 5, 9] }.sum_bytes(
+    int8::product(&mut product, &rows, &packed, WIDTH);
+    int8::add_gradient(&mut gradient, &rows, &product, WIDTH, false);
+    Sources { rows: &rows, list: &[3, 1, 4, 0, 5, 9] }.sum_bytes(
         &mut sum,
         0..6,
         Scale::holding(1.0).for_bytes(6),
@@ -69,14 +67,7 @@ fn bytes(rows: &[f32], weights: &[f32]) -> u32 {
     checksum::words(&gradient).wrapping_add(checksum::words(&sum))
 }
 
-/// The same with enough rows for AMX to take some.
-fn many_bytes() -> u32 {
-    static ROWS: LazyLock<Vec<f32>> = LazyLock::new(|| int8::test_rows(1, int8::GROUP_ROWS, WIDTH));
-    bytes(&ROWS, &INPUTS[1])
-}
-
 #[test]
 fn this_processor_computes_known_bits() {
     assert_eq!(fingerprint(), KNOWN);
-    assert_eq!(many_bytes(), KNOWN_OF_MANY_BYTES);
 }

@@ -3,10 +3,11 @@
 //! Its plain twin is the loop that a [`Multiplier`](super::multiplier::Multiplier) runs for whatever does not fill its registers.
 
 use std::mem::MaybeUninit;
-use std::sync::{LazyLock, Once};
+use std::sync::{LazyLock, OnceLock};
 
 use super::product::{Line, PANEL};
 use crate::isa::Isa;
+use crate::random::Stream;
 
 /// The left rows that it multiplies at once.
 pub(super) const ROWS: usize = 32;
@@ -29,22 +30,44 @@ pub(super) struct Amx(());
 /// The matrix registers, while a thread uses them. Released, they cost a signal or a switch of threads nothing.
 pub(super) struct Registers(());
 
-static USED: Once = Once::new();
+/// With a smaller matrix, VNNI is as fast: see journal/products-at-the-limit.md.
+const LEAST_ENTRIES: usize = 128 * 128;
 
-/// Whether any product of this process has.
-pub(crate) fn has_used_amx() -> bool {
-    USED.is_completed()
+static CHOSEN: OnceLock<Option<Amx>> = OnceLock::new();
+
+/// Whether it gives a plain loop's sums, if any product has asked for it. Other runs do not wake it only for this.
+pub(crate) fn amx_is_sound() -> bool {
+    CHOSEN.get().copied().flatten().is_none_or(Amx::is_sound)
 }
 
 impl Amx {
-    /// None if `STRATUM_ISA` names a lesser set, `avx512` included.
-    pub fn chosen() -> Option<Self> {
-        static CHOSEN: LazyLock<Option<Amx>> =
-            LazyLock::new(|| match std::env::var("STRATUM_ISA").as_deref() {
-                Ok("avx512") => None,
-                _ => Amx::beside(Isa::chosen()),
-            });
-        *CHOSEN
+    /// For a matrix of weights of so many `entries`. None if `STRATUM_ISA` names a lesser set, `avx512` included.
+    pub fn chosen(entries: usize) -> Option<Self> {
+        let choose = || match std::env::var("STRATUM_ISA").as_deref() {
+            Ok("avx512") => None,
+            _ => Self::beside(Isa::chosen()),
+        };
+        if entries >= LEAST_ENTRIES { *CHOSEN.get_or_init(choose) } else { None }
+    }
+
+    /// Multiplies some columns of a panel by all of them.
+    fn is_sound(self) -> bool {
+        static KNOWN: LazyLock<(Vec<Line>, Vec<Line>)> = LazyLock::new(|| {
+            let line = |k: usize| std::array::from_fn(|c| Stream::new(k as u64).bits(c as u32));
+            let lines: Vec<Line> = (0..LINES).map(line).collect();
+            let dot = |r: usize, c: usize| {
+                let bytes = lines
+                    .iter()
+                    .flat_map(|line| line[r].to_ne_bytes().into_iter().zip(line[c].to_ne_bytes()));
+                bytes.map(|(a, b)| i32::from(a as i8) * i32::from(b)).sum::<i32>() as u32
+            };
+            let sums = (0..ROWS).map(|r| std::array::from_fn(|c| dot(r, c))).collect();
+            (lines, sums)
+        });
+        let ((lines, due), registers) = (&*KNOWN, self.registers());
+        let (mut turned, mut sums) = (Turned([[0; LINES]; PANEL]), MaybeUninit::uninit());
+        registers.turn(&mut turned, lines.first_chunk().expect("there are that many"));
+        registers.multiply(&mut sums, turned.0.as_flattened(), LINES, lines) == due
     }
 
     /// Asks the system for the use of it beside `isa`.
@@ -54,7 +77,6 @@ impl Amx {
 
     /// A thread holds one at a time.
     pub fn registers(self) -> Registers {
-        USED.call_once(|| ());
         // SAFETY: they were granted.
         unsafe { instructions::configure() };
         Registers(())
@@ -205,4 +227,9 @@ mod instructions {
     pub unsafe fn release() {}
     pub unsafe fn multiply(_: *mut Sums, _: &[u32], _: usize, _: &[Line]) {}
     pub unsafe fn turn(_: &mut Turned, _: &[Line; LINES]) {}
+}
+
+#[test]
+fn where_there_is_one_it_is_sound() {
+    assert!(Amx::beside(Isa::chosen()).is_none_or(Amx::is_sound));
 }

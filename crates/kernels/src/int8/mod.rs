@@ -12,7 +12,7 @@ mod multiplier;
 mod product;
 mod terms;
 
-pub(crate) use amx::has_used_amx;
+pub(crate) use amx::amx_is_sound;
 pub use checked::quantize_checked;
 pub use product::{GROUP_ROWS, MOST_INNER, add_gradient, add_strip, pack, packed_words, product};
 pub use terms::add_term;

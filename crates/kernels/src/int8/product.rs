@@ -41,15 +41,9 @@ pub fn pack(packed: &mut [f32], w: &[f32], columns: usize, transposed: bool, two
 
 /// `out = x w`, for 8-bit rows `x` and a packed `w`. Returns the checksum of `out`, as a [dense](crate::dense) product does.
 pub fn product(out: &mut [f32], x: &[f32], packed: &[f32], columns: usize) -> u32 {
-    let mut checksum = 0;
-    Isa::chosen().run_integers(Product {
-        out,
-        x,
-        packed,
-        columns,
-        amx: Amx::chosen(),
-        checksum: &mut checksum,
-    });
+    let inner = 4 * (x.len() / (out.len() / columns).max(1)).saturating_sub(1);
+    let (amx, mut checksum) = (Amx::chosen(inner * columns), 0);
+    Isa::chosen().run_integers(Product { out, x, packed, columns, amx, checksum: &mut checksum });
     checksum
 }
 
@@ -59,14 +53,14 @@ pub fn product(out: &mut [f32], x: &[f32], packed: &[f32], columns: usize) -> u3
 /// rounded by columns, [`GROUP_ROWS`] rows at a time.
 /// Returns what that adds to the checksum of `out`.
 pub fn add_gradient(out: &mut [f32], x: &[f32], dy: &[f32], columns: usize, transposed: bool) -> u32 {
-    let out = Output::plain(out, gradient_width(out.len(), columns, transposed));
-    add_to((Isa::chosen(), Amx::chosen()), out, x, dy, transposed)
+    let (width, amx) = (gradient_width(out.len(), columns, transposed), Amx::chosen(out.len()));
+    add_to((Isa::chosen(), amx), Output::plain(out, width), x, dy, transposed)
 }
 
 /// The same for a strip of a tile.
 pub fn add_strip(tile: TileSum, x: &[f32], dy: &[f32], columns: usize, transposed: bool) -> u32 {
-    let width = gradient_width(tile.words.len(), columns, transposed);
-    tile.add_product(width, |out| add_to((Isa::chosen(), Amx::chosen()), out, x, dy, transposed))
+    let (width, amx) = (gradient_width(tile.words.len(), columns, transposed), Amx::chosen(tile.words.len()));
+    tile.add_product(width, |out| add_to((Isa::chosen(), amx), out, x, dy, transposed))
 }
 
 fn gradient_width(entries: usize, columns: usize, transposed: bool) -> usize {

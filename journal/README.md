@@ -65,6 +65,8 @@ things were when they were written. For how they are now, read the [architecture
 
 - [wire](wire.md): frames, and the first handshake and detection of cut links.
 - [reconnecting](reconnecting.md): connections that resume after a cut.
+- [cost-of-a-byte](cost-of-a-byte.md): what a frame costs in cores, the copy kept for resending, and hand-offs within a machine.
+- [start-up](start-up.md): from `train` to the first saved epoch: reading the dataset through, routes, and first touches.
 - [link-speed](link-speed.md): what congestion control and windows cost an epoch.
 - [tls](tls.md): TLS on every connection, and what encryption costs.
 - [seals-and-drafts](seals-and-drafts.md): a bucket's cache without locks, and a seal that a job can pin.

@@ -368,3 +368,19 @@ def test_a_fault_that_meets_a_change_of_plan_waits_for_the_new_nodes():
     machines, looks = ["m0", "m1", "m2"], iter([{}] * 3)
     bed = SimpleNamespace(machines=machines, nodes=lambda machine: next(looks, {0: "a process"}))
     assert len(splits._most(SimpleNamespace(bed=bed, random=random.Random(1)))) == 2
+
+
+@pytest.mark.parametrize(
+    ("stderr", "asked", "is_excused"),
+    [
+        ("epoch 0 has 0 of the 2 good copies that it needs", None, True),
+        ("no machine has a good copy of epoch 0; see `stratum verify`", 0, True),
+        ("no machine has a good copy of epoch 0; see `stratum verify`", None, False),
+        ("epoch 0 has 0 of the 2 good copies; the commit log on m0 is corrupt", None, False),
+        ("epoch 0 is corrupt on m0, and good on m1", None, False),
+    ],
+)
+def test_a_destroyed_epoch_excuses_only_its_own_absence(tmp_path, stderr, asked, is_excused):
+    notes = [*FREEZE, {"time": -10, "note": "destroyed", "epochs": [0]}]
+    broken = broken_by(tmp_path, [call(-2, code=1, stderr=stderr, asked=asked)], notes)
+    assert ("a healthy run answers" not in broken) == is_excused

@@ -227,8 +227,13 @@ def healthy_run_answers(record: Calls) -> Breaches:
 
 
 def _misses_only_destroyed_epochs(record: Calls, call: dict) -> bool:
-    named = {int(epoch) for epoch in re.findall(r"epoch (\d+)", call["stderr"])}
-    return bool(named) and named <= record.destroyed_epochs(call["returned"])
+    """Whether it asked for one of those, or complains of nothing but that they have no copy."""
+    destroyed = record.destroyed_epochs(call["returned"])
+    if call["asked"] is not None:
+        return call["asked"] in destroyed and f"copy of epoch {call['asked']}" in call["stderr"]
+    complaints = call["stderr"].split("; ")
+    missed = [re.search(r"epoch (\d+) has 0 of the \d+ good copies", it) for it in complaints]
+    return all(found and int(found[1]) in destroyed for found in missed)
 
 
 def _has_left(record: Calls, call: dict) -> bool:

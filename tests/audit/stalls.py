@@ -275,11 +275,12 @@ def _first_blows(record: Record) -> Iterator[Fault]:
 def _stalled_since(record: Record, fault: Fault, stall: dict) -> float:
     """When the fault began, or a later blow if this one was over and an epoch came between."""
     blows = [other.began for other in record.faults if other.began > fault.healed]
-    leavers = [it for note in record.notes["notice"] for it in note["leavers"].values()]
-    blows += [leaver["given"] for leaver in leavers if leaver["has_nodes"]]
+    leavers = [pair for note in record.notes["notice"] for pair in note["leavers"].items()]
+    blows += [leaver["given"] for _, leaver in leavers if leaver["has_nodes"]]
     later = min((at for at in blows if fault.began < at <= stall["time"]), default=fault.began)
     # Machines that leave in turn are one fault, which may begin with spares that stall nothing.
-    spares = [it["given"] for it in leavers if fault.began < it["given"] < later]
+    own = [leaver["given"] for name, leaver in leavers if name in fault.machines]
+    spares = [given for given in own if fault.began < given < later]
     over = max(spares, default=float("inf") if fault.kind.startswith(LASTING) else fault.healed)
     saved = any(over < event["time"] < later for event in record.seen("epoch_saved"))
     return later if saved else fault.began

@@ -32,3 +32,8 @@ The submitter offers no epoch 0 of its own making, since the new job's first wei
 
 5da45716 left frozen layers in float32. The [trial](bug-resume-under-other-arithmetic.md) of a large module uses a stand-in that has none, so such a run would have resumed in place with other bits.
 The trial now also records whether that rule changes any type in the job's own tape.
+
+## One arithmetic
+
+With `--from`, the path for runs without second digits has gone, with its three ways of finding out how a run began. Such a run is refused in place.
+`two_digits` stays in a stored model as a record, by which nothing computes. It is the only sign of such a run, since the trial's few steps never need a second digit, and it is part of the job's id in manifests.

@@ -1,8 +1,7 @@
-"""Weights that are far apart get a second 8-bit digit, unless their run began without."""
+"""Weights that are far apart get a second 8-bit digit."""
 
 import json
 
-import pytest
 from safetensors.numpy import save_file
 
 import graphs
@@ -22,12 +21,6 @@ def with_large_weights(lab, size):
     return lambda: lab.job(dataset, **tables)
 
 
-@pytest.fixture
-def far_apart(lab):
-    """Far enough for second digits, and near enough for a run without them to go on."""
-    return with_large_weights(lab, 3.5)
-
-
 def test_second_digits_are_the_same_on_any_grid_and_processor(lab):
     far_apart = with_large_weights(lab, 30)
     job = far_apart()
@@ -37,32 +30,17 @@ def test_second_digits_are_the_same_on_any_grid_and_processor(lab):
     assert job.run.history() == lab.reference(far_apart()).history()
 
 
-def begun_without(lab, job):
-    """Saves the job's epoch 0 as a build without second digits did."""
-    job.update(training={"epochs": 0}, **grid(2, 1))
-    path = lab.train(job).folder / "assignment.json"
+def test_a_run_that_began_without_them_goes_on_only_in_a_new_one(lab):
+    far_apart = with_large_weights(lab, 30)
+    old, new = far_apart().update(training={"epochs": 2}, **grid(2, 1)), far_apart()
+    path = lab.train(old).folder / "assignment.json"
     assignment = json.loads(path.read_text())
     assert assignment["subject"]["model"].pop("two_digits")
     rewrite(path, json.dumps(assignment))
-    return job
-
-
-def test_a_run_that_began_without_them_goes_on_without(lab, far_apart):
-    job = begun_without(lab, far_apart())
-    said = lab.stratum("train", job.update(training={"epochs": 6})).stderr
-    assert "as by the build that began its run" in said
-    assert job.run.history() == lab.reference(job).history()
-    assert job.run.history()[0] != lab.reference(far_apart()).history()[0]
-    lab.stratum("verify", job.run, "--recompute", 6)
-
-
-def test_unless_it_needs_them(lab):
-    job = begun_without(lab, with_large_weights(lab, 30)())
-    said = lab.stratum("train", job.update(training={"epochs": 6}), code=1).stderr
-    assert "error (diverged): epoch 1" in said and ".weight to 8 bits" in said
-
-
-def test_and_a_run_that_goes_on_from_it_has_them(lab, far_apart):
-    old, new = begun_without(lab, far_apart()), far_apart()
+    for command in (["train", old], ["verify", old.run, "--recompute", 2]):
+        assert "computes this job otherwise" in lab.stratum(*command, code=2).stderr
+    lab.export(old.run)
+    for options in ([], ["--new-graph", old.tables["dataset"]]):
+        lab.stratum("predict", old.run, lab.fresh("out", ".npy"), *options)
     lab.stratum("train", new, "--from", old.run)
-    assert new.run.history() == lab.reference(far_apart()).history()
+    assert [it[:3] for it in new.run.history()] == [it[:3] for it in lab.reference(new).history()]

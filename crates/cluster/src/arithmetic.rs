@@ -75,8 +75,7 @@ impl Arithmetic {
         };
         let trial = |name: &str, job: &Job, graph: InMemoryGraph, own: Option<&Model>| {
             // A model that was checked only against the real graph must not end the command by failing on this one.
-            let attempt =
-                AssertUnwindSafe(|| train(job, &graph, own, model.two_digits, &scratch.path().join(name)));
+            let attempt = AssertUnwindSafe(|| train(job, &graph, own, &scratch.path().join(name)));
             let weights_sha256 = catch_unwind(attempt).ok()?.ok()?;
             let optimizer = serde_json::to_value(&job.optimizer).ok()?;
             Some(Self {
@@ -148,7 +147,16 @@ impl Arithmetic {
             }
             None => self.spares_frozen || had_other_bits_before_trials(earlier),
         };
-        if differs { refuse_to_mix(run) } else { Ok(()) }
+        let had_one_digit = earlier.job.training.precision == Precision::Int8 && !earlier.model.two_digits;
+        if differs || had_one_digit {
+            bad_input!(
+                "the run in {} was begun by a build of Stratum that computes this job otherwise, so it would match \
+                 neither build's reference. Go on with that build, or give the job a new `run` and train it with \
+                 `--from OLD_RUN`",
+                run.display()
+            );
+        }
+        Ok(())
     }
 
     /// Says so if [`Self::require_same`] cannot tell.
@@ -176,27 +184,6 @@ fn regrouped(optimizer: &OptimizerSpec) -> OptimizerSpec {
     }
     optimizer.adamw.iter_mut().for_each(|group| group.params.clear());
     optimizer
-}
-
-/// Fails, as the epochs in `run` are of other arithmetic than this build's.
-pub(crate) fn refuse_to_mix(run: &Path) -> Result<()> {
-    bad_input!(
-        "the run in {} was begun by a build of Stratum that computes this job otherwise, so it would match \
-         neither build's reference. Go on with that build, or give the job a new `run` and train it with \
-         `--from OLD_RUN`",
-        run.display()
-    )
-}
-
-/// Has `model` round its weights as the `earlier` one does, so that a run keeps one arithmetic to its end.
-pub(crate) fn keep_digits(model: &mut Model, earlier: &Subject) {
-    if model.two_digits && earlier.job.training.precision == Precision::Int8 && !earlier.model.two_digits {
-        model.two_digits = false;
-        warn(format_args!(
-            "the job is computed as by the build that began its run, which zeroes weights under 1/254 of their \
-             output's largest; to keep those, give the job a new `run` and train it with `--from OLD_RUN`"
-        ));
-    }
 }
 
 /// Whether the job has any of the operations whose bits changed in the build that first recorded a trial.
@@ -266,13 +253,7 @@ fn graph_like(real: &Meta, features: usize) -> InMemoryGraph {
 }
 
 /// The hash of the weights after a few steps, some of them on stale weights if the job's are.
-fn train(
-    job: &Job,
-    graph: &InMemoryGraph,
-    own: Option<&Model>,
-    two_digits: bool,
-    folder: &Path,
-) -> Result<String> {
+fn train(job: &Job, graph: &InMemoryGraph, own: Option<&Model>, folder: &Path) -> Result<String> {
     let TrainingSpec { precision, seed, loss, staleness, negatives, ref class_weights, .. } = job.training;
     let training = TrainingSpec {
         batches_per_epoch: 2,
@@ -286,7 +267,6 @@ fn train(
     };
     let (job, dataset) = (Job { training, ..job.clone() }, graph.import(folder)?);
     let model = own.map_or_else(|| Model::for_job(&job, dataset.meta()), |own| Ok(own.clone()))?;
-    let model = Model { two_digits, ..model };
     let mut reference = Reference::new(&dataset, &model, &job)?.ignoring_harm();
     (0..2).try_for_each(|_| reference.train_epoch().map(drop))?;
     let weights = folder.with_extension("safetensors");

@@ -19,7 +19,7 @@ use stratum_planner::{Planned, Resources};
 use stratum_protocol::store::Checksum;
 use stratum_protocol::{AssignmentId, Epoch, Goal, Leeway, Machine, RunSpec, RunState, Training};
 
-use crate::arithmetic::{Arithmetic, keep_digits, refuse_to_mix};
+use crate::arithmetic::Arithmetic;
 use crate::etcd::Cluster;
 use crate::verdicts::Verdicts;
 
@@ -185,9 +185,6 @@ impl Subject {
                 changes.join("; ")
             );
         }
-        if self.model.two_digits != two_digits {
-            return refuse_to_mix(&self.job.run);
-        }
         self.arithmetic.as_ref().map_or(Ok(()), |now| now.require_same(earlier, &self.job.run))
     }
 
@@ -233,15 +230,6 @@ impl Subject {
         });
         let is_told_apart = self.job.model.graph.is_none() || !new.signature.is_empty();
         ours == theirs && (is_told_apart || new.nodes == old.nodes)
-    }
-
-    /// Rounds its weights as `earlier` does. A trial that it has made otherwise is made again.
-    pub(crate) fn keep_digits(&mut self, earlier: &Self) {
-        let two_digits = self.model.two_digits;
-        keep_digits(&mut self.model, earlier);
-        if self.model.two_digits != two_digits && self.arithmetic.is_some() {
-            self.arithmetic = Some(Arithmetic::of(self));
-        }
     }
 
     /// Goes on with what import had done when the run began. No weight depends on it, but what a new graph needs does.

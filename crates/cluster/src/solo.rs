@@ -27,11 +27,9 @@ pub fn train_alone(
 ) -> Result<CommitLog> {
     let dataset = stratum_supply::open(&job.dataset, Need::Everything)?;
     dataset.check_seal(job.dataset_seal.as_deref(), &job.dataset)?;
-    let (mut subject, begun) =
-        (Subject::new(job, dataset.meta())?, RunFolder(job.run.clone()).subject().ok().flatten());
-    begun.iter().for_each(|earlier| subject.keep_digits(earlier));
+    let subject = Subject::new(job, dataset.meta())?;
     // The old run may have trained on since the job's own went on from it.
-    let inherited = begun.and_then(|it| it.inherited);
+    let inherited = RunFolder(job.run.clone()).subject().ok().flatten().and_then(|it| it.inherited);
     if let (None, Some(Inherited { run, .. })) = (from, &inherited) {
         warn(format_args!("the job's run went on from {run}, so add --from to compare with it"));
     }

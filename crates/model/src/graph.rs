@@ -120,8 +120,8 @@ pub struct Model {
     /// Whether the module computes otherwise on some graphs of another size.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub asks_for_size: bool,
-    /// Whether 8-bit products give a second digit to weights that are far apart. The job sets it, and a run of a build
-    /// that had no such digits goes on without. Those builds cannot read a model that has it, so they never compute one.
+    /// Only a record, by which nothing computes: an int8 run whose stored model lacks it was trained before 8-bit products
+    /// had second digits. Builds of that time cannot read a model that has it, so they never compute one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub two_digits: bool,
     /// As the dataset that it is trained on says.

@@ -130,7 +130,7 @@ struct Site {
 
 impl Site {
     /// It is NaN if nothing had a gradient, or if something overflowed, which the check for divergence reports.
-    fn harm(&self, blocks: &[Block], model: &Model, weights: &Weights) -> f64 {
+    fn harm(&self, blocks: &[Block], weights: &Weights) -> f64 {
         let (sums, gradients) = (self.rows.totals(blocks), self.gradient.totals(blocks));
         let (squares, losses) = sums.split_at(self.rows.width);
         let (mut lost, mut whole) = (0.0, 0.0);
@@ -143,7 +143,7 @@ impl Site {
                 let column = weights[param][output * across..].iter().step_by(along).take(squares.len());
                 let mut column = Vec::from_iter(column.copied());
                 whole += weigh(&column) * g;
-                errors::keep_errors(&mut column, model.two_digits);
+                errors::keep_errors(&mut column);
                 lost += weigh(&column) * g;
             }
         } else {
@@ -232,10 +232,10 @@ impl Rounding {
 
     /// Adds these layers' harm to that of all `later` ones, from the sums of a batch's tiles and the `weights` that it
     /// used. Roundings are taken from last to first, as the stages are.
-    pub fn add_harm(&self, later: Harm, blocks: &[Block], model: &Model, weights: &Weights) -> Harm {
+    pub fn add_harm(&self, later: Harm, blocks: &[Block], weights: &Weights) -> Harm {
         let mut harm = later;
         for site in self.sites.iter().rev() {
-            let share = progress::bounded(|| site.harm(blocks, model, weights));
+            let share = progress::bounded(|| site.harm(blocks, weights));
             if share.is_finite() {
                 (harm.squares, harm.count) = (harm.squares + share * share, harm.count + 1);
             }

@@ -343,8 +343,8 @@ impl<'a> Trainer<'a> {
             return Ok(later);
         }
         all_reduce(self.replicas, self.timeline, batch, measured)?;
-        let Cell { program, setup, .. } = self.cell;
-        let harm = program.rounding.add_harm(later, measured, &setup.model, run.weights(state)?);
+        let Cell { program, .. } = self.cell;
+        let harm = program.rounding.add_harm(later, measured, run.weights(state)?);
         check_sums(measured).map(|()| harm)
     }
 

@@ -175,7 +175,7 @@ fn epoch_seconds_in_int8(search: &Search, winner: &Candidate) -> Result<Option<f
     }
     let mut job = search.job.clone();
     job.training.precision = Precision::Int8;
-    let programs = &Programs::new(search.programs.model.clone().for_new_run(&job), &search.graph.meta, &job)?;
+    let programs = &Programs::new(search.programs.model.clone(), &search.graph.meta, &job)?;
     let layouts = Search { job: &job, programs, ..*search }.layouts_of(winner.grid(), &winner.layout.split);
     let best = Candidate::best_among(&layouts);
     Ok(best.fits().then(|| best.epoch_seconds()))

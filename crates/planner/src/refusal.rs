@@ -187,7 +187,6 @@ impl Change {
             }
             false => Some(Model::for_graph(&job.model, meta).ok()?),
         };
-        let model = model.map(|model| model.for_new_run(job));
         let programs = model.map(|model| Programs::new(model, meta, job)).transpose().ok()?;
         let programs = programs.as_ref().unwrap_or(old.programs);
         let search = Search { job, programs, graph: old.graph, resources: &old.resources.restated(job) };

@@ -97,6 +97,6 @@ fn with_data(job: &Job) -> Result<Prediction> {
 }
 
 fn without_data(job: &Job, graph: &Description) -> Result<Prediction> {
-    let model = Model::for_graph(&job.model, &graph.meta())?.for_new_run(job);
+    let model = Model::for_graph(&job.model, &graph.meta())?;
     stratum_planner::imagine(job, &model, graph, &Resources::imagined(job, Hardware::probe(&job.run)?))
 }

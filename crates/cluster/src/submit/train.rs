@@ -67,11 +67,7 @@ fn train_under(
     let folder = RunFolder(job.run.clone());
     job.cluster.machines.map_or(Ok(()), |machines| check_machines(job, machines as usize))?;
     subject.check_initial_weights()?;
-    if let Some(earlier) = folder.subject().ok().flatten().or_else(|| kept_with_one_digit(&folder, &subject))
-    {
-        subject.keep_digits(&earlier);
-        subject.inherited = earlier.inherited;
-    }
+    subject.inherited = folder.subject().ok().flatten().and_then(|earlier| earlier.inherited);
     subject.arithmetic = Some(Arithmetic::of(&subject));
     check_names(&folder, &dataset)?;
     check_folder(&folder, &subject)?;
@@ -157,16 +153,6 @@ fn train_under(
         None => run.join_real_machines(&mut subject, &recovery)?,
     }
     run.follow()
-}
-
-/// `subject` without second digits, if the folder's kept epochs say that they were computed so.
-fn kept_with_one_digit(folder: &RunFolder, subject: &Subject) -> Option<Subject> {
-    let mut earlier = subject.model.two_digits.then(|| subject.clone())?;
-    earlier.model.two_digits = false;
-    let kept = store_at(folder.path(KEPT)).survey(0);
-    // A trained epoch that names no job is older than second digits.
-    let are_unnamed = kept.jobs.is_empty() && kept.copies.keys().any(|&epoch| epoch > 0);
-    (are_unnamed || kept.jobs.contains(&earlier.job_id())).then_some(earlier)
 }
 
 /// Begins a new run with the epochs of the `old` one. A run that has so begun is left alone, so that the same command
@@ -280,7 +266,6 @@ impl Run<'_> {
             // A new etcd is founded only once nothing can be training unseen.
             let is_own = self.session.folder.path(ASSIGNMENT).exists();
             if !is_own {
-                subject.keep_digits(&theirs.subject);
                 subject.inherited.clone_from(&theirs.subject.inherited);
                 self.checks.settle(self.checks.settled().max(subject.inherited_epoch()));
             }

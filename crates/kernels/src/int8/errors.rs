@@ -52,10 +52,10 @@ pub fn expected_error(size: usize) -> f64 {
 }
 
 /// Turns one output's `weights` into what [`pack`](super::pack) loses of them.
-pub fn keep_errors(weights: &mut [f32], two_digits: bool) {
+pub fn keep_errors(weights: &mut [f32]) {
     vectorized! {
         let (step, error) = rounding_of(weights);
-        let has_second = two_digits && is_too_coarse(step, weights);
+        let has_second = is_too_coarse(step, weights);
         weights.iter_mut().for_each(|x| *x = error(*x));
         if has_second {
             let (_, error) = rounding_of(weights);
@@ -84,18 +84,18 @@ mod tests {
     #[test]
     fn weights_lose_what_a_product_takes_from_them() {
         const INNER: usize = 32;
-        for (large, two_digits) in [(0, true), (1, true), (1, false), (21, true), (22, true)] {
+        for large in [0, 1, 21, 22] {
             let mut weights = test_numbers(2, INNER);
             weights[..large].fill(300.0);
-            let (mut packed, mut errors) = (vec![0.0; packed_words(INNER, 1, two_digits)], weights.clone());
-            pack(&mut packed, &weights, 1, false, two_digits);
-            keep_errors(&mut errors, two_digits);
+            let (mut packed, mut errors) = (vec![0.0; packed_words(INNER, 1, true)], weights.clone());
+            pack(&mut packed, &weights, 1, false, true);
+            keep_errors(&mut errors);
             for k in large..INNER {
                 let (mut unit, mut bytes, mut used) = ([0.0; INNER], [0.0; row_words(INNER)], [0.0]);
                 unit[k] = 1.0;
                 quantize(&mut bytes, &unit, INNER);
                 product(&mut used, &bytes, &packed, 1);
-                assert!((weights[k] - used[0] - errors[k]).abs() < 1e-5, "{large}, {two_digits}, {k}");
+                assert!((weights[k] - used[0] - errors[k]).abs() < 1e-5, "{large}, {k}");
             }
         }
     }

@@ -57,26 +57,24 @@ impl Model {
     /// The model that a job asks for, once everything that it asks of the dataset has been checked.
     /// The user is warned of what it leaves unused.
     pub fn for_job(job: &Job, meta: &Meta) -> Result<Self> {
-        let model = match job.training.epochs {
+        let mut model = match job.training.epochs {
             // Such a job can only predict, which needs no labels.
             0 if job.model.graph.is_some() => {
                 let mut model = custom(&job.model)?;
                 model.check(meta.features, model.nodes.last().map_or(0, |node| node.width))?;
                 model.check_tables(meta)?;
-                // A trained model gives only embeddings on a new graph, and rounds as its run did.
-                if model.decoder.take().is_none() {
-                    model = model.for_new_run(job);
-                    if meta.pairs.is_some() {
-                        ends::add_decoder(&mut model, &job.model, meta)?;
-                    }
+                // A trained model gives only embeddings on a new graph.
+                if model.decoder.take().is_none() && meta.pairs.is_some() {
+                    ends::add_decoder(&mut model, &job.model, meta)?;
                 }
                 model
             }
             _ if meta.train == 0 => bad_input!(
                 "the dataset has no labels: import it with `y` and `train_mask`, or only predict on it with --new-graph"
             ),
-            _ => Self::for_graph(&job.model, meta)?.for_new_run(job),
+            _ => Self::for_graph(&job.model, meta)?,
         };
+        model.two_digits = job.training.precision == Precision::Int8;
         let entries: f64 =
             model.parameters.iter().map(|it| it.shape.iter().map(|&axis| axis as f64).product::<f64>()).sum();
         if entries * (job.training.staleness + 1) as f64 > MOST_ENTRIES {
@@ -128,11 +126,6 @@ impl Model {
     /// other, whether or not the new graph has pairs.
     pub fn for_new_graph(&self) -> Self {
         Self { loss: None, decoder: self.decoder.or(Some(Decoder::Dot)), ..self.clone() }
-    }
-
-    /// Rounds its weights as a run of `job` does that begins now.
-    pub fn for_new_run(self, job: &Job) -> Self {
-        Self { two_digits: job.training.precision == Precision::Int8, ..self }
     }
 
     /// The model that `spec` means on a dataset.

@@ -113,9 +113,7 @@ impl<'a> Reference<'a> {
             })?;
             total += pairs_loss.unwrap_or_else(|| self.objective.mean_loss(batch, &sums));
             anyhow::ensure!(total.is_finite(), diverged(model, "the loss", model.layers() - 1, epoch));
-            self.rounding
-                .add_harm(Harm::default(), &measured, model, weights)
-                .check_training(model, epoch)?;
+            self.rounding.add_harm(Harm::default(), &measured, weights).check_training(model, epoch)?;
             gradient.check_finite(model, "gradient", epoch)?;
             let (held, tables) = (self.state.held(), self.state.tables());
             let squares = self.sum_tiles(tables.len(), |tile, sums| {

@@ -18,6 +18,17 @@ These are medians of one program that ran both builds' kernels in turns, in stri
 (Emerald Rapids) of 32 virtual cores under a load of 60 to 190, so each core's other thread was busy. In a quieter minute the float32 product took 214 against
 bare multiply-adds' 191, and the int8 product 79 before and 42 after. Trust only the ratios within a row.
 
+In a whole job the gain is about 2% of the processor's time in either precision. That is from one profile of each build, with GCNII 4 x 256 on a tenth of the stand-in as 11 nodes
+on four cores of that host. The weights' hashes were the same.
+
+| % of all samples | before | after |
+|---|---|---|
+| float32: the product of rows and weights, which did not change | 15.1 | 15.5 |
+| float32: gradients and binning | 11.9 | 9.9 |
+| int8: its products, all gradients, and binning | 15.3 | 13.1 |
+
+Whole runs could not show it. In turns they took 51.5 and 47.9 core-seconds before and 48.8 and 52.2 after in float32, and 36.2 and 33.2 before and 35.1 and 33.5 after in int8.
+
 ## The problem
 
 Products took 7.5 core-seconds a layer of the main job against a floor of 4.7, and 3.3 in int8 where a plain C program takes 1.0. Around a gradient's product

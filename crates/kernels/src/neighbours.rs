@@ -123,7 +123,22 @@ impl Sources<'_> {
     /// not `wanted`. Returns its checksum.
     pub fn sum(self, sum: &mut [i32], terms: Range<usize>, scale: Scale, wanted: Wanted) -> i64 {
         let mut checksum = 0;
-        let terms = Gather { sources: self, terms, multiplier: scale.factor() };
+        let terms = Gather { sources: self, terms, multiplier: scale.factor(), skipped: () };
+        Isa::chosen().run(Sum { terms, sum, wanted, checksum: &mut checksum });
+        checksum
+    }
+
+    /// The same, without reading the rows whose greatest magnitude in `peaks` is zero.
+    pub fn sum_sparse(
+        self,
+        sum: &mut [i32],
+        terms: Range<usize>,
+        scale: Scale,
+        wanted: Wanted,
+        peaks: &[f32],
+    ) -> i64 {
+        let mut checksum = 0;
+        let terms = Gather { sources: self, terms, multiplier: scale.factor(), skipped: peaks };
         Isa::chosen().run(Sum { terms, sum, wanted, checksum: &mut checksum });
         checksum
     }
@@ -168,32 +183,72 @@ impl<V: Vector> Terms<V> for Summed {
     }
 }
 
-struct Gather<'a> {
+/// The rows that a [`Gather`] need not read.
+trait Skipped {
+    /// How many times further it must look ahead.
+    const STRIDE: usize;
+    fn has(&self, row: u32) -> bool;
+}
+
+impl Skipped for () {
+    const STRIDE: usize = 1;
+
+    #[inline(always)]
+    fn has(&self, _: u32) -> bool {
+        false
+    }
+}
+
+/// Those whose peak is zero.
+impl Skipped for &[f32] {
+    const STRIDE: usize = 4;
+
+    #[inline(always)]
+    fn has(&self, row: u32) -> bool {
+        self[row as usize].to_bits() == 0
+    }
+}
+
+/// Whether so many rows are all zero that [`Sources::sum_sparse`] pays. It goes by a sample of their `peaks`.
+pub fn is_sparse(peaks: &[f32]) -> bool {
+    let sample = peaks.iter().step_by((peaks.len() / 256) | 1);
+    2 * sample.clone().filter(|&&peak| peak == 0.0).count() > sample.len()
+}
+
+struct Gather<'a, S> {
     sources: Sources<'a>,
     terms: Range<usize>,
     multiplier: f32,
+    skipped: S,
 }
 
-impl<V: Vector> Terms<V> for Gather<'_> {
+impl<V: Vector, S: Skipped> Terms<V> for Gather<'_, S> {
     #[inline(always)]
     fn columns<const N: usize>(&self, sum: &[i32], columns: Range<usize>) -> [V; N] {
         let (Sources { rows, list }, width, prefetcher) = (self.sources, sum.len(), Prefetcher::chosen());
         let (ahead, count) =
             ((prefetcher.words_ahead() / (N * V::LANES)).min(MOST_EDGES_AHEAD), columns.len());
         let later = |term: usize| {
-            rows.as_ptr().wrapping_add(list[term.min(list.len() - 1)] as usize * width + columns.start)
+            let row = list[term.min(list.len() - 1)];
+            (!self.skipped.has(row)).then(|| rows.as_ptr().wrapping_add(row as usize * width + columns.start))
         };
         // SAFETY: these are the kernel's own registers.
         unsafe {
             let (mut sums, multiplier) = ([V::splat(0.0); N], V::splat(self.multiplier));
             for term in self.terms.clone() {
-                let row = &rows[list[term] as usize * width + columns.start..][..count];
-                let (far, near) = (later(term + ahead), later(term + EDGES_TO_LIFT));
-                prefetcher.fetch(far, N * V::LANES);
-                if !width.is_multiple_of(LINE_WORDS) {
-                    prefetcher.fetch(far.wrapping_add(count - 1), 1);
+                if let Some(far) = later(term + S::STRIDE * ahead) {
+                    prefetcher.fetch(far, N * V::LANES);
+                    if !width.is_multiple_of(LINE_WORDS) {
+                        prefetcher.fetch(far.wrapping_add(count - 1), 1);
+                    }
                 }
-                prefetcher.lift(near, N * V::LANES);
+                if self.skipped.has(list[term]) {
+                    continue;
+                }
+                if let Some(near) = later(term + EDGES_TO_LIFT).filter(|_| S::STRIDE == 1) {
+                    prefetcher.lift(near, N * V::LANES);
+                }
+                let row = &rows[list[term] as usize * width + columns.start..][..count];
                 for (i, sum) in sums.iter_mut().enumerate() {
                     *sum = sum.add_rounded(register::<V, N>(row, i), multiplier);
                 }
@@ -278,7 +333,7 @@ impl Kernel for Sum<'_, Summed> {
     }
 }
 
-impl Kernel for Sum<'_, Gather<'_>> {
+impl<S: Skipped> Kernel for Sum<'_, Gather<'_, S>> {
     #[inline(always)]
     fn run<V: Vector>(self) {
         self.make::<V>()
@@ -385,12 +440,32 @@ mod tests {
             let plain: Vec<i32> = (0..width).map(|c| list[5..68].iter().map(|s| term(s, c)).sum()).collect();
             for isa in Isa::all() {
                 let (mut sum, mut checksum) = (vec![-1; width], 0);
-                let terms =
-                    Gather { sources: Sources { rows: &rows, list: &list }, terms: 5..68, multiplier };
+                let terms = Gather {
+                    sources: Sources { rows: &rows, list: &list },
+                    terms: 5..68,
+                    multiplier,
+                    skipped: (),
+                };
                 isa.run(Sum { terms, sum: &mut sum, wanted: None, checksum: &mut checksum });
                 assert_eq!((checksum, &sum), (checksum::narrow(&plain), &plain), "{isa:?}");
             }
         }
+    }
+
+    #[test]
+    fn every_instruction_set_skips_the_rows_whose_peak_is_zero_and_no_others() {
+        let (list, width) = (Vec::from_iter((0..70).map(|i| i * 7 % 20)), 50);
+        let peaks = Vec::from_iter((0..20).map(|row| [0.0, 0.0, 1.0, 0.0, 1e-44][row % 5]));
+        let read = Vec::from_iter(list[5..68].iter().copied().filter(|&row| peaks[row as usize] > 0.0));
+        let (rows, scale, mut plain) = (test_numbers(3, 20 * width), Scale::holding(1.0), vec![0; width]);
+        let due = Sources { rows: &rows, list: &read }.sum(&mut plain, 0..read.len(), scale, None);
+        for isa in Isa::all() {
+            let (sources, mut sum, mut checksum) = (Sources { rows: &rows, list: &list }, vec![-1; width], 0);
+            let terms = Gather { sources, terms: 5..68, multiplier: scale.factor(), skipped: &peaks[..] };
+            isa.run(Sum { terms, sum: &mut sum, wanted: None, checksum: &mut checksum });
+            assert_eq!((checksum, &sum), (due, &plain), "{isa:?}");
+        }
+        assert!(is_sparse(&peaks) && !is_sparse(&rows));
     }
 
     #[test]

@@ -90,6 +90,8 @@ pub(crate) struct Exchange<'a> {
     pub x: &'a [f32],
     /// The greatest magnitude in each row of `x`, or with attention in each head's part of it.
     pub peaks: &'a [f32],
+    /// Whether most rows of `x` are all zero, as gradients are until a loss has reached them.
+    pub is_sparse: bool,
     /// A bit for each entry of the result that is wanted, unless all are. The others are zero, and never travel.
     pub wanted: Option<&'a [u32]>,
     /// What its partial sums are delta-coded against, if they are.

@@ -128,6 +128,9 @@ impl Exchange<'_> {
                 each.for_each(|(sum, scale)| *sum = if scale.is_finite() { *sum } else { 0 });
             }
             _ if !scale.is_finite() => sum.fill(0),
+            (true, Type::Float32) if self.is_sparse => {
+                return Sources { rows, list }.sum_sparse(sum, terms, scale, request.wanted, self.peaks);
+            }
             (true, Type::Float32) => return Sources { rows, list }.sum(sum, terms, scale, request.wanted),
             (true, Type::Int8) => return Sources { rows, list }.sum_bytes(sum, terms, scale, request.wanted),
             (false, _) => self.scaled_sum(sum, lists, terms, scale),

@@ -150,6 +150,7 @@ impl<'a> Steps<'a> {
             types: node.types,
             x: inputs[0],
             peaks: inputs[inputs.len() - 1],
+            is_sparse: stratum_kernels::neighbours::is_sparse(inputs[inputs.len() - 1]),
             wanted: match (&node.op, inputs) {
                 (Op::Aggregate(_), &[_, bits, _]) => Some(bytemuck::cast_slice(bits)),
                 _ => None,

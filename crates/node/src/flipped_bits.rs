@@ -24,6 +24,7 @@ use crate::mesh::Mesh;
 use crate::pool::Matrix;
 use crate::steps::{Run, Steps};
 use crate::timeline::Timeline;
+use crate::workers::Workspace;
 
 /// A node that holds all of a graph and a model.
 fn lone_cell(folder: &Path, kind: &str, stash: Stash) -> Result<(Cell, Memory)> {
@@ -226,16 +227,22 @@ fn a_thread_that_begins_to_round_wrongly_is_caught_before_its_epoch_is_acknowled
 /// Runs a batch again and again, while another thread flips one bit of what the worker has in hand at some moment.
 /// Returns how many flips were caught, and how many changed the gradient unseen.
 fn flips_in_hand(job: &str, stash: Stash, flips: u32) -> Result<[u32; 2]> {
+    flips_among(|it| [&it.scratch, &it.tile_buffers], job, stash, flips)
+}
+
+/// The same for any of the worker's `buffers`.
+fn flips_among(
+    buffers: fn(&Workspace) -> [&[f32]; 2],
+    job: &str,
+    stash: Stash,
+    flips: u32,
+) -> Result<[u32; 2]> {
     let folder = tempfile::tempdir()?;
     let (cell, mut memory) = cell_for(folder.path(), job, stash)?;
     let words = |pages: &[f32]| {
         (0..pages.len()).map(|at| pages.as_ptr().wrapping_add(at) as usize).collect::<Vec<_>>()
     };
-    let all = Vec::from_iter(
-        cell.workers
-            .each()
-            .flat_map(|it| [words(&it.workspace.scratch), words(&it.workspace.tile_buffers)].concat()),
-    );
+    let all = Vec::from_iter(cell.workers.each().flat_map(|it| buffers(&it.workspace).map(words).concat()));
     // SAFETY: the buffers outlive the threads. The race is the fault that is being made.
     let word = |address: usize| unsafe { AtomicU32::from_ptr(address as *mut u32) };
     let mut gradient = || -> Result<Option<Vec<u8>>> {
@@ -281,6 +288,20 @@ fn no_bit_that_flips_in_a_threads_hands_changes_the_gradient_unseen() -> Result<
     ] {
         let job = format!("kind = '{kind}'\ndropout = 0.2\n[training]\nprecision = '{precision}'");
         let [more, unseen] = flips_in_hand(&job, stash, 400)?;
+        assert_eq!(unseen, 0, "{job}");
+        caught += more;
+    }
+    assert!(caught > 0, "no flip hit anything");
+    Ok(())
+}
+
+#[test]
+fn no_bit_that_flips_in_a_total_before_it_has_become_a_row_changes_the_gradient_unseen() -> Result<()> {
+    let mut caught = 0;
+    for (width, precision) in [(256, "int8"), (100, "int8"), (100, "float32")] {
+        let job = format!("kind = 'gcn'\nhidden_channels = {width}\n[training]\nprecision = '{precision}'");
+        let [more, unseen] =
+            flips_among(|it| [&it.totals, bytemuck::cast_slice(&it.buffers.wide)], &job, Stash::Keep, 400)?;
         assert_eq!(unseen, 0, "{job}");
         caught += more;
     }

@@ -33,7 +33,6 @@ mod pool;
 #[cfg(test)]
 mod random_flows;
 mod references;
-mod round;
 mod routes;
 mod seals;
 mod serve;

@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytemuck::Pod;
-use stratum_base::{Partition, progress};
-use stratum_kernels::checksum;
-use stratum_kernels::neighbours::{self as sums, NARROW_TERMS, Scale, Sources};
+use stratum_base::{Corrupt, Partition, progress};
+use stratum_kernels::neighbours::{self as sums, Finished, NARROW_TERMS, Scale, Sources};
 use stratum_kernels::packing::Packer;
+use stratum_kernels::{checksum, int8, scaled};
 use stratum_model::Type;
 use stratum_model::twice::{digest, twice};
 
@@ -15,7 +15,6 @@ use crate::all_to_all::{FrameId, Made, Turns};
 use crate::exchange::{Exchange, Request, Requests};
 use crate::long_lists::LongSum;
 use crate::references::{Dealt, Run};
-use crate::round::{Room, Round};
 use crate::routes::{List, Lists};
 use crate::seals::Blocks;
 use crate::workers::{FrameBuffers, Workspace};
@@ -51,7 +50,8 @@ impl Exchange<'_> {
         Made::sealed(packer.finish(check))
     }
 
-    /// Fills and seals a round's rows, from their local terms and from the partial sums that come in `turns`.
+    /// Narrow totals build up in place in `out` if it is float32, and all others aside. Integer sums are exact, so
+    /// the totals' checksum must be the sum of their parts', or a bit has flipped on the way.
     pub fn finish_round(
         &self,
         Workspace { buffers: FrameBuffers { frame, narrow: spare, wide }, totals, .. }: &mut Workspace,
@@ -60,20 +60,26 @@ impl Exchange<'_> {
         (requests, long, references): (&Requests, &[LongSum], &Dealt),
         turns: Turns,
     ) -> Result<()> {
-        let (routes, words) = (self.routes(), self.types.result.words(self.width));
+        let (routes, width, words) = (self.routes(), self.width, self.types.result.words(self.width));
         let (rows, request) =
             (first..first + out.rows.len() / words, |at| requests.of(List::Local(first + at)));
-        let mut round = Round::new(self, Room { narrow: totals, wide, spare }, rows.clone());
+        let mut wide = wide.chunks_exact_mut(width);
+        let mut wide: Vec<_> =
+            rows.clone().map(|row| self.is_wide(row).then(|| wide.next()).flatten()).collect();
+        let mut check = 0i64;
+        let in_place = self.types.result == Type::Float32;
         out.overwrite(words, |at, row| {
-            let (request, mut checksum) = (request(at), 0);
-            round.add_part((at, row), request, |narrow, wide| {
-                checksum = match wide {
-                    Some(wide) => self.wide_sum(wide, narrow, List::Local(first + at), request, long),
-                    None => self.narrow_sum(narrow, &routes.local, self.local_terms(first + at), request),
-                }
+            if !in_place {
+                scaled::fetch(totals, at + ROWS_AHEAD, width);
+            }
+            let narrow =
+                bytemuck::cast_slice_mut(if in_place { row } else { &mut totals[at * width..][..width] });
+            check = check.wrapping_add(match &mut wide[at] {
+                Some(wide) => self.wide_sum(wide, narrow, List::Local(first + at), request(at), long),
+                None => self.narrow_sum(narrow, &routes.local, self.local_terms(first + at), request(at)),
             });
-            round.expect(checksum);
         })?;
+        let narrow: &mut [i32] = bytemuck::cast_slice_mut(if in_place { out.rows } else { totals });
         for turn in turns {
             let due = FrameId {
                 partition: turn.partition,
@@ -83,17 +89,39 @@ impl Exchange<'_> {
             let Some((mut frame, theirs)) = turn.receive_packed(frame, awaited.len())? else { continue };
             let mut references = references.received(due);
             for (index, sum) in awaited.iter().enumerate().rev() {
-                round.fetch(awaited[index.saturating_sub(ROWS_AHEAD)].row() - first, out.rows);
+                scaled::fetch(narrow, awaited[index.saturating_sub(ROWS_AHEAD)].row() - first, width);
                 let (at, reference) = (sum.row() - first, references.of(index));
-                let (row, request) = (&mut out.rows[at * words..][..words], request(at));
-                round.add_part((at, row), request, |narrow, wide| match wide {
-                    Some(wide) => frame.add_to_wide(wide, sum.is_wide(), request.wanted, reference),
-                    None => frame.add_to(narrow, request.wanted, reference),
-                });
+                match &mut wide[at] {
+                    Some(wide) => frame.add_to_wide(wide, sum.is_wide(), request(at).wanted, reference),
+                    None => frame.add_to(&mut narrow[at * width..][..width], request(at).wanted, reference),
+                }
             }
-            round.expect(theirs);
+            check = check.wrapping_add(theirs);
         }
-        round.close(out.seals)
+        let (spare, mut is_intact): (&mut [f32], _) = (bytemuck::cast_slice_mut(&mut spare[..width]), true);
+        out.fill_sealed(words, |at, row| {
+            let (Request { scales, wanted }, wide) = (request(at), wide[at].as_deref());
+            let finished = if in_place {
+                scaled::fetch(row, ROWS_AHEAD, width);
+                sums::finish(row, wide, scales, wanted)
+            } else if wide.is_none() && !self.edges.column_scales && scales[0].is_finite() {
+                scaled::fetch(totals, at + ROWS_AHEAD, width);
+                int8::finish_sum(row, bytemuck::cast_slice(&totals[at * width..][..width]), scales[0])
+            } else {
+                spare.copy_from_slice(&totals[at * width..][..width]);
+                let floats = sums::finish(spare, wide, scales, wanted);
+                let row = checksum::twice(row, |row| int8::quantize(row, spare, width));
+                is_intact &= checksum::words(spare) == floats.row;
+                Finished { row, ..floats }
+            };
+            check = check.wrapping_sub(finished.total);
+            finished.row
+        });
+        ensure!(
+            check == 0 && is_intact,
+            Corrupt("a sum over neighbours disagrees with the checksums of its parts".into())
+        );
+        Ok(())
     }
 
     /// Has `fill` make `out` twice, and returns the checksum that it gave the second time. A difference ends the
@@ -195,6 +223,11 @@ impl Exchange<'_> {
     /// Whether every edge counts, with a weight of one.
     fn is_plain(&self) -> bool {
         !self.edges.weighted && self.edges.edge_type.is_none() && self.messages.is_none()
+    }
+
+    /// Whether an owned row's total, with an added self loop, may not fit 32 bits.
+    fn is_wide(&self, row: usize) -> bool {
+        self.edges.degree(&self.part.vertices[row]) as usize >= NARROW_TERMS
     }
 
     /// Begins a frame. Within a host, the last half bit of a value takes longer to save than to send.

@@ -144,7 +144,6 @@ impl<'a> Blocks<'a> {
     pub fn overwrite(&mut self, width: usize, mut write: impl FnMut(usize, &mut [f32])) -> Result<()> {
         let blocks = self.rows.chunks_mut(self.block_words).zip(&mut *self.seals);
         for ((rows, seal), first) in blocks.zip((0..).step_by(self.block_words / width)) {
-            progress::note();
             let mut verifier = Verifier::new(std::mem::take(seal));
             for (at, row) in (first..).zip(rows.chunks_exact_mut(width)) {
                 scaled::fetch(row, ROWS_AHEAD, width);
@@ -158,12 +157,15 @@ impl<'a> Blocks<'a> {
 
     /// Gives each row to `write` with its number, [twice](checksum::twice).
     pub fn fill_and_seal(&mut self, width: usize, mut write: impl FnMut(usize, &mut [f32])) {
+        self.fill_sealed(width, |at, row| checksum::twice(row, |row| write(at, row)));
+    }
+
+    /// Gives each row to `write` with its number. It returns the checksum of what it meant to write.
+    pub fn fill_sealed(&mut self, width: usize, mut write: impl FnMut(usize, &mut [f32]) -> u32) {
         let blocks = self.rows.chunks_mut(self.block_words).zip(&mut *self.seals);
         for ((rows, seal), first) in blocks.zip((0..).step_by(self.block_words / width)) {
             progress::note();
-            let checksums = (first..)
-                .zip(rows.chunks_exact_mut(width))
-                .map(|(at, row)| checksum::twice(row, |row| write(at, row)));
+            let checksums = (first..).zip(rows.chunks_exact_mut(width)).map(|(at, row)| write(at, row));
             *seal = seal_of(checksums.fold(0, u32::wrapping_add));
         }
     }

@@ -53,6 +53,7 @@ things were when they were written. For how they are now, read the [architecture
 - [processor-time](processor-time.md): where an epoch's core-seconds go, prefetching, and TLS without copies.
 - [products-at-the-limit](products-at-the-limit.md): binning a gradient as its product ends, AMX, and merging threads' sums.
 - [strips](strips.md): taking a pass in strips that fit the cache.
+- [sums-in-registers](sums-in-registers.md): making and finishing sums over neighbours once, prefetching, and skipping rows of zeros.
 - [pipeline](pipeline.md): keeping the pipeline full with a stash of fixed size.
 - [all-to-all](all-to-all.md): the threads and bytes of the exchange between partitions.
 - [mirrors](mirrors.md): mirrors chosen by what they save, and sums on a third partition.

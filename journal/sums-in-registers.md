@@ -56,7 +56,7 @@ So **the gathers are four fifths,** and about twice the floor of a vertex's own 
 
 ## What failed
 
-- **Finishing each total as its last part is added** (the commit "Finish each total as its last part is added"). It saves a sweep over the round, which we took for a trip to the last-level cache. As 11 partitions of the stand-in, the work around
+- **Finishing each total as its last part is added** (1f29178c). It saves a sweep over the round, which we took for a trip to the last-level cache. As 11 partitions of the stand-in, the work around
   the gathers rose from 2.7 to 3.3 core-seconds, scaled by the products' time: parts must be counted, and which is last cannot be predicted. As one partition it saved under 1% of an epoch.
 - **A checksum kept in a captured struct** stopped the compiler from vectorising the 8-bit finish, since a store of a byte might change it. That kernel was a tenth of an epoch until a profile showed it.
 - **The first new 8-bit kernel was slower on short lists,** 39 ns against 34. It looped until the list was done and took any width, so the compiler set up every mask first.

@@ -59,6 +59,7 @@ things were when they were written. For how they are now, read the [architecture
 - [mirrors](mirrors.md): mirrors chosen by what they save, and sums on a third partition.
 - [fewer-bytes](fewer-bytes.md): sending fewer bytes between machines.
 - [delta-coding](delta-coding.md): a partial sum as its difference from the layer before.
+- [cheaper-codes](cheaper-codes.md): a frame's direction, Rice's code, and why delta coding was off.
 - [waiting](waiting.md): what an epoch on separate machines waits for, with the latest comparison.
 - [exchange as a flow](exchange-as-a-flow.md): why links and cores are idle together, and the legs of an all-to-all.
 - [scale](scale.md): what broke on leaving one host, and what the network costs.

@@ -61,30 +61,35 @@ fn main() -> std::io::Result<()> {
     // Half of these are zero, and the others are spread over several powers of two.
     let sums = Vec::from_iter(x.iter().map(|x| (x.max(0.0).powi(3) * 3e7) as i32));
     let (mut frame, mut total, mut words) = (vec![0; packing::room_for(WIDTH, WIDTH)], [0; WIDTH], 0);
+    let (mut received, each) = (frame.clone(), packing::reference_bytes(WIDTH));
     time("pack", tile, || {
         let mut packer = Packer::new(&mut frame);
         sums.chunks(WIDTH).for_each(|row| packer.put(row, None, None));
         words = packer.finish(0).len();
     });
     time("unpack", tile, || {
-        let (mut unpacker, _) = Unpacker::new(&mut frame[..words]).expect("it is a frame");
+        // Reading uses a frame up.
+        received[..words].copy_from_slice(&frame[..words]);
+        let (mut unpacker, _) = Unpacker::new(&mut received[..words]).expect("it is a frame");
         (0..WIDTH).for_each(|_| unpacker.add_to(&mut total, None, None));
     });
     let drifted =
         Vec::from_iter(sums.iter().zip(w.iter()).map(|(&x, noise)| x + (x as f32 * noise / 8.0) as i32));
-    let (mut before, mut references) = (vec![0; tile], vec![0; tile]);
+    let (mut before, mut references) = (vec![0; WIDTH * each], vec![0; WIDTH * each]);
     let mut packer = Packer::new(&mut frame);
-    drifted.chunks(WIDTH).zip(before.chunks_mut(WIDTH)).for_each(|(row, it)| packer.put(row, None, Some(it)));
+    drifted.chunks(WIDTH).zip(before.chunks_mut(each)).for_each(|(row, it)| packer.put(row, None, Some(it)));
     time("pack, delta-coded", tile, || {
         references.copy_from_slice(&before);
-        let (mut packer, rows) = (Packer::new(&mut frame), sums.chunks(WIDTH));
-        rows.zip(references.chunks_mut(WIDTH)).for_each(|(row, it)| packer.put(row, None, Some(it)));
+        let (mut packer, rows) = (Packer::new(&mut frame).expecting(WIDTH), sums.chunks(WIDTH));
+        rows.zip(references.chunks_mut(each)).for_each(|(row, it)| packer.put(row, None, Some(it)));
         words = packer.finish(0).len();
     });
     time("unpack, delta-coded", tile, || {
         references.copy_from_slice(&before);
-        let (mut unpacker, _) = Unpacker::new(&mut frame[..words]).expect("it is a frame");
-        references.chunks_mut(WIDTH).rev().for_each(|it| unpacker.add_to(&mut total, None, Some(it)));
+        // Reading uses a frame up.
+        received[..words].copy_from_slice(&frame[..words]);
+        let (mut unpacker, _) = Unpacker::new(&mut received[..words]).expect("it is a frame");
+        references.chunks_mut(each).rev().for_each(|it| unpacker.add_to(&mut total, None, Some(it)));
     });
 
     let mut rows = Pages::new(WIDTH * int8::row_words(WIDTH))?;

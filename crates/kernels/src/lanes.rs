@@ -21,6 +21,8 @@ pub(crate) trait Lanes: Copy {
     unsafe fn load(from: &Words) -> Self;
     unsafe fn words(self) -> Words;
     unsafe fn widen(from: &Bytes) -> Self;
+    /// A bit for each of the `bytes` that is not `from`.
+    unsafe fn differing(bytes: &Bytes, from: i8) -> u16;
     /// Each lane as the nearest signed byte.
     unsafe fn narrow(self) -> Bytes;
     unsafe fn add(self, other: Self) -> Self;
@@ -33,10 +35,16 @@ pub(crate) trait Lanes: Copy {
     unsafe fn shr(self, bits: Self) -> Self;
     /// Shifts right by less than 32, keeping the sign.
     unsafe fn sar(self, bits: Self) -> Self;
+    /// The lesser, as unsigned numbers.
+    unsafe fn lesser(self, other: Self) -> Self;
+    /// The integer that is nearest to each float32, ties to even, or the least one if that is out of range.
+    unsafe fn to_integers(self) -> Self;
+    /// `self + a * b` in float32, rounded once.
+    unsafe fn add_product(self, a: Self, b: Self) -> Self;
+    /// The sum of the floats, by adding the upper half to the lower until one is left.
+    unsafe fn float_total(self) -> f32;
     /// All ones where the top bit is set.
     unsafe fn signs(self) -> Self;
-    /// Each lane's entry among the first four of `table`.
-    unsafe fn look_up(self, table: Self) -> Self;
     /// The lanes that are at least `other`'s, as unsigned numbers.
     unsafe fn at_least(self, other: Self) -> Self::Mask;
     unsafe fn mask(bits: u16) -> Self::Mask;
@@ -93,18 +101,33 @@ impl Lanes for Words {
         fn load(from: &Words) -> Self { *from }
         fn words(self) -> Words { self }
         fn widen(from: &Bytes) -> Self { each(|i| from[i] as u32) }
+        fn differing(bytes: &Bytes, from: i8) -> u16 { (0..LANES).map(|i| u16::from(bytes[i] != from) << i).sum() }
         fn narrow(self) -> Bytes { self.map(|x| (x as i32).clamp(-128, 127) as i8) }
-        fn mul(self, other: Self) -> Self { each(|i| self[i].wrapping_mul(other[i])) }
-        fn sar(self, bits: Self) -> Self { each(|i| (self[i] as i32 >> bits[i]) as u32) }
         fn add(self, other: Self) -> Self { each(|i| self[i].wrapping_add(other[i])) }
+        fn mul(self, other: Self) -> Self { each(|i| self[i].wrapping_mul(other[i])) }
         fn sub(self, other: Self) -> Self { each(|i| self[i].wrapping_sub(other[i])) }
         fn and(self, other: Self) -> Self { each(|i| self[i] & other[i]) }
         fn or(self, other: Self) -> Self { each(|i| self[i] | other[i]) }
         fn xor(self, other: Self) -> Self { each(|i| self[i] ^ other[i]) }
         fn shl(self, bits: Self) -> Self { each(|i| self[i].unbounded_shl(bits[i])) }
         fn shr(self, bits: Self) -> Self { each(|i| self[i].unbounded_shr(bits[i])) }
+        fn sar(self, bits: Self) -> Self { each(|i| (self[i] as i32 >> bits[i]) as u32) }
+        fn lesser(self, other: Self) -> Self { each(|i| self[i].min(other[i])) }
+        fn to_integers(self) -> Self {
+            let fits = |x: f32| x.abs() < (1u32 << 31) as f32;
+            self.map(f32::from_bits).map(|x| if fits(x) { crate::neighbours::round(x) } else { i32::MIN } as u32)
+        }
+        fn add_product(self, a: Self, b: Self) -> Self {
+            each(|i| f32::from_bits(a[i]).mul_add(f32::from_bits(b[i]), f32::from_bits(self[i])).to_bits())
+        }
+        fn float_total(self) -> f32 {
+            let mut floats = self.map(f32::from_bits);
+            for half in [8, 4, 2, 1] {
+                (0..half).for_each(|i| floats[i] += floats[i + half]);
+            }
+            floats[0]
+        }
         fn signs(self) -> Self { each(|i| (self[i] as i32 >> 31) as u32) }
-        fn look_up(self, table: Self) -> Self { each(|i| table[self[i] as usize % 4]) }
         fn at_least(self, other: Self) -> u16 { (0..LANES).map(|i| u16::from(self[i] >= other[i]) << i).sum() }
         fn mask(bits: u16) -> u16 { bits }
         fn bits(mask: u16) -> u16 { mask }
@@ -142,18 +165,25 @@ mod x86 {
             fn load(from: &Words) -> Self { _mm512_loadu_si512(from.as_ptr().cast()) }
             fn words(self) -> Words { transmute::<Self, Words>(self) }
             fn widen(from: &Bytes) -> Self { _mm512_cvtepi8_epi32(_mm_loadu_si128(from.as_ptr().cast())) }
+            fn differing(bytes: &Bytes, from: i8) -> u16 { <[__m256i; 2]>::differing(bytes, from) }
             fn narrow(self) -> Bytes { transmute::<__m128i, Bytes>(_mm512_cvtsepi32_epi8(self)) }
-            fn mul(self, other: Self) -> Self { _mm512_mullo_epi32(self, other) }
-            fn sar(self, bits: Self) -> Self { _mm512_srav_epi32(self, bits) }
             fn add(self, other: Self) -> Self { _mm512_add_epi32(self, other) }
+            fn mul(self, other: Self) -> Self { _mm512_mullo_epi32(self, other) }
             fn sub(self, other: Self) -> Self { _mm512_sub_epi32(self, other) }
             fn and(self, other: Self) -> Self { _mm512_and_si512(self, other) }
             fn or(self, other: Self) -> Self { _mm512_or_si512(self, other) }
             fn xor(self, other: Self) -> Self { _mm512_xor_si512(self, other) }
             fn shl(self, bits: Self) -> Self { _mm512_sllv_epi32(self, bits) }
             fn shr(self, bits: Self) -> Self { _mm512_srlv_epi32(self, bits) }
+            fn sar(self, bits: Self) -> Self { _mm512_srav_epi32(self, bits) }
+            fn lesser(self, other: Self) -> Self { _mm512_min_epu32(self, other) }
+            fn to_integers(self) -> Self { _mm512_cvtps_epi32(_mm512_castsi512_ps(self)) }
+            fn add_product(self, a: Self, b: Self) -> Self {
+                let [sum, a, b] = transmute::<[Self; 3], [__m512; 3]>([self, a, b]);
+                _mm512_castps_si512(_mm512_fmadd_ps(a, b, sum))
+            }
+            fn float_total(self) -> f32 { transmute::<Self, [__m256i; 2]>(self).float_total() }
             fn signs(self) -> Self { _mm512_srai_epi32::<31>(self) }
-            fn look_up(self, table: Self) -> Self { _mm512_permutexvar_epi32(self, table) }
             fn at_least(self, other: Self) -> u16 { _mm512_cmpge_epu32_mask(self, other) }
             fn mask(bits: u16) -> u16 { bits }
             fn bits(mask: u16) -> u16 { mask }
@@ -211,22 +241,37 @@ mod x86 {
                 let eights = halves!(_mm_loadl_epi64, [from.as_ptr().cast(), from.as_ptr().add(8).cast()]);
                 halves!(_mm256_cvtepi8_epi32, eights)
             }
+            fn differing(bytes: &Bytes, from: i8) -> u16 {
+                !_mm_movemask_epi8(_mm_cmpeq_epi8(_mm_loadu_si128(bytes.as_ptr().cast()), _mm_set1_epi8(from))) as u16
+            }
             fn narrow(self) -> Bytes {
                 let shorts = _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packs_epi32(self[0], self[1]));
                 let bytes = _mm_packs_epi16(_mm256_castsi256_si128(shorts), _mm256_extracti128_si256::<1>(shorts));
                 transmute::<__m128i, Bytes>(bytes)
             }
-            fn mul(self, other: Self) -> Self { halves!(_mm256_mullo_epi32, self, other) }
-            fn sar(self, bits: Self) -> Self { halves!(_mm256_srav_epi32, self, bits) }
             fn add(self, other: Self) -> Self { halves!(_mm256_add_epi32, self, other) }
+            fn mul(self, other: Self) -> Self { halves!(_mm256_mullo_epi32, self, other) }
             fn sub(self, other: Self) -> Self { halves!(_mm256_sub_epi32, self, other) }
             fn and(self, other: Self) -> Self { halves!(_mm256_and_si256, self, other) }
             fn or(self, other: Self) -> Self { halves!(_mm256_or_si256, self, other) }
             fn xor(self, other: Self) -> Self { halves!(_mm256_xor_si256, self, other) }
             fn shl(self, bits: Self) -> Self { halves!(_mm256_sllv_epi32, self, bits) }
             fn shr(self, bits: Self) -> Self { halves!(_mm256_srlv_epi32, self, bits) }
+            fn sar(self, bits: Self) -> Self { halves!(_mm256_srav_epi32, self, bits) }
+            fn lesser(self, other: Self) -> Self { halves!(_mm256_min_epu32, self, other) }
+            fn to_integers(self) -> Self { halves!(_mm256_cvtps_epi32, transmute::<Self, [__m256; 2]>(self)) }
+            fn add_product(self, a: Self, b: Self) -> Self {
+                let [sum, a, b] = transmute::<[Self; 3], [[__m256; 2]; 3]>([self, a, b]);
+                transmute::<[__m256; 2], Self>(halves!(_mm256_fmadd_ps, a, b, sum))
+            }
+            fn float_total(self) -> f32 {
+                let [low, high] = transmute::<Self, [__m256; 2]>(self);
+                let eight = _mm256_add_ps(low, high);
+                let four = _mm_add_ps(_mm256_castps256_ps128(eight), _mm256_extractf128_ps::<1>(eight));
+                let two = _mm_add_ps(four, _mm_movehl_ps(four, four));
+                _mm_cvtss_f32(_mm_add_ss(two, _mm_movehdup_ps(two)))
+            }
             fn signs(self) -> Self { halves!(_mm256_srai_epi32::<31>, self) }
-            fn look_up(self, table: Self) -> Self { halves!(_mm256_permutevar8x32_epi32, [table[0]; 2], self) }
             fn at_least(self, other: Self) -> Self {
                 let most = halves!(_mm256_max_epu32, self, other);
                 halves!(_mm256_cmpeq_epi32, most, self)

@@ -64,6 +64,7 @@ pub(crate) fn cell_on(
         layers: Vec::from_iter(std::iter::once(0..model.layers())),
         stash: vec![stash; model.layers()],
         delta_coding: false,
+        uncoded_eighths: 0,
         cells: vec![stratum_plan::Cell { machine: 0, threads: 1 }],
         unsaved_epochs: stratum_plan::MOST_UNSAVED_EPOCHS,
     };

@@ -16,7 +16,7 @@ use crate::exchange::{Exchange, Request, Requests};
 use crate::long_lists::LongSum;
 use crate::references::{Dealt, Run};
 use crate::routes::{List, Lists};
-use crate::seals::Blocks;
+use crate::seals::{Blocks, ensure_intact};
 use crate::workers::{FrameBuffers, Workspace};
 
 /// How many sums ahead the total that one goes to is asked for.
@@ -36,7 +36,7 @@ impl Exchange<'_> {
             return Made::sealed::<u8>(&[]);
         }
         let (narrow, wide) = (&mut narrow[..self.width], &mut wide[..self.width]);
-        let (mut packer, mut check) = (self.packer(frame, to), 0i64);
+        let (mut packer, mut check) = (self.packer(frame, to).expecting(references.count()), 0i64);
         for (at, list) in due.enumerate() {
             let (terms, request) = (lists.terms(list), requests.of(List::Remote(list)));
             if terms.len() > NARROW_TERMS {
@@ -96,6 +96,7 @@ impl Exchange<'_> {
                     None => frame.add_to(&mut narrow[at * width..][..width], request(at).wanted, reference),
                 }
             }
+            ensure_intact(frame.is_empty(), "a frame of partial sums")?;
             check = check.wrapping_add(theirs);
         }
         let (spare, mut is_intact): (&mut [f32], _) = (bytemuck::cast_slice_mut(&mut spare[..width]), true);
@@ -234,6 +235,6 @@ impl Exchange<'_> {
     pub fn packer<'r>(&self, room: &'r mut [u32], to: Partition) -> Packer<'r> {
         let leaves_host =
             self.replicas.mesh.replicas[to.index()].as_ref().is_some_and(|peer| peer.leaves_host);
-        Packer::new(room).with_classes(leaves_host || self.references.is_some())
+        Packer::new(room).with_rice(leaves_host || self.references.is_some())
     }
 }

@@ -20,6 +20,7 @@ pub(crate) struct References {
     /// The generation of the exchange that left them, and whether it had the lists against a directed graph's edges.
     /// Any other exchange starts from zeros, on all nodes alike.
     left_by: Option<(u64, bool)>,
+    coded_eighths: usize,
 }
 
 /// The references of consecutive sums. The default is for sums that have none.
@@ -27,6 +28,8 @@ pub(crate) struct References {
 pub(crate) struct Run<'a> {
     bytes: &'a mut [i8],
     bytes_each: usize,
+    /// The eighths of a frame's sums that have one. They are its first.
+    coded_eighths: usize,
 }
 
 /// One exchange's references, for its threads to take.
@@ -40,7 +43,7 @@ pub(crate) struct Dealt<'a> {
 impl References {
     pub fn new(layout: &Layout) -> io::Result<Self> {
         let bytes = layout.delta_width.map(|_| Pages::resident(layout.reference_bytes)).transpose()?;
-        Ok(Self { bytes: bytes.unwrap_or_default(), left_by: None })
+        Ok(Self { bytes: bytes.unwrap_or_default(), left_by: None, coded_eighths: layout.coded_eighths })
     }
 
     pub fn deal(&mut self, exchange @ &Exchange { replicas, part, round_tiles, .. }: &Exchange) -> Dealt<'_> {
@@ -48,7 +51,11 @@ impl References {
         if self.left_by.replace(kind).is_some_and(|before| before != kind) {
             self.bytes.fill(0);
         }
-        let mut rest = Run { bytes: &mut self.bytes, bytes_each: reference_bytes(exchange.width) };
+        let mut rest = Run {
+            bytes: &mut self.bytes,
+            bytes_each: reference_bytes(exchange.width),
+            coded_eighths: self.coded_eighths,
+        };
         let sent = Vec::from_iter(replicas.partitions().map(|partition| {
             let lists = |round| exchange.lists_for(FrameId { partition, round }, round_tiles).len();
             Vec::from_iter((0..exchange.rounds_to(partition)).map(|round| rest.take(lists(round)).into()))
@@ -79,12 +86,17 @@ impl<'a> Dealt<'a> {
 impl Run<'_> {
     /// Splits off those of the first so many sums.
     fn take(&mut self, sums: usize) -> Self {
-        let bytes = self.bytes.split_off_mut(..sums * self.bytes_each).expect("the budget counts every sum");
-        Self { bytes, bytes_each: self.bytes_each }
+        let bytes = self.bytes.split_off_mut(..sums * self.coded_eighths / 8 * self.bytes_each);
+        Self { bytes: bytes.expect("the budget counts every sum"), ..*self }
+    }
+
+    /// How many sums have one.
+    pub fn count(&self) -> usize {
+        self.bytes.len().checked_div(self.bytes_each).unwrap_or(0)
     }
 
     #[inline]
     pub fn of(&mut self, sum: usize) -> Reference<'_> {
-        Some(&mut self.bytes[sum * self.bytes_each..][..self.bytes_each]).filter(|it| !it.is_empty())
+        self.bytes.get_mut(sum * self.bytes_each..(sum + 1) * self.bytes_each).filter(|it| !it.is_empty())
     }
 }

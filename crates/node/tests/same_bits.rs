@@ -66,6 +66,7 @@ fn random_plan(dice: &mut Dice, dataset: &Dataset, layers: usize, hub_degrees: &
             .map(|_| Cell { machine: dice.below(2) as u32, threads: 1 + dice.below(3) })
             .collect(),
         delta_coding: (partitions + cuts.len()) % 3 < 2,
+        uncoded_eighths: [0, 3][partitions % 2],
         layers: cuts.windows(2).map(|ends| ends[0]..ends[1]).collect(),
         unsaved_epochs: stratum_plan::MOST_UNSAVED_EPOCHS,
     };

@@ -104,6 +104,8 @@ pub struct Demand<'a> {
     pub largest_tile_edges: u64,
     /// [`Plan::delta_coding`](crate::Plan::delta_coding).
     pub delta_coding: bool,
+    /// [`Plan::uncoded_eighths`](crate::Plan::uncoded_eighths).
+    pub uncoded_eighths: u8,
     /// The node's threads.
     pub threads: usize,
     /// Whether its links are encrypted.
@@ -144,6 +146,7 @@ impl<'a> Workload<'a> {
             listed_mirrors: plan.listed.count(),
             largest_tile_edges: plan.largest_tile_edges,
             delta_coding: plan.delta_coding,
+            uncoded_eighths: plan.uncoded_eighths,
             threads: plan.cells[node.index()].threads,
             tls,
         }
@@ -180,6 +183,8 @@ pub struct Layout {
     pub told_words: usize,
     /// The width of the sums that are delta-coded, if any are.
     pub delta_width: Option<usize>,
+    /// The eighths of each frame's sums that are.
+    pub coded_eighths: usize,
     /// Bytes for the references of those that are sent and received.
     pub reference_bytes: usize,
     /// The buffer for rows that are fetched by id.
@@ -303,6 +308,7 @@ impl Demand<'_> {
         let hubs = counts.mirrored.min(self.hubs).min(64 + 2 * self.hubs / u64::from(self.partitions));
         let delta_width = program.routines().into_iter().filter_map(Routine::delta_width).max();
         let delta_width = delta_width.filter(|_| self.delta_coding);
+        let coded_eighths = 8usize.saturating_sub(self.uncoded_eighths.into());
         let [forward, backward] = [counts.forward, counts.backward].map(|it| it.rows_out + it.rows_in);
         Layout {
             rows,
@@ -324,7 +330,9 @@ impl Demand<'_> {
                     .unwrap_or(0),
             told_words: told * counts.forward.rows_out.max(counts.backward.rows_out) as usize,
             delta_width,
-            reference_bytes: delta_width.map_or(0, packing::reference_bytes) * forward.max(backward) as usize,
+            coded_eighths,
+            reference_bytes: delta_width.map_or(0, packing::reference_bytes)
+                * (forward.max(backward) as usize * coded_eighths / 8),
             fetching: self.fetching(),
             scratch_words,
             tile_buffer_words,

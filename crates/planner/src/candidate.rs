@@ -7,6 +7,7 @@ use std::sync::Arc;
 use stratum_plan::Plan;
 
 use crate::cuts::{Cut, Cutter, Fitted};
+use crate::delta_coding::DeltaCoding;
 use crate::grids::Grid;
 use crate::layout::Layout;
 use crate::placement::{Alike, Placement, Together};
@@ -56,7 +57,8 @@ impl<'a> Candidate<'a> {
         let threads = Vec::from_iter(placement.classes.iter().map(threads));
         let layout =
             Layout::new(search, resources, search.graph.of_plan(plan).into(), placement.into(), &threads);
-        let layout = Layout { delta_coding: plan.delta_coding, ..layout };
+        let delta_coding = DeltaCoding { is_on: plan.delta_coding, uncoded_eighths: plan.uncoded_eighths };
+        let layout = Layout { delta_coding, ..layout };
         let fitted = |(stage, layers): (usize, &Range<usize>)| {
             Arc::new(Fitted::new(&layout, stage, layers, &plan.stash[layers.clone()]))
         };

@@ -139,12 +139,12 @@ impl Layout<'_> {
         [0, 1].map(|end| {
             let packed = self.programs.packed_share * (most[end] - gradient);
             let columns: f64 = (0..2).map(|way| work.following_words[way] * rows[way][end] as f64).sum();
-            let saved = f64::from(self.delta_coding) * self.programs.resemblance * columns * SAVED_BITS / 8.0;
+            let saved = self.delta_coding.share() * self.programs.resemblance * columns * SAVED_BITS / 8.0;
             gradient + packed - saved.min(MOST_SAVED_SHARE * packed)
         })
     }
 
-    /// Whether some node's link takes much longer than its cores. Until then, bytes that cost the cores to save are a loss.
+    /// Whether some node's link takes longer than its cores. Until then, bytes that cost the cores to save are a loss.
     pub fn waits_for_links(&self) -> bool {
         let layers = self.programs.model.layers();
         let work = self.programs.work(&(0..layers), &vec![Stash::Keep; layers]);
@@ -181,7 +181,7 @@ impl Layout<'_> {
             let partial = Bill::of([
                 (Unit::PartialRow, work.exchanges[way]),
                 (Unit::PartialColumn, work.summed_words[way]),
-                (Unit::DeltaColumn, work.delta_words[way] * f64::from(self.delta_coding)),
+                (Unit::DeltaColumn, work.delta_words[way] * self.delta_coding.share()),
             ]);
             (work.edge[way] + far) * (flow.local_edges + flow.remote_edges) as f64
                 + partial * (flow.rows_out + flow.rows_in) as f64

@@ -5,14 +5,38 @@ use std::collections::BTreeSet;
 use stratum_model::{Model, Op};
 
 /// The bits that a column saves if the layer before predicts it. That is much the same in both precisions.
-pub(crate) const SAVED_BITS: f64 = 2.7;
+pub(crate) const SAVED_BITS: f64 = 3.7;
 
 /// The most of an exchange's bytes that it saves.
-pub(crate) const MOST_SAVED_SHARE: f64 = 0.35;
+pub(crate) const MOST_SAVED_SHARE: f64 = 0.5;
 
-/// It is tried only if links take this many times as long as the usual machine's cores. The slowest machine sets the
-/// pace, and on shared hosts its cores take nearly that much longer.
-pub(crate) const LINK_BOUND: f64 = 2.0;
+/// It is tried only if links take this many times as long as the usual machine's cores. It costs the cores about as
+/// much as a virtual network would have taken for the bytes that it saves.
+pub(crate) const LINK_BOUND: f64 = 1.0;
+
+/// Whether a layout has it, and for how many sums.
+#[derive(Clone, Copy)]
+pub(crate) struct DeltaCoding {
+    pub is_on: bool,
+    /// [`Plan::uncoded_eighths`](stratum_plan::Plan::uncoded_eighths).
+    pub uncoded_eighths: u8,
+}
+
+impl DeltaCoding {
+    /// What is tried where memory is short.
+    pub const PARTLY: [Self; 2] =
+        [Self { is_on: true, uncoded_eighths: 2 }, Self { is_on: true, uncoded_eighths: 4 }];
+
+    /// For all sums or for none.
+    pub fn new(is_on: bool) -> Self {
+        Self { is_on, uncoded_eighths: 0 }
+    }
+
+    /// The share of the partial sums that are delta-coded.
+    pub fn share(self) -> f64 {
+        f64::from(self.is_on) * (1.0 - f64::from(self.uncoded_eighths) / 8.0)
+    }
+}
 
 /// The share of a model's sums that should resemble the sum before them, because some value reaches both column by
 /// column, as along a residual connection. A product mixes the columns, and dropout scrambles them.

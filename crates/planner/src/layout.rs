@@ -10,6 +10,7 @@ use stratum_model::OpNode;
 use stratum_plan::{Budget, Counts, Demand, Stash, in_flight};
 
 use crate::checkpoints::Checkpoints;
+use crate::delta_coding::DeltaCoding;
 use crate::disks::{Disks, Tenants};
 use crate::placement::{Allotment, Placement};
 use crate::resources::Resources;
@@ -28,7 +29,7 @@ pub(crate) struct Layout<'a> {
     pub disks: Disks,
     /// One for each of the placement's.
     pub classes: Vec<Class>,
-    pub delta_coding: bool,
+    pub delta_coding: DeltaCoding,
 }
 
 /// Partitions on like machines.
@@ -75,15 +76,23 @@ impl<'a> Layout<'a> {
         let (classes, stages) = (classes.collect(), placement.machine_of.len() as u32 / split.partitions());
         let checkpoints = Checkpoints::new(job, programs.set_bytes, split.partitions(), stages);
         let disks = Tenants::new(resources, &split, &placement.machine_of, &checkpoints).disks(&checkpoints);
-        let delta_coding = job.plan.delta_coding.unwrap_or(false);
+        let delta_coding = DeltaCoding::new(job.plan.delta_coding.unwrap_or(false));
         Self { job, programs, graph, split, stages, placement, disks, classes, delta_coding }
     }
 
-    /// It, and then the same with delta coding if that might pay and is not pinned.
+    /// It, and then the same with delta coding if that might pay and is not pinned. If the references of all sums leave
+    /// no room to keep every layer, it is also tried with those of some.
     pub fn codings(self) -> impl Iterator<Item = Self> {
         let is_open = self.job.plan.delta_coding.is_none() && self.programs.resemblance > 0.0;
-        let coded = (is_open && self.waits_for_links()).then(|| Self { delta_coding: true, ..self.clone() });
-        std::iter::once(self).chain(coded)
+        let coded = (is_open && self.waits_for_links())
+            .then(|| Self { delta_coding: DeltaCoding::new(true), ..self.clone() });
+        let is_short = |layout: &&Self| {
+            layout.delta_coding.is_on && layout.classes.iter().any(|class| layout.room_to_grow(class) < 1.0)
+        };
+        let short = Some(coded.as_ref().unwrap_or(&self)).filter(is_short);
+        let partly =
+            short.map(|all| DeltaCoding::PARTLY.map(|delta_coding| Self { delta_coding, ..all.clone() }));
+        std::iter::once(self).chain(coded).chain(partly.into_iter().flatten())
     }
 
     /// The most threads that a node has.
@@ -171,7 +180,8 @@ impl<'a> Layout<'a> {
             hubs: self.split.hubs,
             listed_mirrors: self.split.listed_mirrors(),
             largest_tile_edges: self.graph.largest_tile_edges,
-            delta_coding: self.delta_coding,
+            delta_coding: self.delta_coding.is_on,
+            uncoded_eighths: self.delta_coding.uncoded_eighths,
             threads: class.threads as usize,
             tls: self.job.cluster.tls(),
         };

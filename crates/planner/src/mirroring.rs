@@ -130,6 +130,7 @@ impl<'a> Search<'a> {
     fn on_split(&self, plan: &Candidate<'a>, split: Split) -> Candidate<'a> {
         let threads = Vec::from_iter(plan.layout.classes.iter().map(|class| class.threads));
         let layout = Layout::new(self, self.resources, split.into(), plan.layout.placement.clone(), &threads);
+        let layout = Layout { delta_coding: plan.layout.delta_coding, ..layout };
         let refit =
             |(at, it): (usize, &Arc<Fitted>)| Arc::new(Fitted::new(&layout, at, &it.layers, &it.stash));
         Candidate::new(&layout, Cut::new(&layout, plan.cut.stages.iter().enumerate().map(refit).collect()))

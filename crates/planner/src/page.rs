@@ -92,7 +92,9 @@ impl Prediction {
             )?;
         }
         if self.delta_coding {
-            writeln!(f, "  coding   partial sums travel as differences from the layer before's")?;
+            let share = self.delta_coded_share;
+            let some = if share < 1.0 { format!("{:.0}% of the ", 100.0 * share) } else { String::new() };
+            writeln!(f, "  coding   {some}partial sums travel as differences from the layer before's")?;
         }
         let share = |seconds: f64| 100.0 * seconds / self.epoch_seconds;
         writeln!(

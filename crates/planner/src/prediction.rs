@@ -60,6 +60,8 @@ pub struct Prediction {
     pub listed_vertices: u64,
     /// Whether partial sums travel as differences from the layer before's.
     pub delta_coding: bool,
+    /// The share of them that do, which is less than 1 where memory is short.
+    pub delta_coded_share: f64,
     /// The mirrors of both kinds, in all partitions together.
     pub mirrors: u64,
     /// The partial sums that all partitions send in one exchange along the edges.
@@ -203,7 +205,8 @@ impl Prediction {
                 .map(|pick| split.sizes.shares().into_iter().fold(1.0, pick)),
             hub_degree: split.hub_degree,
             hubs: split.hubs,
-            delta_coding: layout.delta_coding,
+            delta_coding: layout.delta_coding.is_on,
+            delta_coded_share: layout.delta_coding.share(),
             listed_vertices: split.counts.iter().map(|counts| counts.listed).sum(),
             mirrors: split.counts.iter().map(|counts| counts.mirrors).sum(),
             partial_sums: split.counts.iter().map(|counts| counts.forward.rows_out).sum(),
@@ -288,7 +291,8 @@ impl Candidate<'_> {
             counts: split.counts.clone(),
             layers: self.cut.stages.iter().map(|stage| stage.layers.clone()).collect(),
             stash: self.cut.stages.iter().flat_map(|stage| stage.stash.iter().copied()).collect(),
-            delta_coding: layout.delta_coding,
+            delta_coding: layout.delta_coding.is_on,
+            uncoded_eighths: layout.delta_coding.uncoded_eighths,
             cells: layout.placement.machine_of.iter().enumerate().map(cell).collect(),
             unsaved_epochs: MOST_UNSAVED_EPOCHS,
         }

@@ -70,7 +70,7 @@ prices! {
     /// A column of a partial sum packed, or one unpacked.
     PartialColumn = 55.0,
     /// What delta coding adds to that.
-    DeltaColumn = 50.0,
+    DeltaColumn = 80.0,
     /// A byte of an exchange sent, or one received.
     SocketByte = 14.0,
     /// A byte of a hand-off, which one thread sends and one receives.

@@ -257,6 +257,23 @@ fn tight_memory_does_not_keep_partitions_from_following_their_machines_speeds() 
 }
 
 #[test]
+fn delta_coding_is_for_as_many_sums_as_memory_allows() {
+    let within = |memory_bytes: u64| {
+        let cluster = "cluster.nodes = 11; cluster.machines = 11; cluster.link_rate = '1Gbit/s'";
+        let pins = "plan.partitions = 11; plan.stash = 'keep'; plan.hub_degree = 1000; plan.threads = 1";
+        let job = job(&format!("model.dropout = 0.0; {cluster}; {pins}; cluster.memory = '{memory_bytes}B'"));
+        let model = Model::new(&job.model, STAND_IN.features, STAND_IN.classes).unwrap();
+        imagine(&job, &model, &STAND_IN, &Resources::imagined(&job, HARDWARE)).unwrap()
+    };
+    let roomy = within(20_000_000_000);
+    let short = within(roomy.peak_node_bytes - 20_000_000);
+    assert_eq!([roomy.delta_coded_share, short.delta_coded_share], [1.0, 0.75], "{roomy}{short}");
+    assert!(
+        roomy.epoch_seconds < short.epoch_seconds && short.to_string().contains("75% of the partial sums")
+    );
+}
+
+#[test]
 fn delta_coding_is_for_slow_links_and_layers_that_resemble_each_other() {
     let is_chosen = |settings: &str| {
         let cluster =

@@ -1,117 +1,262 @@
-//! Delta coding: a partial sum travels as its difference from the same sum in the layer before.
+//! Delta coding: a sum travels as its difference from what both ends can predict of it.
 //!
-//! Both ends keep each sum's *reference*: its last value, in 8 bits a column and with no scale. The sender fits a
-//! *gain*, and packs what the reference times the gain leaves over. Which columns are zero changes little too, so only
-//! the columns that flipped are named. A piece that its reference does not predict is packed as it is.
+//! The prediction has two terms, each with a *gain* that the sender fits by least squares:
 //!
-//! All of it is in integers that wrap, so any reference gives the right sum as long as both ends hold the same one.
+//! - The *reference* is the same sum in the layer before, which both ends keep in 8 bits a column and with no scale.
+//! - The *direction* is the way in which the frame's other sums have moved from their references. A layer moves all
+//!   rows much alike. The sender learns it row by row, by Oja's rule, and ends the frame with it. Each step adds a
+//!   multiple of the difference that travels, so the reader, who meets the rows from last to first, can undo it.
+//!
+//! Which columns are zero changes little too, so only the columns that flipped are named. A piece that nothing
+//! predicts is packed as it is. Differences wrap, so any prediction gives the right sum if both ends make the same one.
+//!
+//! SAFETY, of every block in this file: it is inlined into a kernel whose lanes are `L`.
 
-use super::{HEADER_BITS, Header, Masks, Stack, VECTORS, mask_bits};
+use super::piece::{Collected, Header, Scratch, count};
+use super::stack::{Stack, in_first};
+use super::{HEADER_BITS, Masks, PIECE, VECTORS};
 use crate::lanes::{Bytes, LANES, Lanes, Words};
 
-/// A reference has this many bits besides its sign.
-const REFERENCE_BITS: u32 = 7;
-
-/// The most flipped columns that are named one by one, at a byte each. For more, the mask is as short.
-const MOST_FLIPS: u32 = 2 * LANES as u32 - 2;
+/// Bytes in the reference of a whole piece.
+pub(super) const PIECE_BYTES: usize = PIECE + 1;
 
 /// Bytes in the reference of a row of `width`.
 pub fn reference_bytes(width: usize) -> usize {
-    width.next_multiple_of(LANES)
+    width.next_multiple_of(LANES) + width.div_ceil(PIECE)
 }
 
-/// A piece, and what one look at it shows.
-struct Sums<'a> {
-    vectors: &'a [Words],
-    nonzero: Masks,
-    /// The bits of its largest magnitude.
-    bits: u32,
-    signed: bool,
+/// A piece's reference.
+pub(super) struct Remembered<'a> {
+    vectors: &'a mut [Bytes],
+    /// A copy of `zero` that no store can change.
+    old_zero: i8,
+    /// What a zero is stored as. If no entry is negative it is the least byte, which gives them all another bit.
+    zero: &'a mut i8,
 }
 
-/// SAFETY, of every block in this file: it is inlined into a kernel whose lanes are `L`.
-impl<'a> Sums<'a> {
+impl<'a> Remembered<'a> {
     #[inline(always)]
-    fn of<L: Lanes>(vectors: &'a [Words]) -> Self {
+    pub fn new(bytes: &'a mut [i8], vectors: usize) -> Self {
+        let (entries, rest) = bytes.split_at_mut(vectors * LANES);
+        Self { vectors: entries.as_chunks_mut().0, old_zero: rest[0], zero: &mut rest[0] }
+    }
+
+    #[inline(always)]
+    fn entries<L: Lanes>(&self, vector: usize) -> L {
+        unsafe { L::widen(&self.vectors[vector]).sub(L::splat(self.old_zero as u32)) }
+    }
+
+    /// The wanted columns in which it is not zero.
+    #[inline(always)]
+    fn expected<L: Lanes>(&self, wanted: &Masks) -> Masks {
+        let mut masks = [0; VECTORS];
+        for (mask, bytes) in masks.iter_mut().zip(&*self.vectors) {
+            *mask = unsafe { L::differing(bytes, self.old_zero) };
+        }
+        std::array::from_fn(|at| masks[at] & wanted[at])
+    }
+
+    /// Makes `piece` the reference. What is not zero stays so.
+    #[inline(always)]
+    fn replace<L: Lanes>(&mut self, piece: &[Words], (peak, signed): (u32, bool)) {
+        let (zero, greatest) = if signed { (0, 127.0) } else { (i8::MIN, 255.0) };
+        *self.zero = zero;
         unsafe {
-            let (mut magnitudes, mut signs, mut nonzero) = (L::splat(0), L::splat(0), [0; VECTORS]);
-            for (words, mask) in vectors.iter().zip(&mut nonzero) {
+            let (one, factor) = (L::splat(1), floats::<L>(greatest / peak.max(1) as f32));
+            for (words, bytes) in piece.iter().zip(&mut *self.vectors) {
                 let x = L::load(words);
-                (magnitudes, signs) = (magnitudes.or(x.xor(x.signs())), signs.or(x));
-                *mask = L::bits(x.at_least(L::splat(1))).into();
-            }
-            let bits = 32 - magnitudes.words().iter().fold(0, |all, word| all | word).leading_zeros();
-            Self { vectors, nonzero, bits, signed: L::bits(signs.at_least(L::splat(1 << 31))) != 0 }
-        }
-    }
-
-    /// How many low bits its reference lacks.
-    #[inline(always)]
-    fn shift(&self) -> u32 {
-        self.bits.saturating_sub(REFERENCE_BITS)
-    }
-
-    /// Makes it the reference. What is not zero stays so.
-    #[inline(always)]
-    fn remember<L: Lanes>(&self, reference: &mut [Bytes]) {
-        unsafe {
-            let (one, shift, half) = (L::splat(1), L::splat(self.shift()), L::splat(1 << self.shift() >> 1));
-            for (words, bytes) in self.vectors.iter().zip(reference) {
-                let x = L::load(words);
-                let rounded = x.add(half).sar(shift);
-                let least = L::select(x.at_least(one), one, rounded);
-                *bytes = L::select(rounded.at_least(one), rounded, least).narrow();
+                let rounded = x.to_floats().mul_floats(factor).to_integers();
+                *bytes = L::select(rounded.at_least(one), rounded, x.lesser(one))
+                    .add(L::splat(zero as u32))
+                    .narrow();
             }
         }
     }
 }
 
-/// What a reference is multiplied by: a mantissa of seven bits, the first of which is one, and a shift.
-#[derive(Clone, Copy)]
-struct Gain(u32);
+#[inline(always)]
+fn floats<L: Lanes>(x: f32) -> L {
+    unsafe { L::splat(x.to_bits()) }
+}
 
-impl Gain {
-    const BITS: u32 = 11;
-    /// A product of a reference and a mantissa is first shifted up this far, which fills 31 bits.
-    const HEADROOM: u32 = 16;
+/// How far a piece's values reach.
+struct Extent<L> {
+    peaks: L,
+    signs: L,
+}
 
+impl<L: Lanes> Extent<L> {
     #[inline(always)]
-    fn near(gain: f32) -> Option<Self> {
-        let rounded = (gain.to_bits() + (1 << 16)) >> 17;
-        let shift = (127 + 6 + Self::HEADROOM).checked_sub(rounded >> 6).filter(|&shift| shift < 32)?;
-        Some(Self((shift << 6) | (rounded % 64)))
+    fn new() -> Self {
+        unsafe { Self { peaks: L::splat(0), signs: L::splat(0) } }
     }
 
-    /// The gain that best turns the `old` reference into `sums`, whose own reference is `new`, if it does so well.
     #[inline(always)]
-    fn fit<L: Lanes>(sums: &Sums, old: &[Bytes], new: &[Bytes]) -> Option<Self> {
-        let mut dots = unsafe { [L::splat(0); 3] };
-        for ((old, new), &there) in old.iter().zip(new).zip(&sums.nonzero) {
-            unsafe {
-                let (old, new) =
-                    (L::select(L::mask(there as u16), L::widen(old), L::splat(0)), L::widen(new));
-                dots = [dots[0].add(old.mul(new)), dots[1].add(old.mul(old)), dots[2].add(new.mul(new))];
-            }
+    fn add(&mut self, x: L) {
+        unsafe { (self.peaks, self.signs) = (self.peaks.greater(x.xor(x.signs())), self.signs.or(x)) }
+    }
+
+    /// The greatest magnitude, less one if it is negative, and whether anything is negative.
+    #[inline(always)]
+    fn finish(self) -> (u32, bool) {
+        unsafe {
+            let signed = L::bits(self.signs.at_least(L::splat(1 << 31))) != 0;
+            (self.peaks.words().into_iter().fold(0, u32::max), signed)
         }
-        let mut totals = [0.0; 3];
-        for (total, dot) in totals.iter_mut().zip(dots) {
-            *total = unsafe { dot.words() }.iter().fold(0, |all: u32, &x| all.wrapping_add(x)) as i32 as f32;
-        }
-        let [both, old, new] = totals;
+    }
+}
+
+/// One piece's direction within a frame.
+#[derive(Clone, Default)]
+#[repr(align(64))]
+pub(super) struct Direction {
+    /// Integers of [`Self::BITS`], at the top of their words so that they wrap.
+    entries: [Words; VECTORS],
+    /// How many of the vectors are in use. Until the frame can afford a direction there are none.
+    vectors: usize,
+    /// How many rows the sender has learned from.
+    rows: u32,
+}
+
+impl Direction {
+    const BITS: u32 = 10;
+    const SHIFT: u32 = 32 - Self::BITS;
+    /// Its entries are kept about this large, as a root mean square.
+    const SIZE: f32 = 48.0;
+    /// It is about the mean of this many of the latest rows.
+    const ROWS: u32 = 12;
+    /// A frame names a piece by this many bits, and the vectors in it by as many.
+    const NAME_BITS: usize = 4;
+
+    /// Only so many of a row's pieces can have one.
+    pub const MOST: usize = 1 << Self::NAME_BITS;
+
+    /// The most that it adds to a frame.
+    #[inline(always)]
+    fn most_bits(vectors: usize) -> u32 {
+        (vectors * LANES) as u32 * Self::BITS + 2 * (HEADER_BITS + Self::NAME_BITS) as u32
+    }
+
+    /// What it gains from a piece's `difference`.
+    #[inline(always)]
+    fn step<L: Lanes>(difference: L, rate: L) -> L {
+        unsafe { difference.to_floats().mul_floats(rate).to_integers().shl(L::splat(Self::SHIFT)) }
+    }
+}
+
+/// A float without a sign, between 2^-8 and 2^24, in five bits and so many more. The least code stands for zero.
+struct Short<const MANTISSA_BITS: u32>;
+
+impl<const MANTISSA_BITS: u32> Short<MANTISSA_BITS> {
+    const BITS: u32 = 5 + MANTISSA_BITS;
+    const DROPPED: u32 = 23 - MANTISSA_BITS;
+    const LEAST: u32 = (127 - 8) << MANTISSA_BITS;
+
+    #[inline(always)]
+    fn code(x: f32) -> u32 {
+        let rounded = (x.max(0.0).abs().to_bits() + (1 << (Self::DROPPED - 1))) >> Self::DROPPED;
+        rounded.saturating_sub(Self::LEAST).min((1 << Self::BITS) - 1)
+    }
+
+    #[inline(always)]
+    fn value(code: u32) -> f32 {
+        let code = code % (1 << Self::BITS);
+        if code == 0 { 0.0 } else { f32::from_bits((code + Self::LEAST) << Self::DROPPED) }
+    }
+}
+
+type ReferenceGain = Short<8>;
+type DirectionGain = Short<3>;
+type Slowness = Short<0>;
+
+/// A piece's prediction as it travels. From the lowest bit: the reference's gain, the direction's, their sign, and
+/// what the difference is divided by before the direction learns from it.
+#[derive(Clone, Copy, Default)]
+struct Prediction(u32);
+
+impl Prediction {
+    const SIGN: u32 = ReferenceGain::BITS + DirectionGain::BITS;
+    const BITS: u32 = Self::SIGN + 1 + Slowness::BITS;
+
+    /// The gains of the reference and of the direction's words, and the rate of learning.
+    #[inline(always)]
+    fn factors(self) -> [f32; 3] {
+        let sign = if self.0 >> Self::SIGN & 1 == 1 { -1.0 } else { 1.0 };
+        let along = DirectionGain::value(self.0 >> ReferenceGain::BITS) / (1 << Direction::SHIFT) as f32;
+        let slowness = Slowness::value(self.0 >> (Self::SIGN + 1));
+        [ReferenceGain::value(self.0), sign * along, if slowness > 0.0 { sign / slowness } else { 0.0 }]
+    }
+
+    /// The best one, and the mean square that it leaves, unless it is not worth sending.
+    #[inline(always)]
+    fn fit(seen: &Seen, direction: &Direction) -> Option<(Self, f32)> {
+        let unit = 1.0 / f64::from(1 << Direction::SHIFT);
+        // The piece is x, its reference r and the direction v.
+        let [xx, xr, rr, xv, rv, vv] = seen.dots.map(f64::from);
+        let (xv, rv, vv, per_rr) = (xv * unit, rv * unit, vv * unit * unit, 1.0 / rr.max(1.0));
+        // What is left of them at right angles to the reference, if that is of any use.
+        let per_rr = if xr > 0.0 { per_rr } else { 0.0 };
+        let (moved, both, own) = (xx - xr * xr * per_rr, xv - xr * rv * per_rr, vv - rv * rv * per_rr);
+        let along = both / own.max(1.0);
+        let (left, per_value) = (moved - along * both, 1.0 / count(&seen.nonzero).max(1) as f32);
         // A difference has a sign even if the sums have none, so it must then be under half their size.
-        let least_explained = if sums.signed { 0.3 } else { 0.8 };
-        let pays = both > 0.0 && both * both > least_explained * old * new;
-        if pays { Self::near(both / old * (1u32 << sums.shift()) as f32) } else { None }
+        let pays = left < xx * if seen.extent.1 { 0.7 } else { 0.25 };
+        let learns = direction.vectors > 0;
+        if !pays && (!learns || direction.rows > 0) {
+            return None;
+        }
+        let (along, per_rr, moved) = if pays { (along, per_rr, moved) } else { (0.0, 0.0, xx) };
+        let step = (moved as f32 * per_value).max(1.0).sqrt() / Direction::SIZE;
+        let slowness =
+            if learns { Slowness::code(step * (direction.rows + 1).min(Direction::ROWS) as f32) } else { 0 };
+        let along_code = DirectionGain::code(along.abs() as f32);
+        let sent = f64::from(DirectionGain::value(along_code)).copysign(along);
+        let gain = ReferenceGain::code(((xr - sent * rv) * per_rr) as f32);
+        let high = slowness << 1 | u32::from(along < 0.0);
+        let code = high << Self::SIGN | along_code << ReferenceGain::BITS | gain;
+        Some((Self(code), left as f32 * per_value))
     }
+}
 
-    /// What a reference predicts for the columns that are `there`.
+/// What a reference's and a direction's entries predict with these gains.
+#[inline(always)]
+fn predict<L: Lanes>(reference: L, direction: L, [gain, along]: [L; 2]) -> L {
+    unsafe { reference.to_floats().mul_floats(gain).add_product(direction.to_floats(), along).to_integers() }
+}
+
+/// What the sender's first look at a piece shows.
+struct Seen {
+    nonzero: Masks,
+    extent: (u32, bool),
+    /// The products of the piece, its reference and the direction with each other, where the piece is not zero.
+    dots: [f32; 6],
+}
+
+impl Seen {
     #[inline(always)]
-    fn predict<L: Lanes>(self, reference: &Bytes, there: u32) -> L {
-        let (mantissa, shift) = (64 + self.0 % 64, self.0 >> 6);
+    fn of<L: Lanes>(piece: &[Words], reference: &Remembered, direction: &Direction) -> Self {
         unsafe {
-            let product = L::widen(reference).mul(L::splat(mantissa << Self::HEADROOM));
-            let rounded = product.add(L::splat(1 << shift >> 1)).sar(L::splat(shift));
-            L::select(L::mask(there as u16), rounded, L::splat(0))
+            let (zero, mut nonzero, mut extent) = (L::splat(0), [0; VECTORS], Extent::<L>::new());
+            let [mut xx, mut xr, mut rr, mut xv, mut rv, mut vv] = [zero; 6];
+            for (at, ((words, mask), v)) in piece.iter().zip(&mut nonzero).zip(&direction.entries).enumerate()
+            {
+                let (x, there) = (L::load(words), L::load(words).at_least(L::splat(1)));
+                extent.add(x);
+                *mask = L::bits(there);
+                let r = L::select(there, reference.entries::<L>(at).to_floats(), zero);
+                let (x, v) = (x.to_floats(), L::select(there, L::load(v).to_floats(), zero));
+                (xx, xr, rr) = (xx.add_product(x, x), xr.add_product(x, r), rr.add_product(r, r));
+                (xv, rv, vv) = (xv.add_product(x, v), rv.add_product(r, v), vv.add_product(v, v));
+            }
+            let dots = [
+                xx.float_total(),
+                xr.float_total(),
+                rr.float_total(),
+                xv.float_total(),
+                rv.float_total(),
+                vv.float_total(),
+            ];
+            Self { nonzero, extent: extent.finish(), dots }
         }
     }
 }
@@ -123,115 +268,180 @@ enum Columns {
     Wanted,
     /// Those of a mask, which follows.
     Masked,
-    /// Those that are not zero in the reference, but for so many flips, which follow.
+    /// Those that are not zero in the reference, but for so many flips, which follow at a byte each.
     Flipped(u32),
 }
 
 impl Columns {
-    const BITS: u32 = 6;
+    const BITS: u32 = 5;
+    const MOST_FLIPS: u32 = (1 << Self::BITS) - 3;
+
+    /// The cheapest way if a difference takes `value_bits`, its columns, and its bits.
+    #[inline(always)]
+    fn choose(
+        [wanted, expected, nonzero]: [&Masks; 3],
+        vectors: usize,
+        value_bits: u32,
+    ) -> (Self, Masks, u32) {
+        let (mut there, mask_bits) = (*nonzero, (LANES * vectors) as u32);
+        // A column that has become zero may cost less as a value than as a flip.
+        if value_bits < 8 {
+            there = std::array::from_fn(|at| expected[at] | nonzero[at]);
+        }
+        let (flips, values) = (count(&std::array::from_fn(|at| expected[at] ^ there[at])), count(nonzero));
+        let for_wanted = count(wanted).saturating_sub(values) * value_bits;
+        let for_flips = 8 * flips + (count(&there) - values) * value_bits;
+        if for_wanted <= for_flips.min(mask_bits) {
+            (Self::Wanted, *wanted, 0)
+        } else if for_flips <= mask_bits && flips <= Self::MOST_FLIPS {
+            (Self::Flipped(flips), there, 8 * flips)
+        } else {
+            (Self::Masked, *nonzero, mask_bits)
+        }
+    }
 
     #[inline(always)]
     fn code(self) -> u32 {
         match self {
             Self::Flipped(flips) => flips,
-            Self::Masked => MOST_FLIPS + 1,
-            Self::Wanted => MOST_FLIPS + 2,
+            Self::Masked => Self::MOST_FLIPS + 1,
+            Self::Wanted => Self::MOST_FLIPS + 2,
         }
     }
 
     #[inline(always)]
     fn from_code(code: u32) -> Self {
         match code {
-            0..=MOST_FLIPS => Self::Flipped(code),
+            0..=Self::MOST_FLIPS => Self::Flipped(code),
             _ if code == Self::Masked.code() => Self::Masked,
             _ => Self::Wanted,
         }
     }
 }
 
-const NOTE_BITS: usize = (Gain::BITS + Columns::BITS) as usize;
-
-#[inline(always)]
-fn count(masks: &Masks) -> u32 {
-    bytemuck::cast::<_, [u64; VECTORS / 2]>(*masks).iter().map(|pair| pair.count_ones()).sum()
-}
-
-/// The wanted columns in which a reference is not zero.
-#[inline(always)]
-fn expected<L: Lanes>(reference: &[Bytes], wanted: &Masks) -> Masks {
-    let mut masks = [0; VECTORS];
-    for ((mask, bytes), wanted) in masks.iter_mut().zip(reference).zip(wanted) {
-        *mask = wanted & u32::from(unsafe { L::bits(L::widen(bytes).at_least(L::splat(1))) });
-    }
-    masks
-}
+const NOTE_BITS: usize = (Prediction::BITS + Columns::BITS) as usize;
 
 /// Each lane has up to two flips: the first sixteen in the low bytes, and the rest above them.
 #[inline(always)]
-unsafe fn flip_bits<L: Lanes>(flips: u32) -> L {
-    let lanes = ((1u64 << flips) - 1) as u32;
-    unsafe {
-        let some = L::select(L::mask(lanes as u16), L::splat(8), L::splat(0));
-        L::select(L::mask((lanes >> LANES) as u16), L::splat(16), some)
+fn flip_bits<L: Lanes>(flips: u32) -> L {
+    unsafe { in_first::<L>(flips as usize, 8).add(in_first((flips as usize).saturating_sub(LANES), 8)) }
+}
+
+/// What a frame has learned, and may spend.
+#[derive(Default)]
+pub(super) struct Directions {
+    /// By piece.
+    each: Vec<Direction>,
+    /// Stands in for those that it has not got, and stays zero.
+    none: Direction,
+    pub may_learn: bool,
+    /// The bits by which its pieces have stayed under their bound. They pay for directions, so the bound holds.
+    spare_bits: u32,
+}
+
+impl Directions {
+    #[inline(always)]
+    fn of(&mut self, piece: usize) -> &mut Direction {
+        self.each.get_mut(piece).unwrap_or(&mut self.none)
+    }
+
+    /// Whether a reader has undone every step. One wrong difference or entry would leave some behind.
+    pub fn are_undone(&self) -> bool {
+        self.each.iter().all(|direction| direction.entries == [[0; LANES]; VECTORS])
+    }
+
+    fn begin(&mut self, piece: usize, vectors: usize) {
+        self.each.resize(self.each.len().max(piece + 1), Direction::default());
+        self.each[piece].vectors = vectors;
     }
 }
 
+/// What a piece is predicted from.
+pub(super) struct Against<'a> {
+    pub reference: Remembered<'a>,
+    pub directions: &'a mut Directions,
+    /// Its place in its row.
+    pub index: usize,
+}
+
 impl<L: Lanes> Stack<'_, L> {
-    /// Pushes a piece against its `reference`, which it then replaces.
+    /// Pushes a piece against its reference, which it then replaces.
     #[inline(always)]
-    pub(super) fn push_against(&mut self, piece: &[Words], wanted: &Masks, reference: &mut [Bytes]) {
-        let (sums, new) = (Sums::of::<L>(piece), &mut [[0; LANES]; VECTORS][..piece.len()]);
-        sums.remember::<L>(new);
-        let pushed = match Gain::fit::<L>(&sums, reference, new) {
-            Some(gain) => self.push_difference(&sums, wanted, reference, gain),
-            None => false,
+    pub fn push_against(
+        &mut self,
+        scratch: &mut Scratch,
+        piece: &[Words],
+        wanted: &Masks,
+        against: Against,
+        columns: usize,
+    ) {
+        let Against { mut reference, directions, index } = against;
+        let direction = directions.of(index);
+        let (seen, is_learning) = (Seen::of::<L>(piece, &reference, direction), direction.vectors > 0);
+        let size_bits = match self.push_difference(scratch, (piece, &seen), wanted, &reference, direction) {
+            Some(size_bits) => size_bits,
+            None => self.push_piece(scratch, piece, wanted),
         };
-        if !pushed {
-            self.push_piece(piece, wanted);
+        reference.replace::<L>(piece, seen.extent);
+        if directions.may_learn && !is_learning && index < Direction::MOST {
+            directions.spare_bits += (columns as u32 * value_bits(seen.extent)).saturating_sub(size_bits);
+            if let Some(left) = directions.spare_bits.checked_sub(Direction::most_bits(piece.len())) {
+                directions.spare_bits = left;
+                directions.begin(index, piece.len());
+            }
         }
-        reference.copy_from_slice(new);
     }
 
-    /// Returns false, having pushed nothing, if that would take more room than any piece of such values may.
+    /// Returns the bits that it took besides one header, or pushes nothing if the piece had better travel as it is.
     #[inline(always)]
-    fn push_difference(&mut self, sums: &Sums, wanted: &Masks, reference: &[Bytes], gain: Gain) -> bool {
-        let (vectors, expected) = (sums.vectors.len(), expected::<L>(reference, wanted));
-        let flipped: Masks = std::array::from_fn(|at| expected[at] ^ sums.nonzero[at]);
-        let (flips, zeros) = (count(&flipped), count(wanted) - count(&sums.nonzero));
-        let (columns, there, columns_bits) = match (8 * flips).min((LANES * vectors) as u32) {
-            bits if bits >= zeros * sums.bits.saturating_sub(2) => (Columns::Wanted, wanted, 0),
-            bits if bits == 8 * flips && flips <= MOST_FLIPS => {
-                (Columns::Flipped(flips), &sums.nonzero, bits)
+    fn push_difference(
+        &mut self,
+        scratch: &mut Scratch,
+        (piece, seen): (&[Words], &Seen),
+        wanted: &Masks,
+        reference: &Remembered,
+        direction: &mut Direction,
+    ) -> Option<u32> {
+        let (prediction, mean_square) = Prediction::fit(seen, direction)?;
+        let (expected, value_bits_now) =
+            (reference.expected::<L>(wanted), (mean_square.max(1.0).to_bits() >> 24) - 61);
+        let (columns, there, columns_bits) =
+            Columns::choose([wanted, &expected, &seen.nonzero], piece.len(), value_bits_now);
+        let ([gain, along, rate], mut values) = (prediction.factors(), Collected::<L>::new());
+        for (at, (words, entries)) in piece.iter().zip(&mut direction.entries).enumerate() {
+            unsafe {
+                let (v, there) = (L::load(entries), L::mask(there[at]));
+                let predicted = predict(reference.entries(at), v, [floats(gain), floats(along)]);
+                let difference = L::select(there, L::load(words).sub(predicted), L::splat(0));
+                values.add(scratch, difference, there);
+                let step = Direction::step(difference, floats(rate));
+                (*entries, scratch.spare[at]) = (v.add(step).words(), v.words());
             }
-            _ => (Columns::Masked, &sums.nonzero, (LANES * vectors) as u32),
-        };
-        let differences = &mut [[0; LANES]; VECTORS][..vectors];
-        for (((out, words), bytes), &there) in
-            differences.iter_mut().zip(sums.vectors).zip(reference).zip(there)
-        {
-            *out = unsafe { L::load(words).sub(gain.predict(bytes, there)).words() };
         }
-        let choice = Header::choose::<L>(differences, there, self.classes);
-        let bits =
-            (HEADER_BITS + NOTE_BITS) as u32 + columns_bits + choice.as_ref().map_or(0, |it| it.size_bits);
-        if bits > count(wanted) * (sums.bits + u32::from(sums.signed)) {
-            return false;
+        let choice = self.choose(scratch, &values);
+        let size_bits = (HEADER_BITS + NOTE_BITS) as u32 + columns_bits + choice.size_bits;
+        if size_bits > count(wanted) * value_bits(seen.extent) {
+            direction.entries[..piece.len()].copy_from_slice(&scratch.spare[..piece.len()]);
+            return None;
         }
-        self.push_chosen(differences, there, choice);
+        direction.rows += u32::from(direction.vectors > 0);
+        self.push_chosen(scratch, &choice, &there, piece.len());
         match columns {
             Columns::Wanted => {}
-            Columns::Masked => unsafe { self.push(L::load(there), mask_bits(vectors)) },
-            Columns::Flipped(flips) => self.push_flips(&flipped, flips),
+            Columns::Masked => self.push_mask(&there, piece.len()),
+            Columns::Flipped(flips) => {
+                self.push_flips(&std::array::from_fn(|at| expected[at] ^ there[at]), flips)
+            }
         }
-        self.push_one(gain.0 << Columns::BITS | columns.code(), NOTE_BITS);
+        self.push_one(prediction.0 << Columns::BITS | columns.code(), NOTE_BITS);
         self.push_one(Header::DIFFERENCE, HEADER_BITS);
-        true
+        Some(size_bits)
     }
 
     #[inline(always)]
     fn push_flips(&mut self, flipped: &Masks, flips: u32) {
         let (mut lanes, mut at) = ([0; LANES], 0);
-        let words: [u64; VECTORS / 4] = bytemuck::cast(flipped.map(|mask| mask as u16));
+        let words: [u64; VECTORS / 4] = bytemuck::cast(*flipped);
         for (mut word, first) in words.into_iter().zip((0..).step_by(64)) {
             while word != 0 {
                 lanes[at % LANES] |= (first + word.trailing_zeros()) << (8 * (at / LANES));
@@ -241,18 +451,25 @@ impl<L: Lanes> Stack<'_, L> {
         unsafe { self.push(L::load(&lanes), flip_bits(flips)) }
     }
 
-    /// Pops a piece, adds it to `totals`, and makes it the `reference`.
+    /// Pops a piece, adds it to `totals`, and makes it the reference.
     #[inline(always)]
-    pub(super) fn pop_against(&mut self, totals: &mut [Words], wanted: &Masks, reference: &mut [Bytes]) {
-        let piece = &mut [[0; LANES]; VECTORS][..totals.len()];
-        let (mut code, mut there) = (self.pop_one(HEADER_BITS), *wanted);
+    pub fn pop_against(
+        &mut self,
+        scratch: &mut Scratch,
+        totals: &mut [Words],
+        wanted: &Masks,
+        against: Against,
+    ) {
+        let Against { mut reference, directions, index } = against;
+        let (mut code, mut there, mut prediction) =
+            (self.pop_one(HEADER_BITS), *wanted, Prediction::default());
         if code == Header::DIFFERENCE {
             let note = self.pop_one(NOTE_BITS);
             match Columns::from_code(note % (1 << Columns::BITS)) {
                 Columns::Wanted => {}
-                Columns::Masked => there = unsafe { self.pop(mask_bits(piece.len())).words() },
+                Columns::Masked => there = self.pop_mask(totals.len()),
                 Columns::Flipped(flips) => {
-                    there = expected::<L>(reference, wanted);
+                    there = reference.expected::<L>(wanted);
                     let lanes = unsafe { self.pop(flip_bits(flips)).words() };
                     for at in 0..flips as usize {
                         let column = (lanes[at % LANES] >> (8 * (at / LANES))) as u8 as usize;
@@ -260,15 +477,67 @@ impl<L: Lanes> Stack<'_, L> {
                     }
                 }
             }
-            for ((words, bytes), &there) in piece.iter_mut().zip(&*reference).zip(&there) {
-                *words = unsafe { Gain(note >> Columns::BITS).predict::<L>(bytes, there).words() };
-            }
-            code = self.pop_one(HEADER_BITS);
+            (prediction, code) = (Prediction(note >> Columns::BITS), self.pop_one(HEADER_BITS));
         }
-        self.pop_values(code, piece, &there);
-        Sums::of::<L>(piece).remember::<L>(reference);
-        for (total, words) in totals.iter_mut().zip(&*piece) {
-            *total = unsafe { L::load(total).add(L::load(words)).words() };
+        let (columns, mut next) = (self.pop_values(scratch, code, &there, totals.len()), 0);
+        let ([gain, along, rate], mut extent) = (prediction.factors(), Extent::<L>::new());
+        for (at, (total, entries)) in totals.iter_mut().zip(&mut directions.of(index).entries).enumerate() {
+            unsafe {
+                let difference = scratch.spread::<L>(&mut next, columns[at]);
+                let v = L::load(entries).sub(Direction::step(difference, floats(rate)));
+                let predicted = predict(reference.entries(at), v, [floats(gain), floats(along)]);
+                let x = L::select(L::mask(there[at]), predicted.add(difference), L::splat(0));
+                extent.add(x);
+                (*total, scratch.spare[at], *entries) = (L::load(total).add(x).words(), x.words(), v.words());
+            }
+        }
+        reference.replace::<L>(&scratch.spare[..totals.len()], extent.finish());
+    }
+
+    /// Ends a frame with what it has learned.
+    #[inline(always)]
+    pub fn push_directions(&mut self, scratch: &mut Scratch, directions: &Directions) {
+        for (index, direction) in directions.each.iter().enumerate().filter(|(_, it)| it.rows > 0) {
+            let mut entries = direction.entries;
+            for words in &mut entries {
+                *words = unsafe { L::load(words).sar(L::splat(Direction::SHIFT)).words() };
+            }
+            self.push_piece(scratch, &entries[..direction.vectors], &whole(direction.vectors));
+            self.push_one(
+                (index << Direction::NAME_BITS | (direction.vectors - 1)) as u32,
+                2 * Direction::NAME_BITS,
+            );
+            self.push_one(Header::DIRECTION, HEADER_BITS);
         }
     }
+
+    /// Pops the directions that the frame ends with, if any.
+    #[inline(always)]
+    pub fn pop_directions(&mut self, scratch: &mut Scratch, directions: &mut Directions) {
+        for _ in 0..Direction::MOST {
+            let before = (self.len, self.held, self.held_bits);
+            if self.pop_one(HEADER_BITS) != Header::DIRECTION {
+                (self.len, self.held, self.held_bits) = before;
+                return;
+            }
+            let name = self.pop_one(2 * Direction::NAME_BITS) as usize;
+            let (index, vectors) = (name / Direction::MOST % Direction::MOST, name % VECTORS + 1);
+            directions.begin(index, vectors);
+            let entries = &mut directions.of(index).entries[..vectors];
+            self.pop_piece(scratch, entries, &whole(vectors));
+            entries.as_flattened_mut().iter_mut().for_each(|x| *x <<= Direction::SHIFT);
+        }
+    }
+}
+
+/// The bits that hold any value of such an extent.
+#[inline(always)]
+fn value_bits((peak, signed): (u32, bool)) -> u32 {
+    32 - peak.leading_zeros() + u32::from(signed)
+}
+
+/// All columns of so many `vectors`.
+#[inline(always)]
+fn whole(vectors: usize) -> Masks {
+    std::array::from_fn(|at| if at < vectors { u16::MAX } else { 0 })
 }

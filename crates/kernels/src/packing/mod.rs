@@ -6,18 +6,22 @@
 //! - its zeros, for one bit a column, where that pays;
 //! - the sign, if nothing is negative;
 //! - the bits above its largest magnitude;
-//! - more leading zeros, for a class of two bits a value, where that pays;
-//! - what the same sum in the layer before predicts, if both ends have kept that (`delta.rs`).
+//! - more leading zeros, by Rice's code, where that pays (`piece.rs`);
+//! - what the same sum in the layer before and the frame's other rows predict, if both ends keep that (`delta.rs`).
 //!
-//! So a value never takes more bits than its piece's largest, and a frame's size follows the data.
+//! So values never take more bits than if each were its piece's largest, and a frame's size follows the data.
 //!
-//! Column `c` goes to lane `c % 16`. Each lane collects bits, and whenever some lanes have a full word, those words
-//! are appended to the frame. The frame is thus a stack, as in interleaved rANS: **rows are read from last to first.**
-//! It ends with the lanes' unfinished words and a checksum of the caller's.
+//! A frame is a stack (`stack.rs`): **rows are read from last to first,** and reading uses the frame up. It ends with
+//! the lanes' unfinished words and a checksum of the caller's.
 
 mod delta;
+mod piece;
+mod stack;
 
 pub use self::delta::reference_bytes;
+use self::delta::{Against, Directions, PIECE_BYTES, Remembered};
+use self::piece::Scratch;
+use self::stack::Stack;
 use crate::isa::{Isa, Kernel, Vector, vectorized};
 use crate::lanes::{LANES, Lanes, Words};
 
@@ -30,6 +34,9 @@ pub const HEADER_BITS: usize = 8;
 /// See [`HEADER_BITS`].
 pub const FLOAT_HEADER_BITS: usize = HEADER_BITS + NOTE_BITS;
 const NOTE_BITS: usize = 9;
+
+/// Fewer rows do not save what a frame's direction takes.
+const LEAST_LEARNING_ROWS: usize = 16;
 
 /// What a frame adds to its pieces.
 pub const TRAILER_WORDS: usize = LANES + 2;
@@ -46,276 +53,7 @@ pub type Wanted<'a> = Option<&'a [u32]>;
 pub type Reference<'a> = Option<&'a mut [i8]>;
 
 /// A choice of a piece's columns: sixteen bits for each of its vectors.
-type Masks = [u32; VECTORS];
-
-/// How a piece is packed.
-#[derive(Clone, Copy)]
-struct Header {
-    /// The bits of its largest value, from 1 to 32.
-    bits: u32,
-    signed: bool,
-    /// Whether a mask says which values are there, the others being zero.
-    sparse: bool,
-    /// Whether each value has a class, which says how many bits it takes.
-    classes: bool,
-}
-
-/// The best way to pack a piece.
-struct Choice {
-    header: Header,
-    nonzero: Masks,
-    /// What the piece then takes, besides its header.
-    size_bits: u32,
-}
-
-impl Header {
-    /// Stands for a piece of zeros. No other piece of one bit has classes.
-    const EMPTY: u32 = 1 << 7;
-    /// Likewise stands for a piece that is a difference from its reference.
-    const DIFFERENCE: u32 = Self::EMPTY | 1 << 6;
-
-    /// The least class has this many bits fewer than the largest value.
-    const CLASS_SAVING: u32 = 4;
-
-    #[inline(always)]
-    fn code(self) -> u32 {
-        (self.bits - 1)
-            | u32::from(self.signed) << 5
-            | u32::from(self.sparse) << 6
-            | u32::from(self.classes) << 7
-    }
-
-    #[inline(always)]
-    fn from_code(code: u32) -> Self {
-        let flag = |bit: u32| code >> bit & 1 == 1;
-        Self { bits: code % 32 + 1, signed: flag(5), sparse: flag(6), classes: flag(7) }
-    }
-
-    /// The bits of the least class.
-    #[inline(always)]
-    fn low(self) -> u32 {
-        self.bits.saturating_sub(Self::CLASS_SAVING)
-    }
-
-    /// By class, its least value and how many bits say the rest. The last holds anything.
-    #[inline(always)]
-    fn tables(self) -> [Words; 2] {
-        let (low, mut tables) = (self.low(), [[0; LANES]; 2]);
-        tables[0][1..3].copy_from_slice(&[1 << low, 2 << low]);
-        tables[1][..4].copy_from_slice(&[low, low, low + 1, self.bits]);
-        tables
-    }
-
-    /// The header that makes a piece smallest, unless it is all zeros.
-    #[inline(always)]
-    fn choose<L: Lanes>(piece: &[Words], wanted: &Masks, may_have_classes: bool) -> Option<Choice> {
-        // SAFETY: this is inlined into a kernel whose lanes are `L`.
-        unsafe {
-            let (mut magnitudes, mut signs, mut nonzero) = (L::splat(0), L::splat(0), [0; VECTORS]);
-            let mut counts = [0; 2];
-            for ((words, mask), wanted) in piece.iter().zip(&mut nonzero).zip(wanted) {
-                let x = L::load(words);
-                (magnitudes, signs) = (magnitudes.or(x.xor(x.signs())), signs.or(x));
-                *mask = L::bits(x.at_least(L::splat(1))).into();
-                counts = [counts[0] + wanted.count_ones(), counts[1] + u32::count_ones(*mask)];
-            }
-            if counts[1] == 0 {
-                return None;
-            }
-            let signed = L::bits(signs.at_least(L::splat(1 << 31))) != 0;
-            let largest = magnitudes.words().iter().fold(0, |all, word| all | word);
-            let bits = 32 - largest.leading_zeros() + u32::from(signed);
-            let plain = Self { bits, signed, sparse: false, classes: false };
-
-            let (low, mut above) = (plain.low(), [0; 2]);
-            for words in if may_have_classes { piece } else { &[] } {
-                let x = zigzag(L::load(words), signed);
-                above[0] += L::bits(x.at_least(L::splat(2 << low))).count_ones();
-                above[1] += L::bits(x.at_least(L::splat(4 << low))).count_ones();
-            }
-            let longer = if may_have_classes { above[0] + above[1] * (bits - low - 1) } else { u32::MAX / 2 };
-            let with_classes = |count: u32| count * (2 + low) + longer;
-            let size = |count: u32| with_classes(count).min(count * bits);
-            let (dense_bits, sparse_bits) = (size(counts[0]), (LANES * piece.len()) as u32 + size(counts[1]));
-            let sparse = sparse_bits < dense_bits;
-            let count = counts[usize::from(sparse)];
-            let header = Self { sparse, classes: with_classes(count) < count * bits, ..plain };
-            Some(Choice { header, nonzero, size_bits: dense_bits.min(sparse_bits) })
-        }
-    }
-}
-
-/// A frame's words so far, and the bits that each lane holds beyond them.
-struct Stack<'a, L> {
-    words: &'a mut [u32],
-    len: usize,
-    held: L,
-    held_bits: L,
-    classes: bool,
-}
-
-/// SAFETY, of every block here: it is inlined into a kernel whose lanes are `L`.
-impl<L: Lanes> Stack<'_, L> {
-    /// Pushes the low `bits` of each lane, at most 32. The higher ones must be zero.
-    #[inline(always)]
-    fn push(&mut self, values: L, bits: L) {
-        unsafe {
-            let (word, total) = (self.held.or(values.shl(self.held_bits)), self.held_bits.add(bits));
-            let full = total.at_least(L::splat(32));
-            word.compress(
-                full,
-                self.words[self.len..].first_chunk_mut().expect("the room is for the worst case"),
-            );
-            self.len += L::bits(full).count_ones() as usize;
-            self.held = L::select(full, values.shr(L::splat(32).sub(self.held_bits)), word);
-            self.held_bits = total.and(L::splat(31));
-        }
-    }
-
-    /// Undoes that. Popping more than there is gives nonsense, and is safe.
-    #[inline(always)]
-    fn pop(&mut self, bits: L) -> L {
-        unsafe {
-            let left = self.held_bits.sub(bits);
-            let (lacking, left) = (left.at_least(L::splat(32)), left.and(L::splat(31)));
-            self.len = self.len.saturating_sub(L::bits(lacking).count_ones() as usize);
-            let words =
-                L::expand(self.words[self.len..].first_chunk().expect("the trailer follows"), lacking);
-            let (word, high) =
-                (L::select(lacking, words, self.held), L::select(lacking, self.held, L::splat(0)));
-            let low = word.shr(left);
-            (self.held, self.held_bits) = (word.xor(low.shl(left)), left);
-            low.or(high.shl(L::splat(32).sub(left)))
-        }
-    }
-
-    /// Pushes one number. It goes to the last lane, which narrow rows leave alone.
-    #[inline(always)]
-    fn push_one(&mut self, value: u32, bits: usize) {
-        unsafe {
-            let (last, zero) = (L::mask(1 << (LANES - 1)), L::splat(0));
-            self.push(L::select(last, L::splat(value), zero), L::select(last, L::splat(bits as u32), zero));
-        }
-    }
-
-    #[inline(always)]
-    fn pop_one(&mut self, bits: usize) -> u32 {
-        unsafe {
-            self.pop(L::select(L::mask(1 << (LANES - 1)), L::splat(bits as u32), L::splat(0))).words()
-                [LANES - 1]
-        }
-    }
-
-    /// Pushes a piece: its values, their classes, its mask and its header.
-    #[inline(always)]
-    fn push_piece(&mut self, piece: &[Words], wanted: &Masks) {
-        self.push_chosen(piece, wanted, Header::choose::<L>(piece, wanted, self.classes));
-    }
-
-    #[inline(always)]
-    fn push_chosen(&mut self, piece: &[Words], wanted: &Masks, choice: Option<Choice>) {
-        let Some(Choice { header, nonzero, .. }) = choice else {
-            return self.push_one(Header::EMPTY, HEADER_BITS);
-        };
-        let masks = if header.sparse { &nonzero } else { wanted };
-        unsafe {
-            if header.classes {
-                self.push_with_classes(piece, masks, header);
-            } else {
-                for (words, &mask) in piece.iter().zip(masks) {
-                    let bits = L::select(L::mask(mask as u16), L::splat(header.bits), L::splat(0));
-                    self.push(zigzag(L::load(words), header.signed), bits);
-                }
-            }
-            if header.sparse {
-                self.push(L::load(&nonzero), mask_bits(piece.len()));
-            }
-        }
-        self.push_one(header.code(), HEADER_BITS);
-    }
-
-    #[inline(always)]
-    fn push_with_classes(&mut self, piece: &[Words], masks: &Masks, header: Header) {
-        unsafe {
-            let (zero, one, two) = (L::splat(0), L::splat(1), L::splat(2));
-            let ([least, lengths], low) = (header.tables(), header.low());
-            let (least, lengths) = (L::load(&least), L::load(&lengths));
-            let (mut classes, mut class_bits) = (zero, zero);
-            for (words, &mask) in piece.iter().zip(masks) {
-                let (x, there) = (zigzag(L::load(words), header.signed), L::mask(mask as u16));
-                let class = L::select(x.at_least(L::splat(1 << low)), one, zero);
-                let class = L::select(x.at_least(L::splat(2 << low)), two, class);
-                let class = L::select(x.at_least(L::splat(4 << low)), L::splat(3), class);
-                self.push(x.sub(class.look_up(least)), L::select(there, class.look_up(lengths), zero));
-                classes = L::select(there, classes.shl(two).or(class), classes);
-                class_bits = L::select(there, class_bits.add(two), class_bits);
-            }
-            self.push(classes, class_bits);
-        }
-    }
-
-    /// Pops a piece, and adds it to `sums`.
-    #[inline(always)]
-    fn pop_piece(&mut self, sums: &mut [Words], wanted: &Masks) {
-        let code = self.pop_one(HEADER_BITS);
-        self.pop_values(code, sums, wanted);
-    }
-
-    /// The same, once its header's `code` has been popped.
-    #[inline(always)]
-    fn pop_values(&mut self, code: u32, sums: &mut [Words], wanted: &Masks) {
-        if code == Header::EMPTY {
-            return;
-        }
-        unsafe {
-            let header = Header::from_code(code);
-            let masks = if header.sparse { self.pop(mask_bits(sums.len())).words() } else { *wanted };
-            if header.classes {
-                return self.pop_with_classes(sums, &masks, header);
-            }
-            for (sums, &mask) in sums.iter_mut().zip(&masks).rev() {
-                let x = self.pop(L::select(L::mask(mask as u16), L::splat(header.bits), L::splat(0)));
-                *sums = L::load(sums).add(unzigzag(x, header.signed)).words();
-            }
-        }
-    }
-
-    #[inline(always)]
-    fn pop_with_classes(&mut self, sums: &mut [Words], masks: &Masks, header: Header) {
-        unsafe {
-            let (zero, two, mut class_bits) = (L::splat(0), L::splat(2), L::splat(0));
-            for &mask in &masks[..sums.len()] {
-                class_bits = L::select(L::mask(mask as u16), class_bits.add(two), class_bits);
-            }
-            let (mut classes, [least, lengths]) = (self.pop(class_bits), header.tables());
-            let (least, lengths) = (L::load(&least), L::load(&lengths));
-            for (sums, &mask) in sums.iter_mut().zip(masks).rev() {
-                let there = L::mask(mask as u16);
-                let class = L::select(there, classes.and(L::splat(3)), zero);
-                classes = L::select(there, classes.shr(two), classes);
-                let x = self.pop(L::select(there, class.look_up(lengths), zero)).add(class.look_up(least));
-                *sums = L::load(sums).add(unzigzag(x, header.signed)).words();
-            }
-        }
-    }
-}
-
-/// If `signed`, 0, -1, 1, -2 and so on become 0, 1, 2, 3.
-#[inline(always)]
-unsafe fn zigzag<L: Lanes>(x: L, signed: bool) -> L {
-    unsafe { x.shl(L::splat(signed.into())).xor(x.signs()) }
-}
-
-#[inline(always)]
-unsafe fn unzigzag<L: Lanes>(x: L, signed: bool) -> L {
-    unsafe { x.shr(L::splat(signed.into())).xor(L::splat(0).sub(x.and(L::splat(signed.into())))) }
-}
-
-/// A piece's mask takes sixteen bits in one lane for each of its `vectors`.
-#[inline(always)]
-unsafe fn mask_bits<L: Lanes>(vectors: usize) -> L {
-    unsafe { L::select(L::mask(((1u32 << vectors) - 1) as u16), L::splat(LANES as u32), L::splat(0)) }
-}
+type Masks = [u16; VECTORS];
 
 /// The wanted columns of a row's `index`th piece, which has so many `columns`.
 #[inline(always)]
@@ -329,8 +67,8 @@ fn masks_of(wanted: Wanted, index: usize, columns: usize) -> Masks {
             None => pairs.iter_mut().zip(words).for_each(|(pair, word)| *pair = word.to_le_bytes()),
         }
     }
-    let present = |vector: usize| (1 << (columns as u32).saturating_sub((LANES * vector) as u32).min(16)) - 1;
-    std::array::from_fn(|vector| u32::from(halves[vector]) & present(vector))
+    let present = |vector: usize| (1u32 << columns.saturating_sub(LANES * vector).min(LANES)) - 1;
+    std::array::from_fn(|vector| halves[vector] & present(vector) as u16)
 }
 
 /// A frame between rows.
@@ -339,21 +77,53 @@ struct Frame<'a> {
     len: usize,
     held: Words,
     held_bits: Words,
-    /// Whether the pieces that are pushed may have classes.
-    classes: bool,
+    scratch: Scratch,
+    directions: Directions,
 }
 
-/// What to do to a frame. A note is a small number that goes on top of the piece.
-enum Change<'a> {
-    Push { words: &'a [u32], note: Option<u32> },
-    Pop { sums: &'a mut [u32], note: Option<&'a mut u32> },
+impl<'a> Frame<'a> {
+    fn new(words: &'a mut [u32], len: usize, held: Words, held_bits: Words) -> Self {
+        Self { words, len, held, held_bits, scratch: Scratch::new(), directions: Directions::default() }
+    }
 }
 
-struct Apply<'a, 'f> {
-    frame: &'a mut Frame<'f>,
-    change: Change<'a>,
+/// What to do to a frame. A note is a small number that goes under the piece.
+trait Change {
+    fn apply<L: Lanes>(self, stack: &mut Stack<L>, scratch: &mut Scratch, directions: &mut Directions);
+}
+
+struct Push<'a> {
+    words: &'a [u32],
+    note: Option<u32>,
     piece: Piece<'a>,
 }
+
+struct Pop<'a> {
+    sums: &'a mut [u32],
+    note: Option<&'a mut u32>,
+    piece: Piece<'a>,
+}
+
+/// A change that is compiled for pieces of so many `COLUMNS`, or of any number if that is zero.
+struct Known<C, const COLUMNS: usize, const PREDICTED: bool>(C);
+
+/// Applies a [`Push`] or a [`Pop`] of so many columns by the kernel that knows most about it.
+macro_rules! apply {
+    ($isa:expr, $frame:expr, $change:expr, $columns:expr) => {{
+        let (columns, change) = ($columns, $change);
+        match (columns, change.piece.reference.is_some()) {
+            (PIECE, false) => $isa.run(Apply($frame, Known::<_, PIECE, false>(change))),
+            (PIECE, true) => $isa.run(Apply($frame, Known::<_, PIECE, true>(change))),
+            (_, false) => $isa.run(Apply($frame, Known::<_, 0, false>(change))),
+            (_, true) => $isa.run(Apply($frame, Known::<_, 0, true>(change))),
+        }
+    }};
+}
+
+struct PushDirections;
+struct PopDirections;
+
+struct Apply<'a, 'f, C>(&'a mut Frame<'f>, C);
 
 /// What both ends know of a row's `index`th piece.
 #[derive(Default)]
@@ -367,52 +137,88 @@ struct Piece<'a> {
 impl<'a> Piece<'a> {
     #[inline(always)]
     fn of(index: usize, wanted: Wanted<'a>, reference: &'a mut Reference) -> Self {
-        Self { index, wanted, reference: reference.as_mut().and_then(|row| row.chunks_mut(PIECE).nth(index)) }
+        Self {
+            index,
+            wanted,
+            reference: reference.as_mut().and_then(|row| row.chunks_mut(PIECE_BYTES).nth(index)),
+        }
     }
 }
 
-impl Kernel for Apply<'_, '_> {
+impl<C: Change> Kernel for Apply<'_, '_, C> {
     #[inline(always)]
     fn run<V: Vector>(self) {
-        let Self { frame, change, piece: Piece { index, wanted, reference } } = self;
-        let reference = reference.map(|bytes| bytes.as_chunks_mut().0);
+        let Self(frame, change) = self;
         // SAFETY: these are the kernel's own lanes.
         let (held, held_bits) = unsafe { (V::Lanes::load(&frame.held), V::Lanes::load(&frame.held_bits)) };
-        let mut stack = Stack { words: frame.words, len: frame.len, held, held_bits, classes: frame.classes };
-        match change {
-            Change::Push { words, note } => {
-                let (masks, mut padded) = (masks_of(wanted, index, words.len()), None);
-                let vectors = match words.as_chunks() {
-                    (whole, []) => whole,
-                    _ => pad(&mut padded, words),
-                };
-                match reference {
-                    Some(reference) => stack.push_against(vectors, &masks, reference),
-                    None => stack.push_piece(vectors, &masks),
-                }
-                if let Some(note) = note {
-                    stack.push_one(note, NOTE_BITS);
-                }
-            }
-            Change::Pop { sums, note } => {
-                if let Some(note) = note {
-                    *note = stack.pop_one(NOTE_BITS);
-                }
-                let (masks, mut padded) = (masks_of(wanted, index, sums.len()), None);
-                let is_whole = sums.len().is_multiple_of(LANES);
-                let vectors = if is_whole { sums.as_chunks_mut().0 } else { pad(&mut padded, sums) };
-                match reference {
-                    Some(reference) => stack.pop_against(vectors, &masks, reference),
-                    None => stack.pop_piece(vectors, &masks),
-                }
-                if let Some(padded) = &padded {
-                    sums.copy_from_slice(&padded.as_flattened()[..sums.len()]);
-                }
-            }
-        }
+        let mut stack = Stack { words: frame.words, len: frame.len, held, held_bits };
+        change.apply(&mut stack, &mut frame.scratch, &mut frame.directions);
         // SAFETY: likewise.
         (frame.len, frame.held, frame.held_bits) =
             unsafe { (stack.len, stack.held.words(), stack.held_bits.words()) };
+    }
+}
+
+impl<const COLUMNS: usize, const PREDICTED: bool> Change for Known<Push<'_>, COLUMNS, PREDICTED> {
+    #[inline(always)]
+    fn apply<L: Lanes>(self, stack: &mut Stack<L>, scratch: &mut Scratch, directions: &mut Directions) {
+        let Push { words, note, piece: Piece { index, wanted, reference } } = self.0;
+        let words = if COLUMNS > 0 { &words[..COLUMNS] } else { words };
+        if let Some(note) = note {
+            stack.push_one(note, NOTE_BITS);
+        }
+        let (masks, mut padded) = (masks_of(wanted, index, words.len()), None);
+        let vectors = match words.as_chunks() {
+            (whole, []) => whole,
+            _ => pad(&mut padded, words),
+        };
+        match reference.filter(|_| PREDICTED).map(|bytes| Remembered::new(bytes, vectors.len())) {
+            Some(reference) => stack.push_against(
+                scratch,
+                vectors,
+                &masks,
+                Against { reference, directions, index },
+                words.len(),
+            ),
+            None => _ = stack.push_piece(scratch, vectors, &masks),
+        }
+    }
+}
+
+impl<const COLUMNS: usize, const PREDICTED: bool> Change for Known<Pop<'_>, COLUMNS, PREDICTED> {
+    #[inline(always)]
+    fn apply<L: Lanes>(self, stack: &mut Stack<L>, scratch: &mut Scratch, directions: &mut Directions) {
+        let Pop { sums, note, piece: Piece { index, wanted, reference } } = self.0;
+        let sums = if COLUMNS > 0 { &mut sums[..COLUMNS] } else { sums };
+        let (masks, mut padded) = (masks_of(wanted, index, sums.len()), None);
+        let is_whole = sums.len().is_multiple_of(LANES);
+        let vectors = if is_whole { sums.as_chunks_mut().0 } else { pad(&mut padded, sums) };
+        match reference.filter(|_| PREDICTED).map(|bytes| Remembered::new(bytes, vectors.len())) {
+            Some(reference) => {
+                stack.pop_against(scratch, vectors, &masks, Against { reference, directions, index })
+            }
+            None => stack.pop_piece(scratch, vectors, &masks),
+        }
+        if let Some(padded) = &padded {
+            sums.copy_from_slice(&padded.as_flattened()[..sums.len()]);
+        }
+        if let Some(note) = note {
+            *note = stack.pop_one(NOTE_BITS);
+        }
+    }
+}
+
+impl Change for PushDirections {
+    #[inline(always)]
+    fn apply<L: Lanes>(self, stack: &mut Stack<L>, scratch: &mut Scratch, directions: &mut Directions) {
+        stack.push_directions(scratch, directions);
+    }
+}
+
+impl Change for PopDirections {
+    #[inline(always)]
+    fn apply<L: Lanes>(self, stack: &mut Stack<L>, scratch: &mut Scratch, directions: &mut Directions) {
+        stack.pop_directions(scratch, directions);
     }
 }
 
@@ -459,21 +265,24 @@ pub struct Packer<'a>(Frame<'a>, Isa);
 impl<'a> Packer<'a> {
     /// Begins at the start of `room`, which [`room_for`] has sized.
     pub fn new(room: &'a mut [u32]) -> Self {
-        Self(
-            Frame { words: room, len: 0, held: [0; LANES], held_bits: [0; LANES], classes: true },
-            Isa::chosen(),
-        )
+        Self(Frame::new(room, 0, [0; LANES], [0; LANES]), Isa::chosen())
     }
 
-    /// Allows classes or not. They save half a bit a value, and take a third to a half of each end's time.
-    pub fn with_classes(mut self, classes: bool) -> Self {
-        self.0.classes = classes;
+    /// Allows Rice's code or not. It saves most of a bit a value, and takes about a third of each end's time.
+    pub fn with_rice(mut self, may_have_rice: bool) -> Self {
+        self.0.scratch.may_have_rice = may_have_rice;
+        self
+    }
+
+    /// Says how many rows will follow. If they are enough to repay it, those with references learn from each other.
+    pub fn expecting(mut self, rows: usize) -> Self {
+        self.0.directions.may_learn = rows >= LEAST_LEARNING_ROWS;
         self
     }
 
     #[inline(always)]
     fn push(&mut self, words: &[u32], note: Option<u32>, piece: Piece) {
-        self.1.run(Apply { frame: &mut self.0, change: Change::Push { words, note }, piece });
+        apply!(self.1, &mut self.0, Push { words, note, piece }, words.len());
     }
 
     /// Appends a row of integers.
@@ -514,7 +323,8 @@ impl<'a> Packer<'a> {
     }
 
     /// Ends the frame, and returns its words.
-    pub fn finish(self, checksum: i64) -> &'a [u32] {
+    pub fn finish(mut self, checksum: i64) -> &'a [u32] {
+        self.1.run(Apply(&mut self.0, PushDirections));
         let Frame { words, len, held, held_bits, .. } = self.0;
         let (lanes, rest) = words[len..].split_at_mut(LANES);
         // A bit above those that a lane holds says how many they are.
@@ -534,15 +344,14 @@ impl<'a> Unpacker<'a> {
         let (rest, lanes) = rest.split_last_chunk::<LANES>()?;
         let held_bits = lanes.map(|lane| (lane | 1).ilog2());
         let (len, held) = (rest.len(), std::array::from_fn(|lane| lanes[lane] & !(1 << held_bits[lane])));
-        Some((
-            Self(Frame { words, len, held, held_bits, classes: true }, Isa::chosen()),
-            bytemuck::cast(checksum),
-        ))
+        let mut frame = Frame::new(words, len, held, held_bits);
+        Isa::chosen().run(Apply(&mut frame, PopDirections));
+        Some((Self(frame, Isa::chosen()), bytemuck::cast(checksum)))
     }
 
     #[inline(always)]
     fn pop(&mut self, sums: &mut [u32], note: Option<&mut u32>, piece: Piece) {
-        self.1.run(Apply { frame: &mut self.0, change: Change::Pop { sums, note }, piece });
+        apply!(self.1, &mut self.0, Pop { sums, note, piece }, sums.len());
     }
 
     /// Adds a row from [`Packer::put`] to a sum that will not overflow.
@@ -582,9 +391,10 @@ impl<'a> Unpacker<'a> {
         }
     }
 
-    /// Whether all of the frame has been read.
+    /// Whether all of the frame has been read. Damage that spreads to many values, and so might cancel out in a
+    /// checksum, leaves something over.
     pub fn is_empty(&self) -> bool {
-        self.0.len == 0 && self.0.held_bits == [0; LANES]
+        self.0.len == 0 && self.0.held_bits == [0; LANES] && self.0.directions.are_undone()
     }
 }
 
@@ -640,7 +450,7 @@ mod tests {
             let rows = rows(width);
             let put = |packer: &mut Packer| {
                 for (at, (row, wanted)) in rows.iter().enumerate() {
-                    packer.0.classes = at % 5 > 0;
+                    packer.0.scratch.may_have_rice = at % 5 > 0;
                     match narrow(row) {
                         Some(row) => packer.put(&row, wanted.as_deref(), None),
                         None => packer.put_wide(row, wanted.as_deref()),
@@ -727,13 +537,96 @@ mod tests {
     #[test]
     fn a_row_that_changes_little_saves_bits_and_most_of_its_mask() {
         let row = Vec::from_iter(test_numbers(1, 2560).iter().map(|x| (x * 1e7) as i32));
-        let (reference, layers) = (&mut vec![0; row.len()], layers(&row, None, 3));
+        let (reference, layers) = (&mut vec![0; reference_bytes(row.len())], layers(&row, None, 3));
         let mut bits = |row: &Vec<i32>| {
             32 * packed(Isa::chosen(), room_for(1, 2560), |packer| packer.put(row, None, Some(reference)))
                 .len()
         };
         let (first, second) = (bits(&layers[0]), bits(&layers[1]));
         assert!(second + 3 * row.len() / 2 < first, "{second} bits after {first}");
+    }
+
+    /// Two layers of rectified rows of about `size`. All move one way between them, each by its own amount.
+    fn moving_rows(rows: usize, width: usize, size: f32) -> [Vec<i32>; 2] {
+        let [start, noise, amounts, way] = [1, 2, 3, 4].map(|seed| test_numbers(seed, rows * width));
+        let moved = |at: usize| amounts[at / width] * way[at % width] / 4.0 + noise[at] / 100.0;
+        [0.0, 1.0].map(|layer| {
+            (0..rows * width)
+                .map(|at| ((start[at] + 0.5 + layer * moved(at)).max(0.0) * size) as i32)
+                .collect()
+        })
+    }
+
+    fn against(isa: Isa, rows: &[i32], width: usize, references: &mut [i8], expected: usize) -> Vec<u32> {
+        let mut room = vec![u32::MAX; room_for(rows.len() / width, width)];
+        let mut packer = Packer(Packer::new(&mut room).expecting(expected).0, isa);
+        for (row, reference) in rows.chunks(width).zip(references.chunks_mut(reference_bytes(width))) {
+            packer.put(row, None, Some(reference));
+        }
+        packer.finish(-5).to_vec()
+    }
+
+    /// The rows, unless something is left over.
+    fn read_against(isa: Isa, frame: &mut [u32], width: usize, references: &mut [i8]) -> Option<Vec<i32>> {
+        let (references, mut unpacker) =
+            (references.chunks_mut(reference_bytes(width)), unpacker(isa, frame));
+        let mut rows = vec![0; references.len() * width];
+        rows.chunks_mut(width)
+            .zip(references)
+            .rev()
+            .for_each(|(row, it)| unpacker.add_to(row, None, Some(it)));
+        unpacker.is_empty().then_some(rows)
+    }
+
+    #[test]
+    fn rows_that_learn_from_each_other_arrive_whole_and_within_their_bound() {
+        for (isa, width) in Isa::all().flat_map(|isa| WIDTHS.map(|width| (isa, width))) {
+            let odd =
+                Vec::from_iter(rows(width).iter().filter_map(|(row, _)| narrow(row)).take(60).flatten());
+            let [sender, twin, receiver] = &mut [0; 3].map(|_| vec![0; 60 * reference_bytes(width)]);
+            for rows in
+                [3.0, 1e2, 1e7, 1e9].into_iter().flat_map(|size| moving_rows(60, width, size)).chain([odd])
+            {
+                let mut frame = against(isa, &rows, width, sender, 60);
+                assert_eq!(frame, against(Isa::Portable, &rows, width, twin, 60));
+                let bits = |piece: &[i32]| {
+                    let magnitudes = piece.iter().fold(0, |all, x| all | x ^ x >> 31);
+                    let signed = piece.iter().any(|&x| x < 0);
+                    piece.len() * (32 - magnitudes.leading_zeros() as usize + usize::from(signed))
+                        + HEADER_BITS
+                };
+                let bound: usize = rows.chunks(width).flat_map(|row| row.chunks(PIECE)).map(bits).sum();
+                assert!(32 * (frame.len() - TRAILER_WORDS) <= bound);
+                assert!(read_against(isa, &mut frame, width, receiver) == Some(rows) && sender == receiver);
+            }
+        }
+    }
+
+    #[test]
+    fn rows_that_move_alike_save_a_bit_a_value_more() {
+        let [before, rows] = moving_rows(200, 512, 1e7);
+        let [alone, together] = [0, 200].map(|expected| {
+            let references = &mut vec![0; 200 * reference_bytes(512)];
+            against(Isa::chosen(), &before, 512, references, expected);
+            32 * against(Isa::chosen(), &rows, 512, references, expected).len()
+        });
+        assert!(together + rows.len() < alone, "{together} bits against {alone}");
+    }
+
+    #[test]
+    fn a_flipped_bit_that_spreads_by_the_direction_is_noticed() {
+        let ([before, rows], isa) = (moving_rows(40, 64, 1e2), Isa::chosen());
+        let mut references = vec![0; 40 * reference_bytes(64)];
+        against(isa, &before, 64, &mut references, 40);
+        let frame = against(isa, &rows, 64, &mut references.clone(), 40);
+        for bit in 0..32 * (frame.len() - 2) {
+            let mut damaged = frame.clone();
+            damaged[bit / 32] ^= 1 << (bit % 32);
+            if let Some(found) = read_against(isa, &mut damaged, 64, &mut references.clone()) {
+                let wrong_rows = found.chunks(64).zip(rows.chunks(64)).filter(|(found, row)| found != row);
+                assert!(wrong_rows.count() <= 1, "bit {bit}");
+            }
+        }
     }
 
     #[test]

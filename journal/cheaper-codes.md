@@ -54,7 +54,9 @@ Counted in epoch 6, in float32, without headers and masks. Each row changes the 
 | the best eight directions of the frame's other half | 14.88 | 15.12 |
 
 **Wrong guess: it would take a map of rank 16 and an entropy coder.** The first direction is nearly all of it, and Rice's code is within 0.04 bits of the ideal.
-It is likely that a frame's rows are less alike on a larger graph with more communities, so the gain may be less there.
+
+The gain may be less on a larger graph, and it is less in early layers, which change more. With only 8 layers, on the stand-in's tenth, all bytes
+between nodes in epoch 2 fell from 3.08 GB to 2.74, or by 11%, with the same weights. The whole stand-in was not run.
 
 ## Learning backwards
 

@@ -23,9 +23,12 @@ pub(crate) struct DeltaCoding {
 }
 
 impl DeltaCoding {
-    /// What is tried where memory is short.
-    pub const PARTLY: [Self; 2] =
-        [Self { is_on: true, uncoded_eighths: 2 }, Self { is_on: true, uncoded_eighths: 4 }];
+    /// Half of the sums, three quarters, and all. Fewer take less memory.
+    pub const TRIED: [Self; 3] = [
+        Self { is_on: true, uncoded_eighths: 4 },
+        Self { is_on: true, uncoded_eighths: 2 },
+        Self { is_on: true, uncoded_eighths: 0 },
+    ];
 
     /// For all sums or for none.
     pub fn new(is_on: bool) -> Self {

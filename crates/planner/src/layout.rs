@@ -80,19 +80,12 @@ impl<'a> Layout<'a> {
         Self { job, programs, graph, split, stages, placement, disks, classes, delta_coding }
     }
 
-    /// It, and then the same with delta coding if that might pay and is not pinned. If the references of all sums leave
-    /// no room to keep every layer, it is also tried with those of some.
+    /// It, and then the same with delta coding for ever more of the sums, if that might pay and is not pinned.
     pub fn codings(self) -> impl Iterator<Item = Self> {
         let is_open = self.job.plan.delta_coding.is_none() && self.programs.resemblance > 0.0;
         let coded = (is_open && self.waits_for_links())
-            .then(|| Self { delta_coding: DeltaCoding::new(true), ..self.clone() });
-        let is_short = |layout: &&Self| {
-            layout.delta_coding.is_on && layout.classes.iter().any(|class| layout.room_to_grow(class) < 1.0)
-        };
-        let short = Some(coded.as_ref().unwrap_or(&self)).filter(is_short);
-        let partly =
-            short.map(|all| DeltaCoding::PARTLY.map(|delta_coding| Self { delta_coding, ..all.clone() }));
-        std::iter::once(self).chain(coded).chain(partly.into_iter().flatten())
+            .then(|| DeltaCoding::TRIED.map(|delta_coding| Self { delta_coding, ..self.clone() }));
+        std::iter::once(self).chain(coded.into_iter().flatten())
     }
 
     /// The most threads that a node has.

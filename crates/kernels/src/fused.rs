@@ -3,10 +3,13 @@
 //! This is an interpreter with one accumulator, which holds as much of a row as the registers can. An operation is
 //! looked up once for all of those entries, so that costs little. See journal/fused-passes.md.
 
-use crate::isa::{Isa, Kernel, Vector};
+use crate::isa::{Isa, Kernel, Prefetcher, Vector};
 use crate::lanes::{LANES, Lanes, Words};
 use crate::random::Stream;
 use crate::{checksum, int8};
+
+/// How far ahead the rows of a matrix are asked for.
+const WORDS_AHEAD: usize = 2048;
 
 /// A float that equals another if their bits do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,7 +111,7 @@ impl Op {
 
 /// Rows that a chain works on. All of a buffer's operations must have the same [`Layout`].
 pub enum Buffer<'a> {
-    /// They are only read.
+    /// They are only read. The rows that follow them will be read next.
     Read(&'a [f32]),
     /// They may be written and read.
     Write(&'a mut [f32]),
@@ -144,6 +147,8 @@ struct Link {
     /// The sum of the words that are in no lane.
     sum: u32,
     streams: bool,
+    /// Whether its rows come from memory, and are asked for ahead.
+    fetches: bool,
 }
 
 impl Link {
@@ -155,6 +160,7 @@ impl Link {
             stride: 0,
             sum: 0,
             streams: false,
+            fetches: false,
         };
         let Some(layout) = op.layout() else { return link };
         let (start, words) = match &mut buffers[at] {
@@ -175,6 +181,7 @@ impl Link {
         Self {
             start: start.cast(),
             stride,
+            fetches: layout == Layout::Floats && matches!(buffers[at], Buffer::Read(_)),
             streams: is_in_lines && matches!(buffers[at], Buffer::Stream(_)),
             ..link
         }
@@ -201,16 +208,18 @@ struct Piece {
     column: usize,
     /// The row's.
     columns: usize,
+    prefetcher: Prefetcher,
 }
 
 impl Kernel for Chain<'_> {
     #[inline(always)]
     fn run<V: Vector>(self) {
-        let Self { links, rows, columns } = self;
+        let (Self { links, rows, columns }, prefetcher) = (self, Prefetcher::chosen());
         // SAFETY: this is a kernel, `Link::new` has checked the buffers' shapes, and the pieces lie within them.
         unsafe {
             for row in 0..rows {
-                let (mut piece, mut total) = (Piece { row, column: 0, columns }, V::Lanes::splat(0));
+                let (mut piece, mut total) =
+                    (Piece { row, column: 0, columns, prefetcher }, V::Lanes::splat(0));
                 while V::ROOMY && piece.column + 16 * LANES <= columns {
                     run_piece::<V::Lanes, 16, false>(links, &mut piece, &mut total);
                 }
@@ -249,7 +258,7 @@ unsafe fn run_piece<L: Lanes, const N: usize, const SHORT: bool>(
     piece: &mut Piece,
     total: &mut L,
 ) {
-    let Piece { row, column, columns } = *piece;
+    let Piece { row, column, columns, prefetcher } = *piece;
     piece.column += N * LANES;
     let (is_last, length) = (piece.column >= columns, if SHORT { columns - column } else { LANES });
     let used_bits = ((1u32 << length) - 1) as u16;
@@ -306,6 +315,9 @@ unsafe fn run_piece<L: Lanes, const N: usize, const SHORT: bool>(
             }
             // A piece of two parts or more starts on a word of bits.
             let bits_shift = |part: usize| if N == 1 { column % 32 } else { part % 2 * LANES };
+            if link.fetches {
+                prefetcher.fetch(floats.wrapping_add(WORDS_AHEAD), N * LANES);
+            }
             match link.op {
                 Op::Fill(c) => a = [L::splat(c.0); N],
                 Op::Load => read!(i, x = floats!(i), x => x),

@@ -286,3 +286,32 @@ impl<'a> Block<'a> {
         Ok(())
     }
 }
+
+#[test]
+fn a_chain_catches_a_flip_in_scratch_in_a_matrix_that_it_reads_and_in_one_that_it_writes_over() {
+    use fused::Op::{Load, Multiply, Store};
+    const COLUMNS: usize = 40;
+    let (step, ones) = (Step { scratch: vec![COLUMNS], ..Step::default() }, [1.0; COLUMNS]);
+    let operands = [Place::Scratch(0), Place::Slot(0), Place::Slot(1)].map(Operand::Place).to_vec();
+    let chain = Chain {
+        columns: COLUMNS,
+        links: vec![(Load, 0), (Multiply, 1), (Store, 2)],
+        operands,
+        unread: vec![1],
+    };
+    let checksum = checksum::words(&ones);
+    for (victim, word) in (0..4).flat_map(|victim| (0..COLUMNS).map(move |word| (victim, word))) {
+        let (mut all, mut seal) = ([ones; 4], seal_of(checksum));
+        all[victim][word] = 1.0f32.next_up();
+        let [scratch, read, written, _unused] = &mut all;
+        let held = [Held::Shared(read, seal), Held::Exclusive(written, &mut seal)];
+        let refs = held.into_iter().enumerate().map(|(slot, held)| BlockRef::new(slot, COLUMNS, held));
+        let mut block = Block::new(0, refs.collect(), vec![scratch], &step);
+        block.open_strip(0..1);
+        let outcome = (block.write(Place::Scratch(0), |_, _| Ok(checksum)))
+            .and_then(|()| block.run_chain(&chain, true, |_| &[]))
+            .and_then(|()| block.close_strip())
+            .and_then(|()| block.close());
+        assert_eq!(outcome.is_err(), victim < 3, "{victim} {word}");
+    }
+}

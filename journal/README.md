@@ -54,6 +54,7 @@ things were when they were written. For how they are now, read the [architecture
 - [products-at-the-limit](products-at-the-limit.md): binning a gradient as its product ends, AMX, and merging threads' sums.
 - [strips](strips.md): taking a pass in strips that fit the cache.
 - [sums-in-registers](sums-in-registers.md): making and finishing sums over neighbours once, prefetching, and skipping rows of zeros.
+- [fused passes](fused-passes.md): entry-wise work and its checksums in registers, by an interpreter and not by generated code.
 - [pipeline](pipeline.md): keeping the pipeline full with a stash of fixed size.
 - [all-to-all](all-to-all.md): the threads and bytes of the exchange between partitions.
 - [mirrors](mirrors.md): mirrors chosen by what they save, and sums on a third partition.

@@ -15,9 +15,9 @@ on one core of a shared Xeon with AVX-512, as all figures here are from a shared
 
 ## The problem
 
-A GCNII layer had 15 wide operations beside its three products. Each wrote a strip, was computed twice so that its checksum would not bless a flip, and was read
+A GCNII layer had 16 wide operations beside its three products. Each wrote a strip, was computed twice so that its checksum would not bless a flip, and was read
 again after its last use. Every matrix was also read at the start of each strip, even one that was only to be written. On a tenth of the stand-in, 8 x 256 on four
-partitions, that was about a seventh of all samples of `perf` in float32, start-up included, and a quarter in int8.
+partitions, that was 15% of all samples of `perf` in float32, start-up included, and 23% in int8.
 
 ## Options
 
@@ -40,14 +40,15 @@ Samples of row-wise work and checksums, in single runs of three epochs on the te
 
 | model | before | after |
 |---|---|---|
-| GCNII 8 x 256 | 3,700 | 1,950 |
-| the same in int8 | 4,500 | 2,800 |
+| GCNII 8 x 256 | 5,290 | 2,610 |
+| the same in int8 | 5,940 | 2,820 |
 | GCNII 4 x 100 | 1,270 | 810 |
 | GCNII 4 x 64 | 780 | 500 |
 | GCNII 4 x 20 in int8 | 870 | 660 |
 | GCN 2 x 512 | 2,620 | 1,440 |
 | SAGE 4 x 128 with dropout | 1,910 | 1,170 |
 | SAGE 4 x 128 with `LayerNorm`, traced, five epochs | 4,430 | 2,770 |
+| GCNII 16 x 64 with dropout on Cora, 40 epochs, the mean of two runs | 2,150 | 1,150 |
 
 The host's speed moved by a fifth between runs, so each later change was judged by the chains' samples over those of the forward product, in float32 at 8 x 256:
 
@@ -59,8 +60,8 @@ The host's speed moved by a fifth between runs, so each later change was judged 
 | **with them, and matrices asked for 8 KB ahead** | **0.22** |
 | with scratch also asked for, and all into the first-level cache | 0.23 |
 
-**The floor.** A float32 layer reads three matrices from memory in its passes, and writes two. A core here streams about 10 GB/s and hardly overlaps that with arithmetic
-([strips](strips.md)), which makes about 120 ms a layer on the tenth. Chains and checksums take about 160, with the first and last layers' share.
+**The floor.** A float32 layer reads three matrices from memory in its passes, and writes two. A core hardly overlaps that with arithmetic
+([strips](strips.md)). At an assumed 10 GB/s it makes about 90 ms a layer on the tenth. Chains and checksums took 160 to 220, with the first and last layers' share.
 
 ## The guards
 

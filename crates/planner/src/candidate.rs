@@ -24,6 +24,9 @@ const MISSED_AIM: f64 = 1.08;
 /// The same for having more partitions than machines, since a node has a link for each partition.
 const MANY_LINKS: f64 = 1.02;
 
+/// The same for spilling, since a disk is probed with a short write.
+const SPILLING: f64 = 1.03;
+
 /// A plan under consideration, which may not fit.
 #[derive(Clone)]
 pub(crate) struct Candidate<'a> {
@@ -43,7 +46,9 @@ impl<'a> Candidate<'a> {
             unscored.batch_bytes() / layout.programs.packed_share > TRAFFIC_AIM * layout.naive_batch_bytes();
         let lopsided = layout.placement.crowding > BALANCE_AIM - 0.1;
         let many_links = layout.split.partitions() > layout.placement.machines;
-        let penalties = [(heavy, MISSED_AIM), (lopsided, MISSED_AIM), (many_links, MANY_LINKS)];
+        let spills = unscored.cut.peak_spill_bytes() > 0;
+        let penalties =
+            [(heavy, MISSED_AIM), (lopsided, MISSED_AIM), (many_links, MANY_LINKS), (spills, SPILLING)];
         let penalty: f64 =
             penalties.iter().filter(|(applies, _)| *applies).map(|(_, factor)| factor).product();
         Self { score: unscored.cut.time.seconds * penalty, ..unscored }
@@ -93,6 +98,15 @@ impl<'a> Candidate<'a> {
 
     pub fn fits(&self) -> bool {
         self.score.is_finite()
+    }
+
+    /// Whether the two have the same stages, stashes, threads and coding.
+    pub fn runs_like(&self, other: &Self) -> bool {
+        let ways = |it: &Self| {
+            let stashes = Vec::from_iter(it.cut.stages.iter().map(|stage| stage.stash.clone()));
+            (stashes, it.layout.threads(), it.layout.delta_coding)
+        };
+        ways(self) == ways(other)
     }
 
     pub fn epoch_seconds(&self) -> f64 {

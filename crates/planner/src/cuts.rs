@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use stratum_base::Stage;
 use stratum_plan::{Budget, Stash, in_flight};
 
@@ -205,12 +206,19 @@ impl<'a> Cutter<'a> {
 
     /// Fits stages of these numbers of layers.
     pub fn cut(&mut self, lengths: &[usize]) -> Cut {
-        let (mut stages, mut start) = (Vec::new(), 0);
-        for (stage, length) in lengths.iter().enumerate() {
-            stages.push(self.fitted(stage, start..start + length));
-            start += length;
-        }
-        Cut::new(self.layout, stages)
+        let mut end = 0;
+        let next = |length: &usize| {
+            end += length;
+            end - length..end
+        };
+        let stages = Vec::from_iter(lengths.iter().map(next).enumerate());
+        let new = Vec::from_iter(stages.iter().filter(|&stage| !self.known.contains_key(stage)).cloned());
+        let layout = self.layout;
+        let fitted = |(stage, layers): (usize, Range<usize>)| {
+            ((stage, layers.clone()), Arc::new(fit(layout, stage, layers)))
+        };
+        self.known.par_extend(new.into_par_iter().map(fitted));
+        Cut::new(layout, stages.iter().map(|stage| self.known[stage].clone()).collect())
     }
 
     fn fitted(&mut self, stage: usize, layers: Range<usize>) -> Arc<Fitted> {
@@ -228,12 +236,16 @@ fn fit(layout: &Layout, stage: usize, layers: Range<usize>) -> Fitted {
         return plain;
     }
     let in_flight = in_flight(Stage(stage as u32), layout.stages, layout.job.training.staleness);
-    let families = Family::ALL.into_iter().filter(|family| layout.disks.spill_bytes > 0 || !family.spills());
+    let families =
+        Family::ALL.into_par_iter().filter(|family| layout.disks.spill_bytes > 0 || !family.spills());
     let firsts = families.filter_map(|family| {
         first_to_fit(layout, stage, &layers, &family.ways(layers.len(), in_flight)).map(|way| with(way))
     });
     let rank = |fitted: &Fitted| (fitted.excess, fitted.time.alone.seconds);
-    firsts.fold(plain, |best, tried| if rank(&tried) < rank(&best) { tried } else { best })
+    firsts
+        .collect::<Vec<_>>()
+        .into_iter()
+        .fold(plain, |best, tried| if rank(&tried) < rank(&best) { tried } else { best })
 }
 
 /// An early one of a family's `ways` that fits. If none does, one that fits the memory, or else the last.

@@ -4,7 +4,7 @@
 //! estimates every grid from the sample, `cuts` its layers into stages that fit the nodes' own memory
 //! budget, and prices it (`cost`). For the best few it then assigns the tiles (`partition`) and counts
 //! every row (`tally`), so that no plan is accepted on an estimate. Nor is a job refused on a close one
-//! (`last_resort`). The winner's mirrors are then chosen one by one (`mirroring`).
+//! (`last_resort`). The winner's mirrors are then chosen one by one (`mirroring`, `listing`).
 //! Where machines differ, so do the partitions' `sizes`. While a job runs, `replan` fits the
 //! cost model to its epochs and searches again.
 
@@ -27,6 +27,7 @@ mod memo;
 mod mirroring;
 mod page;
 mod partition;
+mod partition_set;
 mod placement;
 mod pool;
 mod prediction;
@@ -44,6 +45,7 @@ mod stage;
 mod stashing;
 mod survey;
 mod tally;
+mod tolls;
 
 use anyhow::Result;
 use stratum_graph::Dataset;
@@ -71,7 +73,7 @@ use splits::Splits;
 use stage::Programs;
 
 /// More threads than this gain little.
-const MOST_THREADS: usize = 16;
+const MOST_THREADS: usize = 32;
 
 /// The fastest plan that fits. The same arguments always give the same plan.
 ///

@@ -1,215 +1,395 @@
 //! Chooses mirrors one by one, by the partial sums that each saves.
 //!
-//! Each pass over the edges finds every vertex's [`Cover`] with the mirrors so far, and notes for each source and
-//! partition how many sums a mirror there saves or would save. Then each partition keeps the best that it has room for.
+//! An edge needs a partition that both holds its source and sums for its destination. Each round takes two steps:
+//! 1. Every destination covers its sources with few partitions, as its node will.
+//! 2. The sources of some tiles choose their mirrors anew, given those covers. If all did, two would count on saving
+//!    the same sum.
+//!
+//! Every exchange waits for the busiest partition, so between rounds [`Tolls`] rise where partitions are busy or full.
+//! Edges are streamed, and all that is kept of a vertex is a few sets of partitions.
 
 use std::cmp::Reverse;
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::ops::BitOr;
 
 use anyhow::Result;
+use fastrand::Rng;
 use rayon::prelude::*;
 use stratum_base::{Partition, TileId, progress};
-use stratum_plan::{Choices, Cover, ListedMirrors, MirrorIndex, VertexSet};
+use stratum_graph::{Dataset, Direction, Meta};
+use stratum_plan::ListedMirrors;
 
-use crate::splits::Split;
-use crate::survey::{Lists, Survey};
+use crate::partition;
+use crate::partition_set::PartitionSet;
+use crate::survey::{Lists, Survey, TILES_A_TASK};
+use crate::tolls::{Terms, Tolls, Traffic};
 
-/// So many pairs of a vertex and a partition are considered, or two for each vertex of a larger graph. Each takes two bytes.
-const PAIRS: usize = 8 << 20;
+/// More partitions take longer to even out. Twice as many rounds would save under 1% more of the bytes.
+const ROUNDS_PER_DOUBLING: u32 = 2;
+const LEAST_ROUNDS: u32 = 4;
 
-/// The passes after the first. Nine more would save another 0.2% of the stand-in's bytes.
-const TRADES: usize = 3;
+/// A vertex with this many edges for each partition starts with a mirror on all.
+const SEEDED_DEGREE: usize = 16;
 
-/// The first pass fills only this share of the room, with mirrors that save this many times their price.
-const SEEDED_ROOM: f64 = 0.5;
-const SEEDED_MARGIN: f64 = 2.0;
+/// At random, a mirror gains up to this share of a sum, so that no partition is everybody's favourite.
+const TIE_BREAK: f32 = 0.01;
 
-/// Every exchange waits for the busiest partition. So a row counts for more at a busy end: this much if the end has its
-/// share of the traffic, times a power of how much more it has.
-const USUAL_WEIGHT: f64 = 8.0;
-const URGENCY: i32 = 2;
+/// The widths of set, in words, for which the search is compiled.
+const WORDS: [usize; 4] = [1, 2, 4, 16];
 
-/// The state of the choice.
-pub(crate) struct Listing<'a> {
-    survey: &'a Survey<'a>,
-    owners: &'a [Partition],
-    partitions: usize,
-    /// The sums that a mirror must save, in all stored directions together.
-    price: f64,
-    /// By partition, what a row that it sends or receives counts for.
-    weights: Vec<u16>,
-    /// The vertices that may get mirrors, which are those of the highest degrees.
-    candidates: Vec<u32>,
-    numbers: VertexSet,
-    /// By candidate and partition, the weight of the sums that a mirror saves.
-    savings: Vec<AtomicU16>,
-    pub listed: ListedMirrors,
+/// One mirror, with what it saved over the toll of its total when it was chosen.
+#[derive(Clone, Copy)]
+struct Mirror {
+    vertex: u32,
+    site: u32,
+    gain: f32,
 }
 
-impl<'a> Listing<'a> {
-    /// The mirrors that cost less than they save, if each costs as much as `price` partial sums, and each partition
-    /// has `room` for so many.
-    pub fn new(survey: &'a Survey, split: &'a Split, room: &[u64], price: f64) -> Result<Self> {
-        let weight = |busyness: f64| {
-            (USUAL_WEIGHT * busyness.powi(URGENCY)).round().clamp(1.0, 8.0 * USUAL_WEIGHT) as u16
+/// The mirrors that pay.
+#[derive(Clone)]
+pub(crate) struct Listing {
+    /// By their vertex's tile.
+    mirrors: Vec<Vec<Mirror>>,
+    /// Each tile's owner, which the search may have changed.
+    pub owners: Vec<Partition>,
+}
+
+impl Listing {
+    /// The memory that a search takes, unless there are too many partitions for one.
+    pub fn search_bytes(meta: &Meta, partitions: usize) -> Option<u64> {
+        let sets = 1 + 2 * Direction::stored(meta).len();
+        Some(meta.vertices * (8 * sets * words_for(partitions)?) as u64)
+    }
+
+    pub fn search(survey: &Survey, owners: &[Partition], terms: &Terms) -> Result<Self> {
+        match words_for(terms.room.len()) {
+            Some(1) => Rounds::<1>::new(survey.dataset, owners).run(survey, terms),
+            Some(2) => Rounds::<2>::new(survey.dataset, owners).run(survey, terms),
+            Some(4) => Rounds::<4>::new(survey.dataset, owners).run(survey, terms),
+            _ => Rounds::<16>::new(survey.dataset, owners).run(survey, terms),
+        }
+    }
+
+    /// Keeps the best that each partition has `room` for, and returns how many each had.
+    pub fn trim(&mut self, room: &[u64]) -> Vec<u64> {
+        // Among equals, no run of ids is preferred, since a run has one owner.
+        let rank = |it: &Mirror| (Reverse(it.gain.to_bits()), it.vertex.reverse_bits());
+        let mut ranks = self.by_site(room.len(), rank);
+        let had = ranks.iter().map(|ranks| ranks.len() as u64).collect();
+        let first_cut = |(ranks, &room): (&mut Vec<_>, &u64)| {
+            (ranks.len() as u64 > room).then(|| *ranks.select_nth_unstable(room as usize).1)
         };
-        let (partitions, meta) = (room.len(), survey.dataset.meta());
-        let pairs = PAIRS.max(2 * meta.vertices as usize);
-        let candidates = survey.of_highest_degree((pairs / partitions).min(meta.vertices as usize / 2));
-        let mut listing = Self {
-            survey,
-            owners: &split.owners,
-            weights: split.busyness().map(weight).collect(),
-            partitions,
-            price: price * if meta.symmetric { 1.0 } else { 2.0 },
-            numbers: VertexSet::new(candidates.iter().copied()),
-            savings: Vec::from_iter((0..candidates.len() * partitions).map(|_| AtomicU16::new(0))),
-            candidates,
-            listed: ListedMirrors::default(),
+        let cuts: Vec<_> = ranks.par_iter_mut().zip(room).map(first_cut).collect();
+        let stays = |it: &Mirror| cuts[it.site as usize].is_none_or(|cut| rank(it) < cut);
+        self.mirrors.par_iter_mut().for_each(|mirrors| mirrors.retain(stays));
+        had
+    }
+
+    pub fn count(&self) -> u64 {
+        self.mirrors.iter().map(|mirrors| mirrors.len() as u64).sum()
+    }
+
+    pub fn listed(&self, partitions: usize) -> ListedMirrors {
+        ListedMirrors(self.by_site(partitions, |it| it.vertex))
+    }
+
+    fn by_site<T: Clone>(&self, partitions: usize, of: impl Fn(&Mirror) -> T) -> Vec<Vec<T>> {
+        let mut all = vec![Vec::new(); partitions];
+        progress::bounded(|| self.mirrors.iter().flatten().for_each(|it| all[it.site as usize].push(of(it))));
+        all
+    }
+}
+
+fn words_for(partitions: usize) -> Option<usize> {
+    WORDS.into_iter().find(|words| 64 * words >= partitions)
+}
+
+/// The partitions that sum one vertex's edges in one direction.
+#[derive(Clone, Copy)]
+struct Sums<const W: usize> {
+    /// Its owner is among them.
+    sites: PartitionSet<W>,
+    /// The others that only one source needs, or none.
+    fragile: PartitionSet<W>,
+}
+
+/// The state of a search.
+struct Rounds<'a, const W: usize> {
+    dataset: &'a Dataset,
+    owners: Vec<Partition>,
+    /// By vertex, its owner and its mirrors.
+    holders: Vec<PartitionSet<W>>,
+    /// By vertex, and then by stored direction.
+    sums: Vec<Sums<W>>,
+    directions: usize,
+}
+
+/// What a thread reuses from vertex to vertex.
+#[derive(Default)]
+struct Scratch<const W: usize> {
+    /// Some of its edges, each with the partitions that could serve it and its other end.
+    edges: Vec<(PartitionSet<W>, u32)>,
+    /// Those that have a toll, and those of them that no pick serves yet.
+    open: Vec<(PartitionSet<W>, f32)>,
+    unserved: Vec<(PartitionSet<W>, f32)>,
+    unsummed: Vec<(PartitionSet<W>, u32)>,
+    /// By partition, the worth of the edges that it could serve. All zero between uses.
+    worth: Vec<f32>,
+    /// Likewise how many it could sum, and how many of their sources it owns.
+    votes: Vec<[u32; 2]>,
+}
+
+impl<const W: usize> Scratch<W> {
+    fn new(partitions: usize) -> Self {
+        Self { worth: vec![0.0; partitions], votes: vec![[0; 2]; partitions], ..Self::default() }
+    }
+}
+
+/// Writes each distinct one of `ends` whose `sites` lack `home` into `room`. No branch waits for memory.
+fn far_edges<'r, const W: usize>(
+    ends: &[u32],
+    home: PartitionSet<W>,
+    room: &'r mut Vec<(PartitionSet<W>, u32)>,
+    sites: impl Fn(usize) -> PartitionSet<W>,
+) -> &'r [(PartitionSet<W>, u32)] {
+    room.resize(room.len().max(ends.len()), (home, 0));
+    let (mut count, mut last, room) = (0, u32::MAX, &mut room[..]);
+    for &end in ends {
+        let sites = sites(end as usize);
+        room[count] = (sites, end);
+        count += usize::from(!sites.meets(home) & (end != last));
+        last = end;
+    }
+    &room[..count]
+}
+
+impl<'a, const W: usize> Rounds<'a, W> {
+    fn new(dataset: &'a Dataset, owners: &[Partition]) -> Self {
+        let (vertices, none) = (dataset.meta().vertices as usize, PartitionSet::EMPTY);
+        let directions = Direction::stored(dataset.meta()).len();
+        let sums = Sums { sites: none, fragile: none };
+        let sums = rayon::iter::repeat_n(sums, vertices * directions).collect();
+        Self { dataset, owners: owners.to_vec(), holders: Vec::new(), sums, directions }
+    }
+
+    fn run(mut self, survey: &Survey, terms: &Terms) -> Result<Listing> {
+        let (meta, partitions) = (self.dataset.meta(), terms.room.len());
+        let mut listing = Listing { mirrors: vec![Vec::new(); self.owners.len()], owners: Vec::new() };
+        let (mut tolls, mut wanted) = (Tolls::new(terms, meta, &self.owners), Vec::new());
+        let rounds = (ROUNDS_PER_DOUBLING * partitions.ilog2()).max(LEAST_ROUNDS);
+        self.seed(survey, partitions);
+        for round in 0..rounds {
+            // At first all tiles have a turn in every round. Then ever fewer do, so that the choice settles.
+            let period = 1 + (round + 1).saturating_sub(rounds / 2).div_ceil(2);
+            let traffic = self.cover(partitions)?;
+            if round > 0 {
+                if tolls.has_settled(&traffic) {
+                    break;
+                }
+                tolls.adjust(&traffic, &wanted, 1.0 / f64::from(period));
+            }
+            self.choose_anew(&mut listing, &tolls, round, period)?;
+            wanted = listing.trim(&tolls.room());
+            // A move shows its effect only after a round.
+            if (1..=rounds / 2).contains(&round)
+                && round % 2 == 0
+                && let Some(sizes) = tolls.sizes_for_even_traffic(&traffic, &wanted)
+            {
+                self.owners = partition::rebalance(&survey.tiles, &self.owners, &sizes, &[]);
+                tolls.note_owners(&self.owners);
+            }
+            self.hold(&mut listing);
+        }
+        Ok(Listing { owners: self.owners, ..listing })
+    }
+
+    /// Starts with the hubs everywhere. Otherwise their owners would send to all vertices, and attract all mirrors.
+    fn seed(&mut self, survey: &Survey, partitions: usize) {
+        let all = (0..partitions).map(PartitionSet::of).fold(PartitionSet::EMPTY, BitOr::bitor);
+        let least = SEEDED_DEGREE * partitions;
+        let holders = |(vertex, &degree): (usize, &u32)| match degree as usize > least {
+            true => all,
+            false => PartitionSet::of(self.owner(vertex as u32)),
         };
-        listing.seed(room)?;
-        for _ in 0..TRADES {
-            listing.trade(room)?;
-        }
-        Ok(listing)
+        self.holders = survey.degrees.par_iter().enumerate().map(holders).collect();
     }
 
-    /// Starts with the mirrors that clearly pay by their own partition's vertices alone. A sum is saved only if all
-    /// of its sources are mirrored, so it counts for the one that is least likely to be.
-    fn seed(&mut self, room: &[u64]) -> Result<()> {
-        let scratch = || (vec![None; self.partitions], Vec::new());
-        self.each_list(scratch, |(weakest, senders), home, sources| {
-            for &source in sources.iter().filter(|&&source| self.owner(source) != home) {
-                let (sender, end) = (self.owner(source), (self.survey.degree(source), source));
-                senders.extend(weakest[sender.index()].is_none().then_some(sender));
-                weakest[sender.index()] = weakest[sender.index()].into_iter().chain([end]).min();
-            }
-            for sender in senders.drain(..) {
-                let (_, source) = weakest[sender.index()].take().expect("a sender has a source");
-                self.credit(source, home, [sender, home]);
-            }
-        })?;
-        let half = Vec::from_iter(room.iter().map(|&room| (room as f64 * SEEDED_ROOM) as u64));
-        self.listed = self.best(&half, SEEDED_MARGIN, |_, gains, offer| {
-            (0..).map(Partition).zip(gains).for_each(|(at, &gain)| offer(at, gain));
-        });
-        Ok(())
-    }
-
-    /// Lets each vertex gain its best new mirror and lose its worst. Two changes to one vertex would count the same sums.
-    pub fn trade(&mut self, room: &[u64]) -> Result<()> {
-        let index = &self.listed.by_vertex();
-        let scratch = || (Cover::new(self.partitions), vec![0; self.partitions], Vec::new());
-        self.each_list(scratch, |scratch, home, sources| self.weigh(index, scratch, home, sources))?;
-        self.listed = self.best(room, 1.0, |vertex, gains, offer| {
-            let (mirrors, gain) = (index.of(vertex), |at: &Partition| gains[at.index()]);
-            let worst = mirrors.iter().copied().min_by_key(gain);
-            // Ties go round from the vertex's id, so that no partition is everybody's favourite.
-            let others = (0..gains.len()).map(|at| Partition(((at + vertex as usize) % gains.len()) as u32));
-            let best = others.filter(|at| mirrors.binary_search(at).is_err()).max_by_key(gain);
-            mirrors.iter().filter(|&&at| Some(at) != worst).for_each(|&at| offer(at, i32::MAX));
-            worst.into_iter().chain(best).for_each(|at| offer(at, gain(&at)));
-        });
-        Ok(())
-    }
-
-    /// Credits the sources of one vertex's edges.
-    fn weigh<'i>(
-        &self,
-        index: &'i MirrorIndex,
-        (cover, needs, needy): &mut (Cover<'i>, Vec<u32>, Vec<(u32, Partition)>),
-        home: Partition,
-        sources: &[u32],
-    ) {
-        let edge = |source: u32| Choices { usual: self.owner(source), mirrors: index.of(source) };
-        let distinct = || sources.chunk_by(u32::eq).map(|same| same[0]).filter(|&it| self.owner(it) != home);
-        cover.find(home, distinct().map(edge));
-        // The sources that only one of the picked partitions holds.
-        needy.clear();
-        for source in distinct() {
-            let mut sites = edge(source).all().filter(|&site| cover.has(site));
-            if let (Some(site), None) = (sites.next(), sites.next()) {
-                needs[site.index()] += 1;
-                needy.push((source, site));
-            }
-        }
-        for &(source, site) in needy.iter() {
-            if site != home && needs[site.index()] == 1 {
-                cover
-                    .picked()
-                    .iter()
-                    .filter(|&&other| other != site)
-                    .for_each(|&other| self.credit(source, other, [site, home]));
-            } else if site != self.owner(source) {
-                self.credit(source, site, [self.owner(source), home]);
-            }
-        }
-        needy.iter().for_each(|(_, site)| needs[site.index()] = 0);
-    }
-
-    /// What a row between two partitions counts for.
-    fn weight(&self, ends: [Partition; 2]) -> u16 {
-        self.weights[ends[0].index()] + self.weights[ends[1].index()]
-    }
-
-    /// Notes that a mirror of `source` on `site` saves a sum between two partitions.
-    fn credit(&self, source: u32, site: Partition, ends: [Partition; 2]) {
-        if let Some(number) = self.numbers.number(source) {
-            let more = |saving: u16| (saving < u16::MAX).then(|| saving.saturating_add(self.weight(ends)));
-            self.savings[number * self.partitions + site.index()].fetch_update(Relaxed, Relaxed, more).ok();
-        }
-    }
-
-    /// The best of what `offers` proposes for each candidate, given what its mirrors gain at `margin` times their
-    /// price. This clears the savings.
-    fn best(
-        &self,
-        room: &[u64],
-        margin: f64,
-        offers: impl Fn(u32, &[i32], &mut dyn FnMut(Partition, i32)),
-    ) -> ListedMirrors {
-        let (mut offered, mut gains) = (vec![Vec::new(); self.partitions], Vec::new());
-        for (&vertex, savings) in self.candidates.iter().zip(self.savings.chunks(self.partitions)) {
-            progress::note();
-            let cost = |at| (margin * self.price * f64::from(self.weight([self.owner(vertex), at]))) as i32;
-            let gain =
-                |(at, saving): (u32, &AtomicU16)| i32::from(saving.load(Relaxed)) - cost(Partition(at));
-            gains.clear();
-            gains.extend((0..).zip(savings).map(gain));
-            savings.iter().for_each(|saving| saving.store(0, Relaxed));
-            offers(vertex, &gains, &mut |at, gain| {
-                offered[at.index()].extend((gain > 0).then_some((Reverse(gain), vertex)))
-            });
-        }
-        let best = |(mut offered, &room): (Vec<(Reverse<i32>, u32)>, &u64)| {
-            // Among equals, no run of ids is preferred, since a run has one owner.
-            offered.sort_unstable_by_key(|&(gain, vertex)| (gain, vertex.reverse_bits()));
-            let mut ids = Vec::from_iter(offered.iter().take(room as usize).map(|it| it.1));
-            ids.sort_unstable();
-            ids
-        };
-        ListedMirrors(progress::bounded(|| offered.into_par_iter().zip(room).map(best).collect()))
-    }
-
-    fn owner(&self, vertex: u32) -> Partition {
-        self.owners[self.survey.dataset.meta().tile_of(vertex).index()]
-    }
-
-    /// Visits every vertex's owner with each of its lists of neighbours.
-    fn each_list<S>(
-        &self,
-        scratch: impl Fn() -> S + Sync + Send,
-        visit: impl Fn(&mut S, Partition, &[u32]) + Sync + Send,
-    ) -> Result<()> {
-        let (dataset, scratch) = (self.survey.dataset, || (Lists::default(), scratch()));
-        (0..dataset.meta().tiles()).into_par_iter().map(TileId).try_for_each_init(
-            scratch,
-            |(lists, scratch), tile| {
-                lists.read(dataset, tile)?;
-                let all = (0..dataset.meta().tile_range(tile).len()).flat_map(|row| lists.of(row));
-                progress::bounded(|| all.for_each(|list| visit(scratch, self.owners[tile.index()], list)));
+    /// Lets the vertices of one tile in every `period` choose their mirrors.
+    fn choose_anew(&self, listing: &mut Listing, tolls: &Tolls, round: u32, period: u32) -> Result<()> {
+        let tiles = listing.mirrors.par_iter_mut().enumerate().with_max_len(TILES_A_TASK);
+        let has_turn =
+            |tile: usize| (Rng::with_seed(tile as u64).u32(..period) + round).is_multiple_of(period);
+        let start = || (Lists::default(), Scratch::new(tolls.partitions()));
+        tiles.filter(|(tile, _)| has_turn(*tile)).try_for_each_init(
+            start,
+            |(lists, scratch), (tile, mirrors)| {
+                let (mut dice, tile) =
+                    (Rng::with_seed((tile as u64) << 32 | u64::from(round)), TileId(tile as u32));
+                lists.read(self.dataset, tile)?;
+                mirrors.clear();
+                progress::bounded(|| {
+                    for (row, vertex) in self.dataset.meta().tile_range(tile).enumerate() {
+                        self.open_edges(vertex, lists.of(row), tolls, scratch);
+                        self.choose(vertex, tolls, &mut dice, scratch, mirrors);
+                    }
+                });
                 Ok(())
             },
         )
+    }
+
+    fn owner(&self, vertex: u32) -> usize {
+        self.owners[self.dataset.meta().tile_of(vertex).index()].index()
+    }
+
+    fn hold(&mut self, listing: &mut Listing) {
+        let tile_rows = self.dataset.meta().tile_rows;
+        let tiles = self.holders.par_chunks_mut(tile_rows).zip(&self.owners).zip(&mut listing.mirrors);
+        tiles.for_each(|((holders, owner), mirrors)| {
+            mirrors.retain(|it| it.site != owner.0);
+            holders.fill(PartitionSet::of(owner.index()));
+            for it in mirrors {
+                holders[it.vertex as usize % tile_rows] |= PartitionSet::of(it.site as usize);
+            }
+        });
+    }
+
+    /// Finds every vertex's [`Sums`], and counts what each partition then sends and receives.
+    fn cover(&mut self, partitions: usize) -> Result<Traffic> {
+        let (meta, mut sums) = (self.dataset.meta(), std::mem::take(&mut self.sums));
+        let tiles =
+            sums.par_chunks_mut(meta.tile_rows * self.directions).enumerate().with_max_len(TILES_A_TASK);
+        let start = || (Traffic::new(partitions), Scratch::new(partitions), Lists::default());
+        let parts = tiles.try_fold(start, |(mut traffic, mut scratch, mut lists), (tile, sums)| {
+            let (tile, home) = (TileId(tile as u32), self.owners[tile].index());
+            lists.read(self.dataset, tile)?;
+            let rows = meta.tile_range(tile).enumerate().zip(sums.chunks_mut(self.directions));
+            progress::bounded(|| {
+                for ((row, vertex), sums) in rows {
+                    let mirrors = self.holders[vertex as usize] - PartitionSet::of(home);
+                    for (sources, sums) in lists.of(row).zip(sums) {
+                        *sums = self.cover_one(home, sources, &mut scratch);
+                        (sums.sites - PartitionSet::of(home)).each(|site| traffic.add_sum(site, home));
+                        mirrors.each(|site| traffic.add_total(home, site));
+                    }
+                }
+            });
+            anyhow::Ok((traffic, scratch, lists))
+        });
+        let parts = parts.map(|part| anyhow::Ok(part?.0));
+        let traffic = parts.try_reduce(|| Traffic::new(partitions), |a, b| Ok(a.merged(b)));
+        self.sums = sums;
+        traffic
+    }
+
+    /// The greedy cover of [`stratum_plan::Cover`], on sets.
+    fn cover_one(&self, home: usize, sources: &[u32], scratch: &mut Scratch<W>) -> Sums<W> {
+        let (own, Scratch { edges, unsummed, votes, .. }) = (PartitionSet::of(home), scratch);
+        let edges = far_edges(sources, own, edges, |source| self.holders[source]);
+        let mut sites = edges.iter().fold(own, |sites, (holders, _)| sites | holders.if_single());
+        unsummed.clear();
+        unsummed.extend(edges.iter().filter(|(holders, _)| !holders.meets(sites)));
+        let mut any = PartitionSet::EMPTY;
+        for &(holders, source) in unsummed.iter() {
+            any |= holders;
+            holders.each(|site| votes[site][0] += 1);
+            votes[self.owner(source)][1] += 1;
+        }
+        while !unsummed.is_empty() {
+            let mut best = 0;
+            any.each(|site| {
+                let ([all, owned], nearness) =
+                    (votes[site].map(u128::from), !(site.wrapping_sub(home) as u16));
+                best = best.max(all << 64 | owned << 32 | u128::from(nearness) << 16 | site as u128);
+            });
+            let picked = PartitionSet::of(usize::from(best as u16));
+            sites |= picked;
+            for (holders, source) in unsummed.extract_if(.., |(holders, _)| holders.meets(picked)) {
+                holders.each(|site| votes[site][0] -= 1);
+                votes[self.owner(source)][1] -= 1;
+            }
+        }
+        let [mut once, mut twice] = [PartitionSet::EMPTY; 2];
+        for &(holders, _) in edges {
+            let needed = (holders & sites).if_single();
+            (once, twice) = (once | needed, twice | once & needed);
+        }
+        Sums { sites, fragile: sites - own - twice }
+    }
+
+    /// Opens those edges from `vertex` that would take a sum of their own if it had no mirrors.
+    fn open_edges<'l>(
+        &self,
+        vertex: u32,
+        lists: impl Iterator<Item = &'l [u32]>,
+        tolls: &Tolls,
+        Scratch { edges, open, .. }: &mut Scratch<W>,
+    ) {
+        let (home, holders) = (self.owner(vertex), self.holders[vertex as usize]);
+        open.clear();
+        // Its rows go against each list, to vertices that sum along the other.
+        for (way, destinations) in (0..self.directions).rev().zip(lists) {
+            let without_it = |destination: usize| {
+                let Sums { sites, fragile } = self.sums[destination * self.directions + way];
+                sites - ((holders & sites).if_single() & fragile)
+            };
+            let edges = far_edges(destinations, PartitionSet::of(home), edges, without_it).iter();
+            open.extend(edges.map(|&(sites, destination)| (sites, tolls.sum(home, self.owner(destination)))));
+        }
+    }
+
+    /// Adds the mirrors that serve the open edges for less than they are worth, the best first.
+    fn choose(
+        &self,
+        vertex: u32,
+        tolls: &Tolls,
+        dice: &mut Rng,
+        Scratch { open, unserved, worth, .. }: &mut Scratch<W>,
+        mirrors: &mut Vec<Mirror>,
+    ) {
+        let home = self.owner(vertex);
+        if open.iter().map(|(_, toll)| toll).sum::<f32>() <= tolls.cheapest_mirror(home) {
+            return;
+        }
+        let (mut chosen, mut any) = (PartitionSet::EMPTY, PartitionSet::EMPTY);
+        // Those that pay by edges which nothing else can serve need no comparing. That settles the greatest hubs.
+        for &(sites, toll) in open.iter() {
+            sites.if_single().each(|site| {
+                worth[site] += toll;
+                any |= sites;
+                if worth[site] > tolls.mirror(home, site) {
+                    chosen |= sites;
+                }
+            });
+        }
+        any.each(|site| worth[site] = 0.0);
+        unserved.clear();
+        unserved.extend(open.iter().filter(|(sites, _)| !sites.meets(chosen)));
+        for &(sites, toll) in unserved.iter() {
+            any |= sites;
+            sites.each(|site| worth[site] += toll);
+        }
+        loop {
+            let mut best = (0.0, None);
+            (any - chosen).each(|site| {
+                let gain = worth[site] - tolls.mirror(home, site) + TIE_BREAK * dice.f32();
+                best = if gain > best.0 { (gain, Some(site)) } else { best };
+            });
+            let Some(picked) = best.1.map(PartitionSet::of) else { break };
+            chosen |= picked;
+            for (sites, toll) in unserved.extract_if(.., |(sites, _)| sites.meets(picked)) {
+                sites.each(|site| worth[site] -= toll);
+            }
+        }
+        any.each(|site| worth[site] = 0.0);
+        if chosen.is_empty() {
+            return;
+        }
+        for &(sites, toll) in open.iter() {
+            (sites & chosen).if_single().each(|site| worth[site] += toll);
+        }
+        chosen.each(|site| {
+            let gain = std::mem::take(&mut worth[site]) / tolls.total(home, site);
+            mirrors.push(Mirror { vertex, site: site as u32, gain });
+        });
     }
 }

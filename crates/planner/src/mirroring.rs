@@ -7,18 +7,23 @@ use std::cmp::min_by;
 use std::sync::Arc;
 
 use anyhow::Result;
+use rayon::prelude::*;
 use stratum_job::Precision;
-use stratum_plan::{Counts, Flow};
+use stratum_plan::{Counts, Flow, Stash};
 
 use crate::candidate::Candidate;
 use crate::cuts::{Cut, Fitted};
 use crate::layout::Layout;
 use crate::listing::Listing;
+use crate::memo::Memo;
+use crate::prices::Unit;
 use crate::search::Search;
 use crate::splits::Split;
+use crate::survey::Survey;
+use crate::tolls::Terms;
 
-/// The most mirrors that a plan lists. Every agent and node holds the list.
-const MOST_LISTED: u64 = 1 << 20;
+/// The most mirrors that a plan lists. Every agent and node holds the list, and a message may hold it twice.
+const MOST_LISTED: u64 = 2 << 20;
 
 /// A total's bits over a packed partial sum's, as measured. A mirror costs at least that, however slow the links.
 fn least_price(precision: Precision) -> f64 {
@@ -27,43 +32,97 @@ fn least_price(precision: Precision) -> f64 {
 
 /// About one in so many remote edges is delegated, and one in so many mirrors is its vertex's first.
 const EDGES_PER_DELEGATED: u64 = 4;
-const MIRRORS_PER_VERTEX: u64 = 2;
+const MIRRORS_PER_VERTEX: f64 = 1.3;
 
-/// If the list does not fit after all, it is tried with these shares of the room.
-const RETREATS: [f64; 2] = [0.9, 0.7];
+/// The list is tried with these shares of the room, until it fits.
+const RETREATS: [f64; 3] = [1.0, 0.9, 0.7];
 
-/// It is also tried again if a partition has more than this many times the mean number of mirrors.
-const UNEVEN: f64 = 1.2;
+/// Listed mirrors save about this share of what partial sums cost, if there is room for one to so many sums.
+const SAVED_SHARE: f64 = 0.15;
+const SUMS_PER_MIRROR: f64 = 10.0;
 
 impl<'a> Search<'a> {
-    /// A plan with the same tiles, stages and stashes as `winner`, which fits, and no slower.
-    pub fn with_listed_mirrors(&self, winner: Candidate<'a>) -> Result<Candidate<'a>> {
-        let split = &winner.layout.split;
-        let is_open = self.job.plan.hub_degree.is_none() && winner.fits() && split.partitions() > 1;
+    /// The survey, if mirrors may be listed for `plan`. The planner takes no more memory for that than a node has.
+    fn survey_for_listing(&self, plan: &Candidate) -> Option<&'a Survey<'a>> {
+        let split = &plan.layout.split;
+        let is_open = self.job.plan.hub_degree.is_none() && plan.fits() && split.partitions() > 1;
+        let bytes = Listing::search_bytes(&self.graph.meta, split.counts.len())?;
         let mirrors = split.counts.iter().map(|counts| counts.mirrors).sum::<u64>();
-        let Some(survey) = self.graph.survey().filter(|_| is_open && mirrors <= MOST_LISTED) else {
-            return Ok(winner);
-        };
-        let (room, price) = (self.room_for_mirrors(&winner), self.price_of_a_mirror(&winner));
+        self.graph.survey().filter(|_| is_open && mirrors <= MOST_LISTED && bytes <= self.resources.cap_bytes)
+    }
+
+    /// Raises a plan's score by what it would lose for want of room for listed mirrors, which only the winner gets.
+    pub fn foreseeing_mirrors(&self, plan: Candidate<'a>) -> Candidate<'a> {
+        if self.survey_for_listing(&plan).is_none() {
+            return plan;
+        }
+        let (mean, time) = (&plan.layout.split.mean, plan.cut.time);
+        let spare = plan.layout.placement.least.memory_bytes as f64 / plan.cut.peak_node_bytes() as f64 - 1.0;
+        let room = mean.mirrors as f64 + spare.max(0.0) * self.graph.rows(mean) as f64;
+        let shortage = 1.0 - (SUMS_PER_MIRROR * room / mean.forward.rows_out as f64).min(1.0);
+        let stages = plan.cut.stages.iter().map(|stage| stage.time);
+        let (packing, all) = stages.fold((0.0, 0.0), |(packing, all), it| {
+            let units = [Unit::PartialRow, Unit::PartialColumn, Unit::SocketByte];
+            (packing + units.map(|unit| it.computing[unit]).iter().sum::<f64>(), all + it.alone.seconds)
+        });
+        let share = packing / all + time.link_seconds / time.seconds;
+        Candidate { score: plan.score * (1.0 + SAVED_SHARE * shortage * share), ..plan }
+    }
+
+    /// A plan on the same grid as `winner`, which fits, and no slower.
+    pub fn with_listed_mirrors(&self, winner: Candidate<'a>) -> Result<Candidate<'a>> {
+        let Some(survey) = self.survey_for_listing(&winner) else { return Ok(winner) };
+        let winner = Candidate::new(&winner.layout, winner.cut);
+        let (split, price) = (&winner.layout.split, self.price_of_a_mirror(&winner));
+        let unburdened = self.unburdened(&winner);
+        let plans = [&winner].into_iter().chain(&unburdened);
+        let plans = Vec::from_iter(plans.map(|plan| (plan, self.room_for_mirrors(plan))));
+        let most = |at: usize| plans.iter().map(|(_, room)| room[at]).max().unwrap_or(0);
+        let room = Vec::from_iter((0..split.counts.len()).map(most));
         if room.iter().all(|&room| room == 0) || price.is_infinite() {
             return Ok(winner);
         }
-        let mut listing = Listing::new(survey, split, &room, price)?;
-        let plan_with = |listing: &Listing| {
-            anyhow::Ok(self.on_split(&winner, self.graph.with_listed(split, listing.listed.clone())?))
+        let terms = Terms {
+            total_bytes: least_price(self.job.training.precision),
+            price,
+            room,
+            shares: split.sizes.shares(),
+            may_move_tiles: winner.is_paced_by_links() && self.job.plan.random_tiles.is_none(),
         };
-        let mut tried = plan_with(&listing)?;
-        for share in RETREATS {
-            // Every exchange waits for the partition with the most mirrors, too.
-            let even = (UNEVEN * listing.listed.count() as f64 / room.len() as f64) as u64;
-            if tried.fits() && tried.layout.split.counts.iter().all(|counts| counts.mirrors <= even) {
-                break;
+        let listing = Listing::search(survey, &split.owners, &terms)?;
+        let (counted, mut best) = (Memo::default(), winner.clone());
+        // A plan that gives up most of the mirrors is not worth counting.
+        let is_roomy = |room: &[u64]| 2 * room.iter().sum::<u64>() >= listing.count();
+        for (plan, room) in plans[..1].iter().chain(plans[1..].iter().filter(|(_, room)| is_roomy(room))) {
+            for share in RETREATS {
+                let mut listing = listing.clone();
+                let room = Vec::from_iter(room.iter().map(|&room| (share * room as f64) as u64));
+                let kept = listing.trim(&room).into_iter().zip(room).map(|(had, room)| had.min(room));
+                let listed =
+                    counted.try_get(Vec::from_iter(kept), |_| self.graph.with_listed(split, &listing))?;
+                let tried = self.on_split(plan, listed);
+                if tried.fits() {
+                    best = min_by(best, tried, Candidate::compare);
+                    break;
+                }
             }
-            let less = |&room: &u64| if tried.fits() { room.min(even) } else { (share * room as f64) as u64 };
-            listing.trade(&Vec::from_iter(room.iter().map(less)))?;
-            tried = min_by(tried, plan_with(&listing)?, Candidate::compare);
         }
-        Ok(min_by(winner, tried, Candidate::compare))
+        Ok(best)
+    }
+
+    /// The fastest plans on the `winner`'s grid if it had no mirrors, one for each coding. Mirrors compete for memory
+    /// with stashes and delta coding, and listed ones need less than the winner's.
+    fn unburdened(&self, winner: &Candidate<'a>) -> Vec<Candidate<'a>> {
+        let split = &winner.layout.split;
+        if !winner.layout.delta_coding && winner.layers_that(Stash::Keep) == self.programs.model.layers() {
+            return Vec::new();
+        }
+        let counts = split.counts.iter().map(|&it| Counts { mirrors: 0, mirrored: 0, ..it }).collect();
+        let layouts = self.layouts_of(winner.grid(), &self.graph.with_counts(split, 0, counts).into());
+        let (coded, plain) = layouts.into_iter().partition::<Vec<_>, _>(|layout| layout.delta_coding);
+        let best =
+            [plain, coded].into_par_iter().filter(|it| !it.is_empty()).map(|it| Candidate::best_among(&it));
+        best.filter(|plan| plan.fits() && !plan.runs_like(winner)).collect()
     }
 
     /// The most listed mirrors that each partition is expected to hold.
@@ -81,7 +140,7 @@ impl<'a> Search<'a> {
                     Flow { delegated_edges: edges, adopted_edges: edges, ..flow }
                 };
                 let [forward, backward] = [counts.forward, counts.backward].map(delegating);
-                let listed = mirrors / MIRRORS_PER_VERTEX;
+                let listed = (mirrors as f64 / MIRRORS_PER_VERTEX) as u64;
                 Counts { tiles: counts.tiles, mirrors, mirrored: mirrors, listed, forward, backward }
             };
             let counts = Vec::from_iter(layout.split.counts.iter().zip(room(more)).map(listing));
@@ -127,7 +186,7 @@ impl<'a> Search<'a> {
     }
 
     /// `plan` with another split into as many partitions.
-    fn on_split(&self, plan: &Candidate<'a>, split: Split) -> Candidate<'a> {
+    pub fn on_split(&self, plan: &Candidate<'a>, split: impl Into<Arc<Split>>) -> Candidate<'a> {
         let threads = Vec::from_iter(plan.layout.classes.iter().map(|class| class.threads));
         let layout = Layout::new(self, self.resources, split.into(), plan.layout.placement.clone(), &threads);
         let layout = Layout { delta_coding: plan.layout.delta_coding, ..layout };

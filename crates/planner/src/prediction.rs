@@ -334,7 +334,7 @@ impl Candidate<'_> {
     }
 
     /// Computing overlaps sending, so links that are waited for this long are busy for most of an epoch.
-    fn is_paced_by_links(&self) -> bool {
+    pub(crate) fn is_paced_by_links(&self) -> bool {
         let Time { seconds, link_seconds, .. } = self.cut.time;
         link_seconds > seconds / 3.0
     }

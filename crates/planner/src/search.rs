@@ -96,12 +96,25 @@ impl<'a> Search<'a> {
         }
         let revise = |candidate: &mut Candidate<'a>| {
             let grid = candidate.grid();
+            if grid.partitions != partitions
+                && let Some(slowed) = self.as_uneven_as(candidate, &split)
+            {
+                *candidate = slowed;
+                return Ok(None);
+            }
             *candidate = self.best_of(grid, counted)?;
-            let exact = || Candidate::best_among(&self.layouts_of(grid, &split));
+            let exact = || self.foreseeing_mirrors(Candidate::best_among(&self.layouts_of(grid, &split)));
             Ok((grid.partitions == partitions).then(exact))
         };
         let affected = fitted.par_iter_mut().filter(|it| taught || it.grid().partitions == partitions);
         affected.filter_map(|candidate| revise(candidate).transpose()).collect()
+    }
+
+    /// `plan` with the same choices on a split as uneven as `lesson`, if it still fits. That saves choosing again.
+    fn as_uneven_as(&self, plan: &Candidate<'a>, lesson: &Split) -> Option<Candidate<'a>> {
+        let is_estimate = plan.layout.split.owners.is_empty();
+        let slowed = is_estimate.then(|| self.on_split(plan, plan.layout.split.as_uneven_as(lesson)));
+        slowed.filter(Candidate::fits).map(|plan| self.foreseeing_mirrors(plan))
     }
 
     /// Whether some plan fits by estimate, which is far quicker to tell.
@@ -157,7 +170,7 @@ impl<'a> Search<'a> {
     }
 
     fn best_of(&self, grid: Grid, counted: &Counted) -> Result<Candidate<'a>> {
-        Ok(Candidate::best_among(&self.layouts(grid, counted)?))
+        Ok(self.foreseeing_mirrors(Candidate::best_among(&self.layouts(grid, counted)?)))
     }
 
     pub fn hub_degrees(&self, partitions: u32) -> Vec<u64> {

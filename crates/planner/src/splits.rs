@@ -8,6 +8,7 @@ use stratum_graph::{Dataset, Direction, Meta};
 use stratum_plan::{Counts, ListedMirrors, Plan};
 
 use crate::cache::Footprint;
+use crate::listing::Listing;
 use crate::memo::Memo;
 use crate::partition::{self, EDGES, Load, ROWS, TRAFFIC};
 use crate::sample::Sample;
@@ -58,15 +59,6 @@ impl Split {
     /// How many mirrors are listed, or would be.
     pub fn listed_mirrors(&self) -> u64 {
         if self.mean.listed > 0 { self.counts.iter().map(|counts| counts.mirrors).sum() } else { 0 }
-    }
-
-    /// Each partition's traffic over its share of all.
-    pub fn busyness(&self) -> impl Iterator<Item = f64> {
-        let mean = traffic(&self.mean).max(1) as f64;
-        self.counts
-            .iter()
-            .zip(self.sizes.shares())
-            .map(move |(counts, share)| traffic(counts) as f64 / (share * mean))
     }
 
     /// The mean of some partitions, and one that none of them exceeds in any way.
@@ -188,12 +180,13 @@ impl<'a> Splits<'a> {
         self.counted(&split.sizes, split.hub_degree, hubs, counts, split.owners.clone())
     }
 
-    /// A counted split with `listed` mirrors in place of its hubs'.
-    pub fn with_listed(&self, split: &Split, listed: ListedMirrors) -> Result<Split> {
+    /// A counted split with listed mirrors in place of its hubs'.
+    pub fn with_listed(&self, split: &Split, listing: &Listing) -> Result<Split> {
         let (survey, hub_degree) =
             (self.survey().expect("only data can be counted"), self.above_all_degrees());
-        let (counts, hubs) = survey.count(&split.owners, split.partitions(), hub_degree, &listed)?;
-        Ok(Split { hub_degree, listed: listed.into(), ..self.with_counts(split, hubs, counts) })
+        let (listed, owners) = (listing.listed(split.counts.len()), listing.owners.clone());
+        let (counts, hubs) = survey.count(&owners, split.partitions(), hub_degree, &listed)?;
+        Ok(Split { listed: listed.into(), ..self.counted(&split.sizes, hub_degree, hubs, counts, owners) })
     }
 
     fn above_all_degrees(&self) -> u64 {

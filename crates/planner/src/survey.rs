@@ -21,10 +21,13 @@ const LIKELY_HUB_FACTOR: f64 = 32.0;
 /// A tile's traffic is judged by cutting the dataset's order into this many runs.
 const LIKELY_PARTITIONS: u64 = 32;
 
+/// Threads take few tiles at a time, since a hub's tile may take as long as a hundred others.
+pub(crate) const TILES_A_TASK: usize = 16;
+
 /// A dataset with what one pass learnt of it.
 pub(crate) struct Survey<'a> {
     pub dataset: &'a Dataset,
-    degrees: Vec<u32>,
+    pub degrees: Vec<u32>,
     pub tiles: TileGraph,
     pub sample: Sample,
 }
@@ -97,18 +100,21 @@ impl<'a> Survey<'a> {
         let owner = |id: u32| owners[meta.tile_of(id).index()].index();
         let index = listed.by_vertex();
         let empty = || Tally::new(partitions, hub_degree, &index);
+        // Degrees lie far apart in memory, and matter only if some vertex is a hub.
+        let has_hubs = self.degrees.par_iter().any(|&degree| u64::from(degree) > hub_degree);
+        let end = |id: u32| if has_hubs { self.end(id) } else { End { degree: 0, id } };
         let count_tile = |(mut tally, mut lists): (_, Lists), tile: TileId| {
             lists.read(self.dataset, tile)?;
             Tally::add_tile(&mut tally, owners[tile.index()]);
             progress::bounded(|| {
                 for (row, id) in meta.tile_range(tile).enumerate() {
-                    let neighbours = lists.of(row).map(|list| list.iter().map(|&other| self.end(other)));
-                    tally.add(self.end(id), 1, neighbours, owner);
+                    let neighbours = lists.of(row).map(|list| list.iter().map(|&other| end(other)));
+                    tally.add(end(id), 1, neighbours, owner);
                 }
             });
             anyhow::Ok((tally, lists))
         };
-        let tiles = (0..meta.tiles()).into_par_iter().map(TileId);
+        let tiles = (0..meta.tiles()).into_par_iter().with_max_len(TILES_A_TASK).map(TileId);
         let parts = tiles.try_fold(|| (empty(), Lists::default()), count_tile);
         let tally = parts.map(|part| anyhow::Ok(part?.0)).try_reduce(empty, |a, b| Ok(a.merged(b)))?;
         Ok((tally.counts, tally.hubs))
@@ -125,25 +131,8 @@ impl<'a> Survey<'a> {
         edges.into_iter().map(|[ins, outs]| u64::max(ins, outs)).collect()
     }
 
-    /// At most `most` vertices, by id, that have higher degrees than all others.
-    pub fn of_highest_degree(&self, most: usize) -> Vec<u32> {
-        let mut with_degree = vec![0; 1 << 16];
-        self.degrees.iter().for_each(|&degree| with_degree[degree.min(0xffff) as usize] += 1);
-        let mut above = self.degrees.len();
-        let is_high_enough = |count: &usize| {
-            above -= count;
-            above <= most
-        };
-        let threshold = with_degree.iter().position(is_high_enough).unwrap_or(0) as u32;
-        (0..).zip(&self.degrees).filter(|it| *it.1 > threshold).map(|it| it.0).take(most).collect()
-    }
-
-    pub fn degree(&self, id: u32) -> u32 {
-        self.degrees[id as usize]
-    }
-
     fn end(&self, id: u32) -> End {
-        End { degree: self.degree(id), id }
+        End { degree: self.degrees[id as usize], id }
     }
 
     /// `strengths` has a zero for each tile, and is left so.

@@ -30,6 +30,8 @@ pub(crate) struct Tally<'a> {
     hub_degree: u64,
     listed: &'a MirrorIndex,
     cover: Cover<'a>,
+    /// Scratch: where each of the current vertex's edges can be summed.
+    edges: Vec<Choices<'a>>,
     /// Scratch: for each partition, the current vertex's terms summed there.
     terms: Vec<u64>,
     touched: Vec<usize>,
@@ -46,6 +48,7 @@ impl<'a> Tally<'a> {
             hub_degree,
             listed,
             cover: Cover::new(partitions),
+            edges: Vec::new(),
             terms: vec![0; partitions],
             touched: Vec::new(),
             last_mirrored: vec![None; partitions],
@@ -62,7 +65,7 @@ impl<'a> Tally<'a> {
         &mut self,
         vertex: End,
         times: u64,
-        neighbours: impl ExactSizeIterator<Item = impl Iterator<Item = End> + Clone>,
+        neighbours: impl ExactSizeIterator<Item = impl Iterator<Item = End>>,
         owner: impl Fn(u32) -> usize,
     ) {
         progress::note();
@@ -72,35 +75,47 @@ impl<'a> Tally<'a> {
         let (listed, hub_degree) = (self.listed, self.hub_degree);
         self.counts[home].listed += times * u64::from(!listed.of(vertex.id).is_empty());
         listed.of(vertex.id).iter().for_each(|site| self.add_mirror(home, site.index(), times));
-        let choices = |other: End| {
-            let usual = if vertex.hub_end(other, hub_degree) == Some(other) { home } else { owner(other.id) };
-            Choices { usual: Partition(usual as u32), mirrors: listed.of(other.id) }
-        };
+        let mut edges = std::mem::take(&mut self.edges);
         for (ways, list) in ways.iter().zip(neighbours) {
-            if !listed.is_empty() {
-                self.cover.find(Partition(home as u32), list.clone().map(choices));
-            }
+            // Only the edges that have a choice wait for the cover. The others are counted at once.
+            edges.clear();
             for other in list {
-                let (hub, choices) = (vertex.hub_end(other, hub_degree), choices(other));
-                let site = self.cover.site(choices).index();
-                for &backward in ways.iter().filter(|_| site != home && !choices.mirrors.is_empty()) {
-                    flow(&mut self.counts[home], backward).delegated_edges += times;
-                    flow(&mut self.counts[site], backward).adopted_edges += times;
-                }
-                if self.terms[site] == 0 {
-                    self.touched.push(site);
-                }
-                self.terms[site] += 1;
-                let usual = choices.usual.index();
+                let hub = vertex.hub_end(other, hub_degree);
+                let usual = if hub == Some(other) { home } else { owner(other.id) };
                 if hub == Some(vertex) && usual != home && self.last_mirrored[usual].replace(vertex) != hub {
                     self.add_mirror(home, usual, times);
                 }
+                match if usual == home { &[] } else { listed.of(other.id) } {
+                    [] => self.add_term(usual),
+                    mirrors => edges.push(Choices { usual: Partition(usual as u32), mirrors }),
+                }
+            }
+            if !edges.is_empty() {
+                let needed =
+                    self.touched.iter().map(|&site| Choices { usual: Partition(site as u32), mirrors: &[] });
+                self.cover.find(Partition(home as u32), needed.chain(edges.iter().copied()));
+            }
+            for &edge in &edges {
+                let site = self.cover.site(edge).index();
+                for &backward in ways.iter().filter(|_| site != home) {
+                    flow(&mut self.counts[home], backward).delegated_edges += times;
+                    flow(&mut self.counts[site], backward).adopted_edges += times;
+                }
+                self.add_term(site);
             }
             for &backward in *ways {
                 self.close_sums(home, backward, times);
             }
             self.touched.drain(..).for_each(|site| self.terms[site] = 0);
         }
+        self.edges = edges;
+    }
+
+    fn add_term(&mut self, site: usize) {
+        if self.terms[site] == 0 {
+            self.touched.push(site);
+        }
+        self.terms[site] += 1;
     }
 
     fn add_mirror(&mut self, owner: usize, site: usize, times: u64) {

@@ -159,6 +159,45 @@ fn listed_mirrors_move_fewer_bytes_than_any_threshold_does() {
     }
 }
 
+/// What all partitions send in an exchange, in partial sums, and the most that one sends or receives over the mean.
+fn cost_and_busiest(plan: &Plan) -> (f64, f64) {
+    let ends = |it: &Counts| [(it.forward.rows_out, it.mirrored), (it.forward.rows_in, it.mirrors)];
+    let costs = Vec::from_iter(
+        plan.counts.iter().flat_map(ends).map(|(sums, totals)| sums as f64 + 1.6 * totals as f64),
+    );
+    let all = costs.iter().sum::<f64>();
+    (all / 2.0, costs.iter().copied().fold(0.0, f64::max) * costs.len() as f64 / all)
+}
+
+#[test]
+fn listed_mirrors_save_a_fifth_on_many_partitions_and_even_them_out() {
+    for mixing in [0.2, 1.0] {
+        let (_folder, dataset) = power_law(mixing);
+        let grid =
+            "cluster.nodes = 78; cluster.machines = 78; plan.partitions = 78; cluster.link_rate = '1Gbit/s'";
+        let plan = planned(&dataset, grid).unwrap().plan;
+        assert_eq!(plan.counts, counted_by_hand(&dataset, &plan));
+        let (cost, busiest) = cost_and_busiest(&plan);
+        for degree in [100, 300, 1000] {
+            let pinned = planned(&dataset, &format!("{grid}; plan.hub_degree = {degree}")).unwrap().plan;
+            let by_degree = cost_and_busiest(&pinned);
+            assert!(
+                cost < 0.8 * by_degree.0 && busiest < by_degree.1,
+                "{cost} and {busiest}, not {by_degree:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn listed_mirrors_keep_delta_coding_where_it_pays() {
+    let (_folder, dataset) = power_law(0.5);
+    let grid =
+        "cluster.nodes = 8; cluster.machines = 8; plan.partitions = 8; cluster.link_rate = '100Mbit/s'";
+    let plan = planned(&dataset, grid).unwrap().plan;
+    assert!(plan.listed.count() > 0 && plan.delta_coding);
+}
+
 #[test]
 fn a_prime_number_of_nodes_gets_an_even_plan_that_is_always_the_same() {
     let (_folder, dataset) = power_law(0.2);

@@ -11,7 +11,7 @@ use stratum_wire::FRAME_OVERHEAD_BYTES;
 
 use crate::delta_coding::{LINK_BOUND, MOST_SAVED_SHARE, SAVED_BITS};
 use crate::layout::{Class, Layout};
-use crate::placement::Allotment;
+use crate::placement::{Allotment, LINK_SHARE};
 use crate::prices::{Bill, CONTENTION, STRAGGLING, Unit};
 use crate::stage::Work;
 
@@ -63,6 +63,15 @@ impl Time {
     fn longer(self, other: Self) -> Self {
         if other.seconds > self.seconds { other } else { self }
     }
+}
+
+/// The least seconds that each resource allows, if nothing else took any time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Floor {
+    /// For the matrix products and the additions along edges, with every core at its best.
+    pub cores: f64,
+    /// For the expected bytes of the busiest machine, at its link's full rate.
+    pub links: f64,
 }
 
 /// What one node is asked to do for a batch.
@@ -288,6 +297,27 @@ impl Layout<'_> {
             ],
             bytes: (mean.exchanged_bytes + mean.handed_bytes) * f64::from(class.partitions),
         }
+    }
+
+    /// The floor of so many batches, given each stage's work for one.
+    pub fn floor(&self, works: &[Work], batches: f64) -> Floor {
+        let arithmetic = [Unit::ProductFlop, Unit::IntegerFlop, Unit::EdgeColumn, Unit::IntegerEdgeColumn];
+        // A machine's slowness counts all its nodes, so this takes the mean of the stages.
+        let (mut floor, times) = (Floor::default(), batches / works.len() as f64);
+        for class in &self.classes {
+            let (slowness, mut own) = (class.allotment.at_once, Floor::default());
+            for work in works {
+                let (mean, worst) =
+                    (self.effort(class, work, &class.mean), self.effort(class, work, &class.worst));
+                let flops = arithmetic.iter().map(|&unit| mean.parallel[unit]).sum::<f64>();
+                own.cores += flops / self.contention(&class.allotment, class.threads) * slowness.flop;
+                own.links += worst.exchanged_bytes * slowness.exchanged_byte
+                    + worst.handed_bytes * slowness.handed_byte;
+            }
+            floor.cores = floor.cores.max(times * own.cores);
+            floor.links = floor.links.max(times * own.links * LINK_SHARE);
+        }
+        floor
     }
 
     /// A batch's time. A pipeline runs as fast as the slowest of: its runs of stages that take turns, and

@@ -54,6 +54,7 @@ use stratum_model::Model;
 use stratum_plan::Plan;
 
 pub use cache::Cache;
+pub use cost::Floor;
 pub use description::Description;
 pub use disks::Disk;
 pub use forecast::Forecast;

@@ -34,6 +34,9 @@ fn least_price(precision: Precision) -> f64 {
 const EDGES_PER_DELEGATED: u64 = 4;
 const MIRRORS_PER_VERTEX: f64 = 1.3;
 
+/// Among fewer tiles, moving one would make partitions more uneven than it found them.
+const LEAST_TILES_TO_MOVE: u64 = 16;
+
 /// The list is tried with these shares of the room, until it fits.
 const RETREATS: [f64; 3] = [1.0, 0.9, 0.7];
 
@@ -87,7 +90,9 @@ impl<'a> Search<'a> {
             price,
             room,
             shares: split.sizes.shares(),
-            may_move_tiles: winner.is_paced_by_links() && self.job.plan.random_tiles.is_none(),
+            may_move_tiles: winner.is_paced_by_links()
+                && self.job.plan.random_tiles.is_none()
+                && split.mean.tiles >= LEAST_TILES_TO_MOVE,
         };
         let listing = Listing::search(survey, &split.owners, &terms)?;
         let (counted, mut best) = (Memo::default(), winner.clone());

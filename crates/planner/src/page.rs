@@ -5,6 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use stratum_base::ByteSize;
 use stratum_plan::Stash;
 
+use crate::cost::Floor;
 use crate::placement::Together;
 use crate::prediction::{Item, Prediction, StageSummary};
 
@@ -96,6 +97,13 @@ impl Prediction {
             let some = if share < 1.0 { format!("{:.0}% of the ", 100.0 * share) } else { String::new() };
             writeln!(f, "  coding   {some}partial sums travel as differences from the layer before's")?;
         }
+        let Floor { cores, links } = self.floor_seconds;
+        writeln!(
+            f,
+            "  floor    {} for the cores' arithmetic, {} for the links",
+            duration(cores),
+            duration(links)
+        )?;
         let share = |seconds: f64| 100.0 * seconds / self.epoch_seconds;
         writeln!(
             f,

@@ -6,7 +6,7 @@ use crate::median;
 use crate::resources::{Hardware, Resources};
 
 /// The share of a link's rate that an exchange reaches with nothing to compute: it waits for its last connection.
-const LINK_SHARE: f64 = 0.95;
+pub(crate) const LINK_SHARE: f64 = 0.95;
 
 /// Partitions are of one class if what they can count on differs by less than this factor.
 const ALIKE: f64 = 1.06;

@@ -12,7 +12,7 @@ use stratum_plan::{Cell, MOST_UNSAVED_EPOCHS, Plan, Stash, Workload};
 
 use crate::candidate::{BALANCE_AIM, Candidate, TRAFFIC_AIM};
 use crate::checkpoints::{Checkpoints, saved_and_kept};
-use crate::cost::Time;
+use crate::cost::{Floor, Time};
 use crate::cuts::Fitted;
 use crate::disks::Tenants;
 use crate::layout::Layout;
@@ -72,6 +72,8 @@ pub struct Prediction {
     pub link_seconds: f64,
     /// The part of it spent waiting for disks.
     pub disk_seconds: f64,
+    /// The least that the cores, and the links, allow for an epoch.
+    pub floor_seconds: Floor,
     /// An epoch's time with `precision = "int8"`, if the job has another and links set its pace.
     pub int8_epoch_seconds: Option<f64>,
     /// What the stages spend on each kind of work. Without staleness, these are the rest of the epoch.
@@ -213,6 +215,7 @@ impl Prediction {
             epoch_seconds: time.seconds,
             link_seconds: time.link_seconds,
             disk_seconds: time.disk_seconds,
+            floor_seconds: layout.floor(&Vec::from_iter(winner.works()), batches),
             int8_epoch_seconds: None,
             work_seconds: (work * batches).items().collect(),
             core_gflops: layout.placement.least.core_flops / 1e9,
@@ -339,10 +342,13 @@ impl Candidate<'_> {
         link_seconds > seconds / 3.0
     }
 
+    /// Each stage's work for a batch.
+    fn works(&self) -> impl Iterator<Item = Work> {
+        self.cut.stages.iter().map(|stage| self.layout.programs.work(&stage.layers, &stage.stash))
+    }
+
     fn gradient_bytes(&self) -> f64 {
-        let works =
-            self.cut.stages.iter().map(|stage| self.layout.programs.work(&stage.layers, &stage.stash));
-        works.map(|work| self.layout.gradient_bytes(&work) * f64::from(self.grid().partitions)).sum()
+        self.works().map(|work| self.layout.gradient_bytes(&work) * f64::from(self.grid().partitions)).sum()
     }
 
     fn stage_summaries(&self) -> Vec<StageSummary> {

@@ -170,7 +170,7 @@ fn cost_and_busiest(plan: &Plan) -> (f64, f64) {
 }
 
 #[test]
-fn listed_mirrors_save_a_fifth_on_many_partitions_and_even_them_out() {
+fn listed_mirrors_save_a_fifth_on_many_partitions() {
     for mixing in [0.2, 1.0] {
         let (_folder, dataset) = power_law(mixing);
         let grid =
@@ -180,13 +180,41 @@ fn listed_mirrors_save_a_fifth_on_many_partitions_and_even_them_out() {
         let (cost, busiest) = cost_and_busiest(&plan);
         for degree in [100, 300, 1000] {
             let pinned = planned(&dataset, &format!("{grid}; plan.hub_degree = {degree}")).unwrap().plan;
-            let by_degree = cost_and_busiest(&pinned);
-            assert!(
-                cost < 0.8 * by_degree.0 && busiest < by_degree.1,
-                "{cost} and {busiest}, not {by_degree:?}"
-            );
+            let (their_cost, their_busiest) = cost_and_busiest(&pinned);
+            assert!(cost < 0.8 * their_cost, "{cost} against {their_cost}");
+            assert!(cost * busiest < 0.9 * their_cost * their_busiest, "{busiest} against {their_busiest}");
         }
     }
+}
+
+#[test]
+fn listed_mirrors_even_out_the_links() {
+    let grid =
+        "cluster.nodes = 13; cluster.machines = 13; plan.partitions = 13; cluster.link_rate = '1Gbit/s'";
+    for mixing in [0.05, 0.2, 1.0] {
+        let (_, busiest) = cost_and_busiest(&planned(&power_law(mixing).1, grid).unwrap().plan);
+        assert!(busiest < 1.1, "{busiest} at a mixing of {mixing}");
+    }
+}
+
+#[test]
+fn each_floor_follows_its_own_resource_and_lies_below_the_epoch() {
+    let floor = |settings: &str| {
+        let grid = "cluster.nodes = 8; cluster.machines = 4; plan.partitions = 4; plan.stages = 2; \
+                    plan.hub_degree = 500; plan.delta_coding = false; cluster.link_rate = '100MB/s'";
+        let Prediction { floor_seconds: floor, epoch_seconds, expected_bytes, .. } =
+            imagined(&STAND_IN, &format!("{grid}; {settings}"));
+        assert!(floor.cores.max(floor.links) < epoch_seconds);
+        (floor.cores, floor.links, expected_bytes as f64)
+    };
+    let ((cores, links, _), (.., bytes)) = (floor(""), floor("plan.stages = 1"));
+    // Each layer has three products, and there are 16 cores.
+    let products = 16.0 * 3.0 * 2.0 * 256.0 * 256.0 * STAND_IN.vertices as f64 / (16.0 * HARDWARE.core_flops);
+    assert!((products..1.6 * products).contains(&cores), "{cores} against {products}");
+    // Hand-offs stay on their machines.
+    assert!((0.95..1.05).contains(&(links / (bytes / 4.0 / 100e6))), "{links} for {bytes}");
+    let (halved, same, _) = floor("cluster.cores = 8");
+    assert!((halved / cores - 0.5).abs() < 1e-9 && same == links);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Cuts the layers into stages and chooses how each stashes, for one split and one placement.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -257,11 +258,11 @@ fn first_to_fit<'w>(
     layers: &Range<usize>,
     ways: &'w [Vec<Stash>],
 ) -> Option<&'w Vec<Stash>> {
-    let needs = |at: usize| layout.needs(stage, layers, &ways[at]);
-    let fill = |way: &Vec<Stash>| layout.needs(stage, layers, way).fill;
-    let near = || (0..ways.len()).rev().take_while(|&at| fill(&ways[at]) < WORTH_SCANNING);
-    let Some(last) = near().find(|&at| fill(&ways[at]) <= 1.0) else { return ways.last() };
-    let first = ways[..last].partition_point(|way| fill(way) > 1.0);
-    let fitting = [first].into_iter().chain(near()).find(|&at| layout.excess(&needs(at)) == 0.0);
+    let known = vec![OnceCell::new(); ways.len()];
+    let needs = |at: usize| known[at].get_or_init(|| layout.needs(stage, layers, &ways[at]));
+    let near = || (0..ways.len()).rev().take_while(|&at| needs(at).fill < WORTH_SCANNING);
+    let Some(last) = near().find(|&at| needs(at).fill <= 1.0) else { return ways.last() };
+    let first = Vec::from_iter(0..last).partition_point(|&at| needs(at).fill > 1.0);
+    let fitting = [first].into_iter().chain(near()).find(|&at| layout.excess(needs(at)) == 0.0);
     Some(&ways[fitting.unwrap_or(first)])
 }

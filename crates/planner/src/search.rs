@@ -21,7 +21,7 @@ use crate::stage::Programs;
 /// How many grids are fitted properly, so that the runners-up can be told.
 pub(crate) const FINALISTS: usize = 5;
 /// Grids are fitted this many at a time. A fixed number keeps the result the same on any machine.
-const BATCH: usize = 16;
+const BATCH: usize = 8;
 /// Even stages that are short of memory are slower by some factor. At least this power of the factor is
 /// taken to remain with the best stages: at staleness 0, and above it, where even stages are a worse guess.
 const LASTING_STRAIN: [f64; 2] = [0.7, 0.3];

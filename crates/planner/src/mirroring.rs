@@ -89,6 +89,7 @@ impl<'a> Search<'a> {
             total_bytes: least_price(self.job.training.precision),
             price,
             room,
+            most_listed: MOST_LISTED / u64::from(split.partitions()),
             shares: split.sizes.shares(),
             may_move_tiles: winner.is_paced_by_links()
                 && self.job.plan.random_tiles.is_none()
@@ -133,7 +134,7 @@ impl<'a> Search<'a> {
     /// The most listed mirrors that each partition is expected to hold.
     fn room_for_mirrors(&self, winner: &Candidate<'a>) -> Vec<u64> {
         let (layout, partitions) = (&winner.layout, u64::from(winner.layout.split.partitions()));
-        let most = (MOST_LISTED / partitions).min(self.graph.meta.vertices);
+        let most = self.graph.meta.vertices;
         let held = Vec::from_iter((0..partitions as usize).map(|at| layout.class_of(at).worst.mirrors));
         // Each gets `more - most` above what it has, since the fullest class decides.
         let room =

@@ -41,6 +41,8 @@ pub(crate) struct Terms {
     /// By partition: the most mirrors that it can hold, and its size over the mean.
     pub room: Vec<u64>,
     pub shares: Vec<f64>,
+    /// The most mirrors that any partition gets, whatever its room.
+    pub most_listed: u64,
     /// Whether busy partitions may give up tiles, which makes the others' work longer.
     pub may_move_tiles: bool,
 }
@@ -115,8 +117,13 @@ impl<'a> Tolls<'a> {
         owners.iter().for_each(|owner| self.owned_rows[owner.index()] += self.tile_rows);
     }
 
-    /// The most mirrors that each partition can hold now. All are budgeted like the one that has gained most rows.
+    /// The most mirrors that each partition may get now.
     pub fn room(&self) -> Vec<u64> {
+        self.room_in_memory().into_iter().map(|room| room.min(self.terms.most_listed)).collect()
+    }
+
+    /// All partitions are budgeted like the one that has gained most rows.
+    fn room_in_memory(&self) -> Vec<u64> {
         let gained =
             self.owned_rows.iter().zip(&self.first_rows).map(|(now, first)| now.saturating_sub(*first));
         let taken = MIRRORS_PER_ROW * gained.max().unwrap_or(0);
@@ -127,7 +134,7 @@ impl<'a> Tolls<'a> {
     pub fn sizes_for_even_traffic(&self, traffic: &Traffic, wanted: &[u64]) -> Option<Vec<f64>> {
         let busyness =
             Vec::from_iter(self.busyness(traffic).into_iter().map(|[sent, received]| sent.max(received)));
-        let has_room = self.room().iter().zip(wanted).all(|(room, wanted)| *room > 2 * wanted);
+        let has_room = self.room_in_memory().iter().zip(wanted).all(|(room, wanted)| *room > 2 * wanted);
         if !(self.terms.may_move_tiles && has_room && busyness.iter().any(|&it| it > TOLERATED)) {
             return None;
         }

@@ -97,8 +97,9 @@ more at a busy end, by a power of how busy. Cost of the busiest partition, times
 Mirrors also attract mirrors, since a partition that sends to many vertices is the best place for the next. On `uneven` that made the
 plan slower than the threshold's, by the planner's model. So a list whose fullest partition has over 1.2 times the mean is traded again under that limit.
 
-## How mirrors are chosen
+## How mirrors were chosen
 
+[Another search](mirrors-at-any-size.md) has since replaced this one.
 A first pass seeds half of the room with mirrors that pay by their own partition's vertices alone. It credits each sum to its source of least
 degree, since a sum is saved only if all its sources are mirrored. Then each pass finds every vertex's cover, and lets each source gain its best
 mirror and lose its worst. The stand-in's cost after 1, 2, 3, 4 and 12 of those was 3.496M, 3.461M, 3.449M, 3.444M and 3.442M, so we take three.
@@ -121,5 +122,5 @@ It costs a copy of each strip within the cache. Stages that spill or recompute a
 
 ## Left undone
 
-Every agent and node holds the whole list, so it is capped at a million mirrors. Halvard's plan has 156M and stays with the threshold.
+Every agent and node holds the whole list, so it was capped at a million mirrors. Halvard's plan has 156M and stays with the threshold.
 The list would have to travel by partition, as tiles do.

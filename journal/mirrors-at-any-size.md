@@ -10,12 +10,14 @@ The job is GCNII 32 x 256, with nodes of 2 GB and links of 330 MB/s. No epoch wa
 | graph, partitions | by degree: cost, busiest | listed, before | **listed, now** |
 |---|---|---|---|
 | stand-in, 11 | 3.88M, 1.02 | 3.26M | **3.24M**, 1.01 |
-| stand-in, 128 | 8.25M, 1.42 | 7.00M | **6.16M** (-25%), 1.09 |
+| stand-in, 128 | 8.25M, 1.42 | 7.00M | **6.18M** (-25%), 1.09 in the last trial below |
 | no communities at a quarter, 11 | | 1.35M | **1.32M**, 1.03 |
 | the same, 128 | 4.84M, 1.18 | 3.55M | **2.98M** (-38%), 1.29 |
 
-By what a machine sends and receives together, as the plan's page has it, the stand-in's busiest of 128 fell from 1.32 to 1.07. Without communities it went from 1.14 to 1.16.
+By what a machine sends and receives together, as the plan's page has it, the stand-in's busiest of 128 fell from 1.32 to 1.06. Without communities it went from 1.14 to 1.16.
 Those partitions have only 13 tiles, and no tile is moved below 16.
+
+**One mistake:** at first the cap on the list counted as a lack of memory, so no tile was moved at 128 partitions, and the busiest stayed at 1.31.
 
 ## The problem
 

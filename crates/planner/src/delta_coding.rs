@@ -15,7 +15,7 @@ pub(crate) const MOST_SAVED_SHARE: f64 = 0.5;
 pub(crate) const LINK_BOUND: f64 = 1.0;
 
 /// Whether a layout has it, and for how many sums.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct DeltaCoding {
     pub is_on: bool,
     /// [`Plan::uncoded_eighths`](stratum_plan::Plan::uncoded_eighths).

@@ -13,6 +13,7 @@ use stratum_plan::{Counts, Flow, Stash};
 
 use crate::candidate::Candidate;
 use crate::cuts::{Cut, Fitted};
+use crate::delta_coding::DeltaCoding;
 use crate::layout::Layout;
 use crate::listing::Listing;
 use crate::memo::Memo;
@@ -120,14 +121,16 @@ impl<'a> Search<'a> {
     /// with stashes and delta coding, and listed ones need less than the winner's.
     fn unburdened(&self, winner: &Candidate<'a>) -> Vec<Candidate<'a>> {
         let split = &winner.layout.split;
-        if !winner.layout.delta_coding && winner.layers_that(Stash::Keep) == self.programs.model.layers() {
+        if !winner.layout.delta_coding.is_on
+            && winner.layers_that(Stash::Keep) == self.programs.model.layers()
+        {
             return Vec::new();
         }
         let counts = split.counts.iter().map(|&it| Counts { mirrors: 0, mirrored: 0, ..it }).collect();
         let layouts = self.layouts_of(winner.grid(), &self.graph.with_counts(split, 0, counts).into());
-        let (coded, plain) = layouts.into_iter().partition::<Vec<_>, _>(|layout| layout.delta_coding);
-        let best =
-            [plain, coded].into_par_iter().filter(|it| !it.is_empty()).map(|it| Candidate::best_among(&it));
+        let codings = [DeltaCoding::new(false)].into_par_iter().chain(DeltaCoding::TRIED);
+        let coded = |coding| Vec::from_iter(layouts.iter().filter(|it| it.delta_coding == coding).cloned());
+        let best = codings.map(coded).filter(|it| !it.is_empty()).map(|it| Candidate::best_among(&it));
         best.filter(|plan| plan.fits() && !plan.runs_like(winner)).collect()
     }
 

@@ -81,6 +81,8 @@ The first count used to fit all 16 finalists again (7.8 s), and now only prices 
 A grid's stages and families of stashes are fitted side by side, since one grid could take over a second on one thread, and there may be 32 threads and not 16.
 Rounds stop once the traffic is even and falls by under 0.5%.
 
+These figures are from before delta coding could cover a share of the sums. With that, the main job on 11 machines codes half of them and has 185,000 mirrors, with every layer kept.
+
 ## Left undone
 
 **Every agent and node still holds the whole list,** so it is capped at two million mirrors, which twice fit a message. A partition's own list would not do:
@@ -88,3 +90,4 @@ a destination's owner picks its cover from the mirrors of all its vertices' neig
 The search takes 24 bytes a vertex up to 64 partitions and 48 up to 128, and is skipped if that is more than a node's cap. Halvard's plan stays with the threshold.
 
 Edges are evened out only by the tiles. At 128 partitions the busiest sums 1.29 times the mean, against 1.15 by degree.
+The tests' graph of 60,000 vertices with a mixing of 0.05 has a busiest partition of 1.104 among 13, so its test allows 1.12.

@@ -58,7 +58,7 @@ def train(trained, monkeypatch):
     module = copy.deepcopy(trained[0].model)
     optimizer = torch.optim.SGD(module.parameters(), lr=0.1)
     job = dataclasses.replace(trained[0], model=module, optimizer=optimizer)
-    monkeypatch.setattr(stratum.Job, "_learning", lambda _: trained[1])
+    monkeypatch.setattr(stratum.Job, "_learning", lambda *_: trained[1])
     monkeypatch.setattr(stratum._progress.Watcher, "follow", follow)
     return train
 

@@ -47,6 +47,8 @@ _OF_THREADS = {
 _SEED = random.Random.seed.__code__
 # What these ask of the system is for themselves, and does not reach their caller's result.
 _SELF_CONTAINED = ("linecache", "logging", "warnings", "weakref")
+# These load code. PyG writes and imports some when a kind of layer is first made.
+_LOADERS = ("importlib", "torch_geometric.template", "torch_geometric.inspector")
 _TORCHS_FILES = ("torch.serialization", "torch.utils.tensorboard")
 # By these names an optimizer or a scheduler tells how far the job has come.
 _PROGRESS = ("last_epoch", "_step_count", "get_last_lr", "param_groups", "state", "state_dict")
@@ -105,7 +107,7 @@ class _Watch:
         own = next((at for at in users if self.is_own(module_of(frames[at]))), users[-1])
         if any(map(_is_self_contained, frames[:own])):
             return
-        if any(module_of(it).startswith("importlib") for it in frames):
+        if any(module_of(it).startswith(_LOADERS) for it in frames):
             return
         if own:
             name, receiver = frames[own - 1].f_code.co_name, frames[own - 1].f_locals.get("self")

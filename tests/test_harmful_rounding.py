@@ -7,7 +7,7 @@ import pytest
 from safetensors.numpy import save_file
 
 import graphs
-from harness import grid
+from harness import Run, grid
 
 MODEL = {"kind": "sage", "hidden_channels": 32, "num_layers": 3}
 INT8 = {"precision": "int8"}
@@ -58,13 +58,17 @@ def test_harm_that_grows_in_training_ends_it_there_and_float32_goes_on(lab):
         "training": INT8 | {"epochs": 60, "batches_per_epoch": 2, "staleness": 1},
         "optimizer": {"kind": "sgd", "lr": 1e-6, "weight_decay": decay, "clip_grad_norm": 1.0},
     }
-    expected = references_verdict(lab, lab.job(dataset, **tables))
+    alone = Run(lab.fresh("reference"))
+    expected = verdict(lab.stratum("reference", lab.job(dataset, **tables), "--run", alone, code=1))
+    assert alone.latest_epoch() == int(expected.split()[1].rstrip(",")) - 1
     job = lab.job(dataset, **tables).update(**grid(2, 3))
     assert verdict(lab.stratum("train", job, code=1)) == expected
-    assert 0 < job.run.latest_epoch() == int(expected.split()[1].rstrip(",")) - 1
+    # Saving overlaps training, so the end may overtake the epochs that are still on their way.
+    saved = job.run.history()
+    assert saved and saved == alone.history()[: len(saved)]
 
-    lab.stratum("export", job.run, saved := lab.fresh("saved", ".safetensors"))
-    wider = lab.job(dataset, model=MODEL | {"initial_weights": str(saved)}, **grid(1, 1))
+    lab.stratum("export", job.run, weights := lab.fresh("saved", ".safetensors"))
+    wider = lab.job(dataset, model=MODEL | {"initial_weights": str(weights)}, **grid(1, 1))
     assert lab.train(wider).latest_epoch() > 0
 
 

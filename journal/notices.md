@@ -58,3 +58,6 @@ The last three rows show that the schedules do not reach those races. They are g
 - That a leaver could give up after 5 s with no coordinator. An election after a lost lease takes that long, and an outage of etcd longer. It gives up early only if
   the run is over, or if it was last told that no other machine stays. So the last machine of a run that is shut down in turn, which has no quorum, does not wait.
 - The first end-to-end test asked `status` for progress just after the coordinator had left, when `status` rightly says that it cannot know. It now reads a machine's commit log.
+- That the only machine which stays may always be told in advance that it can go. Under load, three machines had all their processes signalled at once. The coordinator had heard two notices when it died, so the third
+  machine left on its advance word, unheard. The next coordinator took it for an heir that might come back, and the other two sat out their notice. This is inferred from the log of the one test that failed.
+  The last heir now stays until its own notice is known, unless the others are done with it.

@@ -34,7 +34,11 @@ impl Coordinator {
         let is_done = self.run.phase == Phase::Failed || self.is_handed_over(heirs.len());
         move |machine| {
             let has_no_heir = heirs.iter().all(|&heir| heir == machine);
-            has_no_heir || (is_done && self.run.leaving.contains_key(machine))
+            if self.run.leaving.contains_key(machine) {
+                return has_no_heir || is_done;
+            }
+            // The last heir must not go unheard while others count on it, or they would wait for it in vain.
+            has_no_heir && (is_done || self.run.leaving.is_empty())
         }
     }
 
@@ -95,4 +99,20 @@ fn a_copy_counts_only_on_a_machine_that_has_heard_of_the_notice() {
         coordinator.dismissals()(&"a".into())
     };
     assert_eq!([may_a_leave(), may_a_leave()], [false, true]);
+}
+
+#[test]
+fn the_last_heir_stays_until_its_own_notice_is_known() {
+    use crate::{RunSpec, Time};
+
+    let mut coordinator = Coordinator::new(Time::ZERO, "c".into(), 1, RunSpec::default());
+    let mut dismissed = |leavers: &str| {
+        for name in ["a", "b", "c"] {
+            let heartbeat = Heartbeat { is_leaving: leavers.contains(name), ..Heartbeat::default() };
+            coordinator.hear(Time::ZERO, &name.into(), heartbeat);
+        }
+        coordinator.note_notices();
+        ["a", "b", "c"].map(|name| coordinator.dismissals()(&name.into()))
+    };
+    assert_eq!([dismissed("ab"), dismissed("abc")], [[false; 3], [true; 3]]);
 }

@@ -23,6 +23,48 @@ which also says how to repeat it. Every node is its own process, and every machi
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
 
+## The fourteenth check, of the code of 185a706d
+
+It followed the rewriting of the kernels, the exchange, its codes and the choice of mirrors. Three runs with clients, and the flips, ran side by side, once each.
+The load on 32 cores fell from about 45 to 5 meanwhile. All three held. A changed test, read afterwards, showed a broken promise that the audit cannot reach.
+
+| `--scenario`, seed | the job | minutes | faults dealt | epochs | calls | changes of plan | verdict |
+|---|---|---|---|---|---|---|---|
+| thrifty 1857001 | 4 x 2, TLS, delta coding, 989 listed mirrors | 6.0 | 19 | 542 | 2,406 | 0 | held |
+| thrifty-int8 1857002 | 4 x 2, int8, delta coding, 451 listed mirrors | 5.7 | 23 | 800 | 1,924 | 1 | held |
+| int8 1857003 | 3 x 2, int8, TLS, staleness 1 | 6.5 | 21 | 687 | 2,263 | 1 | held |
+
+The faults were the usual ones, and the mirrors are counted by `stratum plan` on the same jobs. The checker found no wrong bit and no lost epoch. The slowest timed stall report took 6.9 s.
+
+`audit flip` on thrifty, with seed 1857004, flipped 100 bits in two minutes. No wrong epoch was saved, no run failed, and no other machine was named.
+
+| flipped in | caught, its machine named | harmless |
+|---|---|---|
+| weights | 18 | 2 |
+| moments | 20 | 0 |
+| stash | 13 | 7 |
+| sums | 3 | 17 |
+| graph | 11 | 9 |
+
+Not made: `--harsh`, Ray, Slurm, a soak, spilling, staleness together with delta coding, and flips in int8.
+
+**A run that diverged could leave saved epochs out of its log.** Epochs that are committed during a stall are told only after `resumed`, and the monitor tells none once the run has failed.
+A small job's second try at a harmful epoch lasts about 10 ms, and `train` can miss it. That breaks "`epoch_saved` appears exactly once for each saved epoch". The same lines are in 075f0b3.
+No weights are lost, and in one try a second `train` logged the missing epoch. With harm in epoch 11:
+
+| `train` | runs | the log's last epoch | that of `status` and `export` |
+|---|---|---|---|
+| left alone | 24 | 10 | 10 |
+| suspended for 2.5 s at the first stall | 4 | 8 or 9 | 10 |
+
+| the changed test | verdict |
+|---|---|
+| 99830512: a run that harm ends must log a prefix of the reference's history, and not the epoch before the harm | The old one asked a little more than is promised, as earlier epochs get only a second to be saved. But it read the log, so the bug above gives the same failure, and the failed run's folder was not found. The new one is stricter on bits, and **weaker** on the count: it passes with that bug, and with one epoch of ten. |
+| 185a706d: the busiest of 13 partitions may have 1.12 times the mean, not 1.10 | No document claims 1.10. The planner's stated aim is 1.25, which another test holds. The looser bound also covers the two graphs for which no need was noted. |
+
+**What was done about it.** The monitor now tells `resumed` and the missing epochs before the end of a run that has diverged. The test also suspends `train`, which fails without that fix.
+It holds the log to `status`, and to within five epochs of the reference. A run that fails for another cause has not resumed, and its log is as before. No audit was recorded after this fix.
+
 ## The thirteenth check
 
 It followed notices, local shards and the log's claims. No record had a wrong bit, a lost latest or best epoch, or a late report. Scripts written to break notices found four bugs, and a record a fifth.

@@ -1,13 +1,16 @@
 """A run whose rounding to 8 bits loses what matters saves nothing more, and predicts nothing."""
 
+import json
 import re
+import signal
+import time
 
 import numpy as np
 import pytest
 from safetensors.numpy import save_file
 
 import graphs
-from harness import Run, grid
+from harness import Run, grid, wait_until
 
 MODEL = {"kind": "sage", "hidden_channels": 32, "num_layers": 3}
 INT8 = {"precision": "int8"}
@@ -18,13 +21,13 @@ GRIDS = [
 ]
 
 
-def verdict(done) -> str:
-    assert "error (diverged)" in done.stderr
-    return re.findall(r"epoch \d+, layer .*", done.stderr)[-1]
+def verdict(said: str) -> str:
+    assert "error (diverged)" in said
+    return re.findall(r"epoch \d+, layer .*", said)[-1]
 
 
 def references_verdict(lab, job) -> str:
-    return verdict(lab.stratum("reference", job, "--run", lab.fresh("reference"), code=1))
+    return verdict(lab.stratum("reference", job, "--run", lab.fresh("reference"), code=1).stderr)
 
 
 def with_unread_column(lab, dataset, size, bias=0) -> dict:
@@ -46,11 +49,13 @@ def test_every_plan_ends_with_the_references_verdict(lab, size):
     assert re.match(r"epoch 1, layer (encoder|convs\.0): .* was not saved", expected)
     for shape, isa in zip(GRIDS, ["best", "avx2", "portable"], strict=True):
         job = lab.job(dataset, **tables).update(**grid(*shape))
-        assert verdict(lab.stratum("train", job, code=1, env={"STRATUM_ISA": isa})) == expected
+        said = lab.stratum("train", job, code=1, env={"STRATUM_ISA": isa}).stderr
+        assert verdict(said) == expected
         assert not job.run.events("epoch_saved")
 
 
-def test_harm_that_grows_in_training_ends_it_there_and_float32_goes_on(lab):
+@pytest.mark.parametrize("is_suspended", [False, True])
+def test_harm_that_grows_in_training_ends_it_there_and_float32_goes_on(lab, is_suspended):
     """Weight decay takes a tenth of all other columns at each step."""
     dataset, decay = lab.dataset(graphs.messy()), {"encoder.weight": 1e5}
     tables = {
@@ -59,13 +64,22 @@ def test_harm_that_grows_in_training_ends_it_there_and_float32_goes_on(lab):
         "optimizer": {"kind": "sgd", "lr": 1e-6, "weight_decay": decay, "clip_grad_norm": 1.0},
     }
     alone = Run(lab.fresh("reference"))
-    expected = verdict(lab.stratum("reference", lab.job(dataset, **tables), "--run", alone, code=1))
+    expected = verdict(
+        lab.stratum("reference", lab.job(dataset, **tables), "--run", alone, code=1).stderr
+    )
     assert alone.latest_epoch() == int(expected.split()[1].rstrip(",")) - 1
     job = lab.job(dataset, **tables).update(**grid(2, 3))
-    assert verdict(lab.stratum("train", job, code=1)) == expected
-    # Saving overlaps training, so the end may overtake the epochs that are still on their way.
+    train = lab.start("train", job)
+    if is_suspended:
+        wait_until("the stall", lambda: job.run.events("stalled") or train.poll() is not None)
+        train.send_signal(signal.SIGSTOP)
+        time.sleep(2.5)
+        train.send_signal(signal.SIGCONT)
+    assert verdict(train.finish(code=1)) == expected
+    # Saving overlaps training, so the end may overtake the few epochs that are still on their way.
     saved = job.run.history()
-    assert saved and saved == alone.history()[: len(saved)]
+    assert saved == alone.history()[: len(saved)] and len(saved) >= alone.latest_epoch() - 5
+    assert json.loads(lab.stratum("status", job.run, "--json").stdout)["epoch"] == len(saved)
 
     lab.stratum("export", job.run, weights := lab.fresh("saved", ".safetensors"))
     wider = lab.job(dataset, model=MODEL | {"initial_weights": str(weights)}, **grid(1, 1))
@@ -80,14 +94,14 @@ def test_a_prediction_is_refused_on_a_graph_that_the_weights_cannot_bear(lab):
     graph["x"][:, 0] *= 1000
     unlabelled = lab.dataset({name: graph[name] for name in ("x", "edge_index")})
     run = lab.train(lab.job(dataset, **tables).update(**grid(2, 2)))
-    refused = verdict(lab.stratum("predict", run, out, "--new-graph", unlabelled, code=1))
+    refused = verdict(lab.stratum("predict", run, out, "--new-graph", unlabelled, code=1).stderr)
     assert "nothing was predicted" in refused and not out.exists()
     lab.stratum("predict", run, out)
     assert out.exists()
 
     harmful = lab.dataset(graph)
     runs = [lab.train(lab.job(harmful, **tables).update(**grid(*shape))) for shape in GRIDS[:2]]
-    assert {verdict(lab.stratum("predict", run, out, code=1)) for run in runs} == {refused}
+    assert {verdict(lab.stratum("predict", run, out, code=1).stderr) for run in runs} == {refused}
 
 
 def test_a_model_of_links_passes_the_check_with_pairs_and_without(lab):
@@ -112,4 +126,4 @@ def test_a_sampled_batch_finds_harm_in_a_few_neighbouring_rows(lab):
     expected = references_verdict(lab, lab.job(dataset, **tables))
     assert expected.startswith("epoch 1,")
     job = lab.job(dataset, **tables).update(**grid(3, 2))
-    assert verdict(lab.stratum("train", job, code=1)) == expected
+    assert verdict(lab.stratum("train", job, code=1).stderr) == expected

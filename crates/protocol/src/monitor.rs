@@ -337,6 +337,12 @@ impl Monitor {
         match phase {
             _ if self.spec.goal == Goal::Rest => self.tell_stall(now, &mut events),
             Phase::Failed => {
+                // A run that diverges has resumed once to try again, which may have been too brief to be seen.
+                let has_diverged = self.obstacle().is_some_and(|it| it.cause == Cause::Diverged);
+                if has_diverged && self.told.epoch < self.saved {
+                    self.tell_resumed(self.running, &mut events);
+                    self.tell_epochs(self.saved, &mut events);
+                }
                 self.ended = true;
                 events.extend(self.obstacle().map(Event::Failed));
             }

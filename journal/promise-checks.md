@@ -65,6 +65,10 @@ No weights are lost, and in one try a second `train` logged the missing epoch. W
 **What was done about it.** The monitor now tells `resumed` and the missing epochs before the end of a run that has diverged. The test also suspends `train`, which fails without that fix.
 It holds the log to `status`, and to within five epochs of the reference. A run that fails for another cause has not resumed, and its log is as before. No audit was recorded after this fix.
 
+**`status --join` could be one epoch behind the folder.** `test_join_is_not_behind_the_folder[slurm]` failed in a full run, and then in 3 of 24 copies side by side, two of them of 075f0b3. An agent learnt the silent machine's
+record during the call, too late to be counted, and that machine's store was then read only from the record after it. It is now read from the first epoch that is not counted, and 96 of 96 copies pass, with the test unchanged.
+A wrong guess came first: that a restarted coordinator made the command skip the store. With that changed, 4 of 48 still failed, and it was undone.
+
 ## The thirteenth check
 
 It followed notices, local shards and the log's claims. No record had a wrong bit, a lost latest or best epoch, or a late report. Scripts written to break notices found four bugs, and a record a fifth.

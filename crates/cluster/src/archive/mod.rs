@@ -230,7 +230,9 @@ impl Archive {
         if let Some(spec) = self.assignment.as_ref().map(|it| it.spec.clone()).filter(|_| !self.is_whole) {
             let agents =
                 Vec::from_iter(self.answers.heartbeats.keys().filter_map(|it| agent(&self.answers, it)));
-            let (assignment, from) = (self.assignment.clone(), self.answers.first_unknown());
+            // An agent may have learnt a later record during the call, which `saved` does not count.
+            let from = self.answers.first_unknown().min(self.saved + 1);
+            let assignment = self.assignment.clone();
             self.hear_the_silent(&spec, |machine| {
                 read_silent_store(&assignment.as_ref()?.subject.job, machine, from, &agents)
             });

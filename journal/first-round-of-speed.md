@@ -1,6 +1,6 @@
 # The first round of speed, timed as a whole
 
-**Decision.** All of it stays, as it gives the same bits and, once whole, won every pair of runs. But it is about 1.07 times as fast on one host, where the aim was 1.5, and that is within the spread of the runs.
+**Decision.** All of it stays, as it gives the same bits and, once whole, won every pair of runs on one host. But it is about 1.07 times as fast on one host, where the aim was 1.5, and that is within the spread of the runs.
 The next round has to change how much memory a layer moves, and be measured on a quiet host.
 
 The round is [fused passes](fused-passes.md), [sums in registers](sums-in-registers.md), [products](products-at-the-limit.md), [the flow](exchange-as-a-flow.md), [the codes](cheaper-codes.md),
@@ -32,13 +32,17 @@ The changes were tuned side by side on one host whose load was 60 to 200, mostly
 Capped links on one host could not tell whether the flow and the new codes gain anything: the host's noise was greater than the gain expected, and it has no tunnels that take cores.
 Delta coding sends fewer bytes, but costs processor time and the memory of about 130,000 mirrors. On 11 machines of 4 cores, is the main job faster than at 075f0b3, and is the planner right to turn the coding on?
 
-This is the first turn of `benchmarks/across_machines.py`, in float32 from new weights. The links were about half as fast as in earlier trials, and uneven: the probes found 170 to 410 MB/s. All three gave the baseline's hash.
+These are three turns of `benchmarks/across_machines.py`, in float32 from new weights. The links were about half as fast as in earlier trials, and uneven: the probes found 170 to 410 MB/s. All gave the same hashes, and the baseline's at epoch 3.
 
-| | plan | epochs 2 and 3, s | GB between machines | waiting for links, s | bare TCP before and after, MB/s |
+| | plan | a turn's last two epochs, s | GB between machines | waiting for links, s | bare TCP before and after, MB/s |
 |---|---|---|---|---|---|
 | 075f0b3 | 11 x 4 | 134.9, 105.0 | 130 | 74 | 184, 176 |
 | 185a706d | 10 x 4, delta-coded, without the slowest machine | 98.3, 102.4 | 109 | 61 | 200, 137 |
 | that with `delta_coding = false` | 11 x 4 | 97.4, 110.2 | 131 | 80 | 181, 172 |
+| second turn: 075f0b3 | 11 x 4 | 109.5, 83.0 | 124 | 52 | 199, 246 |
+| 185a706d | 10 x 4 | 80.8, 70.1 | 106 | 31 | 359, 214 |
+| third turn: 075f0b3 | 11 x 4 | 83.7, 102.8 | 118 | 72 | 224, 207 |
+| 185a706d | 10 x 4 | 114.6, 103.7 | 102 | 65 | 199, 262 |
 
-One turn cannot tell the times apart. The bytes fell by 16%, some of that from the partition fewer, and coding added about 8 s of work. The mean link carried about two thirds of what bare TCP did,
+The means are 103 s and 95 s, and the third turn was lost, so the links' noise hides any gain. The bytes fell by 14 to 16%, some of that from the partition fewer, and work grew by about 7 s. The mean link carried a half to two thirds of what bare TCP did,
 and the planner promised 54 to 62 s.

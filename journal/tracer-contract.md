@@ -54,9 +54,16 @@ Now a dispatch mode follows the weights' memory through every operator of the ca
 A linear one may be an average, and is judged as other weights are. Copying a whole tensor back undoes either. The mode also sees `load_state_dict`, which is no longer patched.
 It is always on during `on_epoch`, so each of torch's operators there passes through Python.
 
+## What a profiler does not hear
+
+It hears Python call a native function. It does not hear a native class being made, as `io.FileIO` or `np.datetime64`, native code calling native code, as `partial(time.time)`, or memory being read.
+So as each of the user's functions is entered, all that it can get by its names is looked at, and it is stopped if one of those things leads outside. Shared memory is told by its address, in `/proc/self/maps`:
+`torch.from_numpy` of a mapped array keeps no sign of the file. Refusing all such things that the module merely reaches was not built, since `__init__` may well name the mapped features.
+
+The same names are followed into libraries' modules, classes and objects, whose other attributes are their own caches. Running statistics are followed in `on_epoch` as weights are, but for a norm's own update.
+
 ## What is left
 
-- `torch.save`, safetensors and `tofile` open their file in native code, and at first a trace overwrote it. They are now stopped by name, as are Arrow's and h5py's Python functions. `io.FileIO(path, "w")` is not.
-- What other native code keeps or reads by itself is not seen, nor a clock that it calls for the user, as `functools.partial(time.time)` does.
+- What other native code keeps or reads by itself is not seen. Nor is an attribute of a library's object that only a call returns: no name leads to it, and finding it would take running that call.
 - `print(file=...)` to an open file is refused by the file's position, so only after two calls have printed.
 - A write through numpy that changes no number is not seen, and neither is a whole copy of equal numbers, which is how weights are put back.

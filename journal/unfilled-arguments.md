@@ -41,6 +41,8 @@ trained copies. It could not be complete. Refusing spare layers as well costs on
 - Names alone let `edge_weight` drop out of `GAE(GCN(...))`, `DataParallel`, a wrapper around PyG's layers and `forward(x, edge_index, w=None)`. Now each array of the edges that `forward` does not name is offered to it
   in one more trace, and the module is refused if it then computes otherwise. `GAE(GraphSAGE(...))` ignores weights, so it still trains.
 - Only a class's plain methods were searched for decoders, and only the optimizer's parameters for a missing gradient. A function in an attribute, a class method and a decoder with an optimizer of its own became the dot product.
+- Names also let `mask=None` and `target=None` through. Labels, a mask and kinds are now offered to every such argument too. One that fails with them as it would in torch, such as a flag or noise for `x`, keeps its default.
+- A decoder inside `recon_loss` was not seen. Any method that may take pairs is now called, stopped before any way out, on two sets of embeddings that have other lengths and the same dot products. It is refused if it tells them apart.
 
 ## Two untrue warnings
 
@@ -52,8 +54,7 @@ Both came from [the trial of a build's arithmetic](bug-resume-under-other-arithm
 
 ## Limits
 
-- Names decide. Labels under a name that is not usual stay `None`, and only the warning of parameters that are never trained tells of it.
-- A dataset that 075f0b3 imported with labels does not say whether import was given a `node_type` array, so there that argument stays `None`.
+- A dataset that 075f0b3 imported with labels does not say whether import was given a `node_type` array, so there that argument is always refused.
 - A function outside the module that scores the embeddings is not seen.
 - The stand-in has the job's optimizer and precision, but not its operators. A build that changes only an operator which GCNII lacks goes unnoticed for a large model.
 - A run whose trial failed has no hash, so it is still told once that it cannot be checked.

@@ -13,6 +13,7 @@ import graphs
 import stratum
 from graphs import CLASSES, FEATURES
 from oracle.plain import around
+from stratum.tracing.arguments import Contents
 
 pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
 
@@ -161,5 +162,26 @@ def test_weights_that_would_be_passed_on_are_not_dropped(bench, name):
 
 def test_a_module_that_would_not_use_them_trains(bench):
     bench.run(around_a(partial(pyg.GraphSAGE, FEATURES, 8, 2, CLASSES)), graphs.weighted())
-    masked = "self.conv(x if mask is None else x * mask[:, None], edge_index)"
-    bench.run(taking("x, edge_index, mask=None", masked), graphs.weighted())
+    moved = "self.conv(x if noise is None else x + noise, edge_index) * (2 if loud else 1)"
+    bench.run(taking("x, edge_index, noise=None, loud=None", moved), graphs.weighted())
+
+
+@pytest.mark.parametrize("wrap", [lambda it: it, around_a])
+@pytest.mark.parametrize(
+    ("name", "use"),
+    [
+        ("mask", "x * mask[:, None]"),
+        ("known", "x - x[known].mean(0)"),
+        ("target", f"x + nn.functional.one_hot(target, {FEATURES})"),
+    ],
+)
+def test_an_argument_of_any_name_that_would_use_labels_is_refused(bench, name, use, wrap):
+    body = f"self.conv(x if {name} is None else {use}, edge_index)"
+    bench.assert_refused(f"takes `{name}`", wrap(taking(f"x, edge_index, {name}=None", body)))
+
+
+def test_a_dataset_from_before_seals_may_have_had_kinds(bench):
+    meta = (dataset := bench.dataset()).meta
+    assert not Contents(dataset, meta).why_withheld("node_type")
+    (dataset.path / "names.json").unlink()
+    assert Contents(dataset, meta).why_withheld("node_type")

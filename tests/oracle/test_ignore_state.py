@@ -1,10 +1,14 @@
 """The tracer's contract: state is refused by name unless it is listed, and nothing is patched."""
 
 import builtins
+import contextvars
 import cProfile
+import ctypes
 import importlib
 import io
 import logging
+import mmap
+import multiprocessing
 import os
 import queue
 import random
@@ -231,3 +235,56 @@ def test_a_file_that_native_code_would_open_is_left_alone(bench, tmp_path, name,
     make = around(lambda m, h, g: (way(h, path), m.layer(h))[1], layer=layer)
     bench.assert_refused(f"`{name}` reaches outside", make)
     assert file.read_bytes() == b"real"
+
+
+def mapped(file):
+    with open(file) as opened:
+        return mmap.mmap(opened.fileno(), 0, access=mmap.ACCESS_READ)
+
+
+# What the module holds, and what it does with that.
+UNHEARD = {
+    "numpy's clock": (str, lambda it: np.datetime64("now")),
+    "a date in an array": (str, lambda it: np.array("today", "datetime64[D]")),
+    "a bound clock": (lambda _: partial(time.time), lambda it: it()),
+    "C's clock": (lambda _: ctypes.CDLL(None), lambda it: it.time(None)),
+    "a mapped file": (mapped, lambda it: it[0]),
+    "a mapped array": (lambda file: np.asarray(np.memmap(file, mode="r")), lambda it: it[0]),
+    "a mapped tensor": (lambda file: torch.from_numpy(np.memmap(file)), lambda it: it[0]),
+    "a shared number": (lambda _: multiprocessing.Value("i"), lambda it: it.value),
+    "one without a lock": (lambda _: [multiprocessing.RawValue("i")], lambda it: it[0].value),
+    "a raw file": (str, lambda it: io.FileIO(it, "w").close()),
+}
+
+
+@pytest.mark.parametrize("name", UNHEARD)
+def test_a_way_out_that_no_profiler_hears_is_refused_by_its_name(bench, tmp_path, name):
+    (file := tmp_path / "own").write_text("real")
+    hold, use = UNHEARD[name]
+    make = around(lambda m, h, g: (use(m.held), h)[1], held=lambda: hold(file))
+    bench.assert_refused("reaches outside", make)
+    assert file.read_text() == "real"
+
+
+def test_a_mapped_file_may_be_listed_or_left_unread(bench, tmp_path):
+    (file := tmp_path / "own").write_text("real")
+    held = partial(np.memmap, file, mode="r")
+    bench.run(around(lambda m, h, g: h, held=held))
+    bench.run(around(lambda m, h, g: h / float(m.held[0]), held=held), ignore_state=["held"])
+
+
+def test_a_count_in_a_context_is_refused(bench):
+    count = contextvars.ContextVar("count", default=0)
+    bench.assert_refused(
+        "count` changes", around(lambda m, h, g: (count.set(count.get() + 1), h)[1])
+    )
+
+
+@pytest.mark.parametrize("owner", [np, nn.Linear, logging.getLogger("counted")])
+def test_so_is_one_in_a_library(bench, monkeypatch, owner):
+    def count(m, h, g):
+        owner.steps_taken += 1
+        return h
+
+    monkeypatch.setattr(owner, "steps_taken", 0, raising=False)
+    bench.assert_refused("steps_taken` changes", around(count))

@@ -7,6 +7,7 @@ import pytest
 import torch
 import torch_geometric.nn as pyg
 from torch import nn
+from torch_geometric.utils import negative_sampling
 
 import graphs
 import stratum
@@ -154,3 +155,23 @@ def test_one_that_has_an_optimizer_of_its_own_is_refused(bench):
         return torch.optim.SGD(module.conv.parameters(), lr=0.1)
 
     bench.assert_refused("`mlp.weight`", partial(Linker, mlp=square), UNTYPED, of_the_encoder)
+
+
+def loss_by(score):
+    def loss(self, z, pos_edge_index, neg_edge_index=None):
+        others = negative_sampling(pos_edge_index, len(z))
+        return score(*z[others]).exp().mean() - score(*z[pos_edge_index]).mean()
+
+    return loss
+
+
+@pytest.mark.parametrize("name", ["recon_loss", "objective"])
+def test_one_that_only_a_loss_applies_is_refused(bench, name):
+    make = with_methods(**{name: loss_by(distance)})
+    bench.assert_refused(f"`{name}` scores pairs", make, UNTYPED)
+    trains_unwarned(bench, with_methods(**{name: loss_by(lambda a, b: (a * b).sum(1))}))
+
+
+def test_a_loss_of_scores_is_no_decoder(bench):
+    make = with_methods(loss=lambda self, pos, neg: neg.sigmoid().mean() - pos.sigmoid().mean())
+    trains_unwarned(bench, make)

@@ -93,6 +93,8 @@ IN_VAIN = {
     "clamping all": lambda m, run: [it.data.clamp_(0, 0.1) for it in load(m, run).parameters()],
     "a row of a table": lambda m, _: m.table.weight.data[7].zero_(),
     "through numpy": lambda m, _: m.first.bias.detach().numpy().fill(1),
+    "forgetting statistics": lambda m, _: m.norm.reset_running_stats(),
+    "those that it loaded": lambda m, run: load(m, run).norm.reset_running_stats(),
     "drawing anew": lambda m, _: m.last.reset_parameters(),
     "a new layer": lambda m, _: setattr(m, "last", nn.Linear(WIDTH, graphs.CLASSES)),
     "in another precision": lambda m, _: m.half().gate.data.add_(1),

@@ -7,6 +7,7 @@ trains. See `journal/unfilled-arguments.md`.
 import contextlib
 import dis
 import inspect
+import itertools
 import re
 from collections.abc import Iterator, Mapping
 from pathlib import Path
@@ -18,6 +19,8 @@ from torch.utils._pytree import tree_leaves
 
 from stratum._command import PathLike
 from stratum._paths import is_url
+from stratum.dataset import Dataset
+from stratum.tracing import guard
 from stratum.tracing.module import LABELS, GraphShape, Offer, functions_entered, record, taken_by
 from stratum.tracing.refusal import Unsupported
 
@@ -44,11 +47,13 @@ class Contents:
     def __init__(self, dataset: PathLike, meta: Mapping[str, Any]) -> None:
         graph = GraphShape.of(meta)
         has_pairs = graph.task == "links"
-        # Beside labels, only the names of the kinds are kept. A bucket may have them.
+        # Beside labels, only the names of the kinds are kept. A bucket may have them, and a
+        # dataset from before seals does not say.
+        may_have_kinds = is_url(dataset) or not Dataset(dataset).seal
         has_kinds = (
             len(meta["pairs"]["kinds"]) > 1
             if has_pairs
-            else is_url(dataset) or Path(dataset, "node_types.txt").exists()
+            else may_have_kinds or Path(dataset, "node_types.txt").exists()
         )
         given = [
             ("x", "(node_)?feat(ure)?s?", graph.features),
@@ -64,6 +69,7 @@ class Contents:
         ]
         # Each with a pattern for its other usual names.
         self.given = {name: others for name, others, is_there in given if is_there}
+        self.of_vertices = ["y", "train_mask"] * (not has_pairs) + ["node_type"] * has_kinds
         self._withheld = {names: why for names, why, is_there in withheld if is_there}
 
     def why_withheld(self, name: str) -> str:
@@ -121,6 +127,18 @@ def check_offered(module: Module, graph: GraphShape, contents: Contents) -> None
                 f"its `forward` would use the dataset's `{offer.array}` as {where}, and is not "
                 f"given it there. Name `{offer.array}` among the arguments of the outermost "
                 "`forward`, and pass it on if you mean to"
+            )
+
+
+def check_unlabelled(module: Module, meta: Mapping[str, Any], contents: Contents) -> None:
+    """The same for labels, a mask and kinds, under any name."""
+    names = unexplained(module, GraphShape.of(meta))
+    for keyword, array in itertools.product(names, contents.of_vertices):
+        if guard.would_use(module, meta, Offer(array, keyword)):
+            raise Unsupported(
+                f"its `forward` takes `{keyword}`, which would stay `None`, and computes otherwise "
+                f"if that is the dataset's `{array}`. Remove the argument, or call the module from "
+                "a `forward` that lacks it"
             )
 
 

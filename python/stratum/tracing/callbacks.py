@@ -18,6 +18,7 @@ from stratum.tracing.weights import Edit, Origins, Writes
 # Epochs may be short, so after a look at the module it rests so many times as long.
 _REST = 10
 _OF_A_SCHEDULE = ("step_size", "gamma", "T_max", "eta_min", "base_lrs")
+_OTHER_WEIGHTS = "the module's weights to others than the run's"
 _ADVICE = (
     "For a rate, use `Job(scheduler=)`; for anything else, end the run and begin another from "
     "`to_pyg()`"
@@ -33,6 +34,7 @@ class _Watch:
         self.root, self.due, self.warnings = [self.module, learning.loss], 0.0, set[str]()
         # The tensors that training reads. Merely calling the module changes none of them.
         self.read: set[str] = set()
+        self.statistics: set[str] = set()
         self.kept, self.computed = self._kept(), self._computed()
         self.origins = Origins(self.module, set(self.read), run)
         self.may_copy = names_any(on_epoch, {"copy_", "load_state_dict"})
@@ -63,6 +65,7 @@ class _Watch:
             with as_left_by(training):
                 program = own and loss.trace(own, self.graph, training.is_flat, ignore_state)
             self.read = {name for it in needed([training.output]) for name in it.parameters}
+            self.statistics = {it.buffer for it in training.statistics}
             trained = training.outline(), training.reached, program
             return trained if training.reached else None, evaluation.outline()
         return None, None
@@ -80,11 +83,13 @@ class _Watch:
 
     def call(self, epoch: Any) -> None:
         before, step = self._stepping(), getattr(self.learning.scheduler, "last_epoch", None)
-        with Writes(self.origins) as writes:
+        with Writes(self.origins, self.statistics) as writes:
             self.on_epoch(epoch)
         for name in sorted(writes.edited(Edit.CONSTRAINT)):
             self._refuse(f"`{name}`", _ADVICE_ON_WEIGHTS)
         self.computed_weights = writes.edited(Edit.LINEAR)
+        if self.computed_weights & self.statistics:
+            self._warn(_OTHER_WEIGHTS, _ADVICE_ON_WEIGHTS)
         # The job's scheduler may well be stepped along, for its rates.
         is_stepped = step != getattr(self.learning.scheduler, "last_epoch", None)
         after = self._stepping()
@@ -110,7 +115,7 @@ class _Watch:
         for name, is_loaded in strangers.items():
             if not is_whole and (is_sure if name in buffers else not is_loaded):
                 self._refuse(f"`{name}`", _ADVICE_ON_WEIGHTS)
-            self._warn("the module's weights to others than the run's", _ADVICE_ON_WEIGHTS)
+            self._warn(_OTHER_WEIGHTS, _ADVICE_ON_WEIGHTS)
         self.due = time.monotonic() + _REST * (time.monotonic() - start)
 
     def _warn(self, what: str, advice: str) -> None:

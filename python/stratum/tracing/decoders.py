@@ -15,17 +15,20 @@ import torch
 from torch.nn import Module
 
 from stratum._command import warn
-from stratum.tracing import arguments
+from stratum.tracing import arguments, outside
 from stratum.tracing.layers import needed
-from stratum.tracing.module import Call, GraphShape, functions_entered, taken_by
+from stratum.tracing.module import Call, GraphShape, functions_entered, same_draws, taken_by
 from stratum.tracing.refusal import Unsupported, is_users_module
-from stratum.tracing.state import kept
+from stratum.tracing.state import borrowed, kept
+
+Named = tuple[str, Callable[..., Any]]
 
 _NAMED_AS_A_DECODER = re.compile(r"decod|predict|scor|link|(^|[._])rel(s|ations?)?([._]|$)")
 _NAMED_AS_PAIRS = re.compile(r"pair|edge_label|(^|_)(src|dst|tails?)($|_)")
 _NAMED_AS_SCORING = re.compile("decod|scor|energy|similarity|distance")
 _READY_MADE = re.compile("Decoder$|Similarity|Distance|Bilinear")
-# Only these are called to see what they compute. Any other method may write a file.
+_TAKES_PAIRS = re.compile(f"edge|link|ind(ex|ices)|pos|neg|{_NAMED_AS_PAIRS.pattern}")
+# These should give the dot product itself. Any other method may give any function of it.
 _ONLY_SCORES = re.compile(
     r"_?((link|edge|pair)_)?(forward|decoder?|scores?|logits|pred(ict)?|distance|similarity)"
     r"(_(link|edge|pair|score)s?)?"
@@ -46,7 +49,7 @@ def check_has_none(module: Module, graph: GraphShape, training: Call, is_typed: 
         for name, it in module.named_parameters()
         if it.numel() and name not in used and _NAMED_AS_A_DECODER.search(name.lower())
     ]
-    for name, scorer in _unused_scorers(module, graph):
+    for name, scorer in _unused(module, graph, list(_scorers(module))):
         may_call, name = _ONLY_SCORES.fullmatch(name.split(".")[-1]), name.removesuffix(".forward")
         with kept(module):
             module.eval()
@@ -55,13 +58,15 @@ def check_has_none(module: Module, graph: GraphShape, training: Call, is_typed: 
             doubted.append(name)
         elif is_typed or not any(are_products):
             raise Unsupported(f"`{name}` scores pairs in a way that the run would not. {advice}")
+    for name, method in _unused(module, graph, list(_losses(module))):
+        if _reads_more_than_products(module, method, training.output.width, is_typed):
+            raise Unsupported(f"`{name}` scores pairs in a way that the run would not. {advice}")
     for name in doubted[:1]:
         warn(f"`forward` does not use `{name}`, which may be a decoder. {advice}")
 
 
-def _unused_scorers(module: Module, graph: GraphShape) -> list[tuple[str, Callable[..., Any]]]:
-    """The parts and methods that may score pairs, and that `forward` does not call."""
-    scorers = list(_scorers(module))
+def _unused(module: Module, graph: GraphShape, scorers: list[Named]) -> list[Named]:
+    """Those of the parts and methods that `forward` does not call."""
     entered = functions_entered(module, graph, only_users=False) if scorers else {}
     named = {name for code in entered if code.co_name == "forward" for name in code.co_names}
     # A native function is not seen to be entered.
@@ -73,7 +78,7 @@ def _unused_scorers(module: Module, graph: GraphShape) -> list[tuple[str, Callab
     ]
 
 
-def _scorers(module: Module) -> Iterator[tuple[str, Callable[..., Any]]]:
+def _scorers(module: Module) -> Iterator[Named]:
     """Each under its part's name and its own."""
     given = taken_by(module)
     for path, part in module.named_modules():
@@ -95,6 +100,47 @@ def _scorers(module: Module) -> Iterator[tuple[str, Callable[..., Any]]]:
             )
             if len(needs) >= 2 and not encodes and _may_score(name, needs):
                 yield f"{path}.{name}".lstrip("."), method
+
+
+def _losses(module: Module) -> Iterator[Named]:
+    """The user's own methods that may take embeddings and pairs, whatever they return."""
+    for path, part in module.named_modules():
+        for name, function in inspect.getmembers(type(part), _is_written_in_python):
+            is_a_step = name.startswith("__") or (name, path) == ("forward", "")
+            if is_users_module(function.__module__) and not is_a_step:
+                needs = _required(method := getattr(part, name))[1:]
+                if needs and ("loss" in name or any(map(_TAKES_PAIRS.search, needs))):
+                    yield f"{path}.{name}".lstrip("."), method
+
+
+def _reads_more_than_products(
+    module: Module, method: Callable[..., Any], width: int, is_typed: bool
+) -> bool:
+    """Whether it scores pairs, and tells apart embeddings whose dot products are the same.
+
+    The call is stopped before it reaches outside the module.
+    """
+    count, others = min(width, 5), len(_required(method)) - 1
+    pairs = torch.combinations(torch.arange(count)).T
+    shared = torch.rand(count, count, generator=torch.Generator().manual_seed(0)) / count
+
+    def tried(lengths: float, given: list[torch.Tensor]) -> tuple[torch.Tensor, torch.Tensor]:
+        z = torch.linalg.cholesky(shared + shared.T + lengths * torch.eye(count))
+        z = torch.nn.functional.pad(z, (0, width - count)).requires_grad_()
+        with same_draws(), kept(module), borrowed(module, torch.clone), torch.enable_grad():
+            with outside.refused(module.eval(), None, ()), outside.watched():
+                result = method(z.clone(), *given)
+            if result.numel() not in (1, given[0].shape[-1]):
+                raise ValueError("it gives no scores")
+            return result, torch.autograd.grad(result.sum(), z)[0]
+
+    ways = [lambda it: [it] * others, lambda it: [*it, *it][:others]]
+    for way in ways:
+        with contextlib.suppress(Exception):
+            (usual, slope), (longer, _) = tried(2, way(pairs)), tried(5, way(pairs))
+            if not torch.allclose(slope, tried(2, way(pairs[:, :1].expand_as(pairs)))[1]):
+                return is_typed or not torch.allclose(usual, longer, atol=1e-4)
+    return False
 
 
 def _is_written_in_python(member: Any) -> bool:

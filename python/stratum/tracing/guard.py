@@ -9,7 +9,6 @@ from torch's than torch's own moves when its inputs change in their last digits.
 import contextlib
 import functools
 import itertools
-import random
 import sys
 import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -27,10 +26,12 @@ from stratum.tracing import piece
 from stratum.tracing.module import (
     Call,
     GraphShape,
+    Offer,
     call_with,
     forget_caches,
     may_take_a_matrix,
     record,
+    same_draws,
     state_of,
     tables_of,
 )
@@ -114,6 +115,7 @@ class _Twin:
         self.y, self.mask = self.extras["y"], self.extras["train_mask"]
         self.y = self.y.flatten() if is_flat else self.y
         self.keeps_ties = False
+        self.offer: Offer | None = None
         self.each_pass: Callable[[], contextlib.AbstractContextManager[Any]]
         self.each_pass = contextlib.nullcontext
         self.ones = torch.ones(arrays["edge_index"].shape[1], dtype=dtype)
@@ -135,7 +137,7 @@ class _Twin:
             extras["adj_t"] = sparse_matrix(inputs["edge_index"].flip(0), values, len(self.y))
         self.module.train(training)
         with torch.set_grad_enabled(training):
-            return call_with(self.module, inputs, extras)
+            return call_with(self.module, inputs, extras, self.offer)
 
     def _shaker(self, seed: int) -> Callable[[torch.Tensor], torch.Tensor]:
         return functools.partial(_alike, _shaker(seed)) if self.keeps_ties else _shaker(seed)
@@ -260,27 +262,22 @@ def _on_a_piece(module: Module, graph: GraphShape, *others: Any) -> Iterator[int
         tensor = (tensor[:vertices] if is_table else tensor).to("cpu", copy=True)
         return tensor.float() if tensor.dtype in (torch.float16, torch.bfloat16) else tensor
 
-    everything, draws = [module, *others], (random.getstate(), np.random.get_state())
     with (
         torch.inference_mode(False),
-        torch.random.fork_rng([]),
+        same_draws(),
         _on_one_thread(),
         warnings.catch_warnings(),
         np.errstate(all="ignore"),
         kept(module),
         kept(others),
-        borrowed(everything, copy),
+        borrowed([module, *others], copy),
     ):
         warnings.simplefilter("ignore")
         forget_caches(module, graph)
         for part in module.modules() if has_tables else ():
             counts = (k for k, it in vars(part).items() if type(it) is int and it == graph.vertices)
             vars(part).update(dict.fromkeys(list(counts), vertices))
-        try:
-            yield vertices
-        finally:
-            random.setstate(draws[0])
-            np.random.set_state(draws[1])
+        yield vertices
 
 
 def _judged(compare: Callable[[], Verdict], graph: GraphShape) -> Verdict:
@@ -431,6 +428,25 @@ def _steps_of(run: Callable[[], Any]) -> list[tuple[Any, int, int]]:
     finally:
         sys.settrace(before)
     return steps
+
+
+def would_use(module: Module, meta: Mapping[str, Any], offer: Offer) -> bool:
+    """Whether the module gives other rows with it. What fails with it was not meant for it."""
+    graph = GraphShape.of(meta)
+    with contextlib.suppress(Exception, Undecided), _on_a_piece(module, graph) as vertices:
+        made = piece.made_up(meta, vertices)
+        arrays = piece.finished(made, meta, _task(graph), graph.outputs, may_take_a_matrix(module))
+        twin, results = _Twin(module, arrays, _task(graph)), []
+        twin.extras["node_type"] = torch.arange(vertices) % 2
+        for twin.offer in (None, offer):
+            with kept(module), same_draws():
+                results.append(twin.call(True))
+        plain, given = results
+        if isinstance(given, torch.Tensor) and given.shape == plain.shape:
+            return not torch.allclose(plain, given, 0, 0, equal_nan=True)
+        # For links that is the score of a pair, which `decoders.py` judges.
+        return graph.task != "links"
+    return False
 
 
 def check_copy(module: Module, meta: Mapping[str, Any], program: Mapping[str, Any]) -> Verdict:

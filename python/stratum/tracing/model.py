@@ -83,6 +83,7 @@ def _trace(
         _check_reached([it for it in idle if it not in training.reached], graph)
         if graph.task == "links" and not learning.names_its_decoder:
             decoders.check_has_none(module, graph, training, meta["pairs"]["types"] > 0)
+        arguments.check_unlabelled(module, meta, contents)
         weights = {name: it.detach().float().cpu().numpy().copy() for name, it in state.items()}
         written = _written(state, learned, training, evaluation, graph.vertices)
     for doubt in sorted(training.doubts):

@@ -296,7 +296,7 @@ def _call_with(
     if parameters[0].name == "data":
         from torch_geometric.data import Data
 
-        inputs = inputs | {"data": Data(**inputs, **extras)}
+        inputs = inputs | {"data": Data(**inputs | extras)}
     inputs = inputs | {name: extras[name] for name in {"adj_t"} & names.keys() & extras.keys()}
     for at, parameter in enumerate(parameters):
         name, variadic = parameter.name, parameter.kind in (kinds.VAR_POSITIONAL, kinds.VAR_KEYWORD)
@@ -326,7 +326,7 @@ def _call_with(
                 )
             )
     if offer and offer.keyword:
-        named[offer.keyword] = inputs[offer.array]
+        named[offer.keyword] = (inputs | extras)[offer.array]
     elif offer:
         arguments.append(inputs[offer.array])
     return module(*arguments, **named)
@@ -426,15 +426,20 @@ def functions_entered(
     return entered
 
 
+def _of_vertices(recorder: Recorder, graph: GraphShape, name: str) -> StandIn:
+    """Stands for the labels, a mask or the kinds."""
+    is_wide = name == "y" and graph.task != "classes"
+    dtype = torch.float32 if is_wide else torch.bool if "mask" in name else torch.int64
+    shape = (graph.vertices, graph.outputs)[: 1 + is_wide]
+    row = recorder.tensors.ops.record("given", name, [], graph.outputs if is_wide else 1)
+    return recorder.given(Traced(shape, dtype, 0, row.columns.reshape(1, *shape[1:])))
+
+
 def _labels(recorder: Recorder, graph: GraphShape) -> dict[str, StandIn]:
     """The user's `Data` has them, so a module that asks must find them, and may go no further."""
     labels = {}
     for name in LABELS if graph.task != "links" else ():
-        dtype = (
-            torch.bool if name != "y" else torch.int64 if graph.task == "classes" else torch.float32
-        )
-        shape = (graph.vertices, graph.outputs)[: 1 + dtype.is_floating_point]
-        labels[name] = recorder.given(recorder.tensors.filled(shape, 0, dtype))
+        labels[name] = _of_vertices(recorder, graph, name)
         labels[name].useless = (
             f"it reads `data.{name}`, which only the loss is given. To use known labels as "
             "features, add them to `x` before import"
@@ -522,6 +527,18 @@ def _lent(module: Module, recorder: Recorder) -> Iterator[None]:
         for hook in hooks:
             hook.remove()
         restore(saved)
+
+
+@contextlib.contextmanager
+def same_draws() -> Iterator[None]:
+    """Afterwards the generators of torch, numpy and `random` are as they were."""
+    draws = random.getstate(), np.random.get_state()
+    try:
+        with torch.random.fork_rng([]):
+            yield
+    finally:
+        random.setstate(draws[0])
+        np.random.set_state(draws[1])
 
 
 @contextlib.contextmanager

@@ -2,12 +2,16 @@
 
 A call that keeps no state and asks nothing of the outside does the same for ever, so it is enough
 to watch the calls that a trace makes anyway. They are watched as a profiler would, on this thread
-alone, and each way out is stopped before it is taken.
+alone, and each way out is stopped before it is taken. A profiler does not hear native code call
+native code, or read shared memory. So a function is also stopped if it names a thing that would.
 """
 
 import contextlib
+import ctypes
 import datetime
+import functools
 import io
+import itertools
 import os
 import queue
 import random
@@ -16,17 +20,23 @@ import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextvars import ContextVar
-from types import CodeType, FrameType
+from pathlib import Path
+from types import BuiltinFunctionType, CodeType, FrameType
 from typing import Any, NoReturn
 
+import numpy as np
 import torch
 
 from stratum.errors import UnsupportedOperationError
 from stratum.tracing.refusal import is_users, module_of, quoted
-from stratum.tracing.state import listed, names_in, own_modules, reachable, remedy
+from stratum.tracing.state import by_attributes, listed, names_in, own_modules, reachable, remedy
 
 # The modules whose native functions and methods lead outside, and those among them that do not.
 _SYSTEM = {"time", os.name, "io", "_io", "_csv", "_socket", "_queue", "select", "sqlite3"}
+_SYSTEM |= {"mmap", "resource", "fcntl", "_uuid"}
+# What these packages' objects hold or do, another process or native code decides.
+_FOREIGN = ("multiprocessing", "mmap")
+_MOST_ENTRIES = 100
 _HARMLESS = {"sleep", "fspath", "getpid", "getcwd", "cpu_count", "_path_normpath", "text_encoding"}
 # These open a file in native code, so it is their own call that must be stopped.
 _OF_FILES = {"tofile", "fromfile", "from_file"}
@@ -35,6 +45,7 @@ _FILE_FORMATS = re.compile(
     r"|pyarrow\.[\w.]+\.(read|write)_\w+|h5py\.[\w.]+\.make_fid"
 )
 _CALENDAR = {"now", "utcnow", "today"}
+_DATES = re.compile("datetime64|M8|Timestamp|to_datetime|Period")
 _OF_THREADS = {
     id(getattr(owner, name).__code__)
     for owner, names in {
@@ -53,6 +64,7 @@ _TORCHS_FILES = ("torch.serialization", "torch.utils.tensorboard")
 # By these names an optimizer or a scheduler tells how far the job has come.
 _PROGRESS = ("last_epoch", "_step_count", "get_last_lr", "param_groups", "state", "state_dict")
 _STEPPERS = (torch.optim.Optimizer, torch.optim.lr_scheduler.LRScheduler)
+_REACHES = "reaches outside the module, where things change"
 
 
 class _Stopped(BaseException):
@@ -76,6 +88,7 @@ class _Watch:
         self.held = {id(it): (path, it) for path, it in held}
         self.stepper = next((path for path, it in held if isinstance(it, _STEPPERS)), "")
         self.seen: dict[int, CodeType] = {}
+        self.shared = _shared_memory()
         self.refusal = ""
         self.is_on = False
         # Whoever was listening to this thread's calls goes on hearing them.
@@ -97,6 +110,29 @@ class _Watch:
                 self.seen[id(code)] = code
                 if self.is_own(module_of(frame)):
                     self._check_names(code)
+            # A generator is entered again for each entry.
+            if not _is_resumed(frame) and self.is_own(module_of(frame)):
+                self._check_unheard(frame)
+
+    def _check_unheard(self, frame: FrameType) -> None:
+        functions = [it.rpartition(".")[2] for it in self.ignore_state]
+        for path, thing in _named_by(frame):
+            is_out = _is_unheard(thing) or self._is_shared(thing)
+            if is_out and not (
+                path.rpartition(".")[2] in functions
+                or listed([path, self.held.get(id(thing), [""])[0]], self.ignore_state)
+            ):
+                name = self.held.get(id(thing), [path])[0]
+                self._stop(name, _REACHES, frame.f_code, frame.f_lineno)
+
+    def _is_shared(self, thing: Any) -> bool:
+        if type(thing) is torch.Tensor and thing.layout == torch.strided:
+            address = thing.data_ptr()
+        elif isinstance(thing, np.ndarray | memoryview | ctypes.Array | ctypes._SimpleCData):
+            address = np.asarray(thing).ctypes.data
+        else:
+            return False
+        return isinstance(thing, np.memmap) or any(address in it for it in self.shared)
 
     def _leaving(self, innermost: FrameType, name: str, receiver: Any) -> None:
         """The way out is named as the user's code took it: by the object, or else the function."""
@@ -117,8 +153,7 @@ class _Watch:
         holder, _ = self.held.get(id(receiver), ("", None))
         functions = [it.rpartition(".")[2] for it in self.ignore_state]
         if name not in functions and not listed([holder], self.ignore_state):
-            what = "reaches outside the module, where things change"
-            self._stop(holder or name, what, frames[own].f_code, frames[own].f_lineno)
+            self._stop(holder or name, _REACHES, frames[own].f_code, frames[own].f_lineno)
 
     def _check_names(self, code: CodeType) -> None:
         """These change as torch trains, but not in a trace."""
@@ -146,6 +181,51 @@ def _leads_outside(function: Any) -> bool:
     if (function.__module__ or type(owner).__module__) in _SYSTEM:
         return name not in _HARMLESS and not isinstance(owner, io.StringIO | io.BytesIO)
     return False
+
+
+def _is_resumed(frame: FrameType) -> bool:
+    """A frame is entered at a `RESUME`, whose argument is 0 only at the function's start."""
+    return frame.f_code.co_code[frame.f_lasti + 1] & 3 != 0
+
+
+def _named_by(frame: FrameType) -> Iterator[tuple[str, Any]]:
+    """What a function that is about to run can get by its names, and the entries of that."""
+    named, names = names_in(frame.f_code)
+    scope = {it: sys.modules[it] for it in names if it in sys.modules}
+    scope |= {it: frame.f_globals[it] for it in named if it in frame.f_globals} | frame.f_locals
+    found = list(by_attributes(scope.items(), names, lambda it: not isinstance(it, torch.Tensor)))
+    for path, thing in found:
+        yield path, thing
+        if isinstance(thing, dict | list | tuple):
+            entries = thing.values() if isinstance(thing, dict) else thing
+            some = itertools.islice(entries, _MOST_ENTRIES)
+            yield from ((path, it) for it in some if not isinstance(it, type))
+    # numpy and pandas read the clock for these words.
+    words = {it for it in (*frame.f_code.co_consts, *names) if isinstance(it, str)}
+    words |= {it for _, it in found if type(it) is str}
+    if words & _CALENDAR:
+        yield from ((it, datetime.date.today) for it in sorted(words) if _DATES.match(it))
+
+
+def _is_unheard(thing: Any) -> bool:
+    """Whether it leads outside without a call that a profiler hears of."""
+    if isinstance(thing, functools.partial):
+        is_native = isinstance(thing.func, BuiltinFunctionType)
+        return _leads_outside(thing.func) if is_native else _is_unheard(thing.func)
+    if isinstance(thing, type):
+        return issubclass(thing, io.FileIO) or thing.__module__ in ("mmap", "_socket", "sqlite3")
+    if isinstance(thing, BuiltinFunctionType):
+        return bool(thing == datetime.date.today)
+    is_native = isinstance(thing, ctypes.CDLL | ctypes._CFuncPtr)  # type: ignore[attr-defined]
+    return is_native or str(type(thing).__module__).startswith(_FOREIGN)
+
+
+def _shared_memory() -> list[range]:
+    """The addresses that a file or another process can change. Only Linux tells."""
+    with contextlib.suppress(OSError):
+        spans = re.findall(rb"(?m)^(\w+)-(\w+) ...s", Path("/proc/self/maps").read_bytes())
+        return [range(int(start, 16), int(end, 16)) for start, end in spans]
+    return []
 
 
 def _since_stratum(innermost: FrameType) -> list[FrameType]:

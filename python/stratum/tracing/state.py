@@ -22,7 +22,8 @@ import sys
 import threading
 import types
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from contextvars import ContextVar
 from dataclasses import dataclass
 from numbers import Number
 from typing import Any
@@ -131,6 +132,9 @@ class _Walk:
                 for key, it in list(entries):
                     if not isinstance(it, Number | str):
                         yield f"{path}[{key if isinstance(key, int | str) else id(key)!r}]", it
+        elif isinstance(thing, ContextVar):
+            with contextlib.suppress(LookupError):
+                yield path, thing.get()
         elif isinstance(thing, types.FunctionType):
             yield from self._within_function(path, thing)
         elif isinstance(thing, functools.partial):
@@ -204,13 +208,29 @@ def names_any(root: Any, names: set[str]) -> bool:
     return any(names & {*names_in(it)[1]} for it in codes if "-packages" not in it.co_filename)
 
 
+def by_attributes(
+    roots: Iterable[tuple[str, Any]], names: Collection[str], enters: Callable[[Any], bool]
+) -> Iterator[tuple[str, Any]]:
+    """The `roots`, and what code with those `names` can get from them, whoever's they are."""
+    seen, waiting = {}, deque(roots)
+    while waiting:
+        path, thing = waiting.popleft()
+        yield path, thing
+        if id(thing) not in seen and enters(thing):
+            seen[id(thing)] = thing
+            kinds = (thing if isinstance(thing, type) else type(thing)).__mro__
+            for held in (getattr(it, "__dict__", {}) for it in (thing, *kinds)):
+                waiting += ((f"{path}.{it}", held[it]) for it in sorted(held.keys() & names))
+
+
 # Seeing it change.
 
 
 def readings(root: Any, name: str) -> dict[str, list[Any]]:
     """All that `root`, which is called `name`, keeps outside its weights, in a form to compare."""
     walk, found = _Walk(root, True), defaultdict[str, list[Any]](list)
-    for path, thing in walk(root, name):
+    things = list(walk(root, name))
+    for path, thing in [*things, *_in_libraries(things, walk)]:
         if not (isinstance(thing, Slot) or path.endswith("num_batches_tracked")):
             parts = []
             if walk.is_holder(thing):
@@ -221,6 +241,25 @@ def readings(root: Any, name: str) -> dict[str, list[Any]]:
                 parts = _data_in(thing) or _outermost_in(thing)
             found[path] += map(_reading, [thing, *parts])
     return found
+
+
+def _in_libraries(things: list[tuple[str, Any]], walk: _Walk) -> Iterator[tuple[str, Any]]:
+    """Of what a library's module, class or object holds, the part that the user's code names."""
+
+    def is_closed(thing: Any) -> bool:
+        is_code = isinstance(thing, type | types.ModuleType)
+        if is_code:
+            return not walk.is_own(thing.__module__ if isinstance(thing, type) else thing.__name__)
+        is_open = isinstance(thing, Slot | types.FunctionType) or walk.is_holder(thing)
+        return not is_open and bool(getattr(thing, "__dict__", None)) and not _has_data(thing)
+
+    functions = (it for _, it in things if isinstance(it, types.FunctionType))
+    own = (it.__code__ for it in functions if walk.is_own(it.__globals__.get("__name__")))
+    names = {name for it in own for name in names_in(it)[1]}
+    roots = [it for it in things if is_closed(it[1])]
+    known = {id(it) for _, it in things if not isinstance(it, (Number, *_WORDS))}
+    found = by_attributes(roots, names, is_closed)
+    return (it for it in found if id(it[1]) not in known and not isinstance(it[1], io.IOBase))
 
 
 def _outermost_in(thing: Any) -> list[Any]:

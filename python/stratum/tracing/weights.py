@@ -113,9 +113,9 @@ class Writes(TorchDispatchMode):
     # Or torch raises at `cond` and the like.
     supports_higher_order_operators = True
 
-    def __init__(self, origins: Origins) -> None:
+    def __init__(self, origins: Origins, statistics: set[str]) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self.origins = origins
+        self.origins, self.names = origins, origins.names | statistics
         self.edits = weakref.WeakKeyDictionary(dict.fromkeys(self._weights(), Edit.NONE))
 
     @classmethod
@@ -128,7 +128,8 @@ class Writes(TorchDispatchMode):
         return {name for it, name in self._weights().items() if self.edits.get(it) == edit}
 
     def _weights(self) -> dict[torch.UntypedStorage, str]:
-        memories = ((_memory(it), name) for name, it in self.origins.state().items())
+        state = state_of(self.origins.module).items()
+        memories = ((_memory(it), name) for name, it in state if name in self.names)
         return {it: name for it, name in memories if it is not None}
 
     def _edit_of(self, operands: Any) -> Edit | None:
@@ -161,12 +162,15 @@ class Writes(TorchDispatchMode):
         if (memory := _memory(target)) is None:
             return
         edit, name = self._edit_of(source), self._weights().get(memory)
-        if name and target.numel() < self.origins.state()[name].numel():
+        callers = [frame.f_code for frame, _ in traceback.walk_stack(None)]
+        if name and name not in self.origins.names and Module._call_impl.__code__ in callers:
+            # A norm that is called updates its own statistics.
+            return
+        if name and target.numel() < state_of(self.origins.module)[name].numel():
             edit = max(self._edit_of([source, target]) or Edit.NONE, Edit.LINEAR)
         if name or edit is not None:
             self.edits[memory] = edit or Edit.NONE
         else:
             self.edits.pop(memory, None)
-        callers = (frame.f_code for frame, _ in traceback.walk_stack(None))
         if name and Module.load_state_dict.__code__ in callers:
             self.origins.loaded |= _marks({name: target})

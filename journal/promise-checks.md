@@ -63,7 +63,9 @@ No weights are lost, and in one try a second `train` logged the missing epoch. W
 | 185a706d: the busiest of 13 partitions may have 1.12 times the mean, not 1.10 | No document claims 1.10. The planner's stated aim is 1.25, which another test holds. The looser bound also covers the two graphs for which no need was noted. |
 
 **What was done about it.** The monitor now tells `resumed` and the missing epochs before the end of a run that has diverged. The test also suspends `train`, which fails without that fix.
-It holds the log to `status`, and to within five epochs of the reference. A run that fails for another cause has not resumed, and its log is as before. No audit was recorded after this fix.
+It holds the log to `status`, and to within five epochs of the reference. No audit was recorded after this fix.
+It first covered divergence alone, on the wrong guess that a run which fails otherwise has not resumed. Any failure, and a stop, can follow epochs that were saved in a stall,
+and a command that attaches to a failed run may lack pages of records. The monitor now tells them before every end (`late_listeners.rs`).
 
 **`status --join` could be one epoch behind the folder.** `test_join_is_not_behind_the_folder[slurm]` failed in a full run, and then in 3 of 24 copies side by side, two of them of 075f0b3. An agent learnt the silent machine's
 record during the call, too late to be counted, and that machine's store was then read only from the record after it. It is now read from the first epoch that is not counted, and 96 of 96 copies pass, with the test unchanged.

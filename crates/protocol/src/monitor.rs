@@ -71,6 +71,8 @@ pub struct Monitor {
     commit_log: CommitLog,
     /// The record that each machine was last found to lack, and the one that it has next.
     gaps: BTreeMap<Machine, (Epoch, Record)>,
+    /// The record that the log of a failed run waits for, and since when.
+    awaited: Option<(Epoch, Time)>,
     /// The newest word of any coordinator.
     run: Option<Arc<RunState>>,
     /// The first word that nodes run, of a coordinator that had just been heard.
@@ -335,16 +337,16 @@ impl Monitor {
             self.tell_epochs(limit.max(self.backlog()), &mut events);
         }
         match phase {
-            _ if self.spec.goal == Goal::Rest => self.tell_stall(now, &mut events),
-            Phase::Failed => {
-                // A run that diverges has resumed once to try again, which may have been too brief to be seen.
-                let has_diverged = self.obstacle().is_some_and(|it| it.cause == Cause::Diverged);
-                if has_diverged && self.told.epoch < self.saved {
-                    self.tell_resumed(self.running, &mut events);
-                    self.tell_epochs(self.saved, &mut events);
+            _ if self.spec.goal == Goal::Rest => {
+                if self.is_over() {
+                    self.tell_last_epochs(&mut events);
                 }
-                self.ended = true;
-                events.extend(self.obstacle().map(Event::Failed));
+                self.tell_stall(now, &mut events);
+            }
+            Phase::Failed => {
+                self.tell_last_epochs(&mut events);
+                self.ended = !self.awaits_records(now);
+                events.extend(self.obstacle().filter(|_| self.ended).map(Event::Failed));
             }
             // The pass is done, but the run that it interrupted cannot go on.
             Phase::Finished if self.paused.is_some() && !self.lasting_causes().is_empty() => {
@@ -411,6 +413,26 @@ impl Monitor {
             self.detector.note_saved();
             events.push(Event::Saved(record.clone()));
         }
+    }
+
+    /// The run is over. Epochs that were saved in its last stall show that it had resumed, too briefly to be seen.
+    fn tell_last_epochs(&mut self, events: &mut Vec<Event>) {
+        if self.commit_log.since(self.told.epoch + 1).first().is_some_and(|next| next.epoch <= self.saved) {
+            if self.told.stalled {
+                self.tell_resumed(self.running, events);
+            }
+            self.tell_epochs(self.saved, events);
+        }
+    }
+
+    /// Whether records of saved epochs are still on their way. A disk that gives none does not hold up the end.
+    fn awaits_records(&mut self, now: Time) -> bool {
+        let next = self.commit_log.next_epoch();
+        self.awaited.take_if(|&mut (epoch, _)| epoch != next);
+        next <= self.saved
+            && self.told.epoch < self.saved
+            && self.detector.present().any(|(_, it)| it.stored.known > next)
+            && now < self.awaited.get_or_insert((next, now)).1 + SILENCE
     }
 
     /// Reports a stall that has begun, and within one, whatever is new. Each report names all who hold the run up.

@@ -106,6 +106,54 @@ fn a_log_that_has_all_that_was_told_resumes_where_it_ends() {
     assert_eq!(monitor.poll(Time::ZERO), [Event::Resumed(6)]);
 }
 
+fn failed_for(cause: Cause) -> Heartbeat {
+    let mut heartbeat = in_phase(Phase::Failed);
+    heartbeat.stored.known = SAVED + 1;
+    heartbeat.run.iter_mut().for_each(|run| Arc::make_mut(run).obstacle = Some(Stall::new(cause, "why")));
+    heartbeat
+}
+
+/// All that is told after epoch 6, while the first `pages` of the records come.
+fn last_words(spec: &RunSpec, heartbeat: &Heartbeat, stalled: bool, pages: usize) -> Vec<Event> {
+    let mut monitor = Monitor::new(Time::ZERO, spec.clone(), Told { anything: true, epoch: 6, stalled });
+    monitor.trust_log();
+    let (records, mut events) = (records(), Vec::new());
+    let mut pages = records.chunks(10).take(pages);
+    for now in (0..).map(|beat| HEARTBEAT * beat).take_while(|&now| now < STALL_DEADLINE) {
+        spec.machines.iter().for_each(|machine| monitor.hear(now, machine, heartbeat.clone()));
+        pages.next().inspect(|page| monitor.recall(&"a".into(), page[0].epoch, page));
+        events.extend(monitor.poll(now));
+    }
+    events
+}
+
+fn catching_up(stalled: bool) -> Vec<Event> {
+    let saved = records().into_iter().skip(7).map(Event::Saved);
+    stalled.then_some(Event::Resumed(6)).into_iter().chain(saved).collect()
+}
+
+#[test]
+fn a_run_that_fails_first_tells_every_saved_epoch() {
+    for cause in [Cause::Process, Cause::Corrupt, Cause::Network, Cause::Diverged] {
+        for stalled in [false, true] {
+            let expected = [catching_up(stalled), vec![Event::Failed(Stall::new(cause, "why"))]].concat();
+            assert!(last_words(&spec(), &failed_for(cause), stalled, usize::MAX) == expected, "{cause:?}");
+        }
+    }
+}
+
+#[test]
+fn so_does_one_that_is_stopped_in_a_stall() {
+    let rest = RunSpec { goal: Goal::Rest, ..spec() };
+    assert_eq!(last_words(&rest, &in_phase(Phase::Finished), true, usize::MAX), catching_up(true));
+}
+
+#[test]
+fn records_that_never_come_do_not_hide_a_failure() {
+    let events = last_words(&spec(), &failed_for(Cause::Process), true, 2);
+    assert!(matches!(events[..], [.., Event::Saved(Record { epoch: 19, .. }), Event::Failed(_)]));
+}
+
 /// The first stall of a command that hears only these of the two machines and their two spares from now on.
 fn first_stall_hearing(heard: &[&str], is_led: bool) -> Stall {
     let spec = RunSpec { others: ["c", "d"].map(Machine::from).into(), ..spec() };

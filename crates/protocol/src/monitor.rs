@@ -419,7 +419,7 @@ impl Monitor {
     fn tell_last_epochs(&mut self, events: &mut Vec<Event>) {
         if self.commit_log.since(self.told.epoch + 1).first().is_some_and(|next| next.epoch <= self.saved) {
             if self.told.stalled {
-                self.tell_resumed(self.running, events);
+                self.tell_resumed(self.run.as_ref().map(|run| run.generation), events);
             }
             self.tell_epochs(self.saved, events);
         }

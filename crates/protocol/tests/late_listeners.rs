@@ -145,7 +145,7 @@ fn a_run_that_fails_first_tells_every_saved_epoch() {
 #[test]
 fn so_does_one_that_is_stopped_in_a_stall() {
     let rest = RunSpec { goal: Goal::Rest, ..spec() };
-    assert_eq!(last_words(&rest, &in_phase(Phase::Finished), true, usize::MAX), catching_up(true));
+    assert!(last_words(&rest, &in_phase(Phase::Finished), true, usize::MAX) == catching_up(true));
 }
 
 #[test]

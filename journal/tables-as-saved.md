@@ -73,11 +73,28 @@ About 180 more tables were written with pandas, polars and DuckDB, and compared 
 | the labels `01` and `1` | one class | refused |
 | ids as UUIDs, as `1e+05`, or as pandas' range index; `NaN` as a split; labels as bytes | refused | read |
 
+## How often a label occurs
+
+The rules above looked only at which labels there are. Four kinds of file passed them, and counting each label's rows tells most of them apart (`source/doubts.rs`).
+
+| a file with | e29ac581 | now refused because | and this still imports unasked |
+|---|---|---|---|
+| the codes `1.1`, `2.7`, `3.4` | regression | they repeat, and either none is whole or the middle half of the rows skips over a fifth of the steps of the scale | ratings in halves, rounded measurements, logarithms of counts |
+| `USD 1.5`, or `USD 3` to `USD 87` | classes | a fraction stands apart from its word, or most rows differ | `E11.9`, `cluster 37` |
+| one `a/b` among `a` and `b` | a class | it is rarer than a part | `A`, `B` and `A/B` in equal numbers, `CD4+ T cell` |
+| `?`, `n.a.`, `Unknown` | a class | it has no letter or digit among names that do, or is a word for not knowing | `+` and `-`, `none` and `mild` |
+| shuffled row numbers in a later column | a feature | its 1,024 least values all differ, in a range where measurements would repeat | lengths, timestamps |
+
+Repetition alone would refuse every rating, and one skipped step refused 6,000 measurements rounded to two places. Taking a placeholder for missing would drop a true class called `unknown`, so each answer has an option, and `--task classes`
+is neither. Comparing a column's first values, as before, would have called timestamps row numbers in a table of many millions, since a few thousand of those differ by chance.
+
 ## What still passes unseen
 
-- Codes that are all distinct fractions, in a CSV, are regression targets unless `--task classes` is given.
-- Lists so few that under three of them show their terms to move are classes, unless bars or semicolons join them.
-- `?` or `-` for a missing label is a class, and so is a quantity that follows a word, as in `USD 1.5`.
+Each of the first four is, byte for byte, also an ordinary clean file.
+
+- Codes that fill a scale are ratings, and codes that hardly repeat are measurements.
+- `USD 5` and `USD 10`, repeated, are as `cluster 5` and `cluster 10`. `-999` is a target.
+- One `A/B` that is as common as `A` and `B` is a class.
+- Under a twentieth of a larger table's row numbers are as lengths. Those in order in a later column are as ages, and get a warning.
 - Ids that are pandas' range index follow the rows' positions, as they do in pandas, even if another library has sorted the file since.
-- Shuffled row numbers under a name of the user's own are a feature, unless they are the first column and lie close together.
 - An unlabelled table of vertices with no header loses its first row, if the user names that row's id as the column, the id is no number, and no edge touches it.

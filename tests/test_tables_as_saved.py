@@ -471,3 +471,85 @@ def test_a_separator_that_is_missing_or_wrong_is_told(lab):
 def test_codes_that_differ_by_leading_zeros_are_not_merged(lab):
     assert '"01" and "1" are one number' in refused_labels(lab, cycled("01", "1", "0"))
     assert labels(lab, cycled("00", "01"))[:2] == ("classes", cycled([0], [1]))
+
+
+@pytest.mark.parametrize("suffix", [".tsv", ".parquet"])
+@pytest.mark.parametrize("mark", ["?", "-", "--", ".", "n.a.", "Unknown", "(missing)", "#REF!"])
+def test_a_placeholder_is_no_class_unasked(lab, mark, suffix):
+    def having(label):
+        columns = {"label": cycled("a", label, "b"), "split": cycled("train", "", "test")}
+        return tables(lab, VERTICES | columns, suffix=suffix)
+
+    for options in ([], ["--task=classes"], ["--label-separator=|"]):
+        assert f"--missing-label='{mark}'" in refused(lab, *having(mark), *options)
+    assert content(lab, *having(mark), f"--missing-label={mark}") == content(lab, *having(""))
+    assert labels(lab, cycled("a", mark), f"--class-name={mark}")[2] == ["a", mark]
+
+
+def test_a_usual_marker_may_be_a_class(lab):
+    assert labels(lab, cycled("None", "Mild"), "--class-name=None")[2] == ["None", "Mild"]
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        cycled("USD 1.5", "USD 2", "EUR 0.25"),
+        cycled("USD1.5", "USD2.5"),
+        cycled("pH 7.4", "pH 6.5", "neutral"),
+        [f"USD {3 * at}" for at in ROWS],
+        [f"Rs.{at}.50" for at in ROWS],
+    ],
+    ids=lambda it: it[0],
+)
+def test_an_amount_is_no_class_unasked(lab, values):
+    assert "looks like quantities" in refused_labels(lab, values)
+    assert labels(lab, values, "--task=classes")[2] == list(dict.fromkeys(values))
+
+
+@pytest.mark.parametrize("codes", ["1.1 2.7 3.4", "1.1 1.2 1.3", "250.0 250.1 401.9"])
+def test_fractions_that_repeat_as_codes_do_are_no_targets_unasked(lab, codes):
+    values = cycled(*codes.split())
+    assert "--task classes" in refused_labels(lab, values)
+    assert labels(lab, values, "--task=classes")[2] == codes.split()
+    assert labels(lab, values, "--task=regression")[0] == "regression"
+
+
+@pytest.mark.parametrize("joined", ["a/b", "a+b", "a & b", "a and b", "a,z", "a/z", "y|z"])
+def test_one_row_that_lists_labels_is_noticed(lab, joined):
+    values = [*cycled("a", "b")[1:], joined]
+    separator = refused_labels(lab, values).split("--label-separator '")[1].split("'")[0]
+    task, stored, _ = labels(lab, values, f"--label-separator={separator}")
+    assert (task, sum(stored[-1])) == ("multi-label", 2)
+
+
+def large(lab, count, **columns):
+    plain = {"id": range(count), "label": [0] * count, "split": ["train"] * count}
+    return tables(lab, plain | {"mass": [0.5] * count} | columns)
+
+
+@pytest.mark.parametrize(("count", "drawn_from"), [(30, 30), (300, 1000), (6000, 6000)])
+def test_shuffled_row_numbers_are_noticed_in_any_column(lab, count, drawn_from):
+    arguments = large(lab, count, place=np.random.default_rng(0).permutation(drawn_from)[:count])
+    assert "--ignore-column" in refused(lab, *arguments)
+    assert content(lab, *arguments, "--ignore-column=place") == content(lab, *large(lab, count))
+
+
+@pytest.mark.parametrize("count", [200, 6000])
+def test_ordinary_columns_raise_no_doubt(lab, count):
+    random = np.random.default_rng(0)
+    features = {
+        "length": random.lognormal(6, 1, count).astype(int),
+        "time": 1_700_000_000 + random.permutation(count),
+    }
+    for task, values in [
+        ("regression", random.integers(1, 11, count) / 2),
+        ("regression", random.normal(7, 1, count).round(1)),
+        ("regression", random.lognormal(1, 1, count).round(2)),
+        ("regression", np.log1p(random.poisson(3, count))),
+        ("regression", random.random(count).round(3) * (random.random(count) < 0.1)),
+        ("classes", [f"cluster {it}" for it in random.integers(40, size=count)]),
+        ("classes", random.choice(["E11.9", "I10", "C50.1"], count)),
+        ("classes", random.choice(["none", "mild", "non-mild", "Na"], count)),
+        ("classes", random.choice(["T cell", "CD4+ T cell"], count, p=[0.95, 0.05])),
+    ]:
+        assert task in imported(lab, *large(lab, count, label=values, **features))["labels"]

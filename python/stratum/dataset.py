@@ -204,6 +204,8 @@ class Dataset:
         kind_column: str | None = None,
         ignore_column: str | Sequence[str] = (),
         label_separator: str | None = None,
+        missing_label: str | Sequence[str] = (),
+        class_name: str | Sequence[str] = (),
         similar_names: Literal["merge", "keep"] | None = None,
         no_header: Role | Sequence[Role] = (),
         header: Role | Sequence[Role] = (),

@@ -104,6 +104,12 @@ struct Columns {
     /// What parts the names in a label that lists several, as in GO:1|GO:2. The task is then multi-label.
     #[arg(long, requires = "edges", value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
     label_separator: Option<String>,
+    /// What stands for a label that is not known, such as ? or -999. Repeat it for several.
+    #[arg(long, requires = "edges", value_name = "TEXT", allow_negative_numbers = true)]
+    missing_label: Vec<String>,
+    /// A label that is a class, though it looks like a missing one, such as unknown. Repeat it for several.
+    #[arg(long, requires = "edges", value_name = "TEXT")]
+    class_name: Vec<String>,
     /// Whether names of classes, types or kinds are one if they differ only in case, spacing or the like
     /// [default: refuse them]
     #[arg(long, requires = "edges", value_parser = one_of(SIMILAR_NAMES))]
@@ -168,6 +174,8 @@ impl Columns {
             kind_column: self.kind_column,
             ignored_columns: self.ignore_column,
             label_separator: self.label_separator,
+            missing_labels: self.missing_label,
+            class_names: self.class_name,
             similar_names: self.similar_names,
             format: TextFormat {
                 separator: self.separator,

@@ -3,33 +3,31 @@
 //! Names are numbered as they appear, which suits classes and nothing else. So names are refused where the task needs
 //! numbers, and also, unless the user says that they are classes, where they look like numbers or like lists.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::slice;
 
 use anyhow::Result;
 use stratum_base::{bad_input, warn};
 
-use super::names::{Coding, SimilarNames};
+use super::doubts::{
+    NAMES_OR_QUANTITIES, check_are_classes, check_are_quantities, check_placeholders, find_list,
+};
+use super::names::Coding;
 use super::rows::{Cell, Width};
-use super::{Array, ArrayWriter};
+use super::{Array, ArrayWriter, Tables};
 use crate::Task;
 use crate::names::CLASSES_FILE;
 use crate::workspace::Workspace;
 
 /// The spellings of so many numbers are compared with later ones, and so many names are enough to judge by.
 const COMPARED_SPELLINGS: usize = 1 << 12;
-/// More names than this that are all whole numbers with a unit, as `12 nM` is, are not taken for classes unasked.
-const MOST_GRADES: usize = 20;
-/// Fewer names than this may be made of others by chance.
-const TELLING_LISTS: usize = 3;
-const NAMES_OR_QUANTITIES: &str =
-    "add --task classes if the labels are names, or --task regression if they are quantities";
 /// In the place of a count of terms.
 const UNLABELLED: i64 = -1;
 
 /// Collects the labels of each row, with NaN for none.
 pub(super) struct LabelColumns<'a> {
     workspace: &'a Workspace<'a>,
+    tables: &'a Tables,
     classes: Coding<'a>,
     values: ArrayWriter<f32>,
     width: Width,
@@ -38,8 +36,10 @@ pub(super) struct LabelColumns<'a> {
     /// Unlabelled rows that are not written yet, since only a labelled one tells how long a list is.
     pending_rows: u64,
     has_warned: bool,
-    /// How each of the first numbers was written, by its bits.
-    spellings: HashMap<u64, String>,
+    /// Whether a class has been a fraction, so that all numbers are names.
+    has_codes: bool,
+    /// How each of the first numbers was written and how many rows have it, by its bits.
+    spellings: HashMap<u64, (String, u64)>,
     terms: Option<Terms<'a>>,
     /// Whether the table that is being read says that its labels are text.
     pub are_typed_as_text: bool,
@@ -53,11 +53,8 @@ struct Terms<'a> {
 }
 
 impl<'a> LabelColumns<'a> {
-    pub fn new(
-        workspace: &'a Workspace<'a>,
-        separator: Option<&'a str>,
-        similar: Option<SimilarNames>,
-    ) -> Result<Self> {
+    pub fn new(workspace: &'a Workspace<'a>, tables: &'a Tables) -> Result<Self> {
+        let separator = tables.label_separator.as_deref();
         if separator.is_some() && workspace.options.task.is_some_and(|task| task != Task::MultiLabel) {
             bad_input!("--label-separator makes the task multi-label; drop it, or drop --task");
         }
@@ -70,12 +67,14 @@ impl<'a> LabelColumns<'a> {
         };
         Ok(Self {
             workspace,
-            classes: Coding::new(workspace, CLASSES_FILE, similar),
+            tables,
+            classes: Coding::new(workspace, CLASSES_FILE, tables.similar_names),
             values: ArrayWriter::new(workspace)?,
             width: Width::default(),
             widths: Vec::new(),
             pending_rows: 0,
             has_warned: false,
+            has_codes: false,
             spellings: HashMap::new(),
             are_typed_as_text: false,
             terms: separator.map(terms).transpose()?,
@@ -83,11 +82,18 @@ impl<'a> LabelColumns<'a> {
     }
 
     pub fn push(&mut self, cells: &[Cell]) -> Result<()> {
+        let is_among = |names: &[String], cell: Cell| names.iter().any(|it| *it == cell.text());
+        let as_told = |&cell| match cell {
+            _ if is_among(&self.tables.missing_labels, cell) => Cell::Empty,
+            Cell::Text(name) if is_among(&self.tables.class_names, cell) => Cell::Name(name),
+            _ => cell,
+        };
+        let cells = &Vec::from_iter(cells.iter().map(as_told))[..];
         if let Some(marker) = cells.iter().find(|cell| cell.says_missing() && !matches!(cell, Cell::Empty))
             && !std::mem::replace(&mut self.has_warned, true)
         {
             warn(format_args!(
-                "the label {:?} is taken as missing; rename it if it is a class",
+                "the label {:?} is taken as missing; if it is a class, name it with --class-name or rename it",
                 marker.text()
             ));
         }
@@ -119,12 +125,22 @@ impl<'a> LabelColumns<'a> {
             )?;
         }
         match (task, fraction) {
-            (Some(_), Some(_)) => return Ok(vec![self.classes.code_name(&text)? as f32]),
+            (Some(_), _)
+                if fraction.is_some() || self.has_codes && cell.number().is_some_and(f64::is_finite) =>
+            {
+                self.begin_codes()?;
+                return Ok(vec![self.classes.code_name(&text)? as f32]);
+            }
             (None, Some(_)) if self.are_typed_as_text => {
                 bad_input!("the label {text:?} is a number in a column of text; {NAMES_OR_QUANTITIES}")
             }
             (None, Some(fraction)) => self.compare_spelling(fraction, &text, NAMES_OR_QUANTITIES)?,
             (None, None) => {
+                if let Some(whole) =
+                    cell.number().filter(|it| it.is_finite() && !text.bytes().all(|it| it.is_ascii_digit()))
+                {
+                    self.count_spelling(whole, &whole.to_string());
+                }
                 if let Some(flags) =
                     listed_numbers(&text).filter(|all| all.iter().all(|it| [0.0, 1.0].contains(it)))
                 {
@@ -133,28 +149,58 @@ impl<'a> LabelColumns<'a> {
                     return Ok(flags);
                 }
             }
-            (Some(_), None) => {}
+            (Some(_), _) => {
+                _ = cell.number().filter(|it| it.is_finite()).map(|it| self.count_spelling(it, &text))
+            }
         }
         let (known, code) = (self.classes.names().len(), self.classes.code(cell)?);
         // Quantities would go on to fill the memory with a name for each row.
         if task.is_none() && known < self.classes.names().len() && known == COMPARED_SPELLINGS {
-            check_are_classes("the labels", self.classes.names())?;
+            check_are_classes("the labels", &self.classes.tally())?;
         }
         Ok(vec![code as f32])
     }
 
-    /// No program writes both `1.1` and `1.10`, or `1` and `01`, for one number, but catalogues have both as codes.
-    fn compare_spelling(&mut self, number: f64, text: &str, advice: &str) -> Result<()> {
-        match self.spellings.get(&number.to_bits()) {
-            Some(earlier) if earlier != text => {
-                bad_input!("the labels {earlier:?} and {text:?} are one number; {advice}")
+    /// Makes names of the whole numbers that came before the first fraction, as `250.0` does before `250.1`.
+    fn begin_codes(&mut self) -> Result<()> {
+        if std::mem::replace(&mut self.has_codes, true) || self.spellings.is_empty() {
+            return Ok(());
+        }
+        self.classes = Coding::new(self.workspace, CLASSES_FILE, self.tables.similar_names);
+        let earlier =
+            std::mem::replace(&mut self.values, ArrayWriter::new(self.workspace)?).finish("labels", 1)?;
+        let texts =
+            self.spellings.iter().map(|(&bits, (text, _))| ((f64::from_bits(bits) as f32).to_bits(), text));
+        let texts = HashMap::<_, _>::from_iter(texts);
+        if texts.len() < self.spellings.len() || texts.len() == COMPARED_SPELLINGS {
+            bad_input!("it has a fraction after many or long whole numbers; put a letter before each code");
+        }
+        for rows in self.workspace.tasks(earlier.shape[0], 8) {
+            for value in earlier.floats(&[rows])? {
+                let code =
+                    texts.get(&value.to_bits()).map(|text| self.classes.code_name(text)).transpose()?;
+                self.values.extend(&[code.map_or(f32::NAN, |it| it as f32)])?;
             }
-            None if self.spellings.len() < COMPARED_SPELLINGS => {
-                self.spellings.insert(number.to_bits(), text.into());
-            }
-            _ => {}
         }
         Ok(())
+    }
+
+    /// No program writes both `1.1` and `1.10`, or `1` and `01`, for one number, but catalogues have both as codes.
+    fn compare_spelling(&mut self, number: f64, text: &str, advice: &str) -> Result<()> {
+        if let Some(earlier) = self.count_spelling(number, text).filter(|it| *it != text) {
+            bad_input!("the labels {earlier:?} and {text:?} are one number; {advice}")
+        }
+        Ok(())
+    }
+
+    /// Returns how the number was first written, if it is among those that are kept.
+    fn count_spelling(&mut self, number: f64, text: &str) -> Option<&str> {
+        if self.spellings.len() < COMPARED_SPELLINGS {
+            self.spellings.entry(number.to_bits()).or_insert_with(|| (text.into(), 0));
+        }
+        let (first, rows) = self.spellings.get_mut(&number.to_bits())?;
+        *rows += 1;
+        Some(first)
     }
 
     fn numbers(&mut self, cells: &[Cell]) -> Result<Vec<f32>> {
@@ -185,7 +231,9 @@ impl<'a> LabelColumns<'a> {
 
     pub fn finish(mut self, place: &str) -> Result<Array> {
         self.write_pending()?;
-        let names = self.classes.finish()?;
+        self.classes.finish()?;
+        let names = self.classes.tally();
+        check_placeholders(place, &names, &self.tables.class_names)?;
         if let Some(terms) = self.terms {
             if let Some((name, separator)) = find_list(&names).filter(|(_, it)| "|;,".contains(*it)) {
                 warn(format_args!(
@@ -196,6 +244,10 @@ impl<'a> LabelColumns<'a> {
         }
         if self.workspace.options.task.is_none() {
             check_are_classes(place, &names)?;
+            if self.spellings.len() < COMPARED_SPELLINGS {
+                let numbers = self.spellings.values().map(|(text, rows)| (text.as_str(), *rows));
+                check_are_quantities(place, &Vec::from_iter(numbers))?;
+            }
         }
         self.values.finish(place, self.width.get())
     }
@@ -243,81 +295,8 @@ impl Terms<'_> {
     }
 }
 
-/// Refuses names that are more likely quantities, or lists of names.
-fn check_are_classes(place: &str, names: &[String]) -> Result<()> {
-    if let Some(numbers) = names.iter().map(|name| number_in(name)).collect::<Option<Vec<_>>>()
-        && let Some(at) = numbers.iter().position(|it| it.contains(['.', ',']) || names.len() > MOST_GRADES)
-    {
-        bad_input!(
-            "{place} are text that looks like quantities, such as {:?}; write plain numbers, or add --decimal-comma if \
-             they have one, or --task classes if they are names",
-            names[at]
-        );
-    }
-    if let Some((name, separator)) = find_list(names) {
-        bad_input!(
-            "{place} look like lists, such as {name:?}; add --label-separator '{separator}' to give a vertex each \
-             label that it lists, or --task classes if each list is one class"
-        );
-    }
-    Ok(())
-}
-
-/// The number in a name that is one but for a sign, a bound, a unit or the marks of another locale.
-fn number_in(name: &str) -> Option<&str> {
-    let is_digit = |it: char| it.is_ascii_digit();
-    let (first, last) = (name.find(is_digit)?, name.rfind(is_digit)?);
-    let number = &name[first..=last];
-    let has_only_marks = number.chars().all(|it| is_digit(it) || it.is_whitespace() || ".,'".contains(it));
-    // Enzymes are numbered as in 2.7.11.1.
-    let is_code = number.matches('.').count() > 1 && !number.contains(',');
-    let is_interval = name.starts_with('[') || name.ends_with(']') || number.contains(", ");
-    // As Python prints `tensor(1.5)`.
-    let is_wrapped = name[..first].trim_end_matches('-').ends_with('(') && number.contains('.');
-    (has_only_marks
-        && !is_code
-        && !is_interval
-        && (is_wrapped || !name[..first].contains(char::is_alphabetic)))
-    .then_some(number)
-}
-
-/// A name that joins others, and what it joins them with.
-fn find_list(names: &[String]) -> Option<(&String, char)> {
-    if names.iter().all(|name| within_brackets(name).is_some()) {
-        let has_commas = names.iter().any(|name| name.contains(','));
-        return Some((names.iter().max_by_key(|name| name.len())?, if has_commas { ',' } else { ' ' }));
-    }
-    ['|', ';', ',', ' ', '/', '+', '&'].into_iter().find_map(|mark| Some((joined_by(names, mark)?, mark)))
-}
-
-/// A name that `separator` makes a list of others, if the names show that it does.
-fn joined_by<'a>(names: &'a [String], separator: char) -> Option<&'a String> {
-    let parts = |name: &'a String| name.split(separator).map(str::trim);
-    let mut joined = names.iter().filter(|name| name.contains(separator));
-    if "|;".contains(separator) {
-        let mut uses = HashMap::<&str, usize>::new();
-        names.iter().flat_map(parts).for_each(|it| *uses.entry(it).or_default() += 1);
-        return joined.find(|name| parts(name).any(|part| uses[part] > 1));
-    }
-    // The others also stand within one name, as in "T cell, naive". There each part has its place, or comes twice, as in
-    // the genotype "A/A". The parts of lists stand alone too, or now first and now later.
-    let whole = HashSet::<&str>::from_iter(names.iter().map(String::as_str));
-    if ", ".contains(separator)
-        && let Some(name) = joined.clone().find(|name| parts(name).all(|part| whole.contains(part)))
-    {
-        return Some(name);
-    }
-    if joined.clone().any(|name| parts(name).skip(1).any(|part| Some(part) == parts(name).next())) {
-        return None;
-    }
-    let first = HashSet::<&str>::from_iter(joined.clone().filter_map(|name| parts(name).next()));
-    let later = HashSet::<&str>::from_iter(joined.clone().flat_map(|name| parts(name).skip(1)));
-    let is_term = |part| whole.contains(part) || first.contains(part) && later.contains(part);
-    joined.filter(|name| parts(name).all(is_term)).nth(TELLING_LISTS - 1)
-}
-
 /// The inside of a list as Python, PostgreSQL or R prints it.
-fn within_brackets(text: &str) -> Option<&str> {
+pub(super) fn within_brackets(text: &str) -> Option<&str> {
     let brackets = [("[", "]"), ("{", "}"), ("c(", ")")];
     let tuple = text.contains(',').then_some(("(", ")"));
     brackets.into_iter().chain(tuple).find_map(|(open, close)| text.strip_prefix(open)?.strip_suffix(close))

@@ -1,6 +1,7 @@
 //! What import reads. Every kind of source becomes the same arrays on disk, under PyTorch Geometric's names.
 
 mod array;
+mod doubts;
 mod features;
 mod ids;
 mod labels;

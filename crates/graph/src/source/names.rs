@@ -92,6 +92,8 @@ pub(super) struct Coding<'a> {
     similar: Option<SimilarNames>,
     /// Each name as it was first written, with its accents composed.
     names: Vec<String>,
+    /// How often each has been coded.
+    uses: Vec<u64>,
     /// By every spelling that has been seen.
     numbers: HashMap<String, u32>,
     /// By what all spellings of a name have in common.
@@ -103,7 +105,16 @@ pub(super) struct Coding<'a> {
 impl<'a> Coding<'a> {
     pub fn new(workspace: &'a Workspace<'a>, file_name: &'static str, similar: Option<SimilarNames>) -> Self {
         let (numbers, numbers_by_key) = Default::default();
-        Self { workspace, file_name, similar, names: Vec::new(), numbers, numbers_by_key, first: None }
+        Self {
+            workspace,
+            file_name,
+            similar,
+            names: Vec::new(),
+            uses: Vec::new(),
+            numbers,
+            numbers_by_key,
+            first: None,
+        }
     }
 
     /// NaN for a cell that is empty or says so.
@@ -139,6 +150,7 @@ impl<'a> Coding<'a> {
     /// The number of a name, even of one that could be read as a number.
     pub fn code_name(&mut self, name: &str) -> Result<u32> {
         if let Some(&number) = self.numbers.get(name) {
+            self.uses[number as usize] += 1;
             return Ok(number);
         }
         self.check_sort(name, true).and_then(|()| check_name(name))?;
@@ -155,6 +167,8 @@ impl<'a> Coding<'a> {
             Some(_) => {}
         }
         self.numbers.insert(name.into(), number);
+        self.uses.resize(self.names.len(), 0);
+        self.uses[number as usize] += 1;
         Ok(number)
     }
 
@@ -162,12 +176,17 @@ impl<'a> Coding<'a> {
         &self.names
     }
 
-    /// Lists the names in the dataset's file, if there are any, and returns them.
-    pub fn finish(self) -> Result<Vec<String>> {
+    /// Each name, and how often it has been coded.
+    pub fn tally(&self) -> Vec<(&str, u64)> {
+        self.names.iter().map(String::as_str).zip(self.uses.iter().copied()).collect()
+    }
+
+    /// Lists the names in the dataset's file, if there are any.
+    pub fn finish(&self) -> Result<()> {
         if !self.names.is_empty() {
             self.workspace.create(self.file_name)?.write_all((self.names.join("\n") + "\n").as_bytes())?;
         }
-        Ok(self.names)
+        Ok(())
     }
 }
 

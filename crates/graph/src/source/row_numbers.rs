@@ -1,6 +1,6 @@
 //! Tells the row numbers that data-frame libraries write from the features.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::Result;
@@ -44,8 +44,8 @@ const DOUBTFUL_NAMES: [&str; 16] = [
 ];
 /// These may be either too, with a number after them.
 const DOUBTFUL_PREFIXES: [&str; 4] = ["level_", "Unnamed: ", "_duplicated_", "..."];
-/// So many of a doubtful column's values are compared with each other.
-const COMPARED_VALUES: usize = 1 << 12;
+/// So many of a column's least values are compared with each other.
+const COMPARED_VALUES: usize = 1 << 10;
 /// In fewer rows than this, a column of any other name may count by chance.
 const TELLING_ROWS: u64 = 10;
 
@@ -87,36 +87,47 @@ pub(super) struct Watch {
     is_named: bool,
     /// Whether it is the file's first column, where an index is written under whatever name.
     is_first: bool,
-    greatest: f64,
     last: Option<f64>,
     rows: u64,
     /// The rows whose value is one more than the last. A frame that was joined from several starts again at times.
     steps: u64,
-    /// The first values of a column that is suspect by its name or place, while all differ, as after rows were shuffled or left out.
-    distinct: Option<HashSet<u64>>,
+    /// What the last row added to the one before, and whether every row has added the same.
+    stride: Option<f64>,
+    rises_evenly: bool,
+    /// The least values, while all differ, as they do after rows were shuffled or left out.
+    least: Option<BTreeSet<u64>>,
 }
 
 impl Watch {
     pub fn new(name: &str, is_first: bool, was_index: bool) -> Self {
         let is_named = was_index || has_index_name(name);
-        let distinct = (is_first || is_named || has_doubtful_name(name)).then(HashSet::new);
-        Self { is_named, is_first, greatest: 0.0, last: None, rows: 0, steps: 0, distinct }
+        let least = Some(BTreeSet::new());
+        Self { is_named, is_first, last: None, rows: 0, steps: 0, stride: None, rises_evenly: true, least }
     }
 
     /// Returns whether the column may still be row numbers.
     pub fn see(&mut self, value: Option<f64>) -> bool {
         let Some(value) = value.filter(|it| *it >= 0.0 && it.fract() == 0.0) else { return false };
-        self.steps += u64::from(self.last.replace(value) == Some(value - 1.0));
+        if let Some(stride) = self.last.replace(value).map(|last| value - last) {
+            self.steps += u64::from(stride == 1.0);
+            self.rises_evenly &= stride > 0.0 && self.stride.replace(stride).is_none_or(|it| it == stride);
+        }
         self.rows += 1;
-        self.greatest = self.greatest.max(value);
-        self.distinct.take_if(|seen| seen.len() < COMPARED_VALUES && !seen.insert(value as u64));
+        self.least.take_if(|least| {
+            let is_beyond = least.len() == COMPARED_VALUES && least.last() < Some(&(value as u64));
+            let is_repeat = !is_beyond && !least.insert(value as u64);
+            if least.len() > COMPARED_VALUES {
+                least.pop_last();
+            }
+            is_repeat
+        });
         true
     }
 
     /// Whether to leave the column out. One that is in doubt is refused.
     pub fn are_row_numbers(&self, path: &Path, name: &str) -> Result<bool> {
         let (path, counts) = (path.display(), self.rows > 1 && 10 * self.steps >= 9 * (self.rows - 1));
-        let (is_named, all_differ) = (self.is_named, self.distinct.is_some());
+        let (is_named, all_differ) = (self.is_named, self.least.is_some());
         if is_named && (counts || all_differ) || counts && has_doubtful_name(name) {
             warn(format_args!(
                 "import ignores {name} in {path}, which is taken as row numbers; if it is a feature, rename it, or \
@@ -125,9 +136,14 @@ impl Watch {
             return Ok(true);
         }
         // So many measurements within so small a range would have a repeat.
-        let is_dense = self.greatest <= (self.rows * (self.rows / TELLING_ROWS).min(100)) as f64;
-        let is_in_doubt =
-            all_differ && has_doubtful_name(name) || self.is_first && (counts || all_differ && is_dense);
+        let is_dense = self.least.as_ref().is_some_and(|least| {
+            let count = least.len() as u64;
+            least.last() <= Some(&(count * (count / TELLING_ROWS).min(if self.is_first { 100 } else { 20 })))
+        });
+        // Many a small table has a true feature that rises evenly.
+        let is_in_doubt = all_differ && has_doubtful_name(name)
+            || self.is_first && counts
+            || is_dense && (self.is_first || !self.rises_evenly);
         if is_named || is_in_doubt && self.rows >= TELLING_ROWS {
             bad_input!(
                 "column {name:?} of {path} may be row numbers; leave it out with --ignore-column, or choose the \

@@ -36,6 +36,8 @@ pub(super) enum Cell<'a> {
     Text(&'a str),
     /// Text with a comma or a point, in a file whose numbers are written as `12,5`.
     DecimalComma(&'a str),
+    /// Text that the user says is a name, whatever else it looks like.
+    Name(&'a str),
     Typed(&'a Field),
 }
 
@@ -52,7 +54,7 @@ impl<'a> Cell<'a> {
     }
 
     pub fn is_text(self) -> bool {
-        matches!(self, Self::Text(_) | Self::DecimalComma(_))
+        matches!(self, Self::Text(_) | Self::DecimalComma(_) | Self::Name(_))
     }
 
     fn of_field(field: &'a Field) -> Self {
@@ -72,7 +74,7 @@ impl<'a> Cell<'a> {
         };
         match self {
             Self::Empty => "".into(),
-            Self::Text(text) | Self::DecimalComma(text) => text.into(),
+            Self::Text(text) | Self::DecimalComma(text) | Self::Name(text) => text.into(),
             Self::Typed(Field::Bytes(bytes)) => hexadecimal(bytes.data()).into(),
             Self::Typed(&Field::Float(value)) if value.fract() == 0.0 => {
                 of_float(value.into(), f32::MANTISSA_DIGITS).into()
@@ -120,6 +122,7 @@ impl<'a> Cell<'a> {
             Self::Text("true" | "True" | "TRUE") | Self::Typed(Field::Bool(true)) => Some(1.0),
             Self::Text("false" | "False" | "FALSE") | Self::Typed(Field::Bool(false)) => Some(0.0),
             Self::Text(text) => text.parse().ok(),
+            Self::Name(_) => None,
             // There a point may part thousands.
             Self::DecimalComma(text) if text.contains('.') => None,
             Self::DecimalComma(text) => text.replace(',', ".").parse().ok(),

@@ -66,6 +66,10 @@ pub struct Tables {
     pub ignored_columns: Vec<String>,
     /// What parts the names in a label that lists several. The task is then multi-label.
     pub label_separator: Option<String>,
+    /// What stands for a label that is not known, besides the usual markers.
+    pub missing_labels: Vec<String>,
+    /// Labels that are classes, though they look like such markers.
+    pub class_names: Vec<String>,
     /// What to do with names that are nearly the same.
     pub similar_names: Option<SimilarNames>,
     /// How those tables are written that are text.
@@ -159,7 +163,7 @@ impl Tables {
     ) -> Result<Vertices> {
         require_somewhere(tables.iter(), &self.feature_columns, "--feature-column")?;
         let (mut blocks, mut splits, mut has_labels) = (Vec::new(), Vec::new(), false);
-        let mut y = LabelColumns::new(workspace, self.label_separator.as_deref(), self.similar_names)?;
+        let mut y = LabelColumns::new(workspace, self)?;
         let (mut kinds, mut kind_names) =
             (ArrayWriter::new(workspace)?, Coding::new(workspace, NODE_TYPES_FILE, self.similar_names));
         for (rows, file @ TableFile { name, path }) in tables.into_iter().zip(&self.vertices) {

@@ -144,7 +144,7 @@ def test_a_dataset_that_is_imported_anew_under_a_run_is_never_trained_on(lab):
 
 
 @pytest.fixture
-def bucket(lab):
+def bucket(lab, request):
     """The folder that a real S3 server serves as s3://graphs."""
     server = shutil.which("versitygw") or pytest.skip("versitygw, the S3 server, is not installed")
     (folder := lab.fresh("s3") / "graphs").mkdir(parents=True)
@@ -161,7 +161,12 @@ def bucket(lab):
             "XDG_CACHE_HOME": os.fspath(lab.fresh("cache")),
         }
         options = ["--access=researcher", "--secret=secret", f"--port={address}"]
-        running = lab.spawn(server, *options, "posix", "--nometa", folder.parent)
+        metadata = "--nometa"
+        # An upload in pieces needs the server to remember their ETags.
+        if getattr(request, "param", None) == "with metadata":
+            (sidecar := lab.fresh("metadata")).mkdir()
+            metadata = f"--sidecar={sidecar}"
+        running = lab.spawn(server, *options, "posix", metadata, folder.parent)
         running.wait_for("the server", listens)
     return folder
 

@@ -27,11 +27,8 @@ def test_no_argument_of_a_command_takes_one(lab, url):
     job = lab.job(lab.dataset(graphs.directed()), training={"epochs": 1})
     run = lab.reference(job)
     for command in (
-        ["import", source, url],
         ["import", url, "data"],
         ["import", source, "data", "--scratch", url],
-        ["import", "v.csv", "data", "--edges", url],
-        ["generate", url, "--vertices=100"],
         ["plan", url],
         ["train", job, "--salvage", url],
         ["reference", job, "--run", url],
@@ -72,7 +69,7 @@ def test_no_argument_in_python_takes_one(lab, url):
         lambda: stratum.Dataset.from_files(url, "data"),
         lambda: stratum.Dataset.from_files(lab.source(graph), url),
         lambda: stratum.Dataset.from_ogb(url, "data"),
-        lambda: stratum.Dataset.from_tables({"drug": url}, "e.csv", "data"),
+        lambda: stratum.Dataset.from_tables("v.csv", "e.csv", url),
         lambda: stratum.Job(dataset, url, model).train(),
         lambda: stratum.Job(dataset, "run", stratum.GCN(1, 4, initial_weights=url)).plan(),
         lambda: stratum.Job(dataset, "run", model, cluster={"scratch": url}).plan(),
@@ -84,6 +81,17 @@ def test_no_argument_in_python_takes_one(lab, url):
     ):
         with pytest.raises(stratum.BadInputError, match="is the URL"):
             call()
+
+
+@pytest.mark.parametrize("url", URLS)
+def test_tables_and_new_datasets_are_in_the_bucket(lab, bucket, url):  # noqa: F811
+    lab.stratum("import", lab.source(graphs.directed()), f"{url}/imported")
+    lab.stratum("generate", f"{url}/generated", "--vertices=100")
+    assert len(list(bucket.glob("place/*/meta.json"))) == 2
+    (bucket / "place/v.csv").write_text("id\na\nb\n")
+    (bucket / "place/e.csv").write_text("source,target\ndrug:a,drug:b\n")
+    made = stratum.Dataset.from_tables({"drug": f"{url}/v.csv"}, f"{url}/e.csv", "data")
+    assert (made.num_nodes, made.num_edges) == (2, 1)
 
 
 def test_a_bucket_that_has_become_a_path_is_still_read(lab, bucket):  # noqa: F811

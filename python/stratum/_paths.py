@@ -26,7 +26,7 @@ def local(given: PathLike, name: str) -> Path:
     if is_url(given):
         raise BadInputError(
             f"`{name}` is the URL {_restored(given)}: give a local path, and copy the files to or "
-            "from there. Only a job's `dataset` and a `new_graph` may be in a bucket"
+            "from there. Only tables, a job's `dataset` and a `new_graph` may be in a bucket"
         )
     return Path(given)
 

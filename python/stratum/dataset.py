@@ -9,7 +9,7 @@ import sys
 import tempfile
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any, Literal, Self, TypedDict, Unpack, cast
+from typing import Any, Literal, Protocol, Self, TypedDict, Unpack, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -30,7 +30,16 @@ _PIECE_ENTRIES = 1 << 24
 
 Task = Literal["classes", "multi-label", "regression"]
 Role = Literal["vertices", "edges", "pairs"]
-Tables = PathLike | Mapping[str, PathLike] | Mapping[tuple[str, str, str], PathLike]
+
+
+class Frame(Protocol):
+    """A data frame of pandas, polars, DuckDB or Arrow."""
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
+
+
+Table = PathLike | Frame
+Tables = Table | Mapping[str, Table] | Mapping[tuple[str, str, str], Table]
 
 
 class ImportOptions(TypedDict, total=False):
@@ -90,7 +99,11 @@ class Dataset:
     ) -> Self:
         """Runs the import, and shows what it decided."""
         options = {**options, "directed": options.get("undirected") is False}
-        print(execute("import", *sources, path, *flags(options)), end="", file=sys.stderr)
+        print(
+            execute("import", *sources, local(path, "path"), *flags(options)),
+            end="",
+            file=sys.stderr,
+        )
         return cls(path)
 
     @classmethod
@@ -187,7 +200,7 @@ class Dataset:
     @classmethod
     def from_tables(
         cls,
-        vertices: Tables,
+        vertices: Tables | None,
         edges: Tables,
         path: PathLike,
         *,
@@ -202,6 +215,9 @@ class Dataset:
         edge_feature_column: str | Sequence[str] = (),
         pairs: Tables | None = None,
         kind_column: str | None = None,
+        unknown_ends: Literal["add", "skip"] | None = None,
+        draw_split: tuple[float, float, float] | None = None,
+        split_seed: int | None = None,
         ignore_column: str | Sequence[str] = (),
         label_separator: str | None = None,
         missing_label: str | Sequence[str] = (),
@@ -217,6 +233,9 @@ class Dataset:
     ) -> Self:
         """Imports Parquet or CSV tables, streaming them. Ids may be strings.
 
+        A table is a file, a folder of parts, a pattern, the `s3://` URL of one of those, or a data
+        frame, which needs pyarrow. Without `vertices`, the ends of the edges are the vertices.
+
         The split column says `train`, `val`, `test` or nothing. Several label columns are
         multi-label. The features are all the vertices' other columns, unless some are named.
 
@@ -227,15 +246,18 @@ class Dataset:
         then called `drug:id`. The keys of `edges` and `pairs` are then as in a `HeteroData`, such
         as `("drug", "targets", "protein")`.
 
-        The options from `ignore_column` on are those of `stratum import`, and settle what a file
+        The options from `unknown_ends` on are those of `stratum import`, and settle what a file
         leaves in doubt. With `no_header="edges"`, those tables' columns are called "0", "1" and so
         on. With `label_separator="|"`, a label such as `GO:1|GO:2` lists several.
         """
         given = dict(locals())
         flagged = given.keys() - {"cls", "vertices", "path", "options"}
         columns = {name: given[name] for name in sorted(flagged)}
-        tables = {"edges": _named(edges), "pairs": pairs and _named(pairs)}
-        return cls._import(_named(vertices), path, {**columns, **tables, **options})
+        columns["draw_split"] = draw_split and ",".join(map(str, draw_split))
+        with contextlib.ExitStack() as stack:
+            named = _TableNames(local(path, "path").parent, stack)
+            tables = {"edges": named(edges, "edges"), "pairs": named(pairs, "pairs")}
+            return cls._import(named(vertices, "vertices"), path, {**columns, **tables, **options})
 
     @property
     def num_nodes(self) -> int:
@@ -360,12 +382,44 @@ def hidden_pairs(location: PathLike, meta: Mapping[str, Any]) -> dict[str, Any]:
     return {"hidden_pairs": np.zeros((2, 0), np.int64), "why_unknown": why}
 
 
-def _named(tables: Tables) -> list[str]:
-    """Tables as the command line names them."""
-    if not isinstance(tables, Mapping):
-        return [os.fspath(tables)]
-    names = (key if isinstance(key, str) else ":".join(key) for key in tables)
-    return [f"{name}={located(it)}" for name, it in zip(names, tables.values(), strict=True)]
+class _TableNames:
+    """Names tables as the command line does. Frames are saved in `parent` until `stack` closes."""
+
+    def __init__(self, parent: Path, stack: contextlib.ExitStack) -> None:
+        self._parent, self._stack = parent, stack
+        # A frame that is both edges and pairs must be one file, for import to hold edges out.
+        self._saved: dict[int, Path] = {}
+
+    def __call__(self, tables: Tables | None, role: str) -> list[str]:
+        if not isinstance(tables, Mapping):
+            return [] if tables is None else [os.fspath(self._file(tables, role))]
+        names = (key if isinstance(key, str) else ":".join(key) for key in tables)
+        files = (located(self._file(it, role)) for it in tables.values())
+        return [f"{name}={file}" for name, file in zip(names, files, strict=True)]
+
+    def _file(self, table: Table, role: str) -> PathLike:
+        if isinstance(table, str | os.PathLike):
+            return table
+        if id(table) not in self._saved:
+            self._parent.mkdir(parents=True, exist_ok=True)
+            folder = tempfile.TemporaryDirectory(prefix=".stratum-", dir=self._parent)
+            self._saved[id(table)] = Path(self._stack.enter_context(folder), f"{role}.parquet")
+            _save_frame(self._saved[id(table)], table)
+        return self._saved[id(table)]
+
+
+def _save_frame(path: Path, frame: Frame) -> None:
+    try:
+        import pyarrow.parquet
+    except ImportError:
+        raise BadInputError("data frames are read with pyarrow: `pip install pyarrow`") from None
+    try:
+        pyarrow.parquet.write_table(pyarrow.table(frame), path, row_group_size=1 << 17)
+    except (pyarrow.ArrowException, TypeError, ValueError) as error:
+        raise BadInputError(
+            f"`{path.stem}` is no table that Arrow can hold ({error}): give a path, or a data "
+            "frame with one type in each column"
+        ) from None
 
 
 def _save(path: Path, array: Any) -> None:

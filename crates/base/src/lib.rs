@@ -106,7 +106,7 @@ pub fn require_local(path: &std::path::Path) -> Result<(), String> {
         return Ok(());
     }
     Err(format!(
-        "is the URL {}, and only an imported dataset can be read from a bucket; give a local path, and copy the \
+        "is the URL {}, and only datasets and tables can be in a bucket; give a local path, and copy the \
          files to or from there",
         path.display()
     ))

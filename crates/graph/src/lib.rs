@@ -29,13 +29,16 @@ pub use digests::{DIGESTS_FILE, Digests};
 pub use fingerprint::Stamp;
 pub use generate::{Recipe, generate};
 pub use import::{Observer, Options, Task, import, import_tables};
-pub use meta::{Labels, Meta, Preparation, Uneven};
+pub use meta::{Labels, MANIFEST_FILE, Meta, Preparation, Uneven};
 pub use names::{
     CLASSES_FILE, Columns, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, NAME_FILES, NAME_LIST_FILE,
     NODE_TYPES_FILE, PAIR_TYPES_FILE, Span,
 };
 pub use pairs::{Candidate, PairEnd, Pairs};
-pub use source::{Quotes, Role, SimilarNames, TableFile, Tables, TextFormat};
+pub use source::{
+    DrawnSplit, OpenStorage, Quotes, Role, SimilarNames, Storage, StoredFile, TableFile, Tables, TextFormat,
+    UnknownEnds,
+};
 pub use workspace::Progress;
 
 #[cfg(target_endian = "big")]

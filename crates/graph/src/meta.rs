@@ -12,7 +12,8 @@ use crate::tags::TAG_BYTES;
 use crate::{Direction, PairEnd, Pairs};
 
 /// The name of the manifest inside a dataset's folder.
-pub(crate) const MANIFEST_FILE: &str = "meta.json";
+/// What a dataset says of itself.
+pub const MANIFEST_FILE: &str = "meta.json";
 
 /// No manifest is longer.
 pub(crate) const MAX_MANIFEST_BYTES: u64 = 1 << 16;

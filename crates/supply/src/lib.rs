@@ -14,6 +14,8 @@ mod download;
 mod drafts;
 mod genuine;
 mod location;
+mod objects;
+mod profile;
 mod request;
 mod shares;
 
@@ -27,6 +29,7 @@ use bucket::Bucket;
 pub use cache::TileCache;
 pub use drafts::release_drafts;
 pub use genuine::{Genuine, Source, check_genuine, hold_genuine};
+pub use objects::{Upload, open_tables};
 pub use request::{Network, Request, Sources, Unavailable};
 pub use shares::Shares;
 

@@ -1,6 +1,6 @@
 //! `stratum generate`.
 
-use std::path::PathBuf;
+use std::ffi::OsString;
 
 use anyhow::Result;
 use stratum_graph::Recipe;
@@ -10,8 +10,8 @@ use super::import::{Limits, make_dataset};
 /// Makes a synthetic power-law graph.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder to make. A dataset that is already there is replaced.
-    dataset: PathBuf,
+    /// The folder to make, in which an earlier dataset is replaced, or a new s3://bucket/prefix.
+    dataset: OsString,
     /// Number of vertices.
     #[arg(long, default_value_t = 20_000)]
     vertices: u64,
@@ -43,5 +43,7 @@ pub fn run(
 ) -> Result<()> {
     let edges = edges.unwrap_or(vertices.saturating_mul(30));
     let recipe = Recipe { vertices, edges, features, classes, mixing, hubs, seed };
-    make_dataset(&dataset, &limits, |options| stratum_graph::generate(&recipe, &dataset, &options))
+    make_dataset(dataset.as_ref(), &limits, |folder, options| {
+        stratum_graph::generate(&recipe, folder, &options)
+    })
 }

@@ -1,16 +1,19 @@
 //! `stratum import`, and what `stratum generate` shares with it.
 
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::builder::{NonEmptyStringValueParser, PossibleValuesParser, TypedValueParser};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
-use stratum_base::{ByteSize, bad_input, say};
+use stratum_base::{BadInput, ByteSize, bad_input, is_url, require_local, say};
 use stratum_graph::{
-    Meta, Options, Progress, Quotes, Role, SimilarNames, TableFile, Tables, Task, TextFormat,
+    DrawnSplit, Meta, Options, Progress, Quotes, Role, SimilarNames, TableFile, Tables, Task, TextFormat,
+    UnknownEnds,
 };
+use stratum_supply::Upload;
 
 use crate::output::print;
 use crate::signals::interruption;
@@ -19,14 +22,15 @@ const BAR_LENGTH: u64 = 1000;
 
 /// Turns arrays, an OGB folder or tables into a dataset.
 #[derive(clap::Args)]
+#[command(override_usage = "stratum import [OPTIONS] [SOURCE]... <DATASET>")]
 pub struct Args {
-    /// A folder of .npy files or one .npz, with edge_index, x, y and train_mask, and optionally val_mask,
+    /// SOURCE is a folder of .npy files or one .npz, with edge_index, x, y and train_mask, and optionally val_mask,
     /// test_mask, edge_weight and edge_type; for link prediction, train_edge_index replaces y and the masks.
     /// Or an OGB folder. Or, with --edges, a table of vertices, or KIND=FILE for each kind of vertex.
-    #[arg(required = true)]
-    source: Vec<PathBuf>,
-    /// The folder to make. A dataset that is already there is replaced.
-    dataset: PathBuf,
+    /// Without one, the ends of the edges are the vertices. DATASET is the folder to make, in which an earlier dataset is
+    /// replaced, or a new s3://bucket/prefix.
+    #[arg(required = true, value_name = "SOURCE... DATASET")]
+    places: Vec<OsString>,
     /// Divide each row of features by its sum, as published results on Cora and Pubmed do.
     #[arg(long)]
     normalize_features: bool,
@@ -58,12 +62,14 @@ pub struct Args {
 }
 
 #[derive(clap::Args)]
-#[command(next_help_heading = "Tables (.csv, .tsv, either gzipped, or .parquet)")]
+#[command(
+    next_help_heading = "Tables (Parquet or text; each a file, a folder of parts or a pattern, here or in s3://)"
+)]
 struct Columns {
     /// A table with a row for each edge. Repeat it for several, each as TYPE=FILE, or as KIND:TYPE:KIND=FILE to say
     /// which kinds of vertex its sources and targets are.
     #[arg(long)]
-    edges: Vec<PathBuf>,
+    edges: Vec<OsString>,
     /// The vertices' unique ids.
     #[arg(long, default_value = "id", requires = "edges")]
     id_column: String,
@@ -94,10 +100,20 @@ struct Columns {
     /// For link prediction, a table with a row for each pair: its source, target, split, and perhaps type. It is
     /// named and repeated as --edges is.
     #[arg(long, requires = "edges")]
-    pairs: Vec<PathBuf>,
+    pairs: Vec<OsString>,
     /// The vertices' kinds, as names or numbers. A feature that a kind lacks may then be left empty.
     #[arg(long, requires = "edges")]
     kind_column: Option<String>,
+    /// Whether an end that is no vertex becomes one, or its row is left out [default: refuse it]
+    #[arg(long, requires = "edges", value_parser = one_of(UNKNOWN_ENDS))]
+    unknown_ends: Option<UnknownEnds>,
+    /// Draw the split of the labelled vertices or the pairs, with these shares. A table that is given as both --edges
+    /// and --pairs keeps no edge that is drawn for validation or test.
+    #[arg(long, requires = "edges", value_name = "TRAIN,VAL,TEST", value_parser = shares)]
+    draw_split: Option<[f64; 3]>,
+    /// Another seed draws another split [default: 0]
+    #[arg(long, requires = "draw_split")]
+    split_seed: Option<u64>,
     /// A column to leave out. Repeat it for several.
     #[arg(long, requires = "edges")]
     ignore_column: Vec<String>,
@@ -138,6 +154,7 @@ struct Columns {
 
 const ROLES: &[(&str, Role)] =
     &[("vertices", Role::Vertices), ("edges", Role::Edges), ("pairs", Role::Pairs)];
+const UNKNOWN_ENDS: &[(&str, UnknownEnds)] = &[("add", UnknownEnds::Add), ("skip", UnknownEnds::Skip)];
 const QUOTES: &[(&str, Quotes)] = &[("enclosing", Quotes::Enclosing), ("literal", Quotes::Literal)];
 const SIMILAR_NAMES: &[(&str, SimilarNames)] =
     &[("merge", SimilarNames::Merge), ("keep", SimilarNames::Keep)];
@@ -146,6 +163,15 @@ fn one_of<T: Copy + Send + Sync>(choices: &'static [(&str, T)]) -> impl TypedVal
     let chosen =
         |word: String| choices.iter().find(|(name, _)| *name == word).expect("clap has checked it").1;
     PossibleValuesParser::new(choices.iter().map(|(name, _)| *name)).map(chosen)
+}
+
+fn shares(text: &str) -> Result<[f64; 3], &'static str> {
+    let shares: Option<Vec<f64>> =
+        text.split(',').map(|it| it.trim().parse().ok().filter(|it| *it >= 0.0)).collect();
+    let shares = shares.and_then(|it| <[f64; 3]>::try_from(it).ok());
+    shares
+        .filter(|it| it[0] > 0.0 && it.iter().sum::<f64>() < 1.0 + 1e-9)
+        .ok_or("give three shares that add up to 1 at most, such as 0.8,0.1,0.1")
 }
 
 fn character(text: &str) -> Result<u8, &'static str> {
@@ -157,7 +183,7 @@ fn character(text: &str) -> Result<u8, &'static str> {
 }
 
 impl Columns {
-    fn into_tables(self, vertices: &[PathBuf]) -> Option<Tables> {
+    fn into_tables(self, vertices: &[OsString]) -> Option<Tables> {
         (!self.edges.is_empty()).then(|| Tables {
             vertices: named(vertices),
             id_column: self.id_column,
@@ -176,6 +202,11 @@ impl Columns {
             label_separator: self.label_separator,
             missing_labels: self.missing_label,
             class_names: self.class_name,
+            unknown_ends: self.unknown_ends,
+            drawn_split: self
+                .draw_split
+                .map(|shares| DrawnSplit { shares, seed: self.split_seed.unwrap_or(0) }),
+            open_storage: Some(stratum_supply::open_tables),
             similar_names: self.similar_names,
             format: TextFormat {
                 separator: self.separator,
@@ -189,11 +220,17 @@ impl Columns {
     }
 }
 
-/// Reads each argument as `NAME=FILE`, unless all of it is the path of a file.
-fn named(arguments: &[PathBuf]) -> Vec<TableFile> {
-    let each = arguments.iter().map(|whole| match whole.to_str().and_then(|text| text.split_once('=')) {
-        Some((name, path)) if !whole.exists() => TableFile { name: Some(name.into()), path: path.into() },
-        _ => TableFile { name: None, path: whole.clone() },
+/// Reads each argument as `NAME=FILE`, unless the sign is part of a path, as in `edges/year=*`.
+fn named(arguments: &[OsString]) -> Vec<TableFile> {
+    let begins_a_path =
+        |name: &str| is_url(name) || name.contains('*') || Path::new(name).parent().is_some_and(Path::is_dir);
+    let each = arguments.iter().map(Path::new).map(|whole| {
+        match whole.to_str().and_then(|text| text.split_once('=')) {
+            Some((name, path)) if !whole.exists() && !begins_a_path(name) => {
+                TableFile { name: Some(name.into()), path: path.into() }
+            }
+            _ => TableFile { name: None, path: whole.into() },
+        }
     });
     each.collect()
 }
@@ -228,9 +265,9 @@ pub fn run(args: Args) -> Result<()> {
         TaskName::Regression => Task::Regression,
     });
     let (disjoint_train_ratio, directed) = (args.disjoint_train_ratio, args.directed);
-    let Args { source, dataset, normalize_features, keep_order, undirected, split, limits, columns, .. } =
-        args;
-    make_dataset(&dataset, &limits, |options| {
+    let Args { places, normalize_features, keep_order, undirected, split, limits, columns, .. } = args;
+    let (dataset, source) = places.split_last().expect("clap requires one");
+    make_dataset(dataset.as_ref(), &limits, |dataset, options| {
         let options = Options {
             normalize_features,
             keep_order,
@@ -241,9 +278,13 @@ pub fn run(args: Args) -> Result<()> {
             task,
             ..options
         };
-        match (columns.into_tables(&source), &source[..]) {
-            (Some(tables), _) => stratum_graph::import_tables(&tables, &dataset, &options),
-            (None, [source]) => stratum_graph::import(source, &dataset, &options),
+        match (columns.into_tables(source), source) {
+            (Some(tables), _) => stratum_graph::import_tables(&tables, dataset, &options),
+            (None, [source]) => {
+                require_local(source.as_ref()).map_err(|why| BadInput(format!("`source` {why}")))?;
+                stratum_graph::import(source.as_ref(), dataset, &options)
+            }
+            (None, []) => bad_input!("name a source and then the dataset, or add --edges"),
             (None, _) => {
                 bad_input!("only tables of vertices come several at a time; add --edges, or give one source")
             }
@@ -251,13 +292,18 @@ pub fn run(args: Args) -> Result<()> {
     })
 }
 
-/// Runs `make` with a progress bar, lets Ctrl-C stop it cleanly, and says what it made.
+/// Runs `make` with a progress bar, lets Ctrl-C stop it cleanly, and says what it made. A dataset for a bucket is made
+/// in a folder first.
 pub fn make_dataset(
     dataset: &Path,
     limits: &Limits,
-    make: impl FnOnce(Options) -> Result<Meta>,
+    make: impl FnOnce(&Path, Options) -> Result<Meta>,
 ) -> Result<()> {
     let (started, interrupted) = (Instant::now(), interruption()?);
+    let url = dataset.to_string_lossy();
+    let upload = is_url(&url).then(|| Upload::to(&url)).transpose()?;
+    let staged = || limits.scratch.clone().unwrap_or_default().join(url.replace([':', '/'], "-"));
+    let folder = if upload.is_some() { staged() } else { dataset.into() };
     let style = ProgressStyle::with_template("{elapsed:>4} {bar:30} {percent:>3}% {msg}")?;
     let bar = ProgressBar::new(BAR_LENGTH).with_style(style);
     let show = |Progress { step, done }: Progress| {
@@ -272,17 +318,31 @@ pub fn make_dataset(
         Ok(())
     };
     let (usual, seal) = (Options::default(), std::sync::OnceLock::new());
-    let made = make(Options {
-        threads: limits.threads,
-        memory_bytes: limits.memory.map_or(usual.memory_bytes, |it| it.0),
-        is_memory_a_cap: limits.memory.is_some(),
-        progress: Some(&show),
-        seal: Some(&seal),
-        scratch: limits.scratch.as_deref(),
-        ..usual
-    });
+    let made = make(
+        &folder,
+        Options {
+            threads: limits.threads,
+            memory_bytes: limits.memory.map_or(usual.memory_bytes, |it| it.0),
+            is_memory_a_cap: limits.memory.is_some(),
+            progress: Some(&show),
+            seal: Some(&seal),
+            scratch: limits.scratch.as_deref(),
+            ..usual
+        },
+    );
     bar.finish_and_clear();
     let summary = summary(&made?);
+    if let Some(upload) = upload {
+        say(format_args!("copying it to {url}"));
+        let go_on = || {
+            ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
+            Ok(())
+        };
+        let kept =
+            || format!("the dataset is in {}; copy its files to {url}, meta.json last", folder.display());
+        upload.copy(&folder, &go_on).with_context(kept)?;
+        std::fs::remove_dir_all(&folder)?;
+    }
     print(format_args!("{}: {summary}\nseal {}", dataset.display(), seal.into_inner().unwrap_or_default()))?;
     say(format_args!("made in {:.1} s", started.elapsed().as_secs_f64()));
     Ok(())

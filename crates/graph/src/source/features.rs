@@ -1,28 +1,35 @@
 //! Collects the features in some columns of a table, and lays those of several tables side by side.
 
-use std::path::PathBuf;
+use std::os::unix::fs::FileExt;
 use std::slice;
 
 use anyhow::Result;
 use stratum_base::bad_input;
 
-use super::row_numbers::Watch;
-use super::rows::{Cell, Rows};
+use super::array::Element;
+use super::batch::Batch;
+use super::cell::Cell;
+use super::table::Table;
 use super::{Array, ArrayWriter};
 use crate::names::Span;
 use crate::workspace::Workspace;
 
 /// One table's features.
 pub(super) struct Block {
-    rows: u64,
+    pub rows: u64,
     /// There is none if they have no width.
-    values: Option<Array>,
+    pub values: Option<Array>,
     pub spans: Vec<Span>,
 }
 
 impl Block {
+    /// So many rows without features.
+    pub fn blank(rows: u64) -> Self {
+        Self { rows, values: None, spans: Vec::new() }
+    }
+
     /// The same without the columns that are not `kept`.
-    fn keeping(self, workspace: &Workspace, kept: &[bool]) -> Result<Self> {
+    pub fn keeping(self, workspace: &Workspace, kept: &[bool]) -> Result<Self> {
         let Some(all) = self.values.as_ref().filter(|_| kept.contains(&false)) else { return Ok(self) };
         let spans = || self.spans.iter().zip(kept);
         let stays = Vec::from_iter(spans().flat_map(|(span, &stays)| std::iter::repeat_n(stays, span.width)));
@@ -42,128 +49,104 @@ impl Block {
 struct Column {
     at: usize,
     name: String,
-    /// How many numbers it has in every row. Only a list that is there tells its length.
-    width: Option<usize>,
-    /// The rows before the one that told. Nothing has been written for them.
-    unwritten: u64,
-    /// Whether it has had a missing value, as opposed to an empty list.
-    has_gaps: bool,
-    /// While it may be row numbers, if the user did not choose it.
-    watch: Option<Watch>,
+    /// How many numbers it has in every row.
+    width: usize,
 }
 
-/// Collects the features of each row of one table.
+/// Collects the features of one table's rows, from any thread.
 pub(super) struct Features {
-    path: PathBuf,
     columns: Vec<Column>,
+    pub width: usize,
     /// Whether an empty cell counts as zeros.
     fills: bool,
-    values: ArrayWriter<f32>,
-    row: Vec<f32>,
-    rows: u64,
+    values: Option<Array>,
 }
 
 impl Features {
-    pub fn new(workspace: &Workspace, rows: &Rows, columns: Vec<usize>, fills: bool) -> Result<Self> {
-        let column = |at: usize| Column {
-            at,
-            name: rows.columns[at].clone(),
-            width: (!rows.may_hold_lists(at)).then_some(1),
-            unwritten: 0,
-            has_gaps: false,
-            watch: None,
+    pub fn new(workspace: &Workspace, table: &Table, columns: &[usize], fills: bool) -> Result<Self> {
+        let column = |&at: &usize| {
+            let width = if table.may_hold_lists(at) { list_width(workspace, table, at, fills)? } else { 1 };
+            Ok(Column { at, name: table.columns[at].clone(), width })
         };
-        let values = ArrayWriter::new(workspace)?;
-        Ok(Self {
-            path: rows.path.clone(),
-            columns: columns.into_iter().map(column).collect(),
-            fills,
-            values,
-            row: Vec::new(),
-            rows: 0,
-        })
+        let columns = columns.iter().map(column).collect::<Result<Vec<_>>>()?;
+        let (width, place) =
+            (columns.iter().map(|it| it.width).sum(), format!("{} (features)", table.path.display()));
+        let values = (width > 0).then(|| Array::zeros(workspace, &place, 0)).transpose()?;
+        Ok(Self { columns, width, fills, values })
     }
 
-    /// Leaves out the columns that turn out to be row numbers.
-    pub fn watch_for_row_numbers(&mut self, rows: &Rows) {
-        self.columns
-            .iter_mut()
-            .for_each(|it| it.watch = Some(Watch::new(&it.name, it.at == 0, rows.was_index(it.at))));
-    }
-
-    pub fn push(&mut self, cells: &[Cell]) -> Result<()> {
-        let row = &mut self.row;
-        row.clear();
-        for Column { at, name, width, unwritten, has_gaps, watch } in &mut self.columns {
-            let (held, cell) = (row.len(), cells[*at]);
-            watch.take_if(|watch| !watch.see(cell.number()));
-            if self.fills && matches!(cell, Cell::Empty) {
-                *has_gaps = true;
-            } else if !cell.push_numbers(row) || !row[held..].iter().all(|value| value.is_finite()) {
-                bad_input!(
-                    "column {name:?} has {:?}, which is no finite number{}; fill it in, leave it out with \
-                     --ignore-column, or choose the features with --feature-column",
-                    cell.text().chars().take(60).collect::<String>(),
-                    cell.comma_advice()
-                );
-            }
-            match (row.len() - held, *width) {
-                (0, None) if self.fills => *unwritten += 1,
-                (0, Some(width)) if self.fills => row.resize(held + width, 0.0),
-                (count, None) => *width = Some(count),
-                (count, Some(first)) if count != first => bad_input!(
-                    "it has {count} features in column {name:?}, and the first row has {first}; give every row the \
-                     same number"
-                ),
-                _ => {}
-            }
+    /// A batch's features, row after row.
+    pub fn of(&self, batch: &Batch) -> Result<Vec<f32>> {
+        let (mut values, mut first) = (vec![0.0; batch.rows * self.width], 0);
+        for own @ &Column { at, width, .. } in &self.columns {
+            let (column, numbers) = (batch.column(at), batch.column(at).numbers());
+            let are_finite = |some: &[f32]| some.iter().fold(true, |all, it| all & it.is_finite());
+            let all_are_finite = are_finite(&numbers);
+            batch.for_each(|row| {
+                let given = &numbers[column.start_of(row)..column.start_of(row + 1)];
+                match (&mut values[row * self.width + first..][..width], given) {
+                    _ if given.len() != width || !all_are_finite && !are_finite(given) => {
+                        return self.check_gap(own, column.cell(row), given);
+                    }
+                    ([place], [value]) => *place = *value,
+                    (places, _) => places.copy_from_slice(given),
+                }
+                Ok(())
+            })?;
+            first += width;
         }
-        self.rows += 1;
-        self.values.extend(row)
+        Ok(values)
+    }
+
+    /// Refuses a cell that does not give its column's numbers, unless it counts as zeros.
+    #[cold]
+    fn check_gap(&self, Column { name, width, .. }: &Column, cell: Cell, given: &[f32]) -> Result<()> {
+        let is_empty = matches!(cell, Cell::Empty);
+        if self.fills && (is_empty || given.is_empty()) {
+            return Ok(());
+        }
+        if is_empty || given.iter().any(|it| !it.is_finite()) {
+            bad_input!(
+                "column {name:?} has {:?}, which is no finite number{}; fill it in, leave it out with \
+                 --ignore-column, or choose the features with --feature-column",
+                cell.text().chars().take(60).collect::<String>(),
+                cell.comma_advice()
+            );
+        }
+        bad_input!(
+            "it has {} features in column {name:?}, and the first row has {width}; give every row the same number",
+            given.len()
+        )
+    }
+
+    /// Stores the rows from `position` on.
+    pub fn write(&self, position: u64, values: &[f32]) -> Result<()> {
+        let Some(array) = &self.values else { return Ok(()) };
+        Ok(array.file.write_all_at(bytemuck::cast_slice(values), 4 * position * self.width as u64)?)
     }
 
     /// `owner` is the table's kind or type.
-    pub fn finish(self, workspace: &Workspace, owner: Option<&str>) -> Result<Block> {
-        let is_kept = |Column { name, watch, .. }: &Column| match watch {
-            Some(watch) if self.rows > 0 => watch.are_row_numbers(&self.path, name).map(|are| !are),
-            _ => Ok(true),
-        };
-        let kept = self.columns.iter().map(is_kept).collect::<Result<Vec<_>>>()?;
-        self.into_block(workspace, owner)?.keeping(workspace, &kept)
+    pub fn finish(self, rows: u64, owner: Option<&str>) -> Block {
+        let span = |it: Column| Span { owner: owner.map(Into::into), name: Some(it.name), width: it.width };
+        let values =
+            self.values.map(|it| Array { shape: vec![rows, self.width as u64], element: Element::F32, ..it });
+        Block { rows, values, spans: self.columns.into_iter().map(span).collect() }
     }
+}
 
-    fn into_block(self, workspace: &Workspace, owner: Option<&str>) -> Result<Block> {
-        let Self { path, columns, values, rows, .. } = self;
-        let place = format!("{} (features)", path.display());
-        let width_of = |it: &Column| it.width.unwrap_or(usize::from(it.has_gaps || rows == 0));
-        let span = |it: &Column| Span {
-            owner: owner.map(Into::into),
-            name: Some(it.name.clone()),
-            width: width_of(it),
-        };
-        let (spans, width) = (columns.iter().map(span).collect(), columns.iter().map(width_of).sum());
-        if width == 0 || columns.iter().all(|it| it.unwritten == 0) {
-            return Ok(Block {
-                rows,
-                spans,
-                values: (width > 0).then(|| values.finish(&place, width)).transpose()?,
-            });
-        }
-        let (written, mut filled, mut start) = (values.finish(&place, 1)?, ArrayWriter::new(workspace)?, 0);
-        for some in workspace.tasks(rows, 8 * width as u64) {
-            let count =
-                |it: &Column| (some.end - it.unwritten.clamp(some.start, some.end)) * width_of(it) as u64;
-            let read = start..start + columns.iter().map(count).sum::<u64>();
-            start = read.end;
-            let mut read = written.floats(slice::from_ref(&read))?.into_iter();
-            for (row, column) in some.flat_map(|row| columns.iter().map(move |it| (row, it))) {
-                let value =
-                    |_| if row < column.unwritten { 0.0 } else { read.next().expect("it was written") };
-                filled.extend(&Vec::from_iter((0..width_of(column)).map(value)))?;
-            }
-        }
-        Ok(Block { rows, spans, values: Some(filled.finish(&place, width)?) })
-    }
+/// How many numbers a column's first list has. Where empty ones are filled, they do not tell.
+fn list_width(workspace: &Workspace, table: &Table, at: usize, fills: bool) -> Result<usize> {
+    let has_gaps = std::cell::Cell::new(table.count() == Some(0));
+    let first = table.find(workspace, at, |batch| {
+        let column = batch.column(at);
+        (0..batch.rows).find_map(|row| {
+            let is_gap = matches!(column.cell(row), Cell::Empty);
+            has_gaps.set(has_gaps.get() || is_gap);
+            Some(column.start_of(row + 1) - column.start_of(row))
+                .filter(|&count| !is_gap && (count > 0 || !fills))
+        })
+    })?;
+    Ok(first.unwrap_or(has_gaps.get().into()))
 }
 
 /// One table's rows after another's, each with its features in columns of its own, so that a matrix has other weights

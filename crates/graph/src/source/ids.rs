@@ -1,116 +1,203 @@
 //! The user's ids of vertices, by which edges and pairs find their ends.
 
 use std::borrow::Cow;
-use std::cell::Cell as Flag;
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::Result;
 use stratum_base::bad_input;
 
-use super::TableFile;
-use super::names::Names;
-use super::rows::whole_part;
+use super::batch::Column;
+use super::cell::{Cell, whole_part};
+use super::id_map::{IdMap, Key};
+use super::names::check_name;
+use super::table::Table;
+use crate::meta::MAX_VERTICES;
 use crate::names::IDS_FILE;
 use crate::workspace::Workspace;
 
 /// What a spreadsheet calls the row of sums below a table.
 const TOTALS: [&str; 5] = ["total", "totals", "grand total", "sum", "average"];
 
-/// The ids of one table of vertices after another.
-pub(super) struct Ids<'a> {
-    names: Names,
-    tables: Vec<TableIds<'a>>,
+/// The ids of one table of vertices after another, and then those that only edges or pairs have.
+pub(super) struct Ids {
+    map: IdMap,
+    file: BufWriter<File>,
+    kinds: Vec<Kind>,
+    /// The kind of each vertex that is in no table.
+    unlisted: Vec<u16>,
 }
 
-struct TableIds<'a> {
-    file: &'a TableFile,
+/// The ids of a kind, or all of them if there are no kinds.
+#[derive(Default)]
+struct Kind {
+    name: Option<String>,
+    /// Of its table.
+    path: PathBuf,
     /// The name of its column of ids, if its first line might have been a row.
     doubted_header: Option<String>,
     /// What follows the digits, such as nothing or `.0`, while all ids are whole numbers that are written alike.
     fraction: Option<String>,
-    is_empty: bool,
-    /// The last row, while it is called as a row of sums is and nothing is linked to it.
-    total: Flag<Option<u32>>,
+    has_rows: bool,
+    /// The last row, if it is called as a row of sums is, and whether anything is linked to it.
+    total: Option<(u32, AtomicBool)>,
 }
 
-impl<'a> Ids<'a> {
+impl Ids {
     pub fn new(workspace: &Workspace) -> Result<Self> {
-        Ok(Self { names: Names::new(workspace, IDS_FILE)?, tables: Vec::new() })
+        let file = BufWriter::with_capacity(1 << 16, workspace.create(IDS_FILE)?);
+        Ok(Self { map: IdMap::new(), file, kinds: Vec::new(), unlisted: Vec::new() })
     }
 
     pub fn count(&self) -> u32 {
-        self.names.count()
+        self.map.count()
     }
 
-    pub fn begin_table(&mut self, file: &'a TableFile, doubted_header: Option<String>) {
-        self.tables.push(TableIds {
-            file,
+    /// Returns the number of the kind, for [`keys_of`].
+    pub fn begin_table(&mut self, name: Option<&str>, table: &Table, id_column: usize) -> usize {
+        let doubted_header = table.is_header_assumed().then(|| table.columns[id_column].clone());
+        self.kinds.push(Kind {
+            name: name.map(Into::into),
+            path: table.path.clone(),
             doubted_header,
-            fraction: None,
-            is_empty: true,
-            total: Flag::new(None),
+            ..Kind::default()
         });
+        self.kinds.len() - 1
+    }
+
+    /// Makes a kind known that may have no table.
+    pub fn allow_kind(&mut self, name: Option<&str>) {
+        if self.number_of(name).is_none() {
+            self.kinds.push(Kind { name: name.map(Into::into), ..Kind::default() });
+        }
+    }
+
+    pub fn prefetch(&self, keys: &[Key]) {
+        self.map.prefetch(keys);
     }
 
     /// Adds a vertex to the latest table.
-    pub fn add(&mut self, id: &str, has_split: bool) -> Result<()> {
-        let (known, table) = (self.count(), self.tables.last_mut().expect("a table was begun"));
-        // An empty id is refused whatever its kind.
-        if self.names.number(&qualified(table.file.name.as_deref().filter(|_| !id.is_empty()), id))? < known {
-            bad_input!("the id {id:?} was given before; keep one row for each vertex");
-        }
+    pub fn add(&mut self, id: &str, key: Key, has_split: bool) -> Result<()> {
+        let vertex = self.insert(self.kinds.len() - 1, id, key)?;
+        let kind = self.kinds.last_mut().expect("a table was begun");
         let fraction = whole_part(id).map(|digits| &id[digits.len()..]);
-        if std::mem::take(&mut table.is_empty) {
-            table.fraction = fraction.map(Into::into);
+        if !std::mem::replace(&mut kind.has_rows, true) {
+            kind.fraction = fraction.map(Into::into);
         }
-        table.fraction.take_if(|usual| Some(usual.as_str()) != fraction);
+        kind.fraction.take_if(|usual| Some(usual.as_str()) != fraction);
         let is_total = !has_split && TOTALS.iter().any(|it| it.eq_ignore_ascii_case(id));
-        table.total.set(is_total.then_some(known));
+        kind.total = is_total.then(|| (vertex, AtomicBool::new(false)));
         Ok(())
     }
 
-    fn table_of(&self, kind: Option<&str>) -> Option<&TableIds<'a>> {
-        self.tables.iter().find(|table| table.file.name.as_deref() == kind)
+    /// Adds a vertex that [`Self::find`] does not know.
+    pub fn add_unlisted(&mut self, kind: Option<&str>, id: &str) -> Result<u32> {
+        let Some((kind, id)) = self.within_kind(kind, id) else { return self.refuse(kind, id) };
+        let mut spellings = digits_of(id).into_iter().flat_map(|digits| [format!("{digits}.0"), digits]);
+        if let Some(other) = spellings.find(|it| self.find_exactly(kind, it).is_some()) {
+            bad_input!(
+                "the ids {other:?} and {id:?} are one number; write them alike, or list them in a table of vertices"
+            );
+        }
+        self.unlisted.push(kind as u16);
+        self.insert(kind, id, Key::of(kind, Cell::Text(id)))
+    }
+
+    fn insert(&mut self, kind: usize, id: &str, key: Key) -> Result<u32> {
+        check_name(id)?;
+        if u64::from(self.count()) == MAX_VERTICES {
+            bad_input!("a graph may have {MAX_VERTICES} vertices at most; leave some out");
+        }
+        let Some(vertex) = self.map.insert(key) else {
+            bad_input!("the id {id:?} was given before; keep one row for each vertex")
+        };
+        let prefix = self.kinds[kind].name.iter().flat_map(|name| [name, ":"]);
+        prefix.chain([id, "\n"]).try_for_each(|it| self.file.write_all(it.as_bytes()))?;
+        Ok(vertex)
+    }
+
+    /// The kind of each vertex that is in no table.
+    pub fn unlisted(&self) -> impl ExactSizeIterator<Item = Option<&str>> {
+        self.unlisted.iter().map(|&kind| self.kinds[usize::from(kind)].name.as_deref())
+    }
+
+    fn number_of(&self, kind: Option<&str>) -> Option<usize> {
+        self.kinds.iter().position(|it| it.name.as_deref() == kind)
+    }
+
+    /// The number of an id's kind, and the id within that. Where a table names no kinds, it may be written `kind:id`.
+    fn within_kind<'i>(&self, kind: Option<&str>, id: &'i str) -> Option<(usize, &'i str)> {
+        self.number_of(kind).map(|number| (number, id)).or_else(|| {
+            let (kind, id) = id.split_once(':')?;
+            Some((self.number_of(Some(kind))?, id))
+        })
+    }
+
+    fn find_exactly(&self, kind: usize, id: &str) -> Option<u32> {
+        self.map.find(Key::of(kind, Cell::Text(id)))
     }
 
     /// A column of integers becomes one of floats at its first gap, so `7.0` finds `7` and `7` finds `7.0`. They do
     /// only if all ids are written one way: among codes such as `250.0` and `250.1`, `250` is another.
     pub fn find(&self, kind: Option<&str>, id: &str) -> Option<u32> {
-        self.names.find(&qualified(kind, id)).or_else(|| {
-            // A float has rounded a longer number.
-            let digits = whole_part(id).map(String::from).or_else(|| without_exponent(id));
-            let digits = digits.filter(|digits| digits.len() <= f64::DIGITS as usize)?;
-            self.names.find(&qualified(kind, &format!("{digits}{}", self.table_of(kind)?.fraction.as_ref()?)))
+        let (kind, id) = self.within_kind(kind, id)?;
+        self.find_exactly(kind, id).or_else(|| {
+            let fraction = self.kinds[kind].fraction.as_ref()?;
+            self.find_exactly(kind, &(digits_of(id)? + fraction))
         })
     }
 
-    /// The vertex at an end of an edge or a pair.
-    pub fn end(&self, kind: Option<&str>, id: &str) -> Result<u32> {
-        if let Some(vertex) = self.find(kind, id) {
-            self.tables.iter().filter(|it| it.total.get() == Some(vertex)).for_each(|it| it.total.set(None));
-            return Ok(vertex);
+    /// The vertices at one end of some edges or pairs.
+    pub fn ends(&self, kind: Option<&str>, column: &Column, rows: usize) -> Vec<Option<u32>> {
+        let exact = self.number_of(kind).map(|kind| self.map.find_all(&keys_of(kind, column, rows)));
+        let mut ends = exact.unwrap_or_else(|| vec![None; rows]);
+        for (row, end) in ends.iter_mut().enumerate().filter(|it| it.1.is_none()) {
+            *end = self.find(kind, &column.cell(row).text());
         }
-        let Some(TableIds { file, doubted_header, .. }) = self.table_of(kind) else {
+        for (total, is_linked) in self.kinds.iter().filter_map(|it| it.total.as_ref()) {
+            is_linked.fetch_or(ends.contains(&Some(*total)), Relaxed);
+        }
+        ends
+    }
+
+    /// Refuses an end that is no vertex.
+    pub fn refuse<T>(&self, kind: Option<&str>, id: &str) -> Result<T> {
+        let Some(Kind { path, doubted_header, .. }) = self.number_of(kind).map(|it| &self.kinds[it]) else {
             bad_input!("{id:?} is no vertex; write it as KIND:ID, or name this table KIND:TYPE:KIND=FILE")
         };
         let advice = if doubted_header.as_deref() == Some(id) {
             "if that table has no header, add --no-header vertices"
         } else {
-            "add the vertex or drop the edge"
+            "add the vertex or drop the edge, as --unknown-ends add or skip does"
         };
-        bad_input!("{id:?} is not an id in {}; {advice}", file.path.display())
+        bad_input!("{id:?} is not an id in {}; {advice}", path.display())
     }
 
     /// Called once all edges and pairs have been read.
-    pub fn finish(self) -> Result<()> {
-        if let Some(table) = self.tables.iter().find(|table| table.total.get().is_some()) {
+    pub fn finish(mut self) -> Result<()> {
+        if let Some(kind) =
+            self.kinds.iter().find(|it| it.total.as_ref().is_some_and(|total| !total.1.load(Relaxed)))
+        {
             bad_input!(
                 "the last row of {} looks like a total, and has no split and no edge; remove it, or move it up if it \
                  is a vertex",
-                table.file.path.display()
+                kind.path.display()
             );
         }
-        self.names.finish()
+        Ok(self.file.flush()?)
     }
+}
+
+pub(super) fn keys_of(kind: usize, column: &Column, rows: usize) -> Vec<Key> {
+    (0..rows).map(|row| Key::of(kind, column.cell(row))).collect()
+}
+
+/// The digits of a whole number, however it is written. A longer one than a float holds may have been rounded.
+fn digits_of(id: &str) -> Option<String> {
+    let digits = whole_part(id).map(String::from).or_else(|| without_exponent(id));
+    digits.filter(|digits| digits.len() <= f64::DIGITS as usize)
 }
 
 /// The digits of a whole number as NumPy writes it, with all of them, or as R does where that is shorter, as in `1e+05`.

@@ -9,11 +9,11 @@ use std::slice;
 use anyhow::Result;
 use stratum_base::{bad_input, warn};
 
+use super::cell::Cell;
 use super::doubts::{
     NAMES_OR_QUANTITIES, check_are_classes, check_are_quantities, check_placeholders, find_list,
 };
 use super::names::Coding;
-use super::rows::{Cell, Width};
 use super::{Array, ArrayWriter, Tables};
 use crate::Task;
 use crate::names::CLASSES_FILE;
@@ -30,6 +30,7 @@ pub(super) struct LabelColumns<'a> {
     tables: &'a Tables,
     classes: Coding<'a>,
     values: ArrayWriter<f32>,
+    row: Vec<f32>,
     width: Width,
     /// Of each of several columns.
     widths: Vec<Width>,
@@ -70,6 +71,7 @@ impl<'a> LabelColumns<'a> {
             tables,
             classes: Coding::new(workspace, CLASSES_FILE, tables.similar_names),
             values: ArrayWriter::new(workspace)?,
+            row: Vec::new(),
             width: Width::default(),
             widths: Vec::new(),
             pending_rows: 0,
@@ -81,14 +83,16 @@ impl<'a> LabelColumns<'a> {
         })
     }
 
-    pub fn push(&mut self, cells: &[Cell]) -> Result<()> {
+    /// Returns whether the row has a label.
+    pub fn push(&mut self, cells: &mut [Cell]) -> Result<bool> {
         let is_among = |names: &[String], cell: Cell| names.iter().any(|it| *it == cell.text());
-        let as_told = |&cell| match cell {
+        let as_told = |cell| match cell {
             _ if is_among(&self.tables.missing_labels, cell) => Cell::Empty,
             Cell::Text(name) if is_among(&self.tables.class_names, cell) => Cell::Name(name),
             _ => cell,
         };
-        let cells = &Vec::from_iter(cells.iter().map(as_told))[..];
+        cells.iter_mut().for_each(|cell| *cell = as_told(*cell));
+        let cells = &*cells;
         if let Some(marker) = cells.iter().find(|cell| cell.says_missing() && !matches!(cell, Cell::Empty))
             && !std::mem::replace(&mut self.has_warned, true)
         {
@@ -102,17 +106,21 @@ impl<'a> LabelColumns<'a> {
         }
         if cells.iter().all(|cell| cell.says_missing()) {
             self.pending_rows += 1;
-            return Ok(());
+            return Ok(false);
         }
-        let row = match (cells, self.workspace.options.task) {
+        let mut row = std::mem::take(&mut self.row);
+        row.clear();
+        match (cells, self.workspace.options.task) {
             (&[cell], task @ (None | Some(Task::Classes))) if cell.is_text() => {
-                self.class_or_number(cell, task)?
+                row = self.class_or_number(cell, task)?;
             }
-            _ => self.numbers(cells)?,
-        };
+            _ => self.numbers(cells, &mut row)?,
+        }
         self.width.check("labels", row.len())?;
         self.write_pending()?;
-        self.values.extend(&row)
+        self.values.extend(&row)?;
+        self.row = row;
+        Ok(self.row.iter().any(|it| !it.is_nan()))
     }
 
     fn class_or_number(&mut self, cell: Cell, task: Option<Task>) -> Result<Vec<f32>> {
@@ -203,12 +211,11 @@ impl<'a> LabelColumns<'a> {
         Some(first)
     }
 
-    fn numbers(&mut self, cells: &[Cell]) -> Result<Vec<f32>> {
-        let mut row = Vec::new();
+    fn numbers(&mut self, cells: &[Cell], row: &mut Vec<f32>) -> Result<()> {
         self.widths.resize_with(cells.len(), Width::default);
         for (&cell, width) in cells.iter().zip(&mut self.widths) {
             let (held, cell) = (row.len(), if cell.says_missing() { Cell::Empty } else { cell });
-            if !cell.push_numbers(&mut row) {
+            if !cell.push_numbers(row) {
                 let text = cell.text();
                 let Some(numbers) = listed_numbers(&text).or_else(|| flag(&text).map(|it| vec![it])) else {
                     bad_input!(
@@ -221,7 +228,7 @@ impl<'a> LabelColumns<'a> {
             }
             width.check("labels", row.len() - held)?;
         }
-        Ok(row)
+        Ok(())
     }
 
     fn write_pending(&mut self) -> Result<()> {
@@ -254,14 +261,14 @@ impl<'a> LabelColumns<'a> {
 }
 
 impl Terms<'_> {
-    fn push(&mut self, cells: &[Cell], names: &mut Coding) -> Result<()> {
+    fn push(&mut self, cells: &[Cell], names: &mut Coding) -> Result<bool> {
         let cell = match *cells {
             [] => Cell::Empty,
             [cell] => cell,
             _ => bad_input!("--label-separator is for a single column of labels; name only one"),
         };
         if cell.says_missing() || cell.number().is_some_and(f64::is_nan) {
-            return self.counts.extend(&[UNLABELLED]);
+            return self.counts.extend(&[UNLABELLED]).map(|()| false);
         }
         let terms = cell.elements().unwrap_or_else(|| {
             let text = cell.text();
@@ -274,7 +281,7 @@ impl Terms<'_> {
         let numbers = terms.iter().filter(|term| !term.is_empty()).map(|term| names.code_name(term));
         let numbers = numbers.collect::<Result<Vec<_>>>()?;
         self.counts.extend(&[numbers.len() as i64])?;
-        self.numbers.extend(&numbers)
+        self.numbers.extend(&numbers).map(|()| true)
     }
 
     fn finish(self, workspace: &Workspace, place: &str, width: usize) -> Result<Array> {
@@ -292,6 +299,24 @@ impl Terms<'_> {
             }
         }
         values.finish(place, row.len())
+    }
+}
+
+/// Checks that every row gives as many numbers as the first did.
+#[derive(Default)]
+struct Width(Option<usize>);
+
+impl Width {
+    fn check(&mut self, what: &str, count: usize) -> Result<()> {
+        let first = *self.0.get_or_insert(count);
+        if count != first {
+            bad_input!("it has {count} {what} and the first row has {first}; give every row the same number");
+        }
+        Ok(())
+    }
+
+    fn get(&self) -> usize {
+        self.0.unwrap_or(1)
     }
 }
 

@@ -1,21 +1,31 @@
 //! What import reads. Every kind of source becomes the same arrays on disk, under PyTorch Geometric's names.
 
 mod array;
+mod batch;
+mod cell;
 mod doubts;
 mod features;
+mod id_map;
 mod ids;
 mod labels;
+mod links;
 mod names;
 mod nesting;
 mod npy;
 mod ogb;
+mod ogb_kinds;
 mod pairs;
 mod pandas;
+mod parquet_file;
+mod parts;
 mod quotes;
 mod row_numbers;
-mod rows;
+mod scan;
+mod split;
+mod table;
 mod tables;
 mod text;
+mod vertices;
 
 use std::fs::File;
 use std::ops::Range;
@@ -30,8 +40,10 @@ use stratum_base::{bad_input, warn};
 pub(crate) use array::{Array, ArrayWriter};
 pub use names::SimilarNames;
 pub(crate) use pairs::{PAIR_ARRAYS, PairList};
+pub use parts::{OpenStorage, Storage, StoredFile};
 pub use quotes::Quotes;
-pub use tables::{TableFile, Tables};
+pub use split::DrawnSplit;
+pub use tables::{TableFile, Tables, UnknownEnds};
 pub use text::{Role, TextFormat};
 
 use crate::meta::{MAX_EDGE_FEATURES, MAX_VERTICES, MAX_WIDTH};

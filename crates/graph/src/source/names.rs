@@ -1,17 +1,15 @@
 //! Numbers for the names in a table: ids, classes and types of edges.
 
 use std::collections::{BTreeSet, HashMap};
-use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
 
 use anyhow::Result;
 use icu_normalizer::ComposingNormalizerBorrowed as Normalizer;
 use stratum_base::bad_input;
-use xxhash_rust::xxh3::xxh3_128;
 
+use super::cell::Cell;
 use super::npy::open_file;
-use super::rows::Cell;
 use super::{Array, read_ids};
 use crate::names::{
     CLASSES_FILE, COLUMNS_FILE, EDGE_TYPES_FILE, NAME_FILES, NODE_TYPES_FILE, PAIR_TYPES_FILE,
@@ -127,6 +125,15 @@ impl<'a> Coding<'a> {
         }
     }
 
+    /// The number of a type or a kind.
+    pub fn code_type(&mut self, cell: Cell) -> Result<i64> {
+        let kind = self.code(cell)?;
+        if kind.fract() != 0.0 {
+            bad_input!("the type {:?} must be a name or a whole number", cell.text());
+        }
+        Ok(kind as i64)
+    }
+
     /// Refuses `text`, which stands for numbers, in a column of names.
     pub fn expect_numbers(&mut self, text: &str) -> Result<()> {
         self.check_sort(text, false)
@@ -190,51 +197,11 @@ impl<'a> Coding<'a> {
     }
 }
 
-fn check_name(name: &str) -> Result<()> {
+pub(super) fn check_name(name: &str) -> Result<()> {
     if name.is_empty() || name.contains(['\n', '\r']) {
         bad_input!(
             "{name:?} cannot be an id or a name; give one that is neither empty nor broken over lines"
         );
     }
     Ok(())
-}
-
-/// Numbers names in the order of their first appearance, and lists them in one of the dataset's files.
-pub(super) struct Names {
-    /// By 96 bits of a name's hash. Among a billion names, two share them with a chance of 10^-11.
-    numbers: HashMap<[u32; 3], u32>,
-    file: BufWriter<File>,
-}
-
-impl Names {
-    pub fn new(workspace: &Workspace, file_name: &str) -> Result<Self> {
-        Ok(Self { numbers: HashMap::new(), file: BufWriter::new(workspace.create(file_name)?) })
-    }
-
-    fn key(name: &str) -> [u32; 3] {
-        let hash = xxh3_128(name.as_bytes());
-        [0, 32, 64].map(|shift| (hash >> shift) as u32)
-    }
-
-    pub fn count(&self) -> u32 {
-        self.numbers.len() as u32
-    }
-
-    pub fn find(&self, name: &str) -> Option<u32> {
-        self.numbers.get(&Self::key(name)).copied()
-    }
-
-    pub fn number(&mut self, name: &str) -> Result<u32> {
-        check_name(name)?;
-        let next = self.count();
-        let number = *self.numbers.entry(Self::key(name)).or_insert(next);
-        if number == next {
-            writeln!(self.file, "{name}")?;
-        }
-        Ok(number)
-    }
-
-    pub fn finish(mut self) -> Result<()> {
-        Ok(self.file.flush()?)
-    }
 }

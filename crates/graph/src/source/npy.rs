@@ -100,7 +100,7 @@ pub(crate) fn open_file(path: &Path, open: fn(&Path) -> io::Result<File>) -> Res
 }
 
 /// Copies a member to a scratch file, where it can be read by position. This also checks its CRC.
-fn unpack(
+pub(super) fn unpack(
     workspace: &Workspace,
     archive: &mut ZipArchive<File>,
     name: &str,

@@ -4,14 +4,19 @@
 //! lists the vertices of one way to split it.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use stratum_base::{bad_input, warn};
 
+use super::batch::Batch;
+use super::cell::Cell;
 use super::npy::Arrays;
-use super::rows::{Cell, Rows, Width};
-use super::{Array, ArrayWriter, Reverses, Source, require_matrix, split_edge_index, warn_of_unused};
+use super::table::Table;
+use super::{
+    Array, ArrayWriter, Reverses, Source, ogb_kinds, require_matrix, split_edge_index, warn_of_unused,
+};
 use crate::workspace::Workspace;
 
 const EDGES: &str = "raw/edge.csv.gz";
@@ -33,10 +38,16 @@ const ADD_INVERSE_EDGE: [(&str, &str, bool); 4] = [
 ];
 
 pub(super) fn is_in(folder: &Path) -> bool {
-    [EDGES, ARCHIVE].iter().any(|name| folder.join(name).exists())
+    [EDGES, ARCHIVE, ogb_kinds::COUNTS].iter().any(|name| folder.join(name).exists())
 }
 
 pub(super) fn open(workspace: &Workspace, folder: &Path, split: Option<&str>) -> Result<Source> {
+    if ["csv.gz", "npz"].iter().any(|it| folder.join(format!("raw/graph-label.{it}")).exists()) {
+        bad_input!(
+            "{} labels whole graphs, and Stratum learns vertices and links; use an ogbn or ogbl dataset",
+            folder.display()
+        );
+    }
     let split = find_split(folder, split)?;
     let has_labels = ["csv.gz", "npz"].iter().any(|it| folder.join(format!("raw/node-label.{it}")).exists());
     if split.join("train.pt").exists() || (split.join("split_dict.pt").exists() && !has_labels) {
@@ -44,6 +55,9 @@ pub(super) fn open(workspace: &Workspace, folder: &Path, split: Option<&str>) ->
             "{} keeps its pairs in torch's files; import it in Python, with `Dataset.from_ogb`",
             folder.display()
         );
+    }
+    if folder.join(ogb_kinds::COUNTS).exists() {
+        return ogb_kinds::open(workspace, folder, &split);
     }
     let optional = |name: &str| {
         Some(folder.join(name))
@@ -73,7 +87,9 @@ pub(super) fn open(workspace: &Workspace, folder: &Path, split: Option<&str>) ->
     // The vertices of ogbn-proteins have no features, and its edges do.
     let (featureless, edge_attr) = (x.is_none(), optional("raw/edge-feat.csv.gz")?);
     let x = x.map_or_else(|| Array::zeros(workspace, "the vertices", y.shape[0]), Ok)?;
-    let mask = |name| read_mask(workspace, &split.join(format!("{name}.csv.gz")), x.shape[0]).map(Some);
+    let mask = |name| {
+        read_mask(workspace, &split.join(format!("{name}.csv.gz")), &(0..x.shape[0]), x.shape[0]).map(Some)
+    };
     let masks = [mask("train")?, mask("valid")?, mask("test")?];
     let edge_weight = optional("raw/edge_weight.csv.gz")?;
     let is_settled = workspace.options.undirected || workspace.options.directed;
@@ -113,41 +129,82 @@ fn find_split(folder: &Path, name: Option<&str>) -> Result<PathBuf> {
     }
 }
 
-fn read_matrix(workspace: &Workspace, path: &Path) -> Result<Array> {
-    let (mut values, mut width, mut row) = (ArrayWriter::new(workspace)?, Width::default(), Vec::new());
-    Rows::open_matrix(path)?.for_each(workspace, |cells| {
-        row.clear();
-        if let Some(cell) = cells.iter().find(|cell| !cell.push_numbers(&mut row)) {
-            bad_input!("{:?} is not a number; download the dataset again", cell.text());
-        }
-        width.check("numbers", row.len())?;
-        values.extend(&row)
-    })?;
-    values.finish(&path.display().to_string(), width.get())
+/// Hands `consume` the values of a file without a header, some rows at a time. Returns how many a row has.
+pub(super) fn scan<T: Send>(
+    workspace: &Workspace,
+    path: &Path,
+    width: Option<usize>,
+    parse: impl Fn(usize, Cell) -> Result<T> + Sync,
+    consume: impl FnMut(Vec<T>) -> Result<()>,
+) -> Result<usize> {
+    let table = Table::open_matrix(workspace, path)?;
+    let columns = Vec::from_iter(0..table.columns.len());
+    if let Some(width) = width.filter(|&it| !columns.is_empty() && it != columns.len()) {
+        bad_input!("{} needs {width} vertices in a row; download the dataset again", path.display());
+    }
+    let convert = |batch: Batch| {
+        let mut values = Vec::with_capacity(batch.rows * columns.len());
+        batch.for_each(|row| {
+            columns.iter().try_for_each(|&at| parse(at, batch.cell(at, row)).map(|it| values.push(it)))
+        })?;
+        let bytes = size_of_val(&values[..]);
+        Ok((values, bytes))
+    };
+    table.scan(workspace, &columns, 0, convert, consume)?;
+    Ok(columns.len().max(1))
+}
+
+pub(super) fn read_matrix(workspace: &Workspace, path: &Path) -> Result<Array> {
+    let parse = |_, cell: Cell| match cell.number() {
+        Some(number) => Ok(number as f32),
+        None => bad_input!("{:?} is not a number; download the dataset again", cell.text()),
+    };
+    let mut values = ArrayWriter::new(workspace)?;
+    let width = scan(workspace, path, None, parse, |some| values.extend(&some))?;
+    values.finish(&path.display().to_string(), width)
 }
 
 fn read_edges(workspace: &Workspace, path: &Path) -> Result<[Array; 2]> {
     let (mut sources, mut targets) = (ArrayWriter::new(workspace)?, ArrayWriter::new(workspace)?);
-    Rows::open_matrix(path)?.for_each(workspace, |cells| {
-        let &[from, to] = cells else { bad_input!("an edge needs two vertices; download the dataset again") };
-        sources.extend(&[parse_vertex(from)?])?;
-        targets.extend(&[parse_vertex(to)?])
-    })?;
+    scan(
+        workspace,
+        path,
+        Some(2),
+        |_, cell| parse_vertex(cell),
+        |ends| ends.chunks(2).try_for_each(|edge| sources.extend(&edge[..1]).and(targets.extend(&edge[1..]))),
+    )?;
     let place = path.display().to_string();
     Ok([sources.finish(&place, 1)?, targets.finish(&place, 1)?])
 }
 
-fn read_mask(workspace: &Workspace, path: &Path, vertices: u64) -> Result<Array> {
+/// A mask over all `vertices`, from a list of numbers `among` some of them.
+pub(super) fn read_mask(
+    workspace: &Workspace,
+    path: &Path,
+    among: &Range<u64>,
+    vertices: u64,
+) -> Result<Array> {
     let mut mask = vec![0u8; vertices as usize];
-    Rows::open_matrix(path)?.for_each(workspace, |cells| {
-        let vertex = parse_vertex(cells[0])?;
-        let Some(chosen) = mask.get_mut(vertex as usize) else {
-            bad_input!("vertex {vertex} is out of range: there are {vertices}; download the dataset again")
-        };
-        *chosen = 1;
-        Ok(())
-    })?;
+    scan(
+        workspace,
+        path,
+        Some(1),
+        |_, cell| vertex_among(cell, among),
+        |chosen| {
+            chosen.into_iter().for_each(|vertex| mask[vertex as usize] = 1);
+            Ok(())
+        },
+    )?;
     ArrayWriter::array_of(workspace, &path.display().to_string(), &mask, 1)
+}
+
+/// The vertex that has a cell's number among some.
+pub(super) fn vertex_among(cell: Cell, vertices: &Range<u64>) -> Result<u32> {
+    let (vertex, count) = (u64::from(parse_vertex(cell)?), vertices.end - vertices.start);
+    if vertex >= count {
+        bad_input!("vertex {vertex} is out of range: there are {count}; download the dataset again");
+    }
+    Ok((vertices.start + vertex) as u32)
 }
 
 fn parse_vertex(cell: Cell) -> Result<u32> {

@@ -13,7 +13,7 @@ pub(super) struct Index {
 
 pub(super) struct Range {
     pub name: String,
-    next: i64,
+    start: i64,
     step: i64,
 }
 
@@ -31,23 +31,20 @@ impl Index {
 
 impl Range {
     fn of(level: &Value, file: &FileMetaData) -> Option<Self> {
-        let (name, [next, stop, step]) =
+        let (name, [start, stop, step]) =
             (level["name"].as_str()?, ["start", "stop", "step"].map(|it| level[it].as_i64()));
-        let (next, step) = (next?, step?);
+        let (start, step) = (start?, step?);
         // The note outlives a filter that another library applies, and then no longer tells the rows' numbers.
-        let beyond = step.checked_mul(file.num_rows())?.checked_add(next)?.checked_sub(stop?)?;
+        let beyond = step.checked_mul(file.num_rows())?.checked_add(start)?.checked_sub(stop?)?;
         let is_stored = file.schema().get_fields().iter().any(|field| field.name() == name);
         (beyond.checked_div(step)? == 0 && beyond.signum() != -step.signum() && !is_stored).then(|| Self {
             name: name.into(),
-            next,
+            start,
             step,
         })
     }
 
-    /// The number of one row after another.
-    pub fn advance(&mut self) -> i64 {
-        let number = self.next;
-        self.next = number.wrapping_add(self.step);
-        number
+    pub fn number_of(&self, row: u64) -> i64 {
+        self.start.wrapping_add(self.step.wrapping_mul(row as i64))
     }
 }

@@ -81,6 +81,10 @@ fn has_index_name(name: &str) -> bool {
     INDEX_NAMES.iter().any(|it| it.eq_ignore_ascii_case(name)) || name.starts_with("row_number()")
 }
 
+pub(super) fn may_number_a_row(value: f64) -> bool {
+    value as u64 as f64 == value
+}
+
 /// Follows one column for as long as it holds whole numbers from 0 up.
 pub(super) struct Watch {
     /// Whether its name, or pandas, calls it an index.
@@ -107,7 +111,7 @@ impl Watch {
 
     /// Returns whether the column may still be row numbers.
     pub fn see(&mut self, value: Option<f64>) -> bool {
-        let Some(value) = value.filter(|it| *it >= 0.0 && it.fract() == 0.0) else { return false };
+        let Some(value) = value.filter(|&it| may_number_a_row(it)) else { return false };
         if let Some(stride) = self.last.replace(value).map(|last| value - last) {
             self.steps += u64::from(stride == 1.0);
             self.rises_evenly &= stride > 0.0 && self.stride.replace(stride).is_none_or(|it| it == stride);

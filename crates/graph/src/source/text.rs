@@ -1,18 +1,23 @@
 //! Cuts a CSV or TSV file into records, as data frames and spreadsheets save them.
 
-use std::io::{Cursor, Read};
+use std::io::{BufReader, Cursor, Read, Seek};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use arrow_array::builder::StringBuilder;
 use csv::StringRecord;
-use stratum_base::input::open_text;
 use stratum_base::{BadInput, bad_input, warn};
 
-use super::npy::open_file;
+use super::batch::Column;
+use super::npy::unpack;
+use super::parts::Part;
 use super::quotes::{CheckedQuotes, Quotes, UnclosedQuote, swallows_rows};
+use crate::workspace::Workspace;
 
 /// The separator is looked for within this much of a file.
 const HEAD_BYTES: u64 = 1 << 16;
+
+type Text = Box<dyn Read + Send>;
 
 /// What a table has a row for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,9 +54,32 @@ pub struct TextFormat {
 }
 
 impl TextFormat {
+    /// The text from its header on, if that is the last of the comments at its top, as in SNAP's files. It is if it names
+    /// the `key_column`, and the next line does not.
+    fn commented_header<'a>(&self, head: &'a [u8], key_column: &str) -> Option<&'a [u8]> {
+        let is_mark = |byte: u8| self.comment.map_or(b"#%".contains(&byte), |it| it == byte);
+        let names_key = |line: &[u8]| {
+            let has_cell = |mark: u8| {
+                line.split(|&it| it == mark)
+                    .any(|it| it.trim_ascii().eq_ignore_ascii_case(key_column.as_bytes()))
+            };
+            self.separator.into_iter().chain(*b"\t;,| ").any(has_cell)
+        };
+        let lines = || head.split_inclusive(|&byte| byte == b'\n');
+        let comments = Vec::from_iter(lines().take_while(|line| is_mark(line[0])));
+        let (last, earlier) = comments.split_last()?;
+        let header = &head[earlier.iter().map(|it| it.len()).sum()..];
+        let bare = &header[1..][header[1..].iter().take_while(|&&it| it == b' ').count()..];
+        // The mark may belong to a name, as in `# of atoms`.
+        let is_in_a_name =
+            self.comment.is_none() && earlier.is_empty() && !bare.starts_with(key_column.as_bytes());
+        (names_key(&last[1..]) && !is_in_a_name && !lines().nth(comments.len()).is_some_and(names_key))
+            .then_some(bare)
+    }
+
     /// The first of the likely separators that the first line has.
     fn separator_of(&self, line: &[u8], name: &str, role: Option<Role>) -> u8 {
-        let usual = if name.trim_end_matches(".gz").ends_with(".tsv") { b'\t' } else { b',' };
+        let usual = if name.rsplit('.').take(2).any(|it| it == "tsv") { b'\t' } else { b',' };
         // A table of vertices may have one column, with a space in its name.
         let space = matches!(role, Some(Role::Edges | Role::Pairs)).then_some(b' ');
         // Decimal commas in a first line that is a row must not pass for separators.
@@ -64,7 +92,10 @@ impl TextFormat {
 /// The records of a file, which all have one length.
 pub(super) struct Records {
     path: PathBuf,
-    reader: csv::Reader<Box<dyn Read>>,
+    reader: csv::Reader<Text>,
+    /// Whether it lay in an archive, and has been copied out.
+    pub was_unpacked: bool,
+    decimal_comma: bool,
     separator: u8,
     doubts_quotes: bool,
     /// A matrix has no blank rows to skip: its rows are known by their positions.
@@ -79,19 +110,29 @@ pub(super) struct Records {
 
 impl Records {
     /// Opens a table, or without a `role` a matrix, which has no header.
-    pub fn open(path: &Path, format: &TextFormat, role: Option<Role>) -> Result<Self> {
-        let (name, file) = (path.to_string_lossy().to_lowercase(), open_file(path, open_text)?);
-        let mut text: Box<dyn Read> = if name.ends_with(".gz") {
-            Box::new(flate2::read::MultiGzDecoder::new(file))
-        } else {
-            Box::new(file)
-        };
+    pub fn open(
+        workspace: &Workspace,
+        part: &Part,
+        format: &TextFormat,
+        role: Option<Role>,
+        key_column: &str,
+    ) -> Result<Self> {
+        let (path, name) = (&part.path, part.path.to_string_lossy().to_lowercase());
+        let (mut text, was_unpacked) = decompressed(workspace, part)?;
+        let has_header = role.is_some_and(|role| !format.no_header.contains(&role));
         let mut head = Vec::new();
         text.by_ref()
             .take(HEAD_BYTES)
             .read_to_end(&mut head)
             .map_err(|error| unreadable(path, error.into()))?;
         let head = head.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&head);
+        let head = format.commented_header(head, key_column).filter(|_| has_header).unwrap_or(head);
+        if !has_header
+            && format.comment.is_none()
+            && let [mark @ (b'#' | b'%'), b' ', ..] = head
+        {
+            bad_input!("{} begins with a comment; add --comment '{}'", path.display(), char::from(*mark));
+        }
         let (separator, head) = match head {
             // Excel's way to name the separator.
             [b's', b'e', b'p', b'=', separator, b'\r' | b'\n', ..] => (*separator, &head[5..]),
@@ -103,7 +144,7 @@ impl Records {
         };
         let (text, is_quoted) =
             (Cursor::new(head.to_vec()).chain(text), format.quotes != Some(Quotes::Literal));
-        let text: Box<dyn Read> = if is_quoted {
+        let text: Text = if is_quoted {
             Box::new(CheckedQuotes::new(text, separator, format.comment))
         } else {
             Box::new(text)
@@ -119,13 +160,15 @@ impl Records {
             path: path.to_owned(),
             reader: builder.from_reader(text),
             separator,
+            was_unpacked,
+            decimal_comma: format.decimal_comma,
             doubts_quotes: format.quotes.is_none(),
             is_table: role.is_some(),
             columns: Vec::new(),
             first: None,
             numbered_rows: None,
         };
-        records.read_header(role.is_some_and(|role| !format.no_header.contains(&role)))?;
+        records.read_header(has_header)?;
         Ok(records)
     }
 
@@ -168,8 +211,20 @@ impl Records {
         Ok(false)
     }
 
+    /// Reads up to `most` rows, if there are any. Returns their number, and their `wanted` columns.
+    pub fn next_columns(&mut self, wanted: &[usize], most: usize) -> Result<Option<(usize, Vec<Column>)>> {
+        let mut columns = Vec::from_iter(wanted.iter().map(|_| StringBuilder::with_capacity(most, 8 * most)));
+        let (mut record, mut rows) = (StringRecord::new(), 0);
+        while rows < most && self.next(&mut record)? {
+            columns.iter_mut().zip(wanted).for_each(|(column, &at)| column.append_value(&record[at]));
+            rows += 1;
+        }
+        let column = if self.decimal_comma { Column::DecimalCommas } else { Column::Text };
+        Ok((rows > 0).then(|| (rows, columns.iter_mut().map(|it| column(it.finish())).collect())))
+    }
+
     /// Reads the next row, if there is one.
-    pub fn next(&mut self, record: &mut StringRecord) -> Result<bool> {
+    fn next(&mut self, record: &mut StringRecord) -> Result<bool> {
         if let Some(first) = self.first.take() {
             *record = first;
         } else if !self.read(record)? {
@@ -204,6 +259,45 @@ impl Records {
     fn place_of(&self, record: &StringRecord) -> String {
         format!("{}, line {}", self.path.display(), record.position().map_or(1, csv::Position::line))
     }
+}
+
+/// The text of a part, whose first bytes name its compression; and whether it had to be unpacked whole.
+fn decompressed(workspace: &Workspace, part: &Part) -> Result<(Text, bool)> {
+    let (mut file, mut magic, place) = (part.open(workspace)?, Vec::new(), part.path.display().to_string());
+    let damaged = |error: std::io::Error| unreadable(&part.path, error.into());
+    file.by_ref().take(10).read_to_end(&mut magic).map_err(damaged)?;
+    if magic.starts_with(b"PK\x03\x04") {
+        let mut archive = zip::ZipArchive::new(file).map_err(|error| damaged(error.into()))?;
+        let names =
+            (0..archive.len()).filter_map(|at| Some(archive.by_index_raw(at).ok()?.name_raw().to_vec()));
+        let names = names.map(|it| String::from_utf8_lossy(&it).into_owned());
+        let member =
+            match &Vec::from_iter(names.filter(|it| !it.ends_with('/') && !it.starts_with("__MACOSX")))[..] {
+                [only] => unpack(workspace, &mut archive, only, &place)?,
+                _ => None,
+            };
+        let Some(mut member) = member else {
+            bad_input!(
+                "{place} is a workbook or an archive of several files; save or unpack the table by itself"
+            )
+        };
+        member.rewind()?;
+        return Ok((Box::new(member), true));
+    }
+    let whole = Cursor::new(magic.clone()).chain(file);
+    let text: Text = match magic[..] {
+        [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(whole)),
+        [0x28, 0xb5, 0x2f, 0xfd, ..] => Box::new(zstd::Decoder::new(whole)?),
+        [b'B', b'Z', b'h', _, b'1', b'A', b'Y', ..] => Box::new(bzip2::read::MultiBzDecoder::new(whole)),
+        [0xfd, b'7', b'z', b'X', b'Z', ..] => {
+            Box::new(lzma_rust2::XzReader::new(BufReader::new(whole), true))
+        }
+        [b'A', b'R', b'R', b'O', b'W', b'1', 0, ..] => {
+            bad_input!("{place} is a Feather file; save it as Parquet")
+        }
+        _ => Box::new(whole),
+    };
+    Ok((text, false))
 }
 
 fn unreadable(path: &Path, error: csv::Error) -> BadInput {

@@ -1,0 +1,395 @@
+//! Reads the tables of edges and of pairs.
+
+use std::collections::HashMap;
+use std::sync::RwLock;
+
+use anyhow::Result;
+use stratum_base::{bad_input, warn};
+
+use super::batch::Batch;
+use super::cell::{Cell, whole_part};
+use super::features::{Features, side_by_side};
+use super::ids::Ids;
+use super::names::Coding;
+use super::split::parse_split;
+use super::table::Table;
+use super::tables::{UnknownEnds, place, require_somewhere, those_present};
+use super::{Array, ArrayWriter, PairList, Role, TableFile, Tables, warn_of_unused};
+use crate::names::{Columns, EDGE_TYPES_FILE, PAIR_TYPES_FILE};
+use crate::workspace::Workspace;
+
+const UNPOISONED: &str = "no thread has panicked";
+
+/// A table of edges or pairs, and where it has their ends and their type.
+pub(super) struct Links<'a> {
+    tables: &'a Tables,
+    pub table: Table,
+    ends: [usize; 2],
+    pub kinds: [Option<&'a str>; 2],
+    type_column: Option<usize>,
+    own_type: Option<String>,
+    /// Whether the ends were only assumed to come first, before a column with no use.
+    may_be_shifted: bool,
+    /// Whether its rows are both edges and pairs. Those that are drawn for validation or test are then no edges.
+    is_both: bool,
+}
+
+/// What a table has besides ends and types.
+#[derive(Clone, Copy, Default)]
+struct Extras<'a> {
+    weight: Option<usize>,
+    split: Option<usize>,
+    features: Option<(&'a [usize], &'a Features)>,
+}
+
+/// A batch's edges or pairs. What their table lacks is empty.
+#[derive(Default)]
+struct Found {
+    ends: [Vec<u32>; 2],
+    types: Vec<i64>,
+    weights: Vec<f32>,
+    splits: Vec<u8>,
+    features: Vec<f32>,
+}
+
+/// In the place of an end that is no vertex, or none so far.
+const UNKNOWN: u32 = u32::MAX;
+
+impl Found {
+    fn len(&self) -> usize {
+        self.ends[0].len()
+    }
+
+    fn ends_of(&self, row: usize) -> [u32; 2] {
+        [self.ends[0][row], self.ends[1][row]]
+    }
+
+    fn retain(&mut self, stays: impl Fn([u32; 2]) -> bool) {
+        fn retain<T>(values: &mut Vec<T>, kept: &[bool]) {
+            let width = values.len() / kept.len().max(1);
+            let mut kept = kept.iter().flat_map(|&it| std::iter::repeat_n(it, width));
+            values.retain(|_| kept.next() == Some(true));
+        }
+        let kept = Vec::from_iter((0..self.len()).map(|row| stays(self.ends_of(row))));
+        self.ends.iter_mut().for_each(|it| retain(it, &kept));
+        retain(&mut self.types, &kept);
+        retain(&mut self.weights, &kept);
+        retain(&mut self.splits, &kept);
+        retain(&mut self.features, &kept);
+    }
+}
+
+impl<'a> Links<'a> {
+    pub fn open(
+        workspace: &Workspace,
+        tables: &'a Tables,
+        TableFile { name, path }: &'a TableFile,
+        role: Role,
+    ) -> Result<Self> {
+        let table = Table::open(workspace, tables, &[path], role)?;
+        let kinds = match Vec::from_iter(name.iter().flat_map(|name| name.split(':')))[..] {
+            [] | [_] => [None, None],
+            [source, _, target] => [Some(source), Some(target)],
+            _ => bad_input!("{} has a name with a colon; write TYPE or KIND:TYPE:KIND", path.display()),
+        };
+        if let Some(unknown) =
+            kinds.into_iter().flatten().find(|kind| tables.kinds().all(|known| known != *kind))
+            && !(tables.adds_ends() && tables.kinds().count() == tables.vertices.len())
+        {
+            bad_input!(
+                "{} has ends of the unknown kind {unknown:?}; add a table of vertices as {unknown}=FILE",
+                path.display()
+            );
+        }
+        let ends = [
+            table.column_or(&tables.source_column, "--source-column", 0)?,
+            table.column_or(&tables.target_column, "--target-column", 1)?,
+        ];
+        let type_column = those_present(&table, tables.type_column.as_slice(), "--type-column")?.pop();
+        let own_type = name.as_ref().map(|name| name.replace(':', "__"));
+        let mut named = tables
+            .weight_column
+            .iter()
+            .chain(&tables.type_column)
+            .chain(&tables.edge_feature_columns)
+            .chain(&tables.ignored_columns)
+            .chain([&tables.split_column]);
+        let may_be_shifted = table.is_unplaced(&tables.source_column)
+            && ends == [0, 1]
+            && table.has("2")
+            && named.all(|name| name != "2");
+        let is_this = |other: &TableFile| {
+            other.path == *path
+                || other.path.canonicalize().is_ok_and(|it| path.canonicalize().ok() == Some(it))
+        };
+        let is_both = tables.pairs.iter().any(is_this) && tables.edges.iter().any(is_this);
+        Ok(Self { tables, table, ends, kinds, type_column, own_type, may_be_shifted, is_both })
+    }
+
+    /// Refuses a header that names two vertices, as the first edge of a list without one does.
+    pub fn check_header(&self, ids: &Ids) -> Result<()> {
+        let names = self.ends.map(|at| self.table.columns[at].as_str());
+        let is_lenient = self.tables.adds_ends() || self.tables.unknown_ends.is_some();
+        let is_id = |(name, kind): (&&str, _)| {
+            ids.find(kind, name).is_some() || is_lenient && whole_part(name).is_some()
+        };
+        // A graph of words may have these among its vertices.
+        self.table.check_header(names.iter().zip(self.kinds).all(is_id) && names != ["source", "target"])
+    }
+
+    fn warn_of_others(&self, used: &[usize], uses: &str) {
+        let used = [&self.ends, self.type_column.as_slice(), used].concat();
+        let others = self.table.other_columns(&used, &self.tables.ignored_columns);
+        let others = others.iter().map(|&at| self.table.columns[at].as_str());
+        warn_of_unused(&self.table.path, others, &format!("name a column as {uses} to use it"));
+    }
+
+    /// Gives `consume` all rows that stay, in order. Only new vertices and new types are left to that one thread.
+    fn scan<'t>(
+        &'t self,
+        workspace: &Workspace,
+        extras: Extras,
+        ids: &mut Ids,
+        type_names: &mut Coding,
+        mut consume: impl FnMut(Found) -> Result<()>,
+    ) -> Result<()> {
+        // A table with no rows keeps its number too.
+        let own_type = self.own_type.as_deref().filter(|_| self.type_column.is_none());
+        let own_type = own_type.map(|name| type_names.code_type(Cell::Text(name))).transpose()?;
+        let optional = [self.type_column, extras.weight, extras.split, self.may_be_shifted.then_some(2)];
+        let mut wanted = [&self.ends[..], extras.features.map_or(&[][..], |it| it.0)].concat();
+        wanted.extend(optional.into_iter().flatten());
+        let (vertices, ids, mut skipped) = (ids.count().into(), RwLock::new(ids), 0);
+        let convert = |mut batch: Batch<'t>| {
+            let found = self.convert(&batch, extras, &ids.read().expect(UNPOISONED))?;
+            let is_complete = !found.ends.iter().any(|it| it.contains(&UNKNOWN));
+            for (at, column) in batch.columns.iter_mut().enumerate() {
+                column.take_if(|_| Some(at) != self.type_column && (is_complete || !self.ends.contains(&at)));
+            }
+            let bytes = batch.bytes()
+                + 9 * found.len()
+                + 8 * found.types.len()
+                + 4 * (found.weights.len() + found.features.len());
+            Ok(((batch, found, is_complete), bytes))
+        };
+        self.table.scan(workspace, &wanted, vertices, convert, |(batch, mut found, is_complete)| {
+            if !is_complete {
+                let mut ids = ids.write().expect(UNPOISONED);
+                batch.for_each(|row| {
+                    (0..2).try_for_each(|end| {
+                        self.settle(&batch, row, end, &mut found.ends[end][row], &mut ids)
+                    })
+                })?;
+                workspace.room_beside(ids.count().into())?;
+                drop(ids);
+                found.retain(|ends| !ends.contains(&UNKNOWN));
+                skipped += batch.rows - found.len();
+            }
+            if let Some(split) =
+                self.tables.drawn_split.filter(|_| self.is_both && self.table.role == Some(Role::Edges))
+            {
+                found.retain(|ends| matches!(split.of_pair(ends), None | Some(0)));
+            }
+            if let Some(at) = self.type_column {
+                let mut numbers = vec![None; batch.rows];
+                for kind in &mut found.types {
+                    let row = *kind as usize;
+                    let code = || {
+                        type_names.code_type(batch.cell(at, row)).map_err(|error| batch.locate(row, error))
+                    };
+                    *kind = numbers[row].map_or_else(code, Ok)?;
+                    numbers[row] = Some(*kind);
+                }
+            } else if let Some(own) = own_type {
+                found.types = vec![own; found.len()];
+            }
+            consume(found)
+        })?;
+        if skipped > 0 {
+            warn(format_args!(
+                "import skips {skipped} rows of {} that have an unknown end",
+                self.table.path.display()
+            ));
+        }
+        Ok(())
+    }
+
+    /// All that needs no earlier batch. For a type it gives the batch's first row of that type.
+    fn convert(&self, batch: &Batch, extras: Extras, ids: &Ids) -> Result<Found> {
+        if self.may_be_shifted && batch.position == Some(0) {
+            let number = |row: usize| batch.cell(0, row).number().map(|it| it - row as f64);
+            let counts = self.tables.adds_ends()
+                && batch.rows > 1
+                && (0..batch.rows.min(10)).all(|row| number(row).is_some() && number(row) == number(0));
+            if counts || ids.find(self.kinds[1], &batch.cell(2, 0).text()).is_some() {
+                bad_input!(
+                    "{}, row 1: its third column may name a vertex too; add --source-column 1 --target-column 2 if the \
+                     first has row numbers, or --source-column 0 if it has the sources",
+                    batch.path.display()
+                );
+            }
+        }
+        let ends = [0, 1].map(|end| ids.ends(self.kinds[end], batch.column(self.ends[end]), batch.rows));
+        let ends = ends.map(|all| all.iter().map(|it| it.unwrap_or(UNKNOWN)).collect());
+        let features = extras.features.map_or(Ok(Vec::new()), |it| it.1.of(batch))?;
+        let (mut found, mut first_rows) = (Found { ends, features, ..Found::default() }, HashMap::new());
+        batch.for_each(|row| {
+            if let Some(at) = self.type_column {
+                found.types.push(*first_rows.entry(batch.cell(at, row).text()).or_insert(row as i64));
+            }
+            if let Some(at) = extras.weight {
+                found.weights.push(parse_weight(batch.cell(at, row))?);
+            }
+            if let Some(at) = extras.split {
+                let Some(split) = parse_split(batch.cell(at, row))? else {
+                    bad_input!("a pair has no split; write train, val or test")
+                };
+                found.splits.push(split);
+            }
+            Ok(())
+        })?;
+        Ok(found)
+    }
+
+    /// Finds, adds or refuses the `vertex` at an end, if it is unknown. It stays so if its row is to be skipped.
+    fn settle(&self, batch: &Batch, row: usize, end: usize, vertex: &mut u32, ids: &mut Ids) -> Result<()> {
+        let (adds, skips) = (self.tables.adds_ends(), self.tables.unknown_ends == Some(UnknownEnds::Skip));
+        if *vertex != UNKNOWN || skips && !adds {
+            return Ok(());
+        }
+        let (kind, cell) = (self.kinds[end], batch.cell(self.ends[end], row));
+        let id = cell.text();
+        // BioGRID's `-` would become a hub.
+        let is_missing = cell.says_missing() || ["-", "?", ".", "nan", "NaN"].contains(&&*id);
+        *vertex = match ids.find(kind, &id) {
+            Some(added) => added,
+            None if !adds => return ids.refuse(kind, &id),
+            None if !is_missing => ids.add_unlisted(kind, &id)?,
+            None if skips => UNKNOWN,
+            None => bad_input!(
+                "the end {id:?} stands for no vertex; leave such rows out with --unknown-ends skip, or list it in a \
+                 table of vertices"
+            ),
+        };
+        Ok(())
+    }
+}
+
+/// The edges' ends, and their weights, types and features.
+pub(super) fn read_edges(
+    workspace: &Workspace,
+    tables: &Tables,
+    edges: &[Links],
+    ids: &mut Ids,
+    columns: &mut Columns,
+) -> Result<([Array; 2], [Option<Array>; 3])> {
+    let all = || edges.iter().map(|it| &it.table);
+    require_somewhere(all(), tables.weight_column.as_slice(), "--weight-column")?;
+    require_somewhere(all(), &tables.edge_feature_columns, "--edge-feature-column")?;
+    // The column of types may be for the pairs alone, if the edges' tables have names.
+    if tables.pairs.is_empty() || tables.edges.iter().all(|table| table.name.is_none()) {
+        require_somewhere(all(), tables.type_column.as_slice(), "--type-column")?;
+    }
+    let is_typed = are_typed(edges)?;
+    let (mut sources, mut targets) = (ArrayWriter::new(workspace)?, ArrayWriter::new(workspace)?);
+    let (mut weights, mut types) = (ArrayWriter::new(workspace)?, ArrayWriter::new(workspace)?);
+    let (mut type_names, mut blocks) =
+        (Coding::new(workspace, EDGE_TYPES_FILE, tables.similar_names), Vec::new());
+    for links in edges {
+        let weight = those_present(&links.table, tables.weight_column.as_slice(), "--weight-column")?.pop();
+        let features = those_present(&links.table, &tables.edge_feature_columns, "--edge-feature-column")?;
+        links.warn_of_others(
+            &[weight.as_slice(), &features].concat(),
+            "the weight column or the type column, or as an edge feature,",
+        );
+        let (attr, mut rows) = (Features::new(workspace, &links.table, &features, false)?, 0);
+        let extras = Extras { weight, split: None, features: Some((&features, &attr)) };
+        links.scan(workspace, extras, ids, &mut type_names, |mut found| {
+            if tables.weight_column.is_some() {
+                found.weights.resize(found.len(), 1.0);
+            }
+            sources.extend(&found.ends[0])?;
+            targets.extend(&found.ends[1])?;
+            weights.extend(&found.weights)?;
+            types.extend(&found.types)?;
+            attr.write(rows, &found.features)?;
+            rows += found.len() as u64;
+            Ok(())
+        })?;
+        blocks.push(attr.finish(rows, links.own_type.as_deref()));
+    }
+    columns.edge_attr = blocks.iter().flat_map(|block| block.spans.clone()).collect();
+    type_names.finish()?;
+    let place = |what: &str| place(&tables.edges, what);
+    Ok((
+        [sources.finish(&place("sources"), 1)?, targets.finish(&place("targets"), 1)?],
+        [
+            tables.weight_column.as_ref().map(|_| weights.finish(&place("weights"), 1)).transpose()?,
+            is_typed.then(|| types.finish(&place("types"), 1)).transpose()?,
+            side_by_side(workspace, &place("features"), &blocks)?,
+        ],
+    ))
+}
+
+/// Each split's pairs.
+pub(super) fn read_pairs(
+    workspace: &Workspace,
+    tables: &Tables,
+    pairs: &mut [Links],
+    ids: &mut Ids,
+) -> Result<[Option<PairList>; 3]> {
+    match pairs {
+        [] => return Ok([None, None, None]),
+        // A question need not name the only type that there is.
+        [only] => only.own_type = None,
+        _ => {}
+    }
+    let is_typed = are_typed(pairs)?;
+    // Heads, tails and types, for one split after another.
+    let mut columns = (0..9).map(|_| ArrayWriter::<i64>::new(workspace)).collect::<Result<Vec<_>>>()?;
+    let mut type_names = Coding::new(workspace, PAIR_TYPES_FILE, tables.similar_names);
+    for links in pairs {
+        let split = tables.split_column_of(&links.table)?;
+        if !links.is_both {
+            links.warn_of_others(split.as_slice(), "the type column");
+        }
+        links.scan(workspace, Extras { split, ..Extras::default() }, ids, &mut type_names, |found| {
+            for row in 0..found.len() {
+                let ends @ [head, tail] = found.ends_of(row);
+                let drawn = || tables.drawn_split?.of_pair(ends);
+                let Some(split) = found.splits.get(row).copied().or_else(drawn) else { continue };
+                let fields = [head.into(), tail.into(), found.types.get(row).copied().unwrap_or(0)];
+                let mut fields = columns[3 * usize::from(split)..].iter_mut().zip(fields);
+                fields.try_for_each(|(column, field)| column.extend(&[field]))?;
+            }
+            Ok(())
+        })?;
+    }
+    type_names.finish()?;
+    let place = place(&tables.pairs, "pairs");
+    let arrays = columns.into_iter().map(|it| it.finish(&place, 1)).collect::<Result<Vec<_>>>()?;
+    Ok([0, 3, 6].map(|at| {
+        Some(PairList {
+            ends: [at, at + 1].map(|at| arrays[at].clone()),
+            types: is_typed.then(|| arrays[at + 2].clone()),
+        })
+    }))
+}
+
+/// Whether the rows of some tables have types. It must be all of them or none.
+fn are_typed(tables: &[Links]) -> Result<bool> {
+    let has_types = |links: &Links| links.type_column.is_some() || links.own_type.is_some();
+    match tables.iter().find(|table| !has_types(table)) {
+        Some(Links { table, .. }) if tables.iter().any(has_types) => {
+            bad_input!("{0} has no types, and other tables do; name it, as TYPE={0}", table.path.display())
+        }
+        untyped => Ok(untyped.is_none()),
+    }
+}
+
+fn parse_weight(cell: Cell) -> Result<f32> {
+    let Some(weight) = cell.number().map(|it| it as f32).filter(|it| it.is_finite()) else {
+        bad_input!("the weight {:?} must be a finite number{}", cell.text(), cell.comma_advice())
+    };
+    Ok(weight)
+}

@@ -1,0 +1,234 @@
+//! Reads chosen columns of a Parquet file's groups of rows, with Arrow's reader.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::sync::{Arc, Once};
+
+use anyhow::Result;
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
+};
+use parquet::basic::{Compression, LogicalType};
+use parquet::column::page::Page;
+use parquet::file::metadata::ColumnChunkMetaData;
+use parquet::file::serialized_reader::SerializedPageReader;
+use stratum_base::{BadInput, bad_input};
+
+use super::batch::Column;
+use super::pandas::Index;
+use super::parts::{Part, is_called_parquet};
+use crate::workspace::Workspace;
+
+/// What Arrow's code and one thread's batches take.
+const READER_BYTES: u64 = 3 << 20;
+/// What reading a column takes besides its pages.
+const COLUMN_READER_BYTES: u64 = 1 << 15;
+/// And the most that Zstandard keeps for it.
+const ZSTD_BYTES: u64 = 3 << 16;
+/// A group that claims more rows is damaged.
+const MOST_ROWS: u64 = 1 << 40;
+
+/// What a Parquet file's footer says. It keeps no file open.
+pub(super) struct ParquetFile {
+    footer: ArrowReaderMetadata,
+    pub index: Index,
+    /// Those that are stored, and then pandas' range index.
+    pub columns: Vec<String>,
+    /// How many rows each group has.
+    pub groups: Vec<u64>,
+}
+
+impl ParquetFile {
+    /// Whether a part is one, by its name or its first bytes.
+    pub fn is_in(workspace: &Workspace, part: &Part) -> Result<bool> {
+        let (is_called_so, mut magic) = (is_called_parquet(&part.path), [0; 5]);
+        if !is_called_so && part.bytes > 5 {
+            part.open_ranges(workspace, Some(0..5))?.read_exact_at(&mut magic, 0)?;
+        }
+        // Text may begin with the gene PAR1, but does not go on with a field of Thrift.
+        Ok(is_called_so || magic == *b"PAR1\x15")
+    }
+
+    pub fn open(workspace: &Workspace, part: &Part) -> Result<Self> {
+        let tail =
+            |bytes: u64| part.open_ranges(workspace, Some(part.bytes.saturating_sub(bytes)..part.bytes));
+        let (end, mut length) = (tail(8)?, [0; 4]);
+        guarded(&part.path, || end.read_exact_at(&mut length, part.bytes.saturating_sub(8)))?;
+        let file = tail(8 + u64::from(u32::from_le_bytes(length)))?;
+        if super::nesting::is_too_deep(&file) {
+            bad_input!(
+                "{} nests its columns too deeply; write it again with plain columns and lists",
+                part.path.display()
+            );
+        }
+        // The writer's own types, such as dictionaries and views, would only be more ways to hold the same values.
+        let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
+        let footer = guarded(&part.path, || ArrowReaderMetadata::load(&file, options))?;
+        let groups = Vec::from_iter(footer.metadata().row_groups().iter().map(|it| it.num_rows() as u64));
+        if groups.iter().any(|&rows| rows > MOST_ROWS) {
+            return Err(miscounted(&part.path));
+        }
+        let index = Index::of(footer.metadata().file_metadata());
+        let stored = footer.schema().fields().iter().map(|field| field.name().clone());
+        let columns = stored.chain(index.range.as_ref().map(|it| it.name.clone())).collect();
+        Ok(Self { footer, index, columns, groups })
+    }
+
+    pub fn type_of(&self, at: usize) -> Option<&arrow_schema::DataType> {
+        self.footer.schema().fields().get(at).map(|field| field.data_type())
+    }
+
+    fn chunks(&self, group: usize, wanted: &[usize]) -> impl Iterator<Item = &ColumnChunkMetaData> {
+        let (mask, chunks) = (self.mask(wanted), self.footer.metadata().row_group(group).columns());
+        chunks.iter().enumerate().filter(move |it| mask.leaf_included(it.0)).map(|it| it.1)
+    }
+
+    fn mask(&self, wanted: &[usize]) -> ProjectionMask {
+        ProjectionMask::roots(
+            self.footer.parquet_schema(),
+            wanted.iter().copied().filter(|&at| self.type_of(at).is_some()),
+        )
+    }
+
+    /// How many values a row has in these columns, on average.
+    pub fn row_values(&self, group: usize, wanted: &[usize]) -> u64 {
+        self.chunks(group, wanted).map(|it| it.num_values() as u64).fold(0, u64::saturating_add)
+            / self.groups[group].max(1)
+    }
+
+    fn open_group(&self, workspace: &Workspace, part: &Part, group: usize, wanted: &[usize]) -> Result<File> {
+        let range = |chunk: &ColumnChunkMetaData| {
+            let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset()) as u64;
+            start..start.saturating_add(chunk.compressed_size() as u64)
+        };
+        part.open_ranges(workspace, self.chunks(group, wanted).map(range))
+    }
+
+    /// Gives `visit` a number of rows and their `wanted` columns, for as long as it returns true.
+    pub fn read(
+        &self,
+        workspace: &Workspace,
+        part: &Part,
+        group: usize,
+        wanted: &[usize],
+        batch_rows: usize,
+        mut visit: impl FnMut(usize, Vec<Column>) -> Result<bool>,
+    ) -> Result<()> {
+        let file = self.open_group(workspace, part, group, wanted)?;
+        let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, self.footer.clone());
+        let builder = builder.with_row_groups(vec![group]).with_projection(self.mask(wanted));
+        let mut batches = guarded(&part.path, || builder.with_batch_size(batch_rows).build())?;
+        let (fields, mut decoded) =
+            (self.footer.parquet_schema().root_schema().get_fields(), wanted.to_vec());
+        decoded.sort_unstable();
+        decoded.dedup();
+        let mut row: u64 = self.groups[..group].iter().sum();
+        let end = row + self.groups[group];
+        while let Some(batch) = guarded(&part.path, || batches.next().transpose())? {
+            let rows = row..row + batch.num_rows() as u64;
+            row = rows.end;
+            if row > end {
+                break;
+            }
+            let column = |&at: &usize| {
+                if let Some(range) = self.index.range.as_ref().filter(|_| self.type_of(at).is_none()) {
+                    return Ok(Column::Integers(rows.clone().map(|row| range.number_of(row)).collect()));
+                }
+                let array = batch.column(decoded.partition_point(|&it| it < at));
+                match fields[at].get_basic_info().logical_type_ref() {
+                    Some(LogicalType::Uuid) => Ok(Column::of_uuids(array)),
+                    _ => Column::of(array),
+                }
+            };
+            if !visit(batch.num_rows(), guarded(&part.path, || wanted.iter().map(column).collect())?)? {
+                return Ok(());
+            }
+        }
+        if row == end { Ok(()) } else { Err(miscounted(&part.path)) }
+    }
+
+    /// The most that reading a group holds: each column's dictionary and a page, and a page more while that is unpacked.
+    /// Only the pages themselves tell their sizes. So a group is read through, unless all of it is `little`.
+    pub fn page_bytes(
+        &self,
+        workspace: &Workspace,
+        part: &Part,
+        wanted: &[usize],
+        little: u64,
+    ) -> Result<u64> {
+        let mut most = 0;
+        for (group, &rows) in self.groups.iter().enumerate() {
+            let bound = |it: &ColumnChunkMetaData| {
+                (it.uncompressed_size() as u64).saturating_mul(4).saturating_add(COLUMN_READER_BYTES)
+            };
+            let mut held = self.chunks(group, wanted).map(bound).fold(0, u64::saturating_add);
+            if held > little {
+                let file = Arc::new(self.open_group(workspace, part, group, wanted)?);
+                held = guarded(&part.path, || measure_pages(&file, self.chunks(group, wanted), rows))?;
+            }
+            most = most.max(held);
+        }
+        Ok(most + READER_BYTES.min(most) + self.footer.metadata().memory_size() as u64)
+    }
+}
+
+fn measure_pages<'a>(
+    file: &Arc<File>,
+    chunks: impl Iterator<Item = &'a ColumnChunkMetaData>,
+    rows: u64,
+) -> parquet::errors::Result<u64> {
+    let (mut held, mut largest) = (0, 0);
+    for chunk in chunks {
+        let mut data = 0;
+        for page in SerializedPageReader::new(file.clone(), chunk, rows as usize, None)? {
+            let page = page?;
+            let bytes = page.buffer().len() as u64;
+            match page {
+                Page::DictionaryPage { .. } => held += bytes,
+                _ => data = data.max(bytes),
+            }
+            largest = largest.max(bytes);
+        }
+        let is_zstd = matches!(chunk.compression(), Compression::ZSTD(_));
+        held += data + COLUMN_READER_BYTES + u64::from(is_zstd) * largest.min(ZSTD_BYTES);
+    }
+    // Pages that are freed between those that stay leave gaps.
+    Ok(held + held / 4 + 2 * largest)
+}
+
+fn miscounted(path: &Path) -> anyhow::Error {
+    damaged(path, "it has another number of rows than it says").into()
+}
+
+fn damaged(path: &Path, problem: &str) -> BadInput {
+    BadInput(format!("{} is damaged or truncated ({problem}); write it again", path.display()))
+}
+
+/// Runs a decoder. Its errors are the file's fault, and so are its panics: Parquet's has some for bad data.
+fn guarded<T, E: std::fmt::Display>(
+    path: &Path,
+    decode: impl FnOnce() -> Result<T, E>,
+) -> Result<T, BadInput> {
+    thread_local!(static IS_DECODING: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+    static HUSHED: Once = Once::new();
+    HUSHED.call_once(|| {
+        let report = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            if !IS_DECODING.get() {
+                report(panic);
+            }
+        }));
+    });
+    IS_DECODING.set(true);
+    let outcome = catch_unwind(AssertUnwindSafe(decode));
+    IS_DECODING.set(false);
+    let problem = match outcome {
+        Ok(Ok(decoded)) => return Ok(decoded),
+        Ok(Err(error)) => error.to_string(),
+        Err(_) => "its data cannot be decoded".to_owned(),
+    };
+    Err(damaged(path, &problem))
+}

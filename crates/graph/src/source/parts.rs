@@ -1,0 +1,192 @@
+//! The files of a table: one, or all that a folder, a pattern or a bucket's prefix holds.
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Result;
+use glob::{MatchOptions, Pattern};
+use percent_encoding::percent_decode_str;
+use stratum_base::input::{is_special, open_plain, open_text};
+use stratum_base::{BadInput, bad_input, is_url};
+
+use super::npy::open_file;
+use crate::workspace::Workspace;
+
+/// What Hive and Spark call the folder of the rows that lack a value.
+const NO_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
+/// Beside these logs lie parts that have been replaced, and only the log says which.
+const LOGS: [&str; 2] = ["_delta_log", ".hoodie"];
+
+/// Reaches what is at a URL.
+pub type OpenStorage = fn(&str) -> Result<Arc<dyn Storage>>;
+
+/// An object in a bucket, or all those under a prefix.
+pub trait Storage: Send + Sync {
+    /// The objects, in any order.
+    fn list(&self) -> Result<Vec<StoredFile>>;
+
+    /// Copies ranges of one to the same places in a file.
+    fn copy(&self, name: &Path, ranges: &[Range<u64>], into: &File) -> Result<()>;
+}
+
+/// A file or an object, as it is listed.
+pub struct StoredFile {
+    /// Its path from what was listed, which is empty if it is that itself.
+    pub name: PathBuf,
+    /// Its size.
+    pub bytes: u64,
+    /// Changes whenever it is written.
+    pub version: String,
+}
+
+/// One file of a table.
+pub(super) struct Part {
+    pub path: PathBuf,
+    pub bytes: u64,
+    /// The columns that its folders' names give, as `year=2024` does, from the outermost.
+    pub keys: Vec<(String, String)>,
+    /// How many of those are in the path that the user gave, and so the same for all its parts.
+    pub given_keys: usize,
+    pub version: String,
+    /// Where it is if it is remote, and its name there.
+    storage: Option<(Arc<dyn Storage>, PathBuf)>,
+}
+
+impl Part {
+    /// At least one part, in the order of their names, in which `part.2` precedes `part.10`.
+    pub fn list(given: &Path, storage: Option<OpenStorage>) -> Result<Vec<Self>> {
+        let storage = storage.filter(|_| is_url(&given.to_string_lossy()));
+        let is_fixed = |it: &&Path| it.exists() || !it.to_string_lossy().contains(['*', '?', '[']);
+        let root = given.ancestors().find(is_fixed).unwrap_or(given);
+        let levels = given.strip_prefix(root)?.iter().map(|it| Pattern::new(&it.to_string_lossy()));
+        let unusable = |error| BadInput(format!("{} is no file and no pattern: {error}", given.display()));
+        let levels = levels.collect::<Result<Vec<_>, _>>().map_err(unusable)?;
+        let pattern = Pattern::new(&given.strip_prefix(root)?.to_string_lossy()).map_err(unusable)?;
+        let mut found = Vec::new();
+        let storage = storage.map(|open| open(&root.to_string_lossy())).transpose()?;
+        match &storage {
+            Some(storage) => found = storage.list()?,
+            None => walk(root, Path::new(""), &levels, &mut found)?,
+        }
+        let options = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
+        found.retain(|file| file.name.ancestors().any(|it| pattern.matches_path_with(it, options)));
+        if let Some(log) =
+            LOGS.iter().find(|log| found.iter().any(|it| it.name.iter().any(|name| name == **log)))
+        {
+            bad_input!(
+                "{} has a {log}, so some of its parts may be outdated; export it as plain Parquet",
+                given.display()
+            );
+        }
+        // Spark writes an empty file for a part of text that has no rows.
+        let is_blank = |name: &Path, bytes| bytes == 0 && name != Path::new("") && !is_called_parquet(name);
+        found.retain(|it| !is_hidden(&it.name) && !is_blank(&it.name, it.bytes));
+        found.sort_by_cached_key(|it| (with_padded_numbers(&it.name), it.name.clone()));
+        if found.is_empty() {
+            bad_input!("there is no table at {}; check the path", given.display());
+        }
+        let part = |StoredFile { name, bytes, version }| {
+            let path = within(root, &name);
+            let keys = keys_in(path.parent().unwrap_or(&path));
+            Self {
+                given_keys: keys_in(root).len().min(keys.len()),
+                keys,
+                path,
+                bytes,
+                version,
+                storage: storage.clone().map(|it| (it, name)),
+            }
+        };
+        Ok(found.into_iter().map(part).collect())
+    }
+
+    /// Whether opening it again costs nothing, and gives the same.
+    pub fn is_plain_file(&self) -> bool {
+        self.storage.is_none() && !is_special(&self.path)
+    }
+
+    /// A file that holds at least these ranges of it, each in its place.
+    pub fn open_ranges(
+        &self,
+        workspace: &Workspace,
+        ranges: impl IntoIterator<Item = Range<u64>>,
+    ) -> Result<File> {
+        let Some((storage, name)) = &self.storage else { return Ok(open_file(&self.path, open_plain)?) };
+        let ranges =
+            ranges.into_iter().map(|it| it.start..it.end.min(self.bytes)).filter(|it| !it.is_empty());
+        let file = workspace.scratch_file()?;
+        file.set_len(self.bytes)?;
+        storage.copy(name, &Vec::from_iter(ranges), &file)?;
+        Ok(file)
+    }
+
+    /// All of it, to be read through once. It may be a pipe.
+    pub fn open(&self, workspace: &Workspace) -> Result<File> {
+        match self.storage {
+            Some(_) => self.open_ranges(workspace, Some(0..self.bytes)),
+            None => Ok(open_file(&self.path, open_text)?),
+        }
+    }
+}
+
+pub(super) fn is_called_parquet(path: &Path) -> bool {
+    path.extension().is_some_and(|it| it.eq_ignore_ascii_case("parquet") || it.eq_ignore_ascii_case("pq"))
+}
+
+fn within(root: &Path, name: &Path) -> PathBuf {
+    if name == Path::new("") { root.into() } else { root.join(name) }
+}
+
+/// Lists the files at `name` and below it, leaving out the folders that the `levels` of a pattern rule out.
+fn walk(root: &Path, name: &Path, levels: &[Pattern], found: &mut Vec<StoredFile>) -> Result<()> {
+    let path = within(root, name);
+    let unreadable = |error| BadInput(format!("cannot open {}: {error}; check the path", path.display()));
+    if is_hidden(name) {
+        found.push(StoredFile { name: name.into(), bytes: 0, version: String::new() });
+        return Ok(());
+    }
+    let place = Path::new(".").join(&path);
+    let about = fs::metadata(&place).map_err(unreadable)?;
+    if !about.is_dir() {
+        found.push(StoredFile {
+            name: name.into(),
+            bytes: about.len(),
+            version: format!("{} {}", about.ctime(), about.ctime_nsec()),
+        });
+        return Ok(());
+    }
+    let level = levels.split_first().filter(|it| it.0.as_str() != "**");
+    for entry in fs::read_dir(&place).map_err(unreadable)? {
+        let entry = entry.map_err(unreadable)?.file_name();
+        if level.is_none_or(|it| it.0.matches(&entry.to_string_lossy())) {
+            walk(root, &name.join(entry), level.map_or(&[], |it| it.1), found)?;
+        }
+    }
+    Ok(())
+}
+
+/// Whether it is one of a writer's own files, such as `_SUCCESS` or `.part-0.crc`.
+fn is_hidden(name: &Path) -> bool {
+    name.iter()
+        .map(|it| it.to_string_lossy())
+        .any(|it| it.starts_with('.') || it.starts_with('_') && !it.contains('='))
+}
+
+fn with_padded_numbers(name: &Path) -> Vec<u8> {
+    let runs = name.as_os_str().as_encoded_bytes().chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit());
+    let padding = |run: &[u8]| if run[0].is_ascii_digit() { 20usize.saturating_sub(run.len()) } else { 0 };
+    runs.flat_map(|run| std::iter::repeat_n(b'0', padding(run)).chain(run.iter().copied())).collect()
+}
+
+fn keys_in(folder: &Path) -> Vec<(String, String)> {
+    let decoded =
+        |text| percent_decode_str(if text == NO_VALUE { "" } else { text }).decode_utf8_lossy().into_owned();
+    folder
+        .iter()
+        .filter_map(|it| it.to_str()?.split_once('='))
+        .map(|it| (decoded(it.0), decoded(it.1)))
+        .collect()
+}

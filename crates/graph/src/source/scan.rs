@@ -1,0 +1,222 @@
+//! Reads a table's units side by side, and hands on what they give in the order of the rows.
+
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread;
+
+use anyhow::Result;
+use arrow_array::StringArray;
+use rayon::prelude::*;
+use stratum_base::{bad_input, lock, warn};
+
+use super::batch::{Batch, Column};
+use super::parquet_file::ParquetFile;
+use super::table::Table;
+use crate::workspace::Workspace;
+
+/// The most rows in a batch, and about the most values. A batch then stays in a core's cache.
+const BATCH_ROWS: u64 = 1 << 13;
+const BATCH_VALUES: u64 = 1 << 17;
+/// The least memory that is worth a thread, besides the pages that it holds.
+const THREAD_BYTES: u64 = 16 << 20;
+
+/// A part that is text, or one group of a Parquet part's rows. It can be read without any other.
+pub(super) struct Unit {
+    part: usize,
+    group: Option<usize>,
+    /// As in its first [`Batch`].
+    rows_before: u64,
+    position: Option<u64>,
+}
+
+impl Table {
+    /// All units, in the order of their rows.
+    pub fn units(&self) -> Vec<Unit> {
+        let (mut units, mut position) = (Vec::new(), Some(0));
+        for (part, layout) in self.layouts.iter().enumerate() {
+            let mut rows_before = 0;
+            if layout.groups.is_none() {
+                units.push(Unit { part, group: None, rows_before, position: position.take() });
+            }
+            for (group, rows) in layout.groups.iter().flatten().enumerate().filter(|it| *it.1 > 0) {
+                units.push(Unit { part, group: Some(group), rows_before, position });
+                (rows_before, position) = (rows_before + rows, position.map(|it| it + rows));
+            }
+        }
+        units
+    }
+
+    /// Reads the `wanted` columns, within the memory that the ids of so many `vertices` leave.
+    ///
+    /// `map` runs on many threads, and returns a result with the bytes that it holds. `consume` gets the results in
+    /// order. Only where batches begin and end depends on threads and memory.
+    pub fn scan<'t, R: Send>(
+        &'t self,
+        workspace: &Workspace,
+        wanted: &[usize],
+        vertices: u64,
+        map: impl Fn(Batch<'t>) -> Result<(R, usize)> + Sync,
+        mut consume: impl FnMut(R) -> Result<()>,
+    ) -> Result<()> {
+        let units = self.units();
+        let (threads, spare_bytes) = self.share_memory(workspace, wanted, vertices, units.len())?;
+        let step = format!("reading {}", self.path.file_name().unwrap_or_default().display());
+        let (claim, claims) = mpsc::channel();
+        let (unclaimed, map, mut has_rows) = (&Mutex::new(units.iter()), &map, false);
+        thread::scope(|scope| {
+            let start = |thread: usize| {
+                let ((give, results), (release, released), claim) =
+                    (mpsc::channel(), mpsc::channel::<usize>(), claim.clone());
+                let work = move || {
+                    let (mut reader, mut held) = (Reader::new(self, wanted, spare_bytes), 0);
+                    // A claim is told under the lock, so that claims arrive in the order of the units.
+                    let next = || lock(unclaimed).next().filter(|_| claim.send(thread).is_ok());
+                    while let Some(unit) = next() {
+                        let outcome = reader.read(workspace, unit, |batch| {
+                            let (result, bytes) = map(batch)?;
+                            let mut is_wanted = give.send(Ok(Some((result, bytes)))).is_ok();
+                            held += bytes;
+                            while is_wanted && held as u64 > spare_bytes / 2 {
+                                is_wanted = released.recv().map(|bytes| held -= bytes).is_ok();
+                            }
+                            Ok(is_wanted)
+                        });
+                        _ = give.send(outcome.map(|()| None));
+                    }
+                };
+                thread::Builder::new()
+                    .name("table".into())
+                    .spawn_scoped(scope, work)
+                    .map(|_| (results, release))
+            };
+            // Dropping these on an error stops the threads.
+            let (lanes, claims) = ((0..threads).map(start).collect::<Result<Vec<_>, _>>()?, claims);
+            for done in 0..units.len() {
+                let (results, release) = &lanes[claims.recv()?];
+                while let Some((result, bytes)) = results.recv()?? {
+                    workspace.report(&step, done as u64, units.len() as u64)?;
+                    consume(result)?;
+                    _ = release.send(bytes);
+                    has_rows = true;
+                }
+            }
+            anyhow::Ok(())
+        })?;
+        if let Some(role) = self.role.filter(|_| !has_rows) {
+            warn(format_args!("{} has a header and no rows, so it gives no {role}", self.path.display()));
+        }
+        Ok(())
+    }
+
+    /// The first answer that `find` has for a batch of one column of a Parquet table.
+    pub fn find<T>(
+        &self,
+        workspace: &Workspace,
+        at: usize,
+        find: impl Fn(&Batch) -> Option<T>,
+    ) -> Result<Option<T>> {
+        let (mut reader, mut found) = (Reader::new(self, &[at], 1 << 20), None);
+        for unit in self.units().iter().filter(|unit| unit.group.is_some()) {
+            if found.is_none() {
+                reader.read(workspace, unit, |batch| {
+                    found = find(&batch);
+                    Ok(found.is_none())
+                })?;
+            }
+        }
+        Ok(found)
+    }
+
+    /// How many threads read, and the bytes that each has for batches and results. Refuses what one cannot read.
+    fn share_memory(
+        &self,
+        workspace: &Workspace,
+        wanted: &[usize],
+        vertices: u64,
+        units: usize,
+    ) -> Result<(usize, u64)> {
+        let (threads, usual) =
+            (rayon::current_num_threads().min(units).max(1) as u64, 4 * workspace.task_bytes);
+        let usual = usual.min(4 * THREAD_BYTES);
+        let Some(room) = workspace.room_beside(vertices)? else { return Ok((threads as usize, usual)) };
+        let pages = |part: usize| {
+            let file = self.parquet_file(workspace, part)?;
+            let stored = Vec::from_iter(self.places_in(part, &file.columns, wanted)?.into_iter().flatten());
+            file.page_bytes(workspace, &self.parts[part], &stored, room / threads / 2)
+        };
+        let parts = (0..self.parts.len()).into_par_iter().filter(|&part| self.layouts[part].groups.is_some());
+        let needed = parts.map(pages).try_reduce(|| 0, |a, b| Ok(a.max(b)))?;
+        if needed > room {
+            bad_input!(
+                "{} is read a page of every column at a time, which takes {}MB more than there is; raise --memory, \
+                 leave it out, or write the file with fewer rows in a group",
+                self.path.display(),
+                (needed - room).div_ceil(1_000_000)
+            );
+        }
+        let threads = (room / (needed + THREAD_BYTES)).clamp(1, threads);
+        Ok((threads as usize, (room / threads - needed).min(usual)))
+    }
+}
+
+/// Reads one unit after another on one thread.
+struct Reader<'t> {
+    table: &'t Table,
+    wanted: Vec<usize>,
+    batch_values: u64,
+    /// Held so that the next group of the same part finds its footer.
+    latest: Option<Arc<ParquetFile>>,
+}
+
+impl<'t> Reader<'t> {
+    fn new(table: &'t Table, wanted: &[usize], spare_bytes: u64) -> Self {
+        Self {
+            table,
+            wanted: wanted.into(),
+            batch_values: (spare_bytes / 128).clamp(1 << 12, BATCH_VALUES),
+            latest: None,
+        }
+    }
+
+    /// Visits a unit's batches for as long as `visit` returns true.
+    fn read(
+        &mut self,
+        workspace: &Workspace,
+        unit: &Unit,
+        mut visit: impl FnMut(Batch<'t>) -> Result<bool>,
+    ) -> Result<()> {
+        let (table, wanted, mut done) = (self.table, &self.wanted, 0);
+        let part = &table.parts[unit.part];
+        let batch_rows =
+            |row_values: u64| (self.batch_values / row_values.max(1)).clamp(1, BATCH_ROWS) as usize;
+        let mut hand_on = |places: &[Option<usize>], rows: usize, stored: Vec<Column>| {
+            let (mut stored, mut columns) =
+                (stored.into_iter(), Vec::from_iter(table.columns.iter().map(|_| None)));
+            for (&at, place) in wanted.iter().zip(places) {
+                let from_folder = || {
+                    let (_, value) = part.keys.iter().rfind(|it| it.0 == table.columns[at])?;
+                    Some(Column::Text(StringArray::from_iter_values(std::iter::repeat_n(value, rows))))
+                };
+                columns[at] = place.map_or_else(from_folder, |_| stored.next()).map(Box::new);
+            }
+            let (rows_before, position) = (unit.rows_before + done, unit.position.map(|it| it + done));
+            done += rows as u64;
+            visit(Batch { path: &part.path, rows, rows_before, position, columns })
+        };
+        if let Some(group) = unit.group {
+            let file = self.latest.insert(table.parquet_file(workspace, unit.part)?);
+            let places = table.places_in(unit.part, &file.columns, wanted)?;
+            let stored = Vec::from_iter(places.iter().flatten().copied());
+            let rows = batch_rows(file.row_values(group, &stored));
+            return file.read(workspace, part, group, &stored, rows, |rows, columns| {
+                hand_on(&places, rows, columns)
+            });
+        }
+        let mut records = table.records(workspace, unit.part)?;
+        let places = table.places_in(unit.part, &records.columns, wanted)?;
+        let stored = Vec::from_iter(places.iter().flatten().copied());
+        while let Some((rows, columns)) = records.next_columns(&stored, batch_rows(stored.len() as u64))?
+            && hand_on(&places, rows, columns)?
+        {}
+        Ok(())
+    }
+}

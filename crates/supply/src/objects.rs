@@ -1,0 +1,140 @@
+//! What import needs of buckets: to read tables from them, and to put a dataset into one.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, WriteMultipart};
+use stratum_base::{BadInput, bad_input};
+use stratum_graph::{MANIFEST_FILE, Storage, StoredFile};
+
+use crate::bucket::{Bucket, CHECK_ACCESS, REQUESTS_AT_ONCE, pieces};
+
+/// Ranges that lie closer than this take one request.
+const NEAR_BYTES: u64 = 1 << 18;
+/// S3 takes an object in up to 10,000 pieces, of at least 5 MiB.
+const MOST_UPLOADED_PIECES: u64 = 10_000;
+const UPLOADED_PIECE_BYTES: u64 = 5 << 20;
+
+/// The tables at a URL.
+pub fn open_tables(url: &str) -> Result<Arc<dyn Storage>> {
+    Ok(Arc::new(Bucket::open(url)?))
+}
+
+impl Bucket {
+    fn refusal(&self, error: impl std::fmt::Display) -> BadInput {
+        BadInput(format!("cannot read {}: {error:#}; {CHECK_ACCESS}", self.url))
+    }
+}
+
+impl Storage for Bucket {
+    fn list(&self) -> Result<Vec<StoredFile>> {
+        let file = |it: ObjectMeta| StoredFile {
+            name: it.location.as_ref()[self.prefix.as_ref().len()..].trim_start_matches('/').into(),
+            bytes: it.size,
+            version: format!("{} {:?}", it.last_modified, it.e_tag),
+        };
+        let listing = async {
+            // Some writers mark a folder with an empty object of its name.
+            match self.store.head(&self.prefix).await {
+                Ok(object) if object.size > 0 && !self.prefix.as_ref().is_empty() => Ok(vec![file(object)]),
+                _ => self.store.list(Some(&self.prefix)).map_ok(file).try_collect().await,
+            }
+        };
+        Ok(self.runtime.block_on(listing).map_err(|error| self.refusal(error))?)
+    }
+
+    fn copy(&self, name: &Path, ranges: &[Range<u64>], into: &File) -> Result<()> {
+        let (name, mut joined) = (&name.to_string_lossy(), Vec::<Range<u64>>::new());
+        for range in ranges {
+            match joined.last_mut() {
+                Some(last) if (last.end..last.end + NEAR_BYTES).contains(&range.start) => {
+                    last.end = range.end
+                }
+                _ => joined.push(range.clone()),
+            }
+        }
+        let copy = |piece: Range<u64>| async move {
+            anyhow::Ok((piece.start, self.piece(name, piece).await.map_err(|it| self.refusal(it))?))
+        };
+        let fetched =
+            stream::iter(joined.into_iter().flat_map(pieces)).map(copy).buffer_unordered(REQUESTS_AT_ONCE);
+        self.runtime.block_on(
+            fetched.try_for_each(|(start, bytes)| async move { Ok(into.write_all_at(&bytes, start)?) }),
+        )
+    }
+}
+
+/// A prefix that holds no dataset, and is to get one. A bucket cannot replace one in a single step.
+pub struct Upload(Bucket);
+
+impl Upload {
+    /// Refuses a prefix that has a dataset or cannot be written to, before any work is done.
+    pub fn to(url: &str) -> Result<Self> {
+        let upload = Self(Bucket::open(url)?);
+        upload.check_vacant()?;
+        let (Bucket { store, runtime, .. }, trial) = (&upload.0, upload.0.path(".importing")?);
+        if let Err(error) = runtime.block_on(store.put(&trial, "".into())) {
+            bad_input!("cannot write to {url}: {error}; {CHECK_ACCESS}");
+        }
+        // Whoever may not delete leaves an empty object, which does no harm.
+        _ = runtime.block_on(store.delete(&trial));
+        Ok(upload)
+    }
+
+    fn check_vacant(&self) -> Result<()> {
+        if self.0.length_if_readable(MANIFEST_FILE).map_err(|error| self.0.refusal(error))?.is_some() {
+            bad_input!("{} holds a dataset already; name a new prefix, or delete that one", self.0.url);
+        }
+        Ok(())
+    }
+
+    /// Copies a dataset, until `go_on` fails. The manifest comes last, so that the prefix has all of a dataset or none.
+    pub fn copy(&self, dataset: &Path, go_on: &dyn Fn() -> Result<()>) -> Result<()> {
+        let put = |name: &str| {
+            let copied = self.0.runtime.block_on(self.put(dataset, name, go_on));
+            copied.with_context(|| format!("cannot write {}/{name}", self.0.url))
+        };
+        self.check_vacant()?;
+        for entry in fs::read_dir(dataset)? {
+            let name = entry?.file_name();
+            if name != MANIFEST_FILE {
+                put(&name.to_string_lossy())?;
+            }
+        }
+        put(MANIFEST_FILE)
+    }
+
+    async fn put(&self, folder: &Path, name: &str, go_on: &dyn Fn() -> Result<()>) -> Result<()> {
+        let (store, path, file) = (&self.0.store, self.0.path(name)?, File::open(folder.join(name))?);
+        let bytes = file.metadata()?.len();
+        let piece_bytes = bytes.div_ceil(MOST_UPLOADED_PIECES).max(UPLOADED_PIECE_BYTES);
+        let next_piece = || {
+            let mut piece = Vec::with_capacity(piece_bytes.min(bytes) as usize);
+            (&file).take(piece_bytes).read_to_end(&mut piece)?;
+            go_on().map(|()| piece)
+        };
+        if bytes <= piece_bytes {
+            return Ok(store.put(&path, next_piece()?.into()).await.map(drop)?);
+        }
+        let mut object =
+            WriteMultipart::new_with_chunk_size(store.put_multipart(&path).await?, piece_bytes as usize);
+        let send = async {
+            for _ in 0..bytes.div_ceil(piece_bytes) {
+                object.wait_for_capacity(REQUESTS_AT_ONCE).await?;
+                object.put(next_piece()?.into());
+            }
+            anyhow::Ok(())
+        };
+        if let Err(error) = send.await {
+            _ = object.abort().await;
+            return Err(error);
+        }
+        Ok(object.finish().await.map(drop)?)
+    }
+}

@@ -1,7 +1,7 @@
 # Harmful rounding ends the run
 
-**Decision.** Every int8 batch measures what each rounding of rows or weights loses, with columns weighed by their gradients (`model/src/rounding.rs`). If the root mean square
-of all roundings is over 2%, or one is over 20%, the run ends as on divergence. No weight changes.
+**Decision.** Every int8 batch measures what each rounding of rows or weights loses, with columns weighed by their gradients (`model/src/rounding.rs`). If all roundings together lose 2.25% more than
+a sound model's do, the run ends as on divergence. No weight changes. [That rule](#depth-hid-a-bad-rounding) replaced the one in this table.
 
 The rule had to leave Cora's GCNII 32 x 64 alone, which has 160 roundings. These are the greatest readings in any epoch:
 
@@ -56,6 +56,23 @@ memory and every score, and a gradient guessed from the next weights cannot see 
 The first version left frozen layers, and those behind a `detach`, rounded and unmeasured, and the pinned case was then as wrong as before. Weighing their columns alike would hide the small ones behind the large one, and weighing each by its own size would stop Cora.
 Carrying the gradient on into them, for the measure alone, would give them a backward pass and a stash that they do not need, and what is stashed is rounded, so their bits would change too. They now stay float32, which needs no measure. They keep no stash, so it costs bytes between nodes and little memory.
 
+## Depth hid a bad rounding
+
+A mean thins out with depth. A residual GCN of 16 layers, with one value in which two unread columns were 15 or 40 times the rest, passed with its outputs 6.6% and 17.1% off. That one rounding read 3.7% and 10.1%.
+So a rule must stop one reading of about 2.8%, and Cora's reached 7.8%. These are the greatest readings of three Cora seeds in their first 240 epochs:
+
+| measure | Cora | the GCN, by 15 | |
+|---|---|---|---|
+| the worst rounding | 5.8% | 3.7% | |
+| its effect on the outputs: its `E G` over the outputs' `X G` | 65% | 4.5% | a product of column sums pairs huge rows with other rows' gradients |
+| its harm as a multiple of what it reads with columns weighed alike | 13.7 | | |
+| the greatest `E G` over the greatest `X G` | 3.3% | | too near |
+| **the worst, with each row of the gradient divided by its peak** (640 epochs) | **rows 1.6%, weights 2.0%, estimates 2.7%** | stopped | |
+| the same, with the value's rows divided too (one seed, 600 epochs) | 0.8%, 1.4%, 0.9% | | it would miss harm in a few rows |
+
+We had blamed Cora's tail on the errors. It was mostly in the gradient: dropout makes a few of its rows so large that they alone chose the columns. Likewise, in epoch 743 of one seed, a product's weights read 4.6%, so its operand's rows are divided by their peaks too. With that, the rule needs no mean. Each rounding is allowed what a sound one of its kind reads,
+and the rest is added up as squares, so that many roundings which are each a little harmful are stopped too.
+
 ## Left open
 
-In a model of 32 layers, one rounding that loses under 20% passes. Gradients' own rounding is not measured.
+Gradients' own rounding is not measured. Nor is how much later layers magnify the usual rounding.

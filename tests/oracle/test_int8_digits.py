@@ -1,5 +1,7 @@
 """Which digits `precision = "int8"` keeps."""
 
+import contextlib
+
 import numpy as np
 import pytest
 import torch
@@ -140,3 +142,32 @@ def test_a_column_that_is_only_its_bias_costs_the_others_no_digits(bench):
     module.first.weight.data[1:] *= 1000
     module.first.bias.data[0] = 1
     assert error_in_training(module, bench, unit_of_features=1e-3) < 0.05
+
+
+class Residual(nn.Module):
+    """A residual GCN, after values of which two unread columns are `size` times the others."""
+
+    def __init__(self, depth, size, uneven_values=1):
+        super().__init__()
+        self.first, self.last = nn.Sequential(nn.Linear(FEATURES, WIDTH)), nn.Linear(WIDTH, 2)
+        for _ in range(uneven_values):
+            self.first.extend([nn.Linear(WIDTH, WIDTH, bias=False) for _ in range(2)])
+            self.first[-2].weight.data = torch.diag(torch.tensor([size] * 2 + [1.0] * (WIDTH - 2)))
+            nn.init.orthogonal_(self.first[-1].weight).data[:, :2] = 0
+        self.convs = nn.ModuleList(pyg.GCNConv(WIDTH, WIDTH) for _ in range(depth))
+
+    def forward(self, x, edge_index):
+        x = self.first(x)
+        for conv in self.convs:
+            x = x + 0.1 * conv(x, edge_index).relu()
+        return self.last(x)
+
+
+@pytest.mark.parametrize("depth", [2, 16, 64])
+def test_depth_hides_no_harmful_rounding(depth, bench):
+    passed = {}
+    for case in [(4, 1), (8, 1), (11, 1), (15, 1), (40, 1), (8, 8)]:
+        torch.manual_seed(0)
+        with contextlib.suppress(stratum.DivergedError):
+            passed[case] = error_in_training(Residual(depth, *case), bench)
+    assert (4, 1) in passed and max(passed.values()) < 0.05, passed

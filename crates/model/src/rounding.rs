@@ -9,6 +9,9 @@
 //! harm of rows = sqrt(Σ E G / Σ X G)        harm of weights = sqrt(Σᵢⱼ Xᵢ Dᵢⱼ² Gⱼ / Σᵢⱼ Xᵢ Wᵢⱼ² Gⱼ)
 //! ```
 //!
+//! Where sums only weigh an error, as `G` does and a product's `X`, each row is first divided by its peak. Otherwise the few
+//! rows that dropout makes huge would choose the columns.
+//!
 //! A tile's rows are added in order, and tiles in binned sums, so every plan finds the same number. Nothing here feeds
 //! back into training. `journal/harmful-rounding.md` has the measurements.
 
@@ -26,19 +29,17 @@ use crate::precision::Type;
 use crate::rows::Rows;
 use crate::{Model, Purpose, Tape, Weights};
 
-/// The most harm that a batch's roundings may do, as a root mean square. Even columns lose under 1%.
-const MOST_HARM: f64 = 0.02;
+/// The harm that a rounding does in a sound model. Estimates read higher, as they charge for exact zeros too.
+const USUAL_OF_ROWS: f64 = 0.015;
+const USUAL_OF_WEIGHTS: f64 = 0.02;
+const USUAL_ESTIMATE: f64 = 0.03;
 
-/// The most that any one may do, as it would hardly move the mean of a deep model. Single roundings of a sound model
-/// reach several percent where dropout happens to make a few rows very large.
-const MOST_HARM_OF_ONE: f64 = 0.2;
+/// The most that a batch's roundings may do beyond that. Their squares add up, so more layers never hide a bad one.
+const MOST_EXCESS: f64 = 0.0225;
 
 /// A batch measures at least so many rows, and at least one in [`LONGEST_STRIDE`].
 const LEAST_SAMPLE: u64 = 8192;
 const LONGEST_STRIDE: u64 = 15;
-
-/// Gradients are small, and their squares would underflow. Harm is a ratio, so their unit cancels.
-const GRADIENT_UNIT: f32 = (1 << 24) as f32;
 
 /// The rows that are measured. Every tile has its share, and batches take turns, so none is left out for long.
 #[derive(Clone, Copy)]
@@ -63,11 +64,14 @@ impl Sample {
     }
 }
 
-/// The sums by column that are taken of one value: `G` if it is a gradient, and otherwise `X` and then `E`. Rows that
-/// are already rounded have counts of their steps in place of `E`.
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// The sums by column that are taken of one value.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Gauge {
-    is_gradient: bool,
+    /// Whether it weighs others' errors. Its sums then begin with the squares of its rows over their peaks.
+    weighs: bool,
+    /// Whether its own errors count. `X` and `E` then follow, or for rows that are already rounded, `X` and counts of
+    /// their steps.
+    is_judged: bool,
     /// The type that it reads. A value that is rounded row by row is read before that, as float32.
     reads: Type,
     width: usize,
@@ -77,11 +81,12 @@ pub struct Gauge {
 impl Gauge {
     /// How many sums it has.
     pub fn sums(self) -> usize {
-        match self.reads {
-            _ if self.is_gradient => self.width,
-            Type::Float32 => 2 * self.width,
-            Type::Int8 => self.width + errors::STEP_SIZES,
-        }
+        let losses = if self.reads == Type::Float32 { self.width } else { errors::STEP_SIZES };
+        self.shares() + usize::from(self.is_judged) * (self.width + losses)
+    }
+
+    fn shares(self) -> usize {
+        usize::from(self.weighs) * self.width
     }
 
     /// Where they are among the [`Rounding::blocks`].
@@ -91,18 +96,21 @@ impl Gauge {
 
     /// Adds a tile's next `rows` of the value to the tile's sums, which start at zero.
     pub fn add_rows(self, tile_sums: &mut [f32], value: &[f32], rows: &Rows, sample: Sample) {
-        let (squares, losses) = tile_sums.split_at_mut(self.width);
-        let (words, unit) =
-            (self.reads.words(self.width), if self.is_gradient { GRADIENT_UNIT } else { 1.0 });
+        let ((shares, own), words) = (tile_sums.split_at_mut(self.shares()), self.reads.words(self.width));
+        let (squares, losses) = own.split_at_mut(self.width.min(own.len()));
         for row in sample.positions(rows).map(|at| &value[at * words..][..words]) {
             match self.reads {
-                Type::Float32 => errors::add_squares(squares, row, unit),
-                Type::Int8 => errors::add_squares_of_bytes(squares, row, unit),
+                _ if !self.weighs => {}
+                Type::Float32 => errors::add_squared_steps(shares, row),
+                Type::Int8 => errors::add_squared_entries(shares, row, 1.0),
             }
             match self.reads {
-                _ if self.is_gradient => {}
-                Type::Float32 => errors::add_squared_errors(losses, row),
-                Type::Int8 => errors::count_step(losses, row),
+                _ if !self.is_judged => {}
+                Type::Float32 => errors::add_squares_and_errors(squares, losses, row),
+                Type::Int8 => {
+                    errors::add_squared_entries(squares, row, row[words - 1]);
+                    errors::count_step(losses, row);
+                }
             }
         }
     }
@@ -112,43 +120,56 @@ impl Gauge {
         binned::add_apart(blocks, tile_sums);
     }
 
-    fn totals(self, blocks: &[Block]) -> Vec<f64> {
-        (0..self.sums()).map(|sum| binned::value(&blocks[self.blocks()], sum)).collect()
+    /// Those that weigh, and the others.
+    fn totals(self, blocks: &[Block]) -> [Vec<f64>; 2] {
+        [0..self.shares(), self.shares()..self.sums()]
+            .map(|sums| sums.map(|sum| binned::value(&blocks[self.blocks()], sum)).collect())
     }
 }
+
+/// A value, and the type that it is read in.
+type Reading = (Value, Type);
 
 /// One rounding: of some rows, or of the weights that multiply them.
 #[derive(Clone, Debug, PartialEq)]
 struct Site {
     layer: usize,
-    rows: Gauge,
+    rows: Reading,
     /// The gradient of the rows, or of the product.
-    gradient: Gauge,
+    gradient: Reading,
     /// The matrix, and whether it is stored as `[out, in]`.
     weights: Option<(Param, bool)>,
 }
 
 impl Site {
+    fn usual_harm(&self) -> f64 {
+        match (self.weights, self.rows.1) {
+            (Some(_), _) => USUAL_OF_WEIGHTS,
+            (None, Type::Float32) => USUAL_OF_ROWS,
+            (None, _) => USUAL_ESTIMATE,
+        }
+    }
+
     /// It is NaN if nothing had a gradient, or if something overflowed, which the check for divergence reports.
-    fn harm(&self, blocks: &[Block], weights: &Weights) -> f64 {
-        let (sums, gradients) = (self.rows.totals(blocks), self.gradient.totals(blocks));
-        let (squares, losses) = sums.split_at(self.rows.width);
+    fn harm(&self, gauges: &BTreeMap<Reading, Gauge>, blocks: &[Block], weights: &Weights) -> f64 {
+        let (rows, [gradients, _]) = (gauges[&self.rows], gauges[&self.gradient].totals(blocks));
+        let [shares, own] = rows.totals(blocks);
         let (mut lost, mut whole) = (0.0, 0.0);
         if let Some((param, transposed)) = self.weights {
-            let [along, across] = if transposed { [1, squares.len()] } else { [gradients.len(), 1] };
+            let [along, across] = if transposed { [1, rows.width] } else { [gradients.len(), 1] };
             let weigh = |column: &[f32]| -> f64 {
-                column.iter().zip(squares).map(|(&w, x)| f64::from(w) * f64::from(w) * x).sum()
+                column.iter().zip(&shares).map(|(&w, x)| f64::from(w) * f64::from(w) * x).sum()
             };
             for (output, g) in gradients.iter().enumerate() {
-                let column = weights[param][output * across..].iter().step_by(along).take(squares.len());
+                let column = weights[param][output * across..].iter().step_by(along).take(rows.width);
                 let mut column = Vec::from_iter(column.copied());
                 whole += weigh(&column) * g;
                 errors::keep_errors(&mut column);
                 lost += weigh(&column) * g;
             }
         } else {
-            let losses =
-                if self.rows.reads == Type::Int8 { &expected_losses(squares, losses) } else { losses };
+            let (squares, losses) = own.split_at(rows.width);
+            let losses = if rows.reads == Type::Int8 { &expected_losses(squares, losses) } else { losses };
             for ((x, e), g) in squares.iter().zip(losses).zip(gradients) {
                 (lost, whole) = (lost + e * g, whole + x * g);
             }
@@ -169,7 +190,7 @@ fn expected_losses(squares: &[f64], counts: &[f64]) -> Vec<f64> {
 /// All that is measured of some layers' rounding. In float32 that is nothing.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Rounding {
-    gauges: BTreeMap<(Value, Type), Gauge>,
+    gauges: BTreeMap<Reading, Gauge>,
     /// In the order of the tape.
     sites: Vec<Site>,
     blocks: usize,
@@ -185,9 +206,11 @@ impl Rounding {
         }
         for (at, node) in nodes.iter().enumerate().filter(|(_, node)| layers.contains(&node.layer)) {
             let Some(gradient) = tape.gradients[at] else { continue };
-            let mut add = |(value, reads), weights| {
-                let rows = all.gauge(tape, value, reads);
-                let gradient = all.gauge(tape, gradient, tape.nodes[gradient.0].types.result);
+            let gradient = (gradient, tape.nodes[gradient.0].types.result);
+            let mut add = |rows, weights: Option<_>| {
+                let gauge = all.gauges.entry(rows).or_default();
+                *(if weights.is_some() { &mut gauge.weighs } else { &mut gauge.is_judged }) = true;
+                all.gauges.entry(gradient).or_default().weighs = true;
                 all.sites.push(Site { layer: node.layer, rows, gradient, weights });
             };
             // A stage has its own layers' values before they are rounded, but for those that it never has as floats.
@@ -203,15 +226,11 @@ impl Rounding {
                 add(as_read(Value(at)), None);
             }
         }
+        for (&(value, reads), gauge) in &mut all.gauges {
+            *gauge = Gauge { reads, width: tape.nodes[value.0].width, first_block: all.blocks, ..*gauge };
+            all.blocks = gauge.blocks().end;
+        }
         all
-    }
-
-    fn gauge(&mut self, tape: &Tape, value: Value, reads: Type) -> Gauge {
-        let (is_gradient, width) = (value.0 >= tape.forward, tape.nodes[value.0].width);
-        let new = Gauge { is_gradient, reads, width, first_block: self.blocks };
-        let gauge = *self.gauges.entry((value, reads)).or_insert(new);
-        self.blocks = self.blocks.max(gauge.blocks().end);
-        gauge
     }
 
     /// The gauge that must be shown each tile of `value` once a batch, while that has the type `held`.
@@ -235,11 +254,12 @@ impl Rounding {
     pub fn add_harm(&self, later: Harm, blocks: &[Block], weights: &Weights) -> Harm {
         let mut harm = later;
         for site in self.sites.iter().rev() {
-            let share = progress::bounded(|| site.harm(blocks, weights));
-            if share.is_finite() {
-                (harm.squares, harm.count) = (harm.squares + share * share, harm.count + 1);
+            let share = progress::bounded(|| site.harm(&self.gauges, blocks, weights));
+            if !share.is_finite() || share <= site.usual_harm() {
+                continue;
             }
-            if share.is_finite() && share > harm.worst {
+            harm.excess += share * share - site.usual_harm() * site.usual_harm();
+            if share > harm.worst {
                 let param = site.weights.map_or(u64::MAX, |(param, _)| param.0 as u64);
                 harm = Harm { worst: share, layer: site.layer as u64, param, ..harm };
             }
@@ -252,9 +272,8 @@ impl Rounding {
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
 #[repr(C)]
 pub struct Harm {
-    /// The sum of each one's harm squared, and how many they are.
-    squares: f64,
-    count: u64,
+    /// The sum of what each one's squared harm is over the usual.
+    excess: f64,
     /// The greatest harm, its layer, and its parameter, which is out of range if it is of rows.
     worst: f64,
     layer: u64,
@@ -276,16 +295,14 @@ impl Harm {
     }
 
     fn check(self, model: &Model, epoch: u64, outcome: &str) -> Result<(), Diverged> {
-        let mean = (self.squares / self.count.max(1) as f64).sqrt();
-        if mean <= MOST_HARM && self.worst <= MOST_HARM_OF_ONE {
+        if self.excess.sqrt() <= MOST_EXCESS {
             return Ok(());
         }
         let what = model.parameters.get(self.param as usize).map_or("its rows", |parameter| &parameter.name);
-        let [worst, mean, most, most_of_one] =
-            [self.worst, mean, MOST_HARM, MOST_HARM_OF_ONE].map(|it| 100.0 * it);
+        let [worst, excess, most] = [self.worst, self.excess.sqrt(), MOST_EXCESS].map(|it| 100.0 * it);
         Err(Diverged(format!(
             "epoch {epoch}, layer {}: rounding {what} to 8 bits loses {worst:.2}% of what the result depends on, and \
-             the model's roundings lose {mean:.2}% on average (the limits are {most_of_one}% and {most}%), so {outcome}. \
+             all roundings together lose {excess:.2}% more than usual (the limit is {most}%), so {outcome}. \
              Give the job a new `run` and [training] precision = \"float32\", and train it with `--from OLD_RUN`",
             model.layer_name(self.layer as usize),
         )))

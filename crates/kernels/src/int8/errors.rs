@@ -4,36 +4,43 @@ use super::product::is_too_coarse;
 use super::{nearest, parts, scale_for};
 use crate::isa::vectorized;
 
+#[inline(always)]
+fn scale_of(row: &[f32]) -> [f32; 2] {
+    scale_for(row.iter().fold(0, |most, x| most.max(x.abs().to_bits())))
+}
+
 /// The step that `row` is rounded to, and what that leaves over of any of its entries.
 #[inline(always)]
 fn rounding_of(row: &[f32]) -> (f32, impl Fn(f32) -> f32 + use<>) {
-    let [step, factor] = scale_for(row.iter().fold(0, |most, x| most.max(x.abs().to_bits())));
+    let [step, factor] = scale_of(row);
     (step, move |x: f32| x - f32::from(nearest(x * factor) as i8) * step)
 }
 
-/// Adds the square of `unit` times each entry of `row` to `sums`.
-pub fn add_squares(sums: &mut [f32], row: &[f32], unit: f32) {
+/// Adds to `sums` the square of each entry of `row`, counted in the steps that the row would be rounded to.
+pub fn add_squared_steps(sums: &mut [f32], row: &[f32]) {
     vectorized! {
-        sums.iter_mut().zip(row).for_each(|(sum, x)| *sum += (x * unit) * (x * unit));
+        let [_, factor] = scale_of(row);
+        sums.iter_mut().zip(row).for_each(|(sum, x)| *sum += (x * factor) * (x * factor));
     }
 }
 
-/// The same for an 8-bit row.
-pub fn add_squares_of_bytes(sums: &mut [f32], row: &[f32], unit: f32) {
+/// Adds the square of `unit` times each entry of an 8-bit row.
+pub fn add_squared_entries(sums: &mut [f32], row: &[f32], unit: f32) {
     vectorized! {
-        let (entries, step) = parts(row);
-        for (sum, &entry) in sums.iter_mut().zip(entries) {
-            let x = f32::from(entry) * (step * unit);
+        for (sum, &entry) in sums.iter_mut().zip(parts(row).0) {
+            let x = f32::from(entry) * unit;
             *sum += x * x;
         }
     }
 }
 
-/// Adds to `sums` the square of what [`quantize`](super::quantize) loses of each entry of `row`.
-pub fn add_squared_errors(sums: &mut [f32], row: &[f32]) {
+/// Adds the square of each entry of `row`, and that of what [`quantize`](super::quantize) loses of it.
+pub fn add_squares_and_errors(squares: &mut [f32], errors: &mut [f32], row: &[f32]) {
     vectorized! {
         let (_, error) = rounding_of(row);
-        sums.iter_mut().zip(row).for_each(|(sum, &x)| *sum += error(x) * error(x));
+        for ((square, sum), &x) in squares.iter_mut().zip(errors.iter_mut()).zip(row) {
+            (*square, *sum) = (*square + x * x, *sum + error(x) * error(x));
+        }
     }
 }
 
@@ -77,7 +84,7 @@ mod tests {
         let (mut bytes, mut rounded, mut sums) = (vec![0.0; row_words(50)], row.clone(), vec![0.0; 50]);
         quantize(&mut bytes, &row, 50);
         dequantize(&mut rounded, &bytes, 50);
-        add_squared_errors(&mut sums, &row);
+        add_squares_and_errors(&mut [0.0; 50], &mut sums, &row);
         assert_eq!(sums, Vec::from_iter(row.iter().zip(rounded).map(|(x, y)| (x - y) * (x - y))));
     }
 

@@ -112,8 +112,8 @@ def flatten(data: Any) -> tuple[dict[str, Any], dict[str, Any]]:
         raise BadInputError(
             "the HeteroData's `ids` must be unique among all kinds, and one line each"
         )
+    arrays["node_type"] = np.repeat(np.arange(len(counts)), list(counts.values()))
     if paired:
-        arrays["node_type"] = np.repeat(np.arange(len(counts)), list(counts.values()))
         for split in SPLITS:
             arrays |= index(f"{split}_edge_index", paired)
         names["pair_types"] = ["__".join(key) for key in paired]

@@ -22,7 +22,7 @@ from stratum.errors import BadInputError
 from stratum.events import Epoch, Stall
 from stratum.models import Model, TracedModel
 from stratum.optim import Adam, Optimizer
-from stratum.run import Run
+from stratum.run import Run, kinds_of
 
 if TYPE_CHECKING:
     import torch
@@ -32,6 +32,8 @@ Metric = (
     Literal["accuracy", "f1", "macro_f1", "roc_auc", "average_precision", "r2", "mrr"]
     | Literal["hits@1", "hits@3", "hits@10", "hits@20", "hits@50", "hits@100"]
 )
+# A module's own decoder gives logits, as in PyG's examples, and scores each negative apart.
+_OWN_DECODER = {"loss": "binary_cross_entropy", "negatives": 64, "eval_negatives": 1000}
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -94,7 +96,8 @@ class Job:
     `{"partitions": 11}`, which takes choices away from the planner.
 
     On a dataset with pairs, the model's output is an embedding of each vertex, and `decoder` scores
-    two of them. Left out, it is DistMult if pairs have types, and else the dot product.
+    two of them. Left out, it is DistMult if pairs have types, and else the dot product. A module
+    whose `forward` takes `edge_label_index` may instead return those pairs' scores.
 
     State of a module or a loss that changes between calls is refused. `ignore_state` names that on
     which no result depends, such as `["calls"]` for `self.calls`.
@@ -168,19 +171,21 @@ class Job:
     def _traced(
         self, network: "torch.nn.Module", clipping: dict[str, Any], from_run: PathLike | None
     ) -> tuple[TracedModel, dict[str, Any]]:
-        from stratum.tracing import copying, guard, model, module, optimizer
+        from stratum.tracing import copying, guard, inputs, model, optimizer
 
         meta = json.loads(execute("describe", self._dataset_location()))
+        meta = model.with_kinds(network, self._dataset_location(), meta)
         old = dataclasses.replace(self, run=from_run or self.run).open()
         if begun := self.open()._trained_operations() or old._trained_operations():
             meta = copying.as_begun(network, meta, begun)
-        graph = module.GraphShape.of(meta)
+        graph = inputs.GraphShape.of(meta)
         if isinstance(self.optimizer, Optimizer):
             learning = guard.Learning(_plain(self.optimizer) | clipping, self.loss)
         else:
             model.prepare(network, graph)
             is_links = graph.task == "links"
-            table = _plain(optimizer.table(self.optimizer, self.scheduler, network, is_links))
+            stepping = self.optimizer, self.scheduler, self.training.epochs
+            table = _plain(optimizer.table(*stepping, network, is_links))
             learning = guard.Learning(
                 table | clipping, self.loss, self.optimizer, self.scheduler, self.clip_grad_norm
             )
@@ -194,13 +199,14 @@ class Job:
     def _write(self, model: Model | TracedModel, optimizer: dict[str, Any], path: PathLike) -> Path:
         path = local(path, "path").absolute()
         path.parent.mkdir(parents=True, exist_ok=True)
+        has_decoder = isinstance(model, TracedModel) and "scorer" in model.operations
         tables = {
             "dataset": self._dataset_location(),
             "dataset_seal": self.dataset_seal,
             "run": Path(self.run),
             "model": model.table(path) | {"decoder": self.decoder},
             "optimizer": optimizer,
-            "training": self.training,
+            "training": (_OWN_DECODER if has_decoder else {}) | _plain(self.training),
             "cluster": self.cluster,
             "plan": self.pin,
         }
@@ -253,9 +259,10 @@ class Job:
     def _watched(self, on_epoch: Any, traced: Any) -> contextlib.AbstractContextManager[Any]:
         if on_epoch is None or isinstance(self.model, Model):
             return contextlib.nullcontext(on_epoch)
-        from stratum.tracing import callbacks, guard, module
+        from stratum.tracing import callbacks, guard, inputs
 
-        graph = module.GraphShape.of(json.loads(execute("describe", self._dataset_location())))
+        meta = json.loads(execute("describe", self._dataset_location()))
+        graph = inputs.GraphShape.of(meta | kinds_of(traced.operations))
         learning = guard.Learning(
             {}, self.loss, self.optimizer, self.scheduler, ignore_state=self.ignore_state
         )

@@ -54,6 +54,11 @@ def _fields(question: Any) -> list[Any]:
     return fields
 
 
+def kinds_of(operations: dict[str, Any]) -> dict[str, Any]:
+    """What a traced module's `operations` add to the description of its dataset."""
+    return {name: it for name, it in operations.items() if name == "kinds"}
+
+
 class Link(NamedTuple):
     """A pair that a model proposes, by the user's ids."""
 
@@ -145,6 +150,13 @@ class Run:
     def export(self, out: PathLike, epoch: Which = "latest") -> None:
         """Writes an epoch's `state_dict` as safetensors. Epoch 0 is the initial weights."""
         execute("export", self.path, out, *self._choose(epoch))
+        # The engine gives a kind's embeddings a row for every vertex.
+        if (kinds := self._trained_operations().get("kinds", {})).get("tables"):
+            state = safetensors.numpy.load_file(out)
+            for name, kind in kinds["tables"].items():
+                _, first, last = kinds["spans"][kind]
+                state[name] = state[name][first : last + 1]
+            safetensors.numpy.save_file(state, out)
         for listener in list(export_listeners):
             listener(self, out)
 
@@ -170,8 +182,10 @@ class Run:
         epoch = self._number(epoch)
         state = {name: torch.tensor(array) for name, array in self.weights(epoch).items()}
         dataset, job = self._recorded("dataset"), self._recorded("job")
+        dataset |= kinds_of(self._operations(job))
         if "pairs" in dataset:
-            state.pop("decoder.weight", None)
+            if "scorer" not in self._operations(job):
+                state.pop("decoder.weight", None)
             dataset = dataset | hidden_pairs(self.dataset, dataset)
         if module is None and (model := built_in(job["model"])):
             if model.embeddings == "random":
@@ -227,13 +241,14 @@ class Run:
         """That of the job's module on another graph, if it asks for the graph's size."""
         if not hasattr(self.model, "named_parameters"):
             return None
-        from stratum.tracing import model, module
+        from stratum.tracing import inputs, model
 
         with contextlib.suppress(BadInputError):
             if self._trained_operations().get("asks_for_size"):
                 other = json.loads(execute("describe", location))
                 sizes = {it: other[it] for it in ("vertices", "edges")}
-                graph = replace(module.GraphShape.of(self._recorded("dataset")), **sizes)
+                meta = self._recorded("dataset") | kinds_of(self._trained_operations())
+                graph = replace(inputs.GraphShape.of(meta), **sizes)
                 return model.signature(self.model, graph)
         return None
 

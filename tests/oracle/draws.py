@@ -61,3 +61,9 @@ class Dropout(torch.overrides.TorchFunctionMode):
             streams = _stream(*keys, np.arange(len(x)))
         kept = _bits(streams, x[0].numel()) >= np.float32(chance) * 2**32
         return x * torch.from_numpy(kept).view(x.shape) / (1 - chance)
+
+
+def uniform(seed: int, batch: int, key: int, vertices: int, width: int = 1) -> torch.Tensor:
+    """What `torch.rand` gives each vertex. `key` counts the call's draws and dropouts."""
+    bits = _bits(_stream(seed, DROPOUT, batch, key, np.arange(vertices)), width)
+    return torch.tensor(np.float32((bits >> 8) / 2**24))

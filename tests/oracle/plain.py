@@ -2,6 +2,7 @@
 
 import inspect
 import itertools
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -14,6 +15,7 @@ from torch_geometric.data import Data
 import graphs
 import stratum
 from graphs import CLASSES, FEATURES
+from stratum._command import execute
 
 WIDTH = 8
 
@@ -89,3 +91,19 @@ class Bench:
             job.save(next(self.places))
         assert '\n  File "' in str(refusal.value)
         return str(refusal.value)
+
+
+def assert_same_bits_on_a_cluster(job: stratum.Job) -> stratum.Run:
+    """On two partitions with mirrors, and two stages. Returns that run."""
+    cluster = {"nodes": 4, "machines": 2, "memory": "300MB", "cores": 2, "core_gflops": 50}
+    pin = {"partitions": 2, "stages": 2, "threads": 1, "hub_degree": 12, "replan": False}
+    write = replace(job, cluster=cluster | {"disk_rate": "500MB/s"}, pin=pin)._writer()
+    file, alone = write(Path(job.run).with_suffix(".job")), Path(f"{job.run}-alone")
+    execute("reference", file, "--run", alone)
+    execute("train", file)
+    ours, theirs = (replace(job, run=it).open().history for it in (job.run, alone))
+    assert (ours[-1].weights_sha256, ours[-1].val_loss) == (
+        theirs[-1].weights_sha256,
+        theirs[-1].val_loss,
+    )
+    return job.open()

@@ -4,13 +4,10 @@ import warnings
 from functools import partial
 
 import pytest
-import torch
 import torch_geometric.nn as pyg
 from torch import nn
-from torch_geometric.data import HeteroData
 
 import graphs
-import stratum
 from graphs import CLASSES, FEATURES
 from oracle.plain import around
 from stratum.tracing.arguments import Contents
@@ -40,22 +37,24 @@ KINDS = ["node_type", "x_dict", "edge_index_dict"]
 
 
 @pytest.mark.parametrize("form", ["{}", "{}=None", "*, {}=None"])
-@pytest.mark.parametrize("name", LABELS + PAIRS + KINDS)
+@pytest.mark.parametrize("name", ["labels", *PAIRS[2:], "ntype"])
 def test_what_no_module_gets_is_refused(bench, name, form):
     graph = graphs.messy() if name in LABELS else graphs.linked()
     make = taking("x, edge_index, " + form.format(name))
     assert "default" not in bench.assert_refused(f"takes `{name}`", make, graph, decoder="dot")
 
 
-def test_kinds_beside_labels_are_refused_too(tmp_path):
-    data = HeteroData()
-    data["a"].x, data["b"].num_nodes = torch.randn(50, FEATURES), 30
-    data["a"].y, data["a"].train_mask = torch.arange(50) % CLASSES, torch.arange(50) < 30
-    data["b", "to", "a"].edge_index = torch.randint(30, (2, 90))
-    dataset = stratum.Dataset.from_pyg(data, tmp_path / "data")
-    job = stratum.Job(dataset, tmp_path / "run", taking("x, edge_index, node_type=None")())
-    with pytest.raises(stratum.UnsupportedOperationError, match="takes `node_type`"):
-        job.plan()
+@pytest.mark.parametrize("form", ["{}", "{}=None"])
+@pytest.mark.parametrize("start", ["x, edge_index", "x, edge_index, *"])
+def test_labels_kinds_and_pairs_are_given(bench, start, form):
+    for names, graph in (LABELS[:4], None), ([*PAIRS[:2], "node_type"], graphs.linked()):
+        body = f"[{', '.join(f'{it}.dtype' for it in names)}, self.conv(x, edge_index)][-1]"
+        bench.run(taking(", ".join([start, *map(form.format, names)]), body), graph)
+
+
+@pytest.mark.parametrize("name", KINDS[1:])
+def test_dictionaries_of_a_graph_whose_kinds_are_mixed_are_refused(bench, name):
+    bench.assert_refused("kind by kind", taking(f"x, edge_index, {name}=None"), graphs.linked())
 
 
 def test_what_the_dataset_lacks_keeps_its_default(bench):
@@ -105,8 +104,8 @@ UNNAMED = {
     "y": taking("x, edge_index, **more", either("'y' in more")),
     "train_mask": around_a(taking("x, edge_index, train_mask=None")),
     "edge_type": around_a(taking("x, edge_index, edge_type=None")),
-    "edge_label_index": of_data("'edge_label_index' in data"),
-    "node_type": of_data("hasattr(data, 'node_type')"),
+    "edge_label": of_data("'edge_label' in data"),
+    "x_dict": of_data("hasattr(data, 'x_dict')"),
 }
 
 
@@ -131,13 +130,6 @@ def test_a_parameter_that_no_gradient_reaches_is_named(bench):
     make = around(lambda m, h, g: h + m.cut(h).detach(), **parts)
     with pytest.warns(match="never trained: `spare.weight`, `spare.bias`, `cut.weight`[.]"):
         bench.assert_trains_as_in_torch(make)
-
-
-def test_so_is_an_array_of_kinds_beside_labels(bench):
-    graph = graphs.messy()
-    graph["node_type"] = graph["y"] % 2
-    bench.assert_refused("takes `node_type`", taking("x, edge_index, node_type=None"), graph)
-    bench.assert_trains_as_in_torch(taking("x, edge_index"), graph)
 
 
 @pytest.mark.parametrize("name", ["y_train", "train_labels", "idx_train", "node_labels"])
@@ -182,6 +174,6 @@ def test_an_argument_of_any_name_that_would_use_labels_is_refused(bench, name, u
 
 def test_a_dataset_from_before_seals_may_have_had_kinds(bench):
     meta = (dataset := bench.dataset()).meta
-    assert not Contents(dataset, meta).why_withheld("node_type")
+    assert not Contents(dataset, meta).why_withheld("node_type", {"node_type"})
     (dataset.path / "names.json").unlink()
-    assert Contents(dataset, meta).why_withheld("node_type")
+    assert Contents(dataset, meta).why_withheld("node_type", {"node_type"})

@@ -15,7 +15,7 @@ import graphs
 import stratum
 from oracle.plain import around, call
 from stratum.tracing import model
-from stratum.tracing.module import GraphShape
+from stratum.tracing.inputs import GraphShape
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 

@@ -168,7 +168,7 @@ def test_an_optimizer_that_cannot_be_followed_is_refused(imported, tmp_path):
     sum(it.sum() for it in model.parameters()).backward()
     used.step()
     refused = {
-        "RMSprop": optim.RMSprop(model.parameters()),
+        "Adadelta": optim.Adadelta(model.parameters()),
         "maximize": optim.Adam(model.parameters(), maximize=True),
         "has taken steps": used,
         "`model` has not": optim.Adam(copy.deepcopy(model).parameters()),

@@ -21,8 +21,8 @@ import stratum.pyg
 from graphs import CLASSES, FEATURES
 from oracle.checks import assert_same_training
 from oracle.modules import CASES
+from stratum.tracing.inputs import GraphShape
 from stratum.tracing.model import signature
-from stratum.tracing.module import GraphShape
 
 WIDTH = 12
 
@@ -264,12 +264,11 @@ AT_A_LINE = {
     "values into Python": lambda x, m: x * m.row.tolist()[0],
     "picks, reorders or mixes": lambda x: x - x[0],
     "reorders or mixes": lambda x: x.flip(0),
-    "or mixes vertices": lambda x: x[x[:, 0] > 0],
     "folds the vertices": lambda x: x.view(-1, 4).view(-1, WIDTH),
     "spans all vertices": lambda x: x @ x.t() @ x,
     "greatest of all": lambda x: x - x.amax(0),
     "num_nodes=x.size": lambda x, e: x * degree(e[1])[:, None],
-    "draws random numbers": lambda x: x + torch.randn_like(x),
+    "draws random numbers": lambda x: x + torch.randn(1),
     "random numbers": lambda x, e: neighbours(x, dropout_edge(e)[0], "sum"),
     "drops out messages": lambda x, e: scatter(F.dropout(x[e[0]] + x[e[1]]), e[1], 0, len(x)),
     "both ends": lambda x, e: scatter((x[e[0]] + x[e[1]]).tanh(), e[1], 0, len(x)),
@@ -299,6 +298,8 @@ AT_A_LINE = {
 
 # These show only in the whole call, or inside PyG.
 AS_A_WHOLE = {
+    "rows for only some vertices": lambda x: x[x[:, 0] > 0],
+    "while it is evaluated too, or draws": lambda x: x + torch.randn_like(x),
     "writing to a view": overwrites,
     "`calls` changes": counts,
     "`progress` changes": counts_in_a_dict,

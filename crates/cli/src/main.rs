@@ -6,6 +6,7 @@
 mod arguments;
 mod commands;
 mod failure;
+mod kinds;
 mod output;
 mod pairs;
 mod progress;

@@ -2,6 +2,7 @@
 //!
 //! Memory holds the questions and their answers. The embeddings and the dataset are only ever streamed.
 
+use std::cell::RefCell;
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::Write;
@@ -12,6 +13,7 @@ use anyhow::Result;
 use stratum_base::{BadInput, TileId, bad_input};
 use stratum_graph::{Dataset, IDS_FILE, PAIR_TYPES_FILE, Vertex};
 use stratum_kernels::scoring;
+use stratum_model::{Model, links, shard};
 
 /// One line of the user's file.
 struct Question {
@@ -34,9 +36,31 @@ pub struct Scorer {
     pub width: usize,
     /// DistMult's rows, or nothing.
     pub relations: Vec<f32>,
+    pub own: Option<OwnDecoder>,
+}
+
+/// A decoder that the user wrote, with its weights.
+pub struct OwnDecoder(links::Scorer, RefCell<links::Scratch>);
+
+impl OwnDecoder {
+    /// The model's, if it has one, from a file of `exported` weights.
+    pub fn of(model: &Model, exported: &Path) -> Result<Option<Self>> {
+        let Some(scorer) = links::Scorer::of(model) else { return Ok(None) };
+        let (mut scratch, mut weights) = (scorer.scratch(), HashMap::new());
+        for param in model.scorer_parameters() {
+            weights.insert(param, shard::read_exported(exported, &model.parameters[param.0].name)?);
+        }
+        scorer.load(&mut scratch, |param| &weights[&param]);
+        Ok(Some(Self(scorer, scratch.into())))
+    }
 }
 
 impl Scorer {
+    fn score(&self, query: &[f32], tail: &[f32], pair_type: usize) -> f32 {
+        let Some(OwnDecoder(own, scratch)) = &self.own else { return scoring::dot(query, tail) };
+        own.score(&mut scratch.borrow_mut(), links::Pair { ends: [query, tail], pair_type, draws: None })
+    }
+
     /// A function that reads a vertex's embedding.
     fn rows(&self, vertices: u64) -> Result<impl Fn(u32) -> Result<Vec<f32>>> {
         let row_bytes = 4 * self.width as u64;
@@ -158,14 +182,15 @@ impl<'a> Questions<'a> {
     pub fn score(&self, scorer: &Scorer, out: &mut impl Write) -> Result<()> {
         let row = scorer.rows(self.dataset.meta().vertices)?;
         self.all.iter().try_for_each(|Question { line, vertices, pair_type }| {
-            let score = scoring::dot(&scorer.query(row(vertices[0])?, *pair_type), &row(vertices[1])?);
+            let score =
+                scorer.score(&scorer.query(row(vertices[0])?, *pair_type), &row(vertices[1])?, *pair_type);
             Ok(writeln!(out, "{line}\t{score}")?)
         })
     }
 
     /// Writes each vertex's `top` partners with their scores, best first. They are of the kinds that the dataset
     /// pairs with the vertex's by that type, and it has none of these pairs, in either order. A decoder
-    /// with reciprocal types lists only tails.
+    /// with reciprocal types, or the user's own, lists only tails.
     pub fn list_partners(&self, scorer: &Scorer, top: usize, out: &mut impl Write) -> Result<()> {
         let (dataset, meta) = (self.dataset, self.dataset.meta());
         let each_tile = |visit: &mut dyn FnMut(TileId, &[Vertex]) -> Result<()>| {
@@ -176,8 +201,8 @@ impl<'a> Questions<'a> {
                     .and_then(|()| visit(tile, &vertices))
             })
         };
-        let is_directed =
-            meta.pairs.iter().any(|it| scorer.relations.len() > it.types.max(1) as usize * scorer.width);
+        let is_directed = scorer.own.is_some()
+            || meta.pairs.iter().any(|it| scorer.relations.len() > it.types.max(1) as usize * scorer.width);
         let mut kind_of = HashMap::<u32, u32>::from_iter(self.all.iter().map(|it| (it.vertices[0], 0)));
         let (mut known, mut paired_kinds, mut ends) = (HashSet::new(), HashSet::new(), Vec::new());
         each_tile(&mut |tile, vertices| {
@@ -211,8 +236,11 @@ impl<'a> Questions<'a> {
             {
                 let (row, partner) = (row(vertex.original_id)?, vertex.original_id);
                 for ((question, query), best) in self.all.iter().zip(&queries).zip(&mut best) {
-                    let (score, own, pair_type) =
-                        (scoring::dot(query, &row), question.vertices[0], question.pair_type);
+                    let (score, own, pair_type) = (
+                        scorer.score(query, &row, question.pair_type),
+                        question.vertices[0],
+                        question.pair_type,
+                    );
                     let place = best.partition_point(|&(other, earlier)| (other, partner) > (score, earlier));
                     if place < top
                         && partner != own

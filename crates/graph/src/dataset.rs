@@ -31,6 +31,8 @@ pub struct Vertex {
     pub self_loops: u32,
     /// The masks that it is in: any of [`Self::TRAIN`], [`Self::VAL`] and [`Self::TEST`].
     pub split: u8,
+    /// Its `node_type`, if the dataset [has them](Meta::has_kinds) here.
+    pub kind: u8,
 }
 
 impl Vertex {
@@ -186,7 +188,14 @@ impl Dataset {
             for (vertex, &[original_id, in_degree, out_degree, self_loops, split]) in
                 block.iter_mut().zip(&stored)
             {
-                *vertex = Vertex { original_id, in_degree, out_degree, self_loops, split: split as u8 };
+                *vertex = Vertex {
+                    original_id,
+                    in_degree,
+                    out_degree,
+                    self_loops,
+                    split: split as u8,
+                    kind: (split >> 8) as u8,
+                };
             }
         }
         Ok(())
@@ -269,7 +278,9 @@ impl Dataset {
         let Meta { vertices, edges, labels, ref pairs, .. } = self.meta;
         let has_degrees = || u64::from(word(0)) < vertices && u64::from(word(1).max(word(2))) <= edges;
         match (table, labels, pairs) {
-            (Table::Vertices, ..) => has_degrees() && word(3) <= word(1).min(word(2)) && word(4) < 8,
+            (Table::Vertices, ..) => {
+                has_degrees() && word(3) <= word(1).min(word(2)) && word(4) & !0xff07 == 0
+            }
             (Table::Ranking, ..) => has_degrees(),
             (Table::Labels, Labels::Classes(count), _) => {
                 (0.0..count as f32).contains(&f32::from_bits(word(0)))

@@ -31,6 +31,7 @@ fn meta() -> Meta {
         val: 0,
         test: 0,
         has_missing_labels: false,
+        has_kinds: false,
         has_unequal_loops: false,
         uneven: Default::default(),
         preparation: Default::default(),

@@ -139,6 +139,9 @@ pub struct Meta {
     /// Whether some vertex has loops of different weights. The one that the source lists last is then stored last.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_unequal_loops: bool,
+    /// Whether the vertices' records hold their kinds. Beside pairs, their labels do.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_kinds: bool,
     /// Where columns are far apart in scale.
     #[serde(default, skip_serializing_if = "Uneven::is_none")]
     pub uneven: Uneven,

@@ -99,6 +99,12 @@ pub enum OptimizerKind {
     AdamW,
     /// `torch.optim.Muon` for the hidden matrices, and AdamW for all else.
     Muon,
+    /// `torch.optim.RAdam`.
+    RAdam,
+    /// `torch.optim.RMSprop`.
+    RmsProp,
+    /// `torch.optim.Adagrad`.
+    Adagrad,
 }
 
 /// How Muon scales the learning rate to a matrix's shape.
@@ -146,6 +152,14 @@ pub enum LrSchedule {
         #[serde(default)]
         eta_min: f64,
     },
+    /// Any other, epoch by epoch. The last entry of a list holds from there on.
+    Listed {
+        /// Each epoch's rate.
+        rates: Vec<f64>,
+        /// Each epoch's `momentum`, or the first of its `betas`, if that changes too.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        momenta: Vec<f64>,
+    },
 }
 
 /// One of torch's parameter groups. What it leaves out is as in `[optimizer]`.
@@ -171,6 +185,21 @@ pub struct ParamGroup {
     /// Whether Adam is AMSGrad.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub amsgrad: Option<bool>,
+    /// RMSprop's smoothing. Left out: 0.99.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub alpha: Option<f64>,
+    /// Whether RMSprop divides by the gradient's deviation, and not by its root mean square.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub centered: Option<bool>,
+    /// How fast Adagrad's rate falls with each step.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lr_decay: Option<f64>,
+    /// What Adagrad's sums of squares begin at.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub initial_accumulator_value: Option<f64>,
+    /// How its rate changes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub schedule: Option<LrSchedule>,
 }
 
 /// The `[optimizer]` table.
@@ -196,6 +225,18 @@ pub struct OptimizerSpec {
     /// Whether Adam divides by the greatest second moment so far.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub amsgrad: bool,
+    /// RMSprop's smoothing. Left out: 0.99.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub alpha: Option<f64>,
+    /// Whether RMSprop divides by the gradient's deviation, and not by its root mean square.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub centered: Option<bool>,
+    /// How fast Adagrad's rate falls with each step.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lr_decay: Option<f64>,
+    /// What Adagrad's sums of squares begin at.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub initial_accumulator_value: Option<f64>,
     /// The `a`, `b` and `c` of Muon's Newton-Schulz iteration.
     pub ns_coefficients: [f64; 3],
     /// Its rounds.
@@ -218,8 +259,14 @@ pub struct OptimizerSpec {
 }
 
 impl OptimizerSpec {
-    /// Gives Muon torch's defaults where they differ from the other rules', for the keys that were not written.
-    pub(crate) fn fill_in_for_muon(&mut self, is_written: impl Fn(&str) -> bool) {
+    /// Gives a rule torch's defaults where they differ from the other rules', for the keys that were not written.
+    pub(crate) fn fill_in_for_kind(&mut self, is_written: impl Fn(&str) -> bool) {
+        if matches!(self.kind, OptimizerKind::RmsProp | OptimizerKind::Adagrad) && !is_written("lr") {
+            self.lr = 1e-2;
+        }
+        if self.kind == OptimizerKind::Adagrad && !is_written("eps") {
+            self.eps = 1e-10;
+        }
         if self.kind == OptimizerKind::Muon {
             self.momentum = if is_written("momentum") { self.momentum } else { 0.95 };
             self.nesterov |= !is_written("nesterov");
@@ -257,6 +304,11 @@ impl OptimizerSpec {
             betas: group.betas.unwrap_or(self.betas),
             eps: group.eps.unwrap_or(self.eps),
             amsgrad: group.amsgrad.unwrap_or(self.amsgrad),
+            alpha: group.alpha.or(self.alpha),
+            centered: group.centered.or(self.centered),
+            lr_decay: group.lr_decay.or(self.lr_decay),
+            initial_accumulator_value: group.initial_accumulator_value.or(self.initial_accumulator_value),
+            schedule: group.schedule.clone().or_else(|| self.schedule.clone()),
             groups: Vec::new(),
             ..self.clone()
         }
@@ -280,6 +332,10 @@ impl Default for OptimizerSpec {
             betas: (0.9, 0.999),
             eps: 1e-8,
             amsgrad: false,
+            alpha: None,
+            centered: None,
+            lr_decay: None,
+            initial_accumulator_value: None,
             ns_coefficients: [3.4445, -4.7750, 2.0315],
             ns_steps: 5,
             adjust_lr_fn: AdjustLr::Original,

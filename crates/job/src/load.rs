@@ -30,7 +30,7 @@ impl Job {
         let source = Source { name, text };
         let mut job: Job =
             toml::from_str(text).map_err(|error| source.complain(error.span(), &explain(error.message())))?;
-        job.optimizer.fill_in_for_muon(|key| source.find(&format!("optimizer.{key}")).is_some());
+        job.optimizer.fill_in_for_kind(|key| source.find(&format!("optimizer.{key}")).is_some());
         for (key, path) in job.local_paths() {
             require_local(path)
                 .map_err(|why| source.complain(source.find(key), &format!("`{key}` {why}")))?;

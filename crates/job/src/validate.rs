@@ -110,6 +110,12 @@ impl Job {
         within("optimizer.ns_steps", optimizer.ns_steps, 0, 99)?;
         let are_finite = optimizer.ns_coefficients.iter().all(|factor| factor.is_finite());
         require(are_finite, "optimizer.ns_coefficients", "must be finite")?;
+        below_one("optimizer.alpha", optimizer.alpha.unwrap_or(0.0))?;
+        not_negative("optimizer.lr_decay", optimizer.lr_decay.unwrap_or(0.0))?;
+        not_negative(
+            "optimizer.initial_accumulator_value",
+            optimizer.initial_accumulator_value.unwrap_or(0.0),
+        )?;
         below_one("optimizer.betas", optimizer.betas.0)?;
         below_one("optimizer.betas", optimizer.betas.1)?;
         require(
@@ -138,12 +144,31 @@ impl Job {
         ] {
             require(is_muon || is_default, key, "is only for kind = \"muon\"")?;
         }
+        let [is_rmsprop, is_adagrad] =
+            [OptimizerKind::RmsProp, OptimizerKind::Adagrad].map(|it| optimizer.kind == it);
+        for (key, suits, kind) in [
+            ("optimizer.alpha", is_rmsprop || optimizer.alpha.is_none(), "rmsprop"),
+            ("optimizer.centered", is_rmsprop || optimizer.centered.is_none(), "rmsprop"),
+            ("optimizer.lr_decay", is_adagrad || optimizer.lr_decay.is_none(), "adagrad"),
+            (
+                "optimizer.initial_accumulator_value",
+                is_adagrad || optimizer.initial_accumulator_value.is_none(),
+                "adagrad",
+            ),
+        ] {
+            require(suits, key, format!("is only for kind = \"{kind}\""))?;
+        }
         let is_adam = matches!(optimizer.kind, OptimizerKind::Adam | OptimizerKind::AdamW);
         require(is_adam || !optimizer.amsgrad, "optimizer.amsgrad", "is only for Adam and AdamW")?;
         if optimizer.kind == OptimizerKind::Sgd {
             let rule = "is only for Adam and AdamW; SGD has `momentum`";
             require(optimizer.betas == default.betas, "optimizer.betas", rule)?;
             require(optimizer.eps == default.eps, "optimizer.eps", rule)?;
+        } else if is_rmsprop || is_adagrad {
+            require(optimizer.betas == default.betas, "optimizer.betas", "is only for Adam and its kin")?;
+            require(is_rmsprop || optimizer.momentum == 0.0, "optimizer.momentum", "is not for Adagrad")?;
+            require(optimizer.dampening == 0.0, "optimizer.dampening", "is only for kind = \"sgd\"")?;
+            return require(!optimizer.nesterov, "optimizer.nesterov", "is only for SGD and Muon");
         } else if is_muon {
             require(optimizer.eps > 0.0, "optimizer.eps", "must be above 0 for Muon")?;
             return require(optimizer.dampening == 0.0, "optimizer.dampening", "is only for kind = \"sgd\"");
@@ -259,6 +284,11 @@ fn check_schedule(schedule: &LrSchedule) -> Checked {
         LrSchedule::Step { step_size, gamma } => {
             at_least_one("optimizer.schedule.step_size", Some(step_size))?;
             not_negative("optimizer.schedule.gamma", gamma)
+        }
+        LrSchedule::Listed { ref rates, ref momenta } => {
+            require(!rates.is_empty(), "optimizer.schedule.rates", "must list at least one rate")?;
+            rates.iter().try_for_each(|&rate| not_negative("optimizer.schedule.rates", rate))?;
+            momenta.iter().try_for_each(|&momentum| below_one("optimizer.schedule.momenta", momentum))
         }
         LrSchedule::Exponential { gamma } => not_negative("optimizer.schedule.gamma", gamma),
         LrSchedule::Cosine { t_max, eta_min } => {

@@ -30,6 +30,8 @@ impl Builder {
             layer_names,
             loss: None,
             decoder: None,
+            scorer: Vec::new(),
+            kinds: serde::de::IgnoredAny,
             signature: String::new(),
             draws: Default::default(),
             keeps_its_graph: false,

@@ -130,6 +130,12 @@ pub struct Model {
     /// What scores pairs from the output, on a dataset that has them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub decoder: Option<Decoder>,
+    /// The operations of a decoder that the user wrote: see [`Scorer`](crate::links::Scorer).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub scorer: Vec<OpNode>,
+    /// What the tracer knew of the dataset's kinds of vertex, which only it reads.
+    #[serde(default, skip_serializing)]
+    pub kinds: serde::de::IgnoredAny,
 }
 
 impl Model {
@@ -195,7 +201,7 @@ impl Model {
         if self.embedding.0 >= self.evaluated().len() {
             bad_input!("the embedding is no result of an operation");
         }
-        if self.evaluated().iter().any(|node| matches!(node.op, Op::Draw(_))) {
+        if self.evaluated().iter().any(|node| matches!(node.op, Op::Draw(_) | Op::Uniform(_))) {
             bad_input!("the model draws random numbers while it is evaluated: give it an `evaluation`");
         }
         let mut names = HashSet::new();
@@ -203,6 +209,27 @@ impl Model {
             bad_input!("two parameters are named {}: rename one, as shards store them by name", twin.name);
         }
         self.parameters.iter().try_for_each(|parameter| self.check_parameter(parameter))
+    }
+
+    /// Refuses a model that reads kinds or labels which the dataset's vertices do not have.
+    pub(crate) fn check_inputs(&self, meta: &Meta) -> Result<()> {
+        for node in self.nodes.iter().chain(&self.evaluation) {
+            match node.op {
+                Op::Kind if !meta.has_kinds && meta.pairs.is_none() => {
+                    bad_input!(
+                        "the model reads the kinds of vertex: import the dataset anew, with a `node_type`"
+                    )
+                }
+                Op::KnownLabel if meta.train > 0 && node.width != meta.labels.width() => {
+                    bad_input!(
+                        "the model reads other labels than the dataset's {}: import it without",
+                        meta.labels
+                    )
+                }
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// Refuses a loss that is not well formed, or does not suit a dataset's labels.
@@ -229,7 +256,7 @@ impl Model {
         Ok(())
     }
 
-    fn check_nodes(&self, nodes: &[OpNode], features: usize) -> Result<()> {
+    pub(crate) fn check_nodes(&self, nodes: &[OpNode], features: usize) -> Result<()> {
         let mut layer = 0;
         for (index, node) in nodes.iter().enumerate() {
             let place = format!("operation {index} ({:?}) of layer {}", node.op, node.layer);
@@ -286,6 +313,8 @@ impl Model {
                 self.parameters[table.0].entries().is_multiple_of(width)
             }
             (Op::Constant(_) | Op::Random | Op::TypeCounts | Op::Edge(_), []) => true,
+            (Op::Kind | Op::InSplit(_), []) => width == 1,
+            (Op::Uniform(_) | Op::KnownLabel, []) => true,
             (Op::Messages(formula), _) => formula.suits(&widths, width),
             (&Op::Fold(run), &[x]) => x.is_multiple_of(width) && width.is_multiple_of(run),
             (&Op::Unfold(run), &[x]) => width.is_multiple_of(x) && x.is_multiple_of(run),

@@ -59,6 +59,11 @@ pub enum Unary {
     /// Its derivative, which only gradients use.
     #[serde(skip)]
     GeluSlope,
+    /// `ln |Γ(x)|`
+    Lgamma,
+    /// Its derivative, likewise.
+    #[serde(skip)]
+    Digamma,
 }
 
 /// One of a vertex's edge counts, with repeated edges counted.
@@ -153,6 +158,14 @@ pub enum Op {
     Count,
     /// One column holding a random number below 1, drawn afresh for each batch. The key tells draws apart.
     Draw(u64),
+    /// A row of such numbers.
+    Uniform(u64),
+    /// One column holding the vertex's `node_type`.
+    Kind,
+    /// One column holding 1 if the vertex has this flag, such as [`Vertex::TRAIN`], and else 0.
+    InSplit(u8),
+    /// The vertex's label if it is a training vertex, and else zeros.
+    KnownLabel,
     /// Random numbers of variance 1 that depend only on the seed and the vertex's original id.
     Random,
     /// The vertex's row of a [table](crate::Model::tables).

@@ -96,7 +96,13 @@ impl Optimizer {
     pub fn moments(spec: &OptimizerSpec) -> usize {
         match spec.kind {
             OptimizerKind::Sgd => usize::from(spec.each_group().any(|group| group.momentum != 0.0)),
-            OptimizerKind::Adam | OptimizerKind::AdamW | OptimizerKind::Muon => {
+            OptimizerKind::Adagrad => 1,
+            OptimizerKind::RmsProp => {
+                1 + 2 * usize::from(
+                    spec.each_group().any(|it| it.momentum != 0.0 || it.centered == Some(true)),
+                )
+            }
+            OptimizerKind::Adam | OptimizerKind::AdamW | OptimizerKind::RAdam | OptimizerKind::Muon => {
                 let beside = spec.adamw_beside_muon();
                 2 + usize::from(beside.as_ref().unwrap_or(spec).each_group().any(|group| group.amsgrad))
             }
@@ -142,6 +148,7 @@ impl Optimizer {
         };
         match spec.schedule {
             None => lr,
+            Some(LrSchedule::Listed { ref rates, .. }) => listed(rates, epochs).unwrap_or(lr),
             Some(LrSchedule::Step { step_size, gamma }) => lr * libm::pow(gamma, (epochs / step_size) as f64),
             Some(LrSchedule::Exponential { gamma }) => lr * libm::pow(gamma, epochs as f64),
             Some(LrSchedule::Cosine { t_max, eta_min }) => {
@@ -191,10 +198,45 @@ impl Optimizer {
             let added = added.wrapping_add(apply([weights], &step, |[w], step| [w * shrink - size * step]));
             return added.wrapping_add(spoiled_unless_equal(first as u32, digest(0, &step) as u32));
         }
+        let scheduled = match &spec.schedule {
+            Some(LrSchedule::Listed { momenta, .. }) => {
+                listed(momenta, (batch / self.batches_per_epoch).saturating_sub(spec.warmup_epochs))
+            }
+            _ => None,
+        };
+        let (momentum, eps) = (scheduled.unwrap_or(spec.momentum) as f32, spec.eps as f32);
+        let alpha = spec.alpha.unwrap_or(0.99);
+        let smoothed = |old: f32, new: f32| alpha as f32 * old + (1.0 - alpha) as f32 * new;
         match &mut moments[..Self::moments(spec)] {
+            [squares] if spec.kind == OptimizerKind::Adagrad => {
+                let size = (rate / (1.0 + batch as f64 * spec.lr_decay.unwrap_or(0.0))) as f32;
+                let first = spec.initial_accumulator_value.unwrap_or(0.0) as f32;
+                apply([weights, &mut squares[param]], gradient, |[w, sum], g| {
+                    let g = slope(g, w);
+                    let sum = g * g + if batch == 0 { first } else { sum };
+                    [w - size * (g / (sum.sqrt() + eps)), sum]
+                })
+            }
+            [square] if spec.kind == OptimizerKind::RmsProp => {
+                apply([weights, &mut square[param]], gradient, |[w, square], g| {
+                    let g = slope(g, w);
+                    let square = smoothed(square, g * g);
+                    [w - rate as f32 * (g / (square.sqrt() + eps)), square]
+                })
+            }
+            [square, mean, velocity] if spec.kind == OptimizerKind::RmsProp => {
+                let tensors = [weights, &mut square[param], &mut mean[param], &mut velocity[param]];
+                apply(tensors, gradient, |[w, square, mean, v], g| {
+                    let g = slope(g, w);
+                    let square = smoothed(square, g * g);
+                    let mean = if spec.centered == Some(true) { smoothed(mean, g) } else { 0.0 };
+                    let v = momentum * v + g / ((square - mean * mean).sqrt() + eps);
+                    [w - rate as f32 * v, square, mean, v]
+                })
+            }
             [] => apply([weights], gradient, |[w], g| [w - rate as f32 * slope(g, w)]),
             [velocity] => {
-                let (momentum, share) = (spec.momentum as f32, (1.0 - spec.dampening) as f32);
+                let share = (1.0 - spec.dampening) as f32;
                 apply([weights, &mut velocity[param]], gradient, |[w, v], g| {
                     let g = slope(g, w);
                     let v = if batch == 0 { g } else { momentum * v + share * g };
@@ -202,7 +244,7 @@ impl Optimizer {
                 })
             }
             [mean, square, rest @ ..] => {
-                let (beta1, beta2) = spec.betas;
+                let (beta1, beta2) = (scheduled.unwrap_or(spec.betas.0), spec.betas.1);
                 let correction = |beta| 1.0 - libm::pow(beta, (batch + 1) as f64);
                 let (size, root) = ((rate / correction(beta1)) as f32, correction(beta2).sqrt() as f32);
                 let moved = |[w, m, v]: [f32; 3], g| {
@@ -213,6 +255,13 @@ impl Optimizer {
                     |w: f32, m: f32, v: f32| w * shrink - size * (m / (v.sqrt() / root + spec.eps as f32));
                 let (mean, square) = (&mut mean[param], &mut square[param]);
                 match rest {
+                    [] if spec.kind == OptimizerKind::RAdam => {
+                        let rectified = rectification(beta2, (batch + 1) as f64).map(|it| it as f32 * root);
+                        apply([weights, mean, square], gradient, |old, g| {
+                            let [m, v] = moved(old, g);
+                            [old[0] - size * m * rectified.map_or(1.0, |it| it / (v.sqrt() + eps)), m, v]
+                        })
+                    }
                     [] => apply([weights, mean, square], gradient, |old, g| {
                         let [m, v] = moved(old, g);
                         [stepped(old[0], m, v), m, v]
@@ -227,6 +276,17 @@ impl Optimizer {
             }
         }
     }
+}
+
+fn listed(by_epoch: &[f64], done: u64) -> Option<f64> {
+    by_epoch.get(done as usize).or(by_epoch.last()).copied()
+}
+
+/// RAdam's factor after so many `steps` (Liu et al., 2020). There is none while the second moment is too uncertain.
+fn rectification(beta2: f64, steps: f64) -> Option<f64> {
+    let (limit, kept) = (2.0 / (1.0 - beta2) - 1.0, libm::pow(beta2, steps));
+    let rho = limit - 2.0 * steps * kept / (1.0 - kept);
+    (rho > 5.0).then(|| ((rho - 4.0) * (rho - 2.0) * limit / ((limit - 4.0) * (limit - 2.0) * rho)).sqrt())
 }
 
 fn decay(spec: &OptimizerSpec, parameter: &Parameter) -> f64 {

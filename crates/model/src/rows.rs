@@ -6,7 +6,7 @@ use std::f32::consts::{FRAC_1_SQRT_2, FRAC_2_SQRT_PI};
 use std::ops::Range;
 
 use anyhow::Result;
-use stratum_graph::{Dataset, Direction, Meta, TileEdges, Vertex};
+use stratum_graph::{Candidate, Dataset, Direction, Meta, TileEdges, Vertex};
 use stratum_kernels::random::Stream;
 use stratum_kernels::{TileSum, binned, checksum, dense, entries, int8, signs};
 
@@ -86,6 +86,27 @@ impl Rows<'_> {
         Ok(())
     }
 
+    /// Beside pairs, a vertex's kind is in its label.
+    fn read_kinds(&self, out: &mut [f32]) -> Result<()> {
+        out.iter_mut().zip(self.vertices).for_each(|(out, vertex)| *out = vertex.kind.into());
+        if self.dataset.meta().pairs.is_some() {
+            let labels = self.labels()?;
+            let candidates: &[Candidate] = bytemuck::cast_slice(&labels);
+            out.iter_mut().zip(candidates).for_each(|(out, it)| *out = it.kind as f32);
+        }
+        Ok(())
+    }
+
+    /// This is the only way for a label to reach a model.
+    fn read_known_labels(&self, out: &mut [f32]) -> Result<()> {
+        out.fill(0.0);
+        let labels = self.labels()?;
+        let each = pairs(out, &labels, self.vertices.len()).zip(self.vertices);
+        let known = each.filter(|(_, vertex)| vertex.split & Vertex::TRAIN != 0);
+        known.for_each(|((out, label), _)| out.copy_from_slice(label));
+        Ok(())
+    }
+
     pub(crate) fn labels(&self) -> Result<Vec<f32>> {
         let words = self.vertices.len() * self.dataset.meta().labels.width();
         match &self.stored {
@@ -145,9 +166,21 @@ pub fn compute(
         (&Op::Draw(key), Some(batch)) => {
             let stream = context.dropouts(batch, key);
             for (out, vertex) in out.iter_mut().zip(rows.vertices) {
-                *out = (stream.bits(vertex.original_id) >> 8) as f32 / (1 << 24) as f32;
+                *out = below_one(stream.bits(vertex.original_id));
             }
         }
+        (&Op::Uniform(key), Some(batch)) => {
+            let stream = context.dropouts(batch, key);
+            for (out, vertex) in out.chunks_exact_mut(width).zip(rows.vertices) {
+                let stream = stream.split(vertex.original_id.into());
+                out.iter_mut().zip(0..).for_each(|(out, column)| *out = below_one(stream.bits(column)));
+            }
+        }
+        (Op::Kind, _) => rows.read_kinds(out)?,
+        (Op::InSplit(flag), _) => {
+            out.iter_mut().zip(rows.vertices).for_each(|(out, it)| *out = f32::from(it.split & flag != 0));
+        }
+        (Op::KnownLabel, _) => rows.read_known_labels(out)?,
         (Op::Random, _) => {
             let stream = Stream::new(context.seed).split(Purpose::Embeddings as u64);
             for (out, vertex) in out.chunks_exact_mut(width).zip(rows.vertices) {
@@ -185,6 +218,10 @@ pub fn compute(
         _ => compute_with_weights(node, out, inputs, context.weights, context.packed),
     }
     Ok(())
+}
+
+fn below_one(bits: u32) -> f32 {
+    (bits >> 8) as f32 / (1 << 24) as f32
 }
 
 /// Like [`compute`], and returns the checksum that `out` has unless a bit of it flips, be it while it is written.
@@ -368,7 +405,22 @@ fn map(out: &mut [f32], x: &[f32], function: Unary) {
         Unary::Erf => entries::map(out, x, libm::erff),
         Unary::Gelu => entries::map(out, x, |x| x * normal_share(x)),
         Unary::GeluSlope => entries::map(out, x, |x| normal_share(x) + x * normal_density(x)),
+        Unary::Lgamma => entries::map(out, x, libm::lgammaf),
+        Unary::Digamma => entries::map(out, x, |x| digamma(x.into()) as f32),
     }
+}
+
+/// By reflection and recurrence up to where its asymptotic series is exact to float32.
+fn digamma(x: f64) -> f64 {
+    use std::f64::consts::PI;
+    if x < 0.0 {
+        return digamma(1.0 - x) - PI / libm::tan(PI * x);
+    }
+    if x < 8.0 {
+        return digamma(x + 1.0) - 1.0 / x;
+    }
+    let r = 1.0 / (x * x);
+    libm::log(x) - 0.5 / x - r * (1.0 / 12.0 - r * (1.0 / 120.0 - r / 252.0))
 }
 
 fn normal_share(x: f32) -> f32 {

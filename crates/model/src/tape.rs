@@ -98,6 +98,14 @@ pub(crate) fn differentiate_loss(nodes: &[OpNode]) -> (Vec<OpNode>, Option<Value
     (writer.nodes, gradient)
 }
 
+/// A decoder's nodes and then its gradient's.
+pub(crate) fn differentiate_scorer(nodes: &[OpNode], parameters: &[Parameter]) -> Vec<OpNode> {
+    let mut writer = Writer::new(nodes, parameters);
+    let seed = writer.push(Op::Edge(EdgeInput::Incoming), &[], 1);
+    writer.go_back(nodes, seed);
+    writer.nodes
+}
+
 /// The operations that have no result, and all that they need.
 fn without_unused(nodes: Vec<OpNode>) -> Vec<OpNode> {
     let mut is_used = Vec::from_iter(nodes.iter().map(|node| node.width == 0));
@@ -596,7 +604,8 @@ impl<'a> Writer<'a> {
                 through(self, std::f32::consts::FRAC_2_SQRT_PI, exponent, &[Unary::Exp])
             }
             Unary::Gelu => through(self, 1.0, x, &[Unary::GeluSlope]),
-            Unary::GeluSlope => unreachable!("no model holds it"),
+            Unary::Lgamma => through(self, 1.0, x, &[Unary::Digamma]),
+            Unary::GeluSlope | Unary::Digamma => unreachable!("no model holds it"),
             Unary::AtLeast(floor) => {
                 let excess = self.apply(Op::Map(Unary::Shift(-floor)), &[x]);
                 let above = self.push(Op::Positive, &[excess], self.width(x).div_ceil(32));

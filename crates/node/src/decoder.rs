@@ -93,7 +93,7 @@ impl Decoder {
         pairing: Pairing,
         fetcher: &mut Fetcher,
         out: &mut Matrix,
-        relations: &mut [Block],
+        relations: Vec<&mut [Block]>,
     ) -> Result<()> {
         let drawn = self.fill_pool(pairing, &mut fetcher.room)?;
         let (Self { links, pool, tiles, normalizers, tally }, Pairing { peers, z, .. }) = (self, pairing);
@@ -126,7 +126,7 @@ impl Decoder {
             |tile, decoding, out, is_last| {
                 links.differentiate(tile, decoding, out);
                 if is_last {
-                    tile.add_to(&mut lock(&sums));
+                    tile.add_to(links, &mut lock(&sums));
                     written.add(checksum::words(out));
                 }
                 digest(tile.digest(), out)

@@ -133,7 +133,9 @@ impl Part {
 
     fn measure(&self) -> u64 {
         let mut hasher = Xxh3Default::new();
-        let records = |v: &Vertex| [v.original_id, v.in_degree, v.out_degree, v.self_loops, v.split.into()];
+        let records = |v: &Vertex| {
+            [v.original_id, v.in_degree, v.out_degree, v.self_loops, v.split.into(), v.kind.into()]
+        };
         self.vertices.iter().flat_map(records).fold(0u32, u32::wrapping_add).hash(&mut hasher);
         (&self.tiles, &self.first_ranks, &self.mirrors, &self.first_mirrors).hash(&mut hasher);
         (&self.mirrored, &self.mirrored_rows).hash(&mut hasher);

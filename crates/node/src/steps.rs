@@ -8,7 +8,6 @@ use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
 use stratum_model::formula::Bound;
-use stratum_model::links::Decoder;
 use stratum_model::rows::Context;
 use stratum_model::{Op, OpNode, State, Weights};
 use stratum_plan::{Instruction, Room, Routine, Step, Work};
@@ -253,13 +252,13 @@ impl<'a> Steps<'a> {
         let (peers, weights, z) =
             (self.cell.peers(self.replicas), self.run.weights(state)?, Columns(&z.rows, z.width));
         let pairing = Pairing { peers, weights, batch: self.run.batch, z };
-        match (&mut out, decoder.links.decoder) {
-            (Some((_, out)), Decoder::DistMult(param)) => {
-                decoder.differentiate(pairing, fetcher, out, sums.gradient(param))?
+        match &mut out {
+            Some((_, out)) => {
+                let relations = sums.gradients(|param| decoder.links.reads(param));
+                decoder.differentiate(pairing, fetcher, out, relations)?
             }
-            (Some((_, out)), Decoder::Dot) => decoder.differentiate(pairing, fetcher, out, &mut [])?,
-            (None, _) if self.run.prediction.is_some() => {}
-            (None, _) => decoder.evaluate(pairing, fetcher, sorter)?,
+            None if self.run.prediction.is_some() => {}
+            None => decoder.evaluate(pairing, fetcher, sorter)?,
         }
         out.into_iter().for_each(|(slot, out)| slots[slot] = Some(out));
         Ok(())

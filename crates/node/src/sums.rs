@@ -85,6 +85,13 @@ impl Sums {
         &mut self.gradients[found.1.clone()]
     }
 
+    /// The same for all that are `wanted`, in order.
+    pub fn gradients(&mut self, wanted: impl Fn(Param) -> bool) -> Vec<&mut [Block]> {
+        let mut rest = &mut self.gradients[..];
+        let each = self.ranges.iter().map(|(param, range)| (*param, rest.split_off_mut(..range.len())));
+        each.filter_map(|(param, sums)| sums.filter(|_| wanted(param))).collect()
+    }
+
     /// How many blocks some work adds to.
     pub fn blocks_for(&self, work: &Work) -> usize {
         match work {

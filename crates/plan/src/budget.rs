@@ -214,7 +214,7 @@ pub struct Layout {
 pub struct MirrorWidths {
     /// Its features, if the stage reads any.
     pub features: usize,
-    /// Its label, if the stage has the loss.
+    /// Its label, if the stage has the loss or reads it otherwise.
     pub labels: usize,
 }
 
@@ -223,9 +223,10 @@ impl MirrorWidths {
     pub fn of(meta: &Meta, program: &Program) -> Self {
         let steps = || program.routines().into_iter().flat_map(|routine| &routine.steps);
         let reads = |op: Op| usize::from(steps().flat_map(Step::nodes).any(|node| node.op == op));
+        let kinds = if meta.pairs.is_some() { reads(Op::Kind) } else { 0 };
         Self {
             features: reads(Op::Features) * meta.features,
-            labels: reads(Op::LossGradient) * meta.labels.width(),
+            labels: (reads(Op::LossGradient) | reads(Op::KnownLabel) | kinds) * meta.labels.width(),
         }
     }
 }

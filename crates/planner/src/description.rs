@@ -63,6 +63,7 @@ impl Description {
             val: self.vertices / 10,
             test: self.vertices / 10,
             has_missing_labels: false,
+            has_kinds: false,
             has_unequal_loops: false,
             uneven: Default::default(),
             preparation: Default::default(),

@@ -59,17 +59,20 @@ impl Fetches {
         let Some(pairs) = &meta.pairs else { return };
         let (width, kinds) =
             (links.width as f64, pairs.kinds.iter().filter(|&&size| size > 0).count() as f64);
-        let all_queries = meta.vertices as f64 * f64::from(pairs.types.max(1)) * kinds;
+        // The user's own decoder asks from either end, and scores once more on its way back.
+        let own = links.scorer.as_ref().map(|it| it.work());
+        let ([flops, entries], more) = (own.unwrap_or([2.0 * width, 2.0]), f64::from(own.is_some()));
+        let all_queries = (1.0 + more) * meta.vertices as f64 * f64::from(pairs.types.max(1)) * kinds;
         let training =
             (1.0, meta.train as f64 / batches as f64, links.normalizers(), links.gradient_blocks());
         let evaluating = (evaluations, (meta.val + meta.test) as f64, 0, links.score_blocks());
         for (trains, (times, count, normalizers, blocks)) in [(true, training), (false, evaluating)] {
             let (ends, pool) = (2.0 * count, links.pool_rows(trains) as f64);
-            let products = if trains { 3.0 + f64::from(normalizers > 0) } else { 1.0 };
-            let scores = ends.min(all_queries) * pool / kinds;
+            let products = if trains { 3.0 + more + f64::from(normalizers > 0) } else { 1.0 };
+            let scores = ends.min(all_queries) * pool / kinds + more * ends;
             let bill = [
-                (Unit::ProductFlop, 2.0 * products * scores * width),
-                (Unit::EntryWord, 2.0 * products * scores + 2.0 * ends * width),
+                (Unit::ProductFlop, products * scores * flops),
+                (Unit::EntryWord, entries * products * scores + 2.0 * ends * width),
                 (Unit::LibmWord, 4.0 * ends),
             ];
             // Each tile is worked on twice, to catch flipped bits.

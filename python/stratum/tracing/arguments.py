@@ -21,14 +21,19 @@ from stratum._command import PathLike
 from stratum._paths import is_url
 from stratum.dataset import Dataset
 from stratum.tracing import guard
-from stratum.tracing.module import LABELS, GraphShape, Offer, functions_entered, record, taken_by
+from stratum.tracing.inputs import GraphShape
+from stratum.tracing.kinds import DICTS, LABELS, PAIRS
+from stratum.tracing.module import Offer, functions_entered, record, taken_by
 from stratum.tracing.refusal import Unsupported
 
-_LABELS = "which only the loss is given. To use known labels as features, add them to `x`"
-_KINDS = "and a module is given all kinds of vertex as one graph. Tell them by `x` or `edge_type`"
+_LABELS = "and is not given it. Name `y` and `train_mask` in the outermost `forward` to get them"
+_KINDS = (
+    "and is not given it. Name `node_type`, or `x_dict` and `edge_index_dict`, in the outermost "
+    "`forward`, and import the dataset anew if an earlier version did"
+)
 _PAIRS = (
-    "and a module is given no pairs: it returns embeddings, which `Job(decoder=...)` scores. "
-    "Remove the module's own scoring"
+    "and is not given it. Name `edge_label_index` in the outermost `forward` and return its "
+    "scores, or return embeddings for `Job(decoder=...)`"
 )
 _SPLIT = "(train|val|valid|test|label)"
 _LABEL_NAMES = (
@@ -47,8 +52,8 @@ class Contents:
     def __init__(self, dataset: PathLike, meta: Mapping[str, Any]) -> None:
         graph = GraphShape.of(meta)
         has_pairs = graph.task == "links"
-        # Beside labels, only the names of the kinds are kept. A bucket may have them, and a
-        # dataset from before seals does not say.
+        # Beside labels, an earlier import kept only the names of the kinds, which a bucket may
+        # have. One from before seals does not say.
         may_have_kinds = is_url(dataset) or not Dataset(dataset).seal
         has_kinds = (
             len(meta["pairs"]["kinds"]) > 1
@@ -70,21 +75,26 @@ class Contents:
         # Each with a pattern for its other usual names.
         self.given = {name: others for name, others, is_there in given if is_there}
         self.of_vertices = ["y", "train_mask"] * (not has_pairs) + ["node_type"] * has_kinds
+        self.filled = {*(PAIRS[: 1 + graph.has_pair_types] if has_pairs else LABELS)}
+        self.filled |= {*(DICTS if graph.kinds else ["node_type"] * graph.has_node_type)}
         self._withheld = {names: why for names, why, is_there in withheld if is_there}
 
-    def why_withheld(self, name: str) -> str:
-        """Empty unless the dataset has it, and no module gets it."""
+    def why_withheld(self, name: str, taken: set[str]) -> str:
+        """Empty unless the dataset has it, and a module that is given the `taken` lacks it."""
+        if name in self.filled & taken:
+            return ""
         return next((why for it, why in self._withheld.items() if re.fullmatch(it, name)), "")
 
 
 def check_named(module: Module, contents: Contents) -> None:
     """What the signature of `forward` shows."""
-    parameters = inspect.signature(module.forward).parameters
+    parameters, taken = inspect.signature(module.forward).parameters, taken_by(module)
     for name, it in parameters.items():
         # A flag or a number is no array, whatever its name.
-        if (why := contents.why_withheld(name)) and not isinstance(it.default, int | float | str):
+        if (why := contents.why_withheld(name, taken)) and not isinstance(
+            it.default, int | float | str
+        ):
             raise Unsupported(f"its `forward` takes `{name}`, {why}")
-    taken = taken_by(module)
     for name in _left_at_none(module):
         for usual, others in contents.given.items():
             if usual not in taken and re.fullmatch(others, name):
@@ -103,8 +113,7 @@ def check_unnamed(module: Module, graph: GraphShape, contents: Contents) -> None
         # `hasattr`, `get` and `in` take a string. A plain `data.name` fails by itself.
         asked = [it for it in code.co_consts if isinstance(it, str)]
         for name in asked + _passed_on(module, code, nones):
-            # A `Data` has labels, which refuse to be read.
-            if (why := contents.why_withheld(name)) and not (takes_data and name in LABELS):
+            if why := contents.why_withheld(name, taken):
                 raise Unsupported(f"`{code.co_qualname}` asks for `{name}`, {why}")
             if name in contents.given and name not in taken:
                 raise Unsupported(

@@ -1,6 +1,7 @@
 """Stops a run whose `on_epoch` changes what is trained, since no machine would hear of it."""
 
 import contextlib
+import re
 import time
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -9,15 +10,16 @@ from stratum._command import warn
 from stratum.errors import UnsupportedOperationError
 from stratum.run import Run
 from stratum.tracing import guard, loss, outside
+from stratum.tracing.inputs import GraphShape
 from stratum.tracing.layers import needed
-from stratum.tracing.module import GraphShape, as_left_by, record
+from stratum.tracing.module import as_left_by, record
 from stratum.tracing.refusal import Unsupported, definition
 from stratum.tracing.state import changes, kept, listed, names_any, readings
 from stratum.tracing.weights import Edit, Origins, Writes
 
 # Epochs may be short, so after a look at the module it rests so many times as long.
 _REST = 10
-_OF_A_SCHEDULE = ("step_size", "gamma", "T_max", "eta_min", "base_lrs")
+_PROGRESS = re.compile("optimizer|last_epoch|_last_lr|_step_count|T_cur|T_i")
 _OTHER_WEIGHTS = "the module's weights to others than the run's"
 _ADVICE = (
     "For a rate, use `Job(scheduler=)`; for anything else, end the run and begin another from "
@@ -64,7 +66,7 @@ class _Watch:
             training, evaluation = record(self.module, self.graph, set(), True, False)
             with as_left_by(training):
                 program = own and loss.trace(own, self.graph, training.is_flat, ignore_state)
-            self.read = {name for it in needed([training.output]) for name in it.parameters}
+            self.read = {name for it in needed([training.result]) for name in it.parameters}
             self.statistics = {it.buffer for it in training.statistics}
             trained = training.outline(), training.reached, program
             return trained if training.reached else None, evaluation.outline()
@@ -77,8 +79,13 @@ class _Watch:
         for at, group in enumerate(groups):
             own = group | {"params": [id(it) for it in group["params"]]}
             found |= {(at, f"the optimizer's `{key}`"): repr(it) for key, it in own.items()}
-        for key in _OF_A_SCHEDULE:
-            found[-1, f"the scheduler's `{key}`"] = repr(getattr(self.learning.scheduler, key, 0))
+        schedulers = [self.learning.scheduler]
+        for at, scheduler in enumerate(schedulers):
+            for key, it in getattr(scheduler, "__dict__", {}).items():
+                if key == "_schedulers":
+                    schedulers += it
+                elif not _PROGRESS.match(key):
+                    found[~at, f"the scheduler's `{key}`"] = repr(readings([it], key))
         return found
 
     def call(self, epoch: Any) -> None:

@@ -19,9 +19,10 @@ from stratum._command import warn
 from stratum.errors import BadInputError, UnsupportedOperationError
 from stratum.tracing import guard, outside, relational
 from stratum.tracing.adjacency import Adjacency
+from stratum.tracing.inputs import GraphShape
 from stratum.tracing.messages import EdgeSet, Ends
 from stratum.tracing.model import signature
-from stratum.tracing.module import GraphShape, forget_caches, record, state_of
+from stratum.tracing.module import forget_caches, record, state_of
 from stratum.tracing.prepared import (
     USUAL_ROLES,
     Preparation,

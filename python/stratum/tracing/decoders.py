@@ -16,8 +16,9 @@ from torch.nn import Module
 
 from stratum._command import warn
 from stratum.tracing import arguments, outside
+from stratum.tracing.inputs import GraphShape
 from stratum.tracing.layers import needed
-from stratum.tracing.module import Call, GraphShape, functions_entered, same_draws, taken_by
+from stratum.tracing.module import Call, functions_entered, same_draws, taken_by
 from stratum.tracing.refusal import Unsupported, is_users_module
 from stratum.tracing.state import borrowed, kept
 

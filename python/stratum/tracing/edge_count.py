@@ -6,8 +6,8 @@ from typing import Any, NoReturn
 from stratum.tracing.refusal import Unsupported, is_asked_by_user
 
 COUNTS_EDGES = (
-    "it depends on how many edges were chosen, which a trace cannot know. Leave that out: a sum "
-    "over no edges is zero. In a shape, write -1 or `size(0)`"
+    "it depends on how many edges were chosen, or vertices, which a trace cannot know. Leave that "
+    "out: a sum over no edges is zero. In a shape, write -1 or `size(0)`"
 )
 
 
@@ -33,6 +33,10 @@ def _arithmetic(name: str) -> Callable[..., Any]:
         return EdgeCount(result) if isinstance(result, int) else result
 
     return compute
+
+
+class VertexCount(int):
+    """The number of all vertices. A tensor can tell it from one that is written out."""
 
 
 class EdgeCount(int):

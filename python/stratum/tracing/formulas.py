@@ -14,12 +14,14 @@ from torch import Tensor
 from torch.nn import functional
 
 from stratum.tracing.bounds import Bounds, bounds
-from stratum.tracing.messages import Ends
+from stratum.tracing.draws import DRAWS, RANDOM
 from stratum.tracing.primitives import registrar
 from stratum.tracing.refusal import Unsupported
 
 FORMULAS: dict[str, Callable[..., Any]] = {}
 formula: Any = registrar(FORMULAS)
+
+_MOST_OUTER_ENTRIES = 1 << 14
 
 Dims = Sequence[int] | None
 
@@ -248,9 +250,22 @@ def _pad(x: Tensor, widths: Sequence[int], value: float = 0) -> Tensor:
 
 
 def _is_every_vertex(index: Any) -> bool:
-    """Whether it is `arange(vertices)`."""
-    on_edges = hasattr(index, "traced") and index.traced.on_edges and index.dim() == 1
-    return on_edges and [(at.loops, type(it)) for at, it in index.traced.parts] == [("added", Ends)]
+    """Whether it is `arange(vertices)`, or lists some vertices in order."""
+    return hasattr(index, "traced") and index.traced.are_numbers
+
+
+def _number(x: Any) -> float | None:
+    """What a stand-in holds everywhere, if that is known."""
+    is_known = hasattr(x, "traced") and not x.traced.on_edges
+    return x.recorder.tensors.ops.number(x.traced.columns) if is_known else None
+
+
+@formula("sort")
+def _sort(x: Tensor, *_: Any, **__: Any) -> tuple[Tensor, Tensor]:
+    """Only a `batch` of one graph can be."""
+    if x.dim() != 1 or _number(x) is None:
+        raise Unsupported("Stratum has no `sort`. docs/models.md lists the operations that it has")
+    return x.clone(), torch.arange(len(x))
 
 
 def _is_class(index: Any) -> bool:
@@ -280,7 +295,13 @@ def _with_masks(indices: Sequence[Any]) -> list[Any]:
 def _index(x: Tensor, indices: Sequence[Any]) -> Tensor:
     indices = _with_masks(indices)
     given = [(dim, index) for dim, index in enumerate(indices) if index is not None]
-    if x.dim() == len(given) == 2 and _axis(x) == 0 and _is_every_vertex(indices[0]):
+    first = indices[0]
+    if len(indices) == 1 and first.dim() > 1 and first.dtype == torch.bool and _number(first) == 1:
+        return x.flatten(0, first.dim() - 1)
+    if len(indices) == 1 and first.dim() == 2 and _is_class(first) and _axis(first) == 1:
+        return torch.stack([x[it] for it in first])
+    if x.dim() == len(given) == 2 and _axis(x) == 0 and _is_every_vertex(first):
+        x = x[first]
         return x.gather(1, _from_the_start(indices[1], x.shape[1]).unsqueeze(1)).squeeze(1)
     if len(given) == 1 and x.dim() == 1 and _axis(x) is None and _is_class(indices[0]):
         return _entries(x, _from_the_start(indices[0], len(x)))
@@ -300,6 +321,11 @@ def _index_put(
     index, *others = _with_masks(indices)
     if not others and index.dtype == torch.bool and values.numel() == 1 and not accumulate:
         return x.masked_fill(index.view(*index.shape, *[1] * (x.dim() - index.dim())), values)
+    if not others and _is_every_vertex(index) and not accumulate:
+        return x.index_copy(0, index, values.expand(len(index), *x.shape[1:]))
+    is_mask = not others and index.dtype == torch.bool and index.dim() == 1 and _axis(index) == 0
+    if is_mask and not index.traced.on_edges:
+        return x.index_put((index.nonzero()[:, 0],), x[index] + values if accumulate else values)
     if others or _axis(index) is None or not index.traced.on_edges:
         raise Unsupported("it writes to part of a tensor. Use `torch.where` or `torch.cat`")
     if not len(index):
@@ -312,6 +338,29 @@ def _index_put(
         raise Unsupported("it lets one of a vertex's edges overwrite the others. Sum them")
     values = _call("on_last_loop", values) if _axis(values) is not None else values
     return x.scatter_reduce(0, _like(index, values, 0), values, "mean", include_self=False)
+
+
+@formula("index_copy")
+def _index_copy(x: Tensor, dim: int, index: Tensor, rows: Tensor) -> Tensor:
+    if not _is_every_vertex(index):
+        raise Unsupported("it writes to part of a tensor. Use `torch.where` or `torch.cat`")
+    dim, count = dim % x.dim(), x.shape[dim]
+    if len(index) == count:
+        return rows
+    chosen = _like(_call("chosen", index, count), x, dim)
+    return torch.where(chosen, _either(index).recorder.primitive("resized", rows, dim, count), x)
+
+
+# Random numbers.
+
+
+def _uniform(like: Tensor) -> Tensor:
+    if not hasattr(like, "traced"):
+        raise Unsupported(RANDOM)
+    return _call("uniform_like", like)
+
+
+FORMULAS |= {name: functools.partial(draw, _uniform) for name, draw in DRAWS.items()}
 
 
 # Reductions.
@@ -340,7 +389,10 @@ def _sum(x: Tensor, dims: Dims = None, keepdim: bool = False, dtype: Any = None)
     total, _ = _sum_within_rows(x, dims)
     if _axis(x) in dims:
         total = _call("mean_of_vertices", total) * _call("vertex_count", x)
-    return _dropped(total, dims, keepdim)
+    result: Any = _dropped(total, dims, keepdim)
+    if x.dtype == torch.bool and x.dim() == 1 and _axis(x) == 0:
+        result.counts = _either(x).traced
+    return result
 
 
 @formula("mean")
@@ -467,6 +519,8 @@ def _matmul(a: Tensor, b: Tensor) -> Tensor:
         return (a.unsqueeze(0) @ b).squeeze(-2)
     if _axis(b) == b.dim() - 1 and _axis(a) is None:
         return (b.mT @ a.mT).mT
+    if _axis(b) == b.dim() - 2 and _axis(a) == a.dim() - 1:
+        return _outer_sum([a.unsqueeze(-1), b.unsqueeze(-3)], [-2])
     if _axis(b) is not None:
         if _axis(b) >= b.dim() - 2:  # type: ignore[operator]
             raise Unsupported(
@@ -479,7 +533,42 @@ def _matmul(a: Tensor, b: Tensor) -> Tensor:
     return _call("shared_matmul", a.expand(*outer, -1, -1), b)
 
 
+@formula("einsum")
+def _einsum(equation: str, operands: Sequence[Tensor], path: Any = None) -> Tensor:
+    """torch's own would fold the vertices into a product, if they are summed over."""
+    given, arrow, wanted = equation.replace(" ", "").partition("->")
+    named = list(zip(given.split(","), operands, strict=True))
+    is_plain = arrow and "." not in equation and all(len({*it}) == len(it) for it, _ in named)
+    if not is_plain or all(_axis(x) is None or it[_axis(x) or 0] in wanted for it, x in named):
+        return torch.ops.aten.einsum.default.decompose(equation, operands, path=path)
+    letters = list(dict.fromkeys(wanted + given.replace(",", "")))
+    factors = (
+        x.permute([its.index(it) for it in letters if it in its]).reshape(
+            [x.shape[its.index(it)] if it in its else 1 for it in letters]
+        )
+        for its, x in named
+    )
+    return _outer_sum(list(factors), list(range(len(wanted), len(letters))))
+
+
+def _outer_sum(factors: list[Tensor], dims: list[int]) -> Tensor:
+    """Such as `k.T @ v`, for which each vertex makes its whole outer product."""
+    products = functools.reduce(torch.mul, factors)
+    if (entries := _either(products).traced.columns.size) > _MOST_OUTER_ENTRIES:
+        raise Unsupported(
+            f"it sums products of {entries:,} entries over all vertices, as in `k.T @ v`. Give "
+            f"all heads together at most {_MOST_OUTER_ENTRIES:,}"
+        )
+    return products.sum(dims)
+
+
 # Normalisation.
+
+
+@formula("_weight_norm")
+def _weight_norm(weight: Tensor, lengths: Tensor, dim: int = 0) -> Tensor:
+    others = [at for at in range(weight.dim()) if at != dim]
+    return weight * (lengths / _norm(weight, 2, others, True))
 
 
 def _affine(x: Tensor, weight: Any, bias: Any, shape: Sequence[int]) -> Tensor:
@@ -541,7 +630,12 @@ def _batch_norm(
     if running_mean is not None:
         samples = math.prod(x.shape[dim] for dim in dims if dim != _axis(x))
         x.recorder.track(running_mean, mean, momentum, None)
-        x.recorder.track(running_variance, variance, momentum, samples)
+        if x.shape[_axis(x) or 0] == x.recorder.tensors.vertices:
+            x.recorder.track(running_variance, variance, momentum, samples)
+        else:
+            count = samples * _call("vertex_count", x)
+            unbiased = (centred.square() * (count / (count - 1))).mean(dims, True)
+            x.recorder.track(running_variance, unbiased, momentum, None)
     return _affine(centred * (variance + eps).rsqrt(), weight, bias, shape)
 
 

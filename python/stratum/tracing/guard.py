@@ -18,14 +18,14 @@ from typing import Any
 import numpy as np
 import torch
 from torch.nn import Module, functional
-from torch.utils._python_dispatch import TorchDispatchMode
 
 from stratum._command import PathLike
 from stratum.errors import BadInputError, StratumError
-from stratum.tracing import piece
+from stratum.tracing import draws, piece
+from stratum.tracing.inputs import GraphShape
+from stratum.tracing.kinds import LABELS
 from stratum.tracing.module import (
     Call,
-    GraphShape,
     Offer,
     call_with,
     forget_caches,
@@ -94,26 +94,27 @@ class Undecided(BaseException):
     """torch did something that the engine cannot be made to repeat."""
 
 
-class _KeepingAll(TorchDispatchMode):
-    """torch's dropout draws a mask and divides it by the chance of keeping. This makes that 1."""
-
-    def __torch_dispatch__(self, operator: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if operator is torch.ops.aten.bernoulli_.float:
-            return args[0].fill_(args[1] if len(args) > 1 else 0.5)
-        return operator(*args, **kwargs or {})
-
-
 class _Twin:
-    """The user's module in torch, on a piece."""
+    """The user's module in torch, on a piece. It draws and scores as the `program` does."""
 
-    def __init__(self, module: Module, arrays: Arrays, task: str, is_flat: bool = False) -> None:
-        self.module, self.state, self.task = module, state_of(module), task
+    def __init__(
+        self,
+        module: Module,
+        arrays: Arrays,
+        graph: GraphShape,
+        program: Mapping[str, Any],
+        is_flat: bool = False,
+    ) -> None:
+        self.module, self.state, self.graph = module, state_of(module), graph
         dtype = next((it.dtype for it in self.state.values()), torch.float32)
         made = {name: torch.tensor(it) for name, it in arrays.items() if name != "num_nodes"}
         self.inputs = {k: it.to(dtype) if it.is_floating_point() else it for k, it in made.items()}
-        self.extras = {it: self.inputs.pop(it) for it in made if it == "y" or it.endswith("mask")}
-        self.y, self.mask = self.extras["y"], self.extras["train_mask"]
+        self.y, self.mask = self.inputs["y"], self.inputs["train_mask"]
         self.y = self.y.flatten() if is_flat else self.y
+        if graph.task == "links":
+            *_, self.negative_shares = map(self.inputs.pop, (*LABELS, "negative_shares"))
+        self.last_step_of_scores = program.get("scorer", [{}])[-1].get("op")
+        self.draws = draws.keys_of(program), piece.places(arrays, bool(graph.kinds))
         self.keeps_ties = False
         self.offer: Offer | None = None
         self.each_pass: Callable[[], contextlib.AbstractContextManager[Any]]
@@ -131,13 +132,16 @@ class _Twin:
         inputs = {name: shake(it.clone()) for name, it in self.inputs.items()}
         if "edge_weight" in inputs:
             inputs["edge_weight"] = _alike(shake, self.inputs["edge_weight"])
-        extras = dict(self.extras)
+        extras = {}
         if may_take_a_matrix(self.module):
             values = inputs.get("edge_weight", self.ones)
             extras["adj_t"] = sparse_matrix(inputs["edge_index"].flip(0), values, len(self.y))
         self.module.train(training)
         with torch.set_grad_enabled(training):
-            return call_with(self.module, inputs, extras, self.offer)
+            return call_with(self.module, inputs, extras, self.offer, self.graph.kinds)
+
+    def _compared(self, outputs: torch.Tensor) -> np.ndarray[Any, Any]:
+        return _array(piece.shown(outputs.flatten()) if self.last_step_of_scores else outputs)
 
     def _shaker(self, seed: int) -> Callable[[torch.Tensor], torch.Tensor]:
         return functools.partial(_alike, _shaker(seed)) if self.keeps_ties else _shaker(seed)
@@ -145,17 +149,20 @@ class _Twin:
     def predict(self, weights: Arrays, seed: int) -> Arrays:
         self.load(weights, self._shaker(seed))
         with self.each_pass():
-            return {_PREDICTIONS: _array(self.call(False, self._shaker(seed and -seed)))}
+            return {_PREDICTIONS: self._compared(self.call(False, self._shaker(seed and -seed)))}
 
     def train(self, weights: Arrays, loss: Any, learned: set[str], seed: int) -> Arrays:
         """In the order in which they are made. A `seed` other than 0 shakes all inputs."""
         self.load(weights, self._shaker(seed))
-        with self.each_pass(), _KeepingAll(), torch.enable_grad():
+        with self.each_pass(), draws.Rehearsed(*self.draws), torch.enable_grad():
             outputs = self.call(True, self._shaker(seed and -seed))
-            results = {_OUTPUTS: _array(outputs)}
+            results = {_OUTPUTS: self._compared(outputs)}
             # `checkpoint` updates statistics again on the way back, and is ignored.
             results |= {f"`{k}`": _array(it) for k, it in self.state.items() if k not in learned}
-            value = (loss or self.usual_loss)(outputs[self.mask], self.y[self.mask]).mean()
+            if self.last_step_of_scores:
+                value = self.loss_of_pairs(outputs.flatten())
+            else:
+                value = (loss or self.usual_loss)(outputs[self.mask], self.y[self.mask]).mean()
             value.backward()
         gradients = {
             f"{_GRADIENT}`{name}`": np.zeros(it.shape) if it.grad is None else _array(it.grad)
@@ -165,10 +172,15 @@ class _Twin:
         self.reached = {name for name in learned if self.state[name].grad is not None}
         return results | {"the loss": _array(value)} | self.predict(weights, seed) | gradients
 
+    def loss_of_pairs(self, scores: torch.Tensor) -> torch.Tensor:
+        logits = scores.logit() if self.last_step_of_scores == {"map": "sigmoid"} else scores
+        true, false = -logits[: piece.PAIRS], logits[piece.PAIRS :]
+        return functional.softplus(true).mean() + functional.softplus(false) @ self.negative_shares
+
     def usual_loss(self, outputs: torch.Tensor, y: torch.Tensor) -> torch.Tensor:
-        if self.task == "classes":
+        if self.graph.task == "classes":
             return functional.cross_entropy(outputs.reshape(len(y), -1), y)
-        is_binary = self.task == "multi_label"
+        is_binary = self.graph.task == "multi_label"
         loss = functional.binary_cross_entropy_with_logits if is_binary else functional.mse_loss
         return loss(outputs, y.to(outputs.dtype))
 
@@ -253,13 +265,27 @@ def _on_a_piece(module: Module, graph: GraphShape, *others: Any) -> Iterator[int
     """Lends the module and `others` for a graph of as many vertices as this gives."""
     if any(it.is_inference() or not it.is_leaf for it in state_of(module).values()):
         raise Undecided("its tensors cannot be borrowed")
-    has_tables = bool(tables_of(module, graph))
-    is_small = graph.vertices <= (MOST_WITH_A_TABLE if has_tables else MOST_VERTICES)
-    vertices = graph.vertices if is_small else VERTICES
+    tables = tables_of(module, graph)
+    is_small = graph.vertices <= (MOST_WITH_A_TABLE if tables else MOST_VERTICES)
+    sizes = graph.kinds.sizes if graph.kinds else [graph.vertices]
+    fewer = (
+        graph.kinds.fewer(piece.KINDS_VERTICES)
+        if graph.kinds
+        else sizes
+        if is_small
+        else [VERTICES]
+    )
+    resized = dict(zip(sizes, fewer, strict=True)) if tables else {}
+    own = {it.data_ptr() for it in module.parameters() if id(it) in tables}
 
     def copy(tensor: torch.Tensor) -> torch.Tensor:
-        is_table = has_tables and tensor.shape[:1] == (graph.vertices,)
-        tensor = (tensor[:vertices] if is_table else tensor).to("cpu", copy=True)
+        if (
+            tensor.dim()
+            and len(tensor) in resized
+            and (not graph.kinds or tensor.data_ptr() in own)
+        ):
+            tensor = tensor[torch.arange(resized[len(tensor)]) % len(tensor)]
+        tensor = tensor.to("cpu", copy=True)
         return tensor.float() if tensor.dtype in (torch.float16, torch.bfloat16) else tensor
 
     with (
@@ -274,10 +300,10 @@ def _on_a_piece(module: Module, graph: GraphShape, *others: Any) -> Iterator[int
     ):
         warnings.simplefilter("ignore")
         forget_caches(module, graph)
-        for part in module.modules() if has_tables else ():
-            counts = (k for k, it in vars(part).items() if type(it) is int and it == graph.vertices)
-            vars(part).update(dict.fromkeys(list(counts), vertices))
-        yield vertices
+        for part in module.modules() if tables else ():
+            counts = {k: resized.get(it, it) for k, it in vars(part).items() if type(it) is int}
+            vars(part).update(counts)
+        yield sum(fewer)
 
 
 def _judged(compare: Callable[[], Verdict], graph: GraphShape) -> Verdict:
@@ -293,7 +319,7 @@ def _judged(compare: Callable[[], Verdict], graph: GraphShape) -> Verdict:
 
 
 def _task(graph: GraphShape) -> str:
-    """A decoder is Stratum's own, so embeddings are drawn towards random targets instead."""
+    """Unless the module scores pairs itself, its embeddings are drawn towards random targets."""
     return "regression" if graph.task == "links" else graph.task
 
 
@@ -314,16 +340,20 @@ def check_training(
     def compare() -> Verdict:
         with _on_a_piece(module, graph, *others) as vertices:
             unprepare(module)
-            arrays = piece.sampled(dataset, meta, vertices)
+            arrays = (
+                piece.made_up(meta, vertices)
+                if graph.kinds
+                else piece.sampled(dataset, meta, vertices)
+            )
             width, simple = training.output.width, may_take_a_matrix(module)
             arrays = piece.coarse(arrays) if provokes_ties else arrays
             arrays = piece.finished(arrays, meta, task, width, simple)
-            twin = _Twin(module, arrays, task, training.is_flat)
+            options, program = {"task": task.replace("_", "-")}, program_for(vertices)
+            twin = _Twin(module, arrays, graph, program, training.is_flat)
             twin.keeps_ties = provokes_ties
             if learning.ignore_state:
                 # A count stays where a trace has seen it, so it sets off no saving of these rows.
                 twin.each_pass = lambda: kept([module, learning.loss])
-            options, program = {"task": task.replace("_", "-")}, program_for(vertices)
             # Steps are then only taken to leave the first weights, which may be zeros.
             table = learning.table if learning.optimizer else {"kind": "adam", "lr": 0.01}
             told = piece.rehearsed(program, twin.weights(), arrays, options, table, STEPS)
@@ -363,7 +393,8 @@ def _gives_probabilities(twin: _Twin, weights: Arrays, learned: set[str]) -> boo
 
 def _shape_of(arrays: Arrays, graph: GraphShape) -> GraphShape:
     vertices, edges = len(arrays["y"]), arrays["edge_index"].shape[1]
-    return replace(graph, vertices=vertices, table_rows=vertices, edges=edges)
+    kinds = graph.kinds and replace(graph.kinds, sizes=np.bincount(arrays["node_type"]).tolist())
+    return replace(graph, vertices=vertices, table_rows=vertices, edges=edges, kinds=kinds)
 
 
 def _first_difference(
@@ -436,8 +467,8 @@ def would_use(module: Module, meta: Mapping[str, Any], offer: Offer) -> bool:
     with contextlib.suppress(Exception, Undecided), _on_a_piece(module, graph) as vertices:
         made = piece.made_up(meta, vertices)
         arrays = piece.finished(made, meta, _task(graph), graph.outputs, may_take_a_matrix(module))
-        twin, results = _Twin(module, arrays, _task(graph)), []
-        twin.extras["node_type"] = torch.arange(vertices) % 2
+        twin, results = _Twin(module, arrays, graph, {"nodes": []}), []
+        twin.inputs |= {} if graph.kinds else {"node_type": torch.arange(vertices) % 2}
         for twin.offer in (None, offer):
             with kept(module), same_draws():
                 results.append(twin.call(True))
@@ -463,11 +494,10 @@ def check_copy(module: Module, meta: Mapping[str, Any], program: Mapping[str, An
     def compare() -> Verdict:
         with _on_a_piece(module, graph) as vertices:
             width, simple = program["nodes"][-1]["width"], may_take_a_matrix(module)
-            arrays = piece.finished(
-                piece.made_up(meta, vertices), meta, "regression", width, simple
-            )
-            twin, done = _Twin(module, arrays, "regression"), meta.get("preparation", {})
-            options = {"task": "regression"} | {it: done.get(it) for it in OPTIONS}
+            task = _task(graph)
+            arrays = piece.finished(piece.made_up(meta, vertices), meta, task, width, simple)
+            twin, done = _Twin(module, arrays, graph, program), meta.get("preparation", {})
+            options = {"task": task.replace("_", "-")} | {it: done.get(it) for it in OPTIONS}
             weights = twin.weights()
             if weights.keys() != {it["name"] for it in program["parameters"]}:
                 raise Undecided("the record of the run's operations is another module's")

@@ -85,7 +85,7 @@ def _joined(formulas: Sequence[Value]) -> dict[str, Any]:
     return {"messages": formulas[0].argument | {"nodes": nodes}}
 
 
-def _placed(node: dict[str, Any], layer: int, params: Mapping[str, int]) -> dict[str, Any]:
+def placed(node: dict[str, Any], layer: int, params: Mapping[str, int]) -> dict[str, Any]:
     """A node in its layer, with its tensors by number."""
     match op := node["op"]:
         case {"bias": name} | {"gain": name} | {"embedding": name}:
@@ -95,7 +95,7 @@ def _placed(node: dict[str, Any], layer: int, params: Mapping[str, int]) -> dict
         case {"mat_mul": product}:
             op = {"mat_mul": product | {"weight": params[product["weight"]]}}
         case {"messages": {"edges": edges, "greatest": greatest, "nodes": inner}}:
-            inner = [_placed(it, layer, params) for it in inner]
+            inner = [placed(it, layer, params) for it in inner]
             op = {"messages": {"edges": edges, "greatest": greatest, "nodes": inner}}
     return node | {"op": op, "layer": layer}
 
@@ -238,7 +238,7 @@ class Line:
 
         def push(at: int, op: Any, inputs: list[int], width: int) -> int:
             layer = int(np.searchsorted(cuts, at, "right"))
-            nodes.append(_placed({"op": op, "inputs": inputs, "width": width}, layer, params))
+            nodes.append(placed({"op": op, "inputs": inputs, "width": width}, layer, params))
             return len(nodes) - 1
 
         siblings = {group[0]: group for group in self._sibling_sums(cuts)}

@@ -12,8 +12,9 @@ from typing import Any
 import torch
 
 from stratum.tracing import outside
+from stratum.tracing.inputs import GraphShape
 from stratum.tracing.layers import needed
-from stratum.tracing.module import Call, GraphShape, without_randomness
+from stratum.tracing.module import Call, without_randomness
 from stratum.tracing.operations import Columns, Operations, Value
 from stratum.tracing.recorder import Recorder
 from stratum.tracing.refusal import Unsupported, explained

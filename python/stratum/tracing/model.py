@@ -15,22 +15,23 @@ from torch.nn import Module
 from stratum._command import PathLike, warn
 from stratum.errors import BadInputError, UnsupportedOperationError
 from stratum.models import TracedModel
-from stratum.tracing import arguments, decoders, guard
+from stratum.tracing import arguments, decoders, guard, kinds, pairs
 from stratum.tracing.bounds import bounds
+from stratum.tracing.inputs import GraphShape
 from stratum.tracing.layers import Line, needed
 from stratum.tracing.loss import LOGITS_WANTED, in_evaluation
 from stratum.tracing.loss import trace as trace_loss
 from stratum.tracing.magnitudes import uneven
 from stratum.tracing.module import (
     Call,
-    GraphShape,
     as_left_by,
     materialize,
     may_take_a_matrix,
     record,
     state_of,
+    tables_of,
 )
-from stratum.tracing.operations import Value
+from stratum.tracing.operations import DRAWN, Value
 from stratum.tracing.optimizer import optimized
 from stratum.tracing.prepared import OPTIONS, preparations
 from stratum.tracing.recorder import Statistic
@@ -77,11 +78,12 @@ def _trace(
         arguments.check_unnamed(module, graph, contents)
         arguments.check_offered(module, graph, contents)
         state = state_of(module)
+        may_hide_a_decoder = graph.task == "links" and not training.score
         # A decoder may well have an optimizer of its own.
         trainable = (name for name, it in state.items() if it.requires_grad)
-        idle = [it for it in trainable if it in learned or graph.task == "links"]
-        _check_reached([it for it in idle if it not in training.reached], graph)
-        if graph.task == "links" and not learning.names_its_decoder:
+        idle = [it for it in trainable if it in learned or may_hide_a_decoder]
+        _check_reached([it for it in idle if it not in training.reached], may_hide_a_decoder)
+        if may_hide_a_decoder and not learning.names_its_decoder:
             decoders.check_has_none(module, graph, training, meta["pairs"]["types"] > 0)
         arguments.check_unlabelled(module, meta, contents)
         weights = {name: it.detach().float().cpu().numpy().copy() for name, it in state.items()}
@@ -121,6 +123,12 @@ def _trace(
                     "trains with"
                 )
     rest: dict[str, Any] = {"loss": traced_loss}
+    if graph.kinds:
+        tables = tables_of(module, graph)
+        owners = {
+            name: kind for name, it in state.items() if (kind := tables.get(id(it))) is not None
+        }
+        rest["kinds"] = meta["kinds"] | {"tables": owners}
 
     def checked(training: Call, provokes_ties: bool = False) -> guard.Verdict:
         def program_for(vertices: int) -> dict[str, Any]:
@@ -143,7 +151,11 @@ def _trace(
         ):
             written = _written(state, learned, sharing, evaluation, graph.vertices)
             verdict = checked(sharing)
-    _heed(verdict, module)
+    _heed(verdict, module, [training, evaluation])
+    if graph.kinds:
+        weights |= kinds.widened(weights, owners, graph.kinds.sizes)
+        for parameter in written["parameters"]:
+            parameter["shape"] = list(weights[parameter["name"]].shape)
     return TracedModel(
         written
         | rest
@@ -154,7 +166,7 @@ def _trace(
     )
 
 
-def _heed(verdict: guard.Verdict, module: Module) -> None:
+def _heed(verdict: guard.Verdict, module: Module, calls: Sequence[Call]) -> None:
     name = type(module).__name__
     if verdict.gives_probabilities:
         with _explained(module):
@@ -166,6 +178,8 @@ def _heed(verdict: guard.Verdict, module: Module) -> None:
             if verdict.place
             else "Write the step that gives this with the operations in docs/models.md"
         )
+        if any(it.kind == "known_label" for it in needed(call.result for call in calls)):
+            why = "It reads `y`, which is 0 outside `train_mask`. Read only the training labels"
         raise UnsupportedOperationError(
             f"{name} would not train as it does in torch: on a piece of the graph, the two differ "
             f"in {verdict.difference}. {why}{verdict.place or definition(module.forward)}"
@@ -210,6 +224,14 @@ def _draws(weights: Mapping[str, Any], parameters: list[dict[str, Any]]) -> dict
         elif role == "learned":
             draws[name] = {"uniform": math.sqrt(3 * np.square(some).mean())}
     return draws
+
+
+def with_kinds(module: Module, dataset: PathLike, meta: dict[str, Any]) -> dict[str, Any]:
+    """`meta`, with what a module that takes the graph kind by kind needs to know."""
+    with _explained(module):
+        meta = meta | kinds.describe(module, dataset, meta)
+        GraphShape.of(meta)
+    return meta
 
 
 def prepare(module: Module, graph: GraphShape) -> None:
@@ -285,9 +307,15 @@ def _check_memory(module: Module) -> None:
 def _check_calls(training: Call, evaluation: Call, graph: GraphShape) -> None:
     if not training.output.learned:
         raise Unsupported("its output depends on no parameter that is being learned")
-    if any(it.kind in ("dropout", "draw") for it in needed([evaluation.output])):
+    if any(it.kind in DRAWN for it in needed([evaluation.result])):
         raise Unsupported(
-            "it drops out while it is evaluated too. Pass `training=self.training` to `F.dropout`"
+            "it drops out while it is evaluated too, or draws other random numbers. Pass "
+            "`training=self.training` to `F.dropout`, and draw only `if self.training`"
+        )
+    if _scoring(training) != _scoring(evaluation):
+        raise Unsupported(
+            "it scores pairs one way in training and another in evaluation. Let them differ only "
+            "by dropout"
         )
     if evaluation.statistics:
         raise Unsupported("it updates running statistics while it is evaluated. Call `eval()`")
@@ -296,17 +324,27 @@ def _check_calls(training: Call, evaluation: Call, graph: GraphShape) -> None:
         raise Unsupported(_PROBABILITIES)
 
 
-def _check_reached(idle: list[str], graph: GraphShape) -> None:
-    """`idle` are to be learned, and get no gradient. For links they may be a decoder."""
+def _scoring(call: Call) -> Any:
+    """Equal for decoders that are the same but for dropout."""
+    digests: dict[Value, int] = {}
+    for it in pairs.steps_of(call.score) if call.score else ():
+        inputs = [digests.get(each) for each in it.inputs]
+        own = hash((it.kind, repr(it.argument), it.width, *inputs))
+        digests[it] = digests[it.inputs[0]] if it.kind == "dropout" else own
+    return call.score and (digests[call.score], call.output.width)
+
+
+def _check_reached(idle: list[str], may_be_a_decoder: bool) -> None:
+    """`idle` are to be learned, and get no gradient."""
     if not idle:
         return
     listed = ", ".join(f"`{it}`" for it in idle[:_MOST_NAMED])
     listed += f" and {len(idle) - _MOST_NAMED} more" * (len(idle) > _MOST_NAMED)
     what = f"what no gradient reaches from `forward` is never trained: {listed}"
-    if graph.task == "links":
+    if may_be_a_decoder:
         raise Unsupported(
-            f"{what}. Pairs are scored by `Job(decoder=...)`, and not by a decoder of the "
-            "module's own. Remove it, or if it is none, call `requires_grad_(False)` on it"
+            f"{what}. If it is a decoder, have `forward` take `edge_label_index` and return the "
+            "scores, or use `Job(decoder=...)`. If it is none, call `requires_grad_(False)` on it"
         )
     warn(f"{what}. If that is meant, call `requires_grad_(False)` on it")
 
@@ -378,15 +416,24 @@ def _written(
     followers: dict[Value, list[str]] = defaultdict(list)
     for statistic in training.statistics:
         followers[statistic.mean].append(statistic.buffer)
+    steps = pairs.steps_of(training.score) if training.score else []
+    decoding = {name for it in steps for name in it.parameters}
+    # A parameter that the decoder shares is in use to the end.
+    encoding = needed([training.output, evaluation.output] if decoding else [])
+    shared = sorted(decoding & {name for it in encoding for name in it.parameters})
+    followers |= {training.output: shared} if shared else {}
     params = {name: at for at, name in enumerate(state)}
     is_same = training.outline(without="dropout")[0] == evaluation.outline()[0]
     line = Line(training.output, followers, training.head_input if is_same else None)
-    second = line if is_same else Line(evaluation.output, {}, evaluation.head_input)
+    second = (
+        line
+        if is_same
+        else Line(evaluation.output, {evaluation.output: shared}, evaluation.head_input)
+    )
     cuts, second_cuts = [], [0]
     for cut in line.cuts():
-        if (
-            match := cut if is_same else second.matching_cut(line, cut, second_cuts[-1])
-        ) is not None:
+        match = cut if is_same else second.matching_cut(line, cut, second_cuts[-1])
+        if match is not None and not (shared and cut == len(line.values)):
             cuts.append(cut)
             second_cuts.append(match)
     nodes, numbers = line.nodes(cuts, params)
@@ -398,6 +445,7 @@ def _written(
         for value, at in places.items()
         for name in value.parameters
     }
+    layers |= dict.fromkeys(decoding, len(cuts))
     roles: dict[str, Any] = dict.fromkeys(training.reached & learned, "learned")
     for name in {statistic.buffer for statistic in training.statistics}:
         if any(name in value.parameters for value in line.values):
@@ -418,7 +466,7 @@ def _written(
         "evaluation": [] if is_same else second_nodes,
         "embedding": second_numbers[second.embedding()],
         "layer_names": line.names(cuts),
-    }
+    } | ({"scorer": pairs.nodes(training.score, len(cuts), params)} if training.score else {})
 
 
 def _running(updates: list[Statistic], numbers: dict[Value, int], vertices: int) -> dict[str, Any]:

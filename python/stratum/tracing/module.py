@@ -4,12 +4,13 @@ import contextlib
 import hashlib
 import inspect
 import itertools
+import math
 import pickle
 import random
 import re
 import sys
 import types
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -19,13 +20,13 @@ from torch.nn import Module
 from torch.nn.parameter import is_lazy
 from torch.utils._pytree import tree_leaves
 
-from stratum.errors import BadInputError
-from stratum.tracing import adjacency, outside, relational
+from stratum.tracing import adjacency, outside, pairs, rewrites
+from stratum.tracing.inputs import GraphShape, made_up_inputs, traced_inputs
+from stratum.tracing.kinds import DICTS, LABELS, PAIRS, Kinds, is_made_by_to_hetero
 from stratum.tracing.layers import head_input, needed
-from stratum.tracing.messages import EdgeSet, Ends, Types
 from stratum.tracing.operations import Operations, Value
 from stratum.tracing.prepared import unprepare
-from stratum.tracing.recorder import Recorder, StandIn, Statistic
+from stratum.tracing.recorder import Recorder, Statistic
 from stratum.tracing.refusal import Unsupported, is_users
 from stratum.tracing.state import (
     Snapshot,
@@ -42,57 +43,12 @@ from stratum.tracing.tensors import Tensors, Traced
 # These may go by other names, but for some that say that something else is wanted.
 _FIRST = ("x", "edge_index")
 _MEANS_OTHER = re.compile("adj|weight|attr|type|mask|batch")
-_GIVEN = (*_FIRST, "edge_weight", "edge_attr", "edge_type")
+_GIVEN = (*_FIRST, "edge_weight", "edge_attr", "edge_type", "node_type", *LABELS, *PAIRS, *DICTS)
 
 # Where PyG's `cached=True` keeps things.
 _PYG_CACHES = ("_cached_edge_index", "_cached_adj_t", "_cached_x", "_cached_h")
 _SIZES = (int, tuple, torch.Size)
 _DRAWS = "it draws random numbers with `random` or numpy, and a trace is made once. Use `F.dropout`"
-LABELS = ("y", "train_mask", "val_mask", "test_mask")
-
-
-@dataclass(frozen=True)
-class GraphShape:
-    """What a trace needs to know of a dataset."""
-
-    vertices: int
-    edges: int
-    features: int
-    outputs: int
-    weighted: bool
-    typed: bool
-    task: str
-    has_missing_labels: bool
-    # The rows of a table of vertices' embeddings, which `larger` leaves alone.
-    table_rows: int
-    edge_features: int
-    has_unequal_loops: bool
-    # See `copying.as_begun`.
-    leaves_poles: bool = False
-
-    @classmethod
-    def of(cls, meta: Mapping[str, Any]) -> "GraphShape":
-        """From a dataset's `meta.json`."""
-        if not meta["train"]:
-            raise BadInputError(
-                "`dataset` has no labels, so it can only be `predict`'s `new_graph`"
-            )
-        ((task, outputs),) = [("links", 0)] if "pairs" in meta else meta["labels"].items()
-        sizes = meta["vertices"], meta["edges"], meta["features"], outputs
-        return cls(
-            *sizes,
-            meta["weighted"],
-            meta["edge_types"] > 0,
-            task,
-            "has_missing_labels" in meta,
-            meta["vertices"],
-            meta.get("edge_features", 0),
-            "has_unequal_loops" in meta,
-            "leaves_poles" in meta,
-        )
-
-    def larger(self) -> "GraphShape":
-        return replace(self, vertices=self.vertices + 7, edges=self.edges + 11)
 
 
 @dataclass(frozen=True)
@@ -123,18 +79,24 @@ class Call:
     shares_ties: bool = False
     # The names of all that is not as it was after the first such call.
     changed: tuple[str, ...] = ()
+    # If it scores pairs itself. The `output` is then what that reads at their ends.
+    score: Value | None = None
+
+    @property
+    def result(self) -> Value:
+        return self.score or self.output
 
     def outline(self, without: str = "") -> list[Any]:
         """Equal for calls that compute the same, once operations of one kind are skipped."""
         digests: dict[Value, bytes] = {}
-        for value in needed([self.output, *(it.mean for it in self.statistics)]):
+        for value in needed([self.result, *(it.mean for it in self.statistics)]):
             inputs = [digests[it] for it in value.inputs]
             digest = hashlib.sha256(
                 repr((value.kind, value.argument, value.width, inputs)).encode()
             )
             digests[value] = inputs[0] if value.kind == without else digest.digest()
         tracked = [(it.buffer, digests[it.mean], it.momentum) for it in self.statistics]
-        return [digests[self.output], *tracked]
+        return [digests[self.result], *tracked]
 
 
 def state_of(module: Module) -> dict[str, torch.Tensor]:
@@ -143,15 +105,35 @@ def state_of(module: Module) -> dict[str, torch.Tensor]:
     return {name: it for name, it in tensors if it.is_floating_point() and it.numel()}
 
 
-def tables_of(module: Module, graph: GraphShape) -> set[int]:
-    """The `id`s of the embeddings and the user's own matrices that have a row for each vertex."""
-    return {
-        id(tensor)
-        for part in module.modules()
-        if isinstance(part, torch.nn.Embedding) or not type(part).__module__.startswith("torch")
-        for tensor in part.parameters(recurse=False)
-        if not is_lazy(tensor) and tensor.dim() == 2 and len(tensor) == graph.table_rows
-    }
+def tables_of(module: Module, graph: GraphShape) -> dict[int, int | None]:
+    """The matrices that have a row for each vertex, by `id`, or for each of the kind that is given.
+
+    They are embeddings, the user's own, or those of a layer that takes no rows.
+    """
+    found: dict[int, int | None] = {}
+    for path, part in module.named_modules():
+        is_embedding = isinstance(part, torch.nn.Embedding)
+        for tensor in part.parameters(recurse=False):
+            if is_lazy(tensor) or tensor.dim() != 2:
+                continue
+            if graph.kinds and is_embedding and len(tensor) in graph.kinds.sizes:
+                found[id(tensor)] = _kind_of(path, len(tensor), graph.kinds)
+            elif len(tensor) == graph.table_rows and (is_embedding or _may_have_a_table(part)):
+                found[id(tensor)] = None
+    return found
+
+
+def _may_have_a_table(part: Module) -> bool:
+    takes_only_edges = list(inspect.signature(part.forward).parameters)[:1] == ["edge_index"]
+    return takes_only_edges or not type(part).__module__.startswith("torch")
+
+
+def _kind_of(path: str, rows: int, kinds: Kinds) -> int:
+    found = [at for at, size in enumerate(kinds.sizes) if size == rows]
+    named = [at for at in found if kinds.names[at] in path]
+    if len(named or found) > 1:
+        raise Unsupported(f"several kinds have the {rows} rows of `{path}`. Name it after its own")
+    return (named or found)[0]
 
 
 def forget_caches(module: Module, graph: GraphShape) -> list[tuple[Module, str]]:
@@ -185,16 +167,7 @@ def materialize(module: Module, graph: GraphShape) -> None:
     ]
     if not lazy:
         return
-    inputs = {"x": torch.ones(2, graph.features), "edge_index": torch.tensor([[0, 1], [1, 0]])}
-    if tables_of(module, graph):
-        inputs["x"] = torch.ones(graph.vertices, graph.features)
-    if not graph.features:
-        del inputs["x"]
-    inputs |= {"edge_weight": torch.ones(2)} if graph.weighted else {}
-    inputs |= {"edge_type": torch.zeros(2, dtype=torch.int64)} if graph.typed else {}
-    inputs |= {"edge_attr": torch.ones(2, graph.edge_features)} if graph.edge_features else {}
-
-    inputs |= {name: inputs[name] * torch.nan for name in inputs.keys() & {"x", "edge_attr"}}
+    inputs = made_up_inputs(graph, bool(tables_of(module, graph)))
 
     def members(part: Module) -> list[str]:
         return [name for name, it in (part._modules | part._parameters).items() if it is not None]
@@ -204,7 +177,7 @@ def materialize(module: Module, graph: GraphShape) -> None:
     drawn = [it for part in lazy for it in (*part.parameters(), *part.buffers())]
     with kept(module), borrowed(module, torch.clone, but=drawn), torch.no_grad():
         unprepare(module)
-        call_with(module.eval(), inputs)
+        call_with(module.eval(), inputs, kinds=graph.kinds)
         afterwards = [(dict(vars(part)), dict(part._forward_pre_hooks)) for part in lazy]
         grown = [it for it in before if members(it) != before[it]]
         made = again([(it, None) for p in grown for it in (vars(p), p._modules, p._parameters)])
@@ -243,14 +216,19 @@ def call_with(
     inputs: dict[str, Any],
     extras: dict[str, Any] | None = None,
     offer: Offer | None = None,
+    kinds: Kinds | None = None,
 ) -> Any:
     """Gives `forward` what it names. One that takes `data` gets a PyG `Data`, with `extras` too.
 
-    Their `adj_t` is also given by name.
+    Their `adj_t` is also given by name. With `kinds`, it gets the graph kind by kind.
     """
     extras = {"adj_t": _matrix(inputs)} if extras is None else extras
+    given = kinds.apart(inputs) if kinds else inputs
+    if kinds and is_made_by_to_hetero(module):
+        given = {name.removesuffix("_dict"): it for name, it in given.items()}
     with adjacency.unpacked(module), outside.watched():
-        return _call_with(module, inputs, extras, offer)
+        output = _call_with(module, given, {} if kinds else extras, offer)
+    return kinds.together(output, inputs["node_type"]) if kinds else output
 
 
 def _matrix(inputs: dict[str, Any]) -> adjacency.Adjacency:
@@ -293,7 +271,7 @@ def _call_with(
         raise Unsupported("its `forward` takes no graph. Write `forward(self, x, edge_index)`")
     if parameters[0].kind == kinds.VAR_POSITIONAL:
         arguments = [inputs.get("x"), inputs["edge_index"]]
-    if parameters[0].name == "data":
+    if parameters[0].name == "data" and "data" not in inputs:
         from torch_geometric.data import Data
 
         inputs = inputs | {"data": Data(**inputs | extras)}
@@ -301,6 +279,11 @@ def _call_with(
     for at, parameter in enumerate(parameters):
         name, variadic = parameter.name, parameter.kind in (kinds.VAR_POSITIONAL, kinds.VAR_KEYWORD)
         is_required = parameter.default is kinds.empty and not variadic
+        # A flag or a number is no array, whatever its name.
+        if name in (*LABELS, *PAIRS, "node_type") and isinstance(
+            parameter.default, int | float | str
+        ):
+            continue
         if name in inputs and at == len(arguments) and parameter.kind != kinds.KEYWORD_ONLY:
             arguments.append(inputs[name])
         elif name in inputs:
@@ -322,6 +305,8 @@ def _call_with(
                 + (
                     "Import it with one"
                     if name in ("edge_type", "edge_attr")
+                    else "Import a `HeteroData`, anew if an earlier version did"
+                    if name in (*DICTS, "node_type")
                     else "Use those, or give it a default"
                 )
             )
@@ -352,12 +337,16 @@ def record(
     ops.shares_ties, ops.has_unequal_loops = shares_ties, graph.has_unequal_loops
     ops.leaves_poles = graph.leaves_poles
     recorder = Recorder(Tensors(ops, graph.vertices, graph.edges), with_gradients)
-    tables = tables_of(module, graph)
+    t, tables = recorder.tensors, tables_of(module, graph)
+    recorder.follows_size = True
+    if graph.kinds:
+        t.relations, t.paired = graph.kinds.ends().T.tolist(), graph.kinds.paired[:1]
     bits = {name: it.requires_grad << at for at, (name, it) in enumerate(state.items())}
     for name, tensor in state.items():
         if id(tensor) in tables:
             rows = ops.record("embedding", name, [], tensor.shape[1]).columns[None]
-            traced = Traced((graph.vertices, tensor.shape[1]), torch.float32, 0, rows)
+            count = graph.vertices if (kind := tables[id(tensor)]) is None else t.kind(kind)
+            traced = Traced((count, tensor.shape[1]), torch.float32, 0, rows)
         else:
             traced = Traced(tuple(tensor.shape), torch.float32, None, ops.parameter(name))
         twin = recorder.twins[id(tensor)] = recorder.given(traced, reaches=bits[name])
@@ -372,11 +361,13 @@ def record(
         for ops.call, training in enumerate(modes):
             module.train(training)
             ops.draws, recorder.statistics = 0, []
-            inputs = {k: recorder.given(it) for k, it in _inputs(recorder.tensors, graph).items()}
-            extras = _labels(recorder, graph) | ({"adj_t": _matrix(inputs)} if with_matrix else {})
+            inputs = {k: recorder.given(it) for k, it in traced_inputs(t, graph).items()}
+            extras = {"adj_t": _matrix(inputs)} if with_matrix else {}
+            for kind in range(len(graph.kinds.names) if graph.kinds else 0):
+                t.kind(kind)
             with recorder.recording():
-                output = call_with(module, inputs, extras, offer)
-            value = _output(recorder, output, graph)
+                output = call_with(module, inputs, extras, offer, graph.kinds)
+            value, score = _output(recorder, output, graph)
             reached = frozenset(name for name, bit in bits.items() if bit & output.reaches)
             results.append(
                 Call(
@@ -387,6 +378,7 @@ def record(
                     else (),
                     head_input=head_input(ops, value),
                     shares_ties=shares_ties,
+                    score=score,
                 )
             )
             for name, it in state_of(module).items():
@@ -426,51 +418,23 @@ def functions_entered(
     return entered
 
 
-def _of_vertices(recorder: Recorder, graph: GraphShape, name: str) -> StandIn:
-    """Stands for the labels, a mask or the kinds."""
-    is_wide = name == "y" and graph.task != "classes"
-    dtype = torch.float32 if is_wide else torch.bool if "mask" in name else torch.int64
-    shape = (graph.vertices, graph.outputs)[: 1 + is_wide]
-    row = recorder.tensors.ops.record("given", name, [], graph.outputs if is_wide else 1)
-    return recorder.given(Traced(shape, dtype, 0, row.columns.reshape(1, *shape[1:])))
-
-
-def _labels(recorder: Recorder, graph: GraphShape) -> dict[str, StandIn]:
-    """The user's `Data` has them, so a module that asks must find them, and may go no further."""
-    labels = {}
-    for name in LABELS if graph.task != "links" else ():
-        labels[name] = _of_vertices(recorder, graph, name)
-        labels[name].useless = (
-            f"it reads `data.{name}`, which only the loss is given. To use known labels as "
-            "features, add them to `x` before import"
-        )
-    return labels
-
-
-def _inputs(t: Tensors, graph: GraphShape) -> dict[str, Traced]:
-    inputs = {}
-    if graph.features:
-        features = t.ops.record("features", None, [], graph.features).columns[None]
-        inputs["x"] = Traced((graph.vertices, graph.features), torch.float32, 0, features)
-    ends, ones = Ends(np.array([[0], [1]])), t.ops.constant([1])
-    inputs["edge_index"] = t.of_edges(((EdgeSet(), ends),), (2, 1), 1, torch.int64)
-    if graph.weighted:
-        weights = t.messages.gathered(ones, weighted=True)
-        inputs["edge_weight"] = t.of_edges(((EdgeSet(), weights),), (1,), 0, torch.float32)
-    if graph.edge_features:
-        attr = t.messages.gathered(t.messages.of_edge("attr", graph.edge_features)[None])
-        inputs["edge_attr"] = t.of_edges(
-            ((EdgeSet(), attr),), (1, graph.edge_features), 0, torch.float32
-        )
-    if graph.typed:
-        inputs["edge_type"] = t.of_edges(((EdgeSet(), Types()),), (1,), 0, torch.int64)
-    return inputs
-
-
-def _output(recorder: Recorder, output: Any, graph: GraphShape) -> Value:
+def _output(recorder: Recorder, output: Any, graph: GraphShape) -> tuple[Value, Value | None]:
+    """The vertices' rows, and the pairs' score if that is what it returns."""
     if not isinstance(output, torch.Tensor):
         raise Unsupported(f"it returns a {type(output).__name__}. Return only the logits")
     traced, wanted = recorder.tensors.lift(recorder.read(output)), (graph.vertices, graph.outputs)
+    ops = recorder.tensors.ops
+    if (
+        traced.axis is not None
+        and traced.shape[traced.axis] == math.prod(traced.shape) == recorder.tensors.pairs
+    ):
+        score = ops.side_by_side(traced.columns.ravel())
+        return pairs.embeddings(ops, score), score
+    if traced.axis == 0 and not traced.on_edges and traced.shape[0] != graph.vertices:
+        raise Unsupported(
+            "it returns rows for only some vertices, or several for each pair. Return a row for "
+            "each vertex, since the dataset's masks choose among them, or one score for each pair"
+        )
     if not graph.outputs:
         # Embeddings for a decoder may have any width.
         wanted = (graph.vertices, traced.shape[-1] if len(traced.shape) > 1 else 1)
@@ -479,8 +443,10 @@ def _output(recorder: Recorder, output: Any, graph: GraphShape) -> Value:
         raise Unsupported(
             f"it returns the shape {list(traced.shape)}, and the dataset's labels need "
             f"{list(wanted)}, a row for each vertex"
+            + ", or a score for each pair"
+            * (not graph.outputs)
         )
-    return recorder.tensors.ops.side_by_side(traced.columns.ravel())
+    return ops.side_by_side(traced.columns.ravel()), None
 
 
 @contextlib.contextmanager
@@ -517,8 +483,8 @@ def _lent(module: Module, recorder: Recorder) -> Iterator[None]:
                         table[key] = recorder.twins[id(tensor)]
                     elif key == "num_batches_tracked" and tensor is not None:
                         table[key] = recorder.disposable(tensor.clone())
+            rewrites.rewrite(part)
             if hasattr(part, "propagate"):
-                relational.rewrite(part)
                 label = name or type(part).__name__
                 hooks.append(part.register_forward_pre_hook(lambda *_, it=label: enter(it)))
                 hooks.append(part.register_forward_hook(leave))

@@ -24,11 +24,22 @@ Columns = NDArray[np.int64]
 MOST_COLUMNS = 1 << 20
 MOST_PIECES = 1024
 
-_BY_VERTEX = ("features", "type_counts", "embedding", "given", "degree", "name", "draw", "dropout")
+_BY_VERTEX: tuple[str, ...] = (
+    "features",
+    "type_counts",
+    "embedding",
+    "given",
+    "degree",
+    "name",
+    "draw",
+    "dropout",
+)
+_BY_VERTEX += ("uniform", "kind", "in_split", "known_label", "pair_ends", "pair_type", "pair_table")
 # These have a row for each edge, and so has all that is made from them: see `edge_formulas.py`.
 _BY_EDGE = ("edge", "table", "target", "target_by_type")
 _ARITHMETIC = ("multiply", "combine", "slice", "concat", "spread", "detach")
 EXCHANGES = ("aggregate", "maximum", "attend", "messages")
+DRAWN = ("dropout", "draw", "uniform")
 _WITHOUT_GRADIENT = ("detach", "positive", "less", "equal", "quotient", "group_max", "mask")
 
 
@@ -71,7 +82,11 @@ class Value:
 def _parameters(kind: str, argument: Any) -> list[str]:
     if kind in ("mat_mul", "messages"):
         return [argument["weight"]] if kind == "mat_mul" else list(argument["reads"])
-    return [argument] if kind in ("parameter", "embedding", "table", "bias", "gain") else []
+    return (
+        [argument]
+        if kind in ("parameter", "embedding", "table", "pair_table", "bias", "gain")
+        else []
+    )
 
 
 def compact(columns: Columns) -> Columns:
@@ -133,6 +148,7 @@ class Operations:
         self.divisors: dict[float, float] = {}
         self._known: dict[tuple[Any, ...], Value] = {}
         self._starts = [0]
+        self.widest_mean = 0
 
     def record(self, kind: str, argument: Any, inputs: Sequence[Value], width: int = 0) -> Value:
         """An operation's result, as wide as its first input unless a `width` is given."""
@@ -150,7 +166,7 @@ class Operations:
             inherits = kind not in _WITHOUT_GRADIENT and any(it.learned for it in inputs)
             if kind == "messages":
                 is_learned = inherits = argument["passes_gradient"]
-            random = kind in ("dropout", "draw")
+            random = kind in DRAWN
             crosses = kind in (*_BY_VERTEX, *_BY_EDGE, *EXCHANGES)
             self._known[key] = Value(
                 *(kind, argument, tuple(inputs), width, self._starts[-1], self.module, self.call),
@@ -372,6 +388,7 @@ class Operations:
     def mean_of_vertices(self, x: Columns) -> Columns:
         if self.number(x) is not None:
             return x
+        self.widest_mean = max(self.widest_mean, x.size)
         return self.each(lambda x: self.record("mean", None, [x]), x)
 
     def reduce(self, kind: str, x: Columns, dim: int) -> Columns:
@@ -415,7 +432,8 @@ class Operations:
                     argument = {"weight": value.argument, "transposed": transposed}
                     product = self.record("mat_mul", argument, [rows], whole.shape[1])
                     return product.columns[column : column + matrix.shape[1]]
-        if matrix.size > MOST_PIECES and min(matrix.shape) > 1:
+        # A sum over all vertices, as in `q @ (k.T @ v)`, has already cost a row as large as itself.
+        if matrix.size > max(MOST_PIECES, self.widest_mean) and min(matrix.shape) > 1:
             raise Unsupported(
                 "it multiplies by a matrix that is computed, or is no parameter or buffer. Apply "
                 "each parameter to the rows in turn, as in `x @ a + x @ b` for `x @ (a + b)`, and "

@@ -1,25 +1,35 @@
 """A `torch.optim` optimizer and scheduler, as the `[optimizer]` table."""
 
+import warnings
 from typing import Any
 
+import torch
 from torch import optim
 from torch.nn import Module
 from torch.optim import lr_scheduler
 from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
 
 from stratum.errors import BadInputError, UnsupportedOperationError
-from stratum.tracing.refusal import caller, is_users_module
+from stratum.tracing.module import without_randomness
+from stratum.tracing.refusal import caller, explained, is_users_module
+from stratum.tracing.state import borrowed, kept
 
 _SETTINGS = {
     optim.SGD: ("lr", "weight_decay", "momentum", "dampening", "nesterov"),
     optim.Adam: ("lr", "weight_decay", "betas", "eps"),
     optim.AdamW: ("lr", "weight_decay", "betas", "eps"),
+    optim.RAdam: ("lr", "weight_decay", "betas", "eps"),
+    optim.RMSprop: ("lr", "weight_decay", "momentum", "alpha", "centered", "eps"),
+    optim.Adagrad: ("lr", "weight_decay", "lr_decay", "initial_accumulator_value", "eps"),
 }
 _SCHEDULES = {
     lr_scheduler.StepLR: ("step", "step_size", "gamma"),
     lr_scheduler.ExponentialLR: ("exponential", "gamma"),
     lr_scheduler.CosineAnnealingLR: ("cosine", "T_max", "eta_min"),
 }
+# Any other is listed for the first of these numbers of epochs that is enough, so that a run can
+# go on for more epochs than it began with.
+_HORIZONS = (2_000, 20_000)
 
 
 def optimized(optimizer: optim.Optimizer) -> set[int]:
@@ -28,7 +38,7 @@ def optimized(optimizer: optim.Optimizer) -> set[int]:
 
 
 def table(
-    optimizer: optim.Optimizer, scheduler: Any, module: Module, has_decoder: bool
+    optimizer: optim.Optimizer, scheduler: Any, epochs: int, module: Module, has_decoder: bool
 ) -> dict[str, Any]:
     """Each of its groups has all of its settings.
 
@@ -40,7 +50,7 @@ def table(
         raise UnsupportedOperationError(
             f"`optimizer` is {name}: use torch's {known}, or `stratum.Muon`"
         )
-    if any(optimizer.state.values()):
+    if any(it and it.get("step", 1) for it in optimizer.state.values()):
         raise BadInputError(
             f"`optimizer` has taken steps, whose state is not carried over: make a new {name}"
         )
@@ -77,14 +87,18 @@ def table(
         kinds = {_kind(optimizer, it) for it in decaying} or {name.lower()}
     if len(kinds) > 1:
         raise UnsupportedOperationError("`optimizer` decouples only some groups' decay: use AdamW")
-    schedule = scheduler and _schedule(scheduler, optimizer)
+    schedule, *others = _schedules(scheduler, optimizer, epochs) if scheduler else [None]
+    for settings, own in zip(groups[1:], others, strict=False):
+        settings["schedule"] = own if own != schedule else None
     return {"kind": kinds.pop(), **shared, "groups": groups, "schedule": schedule}
 
 
 def _kind(optimizer: optim.Optimizer, group: dict[str, Any]) -> str:
     """Each group of Adam or AdamW says for itself which of the two it is."""
-    if type(optimizer) is optim.SGD:
-        return "sgd"
+    if type(optimizer) not in (optim.Adam, optim.AdamW):
+        if group.get("decoupled_weight_decay") and group["weight_decay"]:
+            raise UnsupportedOperationError("`optimizer` has `decoupled_weight_decay`: use AdamW")
+        return type(optimizer).__name__.lower()
     is_decoupled = group.get("decoupled_weight_decay", type(optimizer) is optim.AdamW)
     return "adamw" if is_decoupled else "adam"
 
@@ -112,23 +126,58 @@ def _check_is_plain(optimizer: optim.Optimizer, scheduler: Any) -> None:
                 )
 
 
-def _schedule(scheduler: Any, optimizer: optim.Optimizer) -> dict[str, Any]:
-    if type(scheduler) not in _SCHEDULES:
-        known = ", ".join(kind.__name__ for kind in _SCHEDULES)
-        raise UnsupportedOperationError(
-            f"`scheduler` is {type(scheduler).__name__}: use {known}, or for a warm-up, "
-            "`stratum.Adam(warmup_epochs=...)` as the optimizer"
-        )
-    rates = [
-        (group["lr"], group["initial_lr"])
-        for group in optimizer.param_groups
-        if "initial_lr" in group
-    ]
-    if (
-        scheduler.optimizer is not optimizer
-        or scheduler.last_epoch
-        or any(a != b for a, b in rates)
+def _schedules(scheduler: Any, optimizer: optim.Optimizer, epochs: int) -> list[Any]:
+    """One for all groups, or one for each."""
+    if isinstance(scheduler, lr_scheduler.ReduceLROnPlateau) or not isinstance(
+        scheduler, lr_scheduler.LRScheduler
     ):
+        raise UnsupportedOperationError(
+            f"`scheduler` is {type(scheduler).__name__}: use one of torch's that depends only on "
+            "the epoch. To lower the rate on a plateau, stop with `Training(patience=...)`, and go "
+            "on with `train(from_run=...)`"
+        )
+    is_named = type(scheduler) in _SCHEDULES
+    is_moved = any(it["lr"] != it.get("initial_lr", it["lr"]) for it in optimizer.param_groups)
+    is_used = getattr(scheduler, "last_epoch", 0) or (is_named and is_moved)
+    if scheduler.optimizer is not optimizer or is_used:
         raise BadInputError("`scheduler` must be a new one, and `optimizer`'s only one")
-    kind, *settings = _SCHEDULES[type(scheduler)]
-    return {"kind": kind} | {name.lower(): getattr(scheduler, name) for name in settings}
+    if is_named:
+        kind, *settings = _SCHEDULES[type(scheduler)]
+        return [{"kind": kind} | {name.lower(): getattr(scheduler, name) for name in settings}]
+    if epochs > _HORIZONS[-1]:
+        known = ", ".join(kind.__name__ for kind in _SCHEDULES)
+        raise UnsupportedOperationError(f"for over {_HORIZONS[-1]:,} epochs, use {known}")
+    with explained("`scheduler`", scheduler.get_lr, {}), without_randomness():
+        by_epoch = _stepped(scheduler, optimizer, epochs)
+    return [_listed(*zip(*group, strict=True)) for group in zip(*by_epoch, strict=True)]
+
+
+def _stepped(scheduler: Any, optimizer: optim.Optimizer, epochs: int) -> list[Any]:
+    """Each epoch's rate and momentum of each group. The scheduler is left as it was."""
+    found = []
+    with kept(scheduler), borrowed(scheduler, torch.clone), warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        for epoch in range(1, next(it for it in _HORIZONS if it >= epochs) + 1):
+            groups = optimizer.param_groups
+            momenta = (it.get("betas", [it.get("momentum", 0)])[0] for it in groups)
+            found.append([(float(a["lr"]), float(b)) for a, b in zip(groups, momenta, strict=True)])
+            try:
+                scheduler.step()
+            except (ValueError, ArithmeticError, LookupError):
+                # It may well end with the job, as `OneCycleLR` does.
+                if epoch < epochs:
+                    raise
+                break
+            if epoch >= epochs and not all(
+                isinstance(it["lr"], float) and it["lr"] >= 0 for it in groups
+            ):
+                break
+    return found
+
+
+def _listed(rates: tuple[float, ...], momenta: tuple[float, ...]) -> dict[str, Any]:
+    def until_level(each: tuple[float, ...]) -> tuple[float, ...]:
+        return each[: 2 + max((at for at, it in enumerate(each) if it != each[-1]), default=-1)]
+
+    momenta = until_level(momenta) if len({*momenta}) > 1 else ()
+    return {"kind": "listed", "rates": until_level(rates), "momenta": momenta}

@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 import numpy as np
 import torch
 
+from stratum.tracing.draws import RANDOM
 from stratum.tracing.edge_formulas import NEEDS_THE_TARGET
 from stratum.tracing.messages import Content, EdgeSet, Ends, Mask, Types
 from stratum.tracing.operations import MOST_COLUMNS, Columns, Value
@@ -68,10 +69,26 @@ def _new_full(t: Tensors, x: Traced, shape: Any, number: float, dtype: Any = Non
 
 @primitive("arange")
 def _arange(t: Tensors, *bounds: int, dtype: Any = None, **_: Any) -> Traced:
-    if bounds not in [(t.vertices,), (0, t.vertices), (0, t.vertices, 1)]:
+    count = bounds[:2][-1]
+    if bounds not in [(count,), (0, count), (0, count, 1)]:
         raise Unsupported(MIXES_ROWS)
-    loops = EdgeSet("added"), Ends(np.zeros(1, np.int64))
-    return t.of_edges((loops,), (1,), 0, dtype or torch.int64)
+    return t.numbers_of(count, dtype or torch.int64)
+
+
+@primitive("nonzero")
+def _nonzero(t: Tensors, mask: Traced) -> Traced:
+    if mask.on_edges or len(mask.shape) != 1:
+        raise Unsupported(MIXES_ROWS)
+    return _view(t, t.numbers_of(t.some(_convert(t, mask, torch.bool))), (-1, 1))
+
+
+@primitive("uniform_like")
+def _uniform_like(t: Tensors, like: Traced) -> Traced:
+    like = t.with_rows(like)
+    if like.on_edges or like.axis is None or not t.is_of_vertices(like.shape[like.axis]):
+        raise Unsupported(RANDOM)
+    row = t.ops.record("uniform", t.ops.next_key(), [], like.columns.size)
+    return replace(like, dtype=_FLOAT, content=row.columns.reshape(like.columns.shape))
 
 
 @primitive("clone", "alias", "lift_fresh", "positive")
@@ -168,10 +185,34 @@ def _cat(t: Tensors, tensors: Sequence[Any], dim: int = 0) -> Traced:
     return tensors[0] if len(tensors) == 1 else t.concatenate(tensors, dim, _promoted(t, *tensors))
 
 
-def _is_one_graph(t: Tensors, index: Traced) -> bool:
-    """Whether it is the `batch` that PyG's norms make up, which puts all vertices in graph 0."""
-    is_fixed = index.axis is None and index.dtype != torch.bool and t.vertices in index.shape
-    return is_fixed and t.ops.number(index.columns) == 0
+@primitive("resized")
+def _resized(t: Tensors, x: Traced, dim: int, count: int) -> Traced:
+    return t.resized(t.lift(x), dim, count)
+
+
+@primitive("chosen")
+def _chosen(t: Tensors, numbers: Traced, among: int) -> Traced:
+    """The mask that some vertices' `numbers` came from."""
+    return Traced((among,), torch.bool, 0, t.mask_of(numbers.shape[0])[None])
+
+
+def _by_rows(t: Tensors, x: Traced, dim: int, index: Traced) -> Traced:
+    """For an index that has an entry for each vertex or pair."""
+    if index.dtype == torch.bool:
+        if index.shape != (x.shape[dim],):
+            raise IndexError(f"a mask of {list(index.shape)} does not suit {list(x.shape)}")
+        return t.resized(x, dim, t.some(index))
+    source, *others = t.ops.owners(index.columns)
+    if source.kind == "pair_ends" and index.columns.size == 1:
+        return t.at_pairs(x, dim, int(index.columns.flat[0]) - source.first_column)
+    if x.axis is not None or index.axis is None or dim or t.is_long(x.shape[0]):
+        raise Unsupported(MIXES_ROWS)
+    if source.kind == "pair_type" and not others and (rows := t.by_pair_type(x)):
+        return rows
+    chosen = _equal(t, _view(t, index, (*index.shape, 1)), torch.arange(x.shape[0]))
+    table = _view(t, x, (*[1] * (len(index.shape) - 1), x.shape[0], -1))
+    rows = t.matmul(replace(chosen, dtype=x.dtype), table)
+    return _view(t, rows, (*index.shape, *x.shape[1:]))
 
 
 @primitive("index_select")
@@ -179,10 +220,13 @@ def _index_select(t: Tensors, x: Any, dim: int, index: Any) -> Traced:
     x = t.lift(x)
     if not isinstance(index, Traced):
         return x.arranged(lambda it: it.take(index.reshape(-1).numpy(), x.along(dim)), x.axis)
-    if _is_one_graph(t, index) and x.shape[dim] == 1:
-        return _expand(
-            t, x, [t.vertices if at == dim % len(x.shape) else -1 for at in range(len(x.shape))]
-        )
+    if t.is_one_graph(index) and x.shape[dim] == 1:
+        sizes = [index.shape[0] if at == dim % len(x.shape) else -1 for at in range(len(x.shape))]
+        return _expand(t, x, sizes)
+    if not index.on_edges:
+        return _by_rows(t, x, dim % len(x.shape), index)
+    if index.are_numbers and not x.on_edges:
+        return t.resized(x, dim % len(x.shape), index.shape[0])
     pick = t.choose if index.dtype == torch.bool else t.gather
     return pick(x, dim % len(x.shape), index)
 
@@ -196,12 +240,14 @@ def _embedding(
         raise Unsupported("an embedding has a `padding_idx` or `scale_grad_by_freq`. Leave it out")
     if table.axis is None:
         return _view(t, _index_select(t, table, 0, index), (*index.shape, table.shape[1]))
-    if isinstance(index, Traced):
-        is_every_vertex = index.on_edges and [it for it, _ in index.parts] == [EdgeSet("added")]
-    else:
-        rows = t.ops.shapes[t.ops.owner(table.columns.flat[0]).argument][0]
-        is_every_vertex = torch.equal(index, torch.arange(rows))
-    return table if is_every_vertex else t.gather(table, 0, index)
+    rows = (
+        t.ops.shapes[t.ops.owner(table.columns.flat[0]).argument][0]
+        if torch.is_tensor(index)
+        else 0
+    )
+    if rows and torch.equal(index, torch.arange(rows)):
+        return table
+    return _index_select(t, table, 0, index)
 
 
 # Entry-wise arithmetic.
@@ -239,6 +285,7 @@ for _name in [
     "tanh",
     "sigmoid",
     "erf",
+    "lgamma",
     "sin",
     "cos",
 ]:
@@ -326,7 +373,7 @@ def _not(t: Tensors, x: Traced) -> Traced:
 def _dropout(t: Tensors, x: Traced, chance: float, train: bool) -> Traced:
     if not 0 < chance < 1:
         raise Unsupported(f"it drops out with a chance of {chance}. Use one below 1")
-    if x.axis is None:
+    if (x := t.with_rows(x)).axis is None:
         raise Unsupported("it drops out a tensor that all vertices share. Drop out their rows")
     if not x.on_edges:
         return replace(x, content=t.ops.dropout(x.columns, chance))
@@ -362,12 +409,25 @@ def _mean_of_vertices(t: Tensors, x: Traced) -> Traced:
             "it reduces over all edges at once, or asks for the greatest vertex number. Pass "
             "`num_nodes=x.size(0)` where PyG takes it, and normalise vertices' rows, not edges'"
         )
-    return Traced(row_shape(x.shape, x.axis), _FLOAT, None, t.ops.mean_of_vertices(x.columns))
+    rows, ops = x.columns, t.ops
+    if x.axis is not None and (count := x.shape[x.axis]) != t.vertices:
+        scaled = ops.multiply(rows, ops.reciprocal_or_one(_share(t, count)))
+        rows = ops.where(t.mask_of(count), scaled, ops.constant(0))
+    return Traced(row_shape(x.shape, x.axis), _FLOAT, None, ops.mean_of_vertices(rows))
+
+
+def _share(t: Tensors, count: int) -> Columns:
+    """Of the vertices that are so many, among all."""
+    if not t.is_of_vertices(count):
+        raise Unsupported("it reduces over all pairs at once. Score each pair by itself")
+    return t.ops.mean_of_vertices(t.mask_of(count))
 
 
 @primitive("vertex_count")
-def _vertex_count(t: Tensors, x: Traced) -> Traced:
-    return Traced((), _FLOAT, None, t.ops.source("count"))
+def _vertex_count(t: Tensors, x: Traced | None) -> Traced:
+    """How many rows `x` has, or without it how many vertices there are."""
+    count = t.vertices if x is None or x.axis is None or x.on_edges else x.shape[x.axis]
+    return Traced((), _FLOAT, None, t.ops.multiply(t.ops.source("count"), _share(t, count)))
 
 
 @primitive("shared_matmul")
@@ -432,11 +492,11 @@ def _scatter_add(t: Tensors, into: Any, dim: int, index: Any, rows: Any) -> Trac
     into, index, rows = map(t.lift, (into, index, rows))
     if into.dtype == torch.bool:
         return _not_equal(t, _scatter_add(t, replace(into, dtype=_FLOAT), dim, index, rows), 0)
-    if _is_one_graph(t, index) and into.shape[dim] == 1 and index.shape == rows.shape:
+    if t.is_one_graph(index) and into.shape[dim] == 1 and index.shape == rows.shape:
         rows = (
             replace(rows, axis=0, content=t.row(rows, rows.shape, 0)) if rows.axis is None else rows
         )
-        if rows.axis == dim % len(rows.shape) and rows.shape[dim] == t.vertices:
+        if rows.axis == dim % len(rows.shape) and t.is_of_vertices(rows.shape[dim]):
             return _add(t, into, _multiply(t, _mean_of_vertices(t, rows), _vertex_count(t, rows)))
     return t.scatter(into, dim, index, rows, "sum")
 

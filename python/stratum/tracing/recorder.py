@@ -16,7 +16,8 @@ from torch.utils._pytree import tree_leaves, tree_map
 from torch.utils.checkpoint import CheckpointFunction
 
 from stratum.tracing import outside
-from stratum.tracing.edge_count import COUNTS_EDGES, EdgeCount
+from stratum.tracing.draws import RANDOM
+from stratum.tracing.edge_count import COUNTS_EDGES, EdgeCount, VertexCount
 from stratum.tracing.formulas import FORMULAS
 from stratum.tracing.messages import EdgeSet
 from stratum.tracing.operations import Value
@@ -28,9 +29,6 @@ _READS_VALUES = (
     "it reads a tensor's values into Python, which a trace cannot follow. Use `torch.where` to "
     "choose by value, and pass `num_nodes=x.size(0)` where PyG would count the vertices"
 )
-_RANDOM = (
-    "it draws random numbers. Of these only dropout is the same on every plan: use `F.dropout`"
-)
 _STALE_VIEW = (
     "it reads a tensor after writing to a view of it, as `x[:, :3] = y` does. Build the new tensor "
     "with `torch.cat` or `torch.where`"
@@ -38,10 +36,11 @@ _STALE_VIEW = (
 # Operators in place whose overloads are not named as those of their plain forms.
 _RENAMED = {"pow_.Scalar": "pow.Tensor_Scalar", "pow_.Tensor": "pow.Tensor_Tensor"}
 _COMPARISONS = ("lt", "le", "gt", "ge", "eq", "ne")
-_FACTORIES = ("zeros", "ones", "empty", "full")
+_FACTORIES = ("zeros", "ones", "empty", "full", "rand", "randn")
 # Primitives whose result autograd does not connect to their operands.
 _DISCONNECTED = [
-    PRIMITIVES[it] for it in ("detach", "full_like", "new_full", "greatest_along", "vertex_count")
+    PRIMITIVES[it]
+    for it in ("detach", "full_like", "new_full", "greatest_along", "vertex_count", "uniform_like")
 ]
 # Formulas that leave their first operand out, where torch gives it a gradient of zero.
 _ZERO_GRADIENT = ("sign", "zero", "fill", "copy")
@@ -70,6 +69,8 @@ class StandIn(torch.Tensor):
     useless: str
     # A bit for each parameter that autograd would give a gradient from here, be it one of zeros.
     reaches: int
+    # The mask of vertices that it is the sum of.
+    counts: Traced | None = None
 
     @staticmethod
     def __new__(cls, recorder: "Recorder", traced: Traced, memory: Memory) -> "StandIn":
@@ -88,7 +89,25 @@ class StandIn(torch.Tensor):
     def _refuse_reading(self, *args: Any, **kwargs: Any) -> NoReturn:
         raise Unsupported(_READS_VALUES)
 
-    tolist = numpy = item = __array__ = __bool__ = __int__ = __float__ = _refuse_reading
+    tolist = numpy = item = __array__ = __bool__ = __float__ = _refuse_reading
+
+    def __int__(self) -> int:
+        """PyG counts the vertices of a mask, to give a tensor as many rows."""
+        if self.counts is None or is_asked_by_user():
+            self._refuse_reading()
+        return self.recorder.tensors.some(self.counts)
+
+    def _operand(self, other: Any) -> Any:
+        is_count = isinstance(other, VertexCount)
+        return self.recorder.primitive("vertex_count", None) if is_count else other
+
+    def __mul__(self, other: Any) -> Any:
+        return super().__mul__(self._operand(other))
+
+    def __truediv__(self, other: Any) -> Any:
+        return super().__truediv__(self._operand(other))
+
+    __rmul__ = __mul__
 
     def contiguous(self, *_: Any, **__: Any) -> Any:
         """torch may or may not copy here. A view refuses whatever could tell the difference."""
@@ -116,15 +135,22 @@ class StandIn(torch.Tensor):
     __deepcopy__ = __copy__ = __reduce_ex__ = _refuse_copying
 
     def _chosen_axis(self) -> int | None:
-        """The dimension of edges, if only some were chosen."""
-        parts = self.traced.parts if self.traced.on_edges else ()
-        is_whole = all(edges in (EdgeSet(), EdgeSet("added")) for edges, _ in parts)
-        return None if is_whole else self.traced.axis
+        """The dimension of pairs, or of vertices or edges if only some were chosen."""
+        traced, vertices = self.traced, self.recorder.tensors.vertices
+        if traced.on_edges:
+            is_whole = all(edges in (EdgeSet(), EdgeSet("added")) for edges, _ in traced.parts)
+        else:
+            is_whole = traced.axis is None or traced.shape[traced.axis] == vertices
+        return None if is_whole else traced.axis
 
     def _shape(self, is_for_user: bool) -> torch.Size:
-        axis = self._chosen_axis() if is_for_user else None
-        sizes = enumerate(self.traced.shape)
-        return torch.Size([EdgeCount(size) if dim == axis else int(size) for dim, size in sizes])
+        sizes, axis = [int(it) for it in self.traced.shape], self.traced.axis
+        if axis is not None and is_for_user and axis == self._chosen_axis():
+            sizes[axis] = EdgeCount(sizes[axis])
+        elif axis is not None and sizes[axis] == self.recorder.tensors.vertices:
+            is_followed = self.recorder.follows_size and not self.traced.on_edges
+            sizes[axis] = (VertexCount if is_followed else int)(sizes[axis])
+        return torch.Size(sizes)
 
     @property
     def shape(self) -> torch.Size:  # type: ignore[override]
@@ -188,6 +214,8 @@ class Recorder(TorchDispatchMode):
     changing: set[int] = field(default_factory=set)
     # How many formulas are under way, one within the other.
     depth: int = 0
+    # Whether rows that are multiplied or divided by `x.size(0)` get the engine's own count.
+    follows_size: bool = False
 
     def __post_init__(self) -> None:
         super().__init__()
@@ -346,7 +374,7 @@ class Recorder(TorchDispatchMode):
 
     def _makes_rows(self, name: str, args: Any) -> bool:
         if name == "arange":
-            return bool(args[:2][-1] == self.tensors.vertices)
+            return self.tensors.is_of_vertices(args[:2][-1])
         sizes = (
             args[0]
             if name in _FACTORIES
@@ -359,7 +387,7 @@ class Recorder(TorchDispatchMode):
     def _compute(self, operator: Any, args: Any, kwargs: dict[str, Any]) -> Any:
         """Runs an operator on constants."""
         if torch.Tag.nondeterministic_seeded in operator.tags:
-            raise Unsupported(_RANDOM)
+            raise Unsupported(RANDOM)
         if operator._schema.is_mutable and args[0].untyped_storage().data_ptr() not in self.scratch:
             raise Unsupported("it changes a tensor that outlives the call. Change a `clone` of it")
         result = operator(*args, **kwargs)
@@ -375,7 +403,7 @@ class Recorder(TorchDispatchMode):
         with self:
             result = operator.decompose(*args, **kwargs)
         if result is NotImplemented and torch.Tag.nondeterministic_seeded in operator.tags:
-            raise Unsupported(_RANDOM)
+            raise Unsupported(RANDOM)
         if result is NotImplemented:
             raise Unsupported(
                 f"Stratum has no `{operator.__name__.partition('.')[0]}`. "

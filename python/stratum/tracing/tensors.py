@@ -26,7 +26,8 @@ Parts = tuple[tuple[EdgeSet, Content], ...]
 
 MIXES_ROWS = (
     "it picks, reorders or mixes vertices or edges. Other vertices are reached along `edge_index`, "
-    "or all at once by `mean(0)`; the dataset's masks choose which vertices are trained on"
+    "by a mask, or all at once by `mean(0)`; "
+    "the dataset's masks choose which vertices are trained on"
 )
 _OWN_ROWS = (
     "it uses a tensor of its own with a row for each vertex or edge, such as features or a graph "
@@ -50,6 +51,12 @@ class Traced:
     @property
     def on_edges(self) -> bool:
         return isinstance(self.content, tuple)
+
+    @property
+    def are_numbers(self) -> bool:
+        """Whether it lists all vertices in order, or some, as `arange` and `nonzero` do."""
+        parts = self.parts if self.on_edges and len(self.shape) == 1 else ()
+        return [(edges.loops, type(it)) for edges, it in parts] == [("added", Ends)]
 
     @property
     def columns(self) -> Columns:
@@ -112,6 +119,89 @@ class Tensors:
     def __init__(self, operations: Operations, vertices: int, edges: int) -> None:
         self.ops, self.messages, self.vertices = operations, Messages(operations), vertices
         self._lengths = {EdgeSet("added"): vertices, EdgeSet(): edges}
+        # Some vertices are known by their made-up number. Their rows are computed for all vertices,
+        # and mean something only where their mask is true.
+        self._masks: dict[int, Columns] = {}
+        self._kinds: dict[int, int] = {}
+        # If the graph is taken kind by kind, the kinds at the ends of each relation and of a pair.
+        self.relations: list[list[int]] = []
+        self.paired: list[list[int]] = []
+
+    @functools.cached_property
+    def pairs(self) -> int:
+        """The made-up number of pairs that are scored."""
+        return 2 * self.vertices + self._lengths[EdgeSet()]
+
+    def some(self, mask: Traced) -> int:
+        """The made-up number of the vertices that a `mask` of one dimension chooses."""
+        if not self.is_of_vertices(mask.shape[0]):
+            raise Unsupported(MIXES_ROWS)
+        chosen = self.ops.multiply(self.row(mask, mask.shape, 0), self.mask_of(mask.shape[0]))
+        known = (count for count, it in self._masks.items() if it == chosen[0])
+        count = next(known, 0) or self.length(EdgeSet("added", ~len(self._masks)))
+        self._masks[count] = chosen.reshape(())
+        return count
+
+    def kind(self, kind: int) -> int:
+        """The same for a kind, which has one number in all calls."""
+        mask = self.ops.binary("equal", self.ops.source("kind"), self.ops.constant(kind))
+        if kind not in self._kinds:
+            self._kinds[kind] = self.some(Traced((self.vertices,), torch.bool, 0, mask[None]))
+        self._masks[self._kinds[kind]] = mask
+        return self._kinds[kind]
+
+    def is_of_vertices(self, size: int) -> bool:
+        """Whether so many are all vertices, or some."""
+        return size == self.vertices or size in self._masks
+
+    def mask_of(self, count: int) -> Columns:
+        """1 for the vertices that are so many."""
+        return self._masks[count] if count in self._masks else self.ops.constant(1)
+
+    def numbers_of(self, count: int, dtype: torch.dtype = torch.int64) -> Traced:
+        """Each of those vertices' numbers, which is an end of a new loop."""
+        loops = next(it for it, length in self._lengths.items() if length == count)
+        return self.of_edges(((loops, Ends(np.zeros(1, np.int64))),), (1,), 0, dtype)
+
+    def with_rows(self, x: Traced) -> Traced:
+        """`x` with an `axis`, if it has none and is as long as some vertices are many."""
+        axis = next((at for at, size in enumerate(x.shape) if self.is_of_vertices(size)), None)
+        if x.axis is not None or axis is None:
+            return x
+        return replace(x, axis=axis, content=self.row(x, x.shape, axis))
+
+    def resized(self, x: Traced, dim: int, count: int) -> Traced:
+        """The same rows, as those of the vertices that are so many."""
+        if x.axis not in (dim, None) or not self.is_of_vertices(x.shape[dim]):
+            raise Unsupported(MIXES_ROWS)
+        shape = (*x.shape[:dim], count, *x.shape[dim + 1 :])
+        return Traced(shape, x.dtype, dim, self.row(x, x.shape, dim))
+
+    def is_one_graph(self, index: Traced) -> bool:
+        """Whether it is a `batch` that puts all vertices in graph 0, as PyG's norms make up."""
+        is_fixed = index.axis is None and index.dtype != torch.bool
+        is_long = any(map(self.is_of_vertices, index.shape))
+        return is_fixed and is_long and self.ops.number(index.columns) == 0
+
+    def _are_at(self, count: int, ends: Sequence[tuple[EdgeSet, int]]) -> bool:
+        """Whether those ends of edges are among the vertices that are so many."""
+
+        def among(edges: EdgeSet, end: int) -> int:
+            if edges.loops == "added":
+                return self.length(edges)
+            if self.relations and edges.edge_type is not None:
+                return self._kinds[self.relations[edges.edge_type][end]]
+            return self.vertices
+
+        return all(count == among(*it) for it in ends)
+
+    def at_pairs(self, x: Traced, dim: int, end: int) -> Traced:
+        """The rows of `x` at one end of each pair."""
+        if x.shape[dim] != (self._kinds[self.paired[0][end]] if self.paired else self.vertices):
+            raise Unsupported(MIXES_ROWS)
+        x = self.resized(x, dim, self.pairs)
+        row = self.ops.each(lambda it: self.ops.record("pair_end", end, [it]), x.columns)
+        return replace(x, content=row)
 
     def length(self, edges: EdgeSet) -> int:
         """How many edges a set has. For some of the graph's edges, the number is made up."""
@@ -153,7 +243,7 @@ class Tensors:
         self, x: Traced, sets: Sequence[EdgeSet], shape: Shape, axis: int
     ) -> list[Content]:
         """What `x` holds on each of the sets, once it is broadcast to `shape`."""
-        if x.axis is None:
+        if x.axis is None or (not x.on_edges and [it.loops for it in sets] == ["added"]):
             return [self.messages.gathered(self.row(x, shape, axis))] * len(sets)
         if [edges for edges, _ in x.parts] != list(sets):
             raise Unsupported("it combines rows of different sets of edges")
@@ -195,8 +285,12 @@ class Tensors:
         """`x`, with 1 in the place of what no edge reads.
 
         A function of an edge's end is computed for every vertex. Where a vertex has no such edge,
-        an infinite result, as of dividing by its degree, would turn its empty sum into NaN.
+        an infinite result, as of dividing by its degree, would turn its empty sum into NaN. So is
+        a function of some vertices' rows, and the others' would spoil the weights' gradients.
         """
+        if not x.on_edges and x.axis is not None and x.shape[x.axis] in self._masks:
+            mask = self._masks[x.shape[x.axis]]
+            return replace(x, content=self.ops.where(mask, x.columns, self.ops.constant(1)))
         if not x.on_edges or any(edges.loops == "added" for edges, _ in x.parts):
             return x
 
@@ -307,7 +401,11 @@ class Tensors:
         if index.parts and all(isinstance(it, Types) for _, it in index.parts):
             return self._look_up(x, dim, index)
         ends = self._ends(index)
-        if x.axis not in (dim, None) or x.shape[dim] != self.vertices or len(index.shape) > 1:
+        if (
+            x.axis not in (dim, None)
+            or not self._are_at(x.shape[dim], ends)
+            or len(index.shape) > 1
+        ):
             raise Unsupported(MIXES_ROWS)
         row = self.row(x, x.shape, dim)
         parts = tuple((edges, self.messages.gathered(row, end)) for edges, end in ends)
@@ -331,6 +429,14 @@ class Tensors:
         row = self.ops.record("table", table.argument, [], width).columns
         content = self.messages.gathered(row[first - table.first_column])
         return self.of_edges(tuple((at, content) for at, _ in index.parts), x.shape, dim, x.dtype)
+
+    def by_pair_type(self, x: Traced) -> Traced | None:
+        """The row of `x` that each pair's type chooses, if `x` is a whole parameter."""
+        table = self.ops.owner(int(x.columns.flat[0]))
+        if table.kind != "parameter" or not np.array_equal(x.columns.ravel(), table.columns):
+            return None
+        row = self.ops.record("pair_table", table.argument, [], table.width // x.shape[0])
+        return Traced((self.pairs, *x.shape[1:]), x.dtype, 0, row.columns.reshape(1, *x.shape[1:]))
 
     def numbered(self, x: Any) -> Any:
         """`edge_type` as a number to compute with. Anything else is left as it is."""
@@ -368,7 +474,7 @@ class Tensors:
         if (
             not fits
             or {into.axis, index.axis, rows.axis} - {None} != {dim}
-            or into.shape[dim] != self.vertices
+            or not self._are_at(into.shape[dim], ends)
         ):
             raise Unsupported(MIXES_ROWS)
         contents = self._contents(rows, [edges for edges, _ in ends], rows.shape, dim)

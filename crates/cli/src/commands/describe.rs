@@ -19,10 +19,18 @@ pub struct Args {
     /// For `to_pyg()`: a new file for the source's two ids of each pair that is learned, as little-endian u32s.
     #[arg(long, hide = true)]
     learned_pairs: Option<PathBuf>,
+    /// For the tracer: print what there is to know of the kinds of vertex instead.
+    #[arg(long, hide = true)]
+    kinds: bool,
 }
 
 /// Runs the command.
-pub fn run(Args { dataset, learned_pairs }: Args) -> Result<()> {
+pub fn run(Args { dataset, learned_pairs, kinds }: Args) -> Result<()> {
+    if kinds {
+        let need =
+            if stratum_supply::meta(&dataset)?.pairs.is_some() { Need::Everything } else { Need::Structure };
+        return print(crate::kinds::describe(&stratum_supply::open(&dataset, need)?)?.to_string());
+    }
     let meta = match learned_pairs {
         Some(out) => {
             let dataset = stratum_supply::open(&dataset, Need::Everything)?;

@@ -13,7 +13,7 @@ use stratum_job::TrainingSpec;
 use stratum_model::{RELATIONS, shard};
 
 use crate::arguments::{file, folder, output};
-use crate::pairs::{Questions, Scorer};
+use crate::pairs::{OwnDecoder, Questions, Scorer};
 use crate::progress::Progress;
 
 /// Writes every vertex's logits, computed on the run's cluster, in the source's vertex order. For link prediction
@@ -71,7 +71,7 @@ fn write_rows(run: &Path, out: &Path, question: Question) -> Result<u64> {
 
 /// Checks the questions, has the cluster make the embeddings, and answers from those.
 fn answer(Args { run, out, pairs, top, .. }: &Args, asked: &Path, question: Question) -> Result<u64> {
-    let (dataset, width) = open_dataset(run, question.dataset.clone())?;
+    let (dataset, model) = open_dataset(run, question.dataset.clone())?;
     let questions = Questions::read(asked, if pairs.is_some() { 2 } else { 1 }, &dataset)?;
     let folder = std::path::absolute(out)?.with_file_name("");
     let Ok(scratch) = scratch_in(&folder, ".predict-") else {
@@ -80,7 +80,8 @@ fn answer(Args { run, out, pairs, top, .. }: &Args, asked: &Path, question: Ques
     let [rows, weights] = ["rows.npy", "weights.safetensors"].map(|name| scratch.path().join(name));
     let epoch = export(&Place { run: run.clone(), join: None }, &weights, question.epoch)?;
     let relations = shard::read_exported(&weights, RELATIONS)?;
-    if !relations.is_empty() {
+    let own = OwnDecoder::of(&model, &weights)?;
+    if !relations.is_empty() || own.is_some() {
         questions.check_types_are_trained()?;
     }
     write_rows(run, &rows, Question { epoch: Some(epoch), ..question })?;
@@ -88,7 +89,8 @@ fn answer(Args { run, out, pairs, top, .. }: &Args, asked: &Path, question: Ques
     if pairs.is_none() {
         stratum_supply::hold_genuine(&dataset)?;
     }
-    let scorer = Scorer { embeddings: File::open(rows)?, width, relations };
+    let scorer =
+        Scorer { embeddings: File::open(rows)?, width: model.predicted(false).width, relations, own };
     replace_durably(out, |draft| {
         let mut file = BufWriter::new(File::create(draft)?);
         match pairs {

@@ -7,6 +7,7 @@ use anyhow::Result;
 use bytemuck::cast_slice;
 use stratum_base::Diverged;
 use stratum_job::Job;
+use stratum_model::links::{Pair, Scorer};
 use stratum_model::{Model, Reference, Weights};
 use stratum_supply::Need;
 
@@ -20,6 +21,9 @@ pub struct Args {
     /// How many epochs to train. It stops sooner if training diverges.
     #[arg(long)]
     steps: u64,
+    /// Heads, tails and types in turn. The scores that the model's own decoder gives these stand for its outputs.
+    #[arg(long, value_delimiter = ',')]
+    pairs: Vec<usize>,
 }
 
 /// Runs the command.
@@ -32,11 +36,12 @@ pub fn run(args: Args) -> Result<()> {
     for step in 0..=args.steps {
         let write =
             |name, numbers: &[f32]| fs::write(args.out.join(format!("{name}.{step}")), cast_slice(numbers));
-        write("weights", &flat(reference.state.weights(reference.state.version())?))?;
-        write("predictions", &reference.predictions()?)?;
+        let weights = reference.state.weights(reference.state.version())?;
+        write("weights", &flat(weights))?;
+        write("predictions", &scored(reference.predictions()?, &model, weights, &args.pairs))?;
         if step < args.steps {
             let (outputs, gradient) = reference.outputs_and_gradient()?;
-            write("outputs", &outputs)?;
+            write("outputs", &scored(outputs, &model, weights, &args.pairs))?;
             write("gradient", &flat(&gradient))?;
             match reference.train_epoch() {
                 Err(error) if error.is::<Diverged>() => break,
@@ -45,4 +50,15 @@ pub fn run(args: Args) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn scored(outputs: Vec<f32>, model: &Model, weights: &Weights, pairs: &[usize]) -> Vec<f32> {
+    let Some(scorer) = Scorer::of(model) else { return outputs };
+    let (mut scratch, rows) =
+        (scorer.scratch(), Vec::from_iter(outputs.chunks(model.predicted(false).width)));
+    scorer.load(&mut scratch, |param| &weights[param]);
+    let pairs = pairs.as_chunks().0.iter().filter_map(|&[head, tail, pair_type]| {
+        Some(Pair { ends: [*rows.get(head)?, *rows.get(tail)?], pair_type, draws: None })
+    });
+    pairs.map(|pair| scorer.score(&mut scratch, pair)).collect()
 }

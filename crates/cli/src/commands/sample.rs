@@ -70,7 +70,9 @@ pub fn run(args: Args) -> Result<()> {
     }
 
     let splits = Vec::from_iter(vertices.iter().map(|vertex| vertex.split));
+    let kinds = Vec::from_iter(vertices.iter().map(|vertex| vertex.kind));
     let files = [
+        ("kinds", &kinds[..]),
         ("ids", cast_slice(&ids)),
         ("splits", &splits[..]),
         ("x", cast_slice(&x)),

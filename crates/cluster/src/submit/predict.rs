@@ -47,7 +47,7 @@ pub struct Question {
 }
 
 /// A run's dataset, which is at `given` if it has moved, and the width of its model's output.
-pub fn open_dataset(run: &Path, given: Option<String>) -> Result<(Dataset, usize)> {
+pub fn open_dataset(run: &Path, given: Option<String>) -> Result<(Dataset, stratum_model::Model)> {
     let (folder, Assignment { subject, .. }) = find_run(run, given, &|| Ok(()))?;
     let dataset = stratum_supply::open(&subject.job.dataset, Need::Everything)?;
     ensure!(
@@ -56,7 +56,7 @@ pub fn open_dataset(run: &Path, given: Option<String>) -> Result<(Dataset, usize
         subject.job.dataset
     );
     check_same_names(&folder, &dataset)?;
-    Ok((dataset, subject.model.predicted(false).width))
+    Ok((dataset, subject.model))
 }
 
 /// Writes each vertex's output or embedding, and returns the epoch whose weights gave them.

@@ -9,6 +9,8 @@ use stratum_base::{bad_input, warn};
 
 use super::scales::Peaks;
 use crate::meta::MAX_WIDTH;
+use crate::pairs::MAX_KINDS;
+use crate::source::read_ids;
 use crate::source::{Array, MASKS, Source};
 use crate::workspace::Workspace;
 use crate::{Labels, Meta, Vertex};
@@ -84,6 +86,16 @@ pub(super) fn read_splits(workspace: &Workspace, source: &Source) -> Result<Vec<
         }
     }
     Ok(splits)
+}
+
+/// Each vertex's `node_type`, if the source has any.
+pub(super) fn read_kinds(workspace: &Workspace, source: &Source) -> Result<Vec<u8>> {
+    let Some(node_type) = &source.node_type else { return Ok(Vec::new()) };
+    let mut kinds = Vec::with_capacity(source.vertices() as usize);
+    for rows in workspace.tasks(source.vertices(), 16) {
+        kinds.extend(read_ids(node_type, &rows, MAX_KINDS, "kinds of vertex")?.iter().map(|&it| it as u8));
+    }
+    Ok(kinds)
 }
 
 /// Decides what the labels are, and checks those of the vertices that are in a mask. Says too if some are missing,

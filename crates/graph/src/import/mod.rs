@@ -132,6 +132,7 @@ pub(crate) fn convert(workspace: &mut Workspace, mut source: Source) -> Result<M
     let count = |flag: u8| splits.iter().filter(|&&split| split & flag != 0).count() as u64;
     let [train, val, test] =
         pairs.map_or_else(|| [Vertex::TRAIN, Vertex::VAL, Vertex::TEST].map(count), |it| it.counts);
+    let kinds = if pairs.is_none() { labels::read_kinds(workspace, source)? } else { Vec::new() };
     let meta = Meta {
         vertices: source.vertices(),
         edges: census.edges,
@@ -146,6 +147,7 @@ pub(crate) fn convert(workspace: &mut Workspace, mut source: Source) -> Result<M
         val,
         test,
         has_missing_labels,
+        has_kinds: !kinds.is_empty(),
         has_unequal_loops: false,
         uneven: Uneven { features, targets },
         pairs: None,
@@ -170,6 +172,7 @@ pub(crate) fn convert(workspace: &mut Workspace, mut source: Source) -> Result<M
         last_loops,
         pairs,
         splits: &splits,
+        kinds: &kinds,
         order: &order,
         meta: &meta,
     }

@@ -33,6 +33,8 @@ pub(super) struct Writer<'a> {
     pub pairs: Option<&'a PairCensus>,
     /// By original id.
     pub splits: &'a [u8],
+    /// By original id, or none.
+    pub kinds: &'a [u8],
     /// The original id of each vertex.
     pub order: &'a [u32],
     /// Complete but for the pairs and the fingerprint.
@@ -161,7 +163,8 @@ impl Writer<'_> {
         let vertex = |row: usize| {
             let id = self.order[row];
             let [ins, outs] = self.census.degrees(id);
-            [id, ins, outs, self_loops[row], self.splits[id as usize].into()]
+            let kind = self.kinds.get(id as usize).copied().unwrap_or(0);
+            [id, ins, outs, self_loops[row], u32::from_le_bytes([self.splits[id as usize], kind, 0, 0])]
         };
         let vertices = self.write_table(Table::Vertices, "writing vertices", content, |rows| {
             Ok(rows.map(vertex).collect())

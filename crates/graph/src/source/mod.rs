@@ -140,7 +140,11 @@ impl Source {
         }
         let pairs = PairList::find_all(workspace, &mut arrays)?;
         let has_pairs = pairs.iter().any(Option::is_some);
-        let own = if has_pairs { [PAIR_ARRAYS.as_flattened(), &["node_type"]] } else { [&["y"][..], &MASKS] };
+        let own = if has_pairs {
+            [PAIR_ARRAYS.as_flattened(), &["node_type"]]
+        } else {
+            [&["y", "node_type"][..], &MASKS]
+        };
         arrays.warn_of_others(
             &[&["edge_index", "x", "num_nodes", "edge_weight", "edge_type", "edge_attr"][..], own[0], own[1]]
                 .concat(),
@@ -169,6 +173,7 @@ impl Source {
         names::take_from(workspace, path)?;
         if !has_pairs && let Some(node_type) = arrays.find(workspace, "node_type")? {
             names::number_kinds(workspace, &node_type)?;
+            source.node_type = Some(node_type);
         }
         Ok(Self { featureless, ..source })
     }

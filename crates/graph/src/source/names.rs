@@ -48,8 +48,6 @@ pub(super) fn take_from(workspace: &Workspace, source: &Path) -> Result<()> {
 }
 
 /// Names the kinds of vertex by their numbers, if there are several and they have no names.
-///
-/// Beside labels a dataset keeps only these names. By them a module that asks for `node_type` is refused.
 pub(super) fn number_kinds(workspace: &Workspace, node_type: &Array) -> Result<()> {
     let mut kinds = BTreeSet::new();
     for rows in workspace.tasks(node_type.shape.first().copied().unwrap_or(0), 8) {

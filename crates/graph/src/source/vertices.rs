@@ -194,8 +194,7 @@ impl<'a> Vertices<'a> {
             true => (labels.finish(&place("labels"))?, [mask(0)?, mask(1)?, mask(2)?]),
             false => (no_labels(workspace, &x)?, [None, None, None]),
         };
-        let node_type = Some(kinds.finish(&place("node_type"), 1)?)
-            .filter(|it| !tables.pairs.is_empty() && it.shape[0] > 0);
+        let node_type = Some(kinds.finish(&place("node_type"), 1)?).filter(|it| it.shape[0] > 0);
         let untyped_labels = tables.pairs.is_empty() && tables.label_separator.is_none();
         Ok(Source { node_type, featureless, untyped_labels, ..Source::new(ends, x, y, masks) })
     }

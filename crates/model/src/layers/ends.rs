@@ -40,20 +40,28 @@ pub(super) fn encoder(net: &mut Builder, spec: &ModelSpec, Shape { vertices, fea
 
 /// On a dataset with pairs, makes the model's output the embeddings that a decoder scores.
 pub(super) fn add_decoder(model: &mut Model, spec: &ModelSpec, meta: &Meta) -> Result<()> {
+    let is_own = !model.scorer.is_empty();
     if model.decoder.is_some()
-        || model.parameters.iter().any(|parameter| parameter.name == RELATIONS) && meta.pairs.is_some()
+        || is_own && spec.decoder.is_some()
+        || !is_own
+            && model.parameters.iter().any(|parameter| parameter.name == RELATIONS)
+            && meta.pairs.is_some()
     {
         bad_input!(
             "the model has a decoder of its own: have it return embeddings, and choose [model] decoder"
         );
     }
     let Some(pairs) = &meta.pairs else {
-        if spec.decoder.is_some() {
+        if spec.decoder.is_some() || is_own {
             bad_input!("[model] decoder scores pairs: import the dataset with a `train_edge_index`");
         }
         return Ok(());
     };
     model.embedding = Value(model.evaluated().len() - 1);
+    if is_own {
+        model.decoder = Some(Decoder::Own);
+        return model.check_scorer(pairs.types as usize);
+    }
     model.decoder = Some(Decoder::Dot);
     if spec.decoder.map_or(pairs.types > 0, |kind| kind != DecoderKind::Dot) {
         model.decoder = Some(Decoder::DistMult(Param(model.parameters.len())));

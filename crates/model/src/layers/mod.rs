@@ -86,6 +86,7 @@ impl Model {
             bad_input!("a loss of your own takes labels: for pairs, choose [training] loss");
         }
         model.check_loss(meta)?;
+        model.check_inputs(meta)?;
         model.check_formulas(meta)?;
         if model.loss.is_some() && job.training.class_weights.is_some() {
             bad_input!("[training] class_weights are for the usual loss: weigh the classes in your own");
@@ -251,6 +252,7 @@ mod tests {
             val: 0,
             test: 0,
             has_missing_labels: false,
+            has_kinds: false,
             has_unequal_loops: false,
             uneven: Default::default(),
             preparation: Default::default(),

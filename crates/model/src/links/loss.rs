@@ -14,7 +14,7 @@ use stratum_job::LinkLoss;
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::{dense, entries, scoring};
 
-use super::{Decoding, Links, Product, Tile};
+use super::{Decoding, Links, Own, Product, Tile};
 use crate::objective::softplus;
 use crate::twice::digest;
 
@@ -22,17 +22,20 @@ use crate::twice::digest;
 pub struct LinkSums<'a> {
     /// [`Links::gradient_blocks`] blocks: the loss, and then the pool's gradient.
     pub tally: &'a mut [Block],
-    /// The gradient of DistMult's rows, or nothing.
-    pub relations: &'a mut [Block],
+    /// The gradient of each parameter that the decoder [reads](Links::reads), in order.
+    pub relations: Vec<&'a mut [Block]>,
 }
 
 impl Tile {
     /// Adds what [`Links::differentiate`] has left here.
-    pub fn add_to(&self, LinkSums { tally, relations }: &mut LinkSums) {
+    pub fn add_to(&self, links: &Links, LinkSums { tally, relations }: &mut LinkSums) {
         if !self.ends.is_empty() {
             binned::add(tally, &[self.loss]);
             binned::add(&mut tally[1..], &self.pool_gradient);
-            binned::add(relations, &self.relation_gradient);
+            let mut rest = &self.relation_gradient[..];
+            for (sums, &(_, entries)) in relations.iter_mut().zip(&links.parameters) {
+                binned::add(sums, rest.split_off(..entries).expect("the tile has each gradient"));
+            }
         }
     }
 
@@ -60,11 +63,11 @@ impl Links {
 
     /// Fills in the normalizers of a tile's queries. It needs no partner's row.
     pub fn normalize(&self, tile: &mut Tile, decoding: Decoding, out: &mut [f32]) {
-        let (Tile { ends, queries, scores, first_vertex, .. }, width) = (tile, self.normalizers());
+        let (Tile { ends, queries, scores, first_vertex, room, .. }, width) = (tile, self.normalizers());
         out.fill(0.0);
         self.each_product(
             (ends, queries, scores),
-            decoding,
+            (decoding, self.own(room, decoding)),
             |_| true,
             |Product { kind, negatives, ends, scores, .. }| {
                 for (ends, scores) in ends.iter().zip(scores.chunks_exact_mut(negatives)) {
@@ -97,6 +100,7 @@ impl Links {
         let (scratch, query_gradients) = query_gradients.split_at_mut(3 * width);
         [&mut *pool_gradient, &mut *relation_gradient].into_iter().for_each(|sums| sums.fill(0.0));
         let (first_vertex, candidates) = (tile.first_vertex, &tile.candidates[..]);
+        let own = self.own(&tile.room, decoding);
         let mut gradient = Gradient {
             links: self,
             decoding,
@@ -107,7 +111,7 @@ impl Links {
         };
         self.each_product(
             (ends, queries, scores),
-            decoding,
+            (decoding, own),
             |_| true,
             |product| {
                 let Product { kind, negatives, ends, queries, scores } = product;
@@ -115,11 +119,21 @@ impl Links {
                     ends.iter().zip(queries.chunks_exact(width)).zip(scores.chunks_exact_mut(negatives))
                 {
                     let [bar, negative_loss] = self.weigh_negatives(scores);
-                    let [answers_loss, slope] = gradient.add_answers(ends, query, bar, scratch);
+                    let [answers_loss, slope] = match own {
+                        Some(own) => gradient.add_own_answers(own, ends, bar),
+                        None => gradient.add_answers(ends, query, bar, scratch),
+                    };
                     loss += answers_loss + f64::from(negative_loss) * ends.len() as f64;
                     let weight = if self.loss == LinkLoss::CrossEntropy { slope } else { ends.len() as f64 };
                     let weight = (self.scale * weight) as f32;
                     scores.iter_mut().for_each(|slope| *slope *= weight);
+                    if let Some(own) = own {
+                        let [row, sums] = gradient.of(ends[0].vertex);
+                        own.return_negatives(&ends[0], scores, [row, pool_gradient, sums]);
+                    }
+                }
+                if own.is_some() {
+                    return;
                 }
                 let (slots, gradients) = (pool.slots(kind), &mut query_gradients[..queries.len()]);
                 dense::add_transposed_product(
@@ -164,6 +178,39 @@ struct Gradient<'a, 'd> {
 }
 
 impl Gradient<'_, '_> {
+    /// A vertex's row of it, and the part that is the decoder's.
+    fn of(&mut self, vertex: u32) -> [&mut [f32]; 2] {
+        let width = self.links.width;
+        [&mut self.rows[(vertex - self.first_vertex) as usize * width..][..width], self.relations]
+    }
+
+    /// Which of its partner's normalizers an end has to beat as that one's answer.
+    fn their_column(&self, end: &PairEnd) -> usize {
+        let kind = self.candidates[(end.vertex - self.first_vertex) as usize].kind;
+        self.links.column(kind as usize, self.links.relations_of(end)[1])
+    }
+
+    /// [`Self::add_answers`] for the user's own decoder.
+    fn add_own_answers(&mut self, own: Own, ends: &[PairEnd], bar: f32) -> [f64; 2] {
+        let (their_column, mut scores) = (self.their_column(&ends[0]), [0.0; 256]);
+        let (mut loss, mut slope) = (0.0, 0.0);
+        for ends in ends.chunks(scores.len()) {
+            let scores = &mut scores[..ends.len()];
+            own.score_answers(ends, scores);
+            for (end, score) in ends.iter().zip(&mut *scores) {
+                let their_bar =
+                    (self.decoding.rows)(end.partner)[1].get(their_column).copied().unwrap_or(bar);
+                let shortfalls = [bar, their_bar].map(|bar| f64::from(bar) - f64::from(*score));
+                let [ours, theirs] = shortfalls.map(sigmoid);
+                (loss, slope) = (loss + softplus(shortfalls[0]), slope + ours);
+                *score = (-0.5 * self.links.scale * (ours + theirs)) as f32;
+            }
+            let [row, sums] = self.of(ends[0].vertex);
+            own.return_answers(ends, scores, row, sums);
+        }
+        [loss, slope]
+    }
+
     /// Passes the gradient of a query on to its vertex, and a `share` of it to its relation.
     fn add(&mut self, vertex: u32, relation: usize, of_query: &[f32], share: f32) {
         let (Decoding { weights, rows, .. }, width) = (self.decoding, self.links.width);
@@ -184,11 +231,9 @@ impl Gradient<'_, '_> {
     /// own terms, and their derivative in the `bar` that they have to beat. `scratch` has room for three rows.
     fn add_answers(&mut self, ends: &[PairEnd], query: &[f32], bar: f32, scratch: &mut [f32]) -> [f64; 2] {
         let (Self { links, decoding: Decoding { weights, rows, .. }, .. }, vertex) = (&*self, ends[0].vertex);
-        let (relations, kind) =
-            (links.relations_of(&ends[0]), self.candidates[(vertex - self.first_vertex) as usize].kind);
+        let relations = links.relations_of(&ends[0]);
         let (their_query, answers) = scratch.split_at_mut(links.width);
-        let (is_shared, their_column) =
-            (relations[0] == relations[1], links.column(kind as usize, relations[1]));
+        let (is_shared, their_column) = (relations[0] == relations[1], self.their_column(&ends[0]));
         links.query(their_query, rows(vertex)[0], relations[1], weights);
         answers.fill(0.0);
         let (mut loss, mut slope) = (0.0, 0.0);
@@ -217,6 +262,6 @@ impl Gradient<'_, '_> {
     }
 }
 
-fn sigmoid(x: f64) -> f64 {
+pub(super) fn sigmoid(x: f64) -> f64 {
     1.0 / (1.0 + libm::exp(-x))
 }

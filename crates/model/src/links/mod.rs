@@ -3,6 +3,7 @@
 //! ```text
 //! dot:       s(u, v)    = z[u] · z[v]
 //! DistMult:  s(u, r, v) = (z[u] ⊙ R[r]) · z[v]        (Yang et al., 2015)
+//! own:       any row-wise function of z[u], r and z[v]: see `Scorer`
 //! ```
 //!
 //! Each end of a pair asks a *query*: which vertices of the other end's kind are paired with this one, by this
@@ -11,8 +12,10 @@
 //! therefore does not depend on who holds the tile, or the partners' rows.
 
 mod loss;
+mod own;
 mod pool;
 mod ranking;
+mod scorer;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
@@ -23,7 +26,9 @@ use stratum_kernels::random::Stream;
 use stratum_kernels::{dense, entries};
 
 pub use loss::LinkSums;
+use own::{Own, Room};
 pub use pool::Pool;
+pub use scorer::{Pair, Scorer, Scratch};
 
 use crate::curves::Curves;
 use crate::{Model, Objective, Param, Purpose, Weights};
@@ -40,6 +45,8 @@ pub enum Decoder {
     /// DistMult, with a row of this parameter for each type of pair. If it has twice as many, a tail asks for its
     /// head by a row of the second half.
     DistMult(Param),
+    /// [`Model::scorer`]. It need not be symmetric, so a head and a tail ask apart.
+    Own,
 }
 
 /// The loss and the metric of a job on a dataset with pairs.
@@ -49,6 +56,10 @@ pub struct Links {
     pub decoder: Decoder,
     /// The columns of an embedding.
     pub width: usize,
+    /// The user's own decoder, if it is that.
+    pub scorer: Option<Scorer>,
+    /// The decoder's parameters in order, each with its entries.
+    parameters: Vec<(Param, usize)>,
     loss: LinkLoss,
     metrics: Vec<Metric>,
     curves: Curves,
@@ -94,10 +105,11 @@ pub struct Tile {
     queries: Vec<f32>,
     scores: Vec<f32>,
     query_gradients: Vec<f32>,
-    /// The tile's share of the loss, and of the gradients of the pool and of DistMult's rows.
+    /// The tile's share of the loss, and of the gradients of the pool and of the decoder's parameters.
     loss: f32,
     pool_gradient: Vec<f32>,
     relation_gradient: Vec<f32>,
+    room: Room,
 }
 
 impl Tile {
@@ -128,8 +140,12 @@ impl Links {
             }
             return Ok(None);
         };
+        let parameters =
+            if let Decoder::DistMult(param) = decoder { vec![param] } else { model.scorer_parameters() };
         Ok(Some(Self {
             decoder,
+            scorer: Scorer::of(model),
+            parameters: parameters.into_iter().map(|it| (it, model.parameters[it.0].entries())).collect(),
             width: model.nodes[model.output().0].width,
             loss: training.link_loss(),
             metrics: Objective::metrics_for(meta.labels, training),
@@ -138,6 +154,7 @@ impl Links {
             relations: match decoder {
                 Decoder::Dot => pairs.types.max(1) as usize,
                 Decoder::DistMult(param) => model.parameters[param.0].shape[0],
+                Decoder::Own => 2 * pairs.types.max(1) as usize,
             },
             kinds: pairs.kinds.clone(),
             negatives: [training.negatives.unwrap_or(256), training.most_ranked()].map(|it| it as usize),
@@ -154,20 +171,21 @@ impl Links {
     fn tile_words(&self) -> [usize; 5] {
         let widest =
             self.kinds.iter().map(|&size| self.negatives[0].max(self.negatives[1]).min(size as usize)).max();
-        let relations = if self.decoder == Decoder::Dot { 0 } else { self.relations };
         let queries = QUERY_ROWS * self.width;
         [
             queries,
             QUERY_ROWS * widest.unwrap_or(0),
             queries + 3 * self.width,
             self.pool_rows(true) * self.width,
-            relations * self.width,
+            self.parameters.iter().map(|it| it.1).sum(),
         ]
     }
 
     /// The memory of [`Self::tile`].
     pub fn tile_bytes(&self) -> u64 {
-        (4 * self.tile_words().iter().sum::<usize>() + self.most_tile_ends * size_of::<PairEnd>()) as u64
+        let scratch = self.scorer.as_ref().map_or(0, Scorer::scratch_bytes);
+        (4 * self.tile_words().iter().sum::<usize>() + scratch + self.most_tile_ends * size_of::<PairEnd>())
+            as u64
     }
 
     /// Room for any tile.
@@ -185,6 +203,10 @@ impl Links {
             loss: 0.0,
             pool_gradient,
             relation_gradient,
+            room: Room {
+                scratch: self.scorer.as_ref().map(Scorer::scratch).unwrap_or_default().into(),
+                draws: None,
+            },
         }
     }
 
@@ -203,7 +225,17 @@ impl Links {
             ends.retain(|end| end.split() == Vertex::TRAIN && (count == 1 || share(end) == batch % count));
         }
         tile.ends = ends;
+        tile.room.draws = batch.map(|batch| self.stream.split(4).split(batch));
         outcome
+    }
+
+    /// Whether a parameter is the decoder's.
+    pub fn reads(&self, param: Param) -> bool {
+        self.parameters.iter().any(|it| it.0 == param)
+    }
+
+    fn own<'t, 'a>(&'t self, room: &'t Room, decoding: Decoding<'a>) -> Option<Own<'t, 'a>> {
+        self.scorer.as_ref().map(|scorer| Own::load(scorer, room, decoding))
     }
 
     /// Sets `query` to what the other end's embedding is multiplied by.
@@ -229,7 +261,7 @@ impl Links {
     fn each_product(
         &self,
         (ends, queries, scores): (&[PairEnd], &mut [f32], &mut [f32]),
-        Decoding { weights, pool, rows }: Decoding,
+        (Decoding { weights, pool, rows }, own): (Decoding, Option<Own>),
         wanted: fn(&PairEnd) -> bool,
         mut visit: impl FnMut(Product),
     ) {
@@ -247,7 +279,12 @@ impl Links {
                     self.query(query, rows(ends[0].vertex)[0], self.relations_of(&ends[0])[0], weights);
                 }
                 let scores = &mut scores[..ends.len() * negatives];
-                progress::bounded(|| dense::product(scores, queries, pool.by_column(kind), negatives));
+                if let Some(own) = own {
+                    let each = ends.iter().zip(scores.chunks_exact_mut(negatives));
+                    each.for_each(|(ends, scores)| own.score_negatives(&ends[0], scores));
+                } else {
+                    progress::bounded(|| dense::product(scores, queries, pool.by_column(kind), negatives));
+                }
                 visit(Product { kind, negatives, ends: &ends, queries, scores });
             }
         }

@@ -47,10 +47,17 @@ impl Links {
         let (Decoding { pool, rows, .. }, split_blocks) = (decoding, self.score_blocks() / 2);
         let mut sums = [(); 2].map(|()| Vec::from_iter((0..split_blocks).map(|_| Terms::default())));
         let ranks = split_blocks > SUMS;
-        let Tile { ends, queries, scores, .. } = tile;
+        let Tile { ends, queries, scores, room, .. } = tile;
+        let own = self.own(room, decoding);
+        let score = |query: &[f32], end: &PairEnd| {
+            let Some(own) = own else { return scoring::chained_dot(query, rows(end.partner)[0]) };
+            let mut score = [0.0];
+            own.score_answers(&[*end], &mut score);
+            score[0]
+        };
         self.each_product(
             (ends, queries, scores),
-            decoding,
+            (decoding, own),
             is_held_out,
             |Product { kind, negatives, ends, queries, scores }| {
                 // The loss is that of a pool as large as a batch's.
@@ -60,11 +67,8 @@ impl Links {
                 for ((ends, query), scores) in
                     ends.iter().zip(queries.chunks_exact(self.width)).zip(scores.chunks_exact_mut(negatives))
                 {
-                    let scored = || {
-                        ends.iter()
-                            .filter(|end| is_held_out(end))
-                            .map(|end| (end, scoring::chained_dot(query, rows(end.partner)[0])))
-                    };
+                    let scored =
+                        || ends.iter().filter(|end| is_held_out(end)).map(|end| (end, score(query, end)));
                     // The scores of the known tails, and of the known heads.
                     let known = [false, true].map(|is_tail| {
                         let known =
@@ -105,6 +109,7 @@ impl Links {
             return;
         }
         let (Decoding { weights, pool, rows }, mut query) = (decoding, vec![0.0; self.width]);
+        let own_decoder = self.own(&tile.room, decoding);
         // Sorted for looking pairs up, in place, as a hub's tile has no room for an index.
         let known_as = |end: &PairEnd| {
             (
@@ -133,7 +138,11 @@ impl Links {
                 });
             let mut key = |head: u32, tail: &[f32], is_true| {
                 self.query(&mut query, rows(head)[0], end.pair_type(), weights);
-                self.curves.key(end.pair_type(), scoring::dot(&query, tail).into(), end.split(), is_true)
+                let score = match own_decoder {
+                    Some(own) => own.logit([&query, tail], end.pair_type()),
+                    None => scoring::dot(&query, tail),
+                };
+                self.curves.key(end.pair_type(), score.into(), end.split(), is_true)
             };
             let own = key(end.vertex, rows(end.partner)[0], true);
             match rival {

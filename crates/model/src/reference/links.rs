@@ -21,7 +21,7 @@ impl Reference<'_> {
         (weights, batch): (&Weights, Option<u64>),
         z: &[f32],
         out: &mut [f32],
-        relations: &mut [Block],
+        relations: Vec<&mut [Block]>,
     ) -> Result<f64> {
         let (pool, drawn) = self.pool(links, z, batch)?;
         let mut normalizers = vec![0.0; self.vertices.len() * links.normalizers()];
@@ -35,7 +35,7 @@ impl Reference<'_> {
             (Decoding { weights, pool: &pool, rows }, Mutex::new(LinkSums { tally: &mut tally, relations }));
         self.each_tile(links, batch, out, |tile, out| {
             links.differentiate(tile, decoding, out);
-            tile.add_to(&mut lock(&sums));
+            tile.add_to(links, &mut lock(&sums));
         })?;
         for (vertex, slot) in drawn {
             links.add_as_negative(&mut out[vertex as usize * links.width..][..links.width], slot, &tally);

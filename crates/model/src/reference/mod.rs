@@ -20,7 +20,7 @@ use stratum_kernels::{entries, int8, maximum};
 
 use crate::curves::{Curves, Key};
 use crate::formula::Bound;
-use crate::links::{Decoder, Links};
+use crate::links::Links;
 use crate::means::{self, Means};
 use crate::ops::{Edges, Loops, Op, OpNode, Value};
 use crate::precision::Type;
@@ -228,11 +228,8 @@ impl<'a> Reference<'a> {
             } else if let Op::EmbeddingGradient(table) = node.op {
                 held.add_gradient(&mut gradient[table], &operands[0], &self.vertices);
             } else if let (Op::PairGradient, Some(links)) = (&node.op, &self.links) {
-                let relations = if let Decoder::DistMult(param) = links.decoder {
-                    &mut sums[param.0][..]
-                } else {
-                    &mut []
-                };
+                let each = sums.iter_mut().enumerate().filter(|(at, _)| links.reads(crate::Param(*at)));
+                let relations = each.map(|(_, sums)| &mut sums[..]).collect();
                 pairs_loss = Some(self.differentiate_pairs(
                     links,
                     (weights, batch),

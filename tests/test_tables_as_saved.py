@@ -81,7 +81,7 @@ def clean(lab):
 
 
 def test_a_clean_table_keeps_its_fingerprint(clean):
-    assert clean[0] == "76837f2b778cb128b0eacf0710277d3f80195c707a6569091ded928dbd4dd1bd"
+    assert clean[0] == "a977642dc5d6bf38772e7ac907023ded0da97b597d10533660f8c161ca833c27"
 
 
 LAYOUTS = {

@@ -14,9 +14,10 @@ use stratum_base::{BadInput, TileId, bad_input, private, progress};
 use crate::adjacency::{Adjacency, INDEX_FILE, index_bytes};
 use crate::meta::{MANIFEST_FILE, MAX_MANIFEST_BYTES, Manifest};
 use crate::names::{FromStart, NAME_FILES, NAME_LIST_FILE};
+use crate::summary::SUMMARY_FILE;
 use crate::table::{DataFile, Folder, STACK_ROWS, Table, checksum, open_at_once, salted};
 use crate::workspace::recover;
-use crate::{Candidate, Direction, Labels, Meta, PairEnd, TileEdges};
+use crate::{Candidate, Direction, Labels, Meta, PART_DIGESTS_FILE, PairEnd, TileEdges};
 
 /// What is known of a vertex besides its features and label.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -64,7 +65,8 @@ pub struct Dataset {
     index: DataFile,
     pub(crate) lists_names: bool,
     pub(crate) needs_seal: bool,
-    pub(crate) name_files: BTreeMap<&'static str, File>,
+    /// Those that it has of the files that are only ever read from start to end.
+    pub(crate) whole_files: BTreeMap<&'static str, File>,
     pub(crate) name_digests: std::sync::OnceLock<BTreeMap<String, String>>,
 }
 
@@ -93,16 +95,16 @@ impl Dataset {
         let open_table = |table: &Table| DataFile::open(folder, table.file_name(), table.file_bytes(&meta));
         let tables = Table::ALL.iter().map(open_table).collect::<Result<_>>()?;
         let index = DataFile::open(folder, INDEX_FILE, index_bytes(&meta))?;
-        let open_names = |name| match folder.open(name) {
+        let open_whole = |name| match folder.open(name) {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
             opened => Some(opened.map(|file| (name, file)).context(name)),
         };
         Ok(Self {
             adjacencies: Adjacency::open_all(folder, &meta, &index, index_checksum)?,
-            name_files: NAME_FILES
+            whole_files: NAME_FILES
                 .into_iter()
-                .chain([NAME_LIST_FILE])
-                .filter_map(open_names)
+                .chain([NAME_LIST_FILE, SUMMARY_FILE, PART_DIGESTS_FILE])
+                .filter_map(open_whole)
                 .collect::<Result<_>>()?,
             name_digests: Default::default(),
             lists_names,

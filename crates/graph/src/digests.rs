@@ -1,21 +1,73 @@
-//! Holds single parts of a dataset to its fingerprint, which itself can only be checked by reading everything.
+//! Holds single parts of a dataset to its fingerprint.
 //!
-//! Whoever has [read it through](Dataset::check_fingerprint) has a digest of every part. With those, a machine can take
-//! its own few parts from a bucket or a folder that others may write.
+//! The fingerprint is the root of a tree whose leaves are the SHA-256 of each part, and import stores those. Whoever has
+//! [checked that file](Dataset::check_part_digests), or has [read the dataset through](Dataset::check_fingerprint),
+//! shortens them under a key. With those, a machine can take its own few parts from a bucket or a folder that others
+//! may write.
 
 use anyhow::{Result, anyhow, ensure};
 use bytemuck::{cast_slice, pod_read_unaligned};
 use ring::hmac::{self, HMAC_SHA256, Key};
 use ring::rand::SystemRandom;
+use sha2::{Digest, Sha256};
 use stratum_base::progress;
 
-use crate::Dataset;
-use crate::partial::{Origin, Part};
+use crate::partial::{BATCH_BYTES, Origin, Part};
+use crate::table::Table;
+use crate::{Dataset, Meta};
 
 /// The name that they go by among a copy's header files. No dataset has such a file.
 pub const DIGESTS_FILE: &str = "digests.bin";
 
+/// The SHA-256 of each of a dataset's parts, by file and then by tile.
+pub const PART_DIGESTS_FILE: &str = "sha256.bin";
+
 const KEY_WORDS: usize = 4;
+
+/// The SHA-256 of a part. That of rows leaves their checksums out.
+pub(crate) type PartDigest = [u8; 32];
+
+/// The digests of a tile's block of edges or of pairs, which comes bit by bit: one for each piece that it travels in.
+#[derive(Default)]
+pub(crate) struct BlockDigests {
+    done: Vec<PartDigest>,
+    piece: Sha256,
+    piece_bytes: usize,
+}
+
+impl BlockDigests {
+    pub fn update(&mut self, mut bytes: &[u8]) {
+        while self.piece_bytes + bytes.len() > BATCH_BYTES as usize {
+            let (end, rest) = bytes.split_at(BATCH_BYTES as usize - self.piece_bytes);
+            self.piece.update(end);
+            self.done.push(self.piece.finalize_reset().into());
+            (self.piece_bytes, bytes) = (0, rest);
+        }
+        self.piece.update(bytes);
+        self.piece_bytes += bytes.len();
+    }
+
+    pub fn finish(mut self) -> Vec<PartDigest> {
+        self.done.push(self.piece.finalize().into());
+        self.done
+    }
+}
+
+/// The digests of a table's rows from `first_row` on. They begin and end where parts do, as all tiles do, and in the
+/// ranking all multiples of 256.
+pub(crate) fn of_rows(meta: &Meta, table: Table, first_row: u32, mut bytes: &[u8]) -> Vec<PartDigest> {
+    let row_bytes = table.row_bytes(meta) as usize;
+    let parts =
+        Part::row_units(meta, table, first_row).map_while(|rows| bytes.split_off(..rows.len() * row_bytes));
+    let digests = parts.map(|part| Sha256::digest(part).into()).collect();
+    assert!(bytes.is_empty(), "the rows must end where a part does");
+    digests
+}
+
+/// The checksum of stored [`Digests`]. It starts from the version of their definition, so that older ones do not pass.
+fn checksum(words: &[u8]) -> [u8; 4] {
+    crate::table::checksum(2, &[words]).to_le_bytes()
+}
 
 /// The digests of one dataset's header files and parts. They are as private as a run's credentials: a forger cannot
 /// test guesses without their key, so eight bytes are enough for each.
@@ -23,46 +75,57 @@ const KEY_WORDS: usize = 4;
 pub struct Digests {
     /// The key, and then the digests, sorted.
     words: Vec<u64>,
+    key: Key,
 }
 
 impl Digests {
     /// A new key, and no digests yet.
     pub(crate) fn new() -> Result<Self> {
         let random = ring::rand::generate::<[u8; 8 * KEY_WORDS]>(&SystemRandom::new());
-        Ok(Self { words: words_of(&random.map_err(|_| anyhow!("no random numbers"))?.expose()) })
+        Ok(Self::from_words(words_of(&random.map_err(|_| anyhow!("no random numbers"))?.expose())))
     }
 
-    /// The digest of some bytes, given their file's name and a number for the place in it.
-    pub(crate) fn of(&self, name: &str, number: u32, bytes: &[u8]) -> u64 {
-        let mut digest =
-            hmac::Context::with_key(&Key::new(HMAC_SHA256, cast_slice(&self.words[..KEY_WORDS])));
-        [name.as_bytes(), &[0], &number.to_le_bytes(), bytes].iter().for_each(|part| digest.update(part));
+    fn from_words(words: Vec<u64>) -> Self {
+        Self { key: Key::new(HMAC_SHA256, cast_slice(&words[..KEY_WORDS])), words }
+    }
+
+    /// The short form of a SHA-256, given its file's name and a number for the place in it.
+    fn shorten(&self, name: &str, number: u32, sha256: &PartDigest) -> u64 {
+        let mut digest = hmac::Context::with_key(&self.key);
+        [name.as_bytes(), &[0], &number.to_le_bytes(), sha256].iter().for_each(|part| digest.update(part));
         pod_read_unaligned(&digest.sign().as_ref()[..8])
+    }
+
+    pub(crate) fn of_header(&self, name: &str, bytes: &[u8]) -> u64 {
+        self.shorten(name, 0, &Sha256::digest(bytes).into())
+    }
+
+    pub(crate) fn of_part(&self, dataset: &Dataset, unit: &Part, sha256: &PartDigest) -> u64 {
+        let (name, numbers) = unit.tagged(dataset);
+        self.shorten(&name, numbers.start, sha256)
     }
 
     /// Its key with these `digests`.
     pub(crate) fn with(&self, mut digests: Vec<u64>) -> Self {
         progress::bounded(|| digests.sort_unstable());
         digests.splice(..0, self.words[..KEY_WORDS].iter().copied());
-        Self { words: digests }
+        Self::from_words(digests)
     }
 
     /// What [`Self::to_bytes`] gave, unless that has been damaged.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         let is_whole = |(words, sum): &(&[u8], &[u8; 4])| {
-            words.len() > 8 * KEY_WORDS
-                && words.len() % 8 == 0
-                && crc32fast::hash(words).to_le_bytes() == **sum
+            words.len() > 8 * KEY_WORDS && words.len() % 8 == 0 && checksum(words) == **sum
         };
         let (words, _) =
             bytes.split_last_chunk().filter(is_whole).ok_or(anyhow!("its digests are damaged"))?;
-        Ok(Self { words: words_of(words) })
+        Ok(Self::from_words(words_of(words)))
     }
 
     /// For a file or a message.
     pub fn to_bytes(&self) -> Vec<u8> {
         let words = cast_slice(&self.words);
-        [words, &crc32fast::hash(words).to_le_bytes()].concat()
+        [words, &checksum(words)].concat()
     }
 
     /// An origin that gives only what has one of these digests.
@@ -70,8 +133,13 @@ impl Digests {
         Guarded { digests: self, origin }
     }
 
-    pub(crate) fn check(&self, name: &str, number: u32, bytes: &[u8]) -> Result<()> {
-        let found = self.words[KEY_WORDS..].binary_search(&self.of(name, number, bytes));
+    /// Fails unless these are a unit's true bytes.
+    pub(crate) fn check_part(&self, dataset: &Dataset, unit: &Part, bytes: &[u8]) -> Result<()> {
+        self.require(unit.file_name(), self.of_part(dataset, unit, &unit.digest(bytes)))
+    }
+
+    fn require(&self, name: &str, digest: u64) -> Result<()> {
+        let found = self.words[KEY_WORDS..].binary_search(&digest);
         found.map(drop).map_err(|_| anyhow!("its {name} is not what the dataset's fingerprint says"))
     }
 }
@@ -88,10 +156,7 @@ struct Guarded<'a> {
 impl Guarded<'_> {
     fn units(&self, copy: &Dataset, units: &[Part]) -> Result<Vec<u8>> {
         let bytes = self.origin.parts(copy, units)?;
-        Part::each_of(copy, units, &bytes, |unit, bytes| {
-            let (name, numbers) = unit.tagged(copy);
-            self.digests.check(&name, numbers.start, bytes)
-        })?;
+        Part::each_of(copy, units, &bytes, |unit, bytes| self.digests.check_part(copy, unit, bytes))?;
         Ok(bytes)
     }
 }
@@ -99,7 +164,7 @@ impl Guarded<'_> {
 impl Origin for Guarded<'_> {
     fn header_file(&self, name: &str) -> Result<Vec<u8>> {
         let bytes = self.origin.header_file(name)?;
-        self.digests.check(name, 0, &bytes).map(|()| bytes)
+        self.digests.require(name, self.digests.of_header(name, &bytes)).map(|()| bytes)
     }
 
     fn parts(&self, copy: &Dataset, parts: &[Part]) -> Result<Vec<u8>> {

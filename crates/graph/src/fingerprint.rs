@@ -1,9 +1,12 @@
 //! What a dataset's fingerprint is a hash of, and the check that its files still give it.
 //!
-//! It is the SHA-256 of the dataset's description, followed by the SHA-256 of each tile's block in the order of the
-//! index, and then by that of each stretch of rows of each table. Anyone can make a checksum pass, and nobody this.
+//! It is the SHA-256 of the dataset's description, which has its summary's hash, followed by the SHA-256 of its index
+//! and of each of its parts. Anyone can make a checksum pass, and nobody this.
+//!
+//! In format 1 the description leaves out the pairs. It is followed by the SHA-256 of each tile's block in the order of
+//! the index, and then by that of each stretch of rows of each table. Those are not stored, and do not follow tiles.
 
-use std::ops::Range;
+use std::io::{BufReader, Read};
 use std::os::unix::fs::MetadataExt;
 use std::sync::mpsc;
 use std::thread;
@@ -15,28 +18,26 @@ use sha2::{Digest, Sha256};
 use stratum_base::{BadInput, private, progress};
 
 use crate::adjacency::INDEX_FILE;
+use crate::digests::PartDigest;
 use crate::meta::MANIFEST_FILE;
+use crate::names::FromStart;
 use crate::pairs::{MAX_KINDS, PAIRS_FILE};
 use crate::partial::{Origin, Part, batches};
 use crate::table::{Checksum, DataFile, Table};
-use crate::workspace::ranges;
-use crate::{Candidate, Dataset, Digests, Meta, PairEnd, Pairs};
+use crate::{Candidate, Dataset, Digests, Meta, PART_DIGESTS_FILE, PairEnd, Pairs};
 
-/// Tables are hashed in stretches of about this size, which is therefore part of the fingerprint's definition.
+/// Format 1 hashes tables in stretches of about this size.
 const STRETCH_BYTES: u64 = 1 << 20;
 
 const READER_STACK_BYTES: usize = 512 << 10;
 
-/// Begins a fingerprint, with what is known of a dataset before it is written.
-pub(crate) fn begin(meta: &Meta) -> Result<Sha256> {
-    let known =
-        Meta { preparation: Default::default(), pairs: None, fingerprint: String::new(), ..meta.clone() };
-    Ok(Sha256::new_with_prefix(serde_json::to_vec(&known)?))
-}
-
-/// The rows of a table that are hashed together.
-pub(crate) fn stretches(meta: &Meta, table: Table) -> Vec<Range<u64>> {
-    ranges(meta.vertices, stretch_rows(meta, table))
+/// Begins a fingerprint, with all that comes before the parts.
+pub(crate) fn begin(meta: &Meta, index: &[u8]) -> Result<Sha256> {
+    let described = Meta { fingerprint: String::new(), ..meta.essence() };
+    Ok(match meta.format() {
+        1 => Sha256::new_with_prefix(serde_json::to_vec(&Meta { pairs: None, ..described })?),
+        _ => Sha256::new_with_prefix(serde_json::to_vec(&described)?).chain_update(Sha256::digest(index)),
+    })
 }
 
 fn stretch_rows(meta: &Meta, table: Table) -> u64 {
@@ -62,6 +63,34 @@ pub struct Stamp {
 }
 
 impl Dataset {
+    /// Holds the description, the index and `stored`, which is the dataset's [`PART_DIGESTS_FILE`], to the fingerprint.
+    /// No part is read.
+    pub fn check_part_digests(&self, stored: impl Read, place: &str) -> Result<Digests> {
+        let (key, manifest, index) = (Digests::new()?, self.manifest()?, self.index());
+        let (mut whole, mut stored) = (begin(self.meta(), &index)?, BufReader::new(stored));
+        let mut digests = vec![key.of_header(MANIFEST_FILE, &manifest), key.of_header(INDEX_FILE, &index)];
+        for unit in Part::units(self) {
+            let mut sha256 = PartDigest::default();
+            stored.read_exact(&mut sha256).map_err(|error| {
+                BadInput(format!(
+                    "the dataset at {place} is damaged: cannot read {PART_DIGESTS_FILE}: {error}; import or copy it again"
+                ))
+            })?;
+            whole.update(sha256);
+            digests.push(key.of_part(self, &unit, &sha256));
+            progress::note();
+        }
+        let is_true = format!("{:x}", whole.finalize()) == self.meta().fingerprint;
+        ensure!(is_true && self.is_described_by(&manifest), forged(place));
+        Ok(key.with(digests))
+    }
+
+    /// The same for a whole dataset.
+    pub fn check_own_part_digests(&self) -> Result<Digests> {
+        let file = self.whole_files.get(PART_DIGESTS_FILE).ok_or_else(|| self.lacks(PART_DIGESTS_FILE))?;
+        self.check_part_digests(FromStart::new(file), &self.folder().to_string_lossy())
+    }
+
     /// Reads all of the dataset from `origin`, which is called `place`, and calls `go_on` between reads. Only the header
     /// files are this copy's own.
     ///
@@ -107,7 +136,8 @@ impl Dataset {
         go_on: &dyn Fn() -> Result<()>,
     ) -> Result<Digests> {
         let manifest = self.manifest()?;
-        let mut digests = vec![key.of(MANIFEST_FILE, 0, &manifest), key.of(INDEX_FILE, 0, &self.index())];
+        let mut digests =
+            vec![key.of_header(MANIFEST_FILE, &manifest), key.of_header(INDEX_FILE, &self.index())];
         let mut content = Content::begin(self)?;
         for found in findings {
             let found = found?;
@@ -190,7 +220,8 @@ impl Census {
 /// All that one batch of [`Part::units`] adds to a fingerprint. It is found without knowing any other.
 struct Findings<'a> {
     batch: &'a [Part],
-    /// Of each unit.
+    /// Of each unit, in full and shortened.
+    sha256: Vec<PartDigest>,
     digests: Vec<u64>,
     /// The bytes up to the first end of a block or a stretch, which an earlier batch may have begun.
     head: Vec<u8>,
@@ -203,11 +234,13 @@ struct Findings<'a> {
 
 impl<'a> Findings<'a> {
     fn of(dataset: &Dataset, origin: &dyn Origin, batch: &'a [Part], key: &Digests) -> Result<Self> {
-        let (digests, head, hashes, tail) = Default::default();
-        let mut found = Self { batch, digests, head, hashes, tail, census: Census::new(dataset.meta()) };
+        let (sha256, digests, head, hashes, tail) = Default::default();
+        let mut found =
+            Self { batch, sha256, digests, head, hashes, tail, census: Census::new(dataset.meta()) };
         Part::each_of(dataset, batch, &origin.parts(dataset, batch)?, |unit, bytes| {
-            let (name, numbers) = unit.tagged(dataset);
-            found.digests.push(key.of(&name, numbers.start, bytes));
+            let sha256 = unit.digest(bytes);
+            found.digests.push(key.of_part(dataset, unit, &sha256));
+            found.sha256.push(sha256);
             found.add(dataset, unit, bytes)
         })?;
         Ok(found)
@@ -231,8 +264,10 @@ impl<'a> Findings<'a> {
             if table == Table::Labels && meta.pairs.is_some() {
                 self.census.kinds[pod_read_unaligned::<Candidate>(row).kind as usize] += 1;
             }
-            let done = u64::from(id) + 1;
-            self.hash(row, done % stretch_rows == 0 || done == meta.vertices);
+            if meta.format() == 1 {
+                let done = u64::from(id) + 1;
+                self.hash(row, done % stretch_rows == 0 || done == meta.vertices);
+            }
         }
         Ok(())
     }
@@ -260,11 +295,11 @@ struct Content<'a> {
 
 impl<'a> Content<'a> {
     fn begin(dataset: &'a Dataset) -> Result<Self> {
-        let (whole, census) = (begin(dataset.meta())?, Census::new(dataset.meta()));
+        let (whole, census) = (begin(dataset.meta(), &dataset.index())?, Census::new(dataset.meta()));
         Ok(Self { dataset, whole, digest: Sha256::new(), block_checksum: None, census })
     }
 
-    fn add(&mut self, Findings { batch, head, hashes, tail, census, .. }: Findings) -> Result<()> {
+    fn add(&mut self, Findings { batch, sha256, head, hashes, tail, census, .. }: Findings) -> Result<()> {
         // All but the last of a block's pieces fill a batch, so a piece is always a batch's head.
         if let Some((blocks, tile)) = batch[0].block(self.dataset) {
             self.block_checksum.get_or_insert_with(|| Checksum::at(tile.0)).update(&head);
@@ -272,12 +307,16 @@ impl<'a> Content<'a> {
                 ensure!(checksum.finish() == blocks.checksum(tile), batch[0].whole().damaged());
             }
         }
+        self.census.add(&census);
+        if self.dataset.meta().format() > 1 {
+            self.whole.update(sha256.as_flattened());
+            return Ok(());
+        }
         self.digest.update(&head);
         if let Some(tail) = tail {
             self.whole.update(std::mem::replace(&mut self.digest, tail).finalize());
         }
         hashes.iter().for_each(|hash| self.whole.update(hash));
-        self.census.add(&census);
         Ok(())
     }
 

@@ -36,6 +36,7 @@ fn meta() -> Meta {
         uneven: Default::default(),
         preparation: Default::default(),
         pairs: None,
+        summary: None,
         edge_features: 0,
         fingerprint: "sparse".into(),
     }

@@ -18,6 +18,7 @@ mod pairs;
 pub mod partial;
 mod sorter;
 mod source;
+pub mod summary;
 mod table;
 mod tags;
 pub mod testing;
@@ -25,7 +26,7 @@ mod workspace;
 
 pub use adjacency::{Direction, TileEdges};
 pub use dataset::{Dataset, Vertex};
-pub use digests::{DIGESTS_FILE, Digests};
+pub use digests::{DIGESTS_FILE, Digests, PART_DIGESTS_FILE};
 pub use fingerprint::Stamp;
 pub use generate::{Recipe, generate};
 pub use import::{Observer, Options, Task, import, import_tables};

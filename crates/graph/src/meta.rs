@@ -27,7 +27,8 @@ const MAX_EDGES: u64 = 1 << 56;
 const MAX_TILE_ROWS: usize = 256;
 /// The unit in which a file system gives a sparse file its space.
 pub(crate) const BLOCK_BYTES: u64 = 4096;
-const FORMAT: u32 = 1;
+/// The format that import writes. It has a summary and its parts' digests, which format 1 lacks.
+const FORMAT: u32 = 2;
 
 /// What is predicted for each vertex.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,6 +134,9 @@ pub struct Meta {
     pub val: u64,
     /// Number of test vertices or pairs.
     pub test: u64,
+    /// SHA-256 of the stored [`Summary`](crate::summary::Summary). A dataset of format 1 has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub summary: Option<String>,
     /// Whether some multi-label rows in the masks hold NaN for a label that is not known.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_missing_labels: bool,
@@ -167,12 +171,23 @@ impl Meta {
 
     /// Whether both give the same weights. Their names and what import did may differ.
     pub fn trains_like(&self, other: &Self) -> bool {
-        let essence = |it: &Self| Self {
-            pairs: it.pairs.clone().map(|pairs| Pairs { disjoint: false, ..pairs }),
-            preparation: Preparation::default(),
-            ..it.clone()
-        };
-        essence(self) == essence(other)
+        self.essence() == other.essence()
+    }
+
+    /// All of it that weights depend on.
+    pub(crate) fn essence(&self) -> Self {
+        let pairs = self.pairs.clone().map(|pairs| Pairs { disjoint: false, ..pairs });
+        Self { pairs, preparation: Preparation::default(), ..self.clone() }
+    }
+
+    /// The format of its files, which also says how the fingerprint is computed.
+    pub fn format(&self) -> u32 {
+        if self.summary.is_some() { FORMAT } else { 1 }
+    }
+
+    /// Edges in and out together, as hubs are judged.
+    pub fn mean_degree(&self) -> f64 {
+        (2.0 * self.edges as f64 / self.vertices as f64).max(1.0)
     }
 
     /// Number of tiles.
@@ -187,6 +202,7 @@ impl Meta {
     }
 
     /// The tile that holds a vertex.
+    #[inline]
     pub fn tile_of(&self, vertex: u32) -> TileId {
         TileId(vertex >> self.tile_rows.trailing_zeros())
     }
@@ -267,7 +283,7 @@ impl Manifest {
     pub fn new(meta: Meta, index_checksum: u32, row_salt: u32) -> Self {
         let covered = serde_json::to_vec(&(&meta, index_checksum)).expect("plain data serialises");
         Self {
-            format: FORMAT,
+            format: meta.format(),
             meta,
             index_checksum,
             row_salt,
@@ -279,9 +295,16 @@ impl Manifest {
 
     pub fn parse(bytes: &[u8]) -> Result<Self> {
         let read: Self = serde_json::from_slice(bytes)?;
-        ensure!(read.format == FORMAT, "it has format {}, and this version reads {FORMAT}", read.format);
+        ensure!(
+            (1..=FORMAT).contains(&read.format),
+            "it has format {}, and this version reads up to {FORMAT}",
+            read.format
+        );
         let expected = Self::new(read.meta, read.index_checksum, read.row_salt);
-        ensure!(read.checksum == expected.checksum, "it fails its checksum");
+        ensure!(
+            (read.format, read.checksum) == (expected.format, expected.checksum),
+            "it fails its checksum"
+        );
         ensure!(expected.meta.is_possible(), "its sizes are impossible");
         Ok(Self { lists_names: read.lists_names, needs_seal: read.needs_seal, ..expected })
     }

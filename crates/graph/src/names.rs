@@ -142,7 +142,7 @@ pub(crate) fn digest(file: &File) -> io::Result<String> {
 }
 
 impl Dataset {
-    fn lacks(&self, name: &str) -> BadInput {
+    pub(crate) fn lacks(&self, name: &str) -> BadInput {
         BadInput(format!(
             "the {name} that belongs to the dataset at {} is missing or has changed; import or copy it again",
             self.folder().display()
@@ -151,7 +151,7 @@ impl Dataset {
 
     fn name_list(&self) -> Result<Option<NameList>, BadInput> {
         let read = |file| serde_json::from_reader(BufReader::new(FromStart::new(file))).ok();
-        let list: Option<NameList> = self.name_files.get(NAME_LIST_FILE).and_then(read);
+        let list: Option<NameList> = self.whole_files.get(NAME_LIST_FILE).and_then(read);
         let list = list.filter(|list| {
             list.fingerprint == self.meta().fingerprint
                 && list.sha256.keys().all(|it| NAME_FILES.contains(&it.as_str()))
@@ -197,7 +197,7 @@ impl Dataset {
         let is_sealed = list.as_ref().is_some_and(|it| it.seal.is_some());
         let mut digests = list.map(|it| it.sha256).unwrap_or_default();
         for (&name, file) in
-            self.name_files.iter().filter(|(name, _)| !is_sealed && NAME_FILES.contains(name))
+            self.whole_files.iter().filter(|(name, _)| !is_sealed && NAME_FILES.contains(name))
         {
             if !digests.contains_key(name) {
                 digests.insert(name.into(), digest(file).map_err(|_| self.lacks(name))?);
@@ -208,7 +208,7 @@ impl Dataset {
 
     /// One of the [`NAME_FILES`], checked, if the dataset has such names.
     pub fn names(&self, name: &str) -> Result<Option<impl BufRead + use<'_>>> {
-        let (file, expected) = (self.name_files.get(name), self.name_digests()?.get(name));
+        let (file, expected) = (self.whole_files.get(name), self.name_digests()?.get(name));
         if file.and_then(|file| digest(file).ok()).as_ref() != expected {
             return Err(self.lacks(name).into());
         }

@@ -22,6 +22,7 @@ use sha2::{Digest, Sha256};
 use stratum_base::{Corrupt, TileId};
 
 use crate::adjacency::{Adjacency, INDEX_FILE, block_files};
+use crate::digests::PartDigest;
 use crate::meta::{BLOCK_BYTES, MANIFEST_FILE, Manifest};
 use crate::pairs::PAIRS_FILE;
 use crate::table::{Checksum, STACK_ROWS, Table, checksum};
@@ -31,7 +32,7 @@ use crate::{DIGESTS_FILE, Dataset, Digests, Direction, Meta};
 /// The files that every copy has whole.
 const HEADER_FILES: [&str; 2] = [MANIFEST_FILE, INDEX_FILE];
 /// Parts are fetched in batches of at most this size. A larger block goes in pieces of this size.
-const BATCH_BYTES: u64 = 8 << 20;
+pub(crate) const BATCH_BYTES: u64 = 8 << 20;
 const BATCH_PARTS: usize = 2048;
 
 /// A partial copy's own disk has failed, not its origin.
@@ -67,9 +68,22 @@ impl Part {
     }
 
     fn tile_rows(meta: &Meta, table: Table, tile: TileId) -> impl Iterator<Item = Self> + use<> {
-        let (all, most) = (meta.tile_range(tile), (BATCH_BYTES / (table.row_bytes(meta) + 4)).max(1) as u32);
-        let firsts = all.clone().step_by(most as usize);
-        firsts.map(move |first| Self(Kind::Rows(table, first..all.end.min(first.saturating_add(most)))))
+        let all = meta.tile_range(tile);
+        let units = Self::row_units(meta, table, all.start).take_while(move |rows| rows.start < all.end);
+        units.map(move |rows| Self(Kind::Rows(table, rows)))
+    }
+
+    /// The rows of a table's units, from the one that begins at `first_row` to the last.
+    pub(crate) fn row_units(
+        meta: &Meta,
+        table: Table,
+        first_row: u32,
+    ) -> impl Iterator<Item = Range<u32>> + use<> {
+        let block = if table == Table::Ranking { STACK_ROWS } else { meta.tile_rows } as u32;
+        let (end, most) = (meta.vertices as u32, (BATCH_BYTES / (table.row_bytes(meta) + 4)).max(1) as u32);
+        let unit =
+            move |first: u32| (first < end).then(|| first..end.min(first + most.min(block - first % block)));
+        std::iter::successors(unit(first_row), move |rows| unit(rows.end))
     }
 
     /// The whole dataset in the order of its fingerprint, as the parts and pieces that have [`Digests`].
@@ -232,9 +246,16 @@ impl Part {
     /// Calls `work` with what tags cover of this part's `bytes`.
     fn with_units<T>(&self, dataset: &Dataset, bytes: &[u8], work: impl FnOnce(&Units) -> T) -> T {
         let (file_name, numbers) = &self.tagged(dataset);
-        let checksum_bytes = if matches!(self.0, Kind::Rows(..)) { 4 * numbers.len() } else { 0 };
-        let bytes = &bytes[..bytes.len() - checksum_bytes];
-        work(&Units { file_name, first: numbers.start, count: numbers.len(), bytes })
+        work(&Units { file_name, first: numbers.start, count: numbers.len(), bytes: self.content(bytes) })
+    }
+
+    /// Its `bytes` without the checksums of rows.
+    fn content<'b>(&self, bytes: &'b [u8]) -> &'b [u8] {
+        &bytes[..bytes.len() - self.rows().map_or(0, |(_, rows)| 4 * rows.len())]
+    }
+
+    pub(crate) fn digest(&self, bytes: &[u8]) -> PartDigest {
+        Sha256::digest(self.content(bytes)).into()
     }
 
     pub(crate) fn damaged(&self) -> Corrupt {
@@ -426,8 +447,7 @@ impl PartialCopy {
         if self.is_audited
             && let Some(digests) = self.digests()
         {
-            let (name, numbers) = part.tagged(&self.dataset);
-            digests.check(&name, numbers.start, &onto[start..])?;
+            digests.check_part(&self.dataset, part, &onto[start..])?;
         }
         Ok(())
     }

@@ -236,7 +236,8 @@ impl<'a> Workspace<'a> {
         ranges(count, (self.task_bytes / item_bytes).max(1))
     }
 
-    fn output(&self) -> PathBuf {
+    /// The folder in which the dataset is made.
+    pub fn output(&self) -> PathBuf {
         self.hidden.folder.join(BUILT)
     }
 
@@ -400,7 +401,14 @@ fn check_replaceable(destination: &Path) -> Result<()> {
 fn is_part_of_a_dataset(name: &OsStr) -> bool {
     let edges = [Direction::In, Direction::Out].map(Direction::file_name);
     let tables = Table::ALL.map(Table::file_name);
-    let others = [MANIFEST_FILE, INDEX_FILE, PAIRS_FILE, NAME_LIST_FILE];
+    let others = [
+        MANIFEST_FILE,
+        INDEX_FILE,
+        PAIRS_FILE,
+        NAME_LIST_FILE,
+        crate::summary::SUMMARY_FILE,
+        crate::PART_DIGESTS_FILE,
+    ];
     edges.iter().chain(&tables).chain(&others).chain(&NAME_FILES).any(|own| *own == name)
 }
 

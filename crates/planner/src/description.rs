@@ -4,11 +4,11 @@
 
 use anyhow::Result;
 use stratum_base::bad_input;
+use stratum_graph::summary::{End, NEIGHBOURS_KEPT, Sampled, VERTICES_DRAWN};
 use stratum_graph::{Labels, Meta};
 
-use crate::sample::{NEIGHBOURS_KEPT, Sample, Sampled, VERTICES_DRAWN};
+use crate::sample::Sample;
 use crate::splits::Splits;
-use crate::tally::End;
 
 /// Drawn vertices lie at these powers of evenly spaced ranks, so that the rare hubs are among them.
 const RANK_POWER: i32 = 4;
@@ -68,6 +68,7 @@ impl Description {
             uneven: Default::default(),
             preparation: Default::default(),
             pairs: None,
+            summary: None,
             edge_features: 0,
             fingerprint: String::new(),
         }
@@ -102,7 +103,7 @@ impl Description {
             degree: (2.0 * neighbours) as u32,
             id: random.u32(0..self.vertices as u32),
         };
-        let mut sample = Sample::new(self.vertices, self.edges);
+        let mut sample = Sample::new(&self.meta());
         for &(weight, neighbours) in &drawn {
             let strangers = ((neighbours * self.mixing + random.f64()) as usize).min(NEIGHBOURS_KEPT);
             let stranger = |_| {

@@ -1,6 +1,6 @@
 //! Chooses how to split a job over its machines, or refuses it.
 //!
-//! One pass over the edges (`survey`) yields a graph of tiles and a sample of vertices. The `search`
+//! The dataset's summary (`survey`) has a graph of tiles and a sample of vertices. The `search`
 //! estimates every grid from the sample, `cuts` its layers into stages that fit the nodes' own memory
 //! budget, and prices it (`cost`). For the best few it then assigns the tiles (`partition`) and counts
 //! every row (`tally`), so that no plan is accepted on an estimate. Nor is a job refused on a close one

@@ -18,7 +18,6 @@ use stratum_base::{Partition, TileId, progress};
 use stratum_graph::{Dataset, Direction, Meta};
 use stratum_plan::ListedMirrors;
 
-use crate::partition;
 use crate::partition_set::PartitionSet;
 use crate::survey::{Lists, Survey, TILES_A_TASK};
 use crate::tolls::{Terms, Tolls, Traffic};
@@ -176,7 +175,7 @@ impl<'a, const W: usize> Rounds<'a, W> {
         let mut listing = Listing { mirrors: vec![Vec::new(); self.owners.len()], owners: Vec::new() };
         let (mut tolls, mut wanted) = (Tolls::new(terms, meta, &self.owners), Vec::new());
         let rounds = (ROUNDS_PER_DOUBLING * partitions.ilog2()).max(LEAST_ROUNDS);
-        self.seed(survey, partitions);
+        self.seed(partitions)?;
         for round in 0..rounds {
             // At first all tiles have a turn in every round. Then ever fewer do, so that the choice settles.
             let period = 1 + (round + 1).saturating_sub(rounds / 2).div_ceil(2);
@@ -194,7 +193,7 @@ impl<'a, const W: usize> Rounds<'a, W> {
                 && round % 2 == 0
                 && let Some(sizes) = tolls.sizes_for_even_traffic(&traffic, &wanted)
             {
-                self.owners = partition::rebalance(&survey.tiles, &self.owners, &sizes, &[]);
+                self.owners = survey.tiles.rebalance(&self.owners, &sizes, &[]);
                 tolls.note_owners(&self.owners);
             }
             self.hold(&mut listing);
@@ -203,14 +202,13 @@ impl<'a, const W: usize> Rounds<'a, W> {
     }
 
     /// Starts with the hubs everywhere. Otherwise their owners would send to all vertices, and attract all mirrors.
-    fn seed(&mut self, survey: &Survey, partitions: usize) {
+    fn seed(&mut self, partitions: usize) -> Result<()> {
         let all = (0..partitions).map(PartitionSet::of).fold(PartitionSet::EMPTY, BitOr::bitor);
-        let least = SEEDED_DEGREE * partitions;
-        let holders = |(vertex, &degree): (usize, &u32)| match degree as usize > least {
-            true => all,
-            false => PartitionSet::of(self.owner(vertex as u32)),
-        };
-        self.holders = survey.degrees.par_iter().enumerate().map(holders).collect();
+        let vertices = (0..self.dataset.meta().vertices as u32).into_par_iter();
+        self.holders = vertices.map(|vertex| PartitionSet::of(self.owner(vertex))).collect();
+        let hubs = self.dataset.hubs((SEEDED_DEGREE * partitions) as u64)?;
+        hubs.iter().for_each(|&(hub, _)| self.holders[hub as usize] = all);
+        Ok(())
     }
 
     /// Lets the vertices of one tile in every `period` choose their mirrors.

@@ -167,7 +167,7 @@ impl<'a> Splits<'a> {
         Split { listed: plan.listed.clone().into(), ..split }
     }
 
-    /// What one pass learnt of the dataset, if there is one.
+    /// The dataset with its summary, if there is one.
     pub fn survey(&self) -> Option<&Survey<'a>> {
         match &self.source {
             Source::Data(survey) => Some(survey),
@@ -228,7 +228,7 @@ impl<'a> Splits<'a> {
     pub fn hub_degrees(&self) -> Vec<u64> {
         let sample = self.source.sample();
         let largest = sample.vertices.iter().map(|drawn| u64::from(drawn.vertex.degree)).max().unwrap_or(0);
-        let degrees = HUB_FACTORS.iter().map(|factor| (factor * sample.mean_degree()) as u64);
+        let degrees = HUB_FACTORS.iter().map(|factor| (factor * sample.mean_degree) as u64);
         degrees.filter(|&degree| degree < largest).chain([self.above_all_degrees()]).collect()
     }
 
@@ -274,10 +274,8 @@ impl<'a> Splits<'a> {
         let (partitions, shares) = (sizes.partitions(), sizes.shares());
         self.placed.get(sizes.clone(), |_| match (self.random_seed, self.present) {
             (Some(seed), _) => partition::at_random(self.meta.tiles(), partitions, seed),
-            (_, Some((count, owners))) if count == partitions => {
-                partition::rebalance(&survey.tiles, owners, &shares, &[])
-            }
-            _ => partition::split(&survey.tiles, &shares),
+            (_, Some((count, owners))) if count == partitions => survey.tiles.rebalance(owners, &shares, &[]),
+            _ => survey.tiles.split(&shares),
         })
     }
 
@@ -319,8 +317,7 @@ impl<'a> Splits<'a> {
             return Ok(first);
         }
         let unexplained = self.unexplained(survey, &first);
-        let second =
-            counted(partition::rebalance(&survey.tiles, &first.owners, &sizes.shares(), &unexplained))?;
+        let second = counted(survey.tiles.rebalance(&first.owners, &sizes.shares(), &unexplained))?;
         Ok(if self.unevenness(&second) < self.unevenness(&first) { second } else { first })
     }
 
@@ -345,9 +342,8 @@ impl<'a> Splits<'a> {
 
     /// How far each partition's counted load is from the sum of its tiles' guessed ones.
     fn unexplained(&self, survey: &Survey, split: &Split) -> Vec<Load> {
-        let guessed =
-            survey.tiles.loads_by_owner(split.owners.iter().map(|owner| owner.0), split.partitions());
-        let (total, mean) = (survey.tiles.total(), self.load(&split.mean));
+        let guessed = survey.tiles.loads_by_owner(&split.owners, split.partitions());
+        let (total, mean) = (survey.tiles.groups.total(), self.load(&split.mean));
         let mut scale: Load =
             std::array::from_fn(|kind| total[kind] / (mean[kind] * f64::from(split.partitions())).max(1.0));
         scale[ROWS] = 1.0;

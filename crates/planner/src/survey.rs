@@ -1,34 +1,23 @@
-//! One pass over the edges, which gathers all that the search needs to know of a graph.
-//!
-//! It keeps four bytes a vertex and a few hundred a tile.
+//! A dataset as the planner knows it: its summary, and the way to count a split over every edge.
 
 use anyhow::Result;
 use rayon::prelude::*;
 use stratum_base::{Partition, TileId, progress};
-use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
-use stratum_plan::{Counts, ListedMirrors};
+use stratum_graph::summary::{End, Summary};
+use stratum_graph::{Dataset, Direction, TileEdges};
+use stratum_plan::{Counts, ListedMirrors, VertexSet};
 
-use crate::partition::{EDGES, Load, ROWS, TRAFFIC, TileGraph};
-use crate::sample::{Sample, Sampled};
-use crate::tally::{End, Tally};
-
-/// A tile remembers only its strongest ties.
-const TIES_KEPT: usize = 32;
-
-/// While the threshold is unknown, a vertex this many times the mean degree is taken for a hub.
-const LIKELY_HUB_FACTOR: f64 = 32.0;
-
-/// A tile's traffic is judged by cutting the dataset's order into this many runs.
-const LIKELY_PARTITIONS: u64 = 32;
+use crate::partition::Tiles;
+use crate::sample::Sample;
+use crate::tally::Tally;
 
 /// Threads take few tiles at a time, since a hub's tile may take as long as a hundred others.
 pub(crate) const TILES_A_TASK: usize = 16;
 
-/// A dataset with what one pass learnt of it.
+/// A dataset with its summary.
 pub(crate) struct Survey<'a> {
     pub dataset: &'a Dataset,
-    pub degrees: Vec<u32>,
-    pub tiles: TileGraph,
+    pub tiles: Tiles,
     pub sample: Sample,
 }
 
@@ -56,39 +45,20 @@ impl Lists {
     }
 }
 
-#[derive(Default)]
-struct Findings {
-    load: Load,
-    ties: Vec<(u32, f32)>,
-    sampled: Vec<Sampled>,
-    list_lengths: Vec<u16>,
-}
-
 impl<'a> Survey<'a> {
     pub fn of(dataset: &'a Dataset) -> Result<Self> {
-        let meta = dataset.meta();
-        let mut survey = Self {
-            dataset,
-            degrees: read_degrees(dataset)?,
-            tiles: TileGraph::default(),
-            sample: Sample::new(meta.vertices, meta.edges),
-        };
-        let scratch = || (Lists::default(), vec![0.0; meta.tiles() as usize]);
-        let findings: Vec<Findings> = (0..meta.tiles())
-            .into_par_iter()
-            .map_init(scratch, |(lists, strengths), tile| survey.examine(TileId(tile), lists, strengths))
-            .collect::<Result<_>>()?;
-        let ties =
-            (0..).zip(&findings).flat_map(|(a, found)| found.ties.iter().map(move |&(b, s)| (a, b, s)));
-        survey.tiles = TileGraph::new(findings.iter().map(|found| found.load).collect(), ties);
-        for &length in findings.iter().flat_map(|found| &found.list_lengths) {
-            survey.sample.lists_by_length[usize::from(length)] += if meta.symmetric { 2.0 } else { 1.0 };
+        let (meta, Summary { groups, sample: vertices, lists_by_length }) =
+            (dataset.meta(), dataset.summary()?);
+        let mut sample = Sample::new(meta);
+        for (length, lists) in lists_by_length {
+            sample.lists_by_length[usize::from(length)] =
+                lists as f64 * if meta.symmetric { 2.0 } else { 1.0 };
         }
-        survey.sample.vertices = findings.into_iter().flat_map(|found| found.sampled).collect();
-        Ok(survey)
+        sample.vertices = vertices;
+        Ok(Self { dataset, tiles: Tiles::new(meta, &groups), sample })
     }
 
-    /// Streams the edges once more, to count exactly what `owners` gives each partition, and the hubs.
+    /// Streams the edges, to count exactly what `owners` gives each partition, and the hubs.
     pub fn count(
         &self,
         owners: &[Partition],
@@ -100,9 +70,10 @@ impl<'a> Survey<'a> {
         let owner = |id: u32| owners[meta.tile_of(id).index()].index();
         let index = listed.by_vertex();
         let empty = || Tally::new(partitions, hub_degree, &index);
-        // Degrees lie far apart in memory, and matter only if some vertex is a hub.
-        let has_hubs = self.degrees.par_iter().any(|&degree| u64::from(degree) > hub_degree);
-        let end = |id: u32| if has_hubs { self.end(id) } else { End { degree: 0, id } };
+        // Only the degrees of hubs matter.
+        let hubs = self.dataset.hubs(hub_degree)?;
+        let numbers = VertexSet::new(hubs.iter().map(|&(id, _)| id));
+        let end = |id: u32| End { degree: numbers.number(id).map_or(0, |at| hubs[at].1 as u32), id };
         let count_tile = |(mut tally, mut lists): (_, Lists), tile: TileId| {
             lists.read(self.dataset, tile)?;
             Tally::add_tile(&mut tally, owners[tile.index()]);
@@ -130,64 +101,4 @@ impl<'a> Survey<'a> {
         }
         edges.into_iter().map(|[ins, outs]| u64::max(ins, outs)).collect()
     }
-
-    fn end(&self, id: u32) -> End {
-        End { degree: self.degrees[id as usize], id }
-    }
-
-    /// `strengths` has a zero for each tile, and is left so.
-    fn examine(&self, tile: TileId, lists: &mut Lists, strengths: &mut [f32]) -> Result<Findings> {
-        let meta = self.dataset.meta();
-        let hub_degree = (LIKELY_HUB_FACTOR * self.sample.mean_degree()) as u64;
-        let run_of = |tile: u32| 1u64 << (u64::from(tile) * LIKELY_PARTITIONS / u64::from(meta.tiles()));
-        let (mut found, mut near, mut tied) = (Findings::default(), Vec::new(), Vec::new());
-        lists.read(self.dataset, tile)?;
-        for (row, id) in meta.tile_range(tile).enumerate() {
-            let (vertex, neighbours) = (self.end(id), lists.of(row));
-            near.clear();
-            for &other in neighbours.clone().flatten() {
-                progress::note();
-                match vertex.hub_end(self.end(other), hub_degree) {
-                    None => near.push(meta.tile_of(other).0),
-                    Some(hub) if hub.id == other => found.load[EDGES] += 2.0,
-                    Some(_) => {}
-                }
-            }
-            found.load[EDGES] += near.len() as f64;
-            near.dedup();
-            for &other in &near {
-                tied.extend((strengths[other as usize] == 0.0).then_some(other));
-                strengths[other as usize] += 1.0 / near.len() as f32;
-            }
-            let runs = near.iter().fold(0, |runs, &other| runs | run_of(other)) & !run_of(tile.0);
-            found.load[TRAFFIC] += f64::from(runs.count_ones());
-            found.load[ROWS] += 1.0;
-            found.list_lengths.extend(neighbours.clone().map(|list| distinct_others(list, id)));
-            found.sampled.extend(self.sample.draw(vertex, neighbours, |other| self.end(other)));
-        }
-        found.ties =
-            tied.iter().map(|&other| (other, std::mem::take(&mut strengths[other as usize]))).collect();
-        found.ties.sort_by(|a, b| b.1.total_cmp(&a.1));
-        found.ties.truncate(TIES_KEPT);
-        found.ties.shrink_to_fit();
-        Ok(found)
-    }
-}
-
-fn distinct_others(sorted: &[u32], own: u32) -> u16 {
-    sorted.chunk_by(u32::eq).filter(|same| same[0] != own).take(u16::MAX.into()).count() as u16
-}
-
-fn read_degrees(dataset: &Dataset) -> Result<Vec<u32>> {
-    const BLOCK: usize = 1 << 12;
-    let mut degrees = vec![0; dataset.meta().vertices as usize];
-    degrees.par_chunks_mut(BLOCK).enumerate().try_for_each(|(block, degrees)| -> Result<()> {
-        let (first, mut vertices) = ((block * BLOCK) as u32, vec![Vertex::default(); degrees.len()]);
-        dataset.read_vertices(first..first + degrees.len() as u32, &mut vertices)?;
-        for (degree, vertex) in degrees.iter_mut().zip(vertices) {
-            *degree = vertex.degree().try_into()?;
-        }
-        Ok(())
-    })?;
-    Ok(degrees)
 }

@@ -5,23 +5,9 @@
 //! vertex's own neighbours, so the same code counts a whole graph exactly and a sample roughly.
 
 use stratum_base::{Partition, progress};
+use stratum_graph::summary::End;
 use stratum_kernels::neighbours::{most_bits, most_byte_bits};
 use stratum_plan::{Choices, Counts, Cover, Flow, MirrorIndex};
-
-/// One end of an edge. Of two hubs, the greater is the hub end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct End {
-    pub degree: u32,
-    pub id: u32,
-}
-
-impl End {
-    /// The end that is mirrored for the edge between `self` and `other`, if either is.
-    pub fn hub_end(self, other: End, hub_degree: u64) -> Option<End> {
-        let greater = self.max(other);
-        (u64::from(greater.degree) > hub_degree && self != other).then_some(greater)
-    }
-}
 
 /// Every partition's counts so far.
 pub(crate) struct Tally<'a> {

@@ -1,21 +1,24 @@
 //! Reads a dataset that lies in a bucket through the user's [own copy](crate::drafts), for the commands that read it
 //! themselves.
 
+use std::io::Seek;
 use std::path::Path;
 
 use anyhow::Result;
 use stratum_base::{BadInput, Corrupt, TileId, progress};
 use stratum_graph::partial::{Origin, Part, PartialCopy, batches};
-use stratum_graph::{Dataset, NAME_FILES, NAME_LIST_FILE};
+use stratum_graph::summary::SUMMARY_FILE;
+use stratum_graph::{Dataset, NAME_FILES, NAME_LIST_FILE, PART_DIGESTS_FILE};
 
 use crate::bucket::Bucket;
 use crate::drafts::{Entry, remove};
+use crate::genuine::is_checked_by_parts;
 use crate::{Genuine, Need};
 
 /// Holds the copy, and the bucket for what the copy lacks, to the fingerprint.
 pub(crate) fn check(bucket: &Bucket, url: &str, go_on: &dyn Fn() -> Result<()>) -> Result<Genuine> {
     let entry = Entry::of(bucket)?;
-    let copy = entry.copy(bucket)?;
+    let copy = guarded_copy(&entry, bucket)?;
     let dataset = copy.dataset();
     let digests = match copy.digests() {
         Some(digests) => digests,
@@ -29,6 +32,21 @@ pub(crate) fn check(bucket: &Bucket, url: &str, go_on: &dyn Fn() -> Result<()>) 
     };
     entry.publish_draft();
     Genuine::new(dataset, digests.clone(), None)
+}
+
+/// The user's copy, with its digests if they can be had without reading the dataset through.
+fn guarded_copy(entry: &Entry, bucket: &Bucket) -> Result<PartialCopy> {
+    let copy = entry.copy(bucket)?;
+    if is_checked_by_parts(copy.dataset().meta()) && copy.digests().is_none() {
+        let mut stored = tempfile::tempfile_in(copy.dataset().folder())?;
+        if !bucket.download(PART_DIGESTS_FILE, &mut stored)? {
+            return Err(bucket.damaged(format!("{PART_DIGESTS_FILE} is missing")));
+        }
+        stored.rewind()?;
+        let checked = copy.dataset().check_part_digests(stored, &bucket.url);
+        copy.keep_digests(checked.inspect_err(|_| entry.discard_draft())?)?;
+    }
+    Ok(copy)
 }
 
 struct CopyFirst<'a>(&'a PartialCopy, &'a Bucket);
@@ -57,7 +75,7 @@ impl Origin for CopyFirst<'_> {
 
 /// Copies what is needed into the user's cache, and opens that.
 pub(crate) fn open(bucket: &Bucket, need: Need, go_on: &dyn Fn() -> Result<()>) -> Result<Dataset> {
-    let copy = Entry::of(bucket)?.copy(bucket)?;
+    let copy = guarded_copy(&Entry::of(bucket)?, bucket)?;
     let (meta, folder) = (copy.dataset().meta(), copy.dataset().folder());
     let is_whole = !matches!(need, Need::Tiles(..));
     let dataset = if is_whole { with_names(bucket, folder)? } else { Dataset::open(folder)? };
@@ -84,7 +102,7 @@ pub(crate) fn open(bucket: &Bucket, need: Need, go_on: &dyn Fn() -> Result<()>) 
     Ok(dataset)
 }
 
-/// Opens a copy with the names that the bucket has now. An older dataset does not list them, so all are asked for.
+/// Opens a copy with the summary, and the names that the bucket has now. An older dataset does not list them, so all are asked for.
 fn with_names(bucket: &Bucket, folder: &Path) -> Result<Dataset> {
     let refresh = |name: &str, is_wanted: bool| {
         let (mut draft, path) = (tempfile::NamedTempFile::new_in(folder)?, folder.join(name));
@@ -99,6 +117,10 @@ fn with_names(bucket: &Bucket, folder: &Path) -> Result<Dataset> {
         |name| bucket.damaged(format!("{name} is missing, or is not the one that it was made with"));
     refresh(NAME_LIST_FILE, true)?;
     let copy = Dataset::open(folder)?;
+    if copy.meta().summary.is_some() && copy.summary().is_err() {
+        refresh(SUMMARY_FILE, true)?;
+        Dataset::open(folder)?.summary().map_err(|_| damaged(SUMMARY_FILE))?;
+    }
     let listed = copy.listed_names().map_err(|_| damaged(NAME_LIST_FILE))?;
     for name in NAME_FILES {
         match listed.as_ref().map(|listed| listed.iter().any(|it| it == name)) {

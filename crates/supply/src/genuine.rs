@@ -6,6 +6,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use stratum_base::{is_url, private, progress};
+use stratum_graph::partial::data_files;
 use stratum_graph::{DIGESTS_FILE, Dataset, Digests, Meta, Stamp};
 
 use crate::Request;
@@ -14,8 +15,8 @@ use crate::download;
 use crate::drafts::cache_folder;
 use crate::request::Wanted;
 
-/// A smaller dataset is read in a moment, so nothing is remembered of it.
-const REMEMBERED_FROM_BYTES: u64 = 256 << 20;
+/// A smaller dataset is read in a moment, so it always is, and nothing is remembered of it.
+const LARGE_BYTES: u64 = 256 << 20;
 /// A file's times are coarse, so a write that comes sooner than this after another may not change them.
 const SETTLED_AFTER_SECONDS: i64 = 3;
 
@@ -44,7 +45,7 @@ impl Genuine {
 }
 
 /// Fails as [`Dataset::check_fingerprint`] does. A large folder is read only if it has changed since it last passed, and
-/// a bucket only until it has passed once: machines hold whatever they take from it to its digests.
+/// a bucket only for want of its digests: whatever is taken from it is held to those.
 pub fn check_genuine(location: &str, go_on: &dyn Fn() -> Result<()>) -> Result<Genuine> {
     progress::watched(|| {
         if is_url(location) {
@@ -55,6 +56,24 @@ pub fn check_genuine(location: &str, go_on: &dyn Fn() -> Result<()>) -> Result<G
         let digests = check_unless_marked(&dataset, &stamp, readers(), go_on)?;
         Genuine::new(&dataset, digests, Some(stamp.digest))
     })
+}
+
+/// The check before machines fetch their own parts, which they hold to its digests. No part of a large dataset is read
+/// here, unless it has format 1.
+pub fn check_for_fetching(location: &str, go_on: &dyn Fn() -> Result<()>) -> Result<Genuine> {
+    let folder =
+        (!is_url(location)).then(|| progress::watched(|| Dataset::open(Path::new(location)))).transpose()?;
+    match folder.filter(|it| is_checked_by_parts(it.meta())) {
+        Some(dataset) => {
+            progress::watched(|| Genuine::new(&dataset, dataset.check_own_part_digests()?, None))
+        }
+        None => check_genuine(location, go_on),
+    }
+}
+
+/// Whether the digests that import has stored take the place of reading the dataset through.
+pub(crate) fn is_checked_by_parts(meta: &Meta) -> bool {
+    meta.format() > 1 && data_files(meta).map(|(_, bytes)| bytes).sum::<u64>() >= LARGE_BYTES
 }
 
 /// The same check for a command that answers from a whole dataset itself. From then on a read fails if its file has been
@@ -74,7 +93,7 @@ fn mark_of(stamp: &Stamp) -> Option<PathBuf> {
     let marks = cache_folder().join("genuine");
     let is_settled = UNIX_EPOCH.elapsed().ok()?.as_secs() as i64 >= stamp.changed_at + SETTLED_AFTER_SECONDS;
     let is_private = || [&cache_folder(), &marks].iter().all(|it| private::create(it).is_ok());
-    (stamp.bytes >= REMEMBERED_FROM_BYTES && is_settled && is_private()).then(|| marks.join(&stamp.digest))
+    (stamp.bytes >= LARGE_BYTES && is_settled && is_private()).then(|| marks.join(&stamp.digest))
 }
 
 pub(crate) fn check_unless_marked(

@@ -5,7 +5,7 @@
 //! machines that need it. Only the seeder asks the source for it, and everyone else asks the seeder, so the
 //! source sends the dataset about once however many machines there are.
 //!
-//! The source is not trusted. A command [holds it to its fingerprint](check_genuine), and machines hold each part that
+//! The source is not trusted. A command [holds it to its fingerprint](check_for_fetching), and machines hold each part that
 //! they take from it to the digests that this gave.
 
 mod bucket;
@@ -28,7 +28,7 @@ use stratum_graph::{Dataset, Meta};
 use bucket::Bucket;
 pub use cache::TileCache;
 pub use drafts::release_drafts;
-pub use genuine::{Genuine, Source, check_genuine, hold_genuine};
+pub use genuine::{Genuine, Source, check_for_fetching, check_genuine, hold_genuine};
 pub use objects::{Upload, open_tables};
 pub use request::{Network, Request, Sources, Unavailable};
 pub use shares::Shares;

@@ -82,6 +82,7 @@ impl User<'_> {
         &self,
         location: &str,
         seen: &Dataset,
+        launcher: stratum_job::Launcher,
         machines_have_tiles: bool,
     ) -> anyhow::Result<Option<stratum_supply::Genuine>> {
         let (began, told) = (std::time::Instant::now(), std::sync::Once::new());
@@ -94,7 +95,11 @@ impl User<'_> {
             anyhow::ensure!(!self.has_interrupted(), "interrupted while the dataset was being checked");
             Ok(())
         };
-        let checked = stratum_supply::check_genuine(location, &go_on);
+        let checked = match launcher {
+            // Its machines read the folder in place, and between them all of it.
+            stratum_job::Launcher::Local => stratum_supply::check_genuine(location, &go_on),
+            _ => stratum_supply::check_for_fetching(location, &go_on),
+        };
         let Some(damage) = checked.as_ref().err().filter(|it| it.is::<stratum_base::Corrupt>()) else {
             let checked = checked?;
             // The copy of a bucket is replaced only if it was bad. A folder may have been imported again.

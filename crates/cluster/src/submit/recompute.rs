@@ -67,8 +67,12 @@ pub fn recompute(
             job.dataset
         );
     }
-    let checked =
-        user.check_dataset(&job.dataset, &dataset, job.cluster.launcher != stratum_job::Launcher::Local)?;
+    let checked = user.check_dataset(
+        &job.dataset,
+        &dataset,
+        job.cluster.launcher,
+        job.cluster.launcher != stratum_job::Launcher::Local,
+    )?;
     let (mut session, assignment) = borrow_machines(folder, assignment, checked, user)?;
     let other = match pins {
         Some(pins) => on_next_machines(&assignment, &dataset, pins)?,

@@ -75,7 +75,7 @@ fn train_under(
         subject.keep_record_of_import(&earlier.subject);
     }
     let is_under_way = job.cluster.launcher != Launcher::Local && folder.path(ASSIGNMENT).exists();
-    let check_dataset = || user.check_dataset(&job.dataset, &dataset, is_under_way);
+    let check_dataset = || user.check_dataset(&job.dataset, &dataset, job.cluster.launcher, is_under_way);
     let may_have_a_batch_job = sbatch::is_needed(&job.cluster) && folder.path(SLURM).exists();
     let genuine = if may_have_a_batch_job { None } else { check_dataset()? };
     recovery.from.take().map_or(Ok(()), |old| go_on_from(&old, watchdog, &folder, &mut subject, user))?;

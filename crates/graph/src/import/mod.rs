@@ -151,6 +151,7 @@ pub(crate) fn convert(workspace: &mut Workspace, mut source: Source) -> Result<M
         has_unequal_loops: false,
         uneven: Uneven { features, targets },
         pairs: None,
+        summary: None,
         preparation: Preparation {
             normalize_features: workspace.options.normalize_features,
             undirected: workspace.options.undirected,

@@ -7,11 +7,11 @@ use std::ops::Range;
 use anyhow::Result;
 use bytemuck::{cast, cast_slice};
 use rayon::prelude::*;
-use sha2::{Digest, Sha256};
 use stratum_base::{bad_input, warn};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::adjacency::IndexEntry;
+use crate::digests::{BlockDigests, PartDigest};
 use crate::order::inverse;
 use crate::pairs::{MAX_KINDS, PAIRS_FILE};
 use crate::sorter::{Sorted, Sorter};
@@ -103,7 +103,7 @@ impl PairCensus {
         source: &Source,
         (meta, order): (&Meta, &[u32]),
         index: &mut Vec<IndexEntry>,
-        content: &mut Sha256,
+        content: &mut Vec<PartDigest>,
     ) -> Result<Pairs> {
         let degree = |row: u32| u64::from(self.degrees[order[row as usize] as usize]);
         let sorter = Sorter::<4>::new(workspace, meta.vertices as u32, meta.tile_rows as u32, degree)?;
@@ -127,7 +127,7 @@ impl PairCensus {
             let (mut bytes, mut blocks, mut start) = (workspace.spooled_file(), Vec::new(), 0);
             for tile in rows.step_by(meta.tile_rows).map(|first| meta.tile_of(first)) {
                 let ends = meta.tile_range(tile).map(degree).sum::<u64>();
-                let (mut checksum, mut digest) = (Checksum::at(tile.0), Sha256::new());
+                let (mut checksum, mut digest) = (Checksum::at(tile.0), BlockDigests::default());
                 let mut partners = BTreeSet::new();
                 sorted.scan(start..start + ends, |records| {
                     checksum.update(cast_slice(records));
@@ -136,7 +136,7 @@ impl PairCensus {
                     Ok(bytes.write_all(cast_slice(records))?)
                 })?;
                 start += ends;
-                blocks.push((ends, partners.len() as u64, checksum.finish(), digest.finalize()));
+                blocks.push((ends, partners.len() as u64, checksum.finish(), digest.finish()));
             }
             bytes.rewind()?;
             Ok((bytes, blocks))
@@ -151,7 +151,7 @@ impl PairCensus {
                 pairs.most_tile_ends = pairs.most_tile_ends.max(ends);
                 pairs.most_tile_partners = pairs.most_tile_partners.max(partners);
                 index.push(IndexEntry { edges_so_far: pairs.ends, checksum });
-                content.update(digest);
+                content.extend(digest);
             }
             Ok(())
         })?;

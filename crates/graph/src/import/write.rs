@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::fs::File;
-use std::io::{self, BufWriter, Seek, Write};
+use std::io::{self, BufReader, BufWriter, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
@@ -15,13 +15,16 @@ use stratum_base::TileId;
 use super::loops::LastLoops;
 use super::pairs::PairCensus;
 use super::{Census, labels};
-use crate::adjacency::{INDEX_FILE, IndexEntry};
+use crate::adjacency::{INDEX_FILE, IndexEntry, block_offset};
+use crate::digests::{self, BlockDigests, PART_DIGESTS_FILE, PartDigest};
 use crate::meta::{MANIFEST_FILE, Manifest};
 use crate::order::inverse;
+use crate::partial::Part;
 use crate::sorter::{SOURCE_CHANGED, Sorted, Sorter};
 use crate::source::{Array, Edge, Source};
+use crate::summary::{SUMMARY_FILE, Summary, SummaryPiece};
 use crate::table::{Checksum, STACK_ROWS, Table, checksum, salted};
-use crate::workspace::Workspace;
+use crate::workspace::{Workspace, ranges};
 use crate::{Direction, Meta, Pairs, fingerprint};
 
 /// All that is known of a dataset before it is written.
@@ -43,7 +46,7 @@ pub(super) struct Writer<'a> {
 
 /// What is learnt while writing.
 struct Written {
-    content: Sha256,
+    content: Vec<PartDigest>,
     index: Vec<IndexEntry>,
     self_loops: Vec<u32>,
 }
@@ -57,7 +60,7 @@ struct Unsealed {
 
 impl Writer<'_> {
     pub fn write(&self) -> Result<Meta> {
-        let content = fingerprint::begin(self.meta)?;
+        let content = Vec::new();
         let mut written = Written { content, index: Vec::new(), self_loops: vec![0; self.order.len()] };
         for &direction in Direction::stored(self.meta) {
             if self.meta.edge_features > 0 {
@@ -78,7 +81,13 @@ impl Writer<'_> {
         let disjoint = !self.source.hidden.is_empty();
         let pairs = pairs.map(|pairs| Pairs { symmetric_but_for_features, disjoint, ..pairs });
         let tables = self.write_tables(&mut content, &self_loops)?;
-        let fingerprint = content.finalize();
+        let summary = self.summarize(&index)?.to_bytes();
+        self.workspace.create(SUMMARY_FILE)?.write_all(&summary)?;
+        self.workspace.create(PART_DIGESTS_FILE)?.write_all(content.as_flattened())?;
+        let meta =
+            Meta { pairs, summary: Some(format!("{:x}", Sha256::digest(summary))), ..self.meta.clone() };
+        let index = cast_slice(&index);
+        let fingerprint = fingerprint::begin(&meta, index)?.chain_update(content.as_flattened()).finalize();
         let row_salt = crc32fast::hash(&fingerprint);
         for Unsealed { table, file, mut checksums } in tables {
             checksums.iter_mut().for_each(|checksum| *checksum = salted(*checksum, row_salt));
@@ -86,13 +95,44 @@ impl Writer<'_> {
             file.write_all_at(cast_slice(&checksums), start)?;
         }
 
-        let index = cast_slice(&index);
         self.workspace.create(INDEX_FILE)?.write_all(index)?;
-        let meta = Meta { pairs, fingerprint: format!("{fingerprint:x}"), ..self.meta.clone() };
+        let meta = Meta { fingerprint: format!("{fingerprint:x}"), ..meta };
         self.workspace.list_names(&meta)?;
         let manifest = Manifest::new(meta, crc32fast::hash(index), row_salt);
         self.workspace.create(MANIFEST_FILE)?.write_all(&serde_json::to_vec_pretty(&manifest)?)?;
         Ok(manifest.meta)
+    }
+
+    /// Reads back the edges that have been written.
+    fn summarize(&self, index: &[IndexEntry]) -> Result<Summary> {
+        let (meta, degree) = (self.meta, |row: u32| self.census.degree(self.order[row as usize]) as u32);
+        let mut is_hub = vec![0u8; self.order.len().div_ceil(8)];
+        is_hub.par_iter_mut().zip(self.order.par_chunks(8)).for_each(|(bits, ids)| {
+            *bits = ids.iter().rfold(0, |bits, &id| {
+                bits << 1 | u8::from(self.census.degree(id) > Summary::hub_degree(meta))
+            })
+        });
+        let of_hubs = |row: u32| if is_hub[row as usize / 8] >> (row % 8) & 1 == 1 { degree(row) } else { 0 };
+        let piece_of = |tiles: &Range<u64>| {
+            let (mut piece, mut blocks) = (SummaryPiece::default(), Vec::new());
+            for way in Direction::stored(meta) {
+                blocks.push(BufReader::new(File::open(self.workspace.output().join(way.file_name()))?));
+            }
+            for tile in tiles.start as u32..tiles.end as u32 {
+                for (block, index) in blocks.iter_mut().zip(index.chunks(meta.tiles() as usize)) {
+                    let edges_before = index[..tile as usize].last().map_or(0, |entry| entry.edges_so_far);
+                    block.seek(SeekFrom::Start(block_offset(meta, tile, edges_before)))?;
+                }
+                piece.add_tile(meta, TileId(tile), &mut blocks, of_hubs)?;
+            }
+            Ok(piece)
+        };
+        let mut whole = SummaryPiece::default();
+        self.workspace.map_in_order("summing up", &ranges(meta.tiles().into(), 64), piece_of, |piece| {
+            whole = std::mem::take(&mut whole).merge(piece);
+            Ok(())
+        })?;
+        Ok(whole.finish(meta, degree))
     }
 
     /// Sorts records of the first `N` of: row, neighbour, type, weight, and the two halves of the edge's position.
@@ -150,7 +190,7 @@ impl Writer<'_> {
             for block in blocks {
                 edges_so_far += block.edges;
                 written.index.push(IndexEntry { edges_so_far, checksum: block.checksum });
-                written.content.update(block.digest);
+                written.content.extend(block.digests);
                 block.self_loops.iter().for_each(|&(row, count)| written.self_loops[row as usize] = count);
             }
             Ok(())
@@ -158,7 +198,7 @@ impl Writer<'_> {
         Ok(file.flush()?)
     }
 
-    fn write_tables(&self, content: &mut Sha256, self_loops: &[u32]) -> Result<[Unsealed; 4]> {
+    fn write_tables(&self, content: &mut Vec<PartDigest>, self_loops: &[u32]) -> Result<[Unsealed; 4]> {
         let (x, y) = (self.gatherer(&self.source.x)?, self.gatherer(&self.source.y)?);
         let vertex = |row: usize| {
             let id = self.order[row];
@@ -215,7 +255,7 @@ impl Writer<'_> {
         &self,
         table: Table,
         step: &str,
-        content: &mut Sha256,
+        content: &mut Vec<PartDigest>,
         make_rows: impl Fn(Range<usize>) -> Result<Vec<T>> + Sync,
     ) -> Result<Unsealed> {
         let (mut file, row_bytes) = (self.workspace.create(table.file_name())?, table.row_bytes(self.meta));
@@ -227,13 +267,20 @@ impl Writer<'_> {
                 .zip(bytes.chunks(row_bytes as usize))
                 .map(|(id, row)| checksum(id, &[row]))
                 .collect();
-            Ok((Sha256::digest(bytes), values, checksums))
+            Ok((digests::of_rows(self.meta, table, rows.start, bytes), values, checksums))
         };
-        let blocks = fingerprint::stretches(self.meta, table);
+        let mut blocks = Vec::<Range<u64>>::new();
+        for rows in Part::row_units(self.meta, table, 0) {
+            match blocks.last_mut().filter(|block| (u64::from(rows.end) - block.start) * row_bytes <= 1 << 20)
+            {
+                Some(block) => block.end = rows.end.into(),
+                None => blocks.push(rows.start.into()..rows.end.into()),
+            }
+        }
         let mut checksums = Vec::with_capacity(self.order.len());
         // Threads that write to one file only queue for its lock, so one thread does.
         self.workspace.map_in_order(step, &blocks, make_block, |(digest, values, more_checksums)| {
-            content.update(digest);
+            content.extend(digest);
             checksums.extend(more_checksums);
             Ok(file.write_all(cast_slice(&values))?)
         })?;
@@ -245,7 +292,7 @@ impl Writer<'_> {
 struct Block {
     edges: u64,
     checksum: u32,
-    digest: [u8; 32],
+    digests: Vec<PartDigest>,
     /// The rows that have loops, with their number.
     self_loops: Vec<(u32, u32)>,
 }
@@ -273,7 +320,7 @@ impl Block {
         })?;
         (0..rows.len()).for_each(|row| offsets[row + 1] += offsets[row]);
 
-        let (mut checksum, mut digest) = (Checksum::at(tile.0), Sha256::new());
+        let (mut checksum, mut digest) = (Checksum::at(tile.0), BlockDigests::default());
         let mut put = |bytes: &[u8]| {
             checksum.update(bytes);
             digest.update(bytes);
@@ -303,7 +350,7 @@ impl Block {
         Ok(Self {
             edges: offsets[rows.len()],
             checksum: checksum.finish(),
-            digest: digest.finalize().into(),
+            digests: digest.finish(),
             self_loops: rows.zip(loops).filter(|&(_, count)| count > 0).collect(),
         })
     }

@@ -257,6 +257,7 @@ mod tests {
             uneven: Default::default(),
             preparation: Default::default(),
             pairs: None,
+            summary: None,
             edge_features: 0,
             fingerprint: String::new(),
         }

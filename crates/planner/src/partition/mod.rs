@@ -8,6 +8,8 @@ mod coarsen;
 mod refine;
 
 use stratum_base::{Partition, progress};
+use stratum_graph::Meta;
+use stratum_graph::summary::{Group, Summary};
 
 use refine::Deal;
 
@@ -62,13 +64,60 @@ impl TileGraph {
     }
 }
 
+/// A dataset's tiles, which are dealt in the groups of its summary.
+pub(crate) struct Tiles {
+    pub groups: TileGraph,
+    tiles: usize,
+    tiles_a_group: usize,
+}
+
+impl Tiles {
+    pub fn new(meta: &Meta, groups: &[Group]) -> Self {
+        let tiles_a_group = Summary::tiles_a_group(meta) as usize;
+        let rows = (tiles_a_group * meta.tile_rows) as u64;
+        let load = |(at, it): (u64, &Group)| {
+            [rows.min(meta.vertices - at * rows), it.edges, it.traffic].map(|it| it as f64)
+        };
+        let ties =
+            (0..).zip(groups).flat_map(|(a, it)| it.ties.iter().map(move |&(b, strength)| (a, b, strength)));
+        Self {
+            groups: TileGraph::new((0..).zip(groups).map(load).collect(), ties),
+            tiles: meta.tiles() as usize,
+            tiles_a_group,
+        }
+    }
+
+    /// As [`split`].
+    pub fn split(&self, shares: &[f64]) -> Vec<Partition> {
+        self.by_tile(&split(&self.groups, shares))
+    }
+
+    /// As [`rebalance`].
+    pub fn rebalance(&self, owners: &[Partition], shares: &[f64], unexplained: &[Load]) -> Vec<Partition> {
+        self.by_tile(&rebalance(&self.groups, &self.by_group(owners), shares, unexplained))
+    }
+
+    /// Each partition's load, given the owner of each tile.
+    pub fn loads_by_owner(&self, owners: &[Partition], partitions: u32) -> Vec<Load> {
+        self.groups.loads_by_owner(self.by_group(owners).iter().map(|owner| owner.0), partitions)
+    }
+
+    fn by_tile(&self, owners: &[Partition]) -> Vec<Partition> {
+        (0..self.tiles).map(|tile| owners[tile / self.tiles_a_group]).collect()
+    }
+
+    fn by_group(&self, owners: &[Partition]) -> Vec<Partition> {
+        owners.iter().copied().step_by(self.tiles_a_group).collect()
+    }
+}
+
 fn plus(a: Load, b: Load) -> Load {
     std::array::from_fn(|kind| a[kind] + b[kind])
 }
 
 /// The owner of each tile, given each partition's size over the mean. There must be at least as many tiles as
 /// partitions; none is left empty.
-pub(crate) fn split(tiles: &TileGraph, shares: &[f64]) -> Vec<Partition> {
+fn split(tiles: &TileGraph, shares: &[f64]) -> Vec<Partition> {
     let levels = coarsen::levels(tiles, shares.len() as u32);
     let coarsest = levels.last().map_or(tiles, |level| &level.graph);
     let mut owners = Deal::start(coarsest, shares);
@@ -81,7 +130,7 @@ pub(crate) fn split(tiles: &TileGraph, shares: &[f64]) -> Vec<Partition> {
 
 /// Brings `owners` to their shares by moving few tiles, given each partition's load that its tiles do not
 /// explain, such as mirrors.
-pub(crate) fn rebalance(
+fn rebalance(
     tiles: &TileGraph,
     owners: &[Partition],
     shares: &[f64],

@@ -93,10 +93,10 @@ fn main() -> std::io::Result<()> {
     });
 
     let mut rows = Pages::new(WIDTH * int8::row_words(WIDTH))?;
-    let mut packed = Pages::new(int8::packed_words(WIDTH, WIDTH, true))?;
+    let mut packed = Pages::new(int8::packed_words(WIDTH, WIDTH))?;
     time("int8 quantize", tile, || int8::quantize(&mut rows, &x, WIDTH));
     time("int8 dequantize", tile, || int8::dequantize(&mut out, &rows, WIDTH));
-    time("int8 pack", tile, || int8::pack(&mut packed, &w, WIDTH, true, true));
+    time("int8 pack", tile, || int8::pack(&mut packed, &w, WIDTH, true));
     time("int8 product", 2 * tile * WIDTH, || _ = int8::product(&mut out, &rows, &packed, WIDTH));
     time("int8 gradient", 2 * tile * WIDTH, || _ = int8::add_gradient(&mut out, &rows, &w, WIDTH, false));
     let list = Vec::from_iter((0..WIDTH as u32).map(|i| i * 77 % WIDTH as u32));

@@ -52,10 +52,9 @@ fn fingerprint() -> [u32; 5] {
 /// The same for the kernels on 8-bit rows, which use other parts of the processor.
 fn bytes(weights: &[f32]) -> u32 {
     const ROWS: usize = 11;
-    let (rows, mut packed) =
-        (int8::test_rows(1, ROWS, WIDTH), vec![0.0; int8::packed_words(WIDTH, WIDTH, true)]);
+    let (rows, mut packed) = (int8::test_rows(1, ROWS, WIDTH), vec![0.0; int8::packed_words(WIDTH, WIDTH)]);
     let (mut product, mut gradient, mut sum) = ([0.0; ROWS * WIDTH], weights.to_vec(), [0; WIDTH]);
-    int8::pack(&mut packed, weights, WIDTH, false, true);
+    int8::pack(&mut packed, weights, WIDTH, false);
     int8::product(&mut product, &rows, &packed, WIDTH);
     int8::add_gradient(&mut gradient, &rows, &product, WIDTH, false);
     Sources { rows: &rows, list: &[3, 1, 4, 0, 5, 9] }.sum_bytes(

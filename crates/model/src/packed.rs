@@ -34,7 +34,7 @@ fn matrix_of(model: &Model, node: &OpNode) -> Option<(Key, usize)> {
     let inner = model.parameters[weight.0].entries() / node.width;
     let words = match node.types.operand {
         Type::Float32 => dense::packed_words(inner, node.width),
-        Type::Int8 => int8::packed_words(inner, node.width, true),
+        Type::Int8 => int8::packed_words(inner, node.width),
     };
     Some(((weight, transposed, node.types.operand), words))
 }
@@ -72,7 +72,7 @@ impl Packed {
                     checksum::words(matrix)
                 }
                 Type::Int8 => {
-                    checksum::twice(packed, |packed| int8::pack(packed, matrix, node.width, transposed, true))
+                    checksum::twice(packed, |packed| int8::pack(packed, matrix, node.width, transposed))
                 }
             });
             self.places.push(Place { key, words: start..start + words, checksum });

@@ -464,9 +464,9 @@ fn no_bit_that_flips_in_an_8_bit_products_sums_on_the_stack_changes_it_unseen() 
     let width = 256;
     let (floats, mut out) = (vec![1.0; width * width], vec![0.0; width * width]);
     let (mut x, mut packed) =
-        (vec![0.0; width * int8::row_words(width)], vec![0.0; int8::packed_words(width, width, false)]);
+        (vec![0.0; width * int8::row_words(width)], vec![0.0; int8::packed_words(width, width)]);
     int8::quantize(&mut x, &floats, width);
-    int8::pack(&mut packed, &floats, width, false, false);
+    int8::pack(&mut packed, &floats, width, false);
     let strike = |draws| Strike::FlipOnStack(draws, [127 * (127 + 128) * width as u32; 2]);
     let [_, unseen] = count_strikes("sums", strike, || {
         let due = int8::product(&mut out, &x, &packed, width);
@@ -482,9 +482,9 @@ fn a_wrong_integer_sum_in_an_8_bit_product_is_nearly_always_caught() {
     let width = 256;
     let (floats, mut out) = (vec![1.0; width * width], vec![0.0; width * width]);
     let (mut x, mut packed) =
-        (vec![0.0; width * int8::row_words(width)], vec![0.0; int8::packed_words(width, width, true)]);
+        (vec![0.0; width * int8::row_words(width)], vec![0.0; int8::packed_words(width, width)]);
     int8::quantize(&mut x, &floats, width);
-    int8::pack(&mut packed, &floats, width, false, true);
+    int8::pack(&mut packed, &floats, width, false);
     for name in ["product", "gradient"] {
         let [caught, unseen] = count_strikes(name, Strike::FlipInRegister, || {
             let due = if name == "product" {

@@ -94,8 +94,8 @@ mod tests {
         for large in [0, 1, 21, 22] {
             let mut weights = test_numbers(2, INNER);
             weights[..large].fill(300.0);
-            let (mut packed, mut errors) = (vec![0.0; packed_words(INNER, 1, true)], weights.clone());
-            pack(&mut packed, &weights, 1, false, true);
+            let (mut packed, mut errors) = (vec![0.0; packed_words(INNER, 1)], weights.clone());
+            pack(&mut packed, &weights, 1, false);
             keep_errors(&mut errors);
             for k in large..INNER {
                 let (mut unit, mut bytes, mut used) = ([0.0; INNER], [0.0; row_words(INNER)], [0.0]);

@@ -27,16 +27,16 @@ pub(super) type Line = [u32; PANEL];
 const FEW_STEPS: f32 = 2.0;
 
 /// The words that [`pack`] makes of a matrix of `[inner, columns]`. Each panel has its first digits and their scales,
-/// and then, with `two_digits`, the same for its second digits, which are zero in a column that needs none.
-pub fn packed_words(inner: usize, columns: usize, two_digits: bool) -> usize {
-    (1 + usize::from(two_digits)) * row_words(inner) * columns.next_multiple_of(PANEL)
+/// and then the same for its second digits, which are zero in a column that needs none.
+pub fn packed_words(inner: usize, columns: usize) -> usize {
+    2 * row_words(inner) * columns.next_multiple_of(PANEL)
 }
 
 /// Rounds `w` with a scale for each column, and lays it out for [`product`]. It is `[inner, columns]`, or if
-/// `transposed` the reverse. With `two_digits`, what rounding leaves over is rounded too, in each column whose largest
+/// `transposed` the reverse. What rounding leaves over is rounded too, in each column whose largest
 /// weight would leave many others next to nothing.
-pub fn pack(packed: &mut [f32], w: &[f32], columns: usize, transposed: bool, two_digits: bool) {
-    Isa::chosen().run_integers(Pack { packed, w, columns, transposed, two_digits });
+pub fn pack(packed: &mut [f32], w: &[f32], columns: usize, transposed: bool) {
+    Isa::chosen().run_integers(Pack { packed, w, columns, transposed });
 }
 
 /// `out = x w`, for 8-bit rows `x` and a packed `w`. Returns the checksum of `out`, as a [dense](crate::dense) product does.
@@ -78,18 +78,15 @@ struct Pack<'a> {
     w: &'a [f32],
     columns: usize,
     transposed: bool,
-    two_digits: bool,
 }
 
 impl IntegerKernel for Pack<'_> {
     #[inline(always)]
     fn run<V: Integers>(self) {
-        let Self { packed, w, columns, transposed, two_digits } = self;
+        let Self { packed, w, columns, transposed } = self;
         let inner = w.len() / columns;
         let lines: &mut [Line] = bytemuck::cast_slice_mut(packed).as_chunks_mut().0;
-        for (both, first) in
-            lines.chunks_mut(packed_words(inner, PANEL, two_digits) / PANEL).zip((0..).step_by(PANEL))
-        {
+        for (both, first) in lines.chunks_mut(packed_words(inner, PANEL) / PANEL).zip((0..).step_by(PANEL)) {
             let (panel, second) = both.split_at_mut(row_words(inner));
             let (scales, panel) = panel.split_last_mut().expect("a panel has scales");
             let width = PANEL.min(columns - first);
@@ -103,7 +100,7 @@ impl IntegerKernel for Pack<'_> {
             };
             let steps = round_columns(panel, inner, V::RIGHT_OFFSET, row);
             *scales = bytemuck::cast(steps);
-            let coarse = if two_digits { too_coarse(&steps, inner, row) } else { [false; PANEL] };
+            let coarse = too_coarse(&steps, inner, row);
             if !coarse.contains(&true) {
                 second.fill([0; PANEL]);
                 continue;
@@ -232,9 +229,8 @@ impl IntegerKernel for Product<'_> {
         let Self { out, x, packed, columns, amx, checksum } = self;
         let lines: &[Line] = bytemuck::cast_slice(packed).as_chunks().0;
         let Some(words) = x.len().checked_div(out.len() / columns) else { return };
-        let per_panel = lines.len() / columns.div_ceil(PANEL);
         assert!(
-            x.len() / words == out.len() / columns && [words, 2 * words].contains(&per_panel),
+            x.len() / words == out.len() / columns && lines.len() == 2 * words * columns.div_ceil(PANEL),
             "the shapes of a product disagree"
         );
         let mut multiplier = Multiplier::<V>::new(amx, x.len() / words, words - 1);
@@ -249,11 +245,10 @@ impl IntegerKernel for Product<'_> {
             let scales = &scales[..x.len() / words];
             let left =
                 Left { words: bytemuck::cast_slice(x), row_step: words, inner_step: 1, scales, sums: &sums };
-            let rights = lines.chunks(words).enumerate().map(|(at, panel)| {
-                let (column, is_first) =
-                    (at * words / per_panel * PANEL, (at * words).is_multiple_of(per_panel));
-                (Right::packed(panel, column, columns), is_first)
-            });
+            let rights = lines
+                .chunks(words)
+                .enumerate()
+                .map(|(at, panel)| (Right::packed(panel, at / 2 * PANEL, columns), at % 2 == 0));
             let rights = rights.filter(|(right, is_first)| *is_first || right.scales != &[0.0; PANEL]);
             let mut out = Output::plain(out, columns);
             for (right, is_first) in rights.clone() {
@@ -484,6 +479,37 @@ mod tests {
         rounded.chunks(row_words(x.len() / columns)).map(<[f32]>::to_vec).collect()
     }
 
+    /// `x w` by one set of instructions, whose checksum must be right.
+    fn product_by(
+        (isa, amx): (Isa, Option<Amx>),
+        x: &[f32],
+        w: &[f32],
+        columns: usize,
+        transposed: bool,
+    ) -> Vec<f32> {
+        let (inner, checksum) = (w.len() / columns, &mut 0);
+        let mut out = vec![f32::NAN; x.len() / row_words(inner) * columns];
+        let packed = &mut vec![f32::NAN; packed_words(inner, columns)];
+        isa.run_integers(Pack { packed, w, columns, transposed });
+        isa.run_integers(Product { out: &mut out, x, packed, columns, amx, checksum });
+        assert_eq!(*checksum, checksum_of(&out), "{isa:?}");
+        out
+    }
+
+    /// The same for the gradient of a matrix of `[inner, columns]`.
+    fn gradient_by(
+        set: (Isa, Option<Amx>),
+        x: &[f32],
+        dy: &[f32],
+        [inner, columns]: [usize; 2],
+        transposed: bool,
+    ) -> Vec<f32> {
+        let mut out = vec![0.0; inner * columns];
+        let sums = Output::plain(&mut out, if transposed { inner } else { columns });
+        assert_eq!(add_to(set, sums, x, dy, transposed), checksum_of(&out), "{set:?}");
+        out
+    }
+
     fn dot(a: impl Iterator<Item = i8>, b: &[i8]) -> f32 {
         a.zip(b).map(|(a, &b)| i32::from(a) * i32::from(b)).sum::<i32>() as f32
     }
@@ -500,20 +526,7 @@ mod tests {
                     .map(move |(b, t)| dot(a.iter().copied(), b) * (s * t))
             }));
             for (w, transposed) in [(&w, false), (&transposed(&w, columns), true)] {
-                let (mut out, mut packed) =
-                    (vec![f32::NAN; plain.len()], vec![f32::NAN; packed_words(inner, columns, true)]);
-                isa.0.run_integers(Pack { packed: &mut packed, w, columns, transposed, two_digits: true });
-                let checksum = &mut 0;
-                isa.0.run_integers(Product {
-                    out: &mut out,
-                    x: &x,
-                    packed: &packed,
-                    columns,
-                    amx: isa.1,
-                    checksum,
-                });
-                assert_eq!(*checksum, crate::checksum::words(&out));
-                assert_eq!(out, plain, "{isa:?}");
+                assert_eq!(product_by(isa, &x, w, columns, transposed), plain, "{isa:?}");
             }
         }
     }
@@ -536,29 +549,15 @@ mod tests {
                 f32::from(digits[at / columns]).mul_add(-step, w)
             }));
             let seconds = rounded_columns(&left_over, columns);
-            for (two_digits, flipped) in [(true, false), (true, true), (false, false)] {
-                let plain = Vec::from_iter((0..rows * columns).map(|at| {
-                    let ((a, s), c) =
-                        (parts(&x[at / columns * row_words(inner)..][..row_words(inner)]), at % columns);
-                    let add = |sum, (b, t): (&[i8], f32)| dot(a.iter().copied(), b).mul_add(s * t, sum);
-                    let first = add(0.0, parts(&firsts[c]));
-                    if two_digits && is_far[c] && inner > 1 { add(first, parts(&seconds[c])) } else { first }
-                }));
-                let w = &if flipped { transposed(&w, columns) } else { w.clone() };
-                let (mut out, mut packed) =
-                    (vec![f32::NAN; plain.len()], vec![f32::NAN; packed_words(inner, columns, two_digits)]);
-                isa.0.run_integers(Pack { packed: &mut packed, w, columns, transposed: flipped, two_digits });
-                let checksum = &mut 0;
-                isa.0.run_integers(Product {
-                    out: &mut out,
-                    x: &x,
-                    packed: &packed,
-                    columns,
-                    amx: isa.1,
-                    checksum,
-                });
-                assert_eq!(*checksum, crate::checksum::words(&out));
-                assert_eq!(out, plain, "{isa:?}");
+            let plain = Vec::from_iter((0..rows * columns).map(|at| {
+                let ((a, s), c) =
+                    (parts(&x[at / columns * row_words(inner)..][..row_words(inner)]), at % columns);
+                let add = |sum, (b, t): (&[i8], f32)| dot(a.iter().copied(), b).mul_add(s * t, sum);
+                let first = add(0.0, parts(&firsts[c]));
+                if is_far[c] && inner > 1 { add(first, parts(&seconds[c])) } else { first }
+            }));
+            for (w, transposed) in [(&w, false), (&transposed(&w, columns), true)] {
+                assert_eq!(product_by(isa, &x, w, columns, transposed), plain, "{isa:?}");
             }
         }
     }
@@ -568,10 +567,10 @@ mod tests {
         let inner = 32;
         let w = Vec::from_iter((0..inner).map(|k| if k < large { peak } else { 0.1 }));
         let floats = Vec::from_iter((0..inner).map(|k| if k < large { 0.0 } else { 1.0 }));
-        let (mut x, mut packed) = (vec![0.0; row_words(inner)], vec![0.0; packed_words(inner, 1, true)]);
+        let (mut x, mut packed) = (vec![0.0; row_words(inner)], vec![0.0; packed_words(inner, 1)]);
         let mut out = [0.0];
         quantize(&mut x, &floats, inner);
-        pack(&mut packed, &w, 1, false, true);
+        pack(&mut packed, &w, 1, false);
         product(&mut out, &x, &packed, 1);
         let share = out[0] / (0.1 * (inner - large) as f32);
         assert!((share - 1.0).abs() < 0.01, "small weights were lost beside {large} of {peak}: {share}");
@@ -605,12 +604,7 @@ mod tests {
                 }
             }
             for (plain, transposed) in [(&plain, false), (&transposed(&plain, columns), true)] {
-                let mut out = vec![0.0; plain.len()];
-                let checksum = &mut crate::checksum::words(&out);
-                let sums = Output::plain(&mut out, if transposed { inner } else { columns });
-                isa.0.run_integers(Gradient { out: sums, x: &x, dy: &dy, transposed, amx: isa.1, checksum });
-                assert_eq!(*checksum, crate::checksum::words(&out));
-                assert_eq!(&out, plain, "{isa:?}");
+                assert_eq!(&gradient_by(isa, &x, &dy, [inner, columns], transposed), plain, "{isa:?}");
             }
         }
     }
@@ -637,34 +631,8 @@ mod tests {
         for (isa, entry) in every_set().flat_map(|isa| [(isa, 127.0), (isa, -127.0)]) {
             let (rows, columns) = (GROUP_ROWS + 1, 4 * PANEL + 5);
             let (dy, mut x) = (vec![entry; rows * columns], vec![0.0; rows * row_words(columns)]);
-            let (mut out, mut packed) = (dy.clone(), vec![0.0; packed_words(columns, columns, true)]);
-            let (mut w, checksum) = (vec![0.0; columns * columns], &mut 0);
             quantize(&mut x, &dy, columns);
-            let sums = Output::plain(&mut w, columns);
-            isa.0.run_integers(Gradient {
-                out: sums,
-                x: &x,
-                dy: &dy,
-                transposed: false,
-                amx: isa.1,
-                checksum,
-            });
-            isa.0.run_integers(Pack {
-                packed: &mut packed,
-                w: &w,
-                columns,
-                transposed: false,
-                two_digits: true,
-            });
-            isa.0.run_integers(Product {
-                out: &mut out,
-                x: &x,
-                packed: &packed,
-                columns,
-                amx: isa.1,
-                checksum,
-            });
-            assert_eq!(*checksum, checksum_of(&w).wrapping_add(checksum_of(&out)), "{isa:?}");
+            product_by(isa, &x, &gradient_by(isa, &x, &dy, [columns; 2], false), columns, false);
         }
     }
 
@@ -673,33 +641,17 @@ mod tests {
         let odd_ones = [f32::NAN, f32::NEG_INFINITY, f32::MAX, 1e-45];
         for (isa, [rows, inner, columns]) in every_set().flat_map(|isa| SHAPES.map(|shape| (isa, shape))) {
             for (odd, transposed) in odd_ones.into_iter().flat_map(|odd| [(odd, false), (odd, true)]) {
-                let [floats, mut w, dy] = [rows * inner, inner * columns, rows * columns].map(|entries| {
+                let [floats, w, dy] = [rows * inner, inner * columns, rows * columns].map(|entries| {
                     let mut numbers = test_numbers(1, entries);
                     numbers.iter_mut().step_by(1001).for_each(|number| *number = odd);
                     numbers
                 });
-                let (mut x, mut out) = (vec![0.0; rows * row_words(inner)], dy.clone());
-                let (mut packed, checksum) =
-                    (vec![0.0; packed_words(inner, columns, true)], &mut checksum_of(&w));
+                let (mut x, mut sums) = (vec![0.0; rows * row_words(inner)], w.clone());
                 quantize(&mut x, &floats, inner);
-                isa.0.run_integers(Pack {
-                    packed: &mut packed,
-                    w: &w,
-                    columns,
-                    transposed,
-                    two_digits: true,
-                });
-                isa.0.run_integers(Product {
-                    out: &mut out,
-                    x: &x,
-                    packed: &packed,
-                    columns,
-                    amx: isa.1,
-                    checksum,
-                });
-                let sums = Output::plain(&mut w, if transposed { inner } else { columns });
-                isa.0.run_integers(Gradient { out: sums, x: &x, dy: &dy, transposed, amx: isa.1, checksum });
-                assert_eq!(*checksum, checksum_of(&w).wrapping_add(checksum_of(&out)), "{isa:?}, {odd}");
+                product_by(isa, &x, &w, columns, transposed);
+                let out = Output::plain(&mut sums, if transposed { inner } else { columns });
+                let added = add_to(isa, out, &x, &dy, transposed);
+                assert_eq!(checksum_of(&w).wrapping_add(added), checksum_of(&sums), "{isa:?}, {odd}");
             }
         }
     }
@@ -715,25 +667,7 @@ mod tests {
                 w.iter_mut().for_each(|w| *w *= size);
                 w.iter_mut().skip(1).step_by(1001).for_each(|w| *w = odd);
                 let mut results = every_set().map(|isa| {
-                    let (mut out, mut packed) =
-                        (vec![0.0; rows * columns], vec![0.0; packed_words(inner, columns, true)]);
-                    isa.0.run_integers(Pack {
-                        packed: &mut packed,
-                        w: &w,
-                        columns,
-                        transposed: false,
-                        two_digits: true,
-                    });
-                    let checksum = &mut 0;
-                    isa.0.run_integers(Product {
-                        out: &mut out,
-                        x: &x,
-                        packed: &packed,
-                        columns,
-                        amx: isa.1,
-                        checksum,
-                    });
-                    assert_eq!(*checksum, checksum_of(&out), "{isa:?}, {odd}, {size}");
+                    let out = product_by(isa, &x, &w, columns, false);
                     Vec::from_iter(out.iter().map(|it| (!it.is_nan()).then(|| it.to_bits())))
                 });
                 let first = results.next().unwrap();
@@ -743,33 +677,11 @@ mod tests {
     }
 
     #[test]
-    fn weights_without_second_digits_take_no_room_for_them() {
-        assert_eq!(packed_words(4096, 4096, false), row_words(4096) * 4096);
-    }
-
-    #[test]
     fn the_largest_entries_do_not_saturate() {
         for (isa, sign) in every_set().flat_map(|isa| [(isa, 1.0), (isa, -1.0)]) {
             let (w, mut x) = (vec![127.0; MOST_INNER], vec![0.0; row_words(MOST_INNER)]);
             quantize(&mut x, &vec![sign * 127.0; MOST_INNER], MOST_INNER);
-            let (mut out, mut packed) = ([0.0], vec![0.0; packed_words(MOST_INNER, 1, true)]);
-            isa.0.run_integers(Pack {
-                packed: &mut packed,
-                w: &w,
-                columns: 1,
-                transposed: false,
-                two_digits: true,
-            });
-            let checksum = &mut 0;
-            isa.0.run_integers(Product {
-                out: &mut out,
-                x: &x,
-                packed: &packed,
-                columns: 1,
-                amx: isa.1,
-                checksum,
-            });
-            assert_eq!(*checksum, crate::checksum::words(&out));
+            let out = product_by(isa, &x, &w, 1, false);
             assert_eq!(out, [sign * 127.0 * 127.0 * MOST_INNER as f32], "{isa:?}");
         }
     }

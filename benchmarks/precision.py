@@ -1,16 +1,16 @@
-"""Compares how well `precision = "int8"` learns with float32. Each line printed is JSON.
+"""Compares how well int16 and int8 learn with float32. Each line printed is JSON.
 
     .venv/bin/python benchmarks/precision.py learn FOLDER STUDY ... [--seeds 0 1 2]
     .venv/bin/python benchmarks/precision.py errors FOLDER STUDY ... [--epochs 20]
 
-`learn` trains at both precisions, and prints each run's least validation loss, the test score
+`learn` trains at each precision, and prints each run's least validation loss, the test score
 there, and the epochs that it took to come within 3% of that seed's least loss in float32.
 `--precisions float32 nudged int8` adds a control: float32 at a rate that is 0.01% higher.
-`errors` trains in float32, and from those weights compares the two precisions' gradients, and
-their embeddings by degree. A slope of 1 means no bias.
+`errors` trains in float32, and from those weights compares the last precision's gradient, and
+its embeddings by degree. A slope of 1 means no bias.
 
-Graphs and runs are kept in FOLDER, so a second call goes on from the first. Put cora.npz and
-pubmed.npz there for the studies of those names.
+Graphs and runs are kept in FOLDER, so a second call goes on from the first. Put cora.npz,
+pubmed.npz and ppi_biogrid.npz there for the studies that use them.
 """
 
 import argparse
@@ -50,6 +50,21 @@ UNTIL_BEST = Training(epochs=200, eval_every=2, patience=20)
 STUDIES = {
     "cora": citation("cora", GCNII(32, 64, dropout=0.6), 0.01),
     "pubmed": citation("pubmed", GCNII(16, 256, dropout=0.5, theta=0.4), 5e-4),
+    "pubmed-small": Study(
+        "pubmed", GCNII(8, 64, dropout=0.5), Adam(lr=0.01, weight_decay=5e-4), UNTIL_BEST
+    ),
+    "proteins": Study(
+        "ppi_biogrid",
+        GCNII(8, 64, dropout=0.3),
+        Adam(lr=0.01),
+        replace(UNTIL_BEST, metric="roc_auc"),
+    ),
+    "links": Study(
+        "cora_links",
+        GCNII(8, 64, dropout=0.1),
+        Adam(lr=0.01),
+        replace(UNTIL_BEST, metric="roc_auc"),
+    ),
     "deep": Study("standin-0.1", GCNII(48, 256), Adam(lr=0.01), UNTIL_BEST),
     "gcnii": Study("standin-0.03", GCNII(32, 128), Adam(lr=0.01), UNTIL_BEST),
     "residual": Study(
@@ -79,12 +94,24 @@ def direct(source: Path) -> None:
     )
 
 
+def hold_out_links(cora: Path, source: Path) -> None:
+    """Makes pairs of Cora's edges, of which 15% leave the graph for validation and test."""
+    graph = np.load(cora)
+    edges = graph["edge_index"]
+    pairs = np.random.default_rng(0).permutation(edges[:, edges[0] < edges[1]], axis=1)
+    val, test, train = np.split(pairs, [pairs.shape[1] // 20, 3 * pairs.shape[1] // 20], axis=1)
+    splits = {"train_edge_index": train, "val_edge_index": val, "test_edge_index": test}
+    np.savez(source, x=graph["x"], edge_index=np.hstack([train, train[::-1]]), **splits)
+
+
 def dataset(folder: Path, graph: str) -> Path:
     kind, _, scale = graph.partition("-")
     path, source = folder / graph, folder / (f"{graph}-source" if scale else f"{graph}.npz")
     if not path.exists():
         if scale:
             standin.write(source, float(scale), mixing=0.2, features=256, seed=0)
+        if kind == "cora_links":
+            hold_out_links(folder / "cora.npz", source)
         if kind == "directed":
             direct(source)
         stratum.Dataset.from_files(source, path, normalize_features=not scale)
@@ -136,7 +163,7 @@ def errors(name: str, options: argparse.Namespace) -> None:
         # One plain step from those weights is their gradient.
         model = replace(study.model, initial_weights=weights)
         step = Study(study.graph, model, stratum.SGD(lr=100.0), Training(epochs=1, eval_every=0))
-        for precision in ("float32", "int8"):
+        for precision in ("float32", options.precisions[-1]):
             run = train(step, folder, Path(scratch, precision), precision=precision)
             after = run.weights()
             steps.append(np.concatenate([(after[k] - before[k]).ravel() for k in sorted(before)]))
@@ -156,7 +183,7 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("studies", nargs="+", choices=list(STUDIES))
     parser.add_argument("--seeds", type=int, nargs="+", default=[0])
-    parser.add_argument("--precisions", nargs="+", default=["float32", "int8"])
+    parser.add_argument("--precisions", nargs="+", default=["float32", "int16", "int8"])
     parser.add_argument("--epochs", type=int, default=20)
     options = parser.parse_args()
     options.folder.mkdir(parents=True, exist_ok=True)

@@ -194,7 +194,7 @@ class Race:
             if is_over(epoch.val_score):
                 raise stratum.StopTraining
 
-        if trainer in ("float32", "int8"):
+        if trainer in ("float32", "int16", "int8"):
             job, began = self.job(module, trainer, optimizer, lr, epochs), time.perf_counter()
             job.train(progress=False, on_epoch=on_epoch)
             return curve

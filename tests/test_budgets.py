@@ -113,7 +113,7 @@ def test_a_fetched_row_may_be_longer_than_a_frame(lab):
     assert job.run.history() == lab.reference(job).history()
 
 
-@pytest.mark.parametrize("precision", ["float32", "int8"])
+@pytest.mark.parametrize("precision", ["float32", "int16", "int8"])
 def test_nans_that_a_model_cleans_do_not_end_its_run(lab, precision):
     arrays = labelled(500)
     arrays["x"][7] = 0

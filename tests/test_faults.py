@@ -84,8 +84,9 @@ def test_faults_among_the_nodes_that_sort_the_scores_change_no_area(lab, job):
     assert len(underway.run.events("epoch_saved")[-1]["val_scores"]) == 3
 
 
-def test_a_killed_node_and_a_frozen_one_change_no_bit_in_int8(lab, job):
-    job.update(model={"hidden_channels": 48}, training={"precision": "int8"})
+@pytest.mark.parametrize("precision", ["int8", "int16"])
+def test_a_killed_node_and_a_frozen_one_change_no_bit_of_rounded_rows(lab, job, precision):
+    job.update(model={"hidden_channels": 48}, training={"precision": precision})
     underway = Underway(lab, job)
     underway.save_more()
     assert underway.stall_after(underway.pids(node=4))

@@ -1,9 +1,10 @@
-"""A run whose rounding to 8 bits loses what matters saves nothing more, and predicts nothing."""
+"""A run whose rounding loses what matters saves nothing more, and predicts nothing."""
 
 import json
 import re
 import signal
 import time
+import tomllib
 
 import numpy as np
 import pytest
@@ -52,6 +53,33 @@ def test_every_plan_ends_with_the_references_verdict(lab, size):
         said = lab.stratum("train", job, code=1, env={"STRATUM_ISA": isa}).stderr
         assert verdict(said) == expected
         assert not job.run.events("epoch_saved")
+
+
+@pytest.mark.parametrize(
+    ("precision", "size", "wider"), [("int8", 100, "int16"), ("int16", 1e5, "float32")]
+)
+def test_the_verdict_gives_the_line_that_mends_it(lab, precision, size, wider):
+    dataset = lab.dataset(graphs.messy())
+    model, training = with_unread_column(lab, dataset, size), {"precision": precision}
+    said = references_verdict(lab, lab.job(dataset, model=model, training=training))
+    job = lab.job(dataset, model=model, training=training, **grid(*GRIDS[2]))
+    assert verdict(lab.stratum("train", job, code=1).stderr) == said
+    line = tomllib.loads(re.search(r"\[training\] (.*), and train it", said)[1])
+    assert line == {"layer_precision": {"encoder": wider, "convs.0": wider}}
+    job = lab.job(dataset, model=model, training=training | line, **grid(*GRIDS[1]))
+    assert lab.train(job).history() == lab.reference(job).history()
+    for options in ([], ["--new-graph", dataset]):
+        lab.stratum("predict", job.run, lab.fresh("out", ".npy"), *options)
+
+
+def test_a_precision_for_a_layer_must_name_one_and_belongs_to_the_run(lab):
+    training = {"layer_precision": {"convs.3": "int8"}}
+    job = lab.job(lab.dataset(graphs.messy()), model=MODEL, training=training, **grid(1, 2))
+    assert "`convs.3`, which is no layer" in lab.stratum("train", job, code=2).stderr
+    lab.train(job.update(training={"layer_precision": {"convs": "int8", "convs.1": "int16"}}))
+    assert job.run.history() == lab.reference(job).history()
+    job.update(training={"layer_precision": {"convs": "int8", "convs.1": "float32"}})
+    assert "layer_precision" in lab.stratum("train", job, code=2).stderr
 
 
 @pytest.mark.parametrize("is_suspended", [False, True])

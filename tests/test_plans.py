@@ -167,7 +167,7 @@ def train_watched(lab: Lab, job: Job, kill_a_node: bool) -> dict:
 @pytest.mark.parametrize(
     ("seed", "precision"),
     [(seed, "float32") for seed in range(RANDOM_JOBS)]
-    + [(seed, "int8") for seed in range(RANDOM_JOBS // 3)],
+    + [(seed, it) for seed in range(RANDOM_JOBS // 3) for it in ("int8", "int16")],
 )
 def test_a_random_job_runs_at_the_tightest_cap_as_predicted(lab, seed, precision):
     draw = random.Random(seed)

@@ -41,7 +41,9 @@ def test_random_tiles_threads_and_hub_thresholds(lab, kind, threads, hub_degree)
     assert_same_bits(lab, job)
 
 
-@pytest.mark.parametrize(("kind", "precision"), [("gcnii", "float32"), ("sage", "int8")])
+@pytest.mark.parametrize(
+    ("kind", "precision"), [("gcnii", "float32"), ("sage", "int8"), ("gcn", "int16")]
+)
 def test_mirrors_that_the_planner_lists(lab, kind, precision):
     tables = grid(5, 2, {"random_tiles": 1}, machines=5, link_rate="100Mbit/s")
     job = lab.job(
@@ -54,7 +56,7 @@ def test_mirrors_that_the_planner_lists(lab, kind, precision):
     assert json.loads((job.run.folder / "plan.json").read_text())["listed_vertices"] > 0
 
 
-@pytest.mark.parametrize("precision", ["float32", "int8"])
+@pytest.mark.parametrize("precision", ["float32", "int16", "int8"])
 def test_delta_coding_is_chosen_for_slow_links_and_sends_less(lab, precision):
     dataset, sent = lab.fresh("dataset"), []
     lab.stratum("generate", dataset, "--vertices=6000", "--edges=60000", "--mixing=1")
@@ -126,7 +128,12 @@ def test_encrypted_links(lab):
 
 @pytest.mark.parametrize(
     ("kind", "precision"),
-    [*((kind, "float32") for kind in MODELS), ("gcnii", "int8"), ("sage", "int8")],
+    [
+        *((kind, "float32") for kind in MODELS),
+        ("gcnii", "int8"),
+        ("sage", "int8"),
+        ("gcnii", "int16"),
+    ],
 )
 def test_machines_with_different_instructions(lab, kind, precision):
     tables = grid(3, 2, HUBS, machines=3, launcher="manual", listen="127.0.0.1:0")

@@ -28,6 +28,7 @@ if TYPE_CHECKING:
     import torch
 
 
+Precision = Literal["float32", "int16", "int8"]
 Metric = (
     Literal["accuracy", "f1", "macro_f1", "roc_auc", "average_precision", "r2", "mrr"]
     | Literal["hits@1", "hits@3", "hits@10", "hits@20", "hits@50", "hits@100"]
@@ -44,13 +45,15 @@ class Training:
     `metric`. `patience` stops a run at the first evaluation that comes that many epochs or more
     after it. `class_weights` is torch's `weight` for classes, or `pos_weight` for multi-label.
     `metrics` are reported beside `metric`, in each epoch's `val_scores` and `test_scores`.
+    `layer_precision` gives some layers another precision, as in `{"convs.3": "int16"}`.
     `loss`, `negatives` and `eval_negatives` are for link prediction.
     """
 
     epochs: int = 100
     batches_per_epoch: int = 1
     staleness: int = 0
-    precision: Literal["float32", "int8"] = "float32"
+    precision: Precision = "float32"
+    layer_precision: Mapping[str, Precision] | None = None
     seed: int = 0
     save_every: int = 1
     eval_every: int = 10

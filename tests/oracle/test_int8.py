@@ -27,10 +27,10 @@ def copied(graph: graphs.Graph, copies: int) -> graphs.Graph:
     return graph | {"edge_index": edge_index, "x": (graph["x"] * jitter).astype(np.float32)}
 
 
-def errors_of(name, copies, tmp_path) -> tuple[dict[str, float], TorchLoop]:
+def errors_of(name, copies, tmp_path, precision="int8") -> tuple[dict[str, float], TorchLoop]:
     graph = copied(graphs.MAKERS[CASES[name].graphs[0]](), copies)
     dataset = stratum.Dataset.from_arrays(tmp_path / "data", **graph)
-    training = stratum.Training(epochs=1, eval_every=0, precision="int8")
+    training = stratum.Training(epochs=1, eval_every=0, precision=precision)
     job = stratum.Job(dataset, tmp_path / "run", CASES[name].model(), GRADIENT_PROBE, training)
     run = job.reference(job.run)
     loop = TorchLoop(run.to_pyg(epoch=0), graph, job)
@@ -42,6 +42,12 @@ def errors_of(name, copies, tmp_path) -> tuple[dict[str, float], TorchLoop]:
 def test_each_layers_gradient_is_near_float64s(tmp_path, name, copies):
     errors, _ = errors_of(name, copies, tmp_path)
     assert max(errors.values()) <= MOST_ERROR_BY_COPIES[copies], errors
+
+
+@pytest.mark.parametrize("name", sorted(CASES))
+def test_in_int16_it_is_much_nearer(tmp_path, name):
+    errors, _ = errors_of(name, 1, tmp_path, "int16")
+    assert max(errors.values()) <= MOST_ERROR_BY_COPIES[1] / 10, errors
 
 
 def test_sharp_attention_loses_no_more_than_8_bit_rows_cost_it_in_torch(tmp_path):

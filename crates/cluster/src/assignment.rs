@@ -263,6 +263,7 @@ impl Subject {
                 "batches_per_epoch": training.batches_per_epoch,
                 "staleness": self.job.staleness_bound(),
                 "precision": training.precision,
+                "layer_precision": training.layer_precision,
                 "seed": training.seed,
                 "class_weights": training.class_weights,
                 "loss": self.dataset.pairs.as_ref().map(|_| training.link_loss()),
@@ -408,7 +409,7 @@ impl Assignment {
             return None;
         }
         let (training, layers) = (&job.training, plan.layers[plan.cell_of(node).1.index()].clone());
-        let tape = Tape::for_labels(model, training.precision, meta.labels);
+        let tape = Tape::for_job(model, training, meta.labels);
         let program = Program::compile(model, &tape, layers, &plan.stash);
         let workload = Workload { meta, model, training, optimizer: &job.optimizer, tls: job.cluster.tls() };
         let bytes = workload.demand(plan, node, &program).budget().memory_bytes();

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use stratum_base::{ByteSize, Refused, bad_input, peak_resident_bytes, warn};
-use stratum_job::{ClusterSpec, Job, Precision};
+use stratum_job::{ClusterSpec, Job};
 use stratum_model::{Model, Reference, shard};
 use stratum_protocol::store::{Checksum, Manifest, Store, shard_path};
 use stratum_protocol::{CommitLog, Facts, Record, Training};
@@ -36,7 +36,7 @@ pub fn train_alone(
     let predecessor =
         from.map(|run| Predecessor::open(run, inherited.map(|it| it.epoch), &subject)).transpose()?;
     let model = subject.model;
-    check_memory(&model, job.training.precision, dataset.meta().vertices)?;
+    check_memory(Reference::least_memory_bytes(&model, &job.training, dataset.meta()))?;
     // Set beside a run's results, a reference can show what was done to a dataset, so it still trains.
     match stratum_supply::check_genuine(&job.dataset, &|| Ok(())) {
         Ok(checked) if checked.covers(&dataset) => {}
@@ -99,8 +99,7 @@ pub fn train_alone(
     }
 }
 
-fn check_memory(model: &Model, precision: Precision, vertices: u64) -> Result<(), Refused> {
-    let needed_bytes = Reference::least_memory_bytes(model, precision, vertices);
+fn check_memory(needed_bytes: u64) -> Result<(), Refused> {
     let available_bytes = stratum_planner::available_memory_bytes();
     if needed_bytes <= available_bytes {
         return Ok(());

@@ -436,14 +436,30 @@ impl std::fmt::Display for Metric {
 }
 
 /// How the rows that training sums, stashes, hands on and multiplies are held. Weights are always float32.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The wider comes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Precision {
     /// As float32.
     #[default]
     Float32,
-    /// As 8-bit integers with a scale for each row, wherever a value can bear it.
+    /// As 16-bit integers with a scale for each row, wherever a value can bear it. Products are float32.
+    Int16,
+    /// The same with 8 bits, in products too.
     Int8,
+}
+
+impl Precision {
+    /// Those with fewer bits, in order.
+    pub fn narrower(self) -> impl Iterator<Item = Self> {
+        [Self::Int16, Self::Int8].into_iter().filter(move |&other| other > self)
+    }
+}
+
+impl std::fmt::Display for Precision {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
 }
 
 /// What makes an epoch the best.
@@ -468,8 +484,11 @@ pub struct TrainingSpec {
     /// Batch `t` uses version `max(0, t - staleness)` of the weights. A forecast also reads the version before that, so
     /// with `predict_weights` this is one less than the job file says: see [`Job::staleness_bound`](crate::Job::staleness_bound).
     pub staleness: u64,
-    /// How rows are held. At either precision, every plan gives the same bits.
+    /// How rows are held. At any precision, every plan gives the same bits.
     pub precision: Precision,
+    /// Another precision for some layers, by names such as `convs.3` or `convs`. The longest match wins.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub layer_precision: Option<BTreeMap<String, Precision>>,
     /// Keys the initial weights, dropout and the batches.
     pub seed: u64,
     /// Saves every this many epochs, and the last.
@@ -511,6 +530,7 @@ impl Default for TrainingSpec {
             batches_per_epoch: 1,
             staleness: 0,
             precision: Precision::Float32,
+            layer_precision: None,
             seed: 0,
             save_every: 1,
             eval_every: 10,
@@ -530,6 +550,12 @@ impl Default for TrainingSpec {
 }
 
 impl TrainingSpec {
+    /// Whether any layer's rows may be rounded.
+    pub fn rounds(&self) -> bool {
+        let of_layers = self.layer_precision.iter().flat_map(BTreeMap::values);
+        of_layers.chain([&self.precision]).any(|&it| it != Precision::Float32)
+    }
+
     /// The loss, if the dataset has pairs.
     pub fn link_loss(&self) -> LinkLoss {
         let ranks = self.metric.is_none_or(Metric::ranks);

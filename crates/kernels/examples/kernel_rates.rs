@@ -4,8 +4,9 @@ use std::time::Instant;
 
 use stratum_kernels::neighbours::{Scale, Sources};
 use stratum_kernels::packing::{self, Packer, Unpacker};
+use stratum_kernels::quantized::Bits::Eight;
 use stratum_kernels::random::Stream;
-use stratum_kernels::{Isa, Pages, binned, dense, entries, int8, signs};
+use stratum_kernels::{Isa, Pages, binned, dense, entries, quantized, signs};
 
 const WIDTH: usize = 256;
 
@@ -92,19 +93,23 @@ fn main() -> std::io::Result<()> {
         references.chunks_mut(each).rev().for_each(|it| unpacker.add_to(&mut total, None, Some(it)));
     });
 
-    let mut rows = Pages::new(WIDTH * int8::row_words(WIDTH))?;
-    let mut packed = Pages::new(int8::packed_words(WIDTH, WIDTH))?;
-    time("int8 quantize", tile, || int8::quantize(&mut rows, &x, WIDTH));
-    time("int8 dequantize", tile, || int8::dequantize(&mut out, &rows, WIDTH));
-    time("int8 pack", tile, || int8::pack(&mut packed, &w, WIDTH, true));
-    time("int8 product", 2 * tile * WIDTH, || _ = int8::product(&mut out, &rows, &packed, WIDTH));
-    time("int8 gradient", 2 * tile * WIDTH, || _ = int8::add_gradient(&mut out, &rows, &w, WIDTH, false));
+    let mut rows = Pages::new(WIDTH * Eight.row_words(WIDTH))?;
+    let mut packed = Pages::new(quantized::packed_words(WIDTH, WIDTH))?;
+    time("int8 quantize", tile, || Eight.quantize(&mut rows, &x, WIDTH));
+    time("int8 dequantize", tile, || Eight.dequantize(&mut out, &rows, WIDTH));
+    time("int8 pack", tile, || quantized::pack(&mut packed, &w, WIDTH, true));
+    time("int8 product", 2 * tile * WIDTH, || _ = quantized::product(&mut out, &rows, &packed, WIDTH));
+    time("int8 gradient", 2 * tile * WIDTH, || {
+        _ = quantized::add_gradient(&mut out, &rows, &w, WIDTH, false)
+    });
     let list = Vec::from_iter((0..WIDTH as u32).map(|i| i * 77 % WIDTH as u32));
     let (sources, mut sum) = (Sources { rows: &rows, list: &list }, [0; WIDTH]);
     for (name, degree) in [("int8 gather", 16), ("int8 gather for hubs", 1 << 20)] {
-        let scale = Scale::holding(1.0).for_bytes(degree);
+        let scale = Scale::holding(1.0).for_rounded(Eight, degree);
         time(name, tile, || {
-            (0..WIDTH).step_by(16).for_each(|at| _ = sources.sum_bytes(&mut sum, at..at + 16, scale, None))
+            (0..WIDTH)
+                .step_by(16)
+                .for_each(|at| _ = sources.sum_rounded(Eight, &mut sum, at..at + 16, scale, None))
         });
     }
     Ok(())

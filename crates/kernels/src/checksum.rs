@@ -14,12 +14,6 @@ pub fn words<T: bytemuck::Pod>(data: &[T]) -> u32 {
     sum
 }
 
-/// The checksum of words whose bytes were added up in sixteen lanes, a byte to a lane in turn.
-#[inline(always)]
-pub(crate) fn of_byte_lanes(sums: crate::lanes::Words) -> u32 {
-    sums.iter().zip(0..).fold(0, |all, (sum, lane)| all.wrapping_add(sum << (lane % 4 * 8)))
-}
-
 /// Has `write` fill `out` twice, and returns the checksum of the first filling.
 ///
 /// A checksum taken after the only filling would bless a bit that had flipped meanwhile, or a processor's slip.

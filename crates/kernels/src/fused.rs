@@ -5,8 +5,8 @@
 
 use crate::isa::{Isa, Kernel, Prefetcher, Vector};
 use crate::lanes::{LANES, Lanes, Words};
+use crate::quantized::{Bits, Entry, with_entry};
 use crate::random::Stream;
-use crate::{checksum, int8};
 
 /// How far ahead the rows of a matrix are asked for.
 const WORDS_AHEAD: usize = 2048;
@@ -29,8 +29,8 @@ pub enum Op {
     Fill(Number),
     /// `a = x`
     Load,
-    /// The same from 8-bit rows.
-    LoadBytes,
+    /// The same from rounded rows.
+    LoadRounded(Bits),
     /// The same from one number a row.
     LoadScalar,
     /// `a = c a`
@@ -41,8 +41,8 @@ pub enum Op {
     Square,
     /// `a = p a + q x`
     Combine(Number, Number),
-    /// The same with 8-bit rows.
-    CombineBytes(Number, Number),
+    /// The same with rounded rows.
+    CombineRounded(Bits, Number, Number),
     /// `a = a x`
     Multiply,
     /// The same with one number a row.
@@ -77,8 +77,8 @@ pub enum Op {
 pub enum Layout {
     /// A float for each entry.
     Floats,
-    /// An [8-bit row](int8).
-    Bytes,
+    /// A [rounded row](crate::quantized).
+    Rounded(Bits),
     /// A bit for each entry.
     Bits,
     /// One word, which is read.
@@ -95,7 +95,7 @@ impl Op {
         Some(match self {
             Op::Fill(_) | Op::Scale(_) | Op::Shift(_) | Op::Square => return None,
             Op::Load | Op::Combine(..) | Op::Multiply | Op::Store => Layout::Floats,
-            Op::LoadBytes | Op::CombineBytes(..) => Layout::Bytes,
+            Op::LoadRounded(bits) | Op::CombineRounded(bits, ..) => Layout::Rounded(bits),
             Op::Gate(_) | Op::Positive => Layout::Bits,
             Op::LoadScalar | Op::MultiplyScalar | Op::Dropout { .. } => Layout::Scalar,
             Op::Peak | Op::Sum => Layout::Total,
@@ -138,7 +138,7 @@ fn run_on(isa: Isa, chain: &[(Op, usize)], buffers: &mut [Buffer], rows: usize, 
 /// An operation at work.
 #[repr(C, align(64))]
 struct Link {
-    /// The sums of the words so far, or for 8-bit rows of their bytes, by lane.
+    /// The sums of the words so far, or for rounded rows of their entries, by lane.
     lane_sums: Words,
     op: Op,
     start: *mut u32,
@@ -170,7 +170,7 @@ impl Link {
         };
         let stride = match layout {
             Layout::Floats => columns,
-            Layout::Bytes => int8::row_words(columns),
+            Layout::Rounded(bits) => bits.row_words(columns),
             Layout::Bits => columns.div_ceil(32),
             Layout::Scalar | Layout::Total => 1,
             Layout::Shared => 0,
@@ -189,7 +189,7 @@ impl Link {
 
     fn checksum(&self) -> u32 {
         self.sum.wrapping_add(match self.op.layout() {
-            Some(Layout::Bytes) => checksum::of_byte_lanes(self.lane_sums),
+            Some(Layout::Rounded(bits)) => bits.checksum_of_lanes(self.lane_sums),
             _ => self.lane_sums.into_iter().fold(0, u32::wrapping_add),
         })
     }
@@ -286,16 +286,17 @@ unsafe fn run_piece<L: Lanes, const N: usize, const SHORT: bool>(
                     if SHORT { L::load_some(floats, used) } else { L::load(&*floats.add($i * LANES).cast()) }
                 };
             }
-            macro_rules! bytes {
-                ($i:ident) => {
+            macro_rules! entries {
+                ($entry:ident, $i:ident) => {{
+                    let entries = start.cast::<$entry>().add(column + $i * LANES);
                     if SHORT {
-                        let words =
-                            L::load_some(start.add(column / 4), L::mask((1 << length.div_ceil(4)) - 1));
-                        L::widen(&*words.words().as_ptr().cast())
+                        let words = (length * size_of::<$entry>()).div_ceil(4);
+                        let words = L::load_some(entries.cast(), L::mask((1 << words) - 1));
+                        $entry::to_lanes::<L>(&*words.words().as_ptr().cast())
                     } else {
-                        L::widen(&*start.add((column + $i * LANES) / 4).cast())
+                        $entry::to_lanes::<L>(&*entries.cast())
                     }
-                };
+                }};
             }
             macro_rules! last_word {
                 () => {{
@@ -321,10 +322,10 @@ unsafe fn run_piece<L: Lanes, const N: usize, const SHORT: bool>(
             match link.op {
                 Op::Fill(c) => a = [L::splat(c.0); N],
                 Op::Load => read!(i, x = floats!(i), x => x),
-                Op::LoadBytes => {
-                    let step = L::splat(last_word!());
-                    read!(i, x = bytes!(i), x.and(L::splat(0xff)) => x.to_floats().mul_floats(step))
-                }
+                Op::LoadRounded(bits) => with_entry!(bits, E => {
+                    let (step, low) = (L::splat(last_word!()), L::splat(E::WIDTH.mask()));
+                    read!(i, x = entries!(E, i), x.and(low) => x.to_floats().mul_floats(step))
+                }),
                 Op::LoadScalar => a = [L::splat(last_word!()); N],
                 Op::Scale(c) => unrolled!(i => a[i] = a[i].mul_floats(L::splat(c.0))),
                 Op::Shift(c) => unrolled!(i => a[i] = a[i].add_floats(L::splat(c.0))),
@@ -333,11 +334,11 @@ unsafe fn run_piece<L: Lanes, const N: usize, const SHORT: bool>(
                     let (p, q) = (L::splat(p.0), L::splat(q.0));
                     read!(i, x = floats!(i), x => a[i].mul_floats(p).add_floats(x.mul_floats(q)))
                 }
-                Op::CombineBytes(p, q) => {
+                Op::CombineRounded(bits, p, q) => with_entry!(bits, E => {
                     let (p, q, step) = (L::splat(p.0), L::splat(q.0), L::splat(last_word!()));
-                    read!(i, x = bytes!(i), x.and(L::splat(0xff))
+                    read!(i, x = entries!(E, i), x.and(L::splat(E::WIDTH.mask()))
                         => a[i].mul_floats(p).add_floats(x.to_floats().mul_floats(step).mul_floats(q)))
-                }
+                }),
                 Op::Multiply => read!(i, x = floats!(i), x => a[i].mul_floats(x)),
                 Op::MultiplyScalar => {
                     let factor = L::splat(last_word!());
@@ -413,7 +414,7 @@ const LANE_NUMBERS: Words = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 1
 mod tests {
     use super::*;
     use crate::random::test_numbers;
-    use crate::{Pages, entries, signs};
+    use crate::{Pages, checksum, entries, signs};
 
     const ROWS: usize = 3;
 
@@ -421,8 +422,8 @@ mod tests {
     fn run_plainly(op: Op, a: &mut [f32], x: &mut [f32], columns: usize) {
         let (before, number) = (a.to_vec(), |it: Number| f32::from_bits(it.0));
         let floats = match op.layout() {
-            Some(Layout::Bytes) => {
-                int8::dequantize(a, x, columns);
+            Some(Layout::Rounded(bits)) => {
+                bits.dequantize(a, x, columns);
                 a.to_vec()
             }
             Some(Layout::Scalar) => x.iter().flat_map(|&x| vec![x; columns]).collect(),
@@ -431,11 +432,11 @@ mod tests {
         };
         match op {
             Op::Fill(c) => a.fill(number(c)),
-            Op::Load | Op::LoadBytes | Op::LoadScalar => a.copy_from_slice(&floats),
+            Op::Load | Op::LoadRounded(_) | Op::LoadScalar => a.copy_from_slice(&floats),
             Op::Scale(c) => entries::map(a, &before, |a| number(c) * a),
             Op::Shift(c) => entries::map(a, &before, |a| a + number(c)),
             Op::Square => entries::map(a, &before, |a| a * a),
-            Op::Combine(p, q) | Op::CombineBytes(p, q) => {
+            Op::Combine(p, q) | Op::CombineRounded(_, p, q) => {
                 entries::zip(a, &before, &floats, |a, x| number(p) * a + number(q) * x)
             }
             Op::Multiply | Op::MultiplyScalar | Op::Gain => entries::zip(a, &before, &floats, |a, x| a * x),
@@ -455,7 +456,7 @@ mod tests {
 
     fn buffer_for(op: Op, seed: u64, columns: usize) -> Vec<f32> {
         let words = match op.layout() {
-            Some(Layout::Bytes) => return int8::test_rows(seed, ROWS, columns),
+            Some(Layout::Rounded(bits)) => return bits.test_rows(seed, ROWS, columns),
             Some(Layout::Bits) => ROWS * columns.div_ceil(32),
             Some(Layout::Scalar | Layout::Total) => ROWS,
             Some(Layout::Shared) => columns,
@@ -477,9 +478,19 @@ mod tests {
         use Op::*;
         let ((threshold, scale), [p, q]) = (entries::dropout_rule(0.3), [0.9, -0.37].map(Number::from));
         let dropout = Dropout { threshold, scale: scale.into(), stream: Stream::new(1) };
-        let chains: [&[Op]; 4] = [
+        let chains: [&[Op]; 5] = [
             &[Load, MultiplyScalar, Combine(p, q), Store, Positive, Gate(q), dropout, Shift(p), Peak, Store],
-            &[LoadBytes, Gain, Bias, CombineBytes(p, q), Multiply, Shift(q), Sum, Store],
+            &[LoadRounded(Bits::Sixteen), CombineRounded(Bits::Sixteen, p, q), Store],
+            &[
+                LoadRounded(Bits::Eight),
+                Gain,
+                Bias,
+                CombineRounded(Bits::Eight, p, q),
+                Multiply,
+                Shift(q),
+                Sum,
+                Store,
+            ],
             &[LoadScalar, Scale(q), Square, Positive, Store],
             &[Fill(q), Peak, Store],
         ];

@@ -9,6 +9,9 @@ pub(crate) type Words = [u32; LANES];
 /// One signed byte for each lane.
 pub(crate) type Bytes = [i8; LANES];
 
+/// A 16-bit integer for each lane.
+pub(crate) type Shorts = [i16; LANES];
+
 /// The lanes in registers. A shift by 32 or more gives zero.
 ///
 /// # Safety
@@ -25,6 +28,9 @@ pub(crate) trait Lanes: Copy {
     unsafe fn differing(bytes: &Bytes, from: i8) -> u16;
     /// Each lane as the nearest signed byte.
     unsafe fn narrow(self) -> Bytes;
+    /// The same two for 16-bit integers.
+    unsafe fn widen_i16(from: &Shorts) -> Self;
+    unsafe fn narrow_i16(self) -> Shorts;
     unsafe fn add(self, other: Self) -> Self;
     unsafe fn mul(self, other: Self) -> Self;
     unsafe fn sub(self, other: Self) -> Self;
@@ -102,6 +108,8 @@ impl Lanes for Words {
         fn words(self) -> Words { self }
         fn widen(from: &Bytes) -> Self { each(|i| from[i] as u32) }
         fn differing(bytes: &Bytes, from: i8) -> u16 { (0..LANES).map(|i| u16::from(bytes[i] != from) << i).sum() }
+        fn widen_i16(from: &Shorts) -> Self { each(|i| from[i] as u32) }
+        fn narrow_i16(self) -> Shorts { self.map(|x| (x as i32).clamp(-32_768, 32_767) as i16) }
         fn narrow(self) -> Bytes { self.map(|x| (x as i32).clamp(-128, 127) as i8) }
         fn add(self, other: Self) -> Self { each(|i| self[i].wrapping_add(other[i])) }
         fn mul(self, other: Self) -> Self { each(|i| self[i].wrapping_mul(other[i])) }
@@ -155,7 +163,7 @@ mod x86 {
     use std::arch::x86_64::*;
     use std::mem::transmute;
 
-    use super::{Bytes, Lanes, Words, rank};
+    use super::{Bytes, Lanes, Shorts, Words, rank};
 
     impl Lanes for __m512i {
         type Mask = u16;
@@ -166,6 +174,8 @@ mod x86 {
             fn words(self) -> Words { transmute::<Self, Words>(self) }
             fn widen(from: &Bytes) -> Self { _mm512_cvtepi8_epi32(_mm_loadu_si128(from.as_ptr().cast())) }
             fn differing(bytes: &Bytes, from: i8) -> u16 { <[__m256i; 2]>::differing(bytes, from) }
+            fn widen_i16(from: &Shorts) -> Self { _mm512_cvtepi16_epi32(_mm256_loadu_si256(from.as_ptr().cast())) }
+            fn narrow_i16(self) -> Shorts { transmute::<__m256i, Shorts>(_mm512_cvtsepi32_epi16(self)) }
             fn narrow(self) -> Bytes { transmute::<__m128i, Bytes>(_mm512_cvtsepi32_epi8(self)) }
             fn add(self, other: Self) -> Self { _mm512_add_epi32(self, other) }
             fn mul(self, other: Self) -> Self { _mm512_mullo_epi32(self, other) }
@@ -243,6 +253,14 @@ mod x86 {
             }
             fn differing(bytes: &Bytes, from: i8) -> u16 {
                 !_mm_movemask_epi8(_mm_cmpeq_epi8(_mm_loadu_si128(bytes.as_ptr().cast()), _mm_set1_epi8(from))) as u16
+            }
+            fn widen_i16(from: &Shorts) -> Self {
+                let eights = halves!(_mm_loadu_si128, [from.as_ptr().cast(), from.as_ptr().add(8).cast()]);
+                halves!(_mm256_cvtepi16_epi32, eights)
+            }
+            fn narrow_i16(self) -> Shorts {
+                let shorts = _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packs_epi32(self[0], self[1]));
+                transmute::<__m256i, Shorts>(shorts)
             }
             fn narrow(self) -> Bytes {
                 let shorts = _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packs_epi32(self[0], self[1]));

@@ -8,6 +8,7 @@ use std::ops::Range;
 use crate::checksum::{CHECKED_AT_ONCE, Halves};
 use crate::isa::{Isa, Kernel, Prefetcher, Vector, vectorized};
 use crate::packing::Wanted;
+use crate::quantized::Bits;
 
 /// A term's magnitude is under 2 to this power, in units of its scale.
 pub(crate) const TERM_BITS: u32 = 25;
@@ -54,13 +55,14 @@ impl Scale {
         (self.0 - before.0).into()
     }
 
-    /// The coarser scale on which a vertex of this degree sums 8-bit rows.
+    /// The coarser scale on which a vertex of this degree sums rounded rows.
     ///
     /// A term takes 8 bits with its sign, and one more each time the degree doubles beyond 32. Otherwise
-    /// one large term would round a hub's many small ones to nothing.
+    /// one large term would round a hub's many small ones to nothing. It never has fewer bits than the rows.
     #[inline]
-    pub fn for_bytes(self, degree: u32) -> Self {
-        let coarser = self.0.saturating_add((TERM_BITS - byte_term_bits(degree)) as u8);
+    pub fn for_rounded(self, bits: Bits, degree: u32) -> Self {
+        let term_bits = byte_term_bits(degree).max(bits as u32 - 1);
+        let coarser = self.0.saturating_add((TERM_BITS - term_bits) as u8);
         Self(coarser.min(u8::MAX - 1).max(self.0))
     }
 

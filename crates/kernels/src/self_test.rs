@@ -5,8 +5,9 @@ use std::sync::LazyLock;
 use bytemuck::Zeroable;
 
 use crate::neighbours::{Scale, Sources};
+use crate::quantized::Bits::Eight;
 use crate::random::{Stream, test_numbers};
-use crate::{binned, checksum, dense, entries, int8};
+use crate::{binned, checksum, dense, entries, quantized};
 
 const KNOWN: [u32; 5] = [167444257, 78554942, 3609505821, 3896828167, 3606574793];
 
@@ -18,7 +19,7 @@ static INPUTS: LazyLock<[Vec<f32>; 2]> =
 
 /// Whether each kind of kernel gives, on this processor, what it gives on all others.
 pub fn computes_known_bits() -> bool {
-    fingerprint() == KNOWN && int8::amx_is_sound()
+    fingerprint() == KNOWN && quantized::amx_is_sound()
 }
 
 fn fingerprint() -> [u32; 5] {
@@ -52,15 +53,17 @@ fn fingerprint() -> [u32; 5] {
 /// The same for the kernels on 8-bit rows, which use other parts of the processor.
 fn bytes(weights: &[f32]) -> u32 {
     const ROWS: usize = 11;
-    let (rows, mut packed) = (int8::test_rows(1, ROWS, WIDTH), vec![0.0; int8::packed_words(WIDTH, WIDTH)]);
+    let (rows, mut packed) =
+        (Eight.test_rows(1, ROWS, WIDTH), vec![0.0; quantized::packed_words(WIDTH, WIDTH)]);
     let (mut product, mut gradient, mut sum) = ([0.0; ROWS * WIDTH], weights.to_vec(), [0; WIDTH]);
-    int8::pack(&mut packed, weights, WIDTH, false);
-    int8::product(&mut product, &rows, &packed, WIDTH);
-    int8::add_gradient(&mut gradient, &rows, &product, WIDTH, false);
-    Sources { rows: &rows, list: &[3, 1, 4, 0, 5, 9] }.sum_bytes(
+    quantized::pack(&mut packed, weights, WIDTH, false);
+    quantized::product(&mut product, &rows, &packed, WIDTH);
+    quantized::add_gradient(&mut gradient, &rows, &product, WIDTH, false);
+    Sources { rows: &rows, list: &[3, 1, 4, 0, 5, 9] }.sum_rounded(
+        Eight,
         &mut sum,
         0..6,
-        Scale::holding(1.0).for_bytes(6),
+        Scale::holding(1.0).for_rounded(Eight, 6),
         None,
     );
     checksum::words(&gradient).wrapping_add(checksum::words(&sum))

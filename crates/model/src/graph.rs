@@ -64,6 +64,11 @@ pub struct Parameter {
     pub uneven: bool,
 }
 
+/// Whether `name` is `start`, or is in the module of that name.
+pub(crate) fn is_within(name: &str, start: &str) -> bool {
+    name.strip_prefix(start).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
+}
+
 impl Parameter {
     /// How many numbers it holds.
     pub fn entries(&self) -> usize {
@@ -72,7 +77,7 @@ impl Parameter {
 
     /// Whether its name is `start`, or it is in the module of that name.
     pub fn is_in(&self, start: &str) -> bool {
-        self.name.strip_prefix(start).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
+        is_within(&self.name, start)
     }
 
     /// Whether it is taken from the job's `initial_weights`, and not drawn.

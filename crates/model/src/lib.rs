@@ -42,7 +42,7 @@ pub use objective::Objective;
 pub use ops::{Degree, Edges, Loops, Op, OpNode, Param, Unary, Value};
 pub use optimizer::Optimizer;
 pub use packed::Packed;
-pub use precision::{Type, Types, for_results as precision_for_results, spares_frozen};
+pub use precision::{Type, Types, rounds_results, spares_frozen};
 pub use reference::Reference;
 pub use scores::Scores;
 pub use state::{Digests, State};

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use stratum_base::{Corrupt, progress};
-use stratum_kernels::{Pages, checksum, dense, int8};
+use stratum_kernels::{Pages, checksum, dense, quantized};
 
 use crate::graph::Model;
 use crate::ops::{Op, OpNode, Param};
@@ -34,7 +34,7 @@ fn matrix_of(model: &Model, node: &OpNode) -> Option<(Key, usize)> {
     let inner = model.parameters[weight.0].entries() / node.width;
     let words = match node.types.operand {
         Type::Float32 => dense::packed_words(inner, node.width),
-        Type::Int8 => int8::packed_words(inner, node.width),
+        _ => quantized::packed_words(inner, node.width),
     };
     Some(((weight, transposed, node.types.operand), words))
 }
@@ -71,8 +71,8 @@ impl Packed {
                     dense::pack(packed, matrix, node.width, transposed);
                     checksum::words(matrix)
                 }
-                Type::Int8 => {
-                    checksum::twice(packed, |packed| int8::pack(packed, matrix, node.width, transposed))
+                _ => {
+                    checksum::twice(packed, |packed| quantized::pack(packed, matrix, node.width, transposed))
                 }
             });
             self.places.push(Place { key, words: start..start + words, checksum });

@@ -1,15 +1,17 @@
 //! The type of every value on the tape, and of every operation's first operand.
 //!
 //! The compiler, the budget, the planner and the reference all read these, and none knows the job's precision.
-//! With `precision = "int8"`, products and sums over neighbours round their operand, and a value that outlives
-//! its pass is rounded once for all of its readers. Whatever is not named here stays float32.
+//! In int8, products and sums over neighbours round their operand, and a value that outlives its pass is rounded once
+//! for all of its readers. Whatever is not named here stays float32. int16 widens the same values, but for products'.
 
+use anyhow::Result;
+use stratum_base::bad_input;
 use stratum_graph::Labels;
-use stratum_job::Precision;
-use stratum_kernels::int8;
+use stratum_job::{Precision, TrainingSpec};
+use stratum_kernels::quantized::{self, Bits};
 
 use crate::balance::{balanced, magnified};
-use crate::graph::{Model, Parameter, Role};
+use crate::graph::{Model, Parameter, Role, is_within};
 use crate::messages::Attention;
 use crate::ops::{Op, OpNode, Unary, Value};
 use crate::tape::Tape;
@@ -17,23 +19,36 @@ use crate::tape::Tape;
 /// Narrower values are degrees, scores and statistics. They cost little, and many are divided by.
 const LEAST_COLUMNS: usize = 16;
 
-/// How a row is held.
+/// How a row is held. The wider comes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Type {
     /// A 32-bit word for each column.
     #[default]
     Float32,
-    /// An 8-bit integer for each column, and one scale: see [`stratum_kernels::int8`].
+    /// A 16-bit integer for each column, and one scale: see [`quantized`].
+    Int16,
+    /// The same with 8 bits.
     Int8,
 }
 
 impl Type {
+    /// The width of its integers, if it is rounded.
+    pub fn bits(self) -> Option<Bits> {
+        match self {
+            Type::Float32 => None,
+            Type::Int16 => Some(Bits::Sixteen),
+            Type::Int8 => Some(Bits::Eight),
+        }
+    }
+
+    /// Whether it is one of the integers.
+    pub fn is_rounded(self) -> bool {
+        self != Type::Float32
+    }
+
     /// The 32-bit words in a row of so many columns.
     pub fn words(self, columns: usize) -> usize {
-        match self {
-            Type::Float32 => columns,
-            Type::Int8 => int8::row_words(columns),
-        }
+        self.bits().map_or(columns, |bits| bits.row_words(columns))
     }
 
     fn int8_if(rounded: bool) -> Self {
@@ -51,21 +66,71 @@ pub struct Types {
 }
 
 impl Types {
+    /// The width that a conversion goes to or from. None goes between two widths.
+    pub fn converted_bits(self) -> Bits {
+        self.result.max(self.operand).bits().expect("one side is rounded")
+    }
+
     /// What it takes an input as.
     pub fn input(self, position: usize) -> Type {
         if position == 0 { self.operand } else { Type::Float32 }
     }
 }
 
-/// The precision of a job's scores and predictions. Rounding averages out of a gradient, and seldom changes a class,
-/// but it would leave each number of a regression two or three digits.
-pub fn for_results(precision: Precision, labels: Labels) -> Precision {
-    if matches!(labels, Labels::Regression(_)) { Precision::Float32 } else { precision }
+/// Whether a job rounds rows for its scores and predictions. Rounding averages out of a gradient, and seldom changes a
+/// class, but it would cost each number of a regression digits.
+pub fn rounds_results(training: &TrainingSpec, labels: Labels) -> bool {
+    training.rounds() && !matches!(labels, Labels::Regression(_))
 }
 
-/// Gives 8-bit types to a tape whose first `forward` nodes are the model's.
-pub(crate) fn choose_int8(nodes: &mut [OpNode], parameters: &[Parameter], forward: usize, embedding: Value) {
-    round_among(&learned(nodes, parameters, forward), nodes, parameters, forward, embedding);
+/// The precision of each layer.
+pub(crate) fn by_layer(model: &Model, training: &TrainingSpec) -> Vec<Precision> {
+    let of = |name: &String| {
+        let named = training.layer_precision.iter().flatten().filter(|(start, _)| is_within(name, start));
+        named.max_by_key(|(start, _)| start.len()).map_or(training.precision, |(_, &precision)| precision)
+    };
+    model.layer_names.iter().map(of).collect()
+}
+
+/// Refuses a precision for a layer that the model lacks.
+pub(crate) fn check_layers(model: &Model, training: &TrainingSpec) -> Result<()> {
+    for (start, _) in training.layer_precision.iter().flatten() {
+        if !model.layer_names.iter().any(|name| is_within(name, start)) {
+            let names = model.layer_names.join(", ");
+            bad_input!(
+                "[training] layer_precision names `{start}`, which is no layer; the model has {names}"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Gives types to a tape whose first `forward` nodes are the model's. `precisions` has each layer's.
+///
+/// A value has the widest precision of the layers that make or read it, so it is never rounded twice.
+pub(crate) fn choose_types(
+    nodes: &mut [OpNode],
+    parameters: &[Parameter],
+    forward: usize,
+    embedding: Value,
+    precisions: &[Precision],
+) {
+    if precisions.iter().all(|&it| it == Precision::Float32) {
+        return;
+    }
+    let mut widest = Vec::from_iter(nodes.iter().map(|node| precisions[node.layer]));
+    for node in nodes.iter() {
+        node.inputs.iter().for_each(|input| widest[input.0] = widest[input.0].min(precisions[node.layer]));
+    }
+    round_among(&learned(nodes, parameters, forward), &widest, nodes, parameters, forward, embedding);
+    for (node, &own) in nodes.iter_mut().zip(&widest) {
+        if node.types.result.is_rounded() && own == Precision::Int16 {
+            node.types.result = Type::Int16;
+        }
+        if node.types.operand.is_rounded() && widest[node.inputs[0].0] == Precision::Int16 {
+            node.types.operand = if node.op.crosses_edges() { Type::Int16 } else { Type::Float32 };
+        }
+    }
 }
 
 /// Whether int8 leaves any value of `model` exact only because no gradient reaches it. Earlier builds rounded those.
@@ -78,13 +143,22 @@ pub fn spares_frozen(model: &Model) -> bool {
     }
     let embedding = if model.evaluation.is_empty() { model.embedding } else { model.output() };
     let mut all_rounded = nodes.clone();
-    round_among(&weighted, &mut all_rounded, &model.parameters, forward, embedding);
-    choose_int8(&mut nodes, &model.parameters, forward, embedding);
+    round_among(
+        &weighted,
+        &vec![Precision::Int8; nodes.len()],
+        &mut all_rounded,
+        &model.parameters,
+        forward,
+        embedding,
+    );
+    choose_types(&mut nodes, &model.parameters, forward, embedding, &vec![Precision::Int8; model.layers()]);
     nodes != all_rounded
 }
 
+/// Marks all that is to be rounded as 8-bit.
 fn round_among(
     learned: &[bool],
+    widest: &[Precision],
     nodes: &mut [OpNode],
     parameters: &[Parameter],
     forward: usize,
@@ -98,8 +172,9 @@ fn round_among(
         let has_units = in_units[at] || node.inputs.iter().any(|input| in_units[input.0]);
         node.layer == head || at < forward && scored[at] || has_units
     };
+    let is_open = |at: usize| learned[at] && widest[at] != Precision::Float32;
     let may_round = |at: usize, node: &OpNode| {
-        learned[at] && !is_exact(at, node) && node.inputs.first().is_some_and(|x| learned[x.0])
+        learned[at] && !is_exact(at, node) && node.inputs.first().is_some_and(|x| is_open(x.0))
     };
     for at in 0..nodes.len() {
         nodes[at].types.operand =
@@ -133,7 +208,7 @@ fn round_among(
             is_sum || is_rescaled || is_stored[at] && (!read_as_floats[at] || bears_it && !residual[at]);
         let is_fetched_for = matches!(node.op, Op::MessagesGradient(_) | Op::Embedding(_));
         node.types.result =
-            Type::int8_if(pays && !is_fetched_for && learned[at] && !is_exact(at, node) && at != embedding.0);
+            Type::int8_if(pays && !is_fetched_for && is_open(at) && !is_exact(at, node) && at != embedding.0);
     }
 }
 
@@ -178,7 +253,7 @@ fn learned(nodes: &[OpNode], parameters: &[Parameter], forward: usize) -> Vec<bo
 
 fn is_wide_product(node: &OpNode, nodes: &[OpNode]) -> bool {
     let width = |position: usize| nodes[node.inputs[position].0].width;
-    let suits = |width| (LEAST_COLUMNS..=int8::MOST_INNER).contains(&width);
+    let suits = |width| (LEAST_COLUMNS..=quantized::MOST_INNER).contains(&width);
     match node.op {
         Op::MatMul { .. } => suits(width(0)) && suits(node.width),
         Op::MatrixGradient { .. } => suits(width(0)) && suits(width(1)),

@@ -20,22 +20,29 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use stratum_base::{Diverged, progress};
+use stratum_job::{Precision, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
-use stratum_kernels::int8::errors;
+use stratum_kernels::quantized::{Bits, errors};
 use stratum_kernels::random::Stream;
 
 use crate::ops::{Op, Param, Value};
-use crate::precision::Type;
+use crate::precision::{self, Type};
 use crate::rows::Rows;
 use crate::{Model, Purpose, Tape, Weights};
 
-/// The harm that a rounding does in a sound model. Estimates read higher, as they charge for exact zeros too.
+/// The harm that 8 bits do in a sound model. Estimates read higher, as they charge for exact zeros too.
 const USUAL_OF_ROWS: f64 = 0.015;
 const USUAL_OF_WEIGHTS: f64 = 0.02;
 const USUAL_ESTIMATE: f64 = 0.03;
 
 /// The most that a batch's roundings may do beyond that. Their squares add up, so more layers never hide a bad one.
 const MOST_EXCESS: f64 = 0.0225;
+
+/// A rounding with more excess than this gets its layer widened in the advice.
+const BLAMED_EXCESS: f64 = MOST_EXCESS / 4.0;
+
+/// If more layers than this lie between the first such and the last, the advice is to widen the whole model.
+const MOST_NAMED: usize = 4;
 
 /// A batch measures at least so many rows, and at least one in [`LONGEST_STRIDE`].
 const LEAST_SAMPLE: u64 = 8192;
@@ -69,9 +76,9 @@ impl Sample {
 pub struct Gauge {
     /// Whether it weighs others' errors. Its sums then begin with the squares of its rows over their peaks.
     weighs: bool,
-    /// Whether its own errors count. `X` and `E` then follow, or for rows that are already rounded, `X` and counts of
-    /// their steps.
-    is_judged: bool,
+    /// What it is rounded to, if its own errors count. `X` and `E` then follow, or for rows that are already rounded,
+    /// `X` and counts of their steps.
+    judged_in: Option<Bits>,
     /// The type that it reads. A value that is rounded row by row is read before that, as float32.
     reads: Type,
     width: usize,
@@ -82,7 +89,7 @@ impl Gauge {
     /// How many sums it has.
     pub fn sums(self) -> usize {
         let losses = if self.reads == Type::Float32 { self.width } else { errors::STEP_SIZES };
-        self.shares() + usize::from(self.is_judged) * (self.width + losses)
+        self.shares() + usize::from(self.judged_in.is_some()) * (self.width + losses)
     }
 
     fn shares(self) -> usize {
@@ -99,16 +106,16 @@ impl Gauge {
         let ((shares, own), words) = (tile_sums.split_at_mut(self.shares()), self.reads.words(self.width));
         let (squares, losses) = own.split_at_mut(self.width.min(own.len()));
         for row in sample.positions(rows).map(|at| &value[at * words..][..words]) {
-            match self.reads {
+            match self.reads.bits() {
                 _ if !self.weighs => {}
-                Type::Float32 => errors::add_squared_steps(shares, row),
-                Type::Int8 => errors::add_squared_entries(shares, row, 1.0),
+                None => errors::add_squared_steps(shares, row),
+                Some(bits) => errors::add_squared_entries(bits, shares, row, 1.0),
             }
-            match self.reads {
-                _ if !self.is_judged => {}
-                Type::Float32 => errors::add_squares_and_errors(squares, losses, row),
-                Type::Int8 => {
-                    errors::add_squared_entries(squares, row, row[words - 1]);
+            match (self.judged_in, self.reads) {
+                (None, _) => {}
+                (Some(bits), Type::Float32) => errors::add_squares_and_errors(bits, squares, losses, row),
+                (Some(bits), _) => {
+                    errors::add_squared_entries(bits, squares, row, row[words - 1]);
                     errors::count_step(losses, row);
                 }
             }
@@ -134,6 +141,7 @@ type Reading = (Value, Type);
 #[derive(Clone, Debug, PartialEq)]
 struct Site {
     layer: usize,
+    bits: Bits,
     rows: Reading,
     /// The gradient of the rows, or of the product.
     gradient: Reading,
@@ -144,6 +152,7 @@ struct Site {
 impl Site {
     fn usual_harm(&self) -> f64 {
         match (self.weights, self.rows.1) {
+            _ if self.bits == Bits::Sixteen => 0.0,
             (Some(_), _) => USUAL_OF_WEIGHTS,
             (None, Type::Float32) => USUAL_OF_ROWS,
             (None, _) => USUAL_ESTIMATE,
@@ -169,7 +178,7 @@ impl Site {
             }
         } else {
             let (squares, losses) = own.split_at(rows.width);
-            let losses = if rows.reads == Type::Int8 { &expected_losses(squares, losses) } else { losses };
+            let losses = if rows.reads.is_rounded() { &expected_losses(squares, losses) } else { losses };
             for ((x, e), g) in squares.iter().zip(losses).zip(gradients) {
                 (lost, whole) = (lost + e * g, whole + x * g);
             }
@@ -200,18 +209,21 @@ impl Rounding {
     /// Finds the rounded values and weights of `layers`. Nothing is rounded that no gradient reaches.
     pub fn of(tape: &Tape, layers: Range<usize>) -> Self {
         let (nodes, mut all) = (&tape.nodes[..tape.forward], Self::default());
-        let mut is_operand = vec![false; nodes.len()];
-        for node in nodes.iter().filter(|node| node.types.operand == Type::Int8) {
-            is_operand[node.inputs[0].0] = true;
+        let mut rounded_to = Vec::from_iter(nodes.iter().map(|node| node.types.result));
+        for node in nodes.iter().filter(|node| node.types.operand.is_rounded()) {
+            rounded_to[node.inputs[0].0] = node.types.operand;
         }
         for (at, node) in nodes.iter().enumerate().filter(|(_, node)| layers.contains(&node.layer)) {
             let Some(gradient) = tape.gradients[at] else { continue };
             let gradient = (gradient, tape.nodes[gradient.0].types.result);
-            let mut add = |rows, weights: Option<_>| {
+            let mut add = |rows, bits, weights: Option<_>| {
                 let gauge = all.gauges.entry(rows).or_default();
-                *(if weights.is_some() { &mut gauge.weighs } else { &mut gauge.is_judged }) = true;
+                match weights {
+                    Some(_) => gauge.weighs = true,
+                    None => gauge.judged_in = Some(bits),
+                }
                 all.gauges.entry(gradient).or_default().weighs = true;
-                all.sites.push(Site { layer: node.layer, rows, gradient, weights });
+                all.sites.push(Site { layer: node.layer, bits, rows, gradient, weights });
             };
             // A stage has its own layers' values before they are rounded, but for those that it never has as floats.
             let as_read = |value: Value| {
@@ -220,10 +232,10 @@ impl Rounding {
                 (value, if has_floats { Type::Float32 } else { made.types.result })
             };
             if let (&Op::MatMul { weight, transposed }, Type::Int8) = (&node.op, node.types.operand) {
-                add(as_read(node.inputs[0]), Some((weight, transposed)));
+                add(as_read(node.inputs[0]), Bits::Eight, Some((weight, transposed)));
             }
-            if (is_operand[at] || node.types.result == Type::Int8) && !tape.rescales(node) {
-                add(as_read(Value(at)), None);
+            if let Some(bits) = rounded_to[at].bits().filter(|_| !tape.rescales(node)) {
+                add(as_read(Value(at)), bits, None);
             }
         }
         for (&(value, reads), gauge) in &mut all.gauges {
@@ -258,7 +270,11 @@ impl Rounding {
             if !share.is_finite() || share <= site.usual_harm() {
                 continue;
             }
-            harm.excess += share * share - site.usual_harm() * site.usual_harm();
+            let excess = share * share - site.usual_harm() * site.usual_harm();
+            harm.excess += excess;
+            if excess.sqrt() > BLAMED_EXCESS {
+                harm.blamed = [site.layer as u64, harm.blamed[1].max(site.layer as u64 + 1)];
+            }
             if share > harm.worst {
                 let param = site.weights.map_or(u64::MAX, |(param, _)| param.0 as u64);
                 harm = Harm { worst: share, layer: site.layer as u64, param, ..harm };
@@ -278,6 +294,8 @@ pub struct Harm {
     worst: f64,
     layer: u64,
     param: u64,
+    /// The start and the end of the layers that need more bits.
+    blamed: [u64; 2],
 }
 
 impl Harm {
@@ -285,27 +303,56 @@ impl Harm {
     pub const WORDS: usize = size_of::<Self>() / size_of::<f64>();
 
     /// Ends training if a whole batch's is too much.
-    pub fn check_training(self, model: &Model, epoch: u64) -> Result<(), Diverged> {
-        self.check(model, epoch, "the epoch was not saved")
+    pub fn check_training(self, model: &Model, training: &TrainingSpec, epoch: u64) -> Result<(), Diverged> {
+        self.check(model, training, epoch, "the epoch was not saved")
     }
 
     /// The same for a prediction.
-    pub fn check_prediction(self, model: &Model, epoch: u64) -> Result<(), Diverged> {
-        self.check(model, epoch, "nothing was predicted")
+    pub fn check_prediction(
+        self,
+        model: &Model,
+        training: &TrainingSpec,
+        epoch: u64,
+    ) -> Result<(), Diverged> {
+        self.check(model, training, epoch, "nothing was predicted")
     }
 
-    fn check(self, model: &Model, epoch: u64, outcome: &str) -> Result<(), Diverged> {
+    fn check(
+        self,
+        model: &Model,
+        training: &TrainingSpec,
+        epoch: u64,
+        outcome: &str,
+    ) -> Result<(), Diverged> {
         if self.excess.sqrt() <= MOST_EXCESS {
             return Ok(());
         }
         let what = model.parameters.get(self.param as usize).map_or("its rows", |parameter| &parameter.name);
         let [worst, excess, most] = [self.worst, self.excess.sqrt(), MOST_EXCESS].map(|it| 100.0 * it);
         Err(Diverged(format!(
-            "epoch {epoch}, layer {}: rounding {what} to 8 bits loses {worst:.2}% of what the result depends on, and \
+            "epoch {epoch}, layer {}: rounding {what} loses {worst:.2}% of what the result depends on, and \
              all roundings together lose {excess:.2}% more than usual (the limit is {most}%), so {outcome}. \
-             Give the job a new `run` and [training] precision = \"float32\", and train it with `--from OLD_RUN`",
+             Give the job a new `run` and [training] {}, and train it with `--from OLD_RUN`",
             model.layer_name(self.layer as usize),
+            self.remedy(model, training),
         )))
+    }
+
+    /// The line of a job file that gives the blamed layers the next wider precision.
+    fn remedy(self, model: &Model, training: &TrainingSpec) -> String {
+        let wider = |it| if it == Precision::Int8 { Precision::Int16 } else { Precision::Float32 };
+        let (blamed, precisions) =
+            (self.blamed[0] as usize..self.blamed[1] as usize, precision::by_layer(model, training));
+        if !(1..=MOST_NAMED).contains(&blamed.len()) {
+            let others =
+                if training.layer_precision.is_some() { " with no narrower layer_precision" } else { "" };
+            return format!("precision = \"{}\"{others}", wider(precisions[self.layer as usize]));
+        }
+        let mut named = training.layer_precision.clone().unwrap_or_default();
+        named.extend(blamed.map(|layer| (model.layer_name(layer), wider(precisions[layer]))));
+        let named =
+            Vec::from_iter(named.iter().map(|(name, precision)| format!("{name:?} = \"{precision}\"")));
+        format!("layer_precision = {{ {} }}", named.join(", "))
     }
 }
 

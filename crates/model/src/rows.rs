@@ -8,7 +8,7 @@ use std::ops::Range;
 use anyhow::Result;
 use stratum_graph::{Candidate, Dataset, Direction, Meta, TileEdges, Vertex};
 use stratum_kernels::random::Stream;
-use stratum_kernels::{TileSum, binned, checksum, dense, entries, int8, signs};
+use stratum_kernels::{TileSum, binned, checksum, dense, entries, quantized, signs};
 
 use crate::objective::Objective;
 use crate::ops::{Degree, Op, OpNode, Param, Unary};
@@ -198,11 +198,11 @@ pub fn compute(
             }
         }
         (Op::Dropout { .. }, _) => out.copy_from_slice(x),
-        (Op::Quantize, _) => int8::quantize(out, x, width),
-        (Op::Rescale, _) => _ = int8::rescale(out, x, inputs[1]),
-        (Op::Dequantize, _) => int8::dequantize(out, x, width),
-        (Op::Peak, _) if node.types.operand == Type::Int8 => {
-            pairs(out, x, count).for_each(|(out, row)| out.fill(int8::bound(int8::parts(row).1)));
+        (Op::Quantize, _) => node.types.converted_bits().quantize(out, x, width),
+        (Op::Rescale, _) => _ = node.types.converted_bits().rescale(out, x, inputs[1]),
+        (Op::Dequantize, _) => node.types.converted_bits().dequantize(out, x, width),
+        (Op::Peak, _) if node.types.operand.is_rounded() => {
+            pairs(out, x, count).for_each(|(out, row)| out.fill(node.types.converted_bits().bound(row)));
         }
         (Op::Peak, _) => entries::peaks(out, x),
         (Op::Digest, _) => {
@@ -269,7 +269,7 @@ fn multiply(
     let packed = packed.get((weight, transposed, node.types.operand));
     match node.types.operand {
         Type::Float32 => dense::product(out, x, packed, node.width),
-        Type::Int8 => int8::product(out, x, packed, node.width),
+        _ => quantized::product(out, x, packed, node.width),
     }
 }
 
@@ -432,12 +432,12 @@ fn normal_density(x: f32) -> f32 {
 }
 
 /// Adds a tile's next `count` vertices to `tile_sum`, its share of a parameter's gradient, which starts at zero.
-/// All but the last call's vertices are a multiple of [`int8::GROUP_ROWS`].
+/// All but the last call's vertices are a multiple of [`quantized::GROUP_ROWS`].
 /// Returns what that adds to the checksum of `tile_sum`.
 pub fn add_gradient(node: &OpNode, tile_sum: &mut [f32], inputs: &[&[f32]], count: usize) -> u32 {
     match (&node.op, inputs) {
         (&Op::MatrixGradient { transposed, .. }, &[x, dy]) if node.types.operand == Type::Int8 => {
-            int8::add_gradient(tile_sum, x, dy, dy.len() / count, transposed)
+            quantized::add_gradient(tile_sum, x, dy, dy.len() / count, transposed)
         }
         (Op::MatrixGradient { transposed: false, .. }, &[left, right])
         | (Op::MatrixGradient { transposed: true, .. }, &[right, left]) => {
@@ -456,7 +456,7 @@ pub fn add_strip(node: &OpNode, tile: TileSum, inputs: &[&[f32]], count: usize) 
             dense::add_strip(tile, left, right, right.len() / count)
         }
         (&Op::MatrixGradient { transposed, .. }, Type::Int8, &[x, dy]) => {
-            int8::add_strip(tile, x, dy, dy.len() / count, transposed)
+            quantized::add_strip(tile, x, dy, dy.len() / count, transposed)
         }
         _ => tile.add_by(|words| add_gradient(node, words, inputs, count)),
     }

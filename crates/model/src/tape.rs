@@ -4,7 +4,7 @@
 //! here, before any plan exists, so a value that crosses stages is summed alike wherever they are cut.
 
 use stratum_graph::Labels;
-use stratum_job::Precision;
+use stratum_job::{Precision, TrainingSpec};
 
 use crate::balance;
 use crate::formula::{EdgeInput, Formula};
@@ -12,7 +12,7 @@ use crate::graph::{Model, Parameter, Role};
 use crate::loss::Given;
 use crate::messages::{Attention, Side};
 use crate::ops::{Edges, Op, OpNode, Unary, Value};
-use crate::precision::{self, Type};
+use crate::precision;
 use crate::softmax::Softmax;
 
 /// One batch as a straight line of operations: the model's, then its gradient's.
@@ -31,6 +31,10 @@ pub struct Tape {
 impl Tape {
     /// Differentiates `model`, and gives its values their types.
     pub fn new(model: &Model, precision: Precision) -> Self {
+        Self::by_layer(model, &vec![precision; model.layers()])
+    }
+
+    fn by_layer(model: &Model, precisions: &[Precision]) -> Self {
         let forward = model.nodes.len();
         let mut writer = Writer::new(&model.nodes, &model.parameters);
         let seed = writer.apply(
@@ -40,25 +44,24 @@ impl Tape {
         writer.go_back(&model.nodes, seed);
         let Writer { nodes, gradients, .. } = writer;
         if model.evaluation.is_empty() {
-            return Self { gradients, ..Self::typed(model, nodes, forward, precision, model.embedding) };
+            return Self { gradients, ..Self::typed(model, nodes, forward, precisions, model.embedding) };
         }
         let evaluation =
-            Self::typed(model, model.evaluation.clone(), model.evaluation.len(), precision, model.embedding);
+            Self::typed(model, model.evaluation.clone(), model.evaluation.len(), precisions, model.embedding);
         Self {
             evaluation: Some(evaluation.into()),
             gradients,
-            ..Self::typed(model, nodes, forward, precision, model.output())
+            ..Self::typed(model, nodes, forward, precisions, model.output())
         }
     }
 
-    /// The same for a job that trains in `precision`, and is evaluated as its `labels` need.
-    pub fn for_labels(model: &Model, precision: Precision, labels: Labels) -> Self {
-        let (mut tape, evaluated_in) =
-            (Self::new(model, precision), precision::for_results(precision, labels));
-        if evaluated_in != precision {
+    /// The same for a job, which is evaluated as its `labels` need.
+    pub fn for_job(model: &Model, training: &TrainingSpec, labels: Labels) -> Self {
+        let mut tape = Self::by_layer(model, &precision::by_layer(model, training));
+        if training.rounds() && !precision::rounds_results(training, labels) {
             let nodes = model.evaluated().to_vec();
-            let forward = nodes.len();
-            tape.evaluation = Some(Self::typed(model, nodes, forward, evaluated_in, model.embedding).into());
+            let (forward, exact) = (nodes.len(), vec![Precision::Float32; model.layers()]);
+            tape.evaluation = Some(Self::typed(model, nodes, forward, &exact, model.embedding).into());
         }
         tape
     }
@@ -67,21 +70,20 @@ impl Tape {
         model: &Model,
         mut nodes: Vec<OpNode>,
         forward: usize,
-        precision: Precision,
+        precisions: &[Precision],
         embedding: Value,
     ) -> Self {
         balance::choose_scales(&mut nodes, model);
-        if precision == Precision::Int8 {
-            precision::choose_int8(&mut nodes, &model.parameters, forward, embedding);
-        }
+        precision::choose_types(&mut nodes, &model.parameters, forward, embedding, precisions);
         Self { nodes, forward, gradients: Vec::new(), evaluation: None }
     }
 
-    /// Whether a node multiplies 8-bit rows by a number each. That changes their scales alone, and rounds nothing.
+    /// Whether a node multiplies rounded rows by a number each. That changes their scales alone, and rounds nothing.
     pub fn rescales(&self, node: &OpNode) -> bool {
         let input = |position: usize| &self.nodes[node.inputs[position].0];
-        (&node.op, node.types.result) == (&Op::Multiply, Type::Int8)
-            && (input(0).types.result, input(1).width) == (Type::Int8, 1)
+        node.op == Op::Multiply
+            && node.types.result.is_rounded()
+            && (input(0).types.result, input(1).width) == (node.types.result, 1)
     }
 
     /// The tape whose forward part evaluates the model.

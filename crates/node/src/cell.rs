@@ -81,7 +81,7 @@ impl Cell {
         let is_same = dataset.meta().trains_like(&setup.meta);
         ensure!(is_same, "{} is no longer the dataset that the run began with", setup.dataset.display());
         setup.stamp.iter().try_for_each(|stamp| dataset.hold_to(stamp)).map_err(NoDataset)?;
-        let tape = Tape::for_labels(model, training.precision, dataset.meta().labels);
+        let tape = Tape::for_job(model, training, dataset.meta().labels);
         let program = Program::compile(model, &tape, layers.clone(), &plan.stash);
         drop(tape);
         let held = MirrorWidths::of(dataset.meta(), &program);

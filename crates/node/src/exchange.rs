@@ -14,7 +14,7 @@ use stratum_base::{Partition, lock};
 use stratum_kernels::checksum;
 use stratum_kernels::neighbours::Scale;
 use stratum_kernels::packing::Wanted;
-use stratum_model::{Edges, Type, Types};
+use stratum_model::{Edges, Types};
 
 use crate::all_to_all::{FrameId, Made};
 use crate::collective::{Replicas, split};
@@ -209,11 +209,11 @@ impl Exchange<'_> {
                         }
                     })?;
                 }
-                if self.types.operand == Type::Int8 {
+                if let Some(bits) = self.types.operand.bits() {
                     for (scale, vertex) in scales.iter_mut().zip(&self.part.vertices[rows]) {
                         let degree = self.edges.degree(vertex);
                         let degree = self.messages.map_or(degree, |it| it.op.rounding_degree(degree));
-                        check += scale.raise(scale.for_bytes(degree));
+                        check += scale.raise(scale.for_rounded(bits, degree));
                     }
                 }
                 checksum.add(check);

@@ -286,6 +286,7 @@ fn no_bit_that_flips_in_a_threads_hands_changes_the_gradient_unseen() -> Result<
         ("sage", Stash::Recompute, "float32"),
         ("gcnii", Stash::Spill, "float32"),
         ("gcnii", Stash::Keep, "int8"),
+        ("gcnii", Stash::Keep, "int16"),
     ] {
         let job = format!("kind = '{kind}'\ndropout = 0.2\n[training]\nprecision = '{precision}'");
         let [more, unseen] = flips_in_hand(&job, stash, 400)?;
@@ -299,7 +300,7 @@ fn no_bit_that_flips_in_a_threads_hands_changes_the_gradient_unseen() -> Result<
 #[test]
 fn no_bit_that_flips_in_a_total_before_it_has_become_a_row_changes_the_gradient_unseen() -> Result<()> {
     let mut caught = 0;
-    for (width, precision) in [(256, "int8"), (100, "int8"), (100, "float32")] {
+    for (width, precision) in [(256, "int8"), (100, "int8"), (100, "float32"), (100, "int16")] {
         let job = format!("kind = 'gcn'\nhidden_channels = {width}\n[training]\nprecision = '{precision}'");
         let [more, unseen] =
             flips_among(|it| [&it.totals, bytemuck::cast_slice(&it.buffers.wide)], &job, Stash::Keep, 400)?;

@@ -16,8 +16,9 @@ use stratum_graph::testing::InMemoryGraph;
 use stratum_graph::{Labels, Meta};
 use stratum_job::Job;
 use stratum_kernels::binned::Block;
+use stratum_kernels::quantized::Bits::Eight;
 use stratum_kernels::random::Stream;
-use stratum_kernels::{binned, checksum, int8};
+use stratum_kernels::{binned, checksum, quantized};
 use stratum_model::formula::{EdgeInput, Formula};
 use stratum_model::means::{self, Means};
 use stratum_model::{
@@ -440,18 +441,18 @@ fn no_bit_that_flips_in_muons_buffers_changes_its_step_unseen() -> Result<()> {
 #[test]
 fn no_bit_that_flips_in_an_8_bit_gradients_operands_changes_it_unseen() {
     // All rows but the first of each group round to 53, or to 181 with the offset that some instructions need.
-    let (rows, width) = (4 * int8::GROUP_ROWS, 256);
-    let is_peak = |at: usize| (at / width).is_multiple_of(int8::GROUP_ROWS) || at.is_multiple_of(width);
+    let (rows, width) = (4 * quantized::GROUP_ROWS, 256);
+    let is_peak = |at: usize| (at / width).is_multiple_of(quantized::GROUP_ROWS) || at.is_multiple_of(width);
     let dy = Vec::from_iter((0..rows * width).map(|at| if is_peak(at) { 127.0 } else { 53.0 }));
-    let mut x = vec![0.0; rows * int8::row_words(width)];
-    int8::quantize(&mut x, &dy, width);
+    let mut x = vec![0.0; rows * Eight.row_words(width)];
+    Eight.quantize(&mut x, &dy, width);
     let mut out = vec![0.0; width * width];
     assert_all_caught(
         "int8",
         |draws| Strike::FlipOnStack(draws, [0x3535_3535, 0xb5b5_b5b5]),
         || {
             out.fill(0.0);
-            let due = int8::add_gradient(&mut out, &x, &dy, width, false);
+            let due = quantized::add_gradient(&mut out, &x, &dy, width, false);
             anyhow::ensure!(checksum::words(&out) == due);
             Ok(digest(0, &out))
         },
@@ -464,12 +465,12 @@ fn no_bit_that_flips_in_an_8_bit_products_sums_on_the_stack_changes_it_unseen() 
     let width = 256;
     let (floats, mut out) = (vec![1.0; width * width], vec![0.0; width * width]);
     let (mut x, mut packed) =
-        (vec![0.0; width * int8::row_words(width)], vec![0.0; int8::packed_words(width, width)]);
-    int8::quantize(&mut x, &floats, width);
-    int8::pack(&mut packed, &floats, width, false);
+        (vec![0.0; width * Eight.row_words(width)], vec![0.0; quantized::packed_words(width, width)]);
+    Eight.quantize(&mut x, &floats, width);
+    quantized::pack(&mut packed, &floats, width, false);
     let strike = |draws| Strike::FlipOnStack(draws, [127 * (127 + 128) * width as u32; 2]);
     let [_, unseen] = count_strikes("sums", strike, || {
-        let due = int8::product(&mut out, &x, &packed, width);
+        let due = quantized::product(&mut out, &x, &packed, width);
         anyhow::ensure!(checksum::words(&out) == due);
         Ok(due.into())
     });
@@ -482,16 +483,16 @@ fn a_wrong_integer_sum_in_an_8_bit_product_is_nearly_always_caught() {
     let width = 256;
     let (floats, mut out) = (vec![1.0; width * width], vec![0.0; width * width]);
     let (mut x, mut packed) =
-        (vec![0.0; width * int8::row_words(width)], vec![0.0; int8::packed_words(width, width)]);
-    int8::quantize(&mut x, &floats, width);
-    int8::pack(&mut packed, &floats, width, false);
+        (vec![0.0; width * Eight.row_words(width)], vec![0.0; quantized::packed_words(width, width)]);
+    Eight.quantize(&mut x, &floats, width);
+    quantized::pack(&mut packed, &floats, width, false);
     for name in ["product", "gradient"] {
         let [caught, unseen] = count_strikes(name, Strike::FlipInRegister, || {
             let due = if name == "product" {
-                int8::product(&mut out, &x, &packed, width)
+                quantized::product(&mut out, &x, &packed, width)
             } else {
                 out.fill(0.0);
-                int8::add_gradient(&mut out, &x, &floats, width, false)
+                quantized::add_gradient(&mut out, &x, &floats, width, false)
             };
             anyhow::ensure!(checksum::words(&out) == due);
             Ok(due.into())

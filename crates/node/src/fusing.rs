@@ -16,7 +16,7 @@ const LEAST_COLUMNS: usize = 16;
 pub(crate) enum Task {
     /// The instruction in this position of the step.
     Alone(usize),
-    /// Likewise one that rounds to 8 bits, and takes its own checksums.
+    /// Likewise one that rounds to integers, and takes its own checksums.
     Round(usize),
     Chain(Chain),
 }
@@ -133,7 +133,7 @@ impl Fuser<'_> {
                 instructions = &instructions[1..];
                 continue;
             };
-            let (taken, links) = match self.combine_bytes(instructions, &held) {
+            let (taken, links) = match self.combine_rounded(instructions, &held) {
                 Some(links) => (2, links),
                 None => (1, self.links(instruction, &held).expect("it has links").1),
             };
@@ -160,13 +160,13 @@ impl Fuser<'_> {
         tasks
     }
 
-    /// The links of the first two instructions, if they only add 8-bit rows to what is `held`.
-    fn combine_bytes(&self, instructions: &[(usize, &Instruction)], held: &[Place]) -> Option<Vec<Link>> {
+    /// The links of the first two instructions, if they only add rounded rows to what is `held`.
+    fn combine_rounded(&self, instructions: &[(usize, &Instruction)], held: &[Place]) -> Option<Vec<Link>> {
         let [(_, first), (_, second), later @ ..] = instructions else { return None };
         let (Op::Dequantize, Op::Combine(factors)) = (&node_of(first)?.op, &node_of(second)?.op) else {
             return None;
         };
-        let (floats, bytes) = (first.output.filter(|it| it.slot().is_none())?, first.inputs[0]);
+        let (floats, rounded) = (first.output.filter(|it| it.slot().is_none())?, first.inputs[0]);
         let (p, q) = match (&second.inputs[..], &factors[..]) {
             (&[a, x], &[p, q]) | (&[x, a], &[q, p]) if x == floats && a != floats && held.contains(&a) => {
                 (p, q)
@@ -174,9 +174,12 @@ impl Fuser<'_> {
             _ => return None,
         };
         let next_use = later.iter().find(|(_, it)| it.places().any(|place| place == floats));
-        let is_clash = second.output == Some(bytes);
+        let is_clash = second.output == Some(rounded);
         (!is_clash && next_use.is_none_or(|(_, it)| it.output == Some(floats))).then_some(vec![
-            (fused::Op::CombineBytes(p.into(), q.into()), Operand::Place(bytes)),
+            (
+                fused::Op::CombineRounded(node_of(first)?.types.converted_bits(), p.into(), q.into()),
+                Operand::Place(rounded),
+            ),
             (fused::Op::Store, Operand::Place(second.output?)),
         ])
     }
@@ -191,7 +194,7 @@ impl Fuser<'_> {
         let [first, second] = if inputs.get(1).is_some_and(|it| held.contains(it)) { [1, 0] } else { [0, 1] };
         let (loaded, ops, write) = match node.op {
             Op::Constant(value) => (None, vec![(Fill(value.into()), Operand::None)], Store),
-            Op::Dequantize => (None, vec![(LoadBytes, input(0))], Store),
+            Op::Dequantize => (None, vec![(LoadRounded(node.types.converted_bits()), input(0))], Store),
             Op::Spread if width(0) == 1 => (None, vec![(LoadScalar, input(0))], Store),
             Op::Combine(ref factors) if factors.len() == 1 => {
                 (Some(0), vec![(Scale(factors[0].into()), Operand::None)], Store)

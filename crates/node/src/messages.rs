@@ -12,7 +12,7 @@ use stratum_kernels::maximum;
 use stratum_kernels::neighbours::Scale;
 use stratum_kernels::scaled::{self, Terms};
 use stratum_model::formula::STRIP_EDGES;
-use stratum_model::{Attention, Op, Type};
+use stratum_model::{Attention, Op};
 
 use crate::exchange::{Exchange, Scales};
 use crate::pool::Matrix;
@@ -100,10 +100,10 @@ impl Exchange<'_> {
             [self.x].into_iter().chain(winners).for_each(|rows| scaled::fetch(rows, source, words));
         };
         sum.fill(0);
-        self.each_batch(lists, terms, fetch, |terms, own| match winners {
-            Some(winners) => maximum::add_won(sum, terms, [self.x, winners], own[0].to_bits(), scale),
-            None if self.types.operand == Type::Int8 => terms.add_bytes_to(sum, self.x, scale),
-            None => terms.add_to(sum, self.x, scale),
+        self.each_batch(lists, terms, fetch, |terms, own| match (winners, self.types.operand.bits()) {
+            (Some(winners), _) => maximum::add_won(sum, terms, [self.x, winners], own[0].to_bits(), scale),
+            (None, Some(bits)) => terms.add_rounded_to(bits, sum, self.x, scale),
+            (None, None) => terms.add_to(sum, self.x, scale),
         });
     }
 

@@ -7,8 +7,7 @@ use bytemuck::Pod;
 use stratum_base::{Corrupt, Partition, progress};
 use stratum_kernels::neighbours::{self as sums, Finished, NARROW_TERMS, Scale, Sources};
 use stratum_kernels::packing::Packer;
-use stratum_kernels::{checksum, int8, scaled};
-use stratum_model::Type;
+use stratum_kernels::{checksum, scaled};
 use stratum_model::twice::{digest, twice};
 
 use crate::all_to_all::{FrameId, Made, Turns};
@@ -67,7 +66,7 @@ impl Exchange<'_> {
         let mut wide: Vec<_> =
             rows.clone().map(|row| self.is_wide(row).then(|| wide.next()).flatten()).collect();
         let mut check = 0i64;
-        let in_place = self.types.result == Type::Float32;
+        let (in_place, bits) = (!self.types.result.is_rounded(), self.types.result.bits());
         out.overwrite(words, |at, row| {
             if !in_place {
                 scaled::fetch(totals, at + ROWS_AHEAD, width);
@@ -102,18 +101,22 @@ impl Exchange<'_> {
         let (spare, mut is_intact): (&mut [f32], _) = (bytemuck::cast_slice_mut(&mut spare[..width]), true);
         out.fill_sealed(words, |at, row| {
             let (Request { scales, wanted }, wide) = (request(at), wide[at].as_deref());
-            let finished = if in_place {
-                scaled::fetch(row, ROWS_AHEAD, width);
-                sums::finish(row, wide, scales, wanted)
-            } else if wide.is_none() && !self.edges.column_scales && scales[0].is_finite() {
-                scaled::fetch(totals, at + ROWS_AHEAD, width);
-                int8::finish_sum(row, bytemuck::cast_slice(&totals[at * width..][..width]), scales[0])
-            } else {
-                spare.copy_from_slice(&totals[at * width..][..width]);
-                let floats = sums::finish(spare, wide, scales, wanted);
-                let row = checksum::twice(row, |row| int8::quantize(row, spare, width));
-                is_intact &= checksum::words(spare) == floats.row;
-                Finished { row, ..floats }
+            let finished = match bits {
+                None => {
+                    scaled::fetch(row, ROWS_AHEAD, width);
+                    sums::finish(row, wide, scales, wanted)
+                }
+                Some(bits) if wide.is_none() && !self.edges.column_scales && scales[0].is_finite() => {
+                    scaled::fetch(totals, at + ROWS_AHEAD, width);
+                    bits.finish_sum(row, bytemuck::cast_slice(&totals[at * width..][..width]), scales[0])
+                }
+                Some(bits) => {
+                    spare.copy_from_slice(&totals[at * width..][..width]);
+                    let floats = sums::finish(spare, wide, scales, wanted);
+                    let row = checksum::twice(row, |row| bits.quantize(row, spare, width));
+                    is_intact &= checksum::words(spare) == floats.row;
+                    Finished { row, ..floats }
+                }
             };
             check = check.wrapping_sub(finished.total);
             finished.row
@@ -149,7 +152,7 @@ impl Exchange<'_> {
     /// A term that is not finite would overflow its bits. Its scale alone makes the result NaN, so the sum is zero.
     fn narrow_sum_once(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, request: Request) -> i64 {
         let (rows, list, scale) = (self.x, &lists.sources[..], request.scales[0]);
-        match (self.is_plain(), self.types.operand) {
+        match (self.is_plain(), self.types.operand.bits()) {
             _ if self.edges.column_scales => {
                 sum.fill(0);
                 self.column_terms(lists, terms, |terms| terms.add_to(sum, request.scales));
@@ -157,11 +160,13 @@ impl Exchange<'_> {
                 each.for_each(|(sum, scale)| *sum = if scale.is_finite() { *sum } else { 0 });
             }
             _ if !scale.is_finite() => sum.fill(0),
-            (true, Type::Float32) if self.is_sparse => {
+            (true, None) if self.is_sparse => {
                 return Sources { rows, list }.sum_sparse(sum, terms, scale, request.wanted, self.peaks);
             }
-            (true, Type::Float32) => return Sources { rows, list }.sum(sum, terms, scale, request.wanted),
-            (true, Type::Int8) => return Sources { rows, list }.sum_bytes(sum, terms, scale, request.wanted),
+            (true, None) => return Sources { rows, list }.sum(sum, terms, scale, request.wanted),
+            (true, Some(bits)) => {
+                return Sources { rows, list }.sum_rounded(bits, sum, terms, scale, request.wanted);
+            }
             (false, _) => self.scaled_sum(sum, lists, terms, scale),
         }
         sums::keep(sum, request.wanted)

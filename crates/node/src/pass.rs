@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use stratum_base::{lock, progress};
-use stratum_kernels::{TileSum, binned, checksum, int8};
+use stratum_kernels::{TileSum, binned, checksum};
 use stratum_model::means::{self, Means};
 use stratum_model::rounding::{Gauge, Sample};
 use stratum_model::rows::{self, Context, Rows};
@@ -62,13 +62,14 @@ impl Prediction {
 /// Runs a [`Task::Round`].
 fn round(instruction: &Instruction, block: &mut Block) -> Result<()> {
     let (output, count) = (instruction.output.expect("it has a result"), block.strip.len());
-    let mut found = [0; 2];
+    let Work::Compute(node) = &instruction.work else { unreachable!("it rounds") };
+    let (bits, mut found) = (node.types.converted_bits(), [0; 2]);
     block.write(output, |block, out| {
         let x = block.peek(instruction.inputs[0]);
         let written;
         match instruction.inputs.get(1) {
-            None => [written, found[0]] = int8::quantize_checked(out, x, x.len() / count),
-            Some(&factors) => [written, found[0], found[1]] = int8::rescale(out, x, block.peek(factors)),
+            None => [written, found[0]] = bits.quantize_checked(out, x, x.len() / count),
+            Some(&factors) => [written, found[0], found[1]] = bits.rescale(out, x, block.peek(factors)),
         }
         Ok(written)
     })?;

@@ -6,11 +6,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use stratum_base::{Stage, peak_resident_bytes, progress};
-use stratum_job::Precision;
 use stratum_kernels::{binned, checksum};
 use stratum_model::means::{self, Means};
 use stratum_model::rounding::Harm;
-use stratum_model::{Scores, diverged, precision_for_results, shard};
+use stratum_model::{Scores, diverged, rounds_results, shard};
 use stratum_plan::{Action, epochs_in_flight, schedule};
 
 use crate::cell::{Cell, Memory};
@@ -300,8 +299,7 @@ impl<'a> Trainer<'a> {
         }
         (*table_checksum, self.memory.means) = (0, means);
         let layers = if self.clips() { model.layers() } else { 0 };
-        let harm_words =
-            if self.cell.setup.training.precision == Precision::Float32 { 0 } else { Harm::WORDS };
+        let harm_words = if self.cell.setup.training.rounds() { Harm::WORDS } else { 0 };
         // The later stages' squares, and then their harm.
         let mut note = Note::made_twice("a gradient's norm", || Ok(vec![0.0; layers + harm_words]))?;
         let [outbound, _] = self.perform(run, Flow::Backward, &mut note, stash)?;
@@ -313,7 +311,7 @@ impl<'a> Trainer<'a> {
         }
         let harm = self.add_harm(run, batch, &note.read()?[layers..])?;
         if self.is_first() && !self.recomputes {
-            harm.check_training(model, run.epoch)?;
+            harm.check_training(model, &self.cell.setup.training, run.epoch)?;
         }
         if self.clips() {
             self.finish_gradient(batch)?;
@@ -372,7 +370,7 @@ impl<'a> Trainer<'a> {
         let [outbound, _] = self.perform(backward, Flow::Backward, &mut note, stash)?;
         let harm = self.add_harm(backward, version, note.read()?)?;
         if self.is_first() {
-            harm.check_prediction(&setup.model, epoch)?;
+            harm.check_prediction(&setup.model, &self.cell.setup.training, epoch)?;
         }
         self.send(Flow::Backward, version, Note::new(bytemuck::cast_slice(&[harm]).to_vec()), outbound)
     }
@@ -514,7 +512,7 @@ impl<'a> Trainer<'a> {
 
     fn predict(&mut self, epoch: u64, embedding: bool) -> Result<()> {
         let Cell { setup, stage, .. } = self.cell;
-        if precision_for_results(setup.training.precision, setup.meta.labels) != Precision::Float32 {
+        if rounds_results(&setup.training, setup.meta.labels) {
             self.check_rounding(epoch)?;
         }
         let (wanted, generation) = (setup.model.predicted(embedding), self.replicas.generation);

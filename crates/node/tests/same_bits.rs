@@ -278,6 +278,10 @@ fn check(seed: u64, (case, input): (Case, Input), precision: Precision, folder: 
     let dataset = testing::dataset(&folder.join("dataset"), &graph);
     let mut job = random_job(dice)?;
     job.training.precision = precision;
+    if precision == Precision::Int16 && seed % 2 == 1 {
+        let others = [("convs.0".into(), Precision::Int8), ("convs.2".into(), Precision::Float32)];
+        job.training.layer_precision = Some(others.into());
+    }
     if case == Case::Links {
         job.model.embeddings = dice.pick(&[None, Some(Embeddings::Learned), Some(Embeddings::Random)]);
         job.training.metric =
@@ -393,7 +397,8 @@ fn check_many(case: Case, usual: u64) {
 
 fn check_many_with(case: Case, input: Input, usual: u64) {
     let cases = std::env::var("STRATUM_RANDOM_GRIDS").map_or(usual, |cases| cases.parse().unwrap());
-    for (seed, precision) in (0..cases).flat_map(|seed| [(seed, Precision::Float32), (seed, Precision::Int8)])
+    for (seed, precision) in (0..cases)
+        .flat_map(|seed| [Precision::Float32, Precision::Int16, Precision::Int8].map(|it| (seed, it)))
     {
         let folder = tempfile::tempdir().unwrap();
         check(seed, (case, input), precision, folder.path())

@@ -11,7 +11,7 @@ use stratum_kernels::binned::{self, Block};
 use stratum_kernels::{Pages, packing};
 use stratum_model::curves::{Curves, Key};
 use stratum_model::rounding::Gauge;
-use stratum_model::{Model, Objective, Op, OpNode, Optimizer, Packed, State, Type};
+use stratum_model::{Model, Objective, Op, OpNode, Optimizer, Packed, State};
 
 use crate::fetching::Fetching;
 use crate::grid::{Counts, Plan};
@@ -324,11 +324,7 @@ impl Demand<'_> {
             widest_exchange: width,
             wide_sums: round_rows * width,
             narrow_sums: round_rows
-                * exchanges()
-                    .filter(|it| it.types.result == Type::Int8)
-                    .map(|it| it.width)
-                    .max()
-                    .unwrap_or(0),
+                * exchanges().filter(|it| it.types.result.is_rounded()).map(|it| it.width).max().unwrap_or(0),
             told_words: told * counts.forward.rows_out.max(counts.backward.rows_out) as usize,
             delta_width,
             coded_eighths,

@@ -310,8 +310,8 @@ impl<'a> Lister<'a> {
     /// Lists the conversion of `value`, which `register` holds as the other type.
     fn convert(&mut self, value: Value, register: Register, result: Type) -> Register {
         let (op, operand) = match result {
-            Type::Int8 => (Op::Quantize, Type::Float32),
-            Type::Float32 => (Op::Dequantize, Type::Int8),
+            Type::Float32 => (Op::Dequantize, self.cut.node(value).types.result),
+            _ => (Op::Quantize, Type::Float32),
         };
         self.helper(op, value, register, self.cut.node(value).width, Types { operand, result })
     }
@@ -394,7 +394,7 @@ impl<'a> Lister<'a> {
         let node = self.cut.node(value);
         if self.cut.tape.rescales(node) {
             let inputs = vec![self.get(node.inputs[0]), self.get_as(node.inputs[1], Type::Float32)];
-            let types = Types { operand: Type::Int8, ..node.types };
+            let types = Types { operand: node.types.result, ..node.types };
             return self.listing.push(
                 Work::Compute(OpNode { op: Op::Rescale, types, ..node.clone() }),
                 inputs,

@@ -3,7 +3,7 @@
 //! It runs all of the instructions on one *strip* of the tile's rows before the next, so that its scratch
 //! stays in cache. The few instructions that concern the whole tile keep their work in a *tile buffer* meanwhile.
 
-use stratum_kernels::int8;
+use stratum_kernels::quantized;
 use stratum_model::Model;
 
 use crate::budget::DISK_BLOCK_BYTES;
@@ -14,7 +14,7 @@ const STRIP_WORDS: usize = 16 << 10;
 
 /// With fewer rows, a product would spend too long reading its weights. A strip must also be whole groups of
 /// the rows that an 8-bit gradient rounds together, or the bits would depend on the pass.
-const LEAST_STRIP_ROWS: usize = int8::GROUP_ROWS;
+const LEAST_STRIP_ROWS: usize = quantized::GROUP_ROWS;
 
 /// The sizes of a pass's buffers.
 pub struct Room {

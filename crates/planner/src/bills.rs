@@ -33,7 +33,7 @@ pub(crate) fn pass_row(routine: &Routine, step: &Step) -> Bill {
 /// `inputs` has the words in a row of each. An operation that is not named here is taken to work entry by entry.
 fn operation(node: &OpNode, inputs: &[f64]) -> Bill {
     let (flop, columns_a_word) = match node.types.operand {
-        Type::Float32 => (Unit::ProductFlop, 1.0),
+        Type::Float32 | Type::Int16 => (Unit::ProductFlop, 1.0),
         Type::Int8 => (Unit::IntegerFlop, 4.0),
     };
     let (width, widest) = (node.width as f64, inputs.iter().copied().fold(node.width as f64, f64::max));
@@ -46,7 +46,7 @@ fn operation(node: &OpNode, inputs: &[f64]) -> Bill {
             (Unit::EntryWord, width)
         }
         Op::Map(_) | Op::Power => (Unit::LibmWord, width),
-        Op::Peak if node.types.operand == Type::Int8 => (Unit::EntryWord, width),
+        Op::Peak if node.types.operand.is_rounded() => (Unit::EntryWord, width),
         _ => (Unit::EntryWord, widest),
     }])
 }

@@ -125,8 +125,9 @@ impl Layout<'_> {
             for (bytes, (partial, bits, finished, answers)) in bytes.iter_mut().zip([sent, received]) {
                 *bytes += 4.0
                     * (work.maximum_words[way] * partial as f64 + work.finished_words[way] * finished as f64);
-                let columns = [work.summed_words[way] - work.summed_int8[way], work.summed_int8[way]];
+                let columns = [work.summed_words[way] - work.summed_rounded[way], work.summed_rounded[way]];
                 *bytes += (columns[0] * bits[0] as f64 + columns[1] * bits[1] as f64) / 8.0;
+                *bytes += work.summed_int16[way] * partial as f64;
                 *bytes += work.scale_bytes[way] * partial as f64 + work.answered_bytes[way] * answers as f64;
                 let header_bits = 2 * HEADER_BITS as u64 * partial + FLOAT_HEADER_BITS as u64 * finished;
                 *bytes += work.packed_pieces[way] * header_bits as f64 / 8.0;

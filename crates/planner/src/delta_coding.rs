@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use stratum_model::{Model, Op};
 
-/// The bits that a column saves if the layer before predicts it. That is much the same in both precisions.
+/// The bits that a column saves if the layer before predicts it. That is much the same in every precision.
 pub(crate) const SAVED_BITS: f64 = 3.7;
 
 /// The most of an exchange's bytes that it saves.

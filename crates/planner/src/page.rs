@@ -37,10 +37,13 @@ impl Display for Prediction {
 impl Prediction {
     /// The plan in one line.
     pub fn headline(&self) -> String {
+        let int16 =
+            self.int16_epoch_seconds.map(|seconds| format!(", or {} with \"int16\"", duration(seconds)));
         let int8 = self.int8_epoch_seconds.map(|seconds| {
             format!(
-                "; links set the pace, and with precision = \"int8\" it would be about {}",
-                duration(seconds)
+                "; links set the pace, and with precision = \"int8\" it would be about {}{}",
+                duration(seconds),
+                int16.unwrap_or_default()
             )
         });
         format!(
@@ -96,6 +99,14 @@ impl Prediction {
             let share = self.delta_coded_share;
             let some = if share < 1.0 { format!("{:.0}% of the ", 100.0 * share) } else { String::new() };
             writeln!(f, "  coding   {some}partial sums travel as differences from the layer before's")?;
+        }
+        for other in &self.narrower {
+            let (name, time) = (other.precision.to_string(), duration(other.epoch_seconds));
+            writeln!(
+                f,
+                "  {name:<8} would take about {time} an epoch, and {} a node",
+                ByteSize(other.peak_node_bytes)
+            )?;
         }
         let Floor { cores, links } = self.floor_seconds;
         writeln!(

@@ -74,8 +74,12 @@ pub struct Prediction {
     pub disk_seconds: f64,
     /// The least that the cores, and the links, allow for an epoch.
     pub floor_seconds: Floor,
-    /// An epoch's time with `precision = "int8"`, if the job has another and links set its pace.
+    /// An epoch's time with `precision = "int16"`, if the job has a wider one and links set its pace.
+    pub int16_epoch_seconds: Option<f64>,
+    /// The same for int8.
     pub int8_epoch_seconds: Option<f64>,
+    /// What each precision with fewer bits than the job's would take on the same split.
+    pub narrower: Vec<Narrower>,
     /// What the stages spend on each kind of work. Without staleness, these are the rest of the epoch.
     pub work_seconds: BTreeMap<Unit, f64>,
     /// The speed of the slowest core, as measured or stated.
@@ -142,11 +146,29 @@ pub struct StageSummary {
     pub batch_seconds: f64,
 }
 
+/// The job in a precision with fewer bits.
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct Narrower {
+    /// Which.
+    pub precision: Precision,
+    /// An epoch's time.
+    pub epoch_seconds: f64,
+    /// What the fullest node needs.
+    pub peak_node_bytes: u64,
+}
+
 impl Planned {
     pub(crate) fn new(search: &Search, winner: &Candidate, others: &[Candidate]) -> Result<Self> {
         let mut prediction = Prediction::new(winner, others, search.resources);
-        if search.job.training.precision != Precision::Int8 && winner.is_paced_by_links() {
-            prediction.int8_epoch_seconds = epoch_seconds_in_int8(search, winner)?;
+        for precision in search.job.training.precision.narrower() {
+            prediction.narrower.extend(in_precision(search, winner, precision)?);
+        }
+        if winner.is_paced_by_links() {
+            let seconds = |precision| {
+                prediction.narrower.iter().find(|it| it.precision == precision).map(|it| it.epoch_seconds)
+            };
+            [prediction.int16_epoch_seconds, prediction.int8_epoch_seconds] =
+                [Precision::Int16, Precision::Int8].map(seconds);
         }
         let (Layout { job, programs, split, placement, stages, .. }, spilled) =
             (&winner.layout, prediction.peak_spill_bytes);
@@ -172,17 +194,21 @@ impl Planned {
 }
 
 /// On the winner's own split, which is already counted. Another might be faster still.
-fn epoch_seconds_in_int8(search: &Search, winner: &Candidate) -> Result<Option<f64>> {
+fn in_precision(search: &Search, winner: &Candidate, precision: Precision) -> Result<Option<Narrower>> {
     // Machines that have shrunk by themselves run more nodes than a search may give them.
     if winner.layout.placement.machine_of.len() > search.resources.nodes() as usize {
         return Ok(None);
     }
     let mut job = search.job.clone();
-    job.training.precision = Precision::Int8;
+    job.training.precision = precision;
     let programs = &Programs::new(search.programs.model.clone(), &search.graph.meta, &job)?;
     let layouts = Search { job: &job, programs, ..*search }.layouts_of(winner.grid(), &winner.layout.split);
     let best = Candidate::best_among(&layouts);
-    Ok(best.fits().then(|| best.epoch_seconds()))
+    Ok(best.fits().then(|| Narrower {
+        precision,
+        epoch_seconds: best.epoch_seconds(),
+        peak_node_bytes: best.cut.peak_node_bytes(),
+    }))
 }
 
 impl Prediction {
@@ -216,7 +242,9 @@ impl Prediction {
             link_seconds: time.link_seconds,
             disk_seconds: time.disk_seconds,
             floor_seconds: layout.floor(&Vec::from_iter(winner.works()), batches),
+            int16_epoch_seconds: None,
             int8_epoch_seconds: None,
+            narrower: Vec::new(),
             work_seconds: (work * batches).items().collect(),
             core_gflops: layout.placement.least.core_flops / 1e9,
             disk_bytes_per_second: disks.fold(f64::MAX, f64::min),

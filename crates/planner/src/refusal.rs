@@ -7,7 +7,7 @@ use std::fmt::{self, Write};
 use anyhow::Result;
 use rayon::prelude::*;
 use stratum_base::{ByteSize, Refused};
-use stratum_job::{Job, KeepEpochs, PlanSpec, Precision};
+use stratum_job::{Job, KeepEpochs, PlanSpec};
 use stratum_model::Model;
 
 use crate::cache::Cache;
@@ -88,7 +88,7 @@ impl Knob {
             }
             Self::Width if job.model.graph.is_none() => job.model.hidden_channels as u64 - 1,
             Self::Staleness => job.training.staleness,
-            Self::Precision => u64::from(job.training.precision != Precision::Int8),
+            Self::Precision => job.training.precision.narrower().count() as u64,
             Self::Pins => u64::from(job.plan != PlanSpec::default()),
             Self::Machines | Self::Epochs | Self::Width => 0,
         }
@@ -137,8 +137,9 @@ impl Knob {
                 format!("[training] staleness = {}", job.staleness_bound())
             }
             Self::Precision => {
-                job.training.precision = Precision::Int8;
-                "[training] precision = \"int8\"".into()
+                job.training.precision =
+                    job.training.precision.narrower().nth(steps as usize - 1).expect("it has so many steps");
+                format!("[training] precision = \"{}\"", job.training.precision)
             }
             Self::Pins => {
                 job.plan = PlanSpec::default();

@@ -54,8 +54,10 @@ pub(crate) struct Work {
     /// Words of partial maxima, and columns of partial sums, which are packed.
     pub maximum_words: [f64; 2],
     pub summed_words: [f64; 2],
-    /// Those of the columns whose terms come from 8-bit rows. Attention's keep more bits, and are not among them.
-    pub summed_int8: [f64; 2],
+    /// Those of the columns whose terms come from rounded rows. Attention's keep more bits, and are not among them.
+    pub summed_rounded: [f64; 2],
+    /// Those of them whose rows have 16 bits, and whose sums have up to 8 more than from 8-bit rows.
+    pub summed_int16: [f64; 2],
     /// The columns that delta coding would code, and those of them that have a layer before them in the stage.
     pub delta_words: [f64; 2],
     pub following_words: [f64; 2],
@@ -108,8 +110,10 @@ impl Work {
             if node.op.is_maximum() {
                 self.maximum_words[way] += times * node.width as f64;
             } else {
-                let has_short_terms = node.types.operand == Type::Int8 && matches!(node.op, Op::Aggregate(_));
-                self.summed_int8[way] += times * node.width as f64 * f64::from(has_short_terms);
+                let has_short_terms = node.types.operand.is_rounded() && matches!(node.op, Op::Aggregate(_));
+                let rounded = times * node.width as f64 * f64::from(has_short_terms);
+                self.summed_rounded[way] += rounded;
+                self.summed_int16[way] += rounded * f64::from(node.types.operand == Type::Int16);
                 self.summed_words[way] += times * node.width as f64;
                 self.answered_bytes[way] += times * (node.scales_a_row() + 4 * told) as f64;
                 self.scale_bytes[way] += times * node.scales_a_row() as f64;
@@ -181,7 +185,7 @@ impl Programs {
         let mass_blocks = score_blocks.max(binned::blocks_for(batches as usize));
         let layers_kept = (OPERATIONS_KEPT * model.layers() / model.nodes.len()) as u64;
         Ok(Self {
-            tape: Tape::for_labels(&model, training.precision, meta.labels),
+            tape: Tape::for_job(&model, training, meta.labels),
             set_bytes: SetBytes::of(&model),
             optimizer: optimizer.clone(),
             usual: epoch(training.eval_every == 1, 0),

@@ -33,8 +33,10 @@ pub(super) fn predict_on(
     let [graph, weights] = ["model.json", "weights.safetensors"].map(|name| scratch.path().join(name));
     fs::write(&graph, serde_json::to_vec(&trained.model.for_new_graph())?)?;
     let epoch = export(&Place { run: run.into(), join: None }, &weights, epoch)?;
-    let Job { ref cluster, training: TrainingSpec { precision, seed, .. }, .. } = trained.job;
-    let precision = stratum_model::precision_for_results(precision, trained.dataset.labels);
+    let Job { cluster, training, .. } = &trained.job;
+    let rounds = stratum_model::rounds_results(training, trained.dataset.labels);
+    let (precision, layer_precision) =
+        if rounds { (training.precision, training.layer_precision.clone()) } else { Default::default() };
     let job = Job {
         dataset: location,
         dataset_seal: None,
@@ -47,7 +49,13 @@ pub(super) fn predict_on(
         },
         optimizer: Default::default(),
         // Random embeddings are drawn from the seed.
-        training: TrainingSpec { epochs: 0, precision, seed, ..TrainingSpec::default() },
+        training: TrainingSpec {
+            epochs: 0,
+            precision,
+            layer_precision,
+            seed: training.seed,
+            ..TrainingSpec::default()
+        },
         // Agents that were started by hand belong to the trained run.
         cluster: match cluster.launcher {
             Launcher::Manual => ClusterSpec::default(),

@@ -74,6 +74,7 @@ impl Model {
             ),
             _ => Self::for_graph(&job.model, meta)?,
         };
+        crate::precision::check_layers(&model, &job.training)?;
         model.two_digits = job.training.precision == Precision::Int8;
         let entries: f64 =
             model.parameters.iter().map(|it| it.shape.iter().map(|&axis| axis as f64).product::<f64>()).sum();

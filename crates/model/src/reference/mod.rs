@@ -12,18 +12,19 @@ use anyhow::Result;
 use bytemuck::Zeroable;
 use rayon::prelude::*;
 use stratum_base::{TileId, lock};
-use stratum_graph::{Dataset, TileEdges, Vertex};
-use stratum_job::{Job, Precision, TrainingSpec};
+use stratum_graph::{Dataset, Meta, TileEdges, Vertex};
+use stratum_job::{Job, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::neighbours::{Scale, round};
-use stratum_kernels::{entries, int8, maximum};
+use stratum_kernels::quantized::Bits;
+use stratum_kernels::{entries, maximum};
 
 use crate::curves::{Curves, Key};
 use crate::formula::Bound;
 use crate::links::Links;
 use crate::means::{self, Means};
 use crate::ops::{Edges, Loops, Op, OpNode, Value};
-use crate::precision::Type;
+use crate::precision::{Type, Types};
 use crate::rounding::{Gauge, Harm, Rounding, Sample};
 use crate::rows::{self, Context, Rows, Stored};
 use crate::{Model, Objective, Optimizer, Packed, Scores, State, Tape, Weights, diverged, shard};
@@ -61,7 +62,7 @@ impl<'a> Reference<'a> {
         dataset.read_vertices(0..meta.vertices as u32, &mut vertices)?;
         let objective = Objective::new(meta.labels, &training)?.for_model(model);
         let optimizer = Optimizer::new(&job.optimizer, model, training.batches_per_epoch)?;
-        let tape = Tape::for_labels(model, training.precision, meta.labels);
+        let tape = Tape::for_job(model, &training, meta.labels);
         let state = shard::initial_state(model, job)?;
         let links = Links::new(model, meta, &training)?;
         let rounding = Rounding::of(&tape, 0..model.layers());
@@ -82,8 +83,8 @@ impl<'a> Reference<'a> {
 
     /// A lower bound on the memory that training takes: the weights, their gradient's sums, and the most
     /// matrices that are held at once.
-    pub fn least_memory_bytes(model: &Model, precision: Precision, vertices: u64) -> u64 {
-        let nodes = Tape::new(model, precision).nodes;
+    pub fn least_memory_bytes(model: &Model, training: &TrainingSpec, meta: &Meta) -> u64 {
+        let nodes = Tape::for_job(model, training, meta.labels).nodes;
         let mut freed_after = vec![0; nodes.len()];
         for (at, (node, last_use)) in nodes.iter().zip(last_uses(&nodes)).enumerate() {
             freed_after[last_use.max(at)] += node.words();
@@ -96,7 +97,7 @@ impl<'a> Reference<'a> {
         let entries: usize = model.parameters.iter().map(|parameter| parameter.entries()).sum();
         let summed = model.replicated_of(0..model.layers()).map(|(_, parameter)| parameter.entries()).sum();
         let parameter_bytes = entries * size_of::<f32>() + binned::blocks_for(summed) * size_of::<Block>();
-        parameter_bytes as u64 + vertices * (most_columns * size_of::<f32>()) as u64
+        parameter_bytes as u64 + meta.vertices * (most_columns * size_of::<f32>()) as u64
     }
 
     /// Trains one more epoch, and returns its loss.
@@ -113,7 +114,11 @@ impl<'a> Reference<'a> {
             })?;
             total += pairs_loss.unwrap_or_else(|| self.objective.mean_loss(batch, &sums));
             anyhow::ensure!(total.is_finite(), diverged(model, "the loss", model.layers() - 1, epoch));
-            self.rounding.add_harm(Harm::default(), &measured, weights).check_training(model, epoch)?;
+            self.rounding.add_harm(Harm::default(), &measured, weights).check_training(
+                model,
+                &self.training,
+                epoch,
+            )?;
             gradient.check_finite(model, "gradient", epoch)?;
             let (held, tables) = (self.state.held(), self.state.tables());
             let squares = self.sum_tiles(tables.len(), |tile, sums| {
@@ -207,8 +212,8 @@ impl<'a> Reference<'a> {
             } else if let Some(edges) = node.op.edges() {
                 let whole = Vec::from_iter(operands.iter().map(|operand| &operand[..]));
                 match node.op {
-                    _ if node.types.operand == Type::Int8 => {
-                        self.sum_bytes(&mut out, &node.op, &whole, edges)?
+                    _ if node.types.operand.is_rounded() => {
+                        self.sum_rounded(&mut out, node, &whole, edges)?
                     }
                     _ if edges.column_scales => self.sum_columns(&mut out, &node.op, &whole, edges)?,
                     Op::Aggregate(_) => self.aggregate(&mut out, whole[0], edges)?,
@@ -351,8 +356,9 @@ impl<'a> Reference<'a> {
         (op.counted(terms.iter().copied()).map(message).collect(), scale)
     }
 
-    /// The same two for 8-bit rows, on a scale that is coarser the fewer neighbours a vertex has.
-    fn sum_bytes(&self, out: &mut [f32], op: &Op, inputs: &[&[f32]], edges: Edges) -> Result<()> {
+    /// The same two for rounded rows, on a scale that is coarser the fewer neighbours a vertex has.
+    fn sum_rounded(&self, out: &mut [f32], node: &OpNode, inputs: &[&[f32]], edges: Edges) -> Result<()> {
+        let (op, bits) = (&node.op, node.types.operand.bits().expect("its rows are rounded"));
         self.fill_from_neighbours(out, edges, |destination, terms, out| {
             let each_group = |&(u, weight): &(u32, f32)| {
                 let mut factors = vec![weight];
@@ -361,23 +367,16 @@ impl<'a> Reference<'a> {
                     factors.resize(op.groups(self.row(inputs[1], u).len(), own.len()), weight);
                     attention.weigh(&mut factors, &[u], inputs[1], own);
                 }
-                (int8::parts(self.row(inputs[0], u)), factors)
+                (self.row(inputs[0], u), factors)
             };
             let terms = Vec::from_iter(terms.iter().map(each_group));
-            let bounds = terms
-                .iter()
-                .flat_map(|((_, multiplier), factors)| factors.iter().map(|f| int8::bound(*multiplier) * f));
+            let bounds = terms.iter().flat_map(|(row, factors)| factors.iter().map(|f| bits.bound(row) * f));
             let degree = op.rounding_degree(edges.degree(&self.vertices[destination as usize]));
-            let (scale, mut sums) =
-                (bounds.map(Scale::holding).max().unwrap_or_default().for_bytes(degree), vec![0; out.len()]);
-            for ((entries, multiplier), factors) in &terms {
-                let channels = out.len() / factors.len();
-                for ((sums, entries), factor) in
-                    sums.chunks_mut(channels).zip(entries.chunks(channels)).zip(factors)
-                {
-                    int8::add_term(sums, entries, multiplier * factor, scale);
-                }
-            }
+            let (scale, mut sums) = (
+                bounds.map(Scale::holding).max().unwrap_or_default().for_rounded(bits, degree),
+                vec![0; out.len()],
+            );
+            terms.iter().for_each(|(row, factors)| bits.add_term(&mut sums, row, factors, scale));
             out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * scale.unit());
         })
     }
@@ -477,10 +476,11 @@ fn convert(matrix: &[f32], columns: usize, from: Type, to: Type) -> Cow<'_, [f32
         return matrix.into();
     }
     let mut out = vec![0.0; matrix.len() / from.words(columns) * to.words(columns)];
-    let convert = if to == Type::Int8 { int8::quantize } else { int8::dequantize };
+    let bits = Types { operand: from, result: to }.converted_bits();
+    let convert = if to.is_rounded() { Bits::quantize } else { Bits::dequantize };
     let parts =
         out.par_chunks_mut(ROWS * to.words(columns)).zip(matrix.par_chunks(ROWS * from.words(columns)));
-    parts.for_each(|(out, rows)| convert(out, rows, columns));
+    parts.for_each(|(out, rows)| convert(bits, out, rows, columns));
     out.into()
 }
 

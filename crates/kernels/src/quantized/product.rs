@@ -1,9 +1,10 @@
 //! Dense products of 8-bit integers. Their sums are exact, so any order and any instruction gives the same.
 
+use super::Bits::Eight;
 use super::amx::{self, Amx};
 use super::lanes::{IntegerKernel, Integers};
 use super::multiplier::{Left, Multiplier, Right};
-use super::{nearest, parts, row_words, scale_for};
+use super::{nearest, parts};
 use crate::checksum::{spoiled_unless_equal, words as checksum_of};
 use crate::isa::Isa;
 use crate::tile_sum::{Output, TileSum};
@@ -29,7 +30,7 @@ const FEW_STEPS: f32 = 2.0;
 /// The words that [`pack`] makes of a matrix of `[inner, columns]`. Each panel has its first digits and their scales,
 /// and then the same for its second digits, which are zero in a column that needs none.
 pub fn packed_words(inner: usize, columns: usize) -> usize {
-    2 * row_words(inner) * columns.next_multiple_of(PANEL)
+    2 * Eight.row_words(inner) * columns.next_multiple_of(PANEL)
 }
 
 /// Rounds `w` with a scale for each column, and lays it out for [`product`]. It is `[inner, columns]`, or if
@@ -87,7 +88,7 @@ impl IntegerKernel for Pack<'_> {
         let inner = w.len() / columns;
         let lines: &mut [Line] = bytemuck::cast_slice_mut(packed).as_chunks_mut().0;
         for (both, first) in lines.chunks_mut(packed_words(inner, PANEL) / PANEL).zip((0..).step_by(PANEL)) {
-            let (panel, second) = both.split_at_mut(row_words(inner));
+            let (panel, second) = both.split_at_mut(Eight.row_words(inner));
             let (scales, panel) = panel.split_last_mut().expect("a panel has scales");
             let width = PANEL.min(columns - first);
             let row = |k: usize| {
@@ -154,7 +155,7 @@ fn round_columns(
         peaks.iter_mut().zip(row(k)).for_each(|(peak, x)| *peak = x.abs().to_bits().max(*peak));
     }
     for c in 0..PANEL {
-        [scales[c], factors[c]] = scale_for(peaks[c]);
+        [scales[c], factors[c]] = Eight.scale_for(peaks[c]);
     }
     join_rows(
         panel,
@@ -236,7 +237,7 @@ impl IntegerKernel for Product<'_> {
         let mut multiplier = Multiplier::<V>::new(amx, x.len() / words, words - 1);
         for (out, x) in out.chunks_mut(PANEL * columns).zip(x.chunks(PANEL * words)) {
             let (mut scales, mut sums, mut copied) = ([0.0; PANEL], [0; PANEL], 0u32);
-            for (r, (entries, scale)) in x.chunks_exact(words).map(parts).enumerate() {
+            for (r, (entries, scale)) in x.chunks_exact(words).map(parts::<i8>).enumerate() {
                 let sum =
                     if V::RIGHT_OFFSET > 0 { entries.iter().map(|&entry| i32::from(entry)).sum() } else { 0 };
                 (scales[r], sums[r]) = (scale, sum);
@@ -345,14 +346,14 @@ impl Operand {
                 rows,
                 offset,
                 #[inline(always)]
-                |k| whole(&parts(&x[k * words..][..words]).0[first..]),
+                |k| whole(&parts::<i8>(&x[k * words..][..words]).0[first..]),
             ),
             (false, false) => join_rows(
                 lines,
                 rows,
                 offset,
                 #[inline(always)]
-                |k| padded(&parts(&x[k * words..][..words]).0[first..]),
+                |k| padded(&parts::<i8>(&x[k * words..][..words]).0[first..]),
             ),
         };
     }
@@ -382,7 +383,7 @@ impl IntegerKernel for Gradient<'_> {
         let (height, width) = (out.rows(), out.columns);
         let (columns, x_columns) = if transposed { (height, width) } else { (width, height) };
         let all_rows = dy.len() / columns;
-        assert!(x.len() / row_words(x_columns) == all_rows, "the shapes of a product disagree");
+        assert!(x.len() / Eight.row_words(x_columns) == all_rows, "the shapes of a product disagree");
         let mut multiplier = Multiplier::<V>::new(amx, height, all_rows.div_ceil(4));
         let mut turned = amx::Turned([[0; amx::LINES]; PANEL]);
         let mut left = Operand {
@@ -392,7 +393,7 @@ impl IntegerKernel for Gradient<'_> {
             checksum: 0,
         };
         let mut rights = [left; PANELS];
-        let groups = x.chunks(GROUP_ROWS * row_words(x_columns)).zip(dy.chunks(GROUP_ROWS * columns));
+        let groups = x.chunks(GROUP_ROWS * Eight.row_words(x_columns)).zip(dy.chunks(GROUP_ROWS * columns));
         for ((x, dy), end) in groups.zip((GROUP_ROWS..).step_by(GROUP_ROWS)) {
             let (group, depth) = (Group { x, dy, columns }, (dy.len() / columns).div_ceil(4));
             for start in (0..width).step_by(PANELS * PANEL) {
@@ -456,7 +457,6 @@ impl IntegerKernel for Gradient<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::int8::{quantize, test_rows};
     use crate::random::test_numbers;
 
     const SHAPES: [[usize; 3]; 6] =
@@ -474,9 +474,9 @@ mod tests {
 
     /// Each column of `x`, rounded as a row is.
     fn rounded_columns(x: &[f32], columns: usize) -> Vec<Vec<f32>> {
-        let mut rounded = vec![0.0; columns * row_words(x.len() / columns)];
-        quantize(&mut rounded, &transposed(x, columns), x.len() / columns);
-        rounded.chunks(row_words(x.len() / columns)).map(<[f32]>::to_vec).collect()
+        let mut rounded = vec![0.0; columns * Eight.row_words(x.len() / columns)];
+        Eight.quantize(&mut rounded, &transposed(x, columns), x.len() / columns);
+        rounded.chunks(Eight.row_words(x.len() / columns)).map(<[f32]>::to_vec).collect()
     }
 
     /// `x w` by one set of instructions, whose checksum must be right.
@@ -488,7 +488,7 @@ mod tests {
         transposed: bool,
     ) -> Vec<f32> {
         let (inner, checksum) = (w.len() / columns, &mut 0);
-        let mut out = vec![f32::NAN; x.len() / row_words(inner) * columns];
+        let mut out = vec![f32::NAN; x.len() / Eight.row_words(inner) * columns];
         let packed = &mut vec![f32::NAN; packed_words(inner, columns)];
         isa.run_integers(Pack { packed, w, columns, transposed });
         isa.run_integers(Product { out: &mut out, x, packed, columns, amx, checksum });
@@ -517,14 +517,15 @@ mod tests {
     #[test]
     fn every_instruction_set_gives_the_plain_product() {
         for (isa, [rows, inner, columns]) in every_set().flat_map(|isa| SHAPES.map(|shape| (isa, shape))) {
-            let (x, w) = (test_rows(1, rows, inner), test_numbers(2, inner * columns));
+            let (x, w) = (Eight.test_rows(1, rows, inner), test_numbers(2, inner * columns));
             let rounded = rounded_columns(&w, columns);
-            let plain = Vec::from_iter(x.chunks(row_words(inner)).map(parts).flat_map(|(a, s)| {
-                rounded
-                    .iter()
-                    .map(|column| parts(column))
-                    .map(move |(b, t)| dot(a.iter().copied(), b) * (s * t))
-            }));
+            let plain =
+                Vec::from_iter(x.chunks(Eight.row_words(inner)).map(parts::<i8>).flat_map(|(a, s)| {
+                    rounded
+                        .iter()
+                        .map(|column| parts::<i8>(column))
+                        .map(move |(b, t)| dot(a.iter().copied(), b) * (s * t))
+                }));
             for (w, transposed) in [(&w, false), (&transposed(&w, columns), true)] {
                 assert_eq!(product_by(isa, &x, w, columns, transposed), plain, "{isa:?}");
             }
@@ -542,19 +543,21 @@ mod tests {
     #[test]
     fn every_instruction_set_adds_the_plain_second_digits_where_weights_are_far_apart() {
         for (isa, [rows, inner, columns]) in every_set().flat_map(|isa| SHAPES.map(|shape| (isa, shape))) {
-            let (x, (w, is_far)) = (test_rows(1, rows, inner), far_apart(inner, columns));
+            let (x, (w, is_far)) = (Eight.test_rows(1, rows, inner), far_apart(inner, columns));
             let firsts = rounded_columns(&w, columns);
             let left_over = Vec::from_iter(w.iter().enumerate().map(|(at, &w)| {
-                let (digits, step) = parts(&firsts[at % columns]);
+                let (digits, step) = parts::<i8>(&firsts[at % columns]);
                 f32::from(digits[at / columns]).mul_add(-step, w)
             }));
             let seconds = rounded_columns(&left_over, columns);
             let plain = Vec::from_iter((0..rows * columns).map(|at| {
-                let ((a, s), c) =
-                    (parts(&x[at / columns * row_words(inner)..][..row_words(inner)]), at % columns);
+                let ((a, s), c) = (
+                    parts::<i8>(&x[at / columns * Eight.row_words(inner)..][..Eight.row_words(inner)]),
+                    at % columns,
+                );
                 let add = |sum, (b, t): (&[i8], f32)| dot(a.iter().copied(), b).mul_add(s * t, sum);
-                let first = add(0.0, parts(&firsts[c]));
-                if is_far[c] && inner > 1 { add(first, parts(&seconds[c])) } else { first }
+                let first = add(0.0, parts::<i8>(&firsts[c]));
+                if is_far[c] && inner > 1 { add(first, parts::<i8>(&seconds[c])) } else { first }
             }));
             for (w, transposed) in [(&w, false), (&transposed(&w, columns), true)] {
                 assert_eq!(product_by(isa, &x, w, columns, transposed), plain, "{isa:?}");
@@ -567,9 +570,9 @@ mod tests {
         let inner = 32;
         let w = Vec::from_iter((0..inner).map(|k| if k < large { peak } else { 0.1 }));
         let floats = Vec::from_iter((0..inner).map(|k| if k < large { 0.0 } else { 1.0 }));
-        let (mut x, mut packed) = (vec![0.0; row_words(inner)], vec![0.0; packed_words(inner, 1)]);
+        let (mut x, mut packed) = (vec![0.0; Eight.row_words(inner)], vec![0.0; packed_words(inner, 1)]);
         let mut out = [0.0];
-        quantize(&mut x, &floats, inner);
+        Eight.quantize(&mut x, &floats, inner);
         pack(&mut packed, &w, 1, false);
         product(&mut out, &x, &packed, 1);
         let share = out[0] / (0.1 * (inner - large) as f32);
@@ -592,14 +595,15 @@ mod tests {
     #[test]
     fn every_instruction_set_gives_the_plain_gradient() {
         for (isa, [rows, inner, columns]) in every_set().flat_map(|isa| SHAPES.map(|shape| (isa, shape))) {
-            let (x, dy) = (test_rows(1, rows, inner), test_numbers(2, rows * columns));
+            let (x, dy) = (Eight.test_rows(1, rows, inner), test_numbers(2, rows * columns));
             let mut plain = vec![0.0; inner * columns];
-            for (x, dy) in x.chunks(GROUP_ROWS * row_words(inner)).zip(dy.chunks(GROUP_ROWS * columns)) {
-                let x = Vec::from_iter(x.chunks(row_words(inner)).map(parts));
+            for (x, dy) in x.chunks(GROUP_ROWS * Eight.row_words(inner)).zip(dy.chunks(GROUP_ROWS * columns))
+            {
+                let x = Vec::from_iter(x.chunks(Eight.row_words(inner)).map(parts::<i8>));
                 let scaled = Vec::from_iter(dy.iter().enumerate().map(|(at, dy)| dy * x[at / columns].1));
                 let rounded = rounded_columns(&scaled, columns);
                 for (at, sum) in plain.iter_mut().enumerate() {
-                    let (column, scale) = parts(&rounded[at % columns]);
+                    let (column, scale) = parts::<i8>(&rounded[at % columns]);
                     *sum = dot(x.iter().map(|row| row.0[at / columns]), column).mul_add(scale, *sum);
                 }
             }
@@ -614,8 +618,9 @@ mod tests {
         let shapes = [[64, 1, 64], [64, 70, 17], [128, 100, 192], [64, 320, 320]];
         for (set, [strip, inner, columns]) in every_set().flat_map(|set| shapes.map(|shape| (set, shape))) {
             let rows = 3 * strip - 9;
-            let (x, dy) = (test_rows(1, rows, inner), test_numbers(2, rows * columns));
-            let strips = Vec::from_iter(x.chunks(strip * row_words(inner)).zip(dy.chunks(strip * columns)));
+            let (x, dy) = (Eight.test_rows(1, rows, inner), test_numbers(2, rows * columns));
+            let strips =
+                Vec::from_iter(x.chunks(strip * Eight.row_words(inner)).zip(dy.chunks(strip * columns)));
             for (transposed, width) in [(false, columns), (true, inner)] {
                 let mut plain = vec![0.0; inner * columns];
                 add_to((Isa::Portable, None), Output::plain(&mut plain, width), &x, &dy, transposed);
@@ -630,8 +635,8 @@ mod tests {
     fn whole_groups_of_the_largest_entries_have_their_due_total() {
         for (isa, entry) in every_set().flat_map(|isa| [(isa, 127.0), (isa, -127.0)]) {
             let (rows, columns) = (GROUP_ROWS + 1, 4 * PANEL + 5);
-            let (dy, mut x) = (vec![entry; rows * columns], vec![0.0; rows * row_words(columns)]);
-            quantize(&mut x, &dy, columns);
+            let (dy, mut x) = (vec![entry; rows * columns], vec![0.0; rows * Eight.row_words(columns)]);
+            Eight.quantize(&mut x, &dy, columns);
             product_by(isa, &x, &gradient_by(isa, &x, &dy, [columns; 2], false), columns, false);
         }
     }
@@ -646,8 +651,8 @@ mod tests {
                     numbers.iter_mut().step_by(1001).for_each(|number| *number = odd);
                     numbers
                 });
-                let (mut x, mut sums) = (vec![0.0; rows * row_words(inner)], w.clone());
-                quantize(&mut x, &floats, inner);
+                let (mut x, mut sums) = (vec![0.0; rows * Eight.row_words(inner)], w.clone());
+                Eight.quantize(&mut x, &floats, inner);
                 product_by(isa, &x, &w, columns, transposed);
                 let out = Output::plain(&mut sums, if transposed { inner } else { columns });
                 let added = add_to(isa, out, &x, &dy, transposed);
@@ -663,7 +668,7 @@ mod tests {
             SHAPES.into_iter().flat_map(|it| [1e-40, 1e-30, 1.0, 1e35].map(|size| (it, size)))
         {
             for odd in odd_ones {
-                let (x, (mut w, _)) = (test_rows(1, rows, inner), far_apart(inner, columns));
+                let (x, (mut w, _)) = (Eight.test_rows(1, rows, inner), far_apart(inner, columns));
                 w.iter_mut().for_each(|w| *w *= size);
                 w.iter_mut().skip(1).step_by(1001).for_each(|w| *w = odd);
                 let mut results = every_set().map(|isa| {
@@ -679,8 +684,8 @@ mod tests {
     #[test]
     fn the_largest_entries_do_not_saturate() {
         for (isa, sign) in every_set().flat_map(|isa| [(isa, 1.0), (isa, -1.0)]) {
-            let (w, mut x) = (vec![127.0; MOST_INNER], vec![0.0; row_words(MOST_INNER)]);
-            quantize(&mut x, &vec![sign * 127.0; MOST_INNER], MOST_INNER);
+            let (w, mut x) = (vec![127.0; MOST_INNER], vec![0.0; Eight.row_words(MOST_INNER)]);
+            Eight.quantize(&mut x, &vec![sign * 127.0; MOST_INNER], MOST_INNER);
             let out = product_by(isa, &x, &w, 1, false);
             assert_eq!(out, [sign * 127.0 * 127.0 * MOST_INNER as f32], "{isa:?}");
         }

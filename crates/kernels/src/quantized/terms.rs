@@ -1,5 +1,6 @@
-//! What one 8-bit row adds to a sum over neighbours. This is the definition, and [`gather`](super::gather) the fast way.
+//! What one rounded row adds to a sum over neighbours. This is the definition, and [`gather`](super::gather) the fast way.
 
+use super::{Bits, parts};
 use crate::isa::vectorized;
 use crate::neighbours::{Scale, round};
 
@@ -57,7 +58,7 @@ impl Shifts {
     }
 }
 
-/// What takes a row's entries to a sum's scale: `round((entry << shifts.entry) * fraction / 2^15)`.
+/// What takes an 8-bit row's entries to a sum's scale: `round((entry << shifts.entry) * fraction / 2^15)`.
 ///
 /// The fraction is odd. No product with a multiplier under 128 then lies halfway between two integers, so integer
 /// and float instructions, which break ties differently, agree.
@@ -90,12 +91,44 @@ impl Term {
     }
 }
 
-/// Adds a row's `entries` to `sums`, if a step of them is `worth` so much in the sum.
-pub fn add_term(sums: &mut [i64], entries: &[i8], worth: f32, scale: Scale) {
-    vectorized! {
-        let term = Term::new(worth * scale.factor());
-        for (sum, &entry) in sums.iter_mut().zip(entries) {
-            *sum += i64::from(term.of(entry));
+/// The same for a 16-bit row: `round(entry * fraction / 2^15) * power`, where ties go up.
+#[derive(Clone, Copy)]
+pub(super) struct ShortTerm {
+    pub fraction: i16,
+    /// A power of two. It is over one only if the sum's steps are finer than the row's.
+    pub power: i16,
+}
+
+impl ShortTerm {
+    /// A finite scale keeps `multiplier` under 2^10.
+    #[inline(always)]
+    pub fn new(multiplier: f32) -> Self {
+        let shift = (multiplier.to_bits() >> 23 & 0xff).saturating_sub(HALF).min(14);
+        let fraction = round(multiplier * f32::from_bits((142 - shift) << 23));
+        Self { fraction: fraction.clamp(-32_767, 32_767) as i16, power: 1 << shift }
+    }
+
+    #[inline(always)]
+    pub fn of(self, entry: i16) -> i32 {
+        ((i32::from(entry) * i32::from(self.fraction) + (1 << 14)) >> 15) * i32::from(self.power)
+    }
+}
+
+impl Bits {
+    /// Adds `row` to `sums`, with a factor for each equal group of its columns.
+    pub fn add_term(self, sums: &mut [i64], row: &[f32], factors: &[f32], scale: Scale) {
+        let channels = sums.len() / factors.len();
+        vectorized! {
+            for ((sums, factor), first) in sums.chunks_mut(channels).zip(factors).zip((0..).step_by(channels)) {
+                let multiplier = row[row.len() - 1] * factor * scale.factor();
+                if self == Bits::Eight {
+                    let term = Term::new(multiplier);
+                    sums.iter_mut().zip(&parts(row).0[first..]).for_each(|(sum, &x)| *sum += i64::from(term.of(x)));
+                } else {
+                    let term = ShortTerm::new(multiplier);
+                    sums.iter_mut().zip(&parts(row).0[first..]).for_each(|(sum, &x)| *sum += i64::from(term.of(x)));
+                }
+            }
         }
     }
 }

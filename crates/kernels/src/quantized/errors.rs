@@ -1,55 +1,55 @@
-//! What rounding to 8 bits loses, as squares that are added up by column.
+//! What rounding loses, as squares that are added up by column.
 
 use super::product::is_too_coarse;
-use super::{nearest, parts, scale_for};
+use super::{Bits, Entry, nearest, parts, with_entry};
 use crate::isa::vectorized;
 
 #[inline(always)]
-fn scale_of(row: &[f32]) -> [f32; 2] {
-    scale_for(row.iter().fold(0, |most, x| most.max(x.abs().to_bits())))
+fn scale_of(bits: Bits, row: &[f32]) -> [f32; 2] {
+    bits.scale_for(row.iter().fold(0, |most, x| most.max(x.abs().to_bits())))
 }
 
 /// The step that `row` is rounded to, and what that leaves over of any of its entries.
 #[inline(always)]
-fn rounding_of(row: &[f32]) -> (f32, impl Fn(f32) -> f32 + use<>) {
-    let [step, factor] = scale_of(row);
-    (step, move |x: f32| x - f32::from(nearest(x * factor) as i8) * step)
+fn rounding_of<E: Entry>(row: &[f32]) -> (f32, impl Fn(f32) -> f32 + use<E>) {
+    let [step, factor] = scale_of(E::WIDTH, row);
+    (step, move |x: f32| x - Into::<f32>::into(E::truncated(nearest(x * factor))) * step)
 }
 
-/// Adds to `sums` the square of each entry of `row`, counted in the steps that the row would be rounded to.
+/// Adds to `sums` the square of each entry of `row`, counted in the 8-bit steps that the row would be rounded to.
 pub fn add_squared_steps(sums: &mut [f32], row: &[f32]) {
     vectorized! {
-        let [_, factor] = scale_of(row);
+        let [_, factor] = scale_of(Bits::Eight, row);
         sums.iter_mut().zip(row).for_each(|(sum, x)| *sum += (x * factor) * (x * factor));
     }
 }
 
-/// Adds the square of `unit` times each entry of an 8-bit row.
-pub fn add_squared_entries(sums: &mut [f32], row: &[f32], unit: f32) {
-    vectorized! {
-        for (sum, &entry) in sums.iter_mut().zip(parts(row).0) {
+/// Adds the square of `unit` times each entry of a rounded row.
+pub fn add_squared_entries(bits: Bits, sums: &mut [f32], row: &[f32], unit: f32) {
+    with_entry!(bits, E => vectorized! {
+        for (sum, &entry) in sums.iter_mut().zip(parts::<E>(row).0) {
             let x = f32::from(entry) * unit;
             *sum += x * x;
         }
-    }
+    })
 }
 
-/// Adds the square of each entry of `row`, and that of what [`quantize`](super::quantize) loses of it.
-pub fn add_squares_and_errors(squares: &mut [f32], errors: &mut [f32], row: &[f32]) {
-    vectorized! {
-        let (_, error) = rounding_of(row);
+/// Adds the square of each entry of `row`, and that of what [`Bits::quantize`] loses of it.
+pub fn add_squares_and_errors(bits: Bits, squares: &mut [f32], errors: &mut [f32], row: &[f32]) {
+    with_entry!(bits, E => vectorized! {
+        let (_, error) = rounding_of::<E>(row);
         for ((square, sum), &x) in squares.iter_mut().zip(errors.iter_mut()).zip(row) {
             (*square, *sum) = (*square + x * x, *sum + error(x) * error(x));
         }
-    }
+    })
 }
 
 /// How many sizes of step [`count_step`] tells apart: one for each exponent.
 pub const STEP_SIZES: usize = 256;
 
-/// Counts a row that is known only in 8 bits by the size of its step, which is all that tells of its errors.
+/// Counts a row that is known only as rounded by the size of its step, which is all that tells of its errors.
 pub fn count_step(counts: &mut [f32], row: &[f32]) {
-    counts[(parts(row).1.to_bits() >> 23) as usize % STEP_SIZES] += 1.0;
+    counts[(row[row.len() - 1].to_bits() >> 23) as usize % STEP_SIZES] += 1.0;
 }
 
 /// The mean squared error of an entry whose step has that size. Errors are even within half a step.
@@ -61,11 +61,11 @@ pub fn expected_error(size: usize) -> f64 {
 /// Turns one output's `weights` into what [`pack`](super::pack) loses of them.
 pub fn keep_errors(weights: &mut [f32]) {
     vectorized! {
-        let (step, error) = rounding_of(weights);
+        let (step, error) = rounding_of::<i8>(weights);
         let has_second = is_too_coarse(step, weights);
         weights.iter_mut().for_each(|x| *x = error(*x));
         if has_second {
-            let (_, error) = rounding_of(weights);
+            let (_, error) = rounding_of::<i8>(weights);
             weights.iter_mut().for_each(|x| *x = error(*x));
         }
     }
@@ -73,7 +73,7 @@ pub fn keep_errors(weights: &mut [f32]) {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{dequantize, pack, packed_words, product, quantize, row_words};
+    use super::super::{pack, packed_words, product};
     use super::*;
     use crate::random::test_numbers;
 
@@ -81,11 +81,14 @@ mod tests {
     fn a_row_loses_what_quantize_takes_from_it() {
         let mut row = test_numbers(1, 50);
         row[3] = 40.0;
-        let (mut bytes, mut rounded, mut sums) = (vec![0.0; row_words(50)], row.clone(), vec![0.0; 50]);
-        quantize(&mut bytes, &row, 50);
-        dequantize(&mut rounded, &bytes, 50);
-        add_squares_and_errors(&mut [0.0; 50], &mut sums, &row);
-        assert_eq!(sums, Vec::from_iter(row.iter().zip(rounded).map(|(x, y)| (x - y) * (x - y))));
+        for bits in Bits::ALL {
+            let (mut bytes, mut rounded, mut sums) =
+                (vec![0.0; bits.row_words(50)], row.clone(), vec![0.0; 50]);
+            bits.quantize(&mut bytes, &row, 50);
+            bits.dequantize(&mut rounded, &bytes, 50);
+            add_squares_and_errors(bits, &mut [0.0; 50], &mut sums, &row);
+            assert_eq!(sums, Vec::from_iter(row.iter().zip(rounded).map(|(x, y)| (x - y) * (x - y))));
+        }
     }
 
     #[test]
@@ -98,9 +101,10 @@ mod tests {
             pack(&mut packed, &weights, 1, false);
             keep_errors(&mut errors);
             for k in large..INNER {
-                let (mut unit, mut bytes, mut used) = ([0.0; INNER], [0.0; row_words(INNER)], [0.0]);
+                let (mut unit, mut bytes, mut used) =
+                    ([0.0; INNER], [0.0; Bits::Eight.row_words(INNER)], [0.0]);
                 unit[k] = 1.0;
-                quantize(&mut bytes, &unit, INNER);
+                Bits::Eight.quantize(&mut bytes, &unit, INNER);
                 product(&mut used, &bytes, &packed, 1);
                 assert!((weights[k] - used[0] - errors[k]).abs() < 1e-5, "{large}, {k}");
             }

@@ -1,5 +1,6 @@
-//! The integer instructions that 8-bit rows need, on each kind of processor. All give the same integers.
+//! The integer instructions that rounded rows need, on each kind of processor. All give the same integers.
 
+use super::terms::ShortTerm;
 use crate::isa::{Isa, Plain, Vector};
 
 /// A register seen as 32-bit integers, as twice as many of 16 bits, or as four times as many bytes.
@@ -31,6 +32,10 @@ pub(super) trait Integers: Vector {
     unsafe fn keep_shorts(self, bits: u32) -> Self;
     /// Adds to each 32-bit lane its two 16-bit lanes in `shorts`.
     unsafe fn add_pairs(self, shorts: Self) -> Self;
+    /// Adds the terms of the even 16-bit lanes of `shorts` to one of two sums, and those of the odd ones to the other.
+    unsafe fn add_short_terms(sums: [Self; 2], shorts: Self, term: ShortTerm) -> [Self; 2];
+    /// The 32-bit lanes of two registers in turns.
+    unsafe fn interleave_words(pair: [Self; 2]) -> [Self; 2];
     /// The sum of its 32-bit lanes.
     unsafe fn total(self) -> i32;
 }
@@ -131,6 +136,17 @@ impl Integers for Plain {
         Self(bytemuck::cast::<[i32; 4], _>(std::array::from_fn(add)))
     }
     #[inline(always)]
+    unsafe fn add_short_terms(sums: [Self; 2], shorts: Self, term: ShortTerm) -> [Self; 2] {
+        let pairs: [[i16; 2]; 4] = bytemuck::cast(shorts.0);
+        [0, 1].map(|odd| unsafe {
+            sums[odd].add_integers(Self(bytemuck::cast(pairs.map(|it| term.of(it[odd])))))
+        })
+    }
+    #[inline(always)]
+    unsafe fn interleave_words(pair: [Self; 2]) -> [Self; 2] {
+        [0, 2].map(|first| Self(std::array::from_fn(|i| pair[i % 2].0[first + i / 2])))
+    }
+    #[inline(always)]
     unsafe fn total(self) -> i32 {
         bytemuck::cast::<_, [i32; 4]>(self.0).iter().sum()
     }
@@ -140,7 +156,7 @@ impl Integers for Plain {
 mod x86 {
     use std::arch::x86_64::*;
 
-    use super::{IntegerKernel, Integers};
+    use super::{IntegerKernel, Integers, ShortTerm};
 
     #[target_feature(enable = "avx2,fma,avx512f,avx512dq,avx512bw,avx512vl,avx512vnni")]
     pub fn with_vnni(kernel: impl IntegerKernel) {
@@ -227,6 +243,28 @@ mod x86 {
             }
         }
         #[inline(always)]
+        unsafe fn add_short_terms([even, odd]: [Self; 2], shorts: Self, term: ShortTerm) -> [Self; 2] {
+            unsafe {
+                let terms =
+                    _mm512_mulhrs_epi16(_mm512_castps_si512(shorts), _mm512_set1_epi16(term.fraction));
+                let (even, odd) = (_mm512_castps_si512(even), _mm512_castps_si512(odd));
+                let low = _mm512_set1_epi32(term.power.into());
+                let high = _mm512_slli_epi32::<16>(low);
+                [
+                    _mm512_castsi512_ps(_mm512_dpwssd_epi32(even, terms, low)),
+                    _mm512_castsi512_ps(_mm512_dpwssd_epi32(odd, terms, high)),
+                ]
+            }
+        }
+        #[inline(always)]
+        unsafe fn interleave_words([even, odd]: [Self; 2]) -> [Self; 2] {
+            unsafe {
+                let first = _mm512_setr_epi32(0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
+                let second = _mm512_add_epi32(first, _mm512_set1_epi32(8));
+                [_mm512_permutex2var_ps(even, first, odd), _mm512_permutex2var_ps(even, second, odd)]
+            }
+        }
+        #[inline(always)]
         unsafe fn total(self) -> i32 {
             unsafe { _mm512_reduce_add_epi32(_mm512_castps_si512(self)) }
         }
@@ -310,6 +348,27 @@ mod x86 {
             unsafe {
                 let pairs = _mm256_madd_epi16(_mm256_castps_si256(shorts), _mm256_set1_epi16(1));
                 _mm256_castsi256_ps(_mm256_add_epi32(_mm256_castps_si256(self), pairs))
+            }
+        }
+        #[inline(always)]
+        unsafe fn add_short_terms([even, odd]: [Self; 2], shorts: Self, term: ShortTerm) -> [Self; 2] {
+            unsafe {
+                let terms =
+                    _mm256_mulhrs_epi16(_mm256_castps_si256(shorts), _mm256_set1_epi16(term.fraction));
+                let (even, odd) = (_mm256_castps_si256(even), _mm256_castps_si256(odd));
+                let low = _mm256_set1_epi32(term.power.into());
+                let high = _mm256_slli_epi32::<16>(low);
+                [
+                    _mm256_castsi256_ps(_mm256_add_epi32(even, _mm256_madd_epi16(terms, low))),
+                    _mm256_castsi256_ps(_mm256_add_epi32(odd, _mm256_madd_epi16(terms, high))),
+                ]
+            }
+        }
+        #[inline(always)]
+        unsafe fn interleave_words([even, odd]: [Self; 2]) -> [Self; 2] {
+            unsafe {
+                let (low, high) = (_mm256_unpacklo_ps(even, odd), _mm256_unpackhi_ps(even, odd));
+                [_mm256_permute2f128_ps::<0x20>(low, high), _mm256_permute2f128_ps::<0x31>(low, high)]
             }
         }
         #[inline(always)]

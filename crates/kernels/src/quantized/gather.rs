@@ -1,16 +1,16 @@
-//! Sums over neighbours of 8-bit rows.
+//! Sums over neighbours of rounded rows.
 //!
 //! As in [`neighbours`](crate::neighbours), every term is rounded to its destination's [`Scale`] and added as an
-//! integer. Here the scale is coarse, so most sums are made in 16-bit lanes, and all travel in few bits.
+//! integer. Here the scale is coarse, so most sums of 8-bit rows are made in 16-bit lanes, and all travel in few bits.
 //!
 //! Most lists have a term or two, and a term takes a dozen cycles. So each kernel here does one small thing, which
 //! leaves it next to nothing to set up, and plain code outside decides which to run.
 
 use std::ops::Range;
 
+use super::Bits;
 use super::lanes::{IntegerKernel, Integers};
-use super::row_words;
-use super::terms::{Shifts, Term};
+use super::terms::{Shifts, ShortTerm, Term};
 use crate::isa::{Isa, Prefetcher};
 use crate::neighbours::{self, Scale, Sources, Sum, register};
 use crate::packing::Wanted;
@@ -19,14 +19,24 @@ use crate::scaled::Terms;
 /// How many edges ahead a row is asked for. An edge takes so little time that many must be under way.
 const LOOK_AHEAD: usize = 32;
 
+/// The same for 16-bit rows: into the second-level cache, and on into the first.
+const SHORTS_AHEAD: [usize; 2] = [24, 4];
+
 /// What the terms of a 16-bit sum may add up to.
 const SHORT_ROOM: u16 = i16::MAX as u16;
 
 impl Sources<'_> {
-    /// [`Sources::sum`], if the rows are 8-bit.
+    /// [`Sources::sum`], if the rows are rounded.
     #[inline(always)]
-    pub fn sum_bytes(self, sum: &mut [i32], terms: Range<usize>, scale: Scale, wanted: Wanted) -> i64 {
-        Gather::<false>::new(self, sum.len(), terms.end, &[], scale).set(
+    pub fn sum_rounded(
+        self,
+        bits: Bits,
+        sum: &mut [i32],
+        terms: Range<usize>,
+        scale: Scale,
+        wanted: Wanted,
+    ) -> i64 {
+        Gather::<false>::new(bits, self, sum.len(), terms.end, &[], scale).set(
             Isa::chosen(),
             sum,
             terms.start,
@@ -36,16 +46,17 @@ impl Sources<'_> {
 }
 
 impl Terms<'_> {
-    /// [`Terms::add_to`], if the rows are 8-bit.
-    pub fn add_bytes_to(self, sum: &mut [i32], rows: &[f32], scale: Scale) {
+    /// [`Terms::add_to`], if the rows are rounded.
+    pub fn add_rounded_to(self, bits: Bits, sum: &mut [i32], rows: &[f32], scale: Scale) {
         let sources = Sources { rows, list: self.sources };
-        Gather::<true>::new(sources, sum.len(), self.sources.len(), self.factors, scale)
+        Gather::<true>::new(bits, sources, sum.len(), self.sources.len(), self.factors, scale)
             .add(Isa::chosen(), sum);
     }
 }
 
 /// A list's terms. With `SCALED`, each has a factor for each equal group of columns.
 struct Gather<'a, const SCALED: bool> {
+    bits: Bits,
     rows: &'a [f32],
     /// The words in a row.
     words: usize,
@@ -75,6 +86,7 @@ struct Span<'s> {
 impl<'a, const SCALED: bool> Gather<'a, SCALED> {
     #[inline(always)]
     fn new(
+        bits: Bits,
         Sources { rows, list }: Sources<'a>,
         width: usize,
         end: usize,
@@ -82,8 +94,8 @@ impl<'a, const SCALED: bool> Gather<'a, SCALED> {
         scale: Scale,
     ) -> Self {
         assert!(end <= list.len());
-        let (words, groups) = (row_words(width), if SCALED { factors.len() / end } else { 1 });
-        Self { rows, words, list, end, factors, groups, to_steps: scale.factor() }
+        let (words, groups) = (bits.row_words(width), if SCALED { factors.len() / end } else { 1 });
+        Self { bits, rows, words, list, end, factors, groups, to_steps: scale.factor() }
     }
 
     /// Sets `sum` to the `wanted` columns of the terms from `first` on, and returns its checksum.
@@ -106,6 +118,12 @@ impl<'a, const SCALED: bool> Gather<'a, SCALED> {
     /// Returns the checksum of what it added.
     #[inline(always)]
     fn fill(&self, isa: Isa, mut rest: Span) -> i64 {
+        if self.bits == Bits::Sixteen {
+            let Span { sums, column, group, next, wanted, mut checksum } = rest;
+            let terms = Pairs(Words { gather: self, column, group, first: next });
+            isa.run_integers(Sum { terms, sum: sums, wanted, checksum: &mut checksum });
+            return checksum;
+        }
         let most = isa.most_shorts();
         while !rest.sums.is_empty() {
             let sums = rest.sums.split_off_mut(..most.min(rest.sums.len())).expect("there are so many");
@@ -297,31 +315,87 @@ impl<const SCALED: bool> IntegerKernel for Sum<'_, Words<'_, SCALED>> {
     }
 }
 
+/// The same for 16-bit rows, whose even and odd columns are summed apart.
+struct Pairs<'k, const SCALED: bool>(Words<'k, SCALED>);
+
+impl<V: Integers, const SCALED: bool> neighbours::Terms<V> for Pairs<'_, SCALED> {
+    #[inline(always)]
+    fn columns<const N: usize>(&self, sum: &[i32], columns: Range<usize>) -> [V; N] {
+        let Words { gather, column, group, first } = self.0;
+        let (column, count, prefetcher) = (column + columns.start, columns.len(), Prefetcher::chosen());
+        assert!(N <= 16 && count.div_ceil(V::LANES) == N);
+        let later = |term: usize| {
+            let row = gather.list[term.min(gather.list.len() - 1)] as usize;
+            gather.rows.as_ptr().wrapping_add(row * gather.words).cast::<i16>().wrapping_add(column)
+        };
+        // SAFETY: a span lies within a row's entries, and the row's scale follows those.
+        unsafe {
+            let mut pairs = [[V::splat(0.0); 2]; 8];
+            for at in first..gather.end {
+                let (row, multiplier) = gather.term(at, group);
+                if !SCALED {
+                    // Rows do not begin on a cache line, so they reach into one more.
+                    prefetcher.fetch(later(at + SHORTS_AHEAD[0]), N * V::LANES + 1);
+                    prefetcher.lift(later(at + SHORTS_AHEAD[1]), N * V::LANES + 1);
+                }
+                let (term, words) = (ShortTerm::new(multiplier), row.add(2 * column).cast::<f32>());
+                for (i, pair) in pairs[..N.div_ceil(2)].iter_mut().enumerate() {
+                    let (words, left) = (words.add(i * V::LANES), count.div_ceil(2) - i * V::LANES);
+                    let shorts = if 2 * i + 2 < N { V::load(words) } else { V::load_first(words, left) };
+                    *pair = V::add_short_terms(*pair, shorts, term);
+                }
+            }
+            let mut sums = [V::splat(0.0); N];
+            for (i, total) in sums.iter_mut().enumerate() {
+                *total = V::interleave_words(pairs[i / 2])[i % 2];
+                if SCALED {
+                    *total =
+                        total.add_integers(register::<V, N>(bytemuck::cast_slice(&sum[columns.clone()]), i));
+                }
+            }
+            sums[N - 1] = sums[N - 1].keep((1 << (count - (N - 1) * V::LANES)) - 1);
+            sums
+        }
+    }
+}
+
+impl<const SCALED: bool> IntegerKernel for Sum<'_, Pairs<'_, SCALED>> {
+    #[inline(always)]
+    fn run<V: Integers>(self) {
+        self.make::<V>()
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::int8::{bound, parts, quantize, test_rows};
     use crate::random::test_numbers;
 
     /// The scales of vertices of every size, whose greatest term is under one.
-    fn scales() -> impl Iterator<Item = Scale> {
-        (0..24).map(|bits| Scale::holding(0.9).for_bytes(1 << bits))
+    fn scales(bits: Bits) -> impl Iterator<Item = Scale> {
+        (0..24).map(move |power| Scale::holding(0.9).for_rounded(bits, 1 << power))
     }
 
     #[test]
     fn every_instruction_set_gives_the_plain_sum() {
         let list: Vec<u32> = (0..70).map(|i| i * 7 % 20).collect();
-        for (groups, channels) in [(1, 1), (4, 1), (3, 7), (2, 50), (1, 48), (1, 161), (1, 256), (1, 1309)] {
+        let shapes = [(1, 1), (4, 1), (3, 7), (2, 50), (1, 48), (1, 161), (1, 256), (1, 1309)];
+        for (bits, (groups, channels)) in Bits::ALL.into_iter().flat_map(|bits| shapes.map(|it| (bits, it))) {
             let (width, factors) = (groups * channels, test_numbers(2, 63 * groups));
-            let rows = test_rows(3, 20, width);
-            for (isa, scale) in Isa::all().flat_map(|isa| scales().map(move |scale| (isa, scale))) {
+            let rows = bits.test_rows(3, 20, width);
+            for (isa, scale) in Isa::all().flat_map(|isa| scales(bits).map(move |scale| (isa, scale))) {
                 let plain = |factor: &dyn Fn(usize, usize) -> f32| {
-                    let term = |t: usize, c: usize| {
-                        let (entries, multiplier) =
-                            parts(rows.chunks(row_words(width)).nth(list[t] as usize).unwrap());
-                        Term::new(multiplier * factor(t, c) * scale.factor()).of(entries[c])
-                    };
-                    Vec::from_iter((0..width).map(|c| (0..63).map(|t| term(t, c)).sum::<i32>()))
+                    let mut sums = vec![0; width];
+                    for (t, &source) in list[..63].iter().enumerate() {
+                        let row = rows.chunks(bits.row_words(width)).nth(source as usize).unwrap();
+                        bits.add_term(
+                            &mut sums,
+                            row,
+                            &Vec::from_iter((0..width).map(|c| factor(t, c))),
+                            scale,
+                        );
+                    }
+                    Vec::from_iter(sums.into_iter().map(|sum| i32::try_from(sum).unwrap()))
                 };
                 let (sources, sum) = (Sources { rows: &rows, list: &list }, &mut vec![-1; width]);
                 let wanted = Vec::from_iter(factors.iter().map(|x| x.to_bits()));
@@ -329,13 +403,13 @@ mod tests {
                     let counts = |t, c: usize| {
                         t < count && wanted.is_none_or(|bits| bits[c / 32] >> (c % 32) & 1 == 1)
                     };
-                    let check =
-                        Gather::<false>::new(sources, width, count, &[], scale).set(isa, sum, 0, wanted);
+                    let check = Gather::<false>::new(bits, sources, width, count, &[], scale)
+                        .set(isa, sum, 0, wanted);
                     assert_eq!(*sum, plain(&|t, c| f32::from(counts(t, c))), "{isa:?} {scale:?}");
                     assert_eq!(check, crate::checksum::narrow(sum));
                 }
                 sum.fill(0);
-                Gather::<true>::new(sources, width, 63, &factors, scale).add(isa, sum);
+                Gather::<true>::new(bits, sources, width, 63, &factors, scale).add(isa, sum);
                 assert_eq!(*sum, plain(&|t, c| factors[t * groups + c / channels]), "{isa:?} {scale:?}");
             }
         }
@@ -343,14 +417,14 @@ mod tests {
 
     #[test]
     fn the_longest_narrow_sum_of_the_largest_terms_fits() {
-        for (peak, bits) in
-            [-0.99, 0.99, 0.7, 1e-20, 3e30].into_iter().flat_map(|p| (0..32).map(move |b| (p, b)))
-        {
-            let (mut row, mut sum) = ([0.0; row_words(32)], [0; 32]);
-            quantize(&mut row, &[peak; 32], 32);
-            let scale = Scale::holding(bound(parts(&row).1)).for_bytes(1 << bits);
-            Sources { rows: &row, list: &[0; 63] }.sum_bytes(&mut sum, 0..63, scale, None);
-            assert!((sum[0] as f32 * scale.unit() / peak - 63.0).abs() < 0.5, "{peak} {bits}");
+        let cases = [-0.99, 0.99, 0.7, 1e-20, 3e30].into_iter().flat_map(|p| (0..32).map(move |b| (p, b)));
+        for (bits, (peak, power)) in cases.flat_map(|case| Bits::ALL.map(|bits| (bits, case))) {
+            let (mut row, mut sum) = (vec![0.0; bits.row_words(32)], [0; 32]);
+            bits.quantize(&mut row, &[peak; 32], 32);
+            let scale = Scale::holding(bits.bound(&row)).for_rounded(bits, 1 << power);
+            Sources { rows: &row, list: &[0; 63] }.sum_rounded(bits, &mut sum, 0..63, scale, None);
+            let error = (sum[0] as f32 * scale.unit() / peak - 63.0).abs();
+            assert!(error < if bits == Bits::Eight { 0.5 } else { 0.004 }, "{bits:?} {peak} {power}");
         }
     }
 }

@@ -114,6 +114,13 @@ def test_unknown_ends_are_added_without_labels_or_features(lab):
     )
 
 
+def test_no_vertex_is_made_of_a_rounded_id_or_a_comment(lab):
+    floats = {"source": np.float32([2**24 + 1]), "target": [1]}
+    assert "rounded" in complaint(lab, "--edges", saved(lab, floats, ".parquet"))
+    assert "rounded" in complaint(lab, "--edges", saved(lab, "source,target\n1,1.23E+11\n"))
+    assert "--comment" in complaint(lab, "--edges", saved(lab, "source target\n1 2\n# end\n"))
+
+
 def test_a_drawn_split_follows_the_ids_and_leaves_out_the_unlabelled(lab):
     def splits(ids, *options):
         columns = {"id": ids, "label": ["" if it % 4 == 0 else "ab"[it % 2] for it in ids]}

@@ -69,7 +69,7 @@ impl<'a> Cell<'a> {
     /// What to add to the message that the cell is no number.
     pub fn comma_advice(self) -> &'static str {
         match self {
-            Self::Text(text) if text.replace(',', ".").parse::<f64>().is_ok() => {
+            Self::Text(text) if text.contains(',') && text.replace(',', ".").parse::<f64>().is_ok() => {
                 " (add --decimal-comma, unless the comma parts thousands)"
             }
             Self::DecimalComma(text) if text.contains('.') => {

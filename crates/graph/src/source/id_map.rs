@@ -87,11 +87,11 @@ impl IdMap {
         found
     }
 
-    /// Gives a key the next vertex, unless it has one.
-    pub fn insert(&mut self, key: Key) -> Option<u32> {
-        if 4 * self.count as usize >= 3 * self.slots.len() {
-            // Both tables together take 56 bytes a vertex, which is within import's 64.
-            let larger = vec![VACANT; self.slots.len() / 8 * 13];
+    pub fn reserve(&mut self, more: usize) {
+        let needed = (self.count as usize + more).div_ceil(3) * 4;
+        if needed > self.slots.len() {
+            // Both tables together take up to 56 bytes a vertex, which is within import's 64.
+            let larger = vec![VACANT; needed.max(self.slots.len() / 8 * 13).max(2 * more)];
             for slot in
                 std::mem::replace(&mut self.slots, larger).into_iter().filter(|it| it.vertex != VACANT.vertex)
             {
@@ -99,6 +99,11 @@ impl IdMap {
                 self.slots[at] = slot;
             }
         }
+    }
+
+    /// Gives a key the next vertex, unless it has one.
+    pub fn insert(&mut self, key: Key) -> Option<u32> {
+        self.reserve(1);
         let (at, vertex) = (self.place(key), self.count);
         (self.slots[at].vertex == VACANT.vertex).then(|| {
             (self.slots[at], self.count) = (Slot { key, vertex }, vertex + 1);

@@ -57,6 +57,9 @@ impl Ids {
 
     /// Returns the number of the kind, for [`keys_of`].
     pub fn begin_table(&mut self, name: Option<&str>, table: &Table, id_column: usize) -> usize {
+        // A damaged footer may claim any number of rows.
+        self.map
+            .reserve(table.count().unwrap_or(0).min(table.parts.iter().map(|it| it.bytes).sum()) as usize);
         let doubted_header = table.is_header_assumed().then(|| table.columns[id_column].clone());
         self.kinds.push(Kind {
             name: name.map(Into::into),
@@ -86,7 +89,7 @@ impl Ids {
         if !std::mem::replace(&mut kind.has_rows, true) {
             kind.fraction = fraction.map(Into::into);
         }
-        kind.fraction.take_if(|usual| Some(usual.as_str()) != fraction);
+        kind.fraction.take_if(|usual| Some(usual.len()) != fraction.map(str::len));
         let is_total = !has_split && TOTALS.iter().any(|it| it.eq_ignore_ascii_case(id));
         kind.total = is_total.then(|| (vertex, AtomicBool::new(false)));
         Ok(())
@@ -192,6 +195,19 @@ impl Ids {
 
 pub(super) fn keys_of(kind: usize, column: &Column, rows: usize) -> Vec<Key> {
     (0..rows).map(|row| Key::of(kind, column.cell(row))).collect()
+}
+
+/// Whether an id is a float, or is written as one, that may have lost digits.
+pub(super) fn may_be_rounded(id: Cell) -> bool {
+    let text = id.text();
+    match id {
+        Cell::Float(_) | Cell::Double(_) => whole_part(&text).is_none(),
+        _ => {
+            (text.contains("e+") || text.contains("E+"))
+                && id.number().is_some()
+                && digits_of(&text).is_none()
+        }
+    }
 }
 
 /// The digits of a whole number, however it is written. A longer one than a float holds may have been rounded.

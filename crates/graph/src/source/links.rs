@@ -9,7 +9,7 @@ use stratum_base::{bad_input, warn};
 use super::batch::Batch;
 use super::cell::{Cell, whole_part};
 use super::features::{Features, side_by_side};
-use super::ids::Ids;
+use super::ids::{Ids, may_be_rounded};
 use super::names::Coding;
 use super::split::parse_split;
 use super::table::Table;
@@ -264,6 +264,12 @@ impl<'a> Links<'a> {
         *vertex = match ids.find(kind, &id) {
             Some(added) => added,
             None if !adds => return ids.refuse(kind, &id),
+            None if id == "#" || id == "%" => bad_input!("it looks like a comment; add --comment '{id}'"),
+            None if !is_missing && may_be_rounded(cell) => {
+                bad_input!(
+                    "the end {id:?} may have been rounded to another's id; write ids as integers or as text"
+                )
+            }
             None if !is_missing => ids.add_unlisted(kind, &id)?,
             None if skips => UNKNOWN,
             None => bad_input!(

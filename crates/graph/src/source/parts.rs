@@ -81,8 +81,9 @@ impl Part {
                 given.display()
             );
         }
-        // Spark writes an empty file for a part of text that has no rows.
-        let is_blank = |name: &Path, bytes| bytes == 0 && name != Path::new("") && !is_called_parquet(name);
+        // Spark writes an empty file for a part of text that has no rows, and an empty object may mark a folder.
+        let are_several = found.len() > 1;
+        let is_blank = |name: &Path, bytes| bytes == 0 && are_several && !is_called_parquet(name);
         found.retain(|it| !is_hidden(&it.name) && !is_blank(&it.name, it.bytes));
         found.sort_by_cached_key(|it| (with_padded_numbers(&it.name), it.name.clone()));
         if found.is_empty() {

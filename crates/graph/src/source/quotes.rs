@@ -88,7 +88,16 @@ impl<R: Read> Read for CheckedQuotes<R> {
         if count == 0 && self.place == Place::Quoted {
             return Err(self.unclosed());
         }
-        buffer[..count].iter().try_for_each(|&byte| self.advance(byte))?;
+        let mut text = &buffer[..count];
+        // Whole lines without a quote leave nothing open.
+        if !matches!(self.place, Place::Quoted | Place::AfterQuote)
+            && !text.contains(&b'"')
+            && let Some(last) = text.iter().rposition(|&byte| byte == b'\n')
+        {
+            self.line += text.iter().filter(|&&byte| byte == b'\n').count() as u64;
+            (self.place, text) = (Place::LineStart, &text[last + 1..]);
+        }
+        text.iter().try_for_each(|&byte| self.advance(byte))?;
         Ok(count)
     }
 }

@@ -123,6 +123,9 @@ impl Tables {
         let (ends, [edge_weight, edge_type, edge_attr]) =
             read_edges(workspace, self, &edges, &mut ids, &mut columns)?;
         let lists = read_pairs(workspace, self, &mut pairs, &mut ids)?;
+        if ids.count() == 0 {
+            bad_input!("the tables give no vertex; write them again with their rows");
+        }
         // By now there may be more vertices for a header to name.
         edges.iter().chain(&pairs).try_for_each(|it| it.check_header(&ids))?;
         let source = vertices.finish(&ids, ends, &mut columns)?;

@@ -16,6 +16,8 @@ use crate::workspace::Workspace;
 
 /// The separator is looked for within this much of a file.
 const HEAD_BYTES: u64 = 1 << 16;
+/// A batch of long rows ends after this much.
+const BATCH_BYTES: usize = 1 << 19;
 
 type Text = Box<dyn Read + Send>;
 
@@ -214,10 +216,10 @@ impl Records {
     /// Reads up to `most` rows, if there are any. Returns their number, and their `wanted` columns.
     pub fn next_columns(&mut self, wanted: &[usize], most: usize) -> Result<Option<(usize, Vec<Column>)>> {
         let mut columns = Vec::from_iter(wanted.iter().map(|_| StringBuilder::with_capacity(most, 8 * most)));
-        let (mut record, mut rows) = (StringRecord::new(), 0);
-        while rows < most && self.next(&mut record)? {
+        let (mut record, mut rows, mut bytes) = (StringRecord::new(), 0, 0);
+        while rows < most && bytes < BATCH_BYTES && self.next(&mut record)? {
             columns.iter_mut().zip(wanted).for_each(|(column, &at)| column.append_value(&record[at]));
-            rows += 1;
+            (rows, bytes) = (rows + 1, bytes + record.as_slice().len());
         }
         let column = if self.decimal_comma { Column::DecimalCommas } else { Column::Text };
         Ok((rows > 0).then(|| (rows, columns.iter_mut().map(|it| column(it.finish())).collect())))

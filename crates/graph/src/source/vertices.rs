@@ -16,6 +16,7 @@ use super::split::parse_split;
 use super::table::Table;
 use super::tables::{place, those_present};
 use super::{Array, ArrayWriter, Source, Tables, no_labels};
+use crate::meta::MAX_VERTICES;
 use crate::names::{Columns, FEATURE_COLUMNS_FILE, NODE_TYPES_FILE};
 use crate::workspace::Workspace;
 
@@ -88,6 +89,8 @@ impl<'a> Vertices<'a> {
         let VertexColumns { id, taken, features, .. } = &columns;
         self.has_labels |= !columns.labels.is_empty();
         self.labels.are_typed_as_text = columns.labels.iter().any(|&at| table.is_typed_as_text(at));
+        let vertices = table.count().unwrap_or(0).min(MAX_VERTICES) + u64::from(ids.count());
+        workspace.room_beside(vertices)?;
         let (kind, before) = (ids.begin_table(name, table, *id), ids.count());
         // A table with no rows keeps its number too.
         name.map(|name| self.kind_names.code(Cell::Text(name))).transpose()?;
@@ -109,7 +112,6 @@ impl<'a> Vertices<'a> {
             let bytes = batch.bytes() + size_of_val(&values[..]) + size_of_val(&keys[..]);
             Ok(((batch, keys, values), bytes))
         };
-        let vertices = table.count().unwrap_or(0).min(crate::meta::MAX_VERTICES) + u64::from(before);
         table.scan(
             workspace,
             &[&taken[..], features].concat(),

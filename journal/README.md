@@ -13,6 +13,7 @@ things were when they were written. For how they are now, read the [architecture
 - [cora](cora.md): whether a deep model reaches its published accuracy, and keeps its bits over a long run.
 - [staleness](staleness.md): what delayed weights do to learning, and weight prediction.
 - [silent-inputs](silent-inputs.md): whatever a user gives is used, or they are warned.
+- [tables-by-column](tables-by-column.md): reading parts and groups of rows on many threads, from folders and buckets.
 - [tables-as-saved](tables-as-saved.md): a table gives the clean one's dataset, or is refused with the option that settles it.
 - [silent-faults](silent-faults.md): catching a flipped bit.
 - [recomputing](recomputing.md): checking an epoch by training it again on another plan.

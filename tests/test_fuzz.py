@@ -177,10 +177,13 @@ FULL_JOB = {
 }
 
 
-def test_a_panic_of_parquets_decoder_is_only_told_as_damage(lab):
+def test_a_spoilt_page_header_is_told_as_damage_or_changes_nothing(lab):
     vertices, _, edges = table_arguments(lab, *tables_of(graphs.messy()), ".parquet")
     good = edges.read_bytes()
+    expected = lab.stratum("import", vertices, "data", "--edges", edges).stdout
     edges.write_bytes(good[:15] + b"e" + good[16:])
+    assert lab.stratum("import", vertices, "data", "--edges", edges).stdout == expected
+    edges.write_bytes(good[:15] + b"\0" + good[16:])
     said = lab.stratum("import", vertices, "data", "--edges", edges, code=2).stderr
     assert "is damaged" in said and "panicked" not in said
 

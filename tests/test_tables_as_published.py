@@ -90,7 +90,11 @@ def test_hetionet_and_primekg_name_kinds_and_types_in_columns(lab):
         "y_index": EDGES["target"],
     }
     options = [*ends("x_index", "y_index"), "--type-column=relation"]
-    assert made(lab, "--edges", saved(lab, kg), *options).fingerprint == hetionet.fingerprint
+    edges = ["--edges", saved(lab, kg), *options]
+    assert made(lab, *edges).fingerprint == made(lab, saved(lab, {"id": ROWS}), *edges).fingerprint
+    nodes = saved(lab, text_of({"node_index": ROWS, "node_type": kinds}, "\t"), ".tab")
+    primekg = made(lab, nodes, *edges, "--id-column=node_index", "--kind-column=node_type")
+    assert primekg.fingerprint == hetionet.fingerprint
 
 
 def test_unknown_ends_are_skipped_with_all_of_their_rows(lab):

@@ -84,7 +84,15 @@ def test_there_may_be_more_parts_than_open_files(lab, suffix):
     edges = in_parts(lab, {name: it * 20 for name, it in EDGES.items()}, suffix)
     each = [f"--edges={it}" for it in edges.glob("part*") if it.stat().st_size]
     printed = subprocess.check_output(
-        [lab.binary, "import", saved(lab, VERTICES), lab.fresh("d"), f"--edges={edges}", *each],
+        [
+            lab.binary,
+            "import",
+            saved(lab, VERTICES),
+            lab.fresh("d"),
+            f"--edges={edges}",
+            "--threads=8",
+            *each,
+        ],
         preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128)),
     )
     assert b"1,200 edges" in printed

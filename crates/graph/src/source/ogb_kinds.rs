@@ -78,8 +78,13 @@ pub(super) fn open(workspace: &Workspace, folder: &Path, split: &Path) -> Result
     write_names(workspace, IDS_FILE, ids)?;
     let columns = Columns { x: blocks.into_iter().flat_map(|it| it.spans).collect(), ..Columns::default() };
     workspace.create(COLUMNS_FILE)?.write_all(&serde_json::to_vec(&columns)?)?;
+    let mut node_type = ArrayWriter::new(workspace)?;
+    for (number, vertices) in (0u32..).zip(kinds.values()) {
+        vertices.clone().try_for_each(|_| node_type.extend(&[number]))?;
+    }
+    let node_type = Some(node_type.finish("node_type", 1)?);
     let plain = Source::new(ends, x, y.expect("labels have a width"), masks);
-    Ok(Source { untyped_labels: true, featureless, edge_type: Some(types), ..plain })
+    Ok(Source { untyped_labels: true, featureless, node_type, edge_type: Some(types), ..plain })
 }
 
 /// Each kind's vertices. OGB's loader sorts the kinds by name.

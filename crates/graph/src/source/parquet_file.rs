@@ -232,3 +232,24 @@ fn guarded<T, E: std::fmt::Display>(
     };
     Err(damaged(path, &problem))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It runs itself again, to see all that is printed.
+    #[test]
+    fn a_decoders_panic_is_only_told_as_damage() -> Result<()> {
+        if std::env::var_os("STRATUM_TEST_PANICS").is_some() {
+            let refusal =
+                guarded(Path::new("table"), || -> Result<()> { panic!("out of range") }).unwrap_err();
+            eprintln!("{refusal}");
+            return Ok(());
+        }
+        let mut again = std::process::Command::new(std::env::current_exe()?);
+        again.args(["a_decoders_panic", "--nocapture"]).env("STRATUM_TEST_PANICS", "1");
+        let said = String::from_utf8(again.output()?.stderr)?;
+        assert!(said.contains("table is damaged") && !said.contains("panicked"), "{said}");
+        Ok(())
+    }
+}

@@ -189,3 +189,13 @@ def test_tensorboard_reads_each_epoch_once(finished):
         epochs = [event for event in finished.events("epoch_saved") if field in event]
         expected = [(e["epoch"], e["time"], float(np.float32(e[field]))) for e in epochs]
         assert [(s.step, s.wall_time, s.value) for s in board.Scalars(tag)] == expected
+
+
+def test_the_page_draws_the_steps_and_compares_runs(finished, lab, page):
+    other = lab.train(lab.job(lab.dataset(graphs.messy()), training={"save_every": 2}))
+    run = stratum.Run(finished.folder, "", None)
+    page.goto(run.report([stratum.Run(other.folder, "", None)]).as_uri())
+    for title in ("Learning rate", "Norm of the gradient", "Training loss of each run"):
+        chart = page.locator("section", has=page.locator("h2", has_text=title))
+        assert chart.locator("canvas").evaluate(SHADES) > 10
+    expect(chart.locator(".u-series")).to_have_count(3)

@@ -32,6 +32,10 @@ class Epoch:
     test_scores: dict[str, float] = dataclasses.field(default_factory=dict)
     metric: str | None = None
     """What `val_score` and `test_score` are. A run may be resumed with another."""
+    train_score: float | None = None
+    lr: float | None = None
+    grad_norms: list[float] = dataclasses.field(default_factory=list)
+    """Of each layer, in the epoch's last step."""
 
     @classmethod
     def from_event(cls, event: Event) -> Self:

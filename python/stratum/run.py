@@ -290,12 +290,13 @@ class Run:
         place = self.path if os.access(self.path, os.W_OK) else None
         return tempfile.TemporaryDirectory(prefix=".predict-", dir=place)
 
-    def report(self) -> Path:
+    def report(self, compare: Iterable["Run"] = ()) -> Path:
         """Writes a self-contained page about the run, and returns where.
 
+        It also draws the curves of the runs to `compare`.
         In a notebook, a cell that ends with the run itself shows the same page.
         """
-        execute("report", self.path)
+        execute("report", self.path, *(f"--compare={it.path}" for it in compare))
         return self.path / "report.html"
 
     def _repr_html_(self) -> str:

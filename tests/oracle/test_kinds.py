@@ -72,6 +72,12 @@ class Normed(nn.Module):
         return self.norm(self.conv(x, edge_index))
 
 
+class Plain(Normed):
+    def __init__(self):
+        super().__init__()
+        self.conv = pyg.SAGEConv(WIDTH, WIDTH)
+
+
 def by_relation():
     convs = {it: pyg.SAGEConv(WIDTH, WIDTH, normalize=True) for it in RELATIONS[1:]}
     return pyg.HeteroConv({RELATIONS[0]: pyg.GCNConv(WIDTH, WIDTH), **convs})
@@ -80,6 +86,7 @@ def by_relation():
 LAYERS = {
     "HeteroConv": by_relation,
     "to_hetero": lambda: pyg.to_hetero(Normed(), METADATA),
+    "with bases": lambda: pyg.to_hetero_with_bases(Plain(), METADATA, 2),
     "HANConv": partial(pyg.HANConv, WIDTH, WIDTH, METADATA, 2),
 }
 

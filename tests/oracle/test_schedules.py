@@ -12,7 +12,7 @@ from torch.optim import lr_scheduler
 
 import graphs
 import stratum
-from oracle.plain import around, call
+from oracle.plain import around, assert_same_bits_on_a_cluster, call
 
 GRAPH, PLAIN = graphs.messy(), around(lambda m, h, g: h.tanh())
 
@@ -70,3 +70,16 @@ def test_a_schedule_that_ends_too_soon_or_watches_the_loss_is_refused(bench):
         job_of(bench, *CASES["Adam"], epochs=20).plan()
     with pytest.raises(stratum.UnsupportedOperationError, match="depends only on the epoch"):
         job_of(bench, optim.Adam, lr_scheduler.ReduceLROnPlateau).plan()
+
+
+def test_the_rate_the_norms_and_the_training_score_are_logged(bench):
+    job = job_of(bench, *CASES["RMSprop"], epochs=3)
+    run, mask, y = assert_same_bits_on_a_cluster(job), GRAPH["train_mask"], torch.tensor(GRAPH["y"])
+    before, last = run.to_pyg(epoch=2), run.history[-1]
+    F.cross_entropy(call(before, GRAPH)[mask], y[mask]).backward()
+    gradients = ([it.weight.grad, it.bias.grad] for it in (before.first, before.last))
+    norms = [torch.nn.utils.get_total_norm(it).item() for it in gradients]
+    assert last.grad_norms == pytest.approx(norms, rel=5e-3)
+    assert [it.lr for it in run.history] == pytest.approx([0.01, 0.01, 0.001])
+    is_right = call(run.to_pyg(), GRAPH).argmax(1) == y
+    assert last.train_score == pytest.approx(is_right[mask].float().mean().item())

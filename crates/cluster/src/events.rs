@@ -162,8 +162,16 @@ pub(crate) fn add_witnessed(
 
 /// The protocol's form of an evaluation.
 pub fn scores(scores: stratum_model::Scores) -> Scores {
-    let stratum_model::Scores { val_loss, metric, val_score, test_score, val_scores, test_scores } = scores;
-    Scores { val_loss, metric, val_score, test_score, val_scores, test_scores }
+    let stratum_model::Scores {
+        val_loss,
+        metric,
+        val_score,
+        test_score,
+        train_score,
+        val_scores,
+        test_scores,
+    } = scores;
+    Scores { val_loss, metric, val_score, test_score, train_score, val_scores, test_scores }
 }
 
 /// Where a log has got to.

@@ -122,6 +122,8 @@ fn train_epochs(reference: &mut Reference, job: &Job, base: u64, epoch: u64) -> 
     Ok(Facts {
         loss,
         scores,
+        lr: reference.last_step.lr,
+        grad_norms: reference.last_step.grad_norms.clone(),
         seconds: started.elapsed().as_secs_f64() / (epoch - base) as f64,
         peak_node_bytes: peak_resident_bytes()?,
         staleness_seen: training.oldest_age(last_batch, &job.optimizer),

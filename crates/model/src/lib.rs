@@ -40,7 +40,7 @@ pub use loss::{Given, Loss};
 pub use messages::{Attention, Side};
 pub use objective::Objective;
 pub use ops::{Degree, Edges, Loops, Op, OpNode, Param, Unary, Value};
-pub use optimizer::Optimizer;
+pub use optimizer::{Optimizer, StepLog};
 pub use packed::Packed;
 pub use precision::{Type, Types, rounds_results, spares_frozen};
 pub use reference::Reference;

@@ -23,6 +23,18 @@ pub struct Optimizer {
     batches_per_epoch: u64,
 }
 
+/// A deeper model's norms would swell every epoch's record.
+const MOST_LOGGED_LAYERS: usize = 256;
+
+/// What is logged of an epoch's last step.
+#[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct StepLog {
+    /// The first group's learning rate.
+    pub lr: Option<f64>,
+    /// The norm of each layer's gradient before clipping, to three digits, without that of any embeddings.
+    pub grad_norms: Vec<f64>,
+}
+
 /// How one parameter is stepped.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
@@ -138,6 +150,17 @@ impl Optimizer {
     pub fn clip_factor(&self, squares_by_layer: &[f64]) -> f32 {
         let norm = squares_by_layer.iter().sum::<f64>().sqrt();
         self.groups[0].clip_grad_norm.map_or(1.0, |most| (most / (norm + 1e-6)).min(1.0) as f32)
+    }
+
+    /// Of `batch`'s step in some `layers`. The others' norms are zero.
+    pub fn log(&self, model: &Model, layers: Range<usize>, batch: u64, gradient: &Weights) -> StepLog {
+        let is_logged = model.layers() <= MOST_LOGGED_LAYERS;
+        let squares = if is_logged { gradient.squares_by_layer(model, layers, &[]) } else { Vec::new() };
+        let norm = |squares: f64| format!("{:.2e}", squares.sqrt()).parse().expect("it was a number");
+        StepLog {
+            lr: Some(Self::rate(&self.groups[0], batch / self.batches_per_epoch)),
+            grad_norms: squares.into_iter().map(norm).collect(),
+        }
     }
 
     /// The learning rate after `done` whole epochs.

@@ -27,6 +27,8 @@ pub struct Scores {
     pub val_score: Option<f64>,
     /// The job's metric on the test vertices.
     pub test_score: Option<f64>,
+    /// And on the training vertices, unless it is of pairs or an area under a curve.
+    pub train_score: Option<f64>,
     /// If the job has several metrics, each of them on the validation vertices, by [`Metric::name`].
     pub val_scores: BTreeMap<String, f64>,
     /// And on the test vertices.
@@ -58,13 +60,14 @@ impl Scores {
             metric: Some(metrics[0].name(is_sampled)),
             val_score,
             test_score,
+            train_score: None,
             val_scores,
             test_scores,
         })
     }
 }
 
-const SPLITS: [u8; 2] = [Vertex::VAL, Vertex::TEST];
+const SPLITS: [u8; 3] = [Vertex::VAL, Vertex::TEST, Vertex::TRAIN];
 
 /// The error of a spread is below this share of the labels' squares. One float32 that differs among 2^32 is above.
 const ROUNDING: f64 = 1e-28;
@@ -88,7 +91,7 @@ impl Objective {
         SPLITS.len() * self.tally_parts().iter().sum::<usize>()
     }
 
-    /// Adds a tile's validation and test vertices to `tally`.
+    /// Adds a tile's vertices to `tally`.
     pub fn add_scores(&self, outputs: &[f32], rows: &Rows, tally: &mut [Block]) -> Result<()> {
         let (labels, [sum_blocks, _]) = (rows.labels()?, self.tally_parts());
         for (split, tally) in SPLITS.iter().zip(tally.chunks_mut(self.score_blocks() / SPLITS.len())) {
@@ -100,7 +103,7 @@ impl Objective {
                 let mut all = [(); 3].map(|()| Terms::default());
                 for &(output, label) in &pairs {
                     all.iter_mut()
-                        .zip(self.terms(triple, output, label))
+                        .zip(self.terms(*split, triple, output, label))
                         .for_each(|(all, term)| all.push(term));
                 }
                 all.iter().zip(sums).for_each(|(terms, sum)| terms.add_to(sum));
@@ -139,10 +142,11 @@ impl Objective {
         Ok(())
     }
 
-    /// What a vertex adds to one triple of the exact sums.
-    fn terms(&self, triple: usize, output: &[f32], label: &[f32]) -> [f64; 3] {
+    /// What a vertex adds to one triple of the exact sums. The training vertices' loss is known already.
+    fn terms(&self, split: u8, triple: usize, output: &[f32], label: &[f32]) -> [f64; 3] {
         let Some(target) = triple.checked_sub(1) else {
-            let [loss, mass] = self.held_out_loss_and_mass(output, label);
+            let [loss, mass] =
+                if split == Vertex::TRAIN { [0.0; 2] } else { self.held_out_loss_and_mass(output, label) };
             return [loss, mass, known(label)];
         };
         let (x, y) = (f64::from(output[target]), f64::from(label[target]));
@@ -170,8 +174,8 @@ impl Objective {
     /// The scores of an epoch, from the tally of all tiles and the areas of all keys.
     pub fn scores(&self, tally: &[Block], areas: &[Areas], model: &Model, epoch: u64) -> Result<Scores> {
         let blocks = self.score_blocks() / SPLITS.len();
-        let tallies = [0, 1].map(|split| &tally[split * blocks..][..blocks]);
-        let losses = tallies.map(|tally| {
+        let tallies = [0, 1, 2].map(|split| &tally[split * blocks..][..blocks]);
+        let losses = [tallies[0], tallies[1]].map(|tally| {
             let [loss, mass] = [0, 1].map(|sum| exact::value(&tally[sum])[0]);
             (mass != 0.0).then_some(loss / mass)
         });
@@ -179,7 +183,9 @@ impl Objective {
             true => curves::mean(metric, areas, split),
             false => self.score(metric, exact::value(&tallies[split][2])[0], &tallies[split][3..]),
         };
-        Scores::new((&self.metrics, false), losses, score, (model, epoch))
+        let counted = Some(self.metrics[0]).filter(|metric| !metric.has_curves());
+        let train_score = counted.and_then(|metric| score(metric, 2)).filter(|score| score.is_finite());
+        Ok(Scores { train_score, ..Scores::new((&self.metrics, false), losses, score, (model, epoch))? })
     }
 
     /// A metric, from what follows the first three sums of a split's tally.

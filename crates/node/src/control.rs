@@ -132,6 +132,9 @@ pub struct EpochDone {
     pub loss: Option<f64>,
     /// From the last stage, if the epoch was evaluated.
     pub scores: Option<Box<Scores>>,
+    /// Of the stage's last step, from one of its replicas.
+    #[serde(default)]
+    pub step: Box<stratum_model::StepLog>,
     /// Bytes sent to other nodes for this epoch, by the machine that they went to.
     pub bytes_sent: BTreeMap<u32, u64>,
     /// The largest resident size so far, as the kernel reports it.

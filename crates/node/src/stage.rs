@@ -414,12 +414,17 @@ impl<'a> Trainer<'a> {
             (state.step(&setup.model, optimizer, batch, ours, clip))
                 .and_then(|()| mirror_rows.state.step(&setup.model, optimizer, batch, theirs, clip))
         });
+        let epoch = optimizer.epoch_of(batch);
+        let is_saved = optimizer.epoch_of(batch + 1) > epoch && setup.training.cadence().saves(epoch);
+        let log = || optimizer.log(&setup.model, setup.plan.layers[stage.index()].clone(), batch, ours);
+        let logs = is_saved && setup.plan.shard_writer(*stage) == setup.node;
+        let logged = if logs { progress::bounded(log) } else { Default::default() };
         let found = ours.checksum().wrapping_add(theirs.checksum());
         ensure_intact(self.gradient_checksums.pop_front() == Some(found), "a gradient")?;
         stepped?;
 
-        let (epoch, digest) = (optimizer.epoch_of(batch), state.digests().replicated);
-        if optimizer.epoch_of(batch + 1) > epoch && setup.training.cadence().saves(epoch) {
+        let digest = state.digests().replicated;
+        if is_saved {
             self.cell.peers(self.replicas).compare_mirrors(state, &mirror_rows.state)?;
             let name = format!("shard-{}-{epoch}-{}", self.replicas.generation.number, setup.node);
             let is_replica = self.writes_replica;
@@ -434,7 +439,7 @@ impl<'a> Trainer<'a> {
             let shard = (is_writer || !state.held().ids().is_empty())
                 .then(|| write(setup.outbox.join(name)))
                 .transpose()?;
-            self.record(epoch, |done| (done.digest, done.shard) = (digest, shard))?;
+            self.record(epoch, |done| (done.digest, done.shard, *done.step) = (digest, shard, logged))?;
         }
         Ok(())
     }

@@ -22,6 +22,9 @@ pub struct Scores {
     /// The job's metric on the test vertices.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub test_score: Option<f64>,
+    /// And on the training vertices, unless it is of pairs or an area under a curve.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub train_score: Option<f64>,
     /// If the job has several metrics, each of them on the validation vertices, by name.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub val_scores: BTreeMap<String, f64>,
@@ -42,7 +45,8 @@ impl Scores {
                 [&self.val_scores, &self.test_scores].map(|all| all.get(name).or(all.get(metric)).copied())
             }
         };
-        Self { metric: Some(metric.into()), val_score, test_score, ..self.clone() }
+        let train_score = self.train_score.filter(|_| is_its_own);
+        Self { metric: Some(metric.into()), val_score, test_score, train_score, ..self.clone() }
     }
 }
 
@@ -59,6 +63,12 @@ pub struct Facts {
     pub peak_node_bytes: u64,
     /// The most steps by which the weights that a layer used were behind.
     pub staleness_seen: u64,
+    /// The learning rate of the optimizer's first group.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lr: Option<f64>,
+    /// The norm of each layer's gradient in its last step. A stage gives zero for the others' layers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub grad_norms: Vec<f64>,
     /// Empty unless the epoch was evaluated.
     #[serde(flatten)]
     pub scores: Scores,
@@ -67,7 +77,11 @@ pub struct Facts {
 impl Facts {
     /// The facts of two sets of nodes together.
     pub fn merge(self, other: Self) -> Self {
+        let both = [&self.grad_norms, &other.grad_norms];
+        let norm = |layer| both.iter().filter_map(|norms| norms.get(layer)).copied().fold(0.0, f64::max);
         Self {
+            lr: self.lr.or(other.lr),
+            grad_norms: (0..both[0].len().max(both[1].len())).map(norm).collect(),
             loss: self.loss.or(other.loss),
             seconds: self.seconds.max(other.seconds),
             bytes_between_nodes: self.bytes_between_nodes + other.bytes_between_nodes,

@@ -24,6 +24,27 @@ const CURVES = [
     lines: ({ curves }) => [
       ["validation", "amber", curves.val_score],
       ["test", "teal", curves.test_score],
+      ["training", "blue", curves.train_score],
+    ],
+  },
+  comparison("loss", () => "Training loss of each run"),
+  comparison("val_score", (data) => `Validation ${metricName(data)} of each run`),
+  {
+    title: () => "Learning rate",
+    row: "costs",
+    format: number,
+    fromZero: true,
+    lines: ({ curves }) => [["first group", "blue", curves.lr]],
+  },
+  {
+    title: () => "Norm of the gradient",
+    by: "layer",
+    x: ({ grad_norms }) => grad_norms.latest.map((_, layer) => layer),
+    row: "costs",
+    format: number,
+    lines: ({ grad_norms }) => [
+      ["latest epoch", "blue", grad_norms.latest ?? []],
+      ["first", "faint", grad_norms.first ?? []],
     ],
   },
   {
@@ -48,6 +69,19 @@ const CURVES = [
     ],
   },
 ];
+
+/** The chart of one curve of several runs, which may have saved other epochs. Scores by another metric are left out. */
+function comparison(curve, title) {
+  const tones = ["blue", "amber", "teal", "violet", "red", "grey"];
+  const runs = (data) => [data, ...data.others.filter(({ metric }) => curve === "loss" || metric === data.metric)];
+  const x = (data) => [...new Set(runs(data).flatMap(({ curves }) => curves.epoch))].sort((a, b) => a - b);
+  const line = ({ name, curves }, at, epochs) => {
+    const byEpoch = new Map(curves.epoch.map((epoch, row) => [epoch, curves[curve][row]]));
+    return [name, tones[at % tones.length], epochs.map((epoch) => byEpoch.get(epoch) ?? null)];
+  };
+  const lines = (data) => (data.others.length ? runs(data).map((run, at) => line(run, at, x(data))) : [["", "", []]]);
+  return { title, row: "learning", format: number, x, lines };
+}
 
 /** Between ticks of an axis of epochs. */
 const WHOLE_STEPS = Array.from({ length: 27 }, (_, at) => [1, 2, 5][at % 3] * 10 ** Math.floor(at / 3));
@@ -107,11 +141,11 @@ function drawChart(holder, spec, x, lines) {
 function drawCurves(data) {
   for (const spec of CURVES) {
     spec.card ??= byId(spec.row).appendChild(element("section", {}, element("h2", {}), element("div", {})));
-    spec.card.firstChild.replaceChildren(spec.title(data), element("small", {}, "by epoch"));
+    spec.card.firstChild.replaceChildren(spec.title(data), element("small", {}, `by ${spec.by ?? "epoch"}`));
     spec.card.hidden = !spec.lines(data)[0][2].some((value) => value != null);
   }
   for (const spec of CURVES.filter(({ card }) => !card.hidden)) {
-    drawChart(spec.card.lastChild, spec, data.curves.epoch, spec.lines(data));
+    drawChart(spec.card.lastChild, spec, spec.x?.(data) ?? data.curves.epoch, spec.lines(data));
   }
 }
 

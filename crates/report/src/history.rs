@@ -42,11 +42,14 @@ const fn scalar(
 
 /// All that is drawn as a curve.
 #[rustfmt::skip]
-pub(crate) const SCALARS: [Scalar; 8] = [
+pub(crate) const SCALARS: [Scalar; 11] = [
     scalar("loss", "loss/train", "Training loss", |f| f.loss),
     scalar("val_loss", "loss/val", "Validation loss", |f| f.scores.val_loss),
     scalar("val_score", "score/val", "Validation score", |f| f.scores.val_score),
     scalar("test_score", "score/test", "Test score", |f| f.scores.test_score),
+    scalar("train_score", "score/train", "Training score", |f| f.scores.train_score),
+    scalar("lr", "optimizer/lr", "Learning rate", |f| f.lr),
+    scalar("grad_norm", "optimizer/grad_norm", "Norm of the gradient", |f| f.grad_norms.iter().copied().reduce(f64::hypot)),
     scalar("seconds", "cluster/epoch_seconds", "Wall time", |f| Some(f.seconds)),
     scalar("traffic_bytes", "cluster/traffic_bytes", "Bytes between nodes", |f| Some(f.bytes_between_nodes as f64)),
     scalar("peak_node_bytes", "cluster/peak_node_bytes", "Fullest node's peak", |f| Some(f.peak_node_bytes as f64)),

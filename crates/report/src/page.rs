@@ -47,8 +47,12 @@ impl Snapshot<'_> {
         frame.replacen("/*data*/", &data, 1)
     }
 
-    /// What the page's scripts draw.
-    pub(crate) fn data(&self, live: bool) -> Value {
+    /// Has the page draw another run's curves beside this one's.
+    pub fn compare_with(&mut self, other: &Snapshot) {
+        self.others.push(json!({ "name": other.name(), "metric": other.metric(), "curves": other.curves() }));
+    }
+
+    fn curves(&self) -> BTreeMap<&'static str, Vec<Option<f64>>> {
         let epochs = &self.history.epochs;
         let column = |of: &dyn Fn(&Saved) -> Option<f64>| Vec::from_iter(epochs.iter().map(of));
         let mut curves: BTreeMap<_, _> = SCALARS
@@ -57,6 +61,13 @@ impl Snapshot<'_> {
             .collect();
         curves.insert("epoch", column(&|saved| Some(saved.epoch as f64)));
         curves.insert("time", column(&|saved| Some(saved.time)));
+        curves
+    }
+
+    /// What the page's scripts draw.
+    pub(crate) fn data(&self, live: bool) -> Value {
+        let epochs = &self.history.epochs;
+        let norms = || epochs.iter().map(|it| &it.facts.grad_norms).filter(|norms| !norms.is_empty());
         // Only these tables: the rest of a job may name buckets and hosts, and pages get passed around.
         let job = json!(self.job);
         json!({
@@ -69,7 +80,9 @@ impl Snapshot<'_> {
             "headline": self.status.best.clone().map(|best| Best { facts: self.as_now(&best.facts), ..best }),
             "module": self.module(),
             "plan": self.plan,
-            "curves": curves,
+            "curves": self.curves(),
+            "others": self.others,
+            "grad_norms": { "first": norms().next(), "latest": norms().next_back() },
             "latest": epochs[epochs.len().saturating_sub(LISTED_EPOCHS)..],
             "outages": self.history.outages,
             "stalled_seconds": self.stalled_seconds(),
@@ -82,7 +95,7 @@ impl Snapshot<'_> {
     /// A run may be resumed with another metric, and all its scores are then shown by that one.
     pub(crate) fn as_now(&self, facts: &Facts) -> Facts {
         let by_metric = self.metric().map(|metric| facts.scores.by(&metric));
-        Facts { scores: by_metric.unwrap_or_else(|| facts.scores.clone()), ..*facts }
+        Facts { scores: by_metric.unwrap_or_else(|| facts.scores.clone()), ..facts.clone() }
     }
 
     /// What the scores measure.

@@ -50,6 +50,8 @@ pub struct Snapshot<'a> {
     pub(crate) plan: Option<serde_json::Value>,
     /// Empty for a reference, and before the first epoch.
     pub(crate) nodes: Vec<Node>,
+    /// The runs that it is compared with.
+    pub(crate) others: Vec<serde_json::Value>,
 }
 
 impl Observer {
@@ -74,7 +76,7 @@ impl Observer {
         let (job, dataset, plan) = (run.read(JOB)?, run.read(DATASET)?, run.read(PLAN)?);
         // This one is not synced, and is written anew every few seconds.
         let nodes = run.read(NODES).ok().flatten().unwrap_or_default();
-        Ok(Snapshot { run, time, status, history, job, dataset, plan, nodes })
+        Ok(Snapshot { run, time, status, history, job, dataset, plan, nodes, others: Vec::new() })
     }
 }
 

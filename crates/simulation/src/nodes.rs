@@ -124,7 +124,7 @@ impl World {
             let (shard, is_replica) = (Some(Checksum::of(&shard)), id.0 >= STAGES);
             let ack = EpochAck { node: id, epoch: run.epoch, digest: run.weights, shard, is_replica, facts };
             self.checker.note_finished(generation, run.epoch, id);
-            events.push(NodeEvent::Acked(generation, ack));
+            events.push(NodeEvent::Acked(generation, ack.into()));
         }
         events
     }

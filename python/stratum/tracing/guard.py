@@ -43,6 +43,8 @@ from stratum.tracing.state import borrowed, kept
 STEPS = 3
 # A graph that is small enough keeps its number of vertices, which a model may have written out.
 VERTICES, MOST_VERTICES, MOST_WITH_A_TABLE = 509, 1024, 8192
+# A large model gets fewer, since the check takes time for each weight and vertex.
+_MANY_WEIGHTS, _FEW_VERTICES = 2_000_000, 131
 # Results may differ by this share of their size, plus some times what a shaking moves them by.
 TOLERANCE, SHAKING, SHAKES, TIMES_THE_SHAKING = 1e-4, 1e-6, 4, 10
 # Trained weights were never meant for a made-up graph, on which they may round badly.
@@ -267,13 +269,11 @@ def _on_a_piece(module: Module, graph: GraphShape, *others: Any) -> Iterator[int
         raise Undecided("its tensors cannot be borrowed")
     tables = tables_of(module, graph)
     is_small = graph.vertices <= (MOST_WITH_A_TABLE if tables else MOST_VERTICES)
+    weights = sum(it.numel() for it in module.parameters() if id(it) not in tables)
+    most = VERTICES if weights < _MANY_WEIGHTS else _FEW_VERTICES
     sizes = graph.kinds.sizes if graph.kinds else [graph.vertices]
     fewer = (
-        graph.kinds.fewer(piece.KINDS_VERTICES)
-        if graph.kinds
-        else sizes
-        if is_small
-        else [VERTICES]
+        graph.kinds.fewer(piece.KINDS_VERTICES) if graph.kinds else sizes if is_small else [most]
     )
     resized = dict(zip(sizes, fewer, strict=True)) if tables else {}
     own = {it.data_ptr() for it in module.parameters() if id(it) in tables}

@@ -73,7 +73,7 @@ def _trace(
             for name, tensor in module.named_parameters()
             if tensor.requires_grad and (stepped is None or id(tensor) in stepped)
         }
-        training, evaluation, keeps_its_graph = _steady(module, graph, learned, ignore_state)
+        training, evaluation, marks = _steady(module, graph, learned, ignore_state)
         _check_calls(training, evaluation, graph)
         arguments.check_unnamed(module, graph, contents)
         arguments.check_offered(module, graph, contents)
@@ -159,8 +159,9 @@ def _trace(
     return TracedModel(
         written
         | rest
-        | {"name": type(module).__name__, "signature": signature(module, graph)}
-        | {"draws": _draws(weights, written["parameters"]), "keeps_its_graph": keeps_its_graph}
+        | {"name": type(module).__name__}
+        | {"draws": _draws(weights, written["parameters"])}
+        | marks
         | ({"asks_for_size": True} if _asks_for_size(module, graph, learned, evaluation) else {}),
         weights,
     )
@@ -351,10 +352,10 @@ def _check_reached(idle: list[str], may_be_a_decoder: bool) -> None:
 
 def _steady(
     module: Module, graph: GraphShape, learned: set[str], ignore_state: Sequence[str]
-) -> tuple[Call, Call, bool]:
+) -> tuple[Call, Call, dict[str, Any]]:
     """A call that trains and one that evaluates, once others have shown that they stand for all.
 
-    And whether later calls use something of the first one's graph.
+    And the `signature`, and whether later calls use something of the first one's graph.
     """
     training, again, afterwards = record(module, graph, learned, True, True, False)
     check_listed(again.changed, ignore_state)
@@ -364,7 +365,8 @@ def _steady(
     with_and_without = (
         record(module, graph, set(), False, with_gradients=it) for it in (True, False)
     )
-    if len({call.outline()[0] for (call,) in with_and_without}) > 1:
+    digest, *others = {call.outline()[0] for (call,) in with_and_without}
+    if others:
         raise Unsupported(
             "it evaluates one way under `no_grad` and another without. Ask `self.training`, and "
             "not `requires_grad` or `is_grad_enabled`"
@@ -389,7 +391,8 @@ def _steady(
             "its edges in either form. Use only the form that you mean"
         )
     kept = (it for it in needed([larger[-1].output]) if it.call < len(larger) - 1)
-    return training, evaluation, any(it.by_vertex and it.kind != "embedding" for it in kept)
+    keeps_its_graph = any(it.by_vertex and it.kind != "embedding" for it in kept)
+    return training, evaluation, {"signature": digest.hex(), "keeps_its_graph": keeps_its_graph}
 
 
 def _asks_for_size(module: Module, graph: GraphShape, learned: set[str], usual: Call) -> bool:

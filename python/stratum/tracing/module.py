@@ -362,6 +362,7 @@ def record(
             module.train(training)
             ops.draws, recorder.statistics = 0, []
             inputs = {k: recorder.given(it) for k, it in traced_inputs(t, graph).items()}
+            recorder.inputs = inputs
             extras = {"adj_t": _matrix(inputs)} if with_matrix else {}
             for kind in range(len(graph.kinds.names) if graph.kinds else 0):
                 t.kind(kind)

@@ -89,9 +89,13 @@ def _parameters(kind: str, argument: Any) -> list[str]:
     )
 
 
+def _unbroadcast(columns: Columns) -> Columns:
+    return columns[tuple(slice(None) if step else slice(1) for step in columns.strides) or ...]
+
+
 def compact(columns: Columns) -> Columns:
     """Shrinks to 1 every dimension along which nothing changes."""
-    columns = columns[tuple(slice(None) if step else slice(1) for step in columns.strides) or ...]
+    columns = _unbroadcast(columns)
     for dim in range(columns.ndim):
         first = columns[(slice(None),) * dim + (slice(1),)]
         if columns.shape[dim] > 1 and (columns == first).all():
@@ -187,10 +191,12 @@ class Operations:
     # From columns to values.
 
     def owner(self, column: int) -> Value:
-        return self.values[bisect.bisect(self._starts, column) - 1]
+        return self.values[bisect.bisect(self._starts, int(column)) - 1]
 
     def owners(self, columns: Columns) -> list[Value]:
-        flat = compact(columns).ravel()
+        if not any(columns.strides):
+            return [self.owner(int(columns.flat[0]))]
+        flat = _unbroadcast(columns).ravel("K")
         if self.owner(flat.min()) is self.owner(flat.max()):
             return [self.owner(flat[0])]
         return [
@@ -213,6 +219,9 @@ class Operations:
 
     def side_by_side(self, flat: Columns) -> Value:
         """A value with exactly these columns."""
+        value = self.owner(flat[0])
+        if value.kind != "constant" and np.array_equal(flat, value.columns):
+            return value
         if (number := self.number(flat)) is not None:
             return self.record("constant", number, [], len(flat))
         if (times := repeats(flat)) > 1:

@@ -12,7 +12,6 @@ from typing import Any, NoReturn
 
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
-from torch.utils._pytree import tree_leaves, tree_map
 from torch.utils.checkpoint import CheckpointFunction
 
 from stratum.tracing import outside
@@ -35,6 +34,7 @@ _STALE_VIEW = (
 )
 # Operators in place whose overloads are not named as those of their plain forms.
 _RENAMED = {"pow_.Scalar": "pow.Tensor_Scalar", "pow_.Tensor": "pow.Tensor_Tensor"}
+_NESTED = (list, tuple, dict)
 _COMPARISONS = ("lt", "le", "gt", "ge", "eq", "ne")
 _FACTORIES = ("zeros", "ones", "empty", "full", "rand", "randn")
 # Primitives whose result autograd does not connect to their operands.
@@ -83,7 +83,7 @@ class StandIn(torch.Tensor):
     def __torch_dispatch__(
         cls, operator: Any, types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
-        first = next(it for it in tree_leaves((args, kwargs)) if isinstance(it, StandIn))
+        first = next(it for it in _tensors_in((args, kwargs)) if isinstance(it, StandIn))
         return first.recorder.dispatch(operator, args, kwargs or {})
 
     def _refuse_reading(self, *args: Any, **kwargs: Any) -> NoReturn:
@@ -205,6 +205,8 @@ class Recorder(TorchDispatchMode):
     with_gradients: bool = True
     # Stand-ins for the model's own tensors by `id`, should it hold one outside its modules.
     twins: dict[int, StandIn] = field(default_factory=dict)
+    # The whole graph of the call in hand.
+    inputs: dict[str, StandIn] = field(default_factory=dict)
     statistics: list[Statistic] = field(default_factory=list)
     doubts: set[str] = field(default_factory=set)
     # The storage of real tensors that do not outlive the trace, and so may be written to.
@@ -280,9 +282,9 @@ class Recorder(TorchDispatchMode):
             return self.dispatch(operator, args, kwargs or {})
 
     def dispatch(self, operator: Any, args: Any, kwargs: dict[str, Any]) -> Any:
-        args, kwargs = tree_map(self._twin, (args, kwargs))
+        args, kwargs = _mapped(self._twin, (args, kwargs))
         name, _, overload = operator.__name__.partition(".")
-        is_traced = any(isinstance(it, StandIn) for it in tree_leaves((args, kwargs)))
+        is_traced = any(isinstance(it, StandIn) for it in _tensors_in((args, kwargs)))
         if not is_traced and not self._makes_rows(name, args):
             return self._compute(operator, args, kwargs)
         if operator.namespace != "aten" or "out" in kwargs:
@@ -315,7 +317,7 @@ class Recorder(TorchDispatchMode):
 
     def _by_formula(self, key: str, args: Any, kwargs: Any, must_be_new: bool) -> Any:
         """A formula with nothing to do may give back its operand, where torch makes a copy."""
-        given = [it.memory for it in tree_leaves((args, kwargs)) if isinstance(it, StandIn)]
+        given = [it.memory for it in _tensors_in((args, kwargs)) if isinstance(it, StandIn)]
         self.depth += 1
         try:
             with self:
@@ -423,7 +425,7 @@ class Recorder(TorchDispatchMode):
 
     def apply(self, primitive: Callable[..., Any], args: Any, kwargs: Any, memory: Memory) -> Any:
         operands = () if primitive in _DISCONNECTED else (args, kwargs)
-        args, kwargs = tree_map(self.read, (args, kwargs))
+        args, kwargs = _mapped(self.read, (args, kwargs))
         with torch.utils._python_dispatch._disable_current_modes():
             result = primitive(self.tensors, *args, **kwargs)
         if not isinstance(result, Traced):
@@ -465,14 +467,33 @@ class Recorder(TorchDispatchMode):
         return tensor
 
 
+def _tensors_in(tree: Any) -> list[Any]:
+    """Among an operator's arguments. torch's own `pytree` took a third of a trace's time."""
+    found, waiting = [], [tree]
+    for it in waiting:
+        if isinstance(it, _NESTED):
+            waiting += it.values() if isinstance(it, dict) else it
+        elif isinstance(it, torch.Tensor):
+            found.append(it)
+    return found
+
+
+def _mapped(function: Callable[[Any], Any], tree: Any) -> Any:
+    if not isinstance(tree, _NESTED):
+        return function(tree)
+    if isinstance(tree, dict):
+        return {key: _mapped(function, it) for key, it in tree.items()}
+    return type(tree)([_mapped(function, it) for it in tree])
+
+
 def _reaches(operands: Any, dtype: torch.dtype) -> int:
     """What a result of `operands` is connected to."""
     if not (dtype.is_floating_point and torch.is_grad_enabled()):
         return 0
-    each = (it.reaches for it in tree_leaves(operands) if isinstance(it, StandIn))
+    each = (it.reaches for it in _tensors_in(operands) if isinstance(it, StandIn))
     return functools.reduce(int.__or__, each, 0)
 
 
 def _by_storage(tree: Any) -> dict[int, torch.Tensor]:
-    tensors = [it for it in tree_leaves(tree) if isinstance(it, torch.Tensor)]
+    tensors = _tensors_in(tree)
     return {it.untyped_storage().data_ptr(): it for it in tensors if it.layout == torch.strided}

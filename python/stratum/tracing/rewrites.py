@@ -1,9 +1,10 @@
 """Library code that sorts, renumbers or pads vertices only to be fast in torch, written plainly.
 
-Each `forward` here computes the same from the same parameters. The check against torch still runs
+Each function here computes the same from the same parameters. The check against torch still runs
 the library's own.
 """
 
+import functools
 import math
 import types
 from collections.abc import Callable
@@ -14,6 +15,8 @@ from torch import Tensor
 from torch.nn import functional
 
 from stratum.tracing import relational
+from stratum.tracing.kinds import is_made_by_to_hetero
+from stratum.tracing.messages import EdgeSet
 from stratum.tracing.refusal import Unsupported, is_users_module
 
 
@@ -28,12 +31,14 @@ def rewrite(part: Any) -> None:
     if "TransformerEncoderLayer" in bases:
         part.activation_relu_or_gelu = 0
     own = getattr(part.forward, "__func__", None)
-    if own is None or is_users_module(str(own.__module__)):
+    if own is None or (is_users_module(str(own.__module__)) and not is_made_by_to_hetero(part)):
         return
     if own.__qualname__ in _PLAIN:
         part.forward = types.MethodType(_PLAIN[own.__qualname__], part)
-    elif "to_dense_batch" in own.__code__.co_names:
-        names = own.__globals__ | {"to_dense_batch": _as_one_graph}
+        return
+    called = {it: getattr(own.__globals__.get(it), "__name__", "") for it in own.__code__.co_names}
+    if helpers := {name: _PLAIN[it] for name, it in called.items() if it in _PLAIN}:
+        names = own.__globals__ | helpers
         plain = types.FunctionType(own.__code__, names, None, own.__defaults__, own.__closure__)
         part.forward = types.MethodType(plain, part)
 
@@ -44,6 +49,36 @@ def _as_one_graph(x: Tensor, batch: Any = None) -> tuple[Tensor, Tensor]:
     ):
         raise Unsupported("it takes the graph for a `batch` of several. Pass `None`, or zeros")
     return x.unsqueeze(0), torch.ones(1, x.size(0), dtype=torch.bool)
+
+
+def _all_vertices(x_dict: dict[str, Any], kinds: dict[str, int]) -> Tensor:
+    """For `to_hetero_with_bases`, which joins the kinds into one graph, as the engine has them."""
+    first = x_dict[next(iter(kinds))]
+    whole = first.new_zeros(first.recorder.tensors.vertices, first.size(1))
+    for kind in kinds:
+        whole = whole.index_copy(0, torch.arange(len(x_dict[kind])), x_dict[kind])
+    return whole
+
+
+def _counts(x_dict: dict[str, Tensor], kinds: dict[str, int]) -> dict[str, int]:
+    return {kind: len(x_dict[kind]) for kind in kinds}
+
+
+def _by_kind(whole: Tensor, counts: dict[str, int]) -> dict[str, Tensor]:
+    return {kind: whole[torch.arange(count)] for kind, count in counts.items()}
+
+
+def _of_all_edges(
+    name: str, given: dict[Any, Any], relations: dict[Any, int], _: Any = None
+) -> Any:
+    recorder = next(iter(given.values())).recorder
+    types = [[edges for edges, _ in given[it].traced.parts] for it in relations]
+    is_whole = types == [[EdgeSet(edge_type=it)] for it in range(len(recorder.tensors.relations))]
+    if not is_whole or any(it.is_floating_point() for it in given.values()):
+        raise Unsupported(
+            "give `to_hetero_with_bases` the dataset's own `metadata()`, and only edges"
+        )
+    return recorder.inputs[name]
 
 
 def _hetero_linear(linear: Any, x: Tensor, type_vec: Tensor) -> Tensor:
@@ -121,4 +156,10 @@ _PLAIN: dict[str, Callable[..., Any]] = {
     "HeteroLinear.forward": _hetero_linear,
     "HGTConv.forward": _hgt,
     "MultiheadAttention.forward": _multihead_attention,
+    "to_dense_batch": _as_one_graph,
+    "group_node_placeholder": _all_vertices,
+    "get_node_offset_dict": _counts,
+    "split_output": _by_kind,
+    "group_edge_placeholder": functools.partial(_of_all_edges, "edge_index"),
+    "get_edge_type": functools.partial(_of_all_edges, "edge_type"),
 }

@@ -40,10 +40,12 @@ pub fn run(args: Args) -> Result<()> {
         write("weights", &flat(weights))?;
         write("predictions", &scored(reference.predictions()?, &model, weights, &args.pairs))?;
         if step < args.steps {
-            let (outputs, gradient) = reference.outputs_and_gradient()?;
-            write("outputs", &scored(outputs, &model, weights, &args.pairs))?;
-            write("gradient", &flat(&gradient))?;
-            match reference.train_epoch() {
+            let weights = weights.clone();
+            let show = |outputs: &[f32], gradient: &Weights| {
+                write("outputs", &scored(outputs.to_vec(), &model, &weights, &args.pairs))?;
+                Ok(write("gradient", &flat(gradient))?)
+            };
+            match reference.train_epoch_showing(show) {
                 Err(error) if error.is::<Diverged>() => break,
                 loss => write("loss", &[loss? as f32])?,
             }

@@ -28,6 +28,9 @@ pub struct Args {
     /// Only print the metrics, in Prometheus's text format.
     #[arg(long, conflicts_with = "serve")]
     metrics: bool,
+    /// Draw this run's curves beside them. It may be given several times.
+    #[arg(long, value_name = "RUN", conflicts_with_all = ["serve", "metrics"])]
+    compare: Vec<PathBuf>,
 }
 
 /// Runs the command.
@@ -39,7 +42,10 @@ pub fn run(args: Args) -> Result<()> {
         print(server.url()?)?;
         server.run()
     } else {
-        let snapshot = observer.look()?;
+        let mut snapshot = observer.look()?;
+        for other in &args.compare {
+            snapshot.compare_with(&Observer::new(other)?.look()?);
+        }
         print(if args.metrics { snapshot.metrics()? } else { snapshot.write_page()?.display().to_string() })?;
         snapshot.require_known()
     }

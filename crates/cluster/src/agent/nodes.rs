@@ -322,6 +322,8 @@ fn ack(
     let is_replica = done.shard.as_ref().is_some_and(|shard| shard.is_replica);
     let facts = Facts {
         loss: done.loss,
+        lr: done.step.lr,
+        grad_norms: done.step.grad_norms.clone(),
         seconds,
         bytes_between_nodes: done.bytes_sent.values().sum(),
         peak_node_bytes: done.peak_bytes,
@@ -330,7 +332,7 @@ fn ack(
     };
     Ok(NodeEvent::Acked(
         done.generation,
-        EpochAck { node, epoch: done.epoch, digest: done.digest, shard, is_replica, facts },
+        EpochAck { node, epoch: done.epoch, digest: done.digest, shard, is_replica, facts }.into(),
     ))
 }
 

@@ -42,6 +42,8 @@ pub struct Reference<'a> {
     training: TrainingSpec,
     /// The weights and optimizer state so far.
     pub state: State,
+    /// Of the latest step.
+    pub last_step: crate::StepLog,
 }
 
 /// What running a tape gives.
@@ -66,8 +68,19 @@ impl<'a> Reference<'a> {
         let state = shard::initial_state(model, job)?;
         let links = Links::new(model, meta, &training)?;
         let rounding = Rounding::of(&tape, 0..model.layers());
-        let mut this =
-            Self { dataset, vertices, model, tape, rounding, objective, links, optimizer, training, state };
+        let mut this = Self {
+            dataset,
+            vertices,
+            model,
+            tape,
+            rounding,
+            objective,
+            links,
+            optimizer,
+            training,
+            state,
+            last_step: Default::default(),
+        };
 
         let blocks = binned::blocks_for(this.training.batches_per_epoch as usize);
         let masses =
@@ -102,6 +115,14 @@ impl<'a> Reference<'a> {
 
     /// Trains one more epoch, and returns its loss.
     pub fn train_epoch(&mut self) -> Result<f64> {
+        self.train_epoch_showing(|_, _| Ok(()))
+    }
+
+    /// The same, and gives `show` each batch's outputs and gradient.
+    pub fn train_epoch_showing(
+        &mut self,
+        mut show: impl FnMut(&[f32], &Weights) -> Result<()>,
+    ) -> Result<f64> {
         let mut total = 0.0;
         for _ in 0..self.training.batches_per_epoch {
             let (batch, model) = (self.state.version(), self.model);
@@ -109,6 +130,7 @@ impl<'a> Reference<'a> {
             let weights = self.state.training_weights(self.training.version_used_by(batch))?;
             let Outcome { outputs, gradient, pairs_loss, measured } =
                 self.run(&self.tape.nodes, weights, Some(batch))?;
+            show(&outputs, &gradient)?;
             let sums = self.sum_tiles(1, |tile, sums| {
                 self.objective.add_loss(self.part(&outputs, tile), &self.rows(tile), batch, sums)
             })?;
@@ -129,16 +151,10 @@ impl<'a> Reference<'a> {
             })?;
             let clip =
                 self.optimizer.clip_factor(&gradient.squares_by_layer(model, 0..model.layers(), &squares));
+            self.last_step = self.optimizer.log(model, 0..model.layers(), batch, &gradient);
             self.state.step(model, &self.optimizer, batch, &gradient, clip)?;
         }
         Ok(total / self.training.batches_per_epoch as f64)
-    }
-
-    /// The outputs and the gradient of the next batch, without its step.
-    pub fn outputs_and_gradient(&self) -> Result<(Vec<f32>, Weights)> {
-        let batch = self.state.version();
-        let weights = self.state.training_weights(self.training.version_used_by(batch))?;
-        self.run(&self.tape.nodes, weights, Some(batch)).map(|it| (it.outputs, it.gradient))
     }
 
     /// What the newest weights give for each vertex.

@@ -39,7 +39,7 @@ pub enum NodeEvent {
     /// These are all the peers in this generation that are late for it.
     Unheard(GenerationId, Vec<NodeId>),
     /// It has finished an epoch of this generation.
-    Acked(GenerationId, EpochAck),
+    Acked(GenerationId, Box<EpochAck>),
     /// It has written this generation's predictions.
     Predicted(GenerationId),
     /// It has left this generation, because a peer did.
@@ -218,7 +218,7 @@ impl Nodes {
                 process.unheard = peers.into_iter().map(|peer| (peer, since(peer))).collect();
             }
             NodeEvent::Acked(of, ack) if is_current(of) => {
-                self.running.iter_mut().for_each(|running| running.acks.push(ack.clone()));
+                self.running.iter_mut().for_each(|running| running.acks.push((*ack).clone()));
             }
             NodeEvent::PeerLeft(of) if is_current(of) => self.note_failure(id, None),
             NodeEvent::Exited { killed, how } => self.restart(id, Cause::Process, &how, !killed, work),

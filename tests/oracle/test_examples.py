@@ -11,16 +11,9 @@ from pyg_models import MODELS
 
 # By example: what it is built on, and the reason.
 REFUSED = {
-    "agnn": (pyg.AGNNConv, "both ends"),
-    "film": (lambda: pyg.FiLMConv(FEATURES, CLASSES), "both ends"),
-    "unimp_arxiv": (lambda: pyg.TransformerConv(FEATURES, CLASSES), "both ends"),
-    "super_gat": (lambda: pyg.SuperGATConv(FEATURES, CLASSES), "both ends"),
+    "super_gat": (lambda: pyg.SuperGATConv(FEATURES, CLASSES), "vertex numbers"),
     "citation/cheb": (lambda: pyg.ChebConv(FEATURES, CLASSES, 2), "greatest of all"),
     "graph_unet": (lambda: pyg.GraphUNet(FEATURES, 8, CLASSES, 2), "graph_unet.py"),
-    "linkx": (
-        lambda: pyg.LINKX(400, FEATURES, 8, CLASSES, 1),
-        "picks, reorders or mixes|row for each",
-    ),
 }
 
 

@@ -87,6 +87,7 @@ LAYERS = {
     "HeteroConv": by_relation,
     "to_hetero": lambda: pyg.to_hetero(Normed(), METADATA),
     "with bases": lambda: pyg.to_hetero_with_bases(Plain(), METADATA, 2),
+    "HGTConv": partial(pyg.HGTConv, WIDTH, WIDTH, METADATA, 2),
     "HANConv": partial(pyg.HANConv, WIDTH, WIDTH, METADATA, 2),
 }
 

@@ -22,6 +22,9 @@ CASES = {
         lambda m, h, g: m.layer(h, torch.zeros(len(h), dtype=torch.long)),
         layer=partial(SGModule, WIDTH, WIDTH, 1, dropout=0),
     ),
+    "a table of its own": around(
+        lambda m, h, g: m.layer(h, g.edge_index), layer=partial(pyg.LINKX, 400, *[WIDTH] * 3, 1)
+    ),
     "a covariance": around(lambda m, h, g: h @ (h.t() @ h / h.size(0))),
     "attention within a row": around(
         lambda m, h, g: m.layer(torch.stack([h, h.sin()], 1))[:, 0],

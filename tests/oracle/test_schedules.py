@@ -77,7 +77,9 @@ def test_the_rate_the_norms_and_the_training_score_are_logged(bench):
     run, mask, y = assert_same_bits_on_a_cluster(job), GRAPH["train_mask"], torch.tensor(GRAPH["y"])
     before, last = run.to_pyg(epoch=2), run.history[-1]
     F.cross_entropy(call(before, GRAPH)[mask], y[mask]).backward()
-    gradients = ([it.weight.grad, it.bias.grad] for it in (before.first, before.last))
+    gradients = [[], []]
+    for it in run._trained_operations()["parameters"]:
+        gradients[it["layer"]].append(before.get_parameter(it["name"]).grad)
     norms = [torch.nn.utils.get_total_norm(it).item() for it in gradients]
     assert last.grad_norms == pytest.approx(norms, rel=5e-3)
     assert [it.lr for it in run.history] == pytest.approx([0.01, 0.01, 0.001])

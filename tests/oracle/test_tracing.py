@@ -14,7 +14,7 @@ import torch_geometric.nn as pyg
 from torch import nn
 from torch.nn import functional as F
 from torch.utils.checkpoint import checkpoint
-from torch_geometric.utils import add_self_loops, degree, dropout_edge, scatter, softmax
+from torch_geometric.utils import add_self_loops, degree, scatter, softmax
 
 import stratum
 import stratum.pyg
@@ -269,12 +269,7 @@ AT_A_LINE = {
     "greatest of all": lambda x: x - x.amax(0),
     "num_nodes=x.size": lambda x, e: x * degree(e[1])[:, None],
     "draws random numbers": lambda x: x + torch.randn(1),
-    "random numbers": lambda x, e: neighbours(x, dropout_edge(e)[0], "sum"),
-    "drops out messages": lambda x, e: scatter(F.dropout(x[e[0]] + x[e[1]]), e[1], 0, len(x)),
-    "both ends": lambda x, e: scatter((x[e[0]] + x[e[1]]).tanh(), e[1], 0, len(x)),
-    "depends on both": lambda x, e: scatter((x[e[0]] - x[e[1]]) ** 2, e[1], 0, len(x)),
     "computes with vertex numbers": lambda x, e: neighbours(x, e[:, e[0] < 100], "sum"),
-    "by their values": lambda x, e: neighbours(x, e[:, x[e[0], 0] > 0], "sum"),
     "row for each vertex": lambda x: x + TABLE,
     "not among the model's": lambda x: STRAY(x),
     "rounds to": lambda x: x.half().float(),
@@ -310,10 +305,10 @@ AS_A_WHOLE = {
     "number of vertices": lambda x: x + x.sum(0) / len(x),
     "vertices or edges": lambda x, e: x / e[:, e[0] != e[1]].size(1),
     "training=self.training": lambda x: F.dropout(x, 0.5),
-    "dropped out before": pyg.APPNP(2, 0.1, dropout=0.5),
     "momentum=None": nn.BatchNorm1d(WIDTH, momentum=None),
-    r"GATConv(?s:.*)gatv2_conv.py(?s:.*)module function \(GATv2Conv\)": pyg.GATv2Conv(WIDTH, 4),
-    "both ends(?s:.*)TransformerConv": pyg.TransformerConv(WIDTH, 4),
+    r"greatest of all(?s:.*)cheb_conv.py(?s:.*)module function \(ChebConv\)": pyg.ChebConv(
+        WIDTH, 4, 2
+    ),
 }
 
 

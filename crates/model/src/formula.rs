@@ -38,8 +38,7 @@ thread_local! {
 pub enum EdgeInput {
     /// The source's row of the first input, from this column on.
     Source(usize),
-    /// The same for the target and the second input, which gets no gradient. It is for statistics of the target's
-    /// neighbours, such as the shift of a softmax.
+    /// The same for the target and the second input.
     Target(usize),
     /// The one of those columns that the edge's type chooses.
     TargetByType(usize),

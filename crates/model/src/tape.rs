@@ -108,9 +108,9 @@ pub(crate) fn differentiate_scorer(nodes: &[OpNode], parameters: &[Parameter]) -
     writer.nodes
 }
 
-/// The operations that have no result, and all that they need.
-fn without_unused(nodes: Vec<OpNode>) -> Vec<OpNode> {
-    let mut is_used = Vec::from_iter(nodes.iter().map(|node| node.width == 0));
+/// The operations that are `wanted`, and all that they need.
+fn without_unused(nodes: Vec<OpNode>, wanted: impl Fn((usize, &OpNode)) -> bool) -> Vec<OpNode> {
+    let mut is_used = Vec::from_iter(nodes.iter().enumerate().map(wanted));
     for (at, node) in nodes.iter().enumerate().rev() {
         node.inputs.iter().for_each(|input| is_used[input.0] |= is_used[at]);
     }
@@ -154,7 +154,10 @@ impl<'a> Writer<'a> {
                 Op::Positive | Op::Peak | Op::GroupMax | Op::Less | Op::Equal | Op::Quotient | Op::Detach
             ) && !matches!(node.op, Op::Mask { .. });
             let inherits = passes && node.inputs.iter().any(|input| writer.learned[input.0]);
-            let is_given = matches!(node.op, Op::Given(Given::Output) | Op::Edge(EdgeInput::Source(_)));
+            let is_given = matches!(
+                node.op,
+                Op::Given(Given::Output) | Op::Edge(EdgeInput::Source(_) | EdgeInput::Target(_))
+            );
             let is_shift = node.op.formula().is_some_and(|formula| formula.greatest);
             writer.learned.push((inherits || writer.learns(node) || is_given) && !is_shift);
         }
@@ -366,17 +369,7 @@ impl<'a> Writer<'a> {
             }
             Op::Messages(ref formula) => {
                 self.settle();
-                let mut inner = Writer::new(&formula.nodes, self.parameters);
-                let seed = inner.push(Op::Edge(EdgeInput::Incoming), &[], node.width);
-                inner.go_back(&formula.nodes, seed);
-                let backward = Formula { nodes: without_unused(inner.nodes), ..**formula };
-                // A message may detach all that it reads.
-                if backward.nodes.is_empty() {
-                    return;
-                }
-                let inputs = Vec::from_iter([x, dy].into_iter().chain(node.inputs.get(1).copied()));
-                let dx = self.apply(Op::MessagesGradient(backward.into()), &inputs);
-                self.contribute(x, |_| dx);
+                self.differentiate_messages(formula, node, dy);
             }
             Op::Attend(attention) => {
                 self.settle();
@@ -384,6 +377,39 @@ impl<'a> Writer<'a> {
             }
             _ => unreachable!("no gradient reaches {:?}", node.op),
         }
+    }
+
+    /// A source gathers its gradient, and that of the weights, against the edges. A target's is a sum over the very
+    /// edges that it summed, of a function of the same rows and of its own `dy`. So it is one more sum of messages.
+    fn differentiate_messages(&mut self, formula: &Formula, node: &OpNode, dy: Value) {
+        let (x, target) = (node.inputs[0], node.inputs.get(1).copied());
+        let mut inner = Writer::new(&formula.nodes, self.parameters);
+        let seed = inner.push(Op::Edge(EdgeInput::Incoming), &[], node.width);
+        inner.go_back(&formula.nodes, seed);
+        let of_target = |node: &OpNode| match node.op {
+            Op::EdgeGradient(EdgeInput::Target(start)) => Some((start, node.inputs[0])),
+            _ => None,
+        };
+        let nodes = without_unused(inner.nodes.clone(), |(_, it)| it.width == 0 && of_target(it).is_none());
+        // A message may detach all that it reads.
+        if !nodes.is_empty() {
+            let inputs = Vec::from_iter([x, dy].into_iter().chain(target));
+            let dx = self.apply(Op::MessagesGradient(Formula { nodes, ..*formula }.into()), &inputs);
+            self.contribute(x, |_| dx);
+        }
+
+        let parts = Vec::from_iter(inner.nodes.iter().filter_map(of_target));
+        let Some(target) = target.filter(|_| !parts.is_empty()) else { return };
+        self.contribute(target, |w| {
+            let width = w.width(target);
+            let parts =
+                Vec::from_iter(parts.iter().map(|&(start, it)| inner.push(Op::Pad(start), &[it], width)));
+            let sum = inner.apply(Op::Combine(vec![1.0; parts.len()]), &parts);
+            inner.nodes[seed.0].op = Op::Edge(EdgeInput::Target(width));
+            let nodes = without_unused(inner.nodes, |(at, _)| at == sum.0);
+            let told = w.push(Op::Concat, &[target, dy], width + node.width);
+            w.push(Op::Messages(Formula { nodes, ..*formula }.into()), &[x, told], width)
+        });
     }
 
     /// The entries of `x`'s gradient that matter, if ReLU or dropout will zero some on their way back.

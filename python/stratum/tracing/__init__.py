@@ -4,9 +4,12 @@ Read from the bottom up:
 
 - `operations.py` records the engine's operations, which give each vertex a row.
 - `messages.py` keeps rows of edges as formulas, until they become sums over neighbours.
-- `tensors.py` gives both the shapes of tensors.
+- `both_ends.py` computes them edge by edge where no cheaper form holds them.
+- `tensors.py` gives all of those the shapes of tensors.
 - `primitives.py` and `formulas.py` say what each of torch's operators does to those.
 - `recorder.py` hears the operators from torch, and `module.py` makes the model call them.
+- `inputs.py`, `kinds.py`, `pairs.py` and `draws.py` are what it can be given or draw, and
+  `rewrites.py` is library code in a form that can be traced.
 - `state.py` refuses what the user's code changes between calls, and `outside.py` what it asks of
   the system, unless `ignore_state` lists it.
 - `layers.py` cuts the result into layers, and `model.py` writes it down.

@@ -5,7 +5,7 @@ torch, both sides are given the same ones.
 """
 
 import math
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
@@ -15,12 +15,14 @@ from torch import Tensor
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
+from stratum.tracing.both_ends import GREATEST_DRAW
+
 # Gives such numbers in the shape of a tensor.
 Uniform = Callable[[Tensor], Tensor]
 
 RANDOM = (
-    "it draws random numbers that are not each vertex's own. Use `F.dropout`, or `torch.rand`, "
-    "`randn` or `bernoulli` with a row for each vertex"
+    "it draws random numbers that are not each vertex's or edge's own. Use `F.dropout`, or "
+    "`torch.rand`, `randn` or `bernoulli` with a row for each"
 )
 
 
@@ -58,18 +60,21 @@ def fixed(key: int, width: int, places: NDArray[Any]) -> NDArray[np.float32]:
     return np.random.default_rng(key).random((places.max() + 1, width), np.float32)[places]
 
 
-def keys_of(program: Mapping[str, Any]) -> dict[int, dict[str, Any]]:
+def keys_of(program: Mapping[str, Any], kind: str = "uniform") -> dict[int, dict[str, Any]]:
     """The operations that draw, by their keys."""
     nodes = (it for it in program["nodes"] if isinstance(it["op"], dict))
-    return {it["op"]["uniform"]: it for it in nodes if "uniform" in it["op"]}
+    return {it["op"][kind]: it for it in nodes if kind in it["op"]}
 
 
 class Rehearsed(TorchDispatchMode):
-    """Meanwhile torch drops nothing out, and the draws of those `keys` are the `fixed` ones."""
+    """Meanwhile torch drops nothing out, and draws what the `program` does in a check.
 
-    def __init__(self, keys: Collection[int], places: NDArray[Any]) -> None:
+    That is the `fixed` rows for vertices, and for edges the greatest number, as no coin is lost.
+    """
+
+    def __init__(self, program: Mapping[str, Any], places: NDArray[Any]) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self.keys, self.key = keys, -1
+        self.keys, self.of_edges, self.key = keys_of(program), keys_of(program, "draw"), -1
         # Some vertices are known by how many they are.
         self.places = {len(places): places}
 
@@ -78,7 +83,8 @@ class Rehearsed(TorchDispatchMode):
             self._note(tree_leaves(args)[-1])
         if torch.Tag.nondeterministic_seeded in operator.tags:
             self.key += 1
-            if self.key in self.keys:
+            is_dropout = operator is torch.ops.aten.bernoulli_.float
+            if self.key in self.keys or (self.key in self.of_edges and not is_dropout):
                 draw = DRAWS[operator.__name__.replace("_.", ".")]
                 drawn = draw(self._uniform, *args, **kwargs or {})
                 return args[0].copy_(drawn) if operator._schema.is_mutable else drawn
@@ -94,6 +100,8 @@ class Rehearsed(TorchDispatchMode):
             self.places[len(chosen)] = chosen
 
     def _uniform(self, like: Tensor) -> Tensor:
+        if self.key in self.of_edges:
+            return torch.full(like.shape, GREATEST_DRAW)
         axis = next(at for at, size in enumerate(like.shape) if size in self.places)
         count, *row = like.movedim(axis, 0).shape
         drawn = torch.tensor(fixed(self.key, math.prod(row), self.places[count]))

@@ -18,10 +18,13 @@ _SHARED = ("constant", "constants", "parameter")
 _AT_TARGET = ("target", "target_by_type")
 
 NEEDS_THE_TARGET = (
-    "a message mixes an edge's features or type with the row of its target, or goes to the edge's "
-    "source or along an added self loop. It may be any function of `x_j` and of the edge, times "
-    "any function of `x_i`, and may be summed, averaged or weighed by a softmax"
+    "a message reads its edge's own features on self loops alone, or goes against edges that were "
+    "counted by type. Call `remove_self_loops` first, or import the graph that you want"
 )
+
+
+class NeedsBothEnds(Unsupported):
+    """A step does not suit the form that a row of edges has. See `both_ends.py`."""
 
 
 def at_target(ops: Operations, x: Columns) -> Columns:
@@ -30,7 +33,7 @@ def at_target(ops: Operations, x: Columns) -> Columns:
         return x
     is_maximum = (it.kind == "messages" and it.argument["greatest"] for it in needed(ops.owners(x)))
     if ops.is_learned(x) or ops.by_edge(x) or not any(is_maximum):
-        raise Unsupported(NEEDS_THE_TARGET)
+        raise NeedsBothEnds(NEEDS_THE_TARGET)
     return read_at_target(ops, x)
 
 
@@ -41,8 +44,8 @@ def read_at_target(ops: Operations, x: Columns) -> Columns:
     return ops.each(lambda x: ops.record("target", None, [x]), ops.detach(x))
 
 
-def on_loop(ops: Operations, x: Columns) -> Columns:
-    """What `x` is on a vertex's own loop, if it reads nothing of the edge but its ends."""
+def on_loop(ops: Operations, x: Columns, weight: Value | None = None) -> Columns:
+    """What `x` is on a vertex's own loop, if it reads only the edge's ends and this `weight`."""
 
     @functools.cache
     def own(value: Value) -> Value:
@@ -50,8 +53,10 @@ def on_loop(ops: Operations, x: Columns) -> Columns:
             return value.inputs[0]
         if not value.by_edge:
             return value
+        if weight and (value.kind, value.argument) == ("edge", "weight"):
+            return weight
         if not value.inputs or value.kind in _AT_TARGET:
-            raise Unsupported(NEEDS_THE_TARGET)
+            raise NeedsBothEnds(NEEDS_THE_TARGET)
         return ops.record(value.kind, value.argument, list(map(own, value.inputs)), value.width)
 
     return ops.each(own, x) if ops.by_edge(x) else x
@@ -72,12 +77,9 @@ def shared_maximum(ops: Operations, x: Columns, edges: dict[str, Any]) -> tuple[
 def send(ops: Operations, message: Value, edges: dict[str, Any], greatest: bool = False) -> Value:
     """Each vertex's sum of `message` over its edges, or with no gradient their maximum."""
     if edges["loops"] not in ("keep", "drop"):
-        raise Unsupported(NEEDS_THE_TARGET)
+        raise NeedsBothEnds(NEEDS_THE_TARGET)
     if greatest and message.learned:
-        raise Unsupported(
-            "it learns through a maximum of messages that read an edge's features or type. "
-            "Use a sum, a mean or a softmax"
-        )
+        raise NeedsBothEnds(NEEDS_THE_TARGET)
     inputs: dict[str, list[Value]] = {"source": [], "target": []}
     nodes: list[dict[str, Any]] = []
     numbers: dict[Value, int] = {}

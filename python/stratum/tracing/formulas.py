@@ -324,8 +324,11 @@ def _index_put(
     if not others and _is_every_vertex(index) and not accumulate:
         return x.index_copy(0, index, values.expand(len(index), *x.shape[1:]))
     is_mask = not others and index.dtype == torch.bool and index.dim() == 1 and _axis(index) == 0
-    if is_mask and not index.traced.on_edges:
-        return x.index_put((index.nonzero()[:, 0],), x[index] + values if accumulate else values)
+    if is_mask:
+        values = x[index] + values if accumulate else values
+        if index.traced.on_edges:
+            return _call("overwritten", x, index, values)
+        return x.index_put((index.nonzero()[:, 0],), values)
     if others or _axis(index) is None or not index.traced.on_edges:
         raise Unsupported("it writes to part of a tensor. Use `torch.where` or `torch.cat`")
     if not len(index):
@@ -711,12 +714,23 @@ def _scatter_whole(into: Tensor, dim: int, index: Tensor, rows: Tensor, reduce: 
     return _scatter_reduce(into.float(), dim, index, rows.float(), reduce, False) != 0
 
 
+def _scatter_product(zeros: Tensor, dim: int, index: Tensor, rows: Tensor) -> Tensor:
+    """As a sum of logarithms. A lone zero gets the product of the others as its gradient."""
+    is_zero = rows == 0
+    each = torch.where(is_zero, 1, rows).abs().log(), rows < 0, is_zero, rows * is_zero
+    logs, negatives, count, lone = (zeros.scatter_add(dim, index, it.float()) for it in each)
+    others = logs.exp() * (math.pi * negatives).cos().sign()
+    return others * torch.where(count == 1, lone, count == 0)
+
+
 @formula("scatter_reduce")
 def _scatter_reduce(
     into: Tensor, dim: int, index: Tensor, rows: Tensor, reduce: str, include_self: bool = True
 ) -> Tensor:
     if reduce == "sum" and include_self:
         return into.scatter_add(dim, index, rows)
+    if reduce == "prod" and include_self:
+        return into * _scatter_product(torch.zeros_like(into), dim, index, rows)
     if reduce == "prod" or include_self:
         raise Unsupported(
             f"it takes the {reduce} of neighbours with `include_self={include_self}`. Use the "

@@ -116,7 +116,7 @@ class _Twin:
         if graph.task == "links":
             *_, self.negative_shares = map(self.inputs.pop, (*LABELS, "negative_shares"))
         self.last_step_of_scores = program.get("scorer", [{}])[-1].get("op")
-        self.draws = draws.keys_of(program), piece.places(arrays, bool(graph.kinds))
+        self.draws = program, piece.places(arrays, bool(graph.kinds))
         self.keeps_ties = False
         self.offer: Offer | None = None
         self.each_pass: Callable[[], contextlib.AbstractContextManager[Any]]

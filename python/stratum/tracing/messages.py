@@ -6,8 +6,8 @@ sums between machines, so it keeps an edge's row as a formula of its two ends:
     Σ  f(u) · g(v) · [edge_weight] · [exp(leaky_relu(a(u) + b(v)) - m(v))]
 
 `f` and `g` are computed once a vertex. Scattered to `v`, each term is `g(v)` times one of the
-engine's aggregations of `f`. A step that leaves this form is refused. `f` may also read the edge's
-own features and type, and is then computed for each edge: see `edge_formulas.py`.
+engine's aggregations of `f`. A step that leaves this form goes to `both_ends.py`. `f` may read the
+edge's own features and type, and is then computed for each edge: see `edge_formulas.py`.
 
 A difference of data between the two ends would lose its digits in that form, so a row that holds
 one is kept in a second, exact form too.
@@ -22,6 +22,7 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 
 from stratum.tracing import edge_formulas
+from stratum.tracing.edge_formulas import NeedsBothEnds
 from stratum.tracing.layers import needed
 from stratum.tracing.operations import Columns, Flattening, Operations, Value, compact, repeats
 from stratum.tracing.refusal import Unsupported
@@ -32,12 +33,11 @@ MOST_HEADS = 256
 Arrangement = Callable[[Columns], Columns]
 Pair = tuple[Columns, Columns]
 
-NEEDS_BOTH_ENDS = (
-    "a message depends on both ends of its edge, or on the edge's weight, in a way that no sum "
-    "over neighbours can give. It may be any function of `x_j` and `edge_attr`, times "
-    "`edge_weight`, times any function of `x_i`, times attention as in `GATConv`, or a sum of such "
-    "terms. Import a function of the weight as the dataset's `edge_weight`, or as `edge_attr`"
+DROPS_TWO_LOOPS = (
+    "it drops out self loops that were added beside the graph's own. "
+    "Call `remove_self_loops` before `add_self_loops`"
 )
+NEEDS_BOTH_ENDS = "a message depends on both ends of its edge in a way that cannot be traced"
 
 
 class EdgeSet(NamedTuple):
@@ -45,6 +45,12 @@ class EdgeSet(NamedTuple):
 
     loops: Literal["keep", "drop", "only", "added"] = "keep"
     edge_type: int | None = None
+    # If they were chosen by their values, the column that is true on them.
+    kept: int | None = None
+
+    @property
+    def are_loops(self) -> bool:
+        return self.loops in ("only", "added")
 
 
 @dataclass(frozen=True, eq=False)
@@ -81,14 +87,14 @@ class Mask:
 
     def within(self, edges: EdgeSet) -> EdgeSet | None:
         """Those of `edges` that it is true on, if there can be any."""
-        loops, edge_type = self.chosen
+        loops, edge_type, _ = self.chosen
         are_loops = {"keep": None, "drop": False, "only": True, "added": True}
         if {are_loops[loops], are_loops[edges.loops]} == {False, True}:
             return None
         if None not in (edge_type, edges.edge_type) and edge_type != edges.edge_type:
             return None
         loops = loops if edges.loops == "keep" else edges.loops
-        return EdgeSet(loops, edges.edge_type if edge_type is None else edge_type)
+        return EdgeSet(loops, edges.edge_type if edge_type is None else edge_type, edges.kept)
 
 
 @dataclass(frozen=True, eq=False)
@@ -231,7 +237,7 @@ class Messages:
 
     def _sum(self, content: Content) -> Sum:
         if isinstance(content, Score):
-            raise Unsupported(NEEDS_BOTH_ENDS)
+            raise NeedsBothEnds(NEEDS_BOTH_ENDS)
         if not isinstance(content, Sum):
             raise Unsupported(
                 "it computes with vertex numbers, edge types or a mask of edges. They can choose "
@@ -246,7 +252,7 @@ class Messages:
         for term in terms:
             end = int(self.ops.by_vertex(term.ends[1]))
             if (x := self.at_end(Sum((term,)), end)) is None:
-                raise Unsupported(NEEDS_BOTH_ENDS)
+                raise NeedsBothEnds(NEEDS_BOTH_ENDS)
             addends[end] = self.ops.add(addends[end], x)
         return addends[0], addends[1]
 
@@ -254,7 +260,7 @@ class Messages:
         """For a function that only works on one end."""
         for content in contents:
             self._terms(content)
-        raise Unsupported(NEEDS_BOTH_ENDS)
+        raise NeedsBothEnds(NEEDS_BOTH_ENDS)
 
     def add(self, a: Content, b: Content) -> Content:
         if isinstance(b, Score):
@@ -262,7 +268,7 @@ class Messages:
         if isinstance(a, Score):
             more = _both(lambda x: self.ops.scale(x, -1), self._addends(b))
             if any(map(self.ops.is_learned, more)):
-                raise Unsupported(NEEDS_BOTH_ENDS)
+                raise NeedsBothEnds(NEEDS_BOTH_ENDS)
             at_source, at_target = map(self.ops.add, a.shifts, more)
             shifts = at_source, at_target
             return replace(
@@ -337,7 +343,7 @@ class Messages:
         if len(few) > 1 and all(
             any(self.ops.by_vertex(x) for term in it for x in term.ends) for it in (few, many)
         ):
-            raise Unsupported(NEEDS_BOTH_ENDS)
+            raise NeedsBothEnds(NEEDS_BOTH_ENDS)
         factor = few[0]
         if len(few) == 1 and factor.is_plain and not any(map(self.ops.by_vertex, factor.ends)):
             return larger.mapped(
@@ -368,9 +374,14 @@ class Messages:
             terms += self.gathered(it.function(ops.add(x[0], ops.scale(x[1], -1))), 1 - end).terms
         return terms
 
+    def exact_terms(self, content: Content, edges: EdgeSet) -> tuple[Term, ...]:
+        """With any difference taken edge by edge, for rows that go to the target."""
+        row = self._sum(content)
+        return row.terms if edges.are_loops else row.others + self._by_edge(row, 1)
+
     def _product(self, a: Term, b: Term) -> Term:
         if not (a.is_plain or b.is_plain):
-            raise Unsupported(NEEDS_BOTH_ENDS)
+            raise NeedsBothEnds(NEEDS_BOTH_ENDS)
         first, second = map(self.ops.multiply, a.ends, b.ends)
         return replace(b if a.is_plain else a, ends=(first, second))
 
@@ -404,10 +415,7 @@ class Messages:
         term, *others = self._terms(content)
         shape, zeros = term.ends[0].shape, (self._filled(0, term.ends[0]),) * 2
         if others or term.weighted or term.dropout or term.ends[0].size > MOST_HEADS:
-            raise Unsupported(
-                "it drops out messages that are sums, were dropped out before, have `edge_weight` "
-                f"in them or have over {MOST_HEADS} columns. Drop out the vertices' rows instead"
-            )
+            raise NeedsBothEnds(DROPS_TWO_LOOPS)
         heads, level = np.arange(term.ends[0].size).reshape(shape), Score(zeros, 1.0, zeros)
         return self._sum(content).mapped(
             lambda it: replace(it, score=it.score or level, dropout=(chance, key), heads=heads),
@@ -416,10 +424,11 @@ class Messages:
 
     def on_last_loop(self, content: Content, edges: EdgeSet) -> Sum:
         """For rows of loops, with the weight of the vertex's last one in place of their own."""
-        ops, last = self.ops, _argument(edges, 1, True) | {"loops": "last"}
+        ops, last = self.ops, argument_of(edges, 1, True) | {"loops": "last"}
         weight = ops.each(lambda x: ops.record("aggregate", last, [x]), ops.constant(1))
 
         def on_term(it: Term) -> Term:
+            it = it.with_end(0, edge_formulas.on_loop(ops, it.ends[0], ops.owner(int(weight))))
             near = ops.multiply(it.ends[1], weight)
             return replace(it.with_end(1, near), weighted=False) if it.weighted else it
 
@@ -432,7 +441,7 @@ class Messages:
             varies = [compact(x).shape[dim] > 1 for x in (*term.ends, *term.scalars)]
             end = int(varies[1])
             if sum(varies) > varies[end]:
-                raise Unsupported(NEEDS_BOTH_ENDS)
+                raise NeedsBothEnds(NEEDS_BOTH_ENDS)
             mixed = function(term.ends[end])
             rest = term.arranged(lambda x, to=mixed.shape: np.broadcast_to(x.take([0], dim), to))  # type: ignore[misc]
             return rest.with_end(end, mixed)
@@ -461,7 +470,7 @@ class Messages:
         if edges.loops == "added":
             return ops.constant(1)
         if weighted or edges.edge_type is not None:
-            argument = _argument(edges, end, weighted)
+            argument = argument_of(edges, end, weighted)
             return ops.each(lambda x: ops.record("aggregate", argument, [x]), ops.constant(1))
         every, loops = (ops.source("degree", it) for it in ("in" if end else "out", "loops"))
         others = ops.add(every, ops.scale(loops, -1))
@@ -485,7 +494,7 @@ class Messages:
             own = replace(term, heads=None).arranged(functools.partial(edge_formulas.on_loop, ops))
             own = replace(own, dropout=None)
             total = self._sum_of(own, EdgeSet("added") if looped else edges, end, False)
-            sums.append(ops.multiply(total, self._mask(term, end, is_loop=True)))
+            sums.append(ops.multiply(total, self.mask(term, end, is_loop=True)))
         return sums
 
     def _differences(self, x: Pair, edges: EdgeSet, end: int) -> Columns:
@@ -526,18 +535,15 @@ class Messages:
         ops, far, near = self.ops, term.ends[1 - end], term.ends[end]
         if ops.by_edge(*term.ends, *(term.score.ends if term.score else ())):
             if looped or term.dropout or not end:
-                raise Unsupported(edge_formulas.NEEDS_THE_TARGET)
+                raise NeedsBothEnds(edge_formulas.NEEDS_THE_TARGET)
             return self._send(term, edges, end)
         if edges.loops in ("only", "added") or not ops.by_vertex(far):
             far, near = self._filled(1, far), ops.multiply(far, near)
-        argument = _argument(edges, end, term.weighted, looped)
+        argument = argument_of(edges, end, term.weighted, looped)
         if term.score and edges.loops in ("only", "added"):
             if term.dropout:
-                raise Unsupported(
-                    "it drops out self loops that were added beside the graph's own. "
-                    "Call `remove_self_loops` before `add_self_loops`"
-                )
-            weight = ops.map("exp", self._on_loops(term.score))
+                raise NeedsBothEnds(DROPS_TWO_LOOPS)
+            weight = ops.map("exp", self.value_of(term.score))
             total = ops.multiply(weight, self.count(edges, end))
         elif term.score:
             total = self._attend(term, term.score, far, end, argument)
@@ -552,19 +558,19 @@ class Messages:
         ops, message, near = self.ops, term.ends[1 - end], term.ends[end]
 
         def total(message: Columns) -> Columns:
-            argument = _argument(edges, end, False)
+            argument = argument_of(edges, end, False)
             return ops.each(lambda x: edge_formulas.send(ops, x, argument), message)
 
         if ops.by_edge(near):
-            raise Unsupported(edge_formulas.NEEDS_THE_TARGET)
+            raise NeedsBothEnds(edge_formulas.NEEDS_THE_TARGET)
         if term.weighted:
             message = ops.multiply(message, self.of_edge("weight"))
         if not (score := term.score):
             return ops.multiply(total(message), near)
         read = edge_formulas.read_at_target if is_exact else edge_formulas.at_target
         ends, shifts = ((it[1 - end], read(ops, it[end])) for it in (score.ends, score.shifts))
-        weight = ops.map("exp", self._on_loops(Score(ends, score.slope, shifts)))
-        message = ops.multiply(message, ops.multiply(weight, self._mask(term, end)))
+        weight = ops.map("exp", self.value_of(Score(ends, score.slope, shifts)))
+        message = ops.multiply(message, ops.multiply(weight, self.mask(term, end)))
         result, own = total(message), score.ends[end]
         if ops.is_learned(own) and ops.by_vertex(own):
             # A formula gives its target no gradient, so the derivative is summed for it.
@@ -582,7 +588,7 @@ class Messages:
             )
         return self.ops.source("draw", key)
 
-    def _mask(self, term: Term, end: int, is_loop: bool = False) -> Columns:
+    def mask(self, term: Term, end: int, is_loop: bool = False) -> Columns:
         """What dropout multiplies the term by, just as the engine's attention does."""
         ops = self.ops
         if term.dropout is None or term.heads is None:
@@ -593,7 +599,7 @@ class Messages:
         mask = ops.record("mask", {"chance": term.dropout[0]}, draws, int(term.heads.max()) + 1)
         return np.asarray(mask.columns[term.heads])
 
-    def _on_loops(self, score: Score) -> Columns:
+    def value_of(self, score: Score) -> Columns:
         ops = self.ops
         total = ops.add(*score.ends)
         is_straight = score.slope == 1 and ops.by_edge(total)
@@ -603,7 +609,7 @@ class Messages:
     def _attend(self, term: Term, score: Score, x: Columns, end: int, edges: Any) -> Columns:
         ops = self.ops
         if ops.by_vertex(score.shifts[1 - end]):
-            raise Unsupported(NEEDS_BOTH_ENDS)
+            raise NeedsBothEnds(NEEDS_BOTH_ENDS)
         scalars = [score.ends[1 - end], score.ends[end], ops.add(*score.shifts)]
         layout = Flattening(x, *scalars, *([] if term.heads is None else [term.heads]))
         rows, *by_column = layout.flat
@@ -627,6 +633,8 @@ class Messages:
         """A vertex with no edges gets its row of `empty`."""
         ops, exact = self.ops, [(at, self._subtracted(it, at, end), end) for at, it, end in parts]
         is_exact = any(new[1] is not old[1] for new, old in zip(exact, parts, strict=True))
+        far = (self._far(it, end) for _, it, end in parts)
+        is_exact |= any(it is not None and ops.by_edge(it) and ops.is_learned(it) for it in far)
         # Given `adj_t`, torch itself gives all of the gradient to one winner.
         if is_exact or (ops.shares_ties and ops.module not in ops.given_a_matrix):
             each = [self._max_of(it, at, end, False, shares=True) for at, it, end in exact]
@@ -703,15 +711,13 @@ class Messages:
         def greatest(x: Columns, weighted: bool = False) -> Pair:
             def maximum(x: Value) -> Value:
                 names = ops.record("name", None, [], 1)
-                argument = _argument(edges, end, weighted, looped)
+                argument = argument_of(edges, end, weighted, looped)
                 and_winners = ops.record("maximum", argument, [x, names], 2 * x.width)
                 return ops.record("slice", 0, [and_winners], x.width)
 
             if ops.by_edge(x) or (shares and weighted):
                 x = ops.multiply(x, self.of_edge("weight")) if weighted else x
-                if not (shares or end):
-                    raise Unsupported(edge_formulas.NEEDS_THE_TARGET)
-                argument = _argument(edges, end, False, looped)
+                argument = argument_of(edges, end, False, looped)
                 if shares:
                     return edge_formulas.shared_maximum(ops, x, argument)
                 return ops.each(
@@ -728,10 +734,12 @@ class Messages:
             if x is not None and not (on_loops and weighted):
                 return greatest(x, weighted)
             content = self.leaky_relu(content, 1.0)
-        if ops.by_vertex(content.shifts[1 - end]):
-            raise Unsupported(NEEDS_BOTH_ENDS)
+        if ops.by_vertex(content.shifts[1 - end]) or ops.by_edge(
+            content.ends[end], *content.shifts
+        ):
+            raise NeedsBothEnds(NEEDS_BOTH_ENDS)
         top, ties = greatest(content.ends[1 - end])
-        return self._on_loops(replace(content, ends=(top, content.ends[end]))), ties
+        return self.value_of(replace(content, ends=(top, content.ends[end]))), ties
 
     def _shared(self, x: Columns, top: Columns, edges: EdgeSet, end: int) -> Pair:
         """`top`, whose gradient is shared by the edges on which `x` equals it, and their number.
@@ -748,7 +756,7 @@ class Messages:
         return ops.with_gradient(top, total, ops.reciprocal_or_one(count)), count
 
 
-def _argument(edges: EdgeSet, end: int, weighted: bool, looped: bool = False) -> dict[str, Any]:
+def argument_of(edges: EdgeSet, end: int, weighted: bool, looped: bool = False) -> dict[str, Any]:
     """The engine's `Edges`."""
     loops = "one" if looped else edges.loops
     return {"reversed": not end, "loops": loops, "weighted": weighted, "edge_type": edges.edge_type}

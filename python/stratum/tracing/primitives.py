@@ -14,8 +14,8 @@ import numpy as np
 import torch
 
 from stratum.tracing.draws import RANDOM
-from stratum.tracing.edge_formulas import NEEDS_THE_TARGET
-from stratum.tracing.messages import Content, EdgeSet, Ends, Mask, Types
+from stratum.tracing.edge_formulas import NEEDS_THE_TARGET, NeedsBothEnds
+from stratum.tracing.messages import DROPS_TWO_LOOPS, Content, EdgeSet, Ends, Mask, Types
 from stratum.tracing.operations import MOST_COLUMNS, Columns, Value
 from stratum.tracing.refusal import Unsupported
 from stratum.tracing.tensors import MIXES_ROWS, Tensors, Traced, row_shape
@@ -85,7 +85,12 @@ def _nonzero(t: Tensors, mask: Traced) -> Traced:
 @primitive("uniform_like")
 def _uniform_like(t: Tensors, like: Traced) -> Traced:
     like = t.with_rows(like)
-    if like.on_edges or like.axis is None or not t.is_of_vertices(like.shape[like.axis]):
+    if like.on_edges:
+        _check_loops_are_apart(like)
+        key, shape = t.ops.next_key(), row_shape(like.shape, like.axis)
+        parts = tuple((at, t.both_ends.uniform(shape, at, key)) for at, _ in like.parts)
+        return replace(like, dtype=_FLOAT, content=parts)
+    if like.axis is None or not t.is_of_vertices(like.shape[like.axis]):
         raise Unsupported(RANDOM)
     row = t.ops.record("uniform", t.ops.next_key(), [], like.columns.size)
     return replace(like, dtype=_FLOAT, content=row.columns.reshape(like.columns.shape))
@@ -378,9 +383,23 @@ def _dropout(t: Tensors, x: Traced, chance: float, train: bool) -> Traced:
     if not x.on_edges:
         return replace(x, content=t.ops.dropout(x.columns, chance))
     key = t.ops.next_key()
-    return replace(
-        x, content=tuple((at, t.messages.dropout(it, chance, key)) for at, it in x.parts)
-    )
+    try:
+        parts = tuple((at, t.messages.dropout(it, chance, key)) for at, it in x.parts)
+    except NeedsBothEnds:
+        _check_loops_are_apart(x)
+        parts = tuple((at, t.both_ends.dropout(it, at, chance, key)) for at, it in x.parts)
+    return replace(x, content=parts)
+
+
+def _check_loops_are_apart(x: Traced) -> None:
+    """An edge's draws follow from its ends, so two loops of one vertex would get the same."""
+    if {"keep", "added"} <= {edges.loops for edges, _ in x.parts}:
+        raise Unsupported(DROPS_TWO_LOOPS)
+
+
+@primitive("overwritten")
+def _overwritten(t: Tensors, x: Traced, mask: Traced, rows: Any) -> Traced:
+    return t.overwritten(x, mask, t.lift(rows))
 
 
 # Reductions. These keep their dimensions, and `formulas.py` drops them.
@@ -503,7 +522,8 @@ def _scatter_add(t: Tensors, into: Any, dim: int, index: Any, rows: Any) -> Trac
 
 @primitive("on_last_loop")
 def _on_last_loop(t: Tensors, x: Traced) -> Traced:
-    if not t.ops.has_unequal_loops:
+    rows = (t.messages.at_end(it, 0) for _, it in x.parts)
+    if not (t.ops.has_unequal_loops or any(it is not None and t.ops.by_edge(it) for it in rows)):
         return x
     return replace(x, content=tuple((at, t.messages.on_last_loop(it, at)) for at, it in x.parts))
 

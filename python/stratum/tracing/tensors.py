@@ -1,5 +1,6 @@
 """What is known of a tensor during a trace, and the few things that can be done to one."""
 
+import contextlib
 import functools
 import math
 from collections.abc import Callable, Sequence
@@ -9,6 +10,8 @@ from typing import Any
 import numpy as np
 import torch
 
+from stratum.tracing.both_ends import BothEnds
+from stratum.tracing.edge_formulas import NeedsBothEnds
 from stratum.tracing.messages import Arrangement, Content, EdgeSet, Ends, Mask, Messages, Types
 from stratum.tracing.operations import (
     EXCHANGES,
@@ -20,6 +23,7 @@ from stratum.tracing.operations import (
     compact,
 )
 from stratum.tracing.refusal import Unsupported
+from stratum.tracing.type_tables import looked_up
 
 Shape = tuple[int, ...]
 Parts = tuple[tuple[EdgeSet, Content], ...]
@@ -118,6 +122,9 @@ class Tensors:
 
     def __init__(self, operations: Operations, vertices: int, edges: int) -> None:
         self.ops, self.messages, self.vertices = operations, Messages(operations), vertices
+        self.both_ends = BothEnds(self.messages)
+        # The sets of edges that were joined, by their number.
+        self._joined: dict[int, list[EdgeSet]] = {}
         self._lengths = {EdgeSet("added"): vertices, EdgeSet(): edges}
         # Some vertices are known by their made-up number. Their rows are computed for all vertices,
         # and mean something only where their mask is true.
@@ -164,11 +171,14 @@ class Tensors:
         return self.of_edges(((loops, Ends(np.zeros(1, np.int64))),), (1,), 0, dtype)
 
     def with_rows(self, x: Traced) -> Traced:
-        """`x` with an `axis`, if it has none and is as long as some vertices are many."""
-        axis = next((at for at, size in enumerate(x.shape) if self.is_of_vertices(size)), None)
-        if x.axis is not None or axis is None:
-            return x
-        return replace(x, axis=axis, content=self.row(x, x.shape, axis))
+        """`x` with an `axis`, if it has none and is as long as some vertices or edges are many."""
+        for axis, size in enumerate(x.shape if x.axis is None else ()):
+            if self.is_of_vertices(size):
+                return replace(x, axis=axis, content=self.row(x, x.shape, axis))
+            if sets := self._joined.get(size):
+                parts = zip(sets, self._contents(x, sets, x.shape, axis), strict=True)
+                return replace(x, axis=axis, content=tuple(parts))
+        return x
 
     def resized(self, x: Traced, dim: int, count: int) -> Traced:
         """The same rows, as those of the vertices that are so many."""
@@ -213,6 +223,7 @@ class Tensors:
 
     def of_edges(self, parts: Parts, shape: Sequence[int], axis: int, dtype: torch.dtype) -> Traced:
         length = sum(self.length(edges) for edges, _ in parts)
+        self._joined[length] = [edges for edges, _ in parts]
         return Traced((*shape[:axis], length, *shape[axis + 1 :]), dtype, axis, parts)
 
     def filled(self, shape: Sequence[int], number: float, dtype: torch.dtype) -> Traced:
@@ -278,8 +289,18 @@ class Tensors:
             return (on_both_ends or self.messages.refuse)(*contents)
 
         sets = [each for each, _ in edges.parts]
-        contents = map(apply, *(self._contents(x, sets, shape, axis) for x in tensors))
+        contents = map(
+            functools.partial(self._tried, apply),
+            sets,
+            *(self._contents(x, sets, shape, axis) for x in tensors),
+        )
         return Traced(shape, dtype, axis, tuple(zip(sets, contents, strict=True)))
+
+    def _tried(self, step: Callable[..., Content], edges: EdgeSet, *contents: Content) -> Content:
+        """In the form that the contents have, or else edge by edge."""
+        with contextlib.suppress(NeedsBothEnds):
+            return step(*contents)
+        return step(*(self.both_ends.flattened(it, edges) for it in contents))
 
     def tamed(self, x: Traced) -> Traced:
         """`x`, with 1 in the place of what no edge reads.
@@ -298,7 +319,9 @@ class Tensors:
             for end in (0, 1):
                 row = self.messages.at_end(content, end)
                 if row is not None and self.ops.by_vertex(row) and not self.ops.by_edge(row):
-                    row = self.ops.where(self.messages.count(edges, end), row, self.ops.constant(1))
+                    row = self.ops.where(
+                        self.both_ends.count(edges, end), row, self.ops.constant(1)
+                    )
                     self.messages.tamed.update(self.ops.owners(row))
                     return self.messages.gathered(row, end)
             return content
@@ -314,7 +337,8 @@ class Tensors:
         """A linear `function` of each row, which mixes the entries along `dim` into `size`."""
         shape = (*x.shape[:dim], size, *x.shape[dim + 1 :])
         if x.on_edges:
-            parts = tuple((at, self.messages.linear(it, function, dim)) for at, it in x.parts)
+            step = functools.partial(self.messages.linear, function=function, dim=dim)
+            parts = tuple((at, self._tried(step, at, it)) for at, it in x.parts)
             return Traced(shape, x.dtype, x.axis, parts)
         return Traced(shape, x.dtype, x.axis, function(x.columns))
 
@@ -362,8 +386,8 @@ class Tensors:
                 return Traced(shape, dtype, axis, rows)
             return Traced(shape, dtype, None, np.broadcast_to(rows, shape))
         sets = [each for each, _ in edges.parts]
-        by_set = zip(*(self._contents(x, sets, x.shape, axis) for x in tensors), strict=True)
-        joined = (self.messages.concatenate(contents, dim) for contents in by_set)
+        join = functools.partial(self._tried, lambda *it: self.messages.concatenate(it, dim))
+        joined = map(join, sets, *(self._contents(x, sets, x.shape, axis) for x in tensors))
         return Traced(shape, dtype, axis, tuple(zip(sets, joined, strict=True)))
 
     def _is_axis(self, constants: Sequence[Traced], dim: int) -> bool:
@@ -415,28 +439,32 @@ class Tensors:
         return self.tamed(gathered) if may_be_infinite else gathered
 
     def _look_up(self, x: Traced, dim: int, index: Traced) -> Traced:
+        if x.axis is not None:
+            raise Unsupported(MIXES_ROWS)
         table, *others = self.ops.owners(x.columns)
         rows, first = x.shape[dim], x.columns.take([0], dim)
         width = table.width // rows
         steps = width * np.arange(rows).reshape([-1] + [1] * (len(x.shape) - dim - 1))
         is_table = table.kind == "parameter" and not others and not table.width % rows
-        if not (is_table and np.array_equal(x.columns, first + steps)):
+        if is_table and np.array_equal(x.columns, first + steps):
+            row = self.ops.record("table", table.argument, [], width).columns[
+                first - table.first_column
+            ]
+        elif (made := looked_up(self.ops, np.moveaxis(x.columns, dim, 0), "table")) is not None:
+            row = np.moveaxis(made, 0, dim)
+        else:
             raise Unsupported(
-                "it looks `edge_type` up in something other than a parameter or a buffer with a "
-                "row for each type. Look it up first and compute afterwards, as in "
+                "it looks `edge_type` up in a table whose rows are not computed alike from a "
+                "parameter's or a buffer's. Look it up first and compute afterwards, as in "
                 "`self.relations[edge_type] @ weight`"
             )
-        row = self.ops.record("table", table.argument, [], width).columns
-        content = self.messages.gathered(row[first - table.first_column])
+        content = self.messages.gathered(row)
         return self.of_edges(tuple((at, content) for at, _ in index.parts), x.shape, dim, x.dtype)
 
     def by_pair_type(self, x: Traced) -> Traced | None:
-        """The row of `x` that each pair's type chooses, if `x` is a whole parameter."""
-        table = self.ops.owner(int(x.columns.flat[0]))
-        if table.kind != "parameter" or not np.array_equal(x.columns.ravel(), table.columns):
-            return None
-        row = self.ops.record("pair_table", table.argument, [], table.width // x.shape[0])
-        return Traced((self.pairs, *x.shape[1:]), x.dtype, 0, row.columns.reshape(1, *x.shape[1:]))
+        """The row of `x` that each pair's type chooses, if its rows are computed alike."""
+        row = looked_up(self.ops, x.columns, "pair_table")
+        return None if row is None else Traced((self.pairs, *x.shape[1:]), x.dtype, 0, row)
 
     def numbered(self, x: Any) -> Any:
         """`edge_type` as a number to compute with. Anything else is left as it is."""
@@ -457,13 +485,22 @@ class Tensors:
             mask.parts, self._contents(x, sets, x.shape, dim), strict=True
         ):
             if not isinstance(chosen, Mask):
-                raise Unsupported(
-                    "it chooses edges by their values. Edges can be chosen by type, or by whether "
-                    "they are self loops; otherwise import the graph that you want"
-                )
-            if within := chosen.within(edges):
+                parts.append((self.both_ends.chosen(edges, chosen), content))
+            elif within := chosen.within(edges):
                 parts.append((within, content))
         return self.of_edges(tuple(parts), x.shape, dim, x.dtype)
+
+    def overwritten(self, x: Traced, mask: Traced, rows: Traced) -> Traced:
+        """`x` with `rows` on the edges where `mask` is true, which must be whole sets."""
+        sets = [edges for edges, _ in mask.parts]
+        chosen = [edges for edges, _ in self.choose(x, 0, mask).parts]
+        if not {*chosen} <= {*sets}:
+            raise Unsupported("it writes to some edges' rows. Use `torch.where`")
+        shape = (sum(map(self.length, chosen)), *x.shape[1:])
+        new = iter(self._contents(rows, chosen, shape, 0))
+        old = zip(sets, self._contents(x, sets, x.shape, 0), strict=True)
+        parts = tuple((edges, next(new) if edges in chosen else it) for edges, it in old)
+        return Traced(x.shape, x.dtype, 0, parts)
 
     def scatter(self, into: Traced, dim: int, index: Traced, rows: Traced, how: str) -> Traced:
         """Adds the `sum` of edges' rows to `into`, or writes their `max` over it."""
@@ -483,7 +520,7 @@ class Tensors:
         if not parts:
             after = before
         elif how == "sum":
-            after = self.ops.add(before, self.messages.scatter_sum(parts))
+            after = self.ops.add(before, self.both_ends.scatter_sum(parts))
         else:
-            after = self.messages.scatter_max(parts, before)
+            after = self.both_ends.scatter_max(parts, before)
         return Traced(into.shape, into.dtype, dim, np.broadcast_to(after, before.shape))

@@ -29,8 +29,18 @@ pub const DISK_BLOCK_BYTES: usize = 4096;
 pub const MOST_LONG_LISTS: usize = 32;
 
 /// The program and its libraries as mapped, the main stack, a few small threads and the allocator's slack.
-/// Measured: 19 MB in a release build and 25 MB in a debug build.
-const PROCESS_BYTES: u64 = 36 << 20;
+/// Nodes run the program that plans, and its size depends on how it was built.
+fn process_bytes() -> u64 {
+    const BESIDE_THE_PROGRAM: u64 = 8 << 20;
+    const LEAST: u64 = 36 << 20;
+    unsafe extern "C" {
+        /// The linker puts these around the program.
+        static __executable_start: u8;
+        static _end: u8;
+    }
+    let program = (&raw const _end).addr() - (&raw const __executable_start).addr();
+    LEAST.max((program as u64).next_multiple_of(1 << 20) + BESIDE_THE_PROGRAM)
+}
 
 /// So much of that is only ever address space. Sockets' buffers take memory and no addresses, so they have it first.
 const NEVER_RESIDENT_BYTES: u64 = 16 << 20;
@@ -388,7 +398,7 @@ impl Demand<'_> {
             ("loading the graph", loading),
             ("links", link_bytes * (u64::from(self.partitions) + 1)),
             ("sockets", socket_bytes.saturating_sub(NEVER_RESIDENT_BYTES)),
-            ("process", PROCESS_BYTES + self.description_bytes()),
+            ("process", process_bytes() + self.description_bytes()),
         ]);
         items.retain(|&(_, bytes)| bytes > 0);
         let spilled = layout.spilled_tile_bytes.iter().sum::<usize>() as u64;

@@ -5,9 +5,9 @@ use std::path::Path;
 
 use anyhow::Result;
 use arrow_array::cast::AsArray;
-use arrow_array::types::UInt64Type;
+use arrow_array::types::{Float16Type, UInt64Type};
 use arrow_array::{Array, BooleanArray, Float32Array, Float64Array, Int64Array, ListArray, StringArray};
-use arrow_cast::cast;
+use arrow_array::{downcast_integer_array, make_array};
 use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use arrow_schema::{ArrowError, DataType};
 use stratum_base::BadInput;
@@ -29,33 +29,40 @@ pub(super) enum Column {
 }
 
 impl Column {
+    /// Arrow's own `cast` would add megabytes to the program, which every node maps within its cap.
+    #[allow(clippy::unnecessary_cast)]
     pub fn of(array: &dyn Array) -> Result<Self, ArrowError> {
         let exceeds_i64 =
             || array.as_primitive::<UInt64Type>().values().iter().any(|&it| it > i64::MAX as u64);
         Ok(match array.data_type() {
             DataType::UInt64 if exceeds_i64() => Self::printed(array)?,
-            kind if kind.is_integer() => {
-                Self::Integers(cast(array, &DataType::Int64)?.as_primitive().clone())
-            }
-            DataType::Float16 | DataType::Float32 | DataType::Null => {
-                Self::Floats(cast(array, &DataType::Float32)?.as_primitive().clone())
-            }
+            kind if kind.is_integer() => Self::Integers(downcast_integer_array!(
+                array => array.unary(|it| it as i64),
+                _ => unreachable!("it holds integers")
+            )),
+            DataType::Null => Self::Floats(Float32Array::new_null(array.len())),
+            DataType::Float16 => Self::Floats(array.as_primitive::<Float16Type>().unary(f32::from)),
+            DataType::Float32 => Self::Floats(array.as_primitive().clone()),
             DataType::Float64 => Self::Doubles(array.as_primitive().clone()),
             DataType::Boolean => Self::Flags(array.as_boolean().clone()),
             DataType::Utf8 => Self::Text(array.as_string().clone()),
-            DataType::Binary | DataType::FixedSizeBinary(_) => {
-                let spell =
-                    |bytes| str::from_utf8(bytes).map_or_else(|_| hexadecimal(bytes).into(), Cow::from);
-                let array = cast(array, &DataType::Binary)?;
-                Self::Text(array.as_binary::<i32>().iter().map(|it| it.map(spell)).collect())
-            }
+            DataType::Binary => Self::of_bytes(array.as_binary::<i32>()),
+            DataType::FixedSizeBinary(_) => Self::of_bytes(array.as_fixed_size_binary()),
             DataType::List(_) => {
                 let lists = array.as_list::<i32>();
                 Self::Lists(lists.clone(), Box::new(Self::of(lists.values())?))
             }
-            &DataType::Timestamp(unit, _) => Self::printed(&cast(array, &DataType::Timestamp(unit, None))?)?,
+            &DataType::Timestamp(unit, _) => {
+                let without_zone = array.to_data().into_builder().data_type(DataType::Timestamp(unit, None));
+                Self::printed(&make_array(without_zone.build()?))?
+            }
             _ => Self::printed(array)?,
         })
+    }
+
+    fn of_bytes<'a>(all: impl IntoIterator<Item = Option<&'a [u8]>>) -> Self {
+        let spell = |bytes| str::from_utf8(bytes).map_or_else(|_| hexadecimal(bytes).into(), Cow::from);
+        Self::Text(all.into_iter().map(|it| it.map(spell)).collect())
     }
 
     /// UUIDs, as they are written in text.

@@ -89,7 +89,7 @@ class Job:
     """Everything that a job file says.
 
     `model` is a built-in one, or a `torch.nn.Module` whose `forward` takes `x` and `edge_index`,
-    and `edge_weight`, `edge_attr` or `edge_type` if it names them. Training starts from its weights
+    and whatever else of the dataset it names, such as `edge_attr`. Training starts from its weights
     and leaves it as it is. With a module, `optimizer` may be torch's own, along with a `scheduler`
     that steps once an epoch and a `clip_grad_norm`. Its `loss` may be your own function of the
     training vertices' outputs and labels, which returns each one's loss or their mean.

@@ -149,3 +149,7 @@ class ByKind(nn.Module):
 
 def test_node_type_is_kept_beside_labels(bench):
     bench.assert_trains_as_in_torch(ByKind, graphs.messy() | {"node_type": np.arange(400) % 7 % 3})
+
+
+def test_a_graph_without_kinds_is_refused_in_the_users_terms(bench):
+    bench.assert_refused("reads `x_dict` of `data`.*`HeteroData`", partial(Net, by_relation))

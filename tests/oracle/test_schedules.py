@@ -1,5 +1,6 @@
 """torch's other optimizers and schedulers, for more steps than the check before a job takes."""
 
+import time
 from dataclasses import replace
 from functools import partial
 
@@ -70,6 +71,20 @@ def test_a_schedule_that_ends_too_soon_or_watches_the_loss_is_refused(bench):
         job_of(bench, *CASES["Adam"], epochs=20).plan()
     with pytest.raises(stratum.UnsupportedOperationError, match="depends only on the epoch"):
         job_of(bench, optim.Adam, lr_scheduler.ReduceLROnPlateau).plan()
+
+
+class LateDecay(lr_scheduler.ConstantLR):
+    def get_lr(self):
+        self.optimizer.param_groups[0]["weight_decay"] = 0.1 * (self.last_epoch > 8)
+        return super().get_lr()
+
+
+def test_so_is_one_that_changes_more_or_reads_the_clock(bench):
+    with pytest.raises(stratum.UnsupportedOperationError, match="more than the rate"):
+        job_of(bench, optim.Adam, LateDecay).plan()
+    timed = partial(lr_scheduler.LambdaLR, lr_lambda=lambda _: min(1, time.time()))
+    with pytest.raises(stratum.UnsupportedOperationError, match="`time` reaches outside"):
+        job_of(bench, optim.Adam, timed).plan()
 
 
 def test_the_rate_the_norms_and_the_training_score_are_logged(bench):

@@ -24,7 +24,7 @@ def bounds(values: Iterable[Value], label: Bounds = ANY) -> Bounds:
             return min(numbers), max(numbers)
         if kind in ("less", "equal", "given"):
             return (0, 1) if kind != "given" else label if argument == "label" else ANY
-        if kind == "kind":
+        if kind in ("kind", "pair_ends", "pair_type"):
             return 0, math.inf
         if not steps or not value.inputs:
             return ANY

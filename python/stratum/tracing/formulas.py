@@ -310,7 +310,7 @@ def _index(x: Tensor, indices: Sequence[Any]) -> Tensor:
     ((dim, index),) = given
     if index.dtype == torch.bool and not hasattr(index, "traced"):
         index = index.nonzero().squeeze(1)
-    chosen = _call("index_select", x, dim, index)
+    chosen = _call("index_select", x, dim, _from_the_start(index, x.shape[dim]))
     return chosen if index.dim() else chosen.squeeze(dim)
 
 

@@ -464,7 +464,10 @@ def _steps_of(run: Callable[[], Any]) -> list[tuple[Any, int, int]]:
 def would_use(module: Module, meta: Mapping[str, Any], offer: Offer) -> bool:
     """Whether the module gives other rows with it. What fails with it was not meant for it."""
     graph = GraphShape.of(meta)
-    with contextlib.suppress(Exception, Undecided), _on_a_piece(module, graph) as vertices:
+    with (
+        contextlib.suppress(Exception, Undecided, Unsupported),
+        _on_a_piece(module, graph) as vertices,
+    ):
         made = piece.made_up(meta, vertices)
         arrays = piece.finished(made, meta, _task(graph), graph.outputs, may_take_a_matrix(module))
         twin, results = _Twin(module, arrays, graph, {"nodes": []}), []

@@ -47,6 +47,7 @@ _GIVEN = (*_FIRST, "edge_weight", "edge_attr", "edge_type", "node_type", *LABELS
 
 # Where PyG's `cached=True` keeps things.
 _PYG_CACHES = ("_cached_edge_index", "_cached_adj_t", "_cached_x", "_cached_h")
+_IMPORT_KINDS = "Import a `HeteroData`, anew if an earlier version did"
 _SIZES = (int, tuple, torch.Size)
 _DRAWS = "it draws random numbers with `random` or numpy, and a trace is made once. Use `F.dropout`"
 
@@ -305,7 +306,7 @@ def _call_with(
                 + (
                     "Import it with one"
                     if name in ("edge_type", "edge_attr")
-                    else "Import a `HeteroData`, anew if an earlier version did"
+                    else _IMPORT_KINDS
                     if name in (*DICTS, "node_type")
                     else "Use those, or give it a default"
                 )
@@ -314,7 +315,16 @@ def _call_with(
         named[offer.keyword] = (inputs | extras)[offer.array]
     elif offer:
         arguments.append(inputs[offer.array])
-    return module(*arguments, **named)
+    try:
+        return module(*arguments, **named)
+    except AttributeError as error:
+        if lacking := re.search(
+            r"(Storage' object|HeteroData') has no attribute '(\w+)'", str(error)
+        ):
+            way = _IMPORT_KINDS if lacking[2] in DICTS else "docs/models.md lists what it has"
+            reason = Unsupported(f"it reads `{lacking[2]}` of `data`, which has none. {way}")
+            raise reason.with_traceback(error.__traceback__) from None
+        raise
 
 
 def record(

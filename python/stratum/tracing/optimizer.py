@@ -10,8 +10,9 @@ from torch.optim import lr_scheduler
 from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
 
 from stratum.errors import BadInputError, UnsupportedOperationError
+from stratum.tracing import outside
 from stratum.tracing.module import without_randomness
-from stratum.tracing.refusal import caller, explained, is_users_module
+from stratum.tracing.refusal import Unsupported, caller, explained, is_users_module
 from stratum.tracing.state import borrowed, kept
 
 _SETTINGS = {
@@ -154,23 +155,32 @@ def _schedules(scheduler: Any, optimizer: optim.Optimizer, epochs: int) -> list[
 
 def _stepped(scheduler: Any, optimizer: optim.Optimizer, epochs: int) -> list[Any]:
     """Each epoch's rate and momentum of each group. The scheduler is left as it was."""
-    found = []
+    found, groups = [], optimizer.param_groups
+
+    def others() -> list[Any]:
+        changing = ("params", "lr", "momentum", "betas")
+        return [
+            [it.get("betas", ())[1:], *(it[k] for k in it if k not in changing)] for it in groups
+        ]
+
     with kept(scheduler), borrowed(scheduler, torch.clone), warnings.catch_warnings():
         warnings.simplefilter("ignore")
+        at_first = others()
         for epoch in range(1, next(it for it in _HORIZONS if it >= epochs) + 1):
-            groups = optimizer.param_groups
             momenta = (it.get("betas", [it.get("momentum", 0)])[0] for it in groups)
             found.append([(float(a["lr"]), float(b)) for a, b in zip(groups, momenta, strict=True)])
             try:
-                scheduler.step()
+                with outside.watched():
+                    scheduler.step()
             except (ValueError, ArithmeticError, LookupError):
                 # It may well end with the job, as `OneCycleLR` does.
                 if epoch < epochs:
                     raise
                 break
-            if epoch >= epochs and not all(
-                isinstance(it["lr"], float) and it["lr"] >= 0 for it in groups
-            ):
+            if others() != at_first:
+                raise Unsupported("it changes more than the rate and the momentum. Keep the rest")
+            are_rates = (isinstance(it["lr"], float) and it["lr"] >= 0 for it in groups)
+            if epoch >= epochs and not all(are_rates):
                 break
     return found
 

@@ -296,7 +296,7 @@ def test_what_a_data_may_or_may_not_hold_decides_nothing(bench):
 
     bench.assert_trains_as_in_torch(partial(FromData, lambda data: (data.x, data.edge_index)))
     bench.assert_refused("either form", partial(FromData, either), graphs.weighted())
-    bench.assert_refused("`data.train_mask`", partial(FromData, labelled))
+    bench.assert_trains_as_in_torch(partial(FromData, labelled))
 
 
 def test_weights_set_in_a_first_call_are_not_set_from_a_made_up_graph(bench):

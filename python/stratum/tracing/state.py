@@ -250,7 +250,9 @@ def _in_libraries(things: list[tuple[str, Any]], walk: _Walk) -> Iterator[tuple[
         is_code = isinstance(thing, type | types.ModuleType)
         if is_code:
             return not walk.is_own(thing.__module__ if isinstance(thing, type) else thing.__name__)
-        is_open = isinstance(thing, Slot | types.FunctionType) or walk.is_holder(thing)
+        # A trace's own hooks lead to its recording.
+        is_ours = str(type(thing).__module__).startswith("stratum.")
+        is_open = is_ours or isinstance(thing, types.FunctionType) or walk.is_holder(thing)
         return not is_open and bool(getattr(thing, "__dict__", None)) and not _has_data(thing)
 
     functions = (it for _, it in things if isinstance(it, types.FunctionType))

@@ -13,6 +13,9 @@ use crate::isa::{prefetch, vectorized};
 /// How many sums share a block, and so their bins.
 pub const BLOCK_SUMS: usize = 64;
 
+/// What each sum takes of its block, whose last cache line is for them all.
+pub(crate) const SUM_BYTES: usize = 2 * size_of::<i64>();
+
 /// The most terms that one sum can take.
 pub const MOST_TERMS: u64 = 1 << 23;
 
@@ -188,7 +191,7 @@ pub fn blocks_for(sums: usize) -> usize {
 pub fn add(blocks: &mut [Block], terms: &[f32]) {
     let (whole, rest) = terms.as_chunks::<BLOCK_SUMS>();
     vectorized! {
-        add_lines(blocks, 1, whole);
+        add_lines::<true>(blocks, 1, whole);
         if !rest.is_empty() {
             blocks[whole.len()].add(0, rest);
         }
@@ -196,10 +199,13 @@ pub fn add(blocks: &mut [Block], terms: &[f32]) {
 }
 
 /// Adds a line of terms to the first block, and to each that is `step` further on. It belongs inside a kernel.
+/// It `FETCHES` the blocks, unless the caller has asked for them.
 #[inline(always)]
-pub(crate) fn add_lines(blocks: &mut [Block], step: usize, lines: &[[f32; BLOCK_SUMS]]) {
+pub(crate) fn add_lines<const FETCHES: bool>(blocks: &mut [Block], step: usize, lines: &[[f32; BLOCK_SUMS]]) {
     for (at, terms) in lines.iter().enumerate() {
-        prefetch(blocks.as_ptr().wrapping_add((at + BLOCKS_AHEAD) * step), 1);
+        if FETCHES {
+            prefetch(blocks.as_ptr().wrapping_add((at + BLOCKS_AHEAD) * step), 1);
+        }
         blocks[at * step].add(0, terms);
     }
 }

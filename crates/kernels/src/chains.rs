@@ -1,7 +1,8 @@
 //! The innermost loop of a dense product: a block of chains that all stay in registers.
 
-use crate::binned::Block;
+use crate::binned::SUM_BYTES;
 use crate::isa::{Prefetcher, Vector};
+use crate::lookahead::Lookahead;
 
 /// Steps in one turn of the innermost loop, which then counts less often.
 const UNROLLED: usize = 4;
@@ -15,38 +16,39 @@ pub(crate) struct Chains {
     pub depth: usize,
     /// Whether the chains start from what the output holds.
     pub continued: bool,
-    /// The sums that the first row will be added to, which are fetched meanwhile, and the step to the next row's.
-    pub sums: Option<(*const Block, usize)>,
+    /// The binned sums that are fetched meanwhile for the first row, and the bytes from there to the next row's.
+    pub sums: Option<(*const u8, usize)>,
 }
 
 impl Chains {
     #[inline(always)]
     unsafe fn step<V: Vector, const ROWS: usize, const VECTORS: usize>(
-        &self,
+        &mut self,
         sums: &mut [[V; VECTORS]; ROWS],
-        k: usize,
     ) {
-        // SAFETY: as for `run`, with `k` under `depth`.
+        // SAFETY: as for `run`, for `depth` steps.
         unsafe {
             let mut right = [V::splat(0.0); VECTORS];
             for (v, right) in right.iter_mut().enumerate() {
-                *right = V::load(self.right.add((k * VECTORS + v) * V::LANES));
+                *right = V::load(self.right.add(v * V::LANES));
             }
             for (r, sums) in sums.iter_mut().enumerate() {
-                let x = V::splat(*self.left.add(r * self.row_step + k * self.inner_step));
+                let x = V::splat(*self.left.add(r * self.row_step));
                 for (sum, &right) in sums.iter_mut().zip(&right) {
                     *sum = sum.add_product(x, right);
                 }
             }
+            self.left = self.left.wrapping_add(self.inner_step);
+            self.right = self.right.add(VECTORS * V::LANES);
         }
     }
 
-    /// Asks for one cache line of each row's sums.
+    /// Asks for one cache line of each row's sums, so many bytes into them.
     #[inline(always)]
-    fn fetch<const ROWS: usize>(&self, line: usize) {
+    fn fetch_sums<const ROWS: usize>(&self, offset: usize) {
         let Some((first, step)) = self.sums else { return };
         for r in 0..ROWS {
-            Prefetcher::NEAR.fetch(first.wrapping_add(r * step).cast::<u8>().wrapping_add(64 * line), 1);
+            Prefetcher::FAR.fetch(first.wrapping_add(r * step + offset), 1);
         }
     }
 
@@ -54,9 +56,10 @@ impl Chains {
     /// Returns the checksum of what it stored, less that of what it loaded from there. Both are taken in registers.
     #[inline(always)]
     pub unsafe fn run<V: Vector, const ROWS: usize, const VECTORS: usize>(
-        self,
+        mut self,
         out: *mut f32,
         stride: usize,
+        lookahead: &mut Lookahead,
     ) -> u32 {
         // SAFETY: the caller vouches for every pointer, through `ROWS`, `VECTORS` and `depth`.
         unsafe {
@@ -67,15 +70,23 @@ impl Chains {
                 }
             }
             let before = if self.continued { checksum(&sums) } else { 0 };
-            self.fetch::<ROWS>(size_of::<Block>() / 64 - 1);
-            for group in 0..self.depth / UNROLLED {
-                self.fetch::<ROWS>(group);
-                for k in 0..UNROLLED {
-                    self.step(&mut sums, group * UNROLLED + k);
+            let (columns, turns, requests) =
+                (VECTORS * V::LANES, self.depth / UNROLLED, 1 + usize::from(V::ROOMY));
+            let mut share = lookahead.share(ROWS * columns * self.depth, requests * turns);
+            self.fetch_sums::<ROWS>(columns * SUM_BYTES);
+            for turn in 0..turns {
+                (0..requests).for_each(|_| share.request());
+                self.fetch_sums::<ROWS>(turn * columns);
+                // The next block's chains have waited since the last strip.
+                if self.continued && turn < ROWS {
+                    Prefetcher::NEAR.fetch(out.wrapping_add((ROWS + turn) * stride), columns);
+                }
+                for _ in 0..UNROLLED {
+                    self.step(&mut sums);
                 }
             }
-            for k in self.depth / UNROLLED * UNROLLED..self.depth {
-                self.step(&mut sums, k);
+            for _ in 0..self.depth % UNROLLED {
+                self.step(&mut sums);
             }
             for (r, sums) in sums.iter().enumerate() {
                 for (v, sum) in sums.iter().enumerate() {

@@ -9,6 +9,7 @@
 use crate::binned::BLOCK_SUMS;
 use crate::chains::Chains;
 use crate::isa::{Isa, Kernel, Vector};
+use crate::lookahead::Lookahead;
 use crate::tile_sum::{Output, TileSum};
 
 /// Packed matrices have a multiple of this many columns, which is whole registers on any processor.
@@ -36,26 +37,37 @@ pub fn pack(packed: &mut [f32], w: &[f32], columns: usize, transposed: bool) {
 
 /// `out = x w`, for row-major `x` of `[rows, inner]` and a packed `w`. Returns the checksum of `out`.
 pub fn product(out: &mut [f32], x: &[f32], packed: &[f32], columns: usize) -> u32 {
+    product_fetching(out, x, packed, columns, &mut Lookahead::default())
+}
+
+/// The same, while it asks for its share of the `lookahead`.
+pub fn product_fetching(
+    out: &mut [f32],
+    x: &[f32],
+    packed: &[f32],
+    columns: usize,
+    lookahead: &mut Lookahead,
+) -> u32 {
     let mut checksum = 0;
     let out = Output::plain(out, columns);
-    Isa::chosen().run(Product::<false> { out, left: x, right: packed, checksum: &mut checksum });
+    Isa::chosen().run(Product::<false> { out, left: x, right: packed, lookahead, checksum: &mut checksum });
     checksum
 }
 
 /// Continues the chains of `out = xᵀ y`, for row-major `x` of `[inner, rows]` and `y` of `[inner, columns]`.
 /// Returns what that adds to the checksum of `out`.
 pub fn add_transposed_product(out: &mut [f32], x: &[f32], y: &[f32], columns: usize) -> u32 {
-    add_transposed(Isa::chosen(), Output::plain(out, columns), x, y)
+    add_transposed(Isa::chosen(), Output::plain(out, columns), x, y, &mut Lookahead::default())
 }
 
 /// The same for a strip of a tile.
-pub fn add_strip(tile: TileSum, x: &[f32], y: &[f32], columns: usize) -> u32 {
-    tile.add_product(columns, |out| add_transposed(Isa::chosen(), out, x, y))
+pub fn add_strip(tile: TileSum, x: &[f32], y: &[f32], columns: usize, lookahead: &mut Lookahead) -> u32 {
+    tile.add_product(columns, |out| add_transposed(Isa::chosen(), out, x, y, lookahead))
 }
 
-fn add_transposed(isa: Isa, out: Output, left: &[f32], right: &[f32]) -> u32 {
+fn add_transposed(isa: Isa, out: Output, left: &[f32], right: &[f32], lookahead: &mut Lookahead) -> u32 {
     let mut checksum = 0;
-    isa.run(Product::<true> { out, left, right, checksum: &mut checksum });
+    isa.run(Product::<true> { out, left, right, lookahead, checksum: &mut checksum });
     checksum
 }
 
@@ -98,6 +110,7 @@ struct Product<'a, const TRANSPOSED: bool> {
     out: Output<'a>,
     left: &'a [f32],
     right: &'a [f32],
+    lookahead: &'a mut Lookahead,
     checksum: &'a mut u32,
 }
 
@@ -115,7 +128,7 @@ struct Panel<'a> {
     left_stride: usize,
     first_row: usize,
     rows: usize,
-    /// Whether it completes lines of the output.
+    /// Whether it completes its columns of the output.
     is_last: bool,
 }
 
@@ -170,6 +183,11 @@ impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
         let depth = panel.packed.len() / (VECTORS * V::LANES);
         let (row_step, inner_step) = if TRANSPOSED { (1, panel.left_stride) } else { (panel.left_stride, 1) };
         let (first, stride) = (panel.first_row + row, self.out.stride);
+        let (next_row, next_column) = if row + ROWS < panel.rows {
+            (first + ROWS, panel.column)
+        } else {
+            (panel.first_row, panel.column + panel.width)
+        };
         let chains = Chains {
             left: panel.left[row * row_step..].as_ptr(),
             row_step,
@@ -177,16 +195,17 @@ impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
             right: panel.packed.as_ptr(),
             depth,
             continued: TRANSPOSED && !self.out.is_empty,
-            sums: self.out.sums_at(first, panel.column).filter(|_| TRANSPOSED && panel.is_last),
+            sums: self.out.sums_at(next_row, next_column).filter(|_| TRANSPOSED && panel.is_last),
         };
         let (width, out) = (self.out.columns - panel.column, self.out.from(first, panel.column));
         if width >= panel.width {
             // SAFETY: `rows` checked the shapes, and the block's rows and columns lie inside them.
-            let more = unsafe { chains.run::<V, ROWS, VECTORS>(out.as_mut_ptr(), stride) };
+            let more = unsafe { chains.run::<V, ROWS, VECTORS>(out.as_mut_ptr(), stride, self.lookahead) };
             *self.checksum = self.checksum.wrapping_add(more);
-            if TRANSPOSED && panel.is_last {
-                *self.checksum =
-                    self.checksum.wrapping_add(self.out.finish::<V>(first..first + ROWS, panel.column));
+            if TRANSPOSED && panel.is_last && (panel.column + panel.width).is_multiple_of(BLOCK_SUMS) {
+                *self.checksum = self
+                    .checksum
+                    .wrapping_add(self.out.finish::<V, false>(first..first + ROWS, panel.column));
             }
             return ROWS;
         }
@@ -195,7 +214,8 @@ impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
             line[..width].copy_from_slice(&out[..width]);
         }
         // SAFETY: likewise, and `edge` is as large as the block.
-        let more = unsafe { chains.run::<V, ROWS, VECTORS>(edge.as_mut_ptr().cast(), MOST_COLUMNS) };
+        let more =
+            unsafe { chains.run::<V, ROWS, VECTORS>(edge.as_mut_ptr().cast(), MOST_COLUMNS, self.lookahead) };
         let padding =
             checksum_of_lines::<V>(&edge.as_flattened()[width..], MOST_COLUMNS, VECTORS * V::LANES - width);
         *self.checksum = self.checksum.wrapping_add(more.wrapping_sub(padding));
@@ -253,7 +273,6 @@ impl Kernel for Product<'_, true> {
                 for (column, width) in panels::<V>(columns) {
                     let (packed, length) = (&mut panel.0[..width * depth], full.min(columns - column));
                     let given = copy_lines::<V>(packed, width, &right[column..], columns, length);
-                    let is_last = end >= inner && (column + width).is_multiple_of(BLOCK_SUMS);
                     self.sweep::<V>(Panel {
                         packed,
                         column,
@@ -262,7 +281,7 @@ impl Kernel for Product<'_, true> {
                         left_stride,
                         first_row,
                         rows,
-                        is_last,
+                        is_last: end >= inner,
                     });
                     self.check_copy::<V>(packed, width, length, given);
                 }
@@ -347,6 +366,7 @@ mod tests {
                     out: Output::plain(&mut out, columns),
                     left: &x,
                     right: &packed,
+                    lookahead: &mut Lookahead::default(),
                     checksum,
                 });
                 assert_eq!(*checksum, crate::checksum::words(&out));
@@ -356,7 +376,13 @@ mod tests {
             let mut out = vec![0.0; plain.len()];
             for (left, right) in transposed(&x, inner).chunks(100 * rows).zip(w.chunks(100 * columns)) {
                 let checksum = &mut crate::checksum::words(&out);
-                isa.run(Product::<true> { out: Output::plain(&mut out, columns), left, right, checksum });
+                isa.run(Product::<true> {
+                    out: Output::plain(&mut out, columns),
+                    left,
+                    right,
+                    lookahead: &mut Lookahead::default(),
+                    checksum,
+                });
                 assert_eq!(*checksum, crate::checksum::words(&out));
             }
             assert_eq!(out, plain, "{isa:?}");
@@ -374,7 +400,7 @@ mod tests {
             let plain: Vec<f32> = (0..rows * columns).map(|i| chain(i / columns, i % columns)).collect();
             crate::tile_sum::tests::assert_binned_as(&plain, |tile, at| {
                 let [x, y] = [&x, &y].map(|all| &all[at * all.len() / 3..][..all.len() / 3]);
-                tile.add_product(columns, |out| add_transposed(isa, out, x, y))
+                tile.add_product(columns, |out| add_transposed(isa, out, x, y, &mut Lookahead::default()))
             });
         }
     }

@@ -217,6 +217,9 @@ impl Prefetcher {
     /// For a few lines that are needed at once, and for short rows.
     pub const NEAR: Self = Self { to_first_level: true };
 
+    /// For more than the first-level cache could keep until it is needed.
+    pub const FAR: Self = Self { to_first_level: false };
+
     #[inline(always)]
     pub fn chosen() -> Self {
         #[cfg(target_arch = "x86_64")]

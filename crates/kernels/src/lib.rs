@@ -15,6 +15,7 @@ pub mod exact;
 pub mod fused;
 mod isa;
 mod lanes;
+mod lookahead;
 pub mod maximum;
 pub mod neighbours;
 pub mod packing;
@@ -29,6 +30,7 @@ pub mod streaming;
 mod tile_sum;
 
 pub use isa::Isa;
+pub use lookahead::Lookahead;
 pub use pages::Pages;
 pub use self_test::computes_known_bits;
 pub use tile_sum::TileSum;

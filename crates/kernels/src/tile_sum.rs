@@ -88,20 +88,21 @@ impl<'a> Output<'a> {
         &mut self.words[column / BLOCK_SUMS * self.panel_step + row * self.stride + column % BLOCK_SUMS..]
     }
 
-    /// The block that an entry's line goes to, and how many blocks further on the next row's is.
+    /// As far into the binned sums as an entry is into the matrix, and the bytes from there to the next row's.
     #[inline(always)]
-    pub fn sums_at(&self, row: usize, column: usize) -> Option<(*const Block, usize)> {
-        let first = self.sums.as_ref()?.as_ptr().wrapping_add((row * self.columns + column) / BLOCK_SUMS);
-        Some((first, self.columns / BLOCK_SUMS))
+    pub fn sums_at(&self, row: usize, column: usize) -> Option<(*const u8, usize)> {
+        let block = self.sums.as_ref()?.as_ptr().wrapping_add((row * self.columns + column) / BLOCK_SUMS);
+        let first = block.cast::<u8>().wrapping_add(column % BLOCK_SUMS * binned::SUM_BYTES);
+        Some((first, self.columns / BLOCK_SUMS * size_of::<Block>()))
     }
 
     /// Bins the finished lines of some `rows` that `column` is in. Returns what that adds to the checksum.
     #[inline(always)]
-    pub fn finish<V: Vector>(&mut self, rows: Range<usize>, column: usize) -> u32 {
+    pub fn finish<V: Vector, const FETCHES: bool>(&mut self, rows: Range<usize>, column: usize) -> u32 {
         let Some(sums) = &mut self.sums else { return 0 };
         let (panel, panels) = (column / BLOCK_SUMS, self.columns / BLOCK_SUMS);
         let lines = &self.words[panel * self.panel_step..][rows.start * BLOCK_SUMS..rows.end * BLOCK_SUMS];
-        binned::add_lines(&mut sums[rows.start * panels + panel..], panels, lines.as_chunks().0);
+        binned::add_lines::<FETCHES>(&mut sums[rows.start * panels + panel..], panels, lines.as_chunks().0);
         checksum_of_lines::<V>(std::hint::black_box(lines), BLOCK_SUMS, BLOCK_SUMS).wrapping_neg()
     }
 }

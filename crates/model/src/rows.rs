@@ -8,7 +8,7 @@ use std::ops::Range;
 use anyhow::Result;
 use stratum_graph::{Candidate, Dataset, Direction, Meta, TileEdges, Vertex};
 use stratum_kernels::random::Stream;
-use stratum_kernels::{TileSum, binned, checksum, dense, entries, quantized, signs};
+use stratum_kernels::{Lookahead, TileSum, binned, checksum, dense, entries, quantized, signs};
 
 use crate::objective::Objective;
 use crate::ops::{Degree, Op, OpNode, Param, Unary};
@@ -231,10 +231,11 @@ pub fn compute_sealed(
     inputs: &[&[f32]],
     rows: &Rows,
     context: &Context,
+    lookahead: &mut Lookahead,
 ) -> Result<u32> {
     match node.op {
         Op::MatMul { weight, transposed } => {
-            Ok(multiply(node, (weight, transposed), out, inputs[0], context.packed))
+            Ok(multiply(node, (weight, transposed), out, inputs[0], context.packed, lookahead))
         }
         // These go through buffers of their own, where one bit bears on many results.
         Op::LossGradient | Op::TypeCounts => {
@@ -265,10 +266,11 @@ fn multiply(
     out: &mut [f32],
     x: &[f32],
     packed: &Packed,
+    lookahead: &mut Lookahead,
 ) -> u32 {
     let packed = packed.get((weight, transposed, node.types.operand));
     match node.types.operand {
-        Type::Float32 => dense::product(out, x, packed, node.width),
+        Type::Float32 => dense::product_fetching(out, x, packed, node.width, lookahead),
         _ => quantized::product(out, x, packed, node.width),
     }
 }
@@ -283,7 +285,9 @@ pub(crate) fn compute_with_weights(
 ) {
     let (x, count) = (inputs.first().copied().unwrap_or_default(), out.len() / node.width);
     match node.op {
-        Op::MatMul { weight, transposed } => _ = multiply(node, (weight, transposed), out, x, packed),
+        Op::MatMul { weight, transposed } => {
+            _ = multiply(node, (weight, transposed), out, x, packed, &mut Lookahead::default())
+        }
         Op::Bias(row) => {
             pairs(out, x, count).for_each(|(out, x)| entries::zip(out, x, &weights[row], |x, b| x + b))
         }
@@ -449,11 +453,17 @@ pub fn add_gradient(node: &OpNode, tile_sum: &mut [f32], inputs: &[&[f32]], coun
 }
 
 /// Like [`add_gradient`] for one strip, and like [`add_tile_sum`] after the last.
-pub fn add_strip(node: &OpNode, tile: TileSum, inputs: &[&[f32]], count: usize) -> u32 {
+pub fn add_strip(
+    node: &OpNode,
+    tile: TileSum,
+    inputs: &[&[f32]],
+    count: usize,
+    lookahead: &mut Lookahead,
+) -> u32 {
     match (&node.op, node.types.operand, inputs) {
         (Op::MatrixGradient { transposed: false, .. }, Type::Float32, &[left, right])
         | (Op::MatrixGradient { transposed: true, .. }, Type::Float32, &[right, left]) => {
-            dense::add_strip(tile, left, right, right.len() / count)
+            dense::add_strip(tile, left, right, right.len() / count, lookahead)
         }
         (&Op::MatrixGradient { transposed, .. }, Type::Int8, &[x, dy]) => {
             quantized::add_strip(tile, x, dy, dy.len() / count, transposed)

@@ -140,7 +140,16 @@ impl<'a> Block<'a> {
         }
     }
 
-    /// Readies a place for [`Block::read`]. Its checksum is also what brings it into the cache.
+    /// Where the rows after the strip are, up to row `end`, in each matrix whose rows will be read. That may be in the
+    /// next block.
+    pub fn upcoming(&self, end: usize) -> impl Iterator<Item = Range<*const f32>> {
+        self.refs.iter().filter(move |block| block.is_sealed() && end > self.strip.end).map(move |block| {
+            let (first, words) = (block.held.rows().0.as_ptr(), block.words(&(self.strip.end..end)));
+            first.wrapping_add(words.start)..first.wrapping_add(words.end)
+        })
+    }
+
+    /// Readies a place for [`Block::checksum`]. That also brings it into the cache.
     pub fn fetch(&mut self, place: Place) {
         if let Some(position) = place.slot().map(|slot| self.position(slot)) {
             self.refs[position].fetch(&self.strip);
@@ -164,20 +173,21 @@ impl<'a> Block<'a> {
     }
 
     /// Checks a value that nothing will read any more, if anything has.
-    fn retire(&self, place: Place) -> Result<()> {
-        let (rows, InHand { checksum, was_read }) = self.strip_in(place);
-        ensure_intact(!was_read.take() || checksum::words(rows) == *checksum, "rows in a thread's hands")
+    fn retire(&mut self, place: Place) -> Result<()> {
+        let (rows, InHand { was_read, .. }) = self.strip_in(place);
+        if was_read.get() { self.verify(place, checksum::words(rows)) } else { Ok(()) }
     }
 
     /// Readies a place to be written over. What earlier steps left there is read only if it has a seal to be held to.
     fn vacate(&mut self, place: Place) -> Result<()> {
+        self.retire(place)?;
         if let Some(block) = place.slot().map(|slot| self.position(slot)).map(|at| &mut self.refs[at]) {
             if block.is_sealed() {
                 block.fetch(&self.strip);
             }
             block.is_untouched = false;
         }
-        self.retire(place)
+        Ok(())
     }
 
     /// Holds a place to the checksum of what was just read from it.
@@ -267,7 +277,7 @@ impl<'a> Block<'a> {
 
     pub fn close_strip(&mut self) -> Result<()> {
         (0..self.scratch.len()).try_for_each(|at| self.retire(Place::Scratch(at)))?;
-        self.refs.iter().try_for_each(|block| self.retire(Place::Slot(block.slot)))?;
+        (0..self.refs.len()).try_for_each(|at| self.retire(Place::Slot(self.refs[at].slot)))?;
         for block in self.refs.iter_mut().filter(|block| block.is_sealed() || !block.is_untouched) {
             block.fetch(&self.strip);
             block.left = Some(block.in_hand.checksum.wrapping_add(block.left.unwrap_or(0)));

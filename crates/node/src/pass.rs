@@ -8,11 +8,12 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use stratum_base::{lock, progress};
-use stratum_kernels::{TileSum, binned, checksum};
+use stratum_kernels::{Lookahead, TileSum, binned, checksum};
 use stratum_model::means::{self, Means};
 use stratum_model::rounding::{Gauge, Sample};
 use stratum_model::rows::{self, Context, Rows};
 use stratum_model::twice::{digest, twice};
+use stratum_model::{Op, Type};
 use stratum_plan::{Instruction, PREDICTED_WORDS, Room, Step, Work};
 
 use crate::block::{Block, BlockRef, Held};
@@ -27,6 +28,10 @@ use crate::workers::Workspace;
 
 /// A smaller matrix may still be in a cache when it is next read.
 const LEAST_STREAMED_WORDS: usize = 2 << 20;
+
+/// The most consecutive blocks that a thread takes at once, and the fewest such runs that there are for each thread.
+const LONGEST_RUN: usize = 4;
+const LEAST_RUNS: usize = 16;
 
 /// A file of predictions being written.
 pub(crate) struct Prediction {
@@ -86,6 +91,16 @@ struct TileState<'a> {
     checksum: u32,
 }
 
+/// Consecutive blocks in one thread's hands.
+struct BlockRun {
+    /// The block after the last.
+    end: usize,
+    /// The next strip's rows.
+    lookahead: Lookahead,
+    /// Whether all of the strip in hand was asked for.
+    is_warm: bool,
+}
+
 /// One pass over a partition's rows. Any thread may take any block, once.
 pub(crate) struct Pass<'a> {
     pub part: &'a Part,
@@ -121,11 +136,30 @@ impl<'a> Pass<'a> {
 
     /// Runs some blocks on all threads.
     pub fn run(&self, Replicas { workers, generation, .. }: Replicas, blocks: Range<usize>) -> Result<()> {
-        workers.share(generation, blocks, |workspace, block| self.run_block(workspace, block))
+        let length = (blocks.len() / (LEAST_RUNS * workers.wakers.len())).clamp(1, LONGEST_RUN);
+        workers.share(generation, blocks.clone().step_by(length), |workspace, first| {
+            self.run_blocks(workspace, first..blocks.end.min(first + length))
+        })
     }
 
-    /// Runs one block. Its sums stay in the workspace until [`Pass::collect`].
-    pub fn run_block(&self, workspace: &mut Workspace, index: usize) -> Result<()> {
+    /// Runs consecutive blocks. Their sums stay in the workspace until [`Pass::collect`].
+    pub fn run_blocks(&self, workspace: &mut Workspace, mut blocks: Range<usize>) -> Result<()> {
+        let mut run = BlockRun { end: blocks.end, lookahead: Lookahead::default(), is_warm: false };
+        blocks.try_for_each(|index| self.run_block(workspace, index, &mut run))
+    }
+
+    /// The multiply-adds that a row takes in an instruction, if that serves a [`Lookahead`].
+    fn multiply_adds(&self, instruction: &Instruction) -> usize {
+        let Work::Compute(node) = &instruction.work else { return 0 };
+        match (&node.op, node.types.operand) {
+            (&(Op::MatMul { weight, .. } | Op::MatrixGradient { weight, .. }), Type::Float32) => {
+                self.context.weights[weight].len()
+            }
+            _ => 0,
+        }
+    }
+
+    fn run_block(&self, workspace: &mut Workspace, index: usize, run: &mut BlockRun) -> Result<()> {
         let Workspace { scratch, tile_buffers, blocks, has_sums, .. } = workspace;
         let mut sums = split(blocks, self.sum_blocks.iter().copied());
         if !std::mem::replace(has_sums, true) {
@@ -150,10 +184,15 @@ impl<'a> Pass<'a> {
         let mut block = Block::new(index, refs, scratch, step);
 
         states.iter_mut().filter(|state| runs(state)).try_for_each(|state| self.open(state, index))?;
+        let multiply_adds: usize =
+            states.iter().filter(|it| runs(it)).map(|it| self.multiply_adds(it.instruction)).sum();
+        let known_rows = if index + 1 < run.end { usize::MAX } else { rows.vertices.len() };
         for first in (0..rows.vertices.len()).step_by(room.strip_rows) {
             let strip = first..rows.vertices.len().min(first + room.strip_rows);
             let rows = rows.strip(strip.clone());
             block.open_strip(strip);
+            let upcoming = block.upcoming(known_rows.min(block.strip.end + room.strip_rows));
+            run.lookahead.spread(upcoming, multiply_adds * block.strip.len());
             progress::note();
             for task in &self.tasks[usize::from(is_mirrors)] {
                 let state = match task {
@@ -167,13 +206,19 @@ impl<'a> Pass<'a> {
                         continue;
                     }
                 };
-                state.instruction.inputs.iter().for_each(|&place| block.fetch(place));
+                if !(run.is_warm && matches!(state.instruction.work, Work::Compute(_))) {
+                    state.instruction.inputs.iter().for_each(|&place| block.fetch(place));
+                }
+                let lookahead = &mut run.lookahead;
                 match state.instruction.output {
-                    Some(place) => block.write(place, |it, out| self.produce(state, it, &rows, out))?,
-                    None => self.consume(state, &block, &rows)?,
+                    Some(place) => {
+                        block.write(place, |it, out| self.produce(state, it, &rows, out, lookahead))?
+                    }
+                    None => self.consume(state, &block, &rows, lookahead)?,
                 }
             }
             block.close_strip()?;
+            run.is_warm = run.lookahead.is_done();
         }
         block.close()?;
         states.into_iter().filter(runs).try_for_each(|state| self.close(state, index, &rows))
@@ -229,10 +274,11 @@ impl<'a> Pass<'a> {
         block: &Block,
         rows: &Rows,
         out: &mut [f32],
+        lookahead: &mut Lookahead,
     ) -> Result<u32> {
         if let Work::Compute(node) = &instruction.work {
             let inputs = Vec::from_iter(instruction.inputs.iter().map(|&place| block.read(place)));
-            return rows::compute_sealed(node, out, &inputs, rows, &self.context);
+            return rows::compute_sealed(node, out, &inputs, rows, &self.context, lookahead);
         }
         if let Work::Mean(mean) = &instruction.work {
             let mean = &self.means[mean];
@@ -245,7 +291,13 @@ impl<'a> Pass<'a> {
         Ok(checksum::words(unspilled))
     }
 
-    fn consume(&self, state: &mut TileState, block: &Block, rows: &Rows) -> Result<()> {
+    fn consume(
+        &self,
+        state: &mut TileState,
+        block: &Block,
+        rows: &Rows,
+        lookahead: &mut Lookahead,
+    ) -> Result<()> {
         let TileState { instruction, tile_buffer, sums, words, checksum } = state;
         let inputs = Vec::from_iter(instruction.inputs.iter().map(|&place| block.read(place)));
         match &instruction.work {
@@ -258,7 +310,8 @@ impl<'a> Pass<'a> {
                     is_first: block.strip.start == 0,
                     is_last: block.strip.end == self.part.rows(block.index).vertices.len(),
                 };
-                *checksum = checksum.wrapping_add(rows::add_strip(node, tile, &inputs, block.strip.len()));
+                *checksum =
+                    checksum.wrapping_add(rows::add_strip(node, tile, &inputs, block.strip.len(), lookahead));
             }
             Work::Measure(gauge) => {
                 let batch = self.context.batch.filter(|_| !self.context.predicts);

@@ -339,7 +339,7 @@ impl<'a> Steps<'a> {
             let count = blocks.seals.len();
             let each = blocks.runs(1).map(|block| Held::Exclusive(block.rows, &mut block.seals[0]));
             pass.lend(slot, width, each, first);
-            (first..first + count).try_for_each(|block| pass.run_block(workspace, block))
+            pass.run_blocks(workspace, first..first + count)
         };
         let to_mirrors = totals
             .to_mirrors(mirrors, |workspace, index, block| run(workspace, part.tiles.len() + index, block));

@@ -12,6 +12,7 @@ pub mod columns;
 pub mod dense;
 pub mod entries;
 pub mod exact;
+mod exponential;
 pub mod fused;
 mod isa;
 mod lanes;
@@ -29,6 +30,7 @@ pub mod signs;
 pub mod streaming;
 mod tile_sum;
 
+pub use exponential::exp;
 pub use isa::Isa;
 pub use lookahead::Lookahead;
 pub use pages::Pages;

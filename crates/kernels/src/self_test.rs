@@ -7,7 +7,7 @@ use bytemuck::Zeroable;
 use crate::neighbours::{Scale, Sources};
 use crate::quantized::Bits::Eight;
 use crate::random::{Stream, test_numbers};
-use crate::{binned, checksum, dense, entries, quantized};
+use crate::{binned, checksum, dense, entries, exp, quantized};
 
 const KNOWN: [u32; 5] = [167444257, 78554942, 3609505821, 3896828167, 3606574793];
 
@@ -38,7 +38,12 @@ fn fingerprint() -> [u32; 5] {
     // The smallest results are subnormal, which some processors can be told to flush to zero.
     let mut dropped = x.clone();
     entries::dropout(&mut dropped, &product, 0.5, Stream::new(3));
-    entries::update(&mut dropped, x, |a, b| a * libm::expf(100.0 * b - 30.0));
+    entries::update(
+        &mut dropped,
+        x,
+        #[inline(always)]
+        |a, b| a * exp(100.0 * b - 30.0),
+    );
 
     let summed = Vec::from_iter((0..WIDTH).map(|sum| binned::value(&blocks, sum)));
     [

@@ -8,7 +8,7 @@ use std::ops::Range;
 use anyhow::Result;
 use stratum_graph::{Candidate, Dataset, Direction, Meta, TileEdges, Vertex};
 use stratum_kernels::random::Stream;
-use stratum_kernels::{Lookahead, TileSum, binned, checksum, dense, entries, quantized, signs};
+use stratum_kernels::{Lookahead, TileSum, binned, checksum, dense, entries, exp, quantized, signs};
 
 use crate::objective::Objective;
 use crate::ops::{Degree, Op, OpNode, Param, Unary};
@@ -392,10 +392,20 @@ fn concat(out: &mut [f32], inputs: &[&[f32]], count: usize) {
 
 fn map(out: &mut [f32], x: &[f32], function: Unary) {
     match function {
-        Unary::Exp => entries::map(out, x, libm::expf),
+        Unary::Exp => entries::map(
+            out,
+            x,
+            #[inline(always)]
+            |x| exp(x),
+        ),
         Unary::Log => entries::map(out, x, libm::logf),
         Unary::Tanh => entries::map(out, x, libm::tanhf),
-        Unary::Sigmoid => entries::map(out, x, |x| 1.0 / (1.0 + libm::expf(-x))),
+        Unary::Sigmoid => entries::map(
+            out,
+            x,
+            #[inline(always)]
+            |x| 1.0 / (1.0 + exp(-x)),
+        ),
         Unary::Rsqrt => entries::map(out, x, |x| (1.0 / f64::from(x).sqrt()) as f32),
         Unary::Reciprocal => entries::map(out, x, |x| 1.0 / x),
         Unary::Shift(constant) => entries::map(out, x, move |x| x + constant),

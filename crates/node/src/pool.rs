@@ -86,11 +86,15 @@ impl Pool {
     }
 
     /// A matrix of each shape, or none at all. One that was taken and put back would have lost its seals.
-    pub fn take_all(&self, shapes: &[Shape]) -> Option<Vec<Matrix>> {
+    ///
+    /// Seals that are still to be checked are best left to one who `fetches` what it writes over anyway, as an exchange
+    /// does. A pass can write past the caches if there are none.
+    pub fn take_all(&self, shapes: &[Shape], fetches: bool) -> Option<Vec<Matrix>> {
         let wanted = |shape| shapes.iter().filter(|&&other| other == shape).count();
         let free = |shape| lock(&self.free).iter().filter(|spare| spare.shape == shape).count();
         let suffice = shapes.iter().all(|&shape| free(shape) >= wanted(shape));
-        shapes.iter().map(|&shape| suffice.then(|| self.take(shape))?).collect()
+        let best = |shape| self.take_last(|spare| spare.shape == shape && spare.seals.is_some() == fetches);
+        shapes.iter().map(|&shape| suffice.then(|| best(shape).or_else(|| self.take(shape)))?).collect()
     }
 
     /// The free matrices whose seals are still to be checked. Each comes back without them.
@@ -167,10 +171,10 @@ fn asking_for_more_than_there_is_loses_no_seals() -> io::Result<()> {
     let extent = Extent { tile_rows: 1, owned_rows: 1, first_mirror_row: 1, used_rows: 1 };
     let pool = Pool { free: Arc::new(Mutex::new(vec![spare])), extent };
     assert!(
-        pool.take_all(&[1, 1].map(Shape::whole)).is_none()
-            && pool.take_all(&[1, 2].map(Shape::whole)).is_none()
+        pool.take_all(&[1, 1].map(Shape::whole), false).is_none()
+            && pool.take_all(&[1, 2].map(Shape::whole), false).is_none()
     );
-    assert_eq!(pool.take_all(&[Shape::whole(1)]).expect("there is one")[0].seals, [7]);
+    assert_eq!(pool.take_all(&[Shape::whole(1)], false).expect("there is one")[0].seals, [7]);
     Ok(())
 }
 

@@ -121,7 +121,7 @@ impl<'a> Steps<'a> {
     /// Takes all of a step's matrices from the pool, or none.
     fn acquire(&self, step: &Step, slots: &mut Slots) -> bool {
         let shapes = Vec::from_iter(step.acquire.iter().map(|&slot| self.run.routine.slots[slot]));
-        let taken = self.cell.pool.take_all(&shapes);
+        let taken = self.cell.pool.take_all(&shapes, !step.is_pass());
         taken
             .map(|taken| {
                 step.acquire.iter().zip(taken).for_each(|(&slot, matrix)| slots[slot] = Some(matrix))

@@ -25,6 +25,12 @@ struct Line {
 }
 
 impl Line {
+    fn computes_the_same_as(&self, other: &Self) -> bool {
+        let (Work::Compute(ours), Work::Compute(theirs)) = (&self.work, &other.work) else { return false };
+        self.inputs == other.inputs
+            && (&ours.op, ours.width, ours.types) == (&theirs.op, theirs.width, theirs.types)
+    }
+
     fn shares_a_pass_with(&self, next: &Self) -> bool {
         !self.work.stands_alone() && !next.work.stands_alone() && !matches!(self.work, Work::Sum(_))
     }
@@ -90,9 +96,10 @@ impl Listing {
     }
 
     /// Begins each pass with the single columns that it makes of the dataset alone and uses up, such as a degree's
-    /// square root. They then interrupt no chain of entry-wise work.
+    /// square root. They then interrupt no chain of entry-wise work. Each is made once, though two layers ask for it.
     fn hoist_scalars(&mut self) {
         let (ends, mut is_early, mut end) = (self.ends(), vec![false; self.shapes.len()], 0);
+        let mut first_equal = Vec::from_iter((0..self.shapes.len()).map(Register));
         for lines in self.lines.chunk_by_mut(Line::shares_a_pass_with) {
             end += lines.len();
             for line in &*lines {
@@ -103,7 +110,15 @@ impl Listing {
                 }
             }
             lines.sort_by_key(|line| !line.output.is_some_and(|output| is_early[output.0]));
+            for at in 0..lines.len() {
+                lines[at].inputs.iter_mut().for_each(|input| *input = first_equal[input.0]);
+                if let Some(output) = lines[at].output.filter(|output| is_early[output.0]) {
+                    let equal = lines[..at].iter().find(|earlier| earlier.computes_the_same_as(&lines[at]));
+                    first_equal[output.0] = equal.and_then(|line| line.output).unwrap_or(output);
+                }
+            }
         }
+        self.lines.retain(|line| line.output.is_none_or(|output| first_equal[output.0] == output));
     }
 
     /// The line after which each register is dead.

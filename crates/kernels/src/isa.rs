@@ -57,9 +57,15 @@ impl Isa {
             Isa::Avx512 => unsafe { x86::with_avx512(kernel) },
             #[cfg(target_arch = "x86_64")]
             Isa::Avx2 => unsafe { x86::with_avx2(kernel) },
-            _ => kernel.run::<Plain>(),
+            _ => run_portably(kernel),
         }
     }
+}
+
+/// If it were inlined, every caller would make room on the stack for a kernel that it hardly ever runs.
+#[inline(never)]
+fn run_portably(kernel: impl Kernel) {
+    kernel.run::<Plain>()
 }
 
 /// Work that is compiled once for each set of instructions. `run` must be `#[inline(always)]`.

@@ -29,6 +29,7 @@ mod self_test;
 pub mod signs;
 pub mod streaming;
 mod tile_sum;
+pub mod zero_rows;
 
 pub use exponential::exp;
 pub use isa::Isa;

@@ -8,7 +8,9 @@ use std::ops::Range;
 use anyhow::Result;
 use stratum_graph::{Candidate, Dataset, Direction, Meta, TileEdges, Vertex};
 use stratum_kernels::random::Stream;
-use stratum_kernels::{Lookahead, TileSum, binned, checksum, dense, entries, exp, quantized, signs};
+use stratum_kernels::{
+    Lookahead, TileSum, binned, checksum, dense, entries, exp, quantized, signs, zero_rows,
+};
 
 use crate::objective::Objective;
 use crate::ops::{Degree, Op, OpNode, Param, Unary};
@@ -235,7 +237,13 @@ pub fn compute_sealed(
 ) -> Result<u32> {
     match node.op {
         Op::MatMul { weight, transposed } => {
-            Ok(multiply(node, (weight, transposed), out, inputs[0], context.packed, lookahead))
+            let mut multiply = |out: &mut [f32], x: &[f32]| {
+                multiply(node, (weight, transposed), out, x, context.packed, lookahead)
+            };
+            Ok(match node.types.operand {
+                Type::Float32 => zero_rows::product(out, inputs[0], node.width, multiply),
+                _ => multiply(out, inputs[0]),
+            })
         }
         // These go through buffers of their own, where one bit bears on many results.
         Op::LossGradient | Op::TypeCounts => {
@@ -471,9 +479,11 @@ pub fn add_strip(
     lookahead: &mut Lookahead,
 ) -> u32 {
     match (&node.op, node.types.operand, inputs) {
-        (Op::MatrixGradient { transposed: false, .. }, Type::Float32, &[left, right])
-        | (Op::MatrixGradient { transposed: true, .. }, Type::Float32, &[right, left]) => {
-            dense::add_strip(tile, left, right, right.len() / count, lookahead)
+        (&Op::MatrixGradient { transposed, .. }, Type::Float32, &[x, dy]) => {
+            zero_rows::gradient(x, dy, count, |x, dy, count| {
+                let [left, right] = if transposed { [dy, x] } else { [x, dy] };
+                dense::add_strip(tile, left, right, right.len() / count, lookahead)
+            })
         }
         (&Op::MatrixGradient { transposed, .. }, Type::Int8, &[x, dy]) => {
             quantized::add_strip(tile, x, dy, dy.len() / count, transposed)

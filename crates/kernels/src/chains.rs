@@ -1,11 +1,15 @@
 //! The innermost loop of a dense product: a block of chains that all stay in registers.
 
 use crate::binned::SUM_BYTES;
+use crate::dense::DEPTH;
 use crate::isa::{Prefetcher, Vector};
 use crate::lookahead::Lookahead;
 
-/// Steps in one turn of the innermost loop, which then counts less often.
-const UNROLLED: usize = 4;
+/// Steps in one turn of the innermost loop, or half of them with narrow registers. It then counts and fetches less often.
+const STEPS: usize = 4;
+
+/// A turn's requests for its [`Lookahead`].
+const REQUESTS: usize = 2;
 
 /// What a block's chains multiply.
 pub(crate) struct Chains {
@@ -70,22 +74,23 @@ impl Chains {
                 }
             }
             let before = if self.continued { checksum(&sums) } else { 0 };
-            let (columns, turns, requests) =
-                (VECTORS * V::LANES, self.depth / UNROLLED, 1 + usize::from(V::ROOMY));
-            let mut share = lookahead.share(ROWS * columns * self.depth, requests * turns);
+            let (columns, steps) = (VECTORS * V::LANES, if V::ROOMY { STEPS } else { 2 * STEPS });
+            let turns = self.depth / steps;
+            let mut share = lookahead.share(REQUESTS * turns, ROWS * columns * steps / REQUESTS);
             self.fetch_sums::<ROWS>(columns * SUM_BYTES);
             for turn in 0..turns {
-                (0..requests).for_each(|_| share.request());
-                self.fetch_sums::<ROWS>(turn * columns);
+                (0..REQUESTS).for_each(|_| share.request());
+                self.fetch_sums::<ROWS>(turn * (steps * columns * SUM_BYTES / DEPTH));
                 // The next block's chains have waited since the last strip.
                 if self.continued && turn < ROWS {
                     Prefetcher::NEAR.fetch(out.wrapping_add((ROWS + turn) * stride), columns);
                 }
-                for _ in 0..UNROLLED {
+                for _ in 0..steps {
                     self.step(&mut sums);
                 }
             }
-            for _ in 0..self.depth % UNROLLED {
+            // Counted so, these few steps are not unrolled too.
+            for _ in 0..std::hint::black_box(self.depth % steps) {
                 self.step(&mut sums);
             }
             for (r, sums) in sums.iter().enumerate() {

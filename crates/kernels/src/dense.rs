@@ -18,7 +18,7 @@ const MOST_VECTORS: usize = 4;
 const MOST_COLUMNS: usize = 64;
 
 /// The inner length of a panel that is packed on the way, which then fits the first-level cache.
-const DEPTH: usize = 64;
+pub(crate) const DEPTH: usize = 64;
 
 /// A transposed left matrix is copied this many entries of a line at a time, into lines of an odd number of
 /// cache lines. Where it lies they are often a power of two apart, and would share a few places in the cache.

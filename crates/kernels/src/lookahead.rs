@@ -6,14 +6,14 @@ use std::ops::Range;
 
 use crate::isa::Prefetcher;
 
-/// How much faster it asks than would just do. Each range's end cuts one share short.
-const HASTE: f32 = 1.2;
+/// The pace is in bytes for so many multiply-adds.
+const PACE_UNIT: usize = 1 << 16;
 
 /// What is still to be asked for. The default is nothing. No address in it is ever read, so none need be valid.
 #[derive(Default)]
 pub struct Lookahead {
     ranges: Vec<Range<*const f32>>,
-    bytes_a_multiply_add: f32,
+    pace: usize,
 }
 
 impl Lookahead {
@@ -22,7 +22,8 @@ impl Lookahead {
         self.ranges.clear();
         self.ranges.extend(ranges);
         let bytes: usize = self.ranges.iter().map(bytes_in).sum();
-        self.bytes_a_multiply_add = HASTE * bytes as f32 / multiply_adds.max(1) as f32;
+        // A fifth faster than would just do, as each range's end cuts one share short.
+        self.pace = (bytes + bytes / 5) * PACE_UNIT / multiply_adds.max(1);
     }
 
     /// Whether all has been asked for.
@@ -30,14 +31,17 @@ impl Lookahead {
         self.ranges.is_empty()
     }
 
-    /// The share of a loop that does so many `multiply_adds`, and can make so many `requests`.
+    /// The share of a loop that makes so many `requests`, each for so many `multiply_adds`.
     #[inline(always)]
-    pub(crate) fn share(&mut self, multiply_adds: usize, requests: usize) -> Share {
-        let Some(range) = self.ranges.last_mut().filter(|_| requests > 0) else {
+    pub(crate) fn share(&mut self, requests: usize, multiply_adds: usize) -> Share {
+        let Some(range) = self.ranges.last_mut() else {
             return Share { next: (&raw const *self).cast(), step: 0 };
         };
-        let bytes = ((multiply_adds as f32 * self.bytes_a_multiply_add) as usize).min(bytes_in(range));
-        let share = Share { next: range.start.cast(), step: bytes.div_ceil(requests).min(64) };
+        let mut share =
+            Share { next: range.start.cast(), step: (self.pace * multiply_adds).div_ceil(PACE_UNIT).min(64) };
+        if share.step * requests > bytes_in(range) {
+            share.step = bytes_in(range).div_ceil(requests);
+        }
         range.start = range.start.wrapping_byte_add(share.step * requests);
         self.ranges.pop_if(|range| range.start >= range.end);
         share
@@ -67,10 +71,10 @@ fn the_shares_reach_every_line_before_the_work_ends() {
     let ranges = [0x10000..0x20000, 0x30000..0x30100, 0x40000..0x50000];
     let (mut lookahead, mut asked) = (Lookahead::default(), std::collections::BTreeSet::new());
     let address = std::ptr::without_provenance;
-    lookahead.spread(ranges.iter().map(|it| address(it.start)..address(it.end)), 44_000);
+    lookahead.spread(ranges.iter().map(|it| address(it.start)..address(it.end)), 44 * 128 * 768);
     for turn in 0..44 {
         assert!(turn > 30 || !lookahead.is_done());
-        let Share { next, step } = lookahead.share(1000, 128);
+        let Share { next, step } = lookahead.share(128, 768);
         asked.extend((0..128).map(|request| (next.addr() + request * step) / 64));
     }
     assert!(lookahead.is_done() && ranges.into_iter().flatten().all(|byte| asked.contains(&(byte / 64))));

@@ -59,6 +59,7 @@ things were when they were written. For how they are now, read the [architecture
 - [strips](strips.md): taking a pass in strips that fit the cache.
 - [sums-in-registers](sums-in-registers.md): making and finishing sums over neighbours once, prefetching, and skipping rows of zeros.
 - [fused passes](fused-passes.md): entry-wise work and its checksums in registers, by an interpreter and not by generated code.
+- [passes and memory](passes-and-memory.md): prefetching from within products, skipping rows of zeros, and why products are slower on a full host.
 - [pipeline](pipeline.md): keeping the pipeline full with a stash of fixed size.
 - [all-to-all](all-to-all.md): the threads and bytes of the exchange between partitions.
 - [mirrors](mirrors.md): mirrors chosen by what they save, and sums on a third partition.

@@ -28,6 +28,7 @@ pub fn exp(given: f32) -> f32 {
 }
 
 #[cfg(test)]
+#[allow(clippy::redundant_closure, reason = "only a closure can be made to inline into a kernel")]
 fn assert_like_libm(step: usize) {
     for first in (0..=u32::MAX).step_by(1 << 20) {
         let x = Vec::from_iter((0..1 << 20).step_by(step).map(|at| f32::from_bits(first + at)));

@@ -398,6 +398,7 @@ fn concat(out: &mut [f32], inputs: &[&[f32]], count: usize) {
     }
 }
 
+#[allow(clippy::redundant_closure, reason = "only a closure can be made to inline into a kernel")]
 fn map(out: &mut [f32], x: &[f32], function: Unary) {
     match function {
         Unary::Exp => entries::map(

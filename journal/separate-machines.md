@@ -1,0 +1,7 @@
+# Why separate machines' links and cores idle together
+
+## The question
+
+On 11 machines of 4 cores the mean link carried [a half to two thirds](first-round-of-speed.md) of what bare TCP did, while cores idled. Capped links on one host
+carry 72% and more, and have no tunnels, losses or hosts that pause a machine. Does the slowest machine set the pace, or the windows and sockets' buffers, or the steps
+of an exchange that leave links idle? Fewer machines would have fewer links each, and less chance of a slow one, so it takes 11.

@@ -609,7 +609,7 @@ fn a_bit_that_flips_in_a_frame_before_it_is_sent_or_after_it_has_arrived_is_caug
 fn a_bit_that_flips_in_a_note_before_it_has_gone_is_caught() -> Result<()> {
     for (is_alone, flips) in [(false, false), (false, true), (true, false), (true, true)] {
         let caught = first_of_two_catches(true, |node, is_first| {
-            let mut links = StageLinks::new(node.mesh.clone(), node.generation.clone());
+            let mut links = StageLinks::new(node.mesh.clone(), node.generation.clone(), true);
             let mut note = Note::new(vec![if is_first { 0.3 } else { 0.0 }]);
             if !is_first {
                 links.receive_note(Flow::Forward, 0, &mut note)?;

@@ -4,23 +4,32 @@
 //! same moment, and a stage has its optimizer step to take while its gradients travel.
 //!
 //! Between machines a matrix is packed where it lies, a frame's worth at a time. Within one, copying is cheaper.
+//!
+//! Where a machine's stages take turns, its cores would idle meanwhile. There a matrix is *lent*: the sender says where
+//! it lies, all the receiver's threads copy it, and the receiver answers whether they could. If not, it comes through
+//! the socket after all. Its seals follow the answer, and so show that the sender held it until then.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result};
-use bytemuck::{cast_slice, cast_slice_mut};
+use bytemuck::{bytes_of, bytes_of_mut, cast_slice, cast_slice_mut};
 use stratum_base::Stage;
 use stratum_kernels::checksum;
 use stratum_kernels::packing::{Packer, Unpacker};
 use stratum_plan::{HANDOFF_WORDS, STACK_BYTES};
+use stratum_wire::Loan;
 
 use crate::collective::Replicas;
 use crate::generation::Generation;
 use crate::mesh::{Mesh, Peer};
 use crate::pool::Matrix;
 use crate::seals::{Guarded, ensure_intact};
+
+/// How much of a lent matrix a thread copies at a time: a huge page.
+const COPIED_BYTES: usize = 2 << 20;
 
 /// The few numbers that come before a hand-off's matrices. Only clipping and the measure of rounding have any.
 pub(crate) type Note = Guarded<Vec<f64>>;
@@ -53,6 +62,8 @@ pub(crate) struct StageLinks {
     mesh: Arc<Mesh>,
     generation: Arc<Generation>,
     under_way: Option<(Flow, JoinHandle<()>)>,
+    /// Whether hand-offs never cross, so that a link's other direction is free for an answer.
+    take_turns: bool,
 }
 
 /// A matrix that is ready to leave.
@@ -60,11 +71,12 @@ pub(crate) struct OutgoingMatrix {
     pub matrix: Matrix,
     /// If it is packed, the words that each frame now has, and their checksum.
     packed: Option<Vec<(usize, u32)>>,
+    is_lent: bool,
 }
 
 impl OutgoingMatrix {
     pub fn plain(matrix: Matrix) -> Self {
-        Self { matrix, packed: None }
+        Self { matrix, packed: None, is_lent: false }
     }
 
     /// A frame that packing would not shorten stays as it is, which its length shows.
@@ -87,7 +99,7 @@ impl OutgoingMatrix {
                 Ok(())
             },
         )?;
-        Ok(Self { matrix, packed: Some(packed) })
+        Ok(Self { matrix, packed: Some(packed), is_lent: false })
     }
 
     /// Where the frames of its rows are.
@@ -111,6 +123,16 @@ impl OutgoingMatrix {
         }
         send(cast_slice(&self.matrix.seals))
     }
+
+    /// Only the receiver checks lent rows, as a flipped bit is the same machine's either way.
+    fn hand_to(&self, peer: &Peer, tag: u64) -> Result<()> {
+        let (send, mut was_copied) = (|frame: &[u8]| peer.send_counted(tag, frame), [0]);
+        if self.is_lent {
+            send(bytes_of(&Loan::of(cast_slice(&self.matrix.rows[..self.matrix.used_words()]))))?;
+            peer.receive(tag, &mut was_copied)?;
+        }
+        if was_copied == [1] { send(cast_slice(&self.matrix.seals)) } else { self.carry(send) }
+    }
 }
 
 /// A note is checked again once it has gone, as the link's checksum would vouch for a bit that had just flipped.
@@ -119,9 +141,30 @@ pub(crate) fn carry_note(note: &Note, send: impl FnOnce(&[u8]) -> Result<()>) ->
     note.read().map(drop)
 }
 
+/// Fills `rows` from the peer's memory. Tells it whether that could be done, and returns the same.
+fn copy_loan(replicas: Replicas, peer: &Peer, tag: u64, rows: &mut [u8]) -> Result<bool> {
+    let (mut loan, is_whole) = (Loan::default(), AtomicBool::new(true));
+    peer.receive(tag, bytes_of_mut(&mut loan))?;
+    replicas.workers.share(
+        replicas.generation,
+        rows.chunks_mut(COPIED_BYTES).enumerate(),
+        |_, (at, piece)| {
+            is_whole.fetch_and(loan.read_at(at * COPIED_BYTES, piece).is_ok(), Relaxed);
+            Ok(())
+        },
+    )?;
+    let is_whole = is_whole.into_inner();
+    peer.send_counted(tag, &[is_whole.into()]).map(|()| is_whole)
+}
+
 impl StageLinks {
-    pub fn new(mesh: Arc<Mesh>, generation: Arc<Generation>) -> Self {
-        Self { mesh, generation, under_way: None }
+    pub fn new(mesh: Arc<Mesh>, generation: Arc<Generation>, take_turns: bool) -> Self {
+        Self { mesh, generation, under_way: None, take_turns }
+    }
+
+    /// One frame is not worth the wait for an answer.
+    fn is_lent(&self, peer: &Peer, matrix: &Matrix) -> bool {
+        self.take_turns && !peer.is_remote && matrix.used_words() > HANDOFF_WORDS
     }
 
     /// Starts sending, if there is a stage that way. The matrices go back to the pool once they are sent.
@@ -139,7 +182,7 @@ impl StageLinks {
             if peer.is_remote {
                 OutgoingMatrix::packed(matrix, replicas)
             } else {
-                Ok(OutgoingMatrix::plain(matrix))
+                Ok(OutgoingMatrix { is_lent: self.is_lent(peer, &matrix), ..OutgoingMatrix::plain(matrix) })
             }
         };
         let outgoing = matrices.into_iter().map(wrap).collect::<Result<Vec<_>>>()?;
@@ -153,8 +196,8 @@ impl StageLinks {
             std::thread::Builder::new().name("hand-off".into()).stack_size(STACK_BYTES).spawn(move || {
                 let peer = flow.receiver(&mesh).expect("it was there above");
                 let send = |frame: &[u8]| peer.send_counted(tag, frame);
-                let sent =
-                    carry_note(&note, send).and_then(|()| outgoing.iter().try_for_each(|it| it.carry(send)));
+                let sent = carry_note(&note, send)
+                    .and_then(|()| outgoing.iter().try_for_each(|it| it.hand_to(peer, tag)));
                 sent.unwrap_or_else(|error| generation.fail(&error));
             });
         self.under_way = Some((flow, thread?));
@@ -170,7 +213,11 @@ impl StageLinks {
     }
 
     /// Waits for a hand-off's note. With no stage to send one, `note` stays as it is.
-    pub fn receive_note(&self, flow: Flow, tag: u64, note: &mut Note) -> Result<()> {
+    pub fn receive_note(&mut self, flow: Flow, tag: u64, note: &mut Note) -> Result<()> {
+        // The last hand-off may be reading its answers from the same link.
+        if self.take_turns {
+            self.finish()?;
+        }
         let Some(peer) = flow.sender(&self.mesh) else { return Ok(()) };
         let mut numbers = vec![0.0; note.read()?.len()];
         let frame = peer.receive_vouched(tag, cast_slice_mut(&mut numbers))?;
@@ -182,8 +229,12 @@ impl StageLinks {
     /// Receives one of the matrices that follow a note.
     pub fn receive(&self, replicas: Replicas, flow: Flow, tag: u64, matrix: &mut Matrix) -> Result<()> {
         let peer = flow.sender(&self.mesh).expect("only a stage with a neighbour has inbound matrices");
-        let (used, mut packed) = (matrix.used_words(), Vec::new());
-        for rows in matrix.rows[..used].chunks_mut(HANDOFF_WORDS) {
+        let (used, is_lent, mut packed) = (matrix.used_words(), self.is_lent(peer, matrix), Vec::new());
+        let mut lacking = &mut matrix.rows[..used];
+        if is_lent && copy_loan(replicas, peer, tag, cast_slice_mut(lacking))? {
+            lacking = &mut [];
+        }
+        for rows in lacking.chunks_mut(HANDOFF_WORDS) {
             let length = peer.receive_up_to(tag, cast_slice_mut(rows))? / size_of::<f32>();
             packed.extend((length < rows.len()).then_some((rows, length)));
         }

@@ -69,7 +69,7 @@ pub(crate) fn work(
         memory,
         replicas: Replicas { mesh, workers: &cell.workers, generation },
         timeline: &Timeline::new(cell.setup.training.trace),
-        stage_links: StageLinks::new(mesh.clone(), generation.clone()),
+        stage_links: StageLinks::new(mesh.clone(), generation.clone(), setup.training.staleness == 0),
         stashes: VecDeque::new(),
         squares: VecDeque::new(),
         gradient_checksums: VecDeque::new(),

@@ -11,9 +11,6 @@ pub(crate) const LINK_SHARE: f64 = 0.95;
 /// Partitions are of one class if what they can count on differs by less than this factor.
 const ALIKE: f64 = 1.06;
 
-/// Seconds for a unit of work that no job could notice, such as over loopback.
-const NOTHING: f64 = 1e-30;
-
 /// What the nodes on one machine have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -61,6 +58,8 @@ pub(crate) struct Allotment {
 impl Allotment {
     fn of(hardware: &Hardware, cap_bytes: u64, [alone, at_once]: [Claim; 2]) -> Self {
         let (cores, link) = (f64::from(hardware.cores), LINK_SHARE * hardware.link_bytes_per_second);
+        // Emulated machines' links have the greatest rate that can be stored, and take no time.
+        let link = if hardware.link_bytes_per_second == f64::MAX { f64::INFINITY } else { link };
         let slowness = |claim: Claim| Slowness {
             flop: claim.nodes / cores / hardware.core_flops,
             disk_byte: claim.nodes / hardware.disk_bytes_per_second,
@@ -110,7 +109,7 @@ impl Allotment {
     }
 
     fn is_like(&self, other: &Self) -> bool {
-        self.costs().zip(other.costs()).all(|(a, b)| a.max(b) <= ALIKE * a.min(b) + NOTHING)
+        self.costs().zip(other.costs()).all(|(a, b)| a.max(b) <= ALIKE * a.min(b))
     }
 
     /// The cores for each node at work, if `stages` work at once.
@@ -237,7 +236,7 @@ impl Placement {
                 -f64::from(it.machines),
             ]))
         };
-        costs(self).into_iter().zip(costs(other)).all(|(mine, theirs)| mine <= theirs + NOTHING)
+        costs(self).into_iter().zip(costs(other)).all(|(mine, theirs)| mine <= theirs)
     }
 }
 

@@ -218,6 +218,15 @@ fn each_floor_follows_its_own_resource_and_lies_below_the_epoch() {
 }
 
 #[test]
+fn emulated_machines_links_take_no_time() {
+    let job = job("cluster.nodes = 4; cluster.machines = 4; plan.partitions = 4");
+    let (_folder, dataset) = power_law(0.5);
+    let model = Model::for_job(&job, dataset.meta()).unwrap();
+    let planned = plan(&job, &model, &dataset, &Resources::emulated(&job, HARDWARE)).unwrap();
+    assert_eq!(planned.prediction.floor_seconds.links, 0.0);
+}
+
+#[test]
 fn listed_mirrors_keep_delta_coding_where_it_pays() {
     let (_folder, dataset) = power_law(0.5);
     let grid =

@@ -8,3 +8,6 @@ of an exchange that leave links idle? Fewer machines would have fewer links each
 
 The first trial changed only the sender's settings from one exchange to the next. A second must do that for the receiver's buffer, the threads' priority and delta coding,
 since whole runs differ by more than any of them gains.
+
+That one showed that the machines with small partitions are waited for most, and yet sleep longest at the end. A third must say whether rounds that keep pace with each
+partition's size mend that, repeat the trial of the buffer, whose clamp did not hold, and time the main job against 075f0b3.

@@ -635,6 +635,59 @@ fn a_bit_that_flips_in_a_note_before_it_has_gone_is_caught() -> Result<()> {
 }
 
 #[test]
+fn a_lent_matrix_arrives_whole_or_its_receiver_can_tell() -> Result<()> {
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum Case {
+        Copied,
+        Refused,
+        Flipped,
+        Abandoned,
+    }
+    let shape = stratum_plan::Shape::whole(4099);
+    for case in [Case::Copied, Case::Refused, Case::Flipped, Case::Abandoned] {
+        let (found, offered) = (Mutex::new(None), std::sync::Barrier::new(2));
+        first_of_two_catches(true, |node, is_first| {
+            node.cell.layout.matrices = [(shape, 1)].into();
+            let pool = crate::pool::Pool::new(&node.cell.layout, &node.cell.part, 1)?;
+            let (mut matrix, mut note) = (pool.take(shape).expect("there is one"), Note::new(Vec::new()));
+            let take_turns = is_first || case != Case::Refused;
+            let mut links = StageLinks::new(node.mesh.clone(), node.generation.clone(), take_turns);
+            let peer = node.mesh.next.iter().chain(&node.mesh.previous).next().expect("there are two");
+            if is_first {
+                for side in &mut matrix.sides() {
+                    side.fill_and_seal(shape.width, |at, row| row.fill(1.0 + at as f32));
+                }
+                matrix.rows[7] *= if case == Case::Flipped { -1.0 } else { 1.0 };
+                links.send(node.replicas(), Flow::Forward, 0, note, vec![matrix])?;
+                while peer.link.bytes_moved() <= stratum_wire::FRAME_OVERHEAD_BYTES {
+                    std::thread::yield_now();
+                }
+                (case == Case::Abandoned).then(|| peer.link.close());
+                offered.wait();
+                return links.finish();
+            }
+            offered.wait();
+            links.receive_note(Flow::Forward, 0, &mut note)?;
+            if case == Case::Refused {
+                peer.receive(0, &mut [0; size_of::<stratum_wire::Loan>()])?;
+                peer.send(0, &[0])?;
+            }
+            links.receive(node.replicas(), Flow::Forward, 0, &mut matrix)?;
+            let used = matrix.used_words();
+            *lock(&found) = Some((matrix.verify(0..used).is_ok(), peer.link.bytes_moved() > used as u64));
+            Ok(())
+        })?;
+        let is_intact_and_used_the_socket = (case != Case::Flipped, case == Case::Refused);
+        assert_eq!(
+            *lock(&found),
+            (case != Case::Abandoned).then_some(is_intact_and_used_the_socket),
+            "{case:?}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
 fn a_bit_that_flips_in_a_list_of_rows_to_fetch_is_caught() -> Result<()> {
     const WANTED: u32 = 12;
     // A node has the vertices that it wants, their ids as sent, and the rows that it was asked for.

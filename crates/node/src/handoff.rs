@@ -17,8 +17,8 @@ use std::thread::JoinHandle;
 use anyhow::{Context, Result};
 use bytemuck::{bytes_of, bytes_of_mut, cast_slice, cast_slice_mut};
 use stratum_base::Stage;
-use stratum_kernels::checksum;
 use stratum_kernels::packing::{Packer, Unpacker};
+use stratum_kernels::{checksum, streaming};
 use stratum_plan::{HANDOFF_WORDS, STACK_BYTES};
 use stratum_wire::Loan;
 
@@ -27,9 +27,6 @@ use crate::generation::Generation;
 use crate::mesh::{Mesh, Peer};
 use crate::pool::Matrix;
 use crate::seals::{Guarded, ensure_intact};
-
-/// How much of a lent matrix a thread copies at a time: a huge page.
-const COPIED_BYTES: usize = 2 << 20;
 
 /// The few numbers that come before a hand-off's matrices. Only clipping and the measure of rounding have any.
 pub(crate) type Note = Guarded<Vec<f64>>;
@@ -145,14 +142,14 @@ pub(crate) fn carry_note(note: &Note, send: impl FnOnce(&[u8]) -> Result<()>) ->
 fn copy_loan(replicas: Replicas, peer: &Peer, tag: u64, rows: &mut [u8]) -> Result<bool> {
     let (mut loan, is_whole) = (Loan::default(), AtomicBool::new(true));
     peer.receive(tag, bytes_of_mut(&mut loan))?;
-    replicas.workers.share(
-        replicas.generation,
-        rows.chunks_mut(COPIED_BYTES).enumerate(),
-        |_, (at, piece)| {
-            is_whole.fetch_and(loan.read_at(at * COPIED_BYTES, piece).is_ok(), Relaxed);
-            Ok(())
-        },
-    )?;
+    let pieces = rows.chunks_mut(4 * HANDOFF_WORDS).enumerate();
+    replicas.workers.share(replicas.generation, pieces, |workspace, (at, piece)| {
+        // The kernel's copy would read each line of `rows` from memory before it wrote it.
+        let cached = workspace.buffers.frame_of(piece.len());
+        is_whole.fetch_and(loan.read_at(at * 4 * HANDOFF_WORDS, cached).is_ok(), Relaxed);
+        streaming::copy(cached, piece);
+        Ok(())
+    })?;
     let is_whole = is_whole.into_inner();
     peer.send_counted(tag, &[is_whole.into()]).map(|()| is_whole)
 }

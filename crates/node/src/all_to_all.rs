@@ -5,7 +5,7 @@
 //!
 //! # Why it cannot deadlock
 //!
-//! Order all frames by [slot](crate::legs), and then by how far round the ring they go. Every link carries its own in
+//! Order all frames by [place](crate::legs), and then by how far round the ring they go. Every link carries its own in
 //! that order. Take the earliest that is not yet delivered. All earlier rounds have their frames, so they end, and it
 //! becomes ready.
 //!
@@ -199,6 +199,7 @@ impl Thread<'_> {
             return Ok(false);
         }
         let is_ready = |slot: Slot, shift| (progress.legs[slot.leg()].is_ready)(progress.frame(slot, shift));
+        let end = progress.received.place(end);
         let Some((slot, shift)) = lock(&progress.backlog).claim(progress.sent, end, is_ready) else {
             return Ok(false);
         };

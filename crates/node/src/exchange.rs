@@ -162,7 +162,7 @@ impl Exchange<'_> {
                 then(workspace, round, out)
             },
         );
-        self.replicas.all_to_all(&[sums, to_mirrors])?;
+        self.replicas.all_to_all(&[sums.setting_pace(), to_mirrors])?;
         told_wanted.verify("the columns that neighbours want")?;
         [own_scales, told_scales]
             .iter()

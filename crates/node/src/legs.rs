@@ -1,7 +1,7 @@
 //! What an [all-to-all](crate::all_to_all) carries, and in which order.
 //!
 //! It has one or more *legs*, such as partial sums and then hubs' totals, each cut into rounds. A round of a leg is a
-//! [`Slot`], and has at most one frame on each link. All nodes put slots in the same order.
+//! [`Slot`], and has at most one frame on each link. All nodes put frames in the same order, that of their [`Place`]s.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -27,6 +27,7 @@ pub(crate) struct Leg<'a> {
     pub is_ready: Box<dyn Fn(FrameId) -> bool + Sync + 'a>,
     rounds: Range<usize>,
     pub receive: Receive<'a>,
+    sets_pace: bool,
 }
 
 impl<'a> Leg<'a> {
@@ -47,7 +48,15 @@ impl<'a> Leg<'a> {
                 let task = lock(&rounds[round]).take().expect("a round is received once");
                 receive(workspace, task, turns)
             }),
+            sets_pace: false,
         }
+    }
+
+    /// Has all partitions get through the same share of its rounds at a time. A slow machine with a small partition
+    /// would otherwise hold up each of the others' first rounds, and sleep through their last. Every node must have as
+    /// many rounds to a partition as that has itself.
+    pub fn setting_pace(self) -> Self {
+        Self { sets_pace: true, ..self }
     }
 
     /// Makes it a leg that passes on what earlier ones yield: a frame waits until it `is_ready`, which it must be once
@@ -64,6 +73,7 @@ impl<'a> Leg<'a> {
             is_ready: Box::new(is_ready),
             rounds,
             receive: Box::new(move |workspace, round, turns| receive(workspace, round - first, turns)),
+            sets_pace: false,
         }
     }
 }
@@ -94,20 +104,38 @@ impl Slot {
     }
 }
 
-/// Some rounds of each leg.
-pub(crate) struct Slots(Vec<Range<usize>>);
+/// A slot's place among those of all partitions: how far its own partition has got by then, and the slot.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Place(u64, Slot);
+
+/// Some rounds of each leg, all for one partition.
+pub(crate) struct Slots {
+    rounds: Vec<Range<usize>>,
+    /// How many rounds take that partition as long as any other takes for its own number.
+    pace: usize,
+}
 
 impl Slots {
+    fn new(legs: &[Leg], rounds: impl Fn(&Leg) -> Range<usize>) -> Self {
+        let pace = legs.iter().find(|leg| leg.sets_pace).map_or(1, |leg| rounds(leg).len().max(1));
+        Self { rounds: legs.iter().map(rounds).collect(), pace }
+    }
+
     pub fn sent(legs: &[Leg], to: Partition) -> Self {
-        Self(legs.iter().map(|leg| (leg.rounds_to)(to)).collect())
+        Self::new(legs, |leg| (leg.rounds_to)(to))
     }
 
     pub fn received(legs: &[Leg]) -> Self {
-        Self(legs.iter().map(|leg| leg.rounds.clone()).collect())
+        Self::new(legs, |leg| leg.rounds.clone())
+    }
+
+    pub fn place(&self, slot: Slot) -> Place {
+        let follows = slot.round() >= MOST_ROUNDS / 2;
+        Place(if follows { u64::MAX } else { ((slot.round() << 32) / self.pace) as u64 }, slot)
     }
 
     pub fn len(&self) -> usize {
-        self.0.iter().map(Range::len).sum()
+        self.rounds.iter().map(Range::len).sum()
     }
 
     pub fn first(&self) -> Slot {
@@ -119,7 +147,7 @@ impl Slots {
     }
 
     fn from(&self, least: Slot) -> Slot {
-        let each = self.0.iter().enumerate().filter_map(|(leg, rounds)| {
+        let each = self.rounds.iter().enumerate().filter_map(|(leg, rounds)| {
             let round = rounds.start.max(least.round() + usize::from(leg < least.leg()));
             (round < rounds.end).then(|| Slot::new(round, leg))
         });
@@ -130,11 +158,11 @@ impl Slots {
 /// Which frame to make next. A link is known by its *shift*: how many places round the ring its other end is.
 pub(crate) struct Backlog {
     /// Each link's next frame, and how many of its frames threads hold.
-    links: Vec<(Slot, usize)>,
+    links: Vec<(Place, usize)>,
     /// How many make a link busy. It is more than one only if threads outnumber links.
     busy_frames: usize,
     /// The next frames of the links that are not busy.
-    open: BinaryHeap<Reverse<(Slot, usize)>>,
+    open: BinaryHeap<Reverse<(Place, usize)>>,
     /// Whether a thread has found the earliest of them not ready, and should be woken when a round is over.
     pub is_held_up: bool,
 }
@@ -142,8 +170,8 @@ pub(crate) struct Backlog {
 impl Backlog {
     /// `slots` are by shift.
     pub fn new(slots: &[Slots], threads: usize) -> Self {
-        let links = Vec::from_iter(slots.iter().map(|slots| (slots.first(), 0)));
-        let open = links.iter().zip(0..).map(|(&(slot, _), shift)| Reverse((slot, shift))).collect();
+        let links = Vec::from_iter(slots.iter().map(|slots| (slots.place(slots.first()), 0)));
+        let open = links.iter().zip(0..).map(|(&(place, _), shift)| Reverse((place, shift))).collect();
         Self { busy_frames: threads.div_ceil((links.len() - 1).max(1)), links, open, is_held_up: false }
     }
 
@@ -151,17 +179,18 @@ impl Backlog {
     pub fn claim(
         &mut self,
         slots: &[Slots],
-        end: Slot,
+        end: Place,
         is_ready: impl Fn(Slot, usize) -> bool,
     ) -> Option<(Slot, usize)> {
-        let &Reverse((slot, shift)) = self.open.peek().filter(|Reverse((slot, _))| *slot < end)?;
+        let &Reverse((Place(_, slot), shift)) =
+            self.open.peek().filter(|Reverse((place, _))| *place < end)?;
         if !is_ready(slot, shift) {
             self.is_held_up = true;
             return None;
         }
         self.open.pop();
         let (next, held) = &mut self.links[shift];
-        (*next, *held) = (slots[shift].after(slot), *held + 1);
+        (*next, *held) = (slots[shift].place(slots[shift].after(slot)), *held + 1);
         if *held < self.busy_frames {
             self.open.push(Reverse((*next, shift)));
         }
@@ -179,6 +208,21 @@ impl Backlog {
 
     /// Whether a link that is not busy has a frame left.
     pub fn has_open(&self) -> bool {
-        self.open.peek().is_some_and(|Reverse((slot, _))| *slot < Slot::END)
+        self.open.peek().is_some_and(|Reverse((Place(_, slot), _))| *slot < Slot::END)
     }
+}
+
+#[test]
+fn a_small_partitions_frames_are_spread_among_a_large_ones() {
+    let leg = |rounds: [usize; 3]| {
+        Leg::new(move |to| rounds[to.index()], |_, _| Made::sealed::<u8>(&[]), 0..0, |_, _, _| Ok(()))
+    };
+    let legs = [leg([0, 2, 6]).setting_pace(), leg([0, 1, 1]).following(|_| true)];
+    let slots = [0, 1, 2].map(|to| Slots::sent(&legs, Partition(to)));
+    let (mut backlog, mut order) = (Backlog::new(&slots, 1), Vec::new());
+    while let Some((_, shift)) = backlog.claim(&slots, slots[0].place(Slot::END), |_, _| true) {
+        backlog.release(shift);
+        order.push(shift);
+    }
+    assert_eq!(order, [1, 2, 2, 2, 1, 2, 2, 2, 1, 2]);
 }

@@ -73,7 +73,7 @@ fn on_replicas(
 }
 
 /// One random all-to-all: two legs side by side, and a third that follows. Every frame must arrive once, and whole.
-fn random_flow(replicas: Replicas, dice: Stream) -> Result<()> {
+fn random_flow(replicas: Replicas, dice: Stream, is_paced: bool) -> Result<()> {
     let (me, count) = (replicas.mesh.me.index(), replicas.partitions().len());
     let draw = move |keys: &[usize]| keys.iter().fold(dice, |it, &key| it.split(key as u64)).bits(0) as usize;
     let rounds = move |leg: usize, to: usize| draw(&[0, leg, to]) % 6;
@@ -117,7 +117,8 @@ fn random_flow(replicas: Replicas, dice: Stream) -> Result<()> {
             },
         )
     };
-    replicas.all_to_all(&[leg(0), leg(1), leg(2).following(is_ready)])?;
+    let first = if is_paced { leg(0).setting_pace() } else { leg(0) };
+    replicas.all_to_all(&[first, leg(1), leg(2).following(is_ready)])?;
     let (found, due) = (arrived.load(SeqCst), (0..3).map(|leg| rounds(leg, me) * (count - 1)).sum::<usize>());
     ensure!(found == due, "{found} frames of {due} arrived whole");
     Ok(())
@@ -125,19 +126,37 @@ fn random_flow(replicas: Replicas, dice: Stream) -> Result<()> {
 
 #[test]
 fn random_flows_end_under_random_delays() -> Result<()> {
+    under_random_delays(false)
+}
+
+#[test]
+fn paced_flows_end_under_random_delays() -> Result<()> {
+    under_random_delays(true)
+}
+
+#[test]
+fn random_flows_end_under_cuts() {
+    under_cuts(false);
+}
+
+#[test]
+fn paced_flows_end_under_cuts() {
+    under_cuts(true);
+}
+
+fn under_random_delays(is_paced: bool) -> Result<()> {
     // Some have more threads than links, and some more links than a thread watches.
     for (seed, count) in (0..).zip([2, 3, 3, 4, 5, 11]) {
         let dice = Stream::new(seed);
         let threads = |node| [1, 1, 2, 4][dice.bits(node as u32) as usize % 4];
         on_replicas(count, threads, |replicas| {
-            (0..30).try_for_each(|at| random_flow(replicas, dice.split(at)))
+            (0..30).try_for_each(|at| random_flow(replicas, dice.split(at), is_paced))
         })?;
     }
     Ok(())
 }
 
-#[test]
-fn random_flows_end_under_cuts() {
+fn under_cuts(is_paced: bool) {
     firewall::in_a_namespace(|| {
         let dice = Stream::new(7);
         let work = |replicas: Replicas| {
@@ -149,7 +168,9 @@ fn random_flows_end_under_cuts() {
                     if replicas.mesh.me.index() == 0 && at % 10 == 5 {
                         scope.spawn(move || firewall::with_rule("drop", || sleep(cut)));
                     }
-                    (0..3).try_for_each(|more| random_flow(replicas, dice.split(at.into()).split(more)))
+                    (0..3).try_for_each(|more| {
+                        random_flow(replicas, dice.split(at.into()).split(more), is_paced)
+                    })
                 })?;
             }
             Ok(())

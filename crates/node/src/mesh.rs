@@ -137,6 +137,9 @@ impl Mesh {
                 let order = if is_remote { cmp::Ordering::Equal } else { plan.cell_of(node).1.cmp(&stage) };
                 let leaves_host = !is_this_host(address.ip());
                 (link.wave, link.pads_marks) = (order as i8, leaves_host);
+                if leaves_host {
+                    link.allow_unread(cell.layout.unread_bytes);
+                }
                 Peer { machine, is_remote, leaves_host, link: Arc::new(link), bytes_sent: AtomicU64::new(0) }
             })
         };

@@ -58,6 +58,10 @@ const MOST_WINDOW_BYTES: usize = 4 << 20;
 /// Links share their machine's network. Windows of over half a megabyte each add up to no more than this.
 const ALL_WINDOWS_BYTES: usize = 12 << 20;
 
+/// The same for what waits to be read from other computers. While one peer is late, the others' frames should keep coming
+/// (journal/separate-machines.md).
+const ALL_UNREAD_BYTES: usize = 48 << 20;
+
 /// About how many entries of its own rows a thread sums in one round of an exchange. They stay in cache.
 const ROUND_WORDS: usize = 256 << 10;
 
@@ -181,6 +185,9 @@ pub struct Layout {
     /// The most that each link may have sent and not had acknowledged. It keeps a copy, to go on from after a cut.
     /// Together the links get at most half of a matrix, as a node with few rows has little to send.
     pub window_bytes: usize,
+    /// The most that waits to be read on a link from another computer. It is more than a window only with TLS, which
+    /// emulated machines do without.
+    pub unread_bytes: usize,
     /// The most scales that any sum has for one vertex.
     pub scales_a_row: usize,
     /// The width of the widest exchange. A frame is made one row of sums at a time.
@@ -315,7 +322,10 @@ impl Demand<'_> {
         }
         let rows = (counts.tiles as usize + (counts.mirrors as usize).div_ceil(tile_rows)) * tile_rows;
         let links = self.partitions as usize + 1;
-        let window_bytes = (2 * rows * width / links).min((ALL_WINDOWS_BYTES / links).max(512 << 10));
+        let share_of = |all_bytes: usize| {
+            let share = (2 * rows * width / links).min((all_bytes / links).max(512 << 10));
+            share.clamp(LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES)
+        };
         let hubs = counts.mirrored.min(self.hubs).min(64 + 2 * self.hubs / u64::from(self.partitions));
         let delta_width = program.routines().into_iter().filter_map(Routine::delta_width).max();
         let delta_width = delta_width.filter(|_| self.delta_coding);
@@ -330,7 +340,8 @@ impl Demand<'_> {
             round_tiles,
             frame_words: packing::room_for(2 * round_rows, width).max(packing::room_for(1, HANDOFF_WORDS)),
             scales_a_row: exchanges().map(OpNode::scales_a_row).max().unwrap_or(1),
-            window_bytes: window_bytes.clamp(LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES),
+            window_bytes: share_of(ALL_WINDOWS_BYTES),
+            unread_bytes: share_of(if self.tls { ALL_UNREAD_BYTES } else { ALL_WINDOWS_BYTES }),
             widest_exchange: width,
             wide_sums: round_rows * width,
             narrow_sums: round_rows
@@ -388,8 +399,9 @@ impl Demand<'_> {
         // What loading needs is freed before the rest is allocated.
         let loading = self.loading_bytes().saturating_sub(training.iter().map(|(_, bytes)| bytes).sum());
         let link_bytes = layout.window_bytes as u64 + if self.tls { TLS_LINK_BYTES } else { LINK_BYTES };
-        // The kernel holds at most a window of what a link sends, and one of what it receives.
-        let socket_bytes = 2 * layout.window_bytes as u64 * (u64::from(self.partitions) + 1);
+        // The kernel holds at most a window of what a link sends.
+        let socket_bytes =
+            (layout.window_bytes + layout.unread_bytes) as u64 * (u64::from(self.partitions) + 1);
         let held = MirrorWidths::of(self.meta, self.program);
         let mut items = training.to_vec();
         items.extend([

@@ -82,6 +82,11 @@ impl Channel {
         }
     }
 
+    /// Lets so many `bytes` wait to be read, in place of a window.
+    pub fn allow_unread(&mut self, bytes: usize) {
+        self.receiver = Mutex::new(Receiver::new(bytes));
+    }
+
     /// Has fewer heartbeats while it has nothing to deliver, so a cut shows a little later. Both ends must agree.
     pub fn rest_when_idle(&self) {
         lock(&self.sender).rests = true;

@@ -76,6 +76,7 @@ things were when they were written. For how they are now, read the [architecture
 
 - [wire](wire.md): frames, and the first handshake and detection of cut links.
 - [reconnecting](reconnecting.md): connections that resume after a cut.
+- [separate-machines](separate-machines.md): why links and cores idle together on 11 machines, and what buffers, priorities and delta coding gain there.
 - [cost-of-a-byte](cost-of-a-byte.md): what a frame costs in cores, the copy kept for resending, and hand-offs within a machine.
 - [start-up](start-up.md): from `train` to the first saved epoch: reading the dataset through, routes, and first touches.
 - [link-speed](link-speed.md): what congestion control and windows cost an epoch.

@@ -1,7 +1,7 @@
 # What a byte costs in cores
 
 **Decision: the copy that a link keeps for resending is written past the caches, and a full window is looked at 16 times a round trip.** Both gains are small, and no whole run could
-show them. Most of what a byte costs is the kernel's two copies and the cipher. All figures are from three cores of a crowded Xeon.
+show them. Most of what a byte costs is the kernel's two copies and the cipher. Hand-offs within a machine [leave the socket out](#hand-offs-within-a-machine). Other figures are from three cores of a crowded Xeon.
 
 | change, by itself | before | after |
 |---|---|---|
@@ -29,19 +29,28 @@ the cache. So the floor with sockets is three quarters of a plain channel's cost
 **Wrong guess: system calls and wake-ups are the cost.** They are when a link is slower than its sender, but then the cores have time to spare. Reading a header with its payload would save one short
 call in a frame of 100 to 250 KB, and was not built.
 
-**Windows.** The main job's are 1 MiB. One link can then carry all of a machine's 300 MB/s up to a round trip of about 3 ms, and ten links up to 30 ms. They were left as they are.
+**Windows.** The main job's are 1 MiB. One link can then carry all of a machine's 300 MB/s up to a round trip of about 3 ms, and ten links up to 30 ms. They were left as they are, but [more may wait at the receiver](separate-machines.md).
 
 ## Hand-offs within a machine
 
-As 1 x 4, a tenth of the stand-in has the matrices of one machine of the main job. Its hand-offs move 2.1 GB an epoch in 0.9 s, with one thread at each end, while the other cores wait. **This is not mended.**
+**Without staleness, the receiver's threads copy a matrix straight from the sender's memory,** with `process_vm_readv`. As 1 x 4, a tenth of the stand-in has the matrices of one machine of the main job.
+With 4 layers and 3 threads its hand-offs move 1.8 GB an epoch. One run of each, on a shared EPYC whose load was 80:
 
-| option, none built | expected | against it |
+| | seconds an epoch | samples in copies, clearing and CRC, beyond the rest of the job's |
+|---|---|---|
+| through a socket, with one thread at each end | 1.20 | 1,540 |
+| copied straight into place | 0.45, 0.47 | 860, 920 |
+| **copied into a buffer in the cache, and from there past the caches** | 0.40 | 905 |
+
+What is left is one read of memory, at 5 GB/s a core on that host. The sender also no longer checks the rows, since the receiver does, and a flipped bit is the same machine's.
+
+The receiver answers on the link's other direction, which a crossing hand-off could be using. So pipelines with staleness keep the socket, and their cores have other work meanwhile.
+Where Yama or seccomp forbids the call, as Ubuntu does by default, the answer says so and the socket is used too. Having nodes allow it with `PR_SET_PTRACER` was not tried, as our hosts have no Yama.
+
+| option, not built | expected | against it |
 |---|---|---|
 | several connections between two stages | at most 2x on 4 cores, and 1.45x where 11 machines share 32 | No less work. Each needs a window, heartbeats and a name in the greeting. |
-| the receiver's threads read the sender's memory, with `process_vm_readv` | about 0.25 s, and a third of the work | Yama forbids it between siblings unless the sender allows tracing, so the socket's path would stay beside it. The sender must be told when it may reuse its matrix, on a channel that a crossing hand-off may be using. |
 | matrices in shared memory, which change hands | no copy at all | Shared memory has no huge pages by default, and counts against two caps. |
-
-The second is the one to try.
 
 ## Not built
 

@@ -12,6 +12,7 @@ The target's gradient is one more sum of messages, over the same edges.
 The tape writes that formula from the one that it already had for the way back. So it has the same bits on every plan and is budgeted, with no new rule. It pays by computing each edge's message once more.
 
 Models that had the cheap form keep it, and their bits. The others run at the speed of formulas, which has not been measured for them against PyG.
+One GATv2 layer of 2 columns on a star of a million edges, in two partitions, gave the reference's bits with a peak of 105 MB under a cap of 400 MB.
 
 ## What came with it
 

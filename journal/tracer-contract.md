@@ -60,7 +60,13 @@ It hears Python call a native function. It does not hear a native class being ma
 So as each of the user's functions is entered, all that it can get by its names is looked at, and it is stopped if one of those things leads outside. Shared memory is told by its address, in `/proc/self/maps`:
 `torch.from_numpy` of a mapped array keeps no sign of the file. Refusing all such things that the module merely reaches was not built, since `__init__` may well name the mapped features.
 
-The same names are followed into libraries' modules, classes and objects, whose other attributes are their own caches. Running statistics are followed in `on_epoch` as weights are, but for a norm's own update.
+The same names are followed into libraries' modules, classes and objects, whose other attributes are their own caches. At first they were followed into the trace's own recording too, which refused any code that named an attribute `call`. Running statistics are followed in `on_epoch` as weights are, but for a norm's own update.
+
+## The wait
+
+`Job.save` of a residual GraphSAGE of 48 x 256 took 25.7 s, and takes 20.8 s. Each is one run on a very busy host, so the changes were not timed apart, and the goal of 10 s is missed.
+Of the 25.7 s, 14.8 were 13 traced calls, 6.3 the engine's three steps and 3.9 torch's. The signature now reuses a call, the recorder walks arguments without `pytree`, the engine takes each step once and not twice,
+and a model of over two million weights is checked on 131 vertices and not 509. A traced call makes 1.3 million Python calls, where it made 2.3. No one function stands out among those, so the next step is fewer traces.
 
 ## What is left
 

@@ -23,7 +23,7 @@ was traced. The check against torch could not see that, since it calls the modul
 
 | option | outcome |
 |---|---|
-| Fill them all. | The right end, and far larger: labels outside the training mask must be hidden, and the last stage needs a decoder made of operations. Not built. |
+| Fill them all. | The right end, and far larger: labels outside the training mask must be hidden, and the last stage needs a decoder made of operations. Built later, for the usual names: see [some-vertices](some-vertices.md) and [own-decoders](own-decoders.md). |
 | Pass a stand-in that refuses to be read, as `data.y` is. | Not built. A module can branch on `y is None` without reading `y`, so the check against torch and `to_pyg()` would need the same stand-ins. In a `Data` they would also make `data.clone()` fail. |
 | Refuse every argument that keeps its default. | Not built. PyG's `GCN` has four: `batch`, `batch_size` and two for sampling. |
 | Refuse by name, if the dataset has the thing. | Chosen. It runs once, before the trace, so earlier runs still open with `to_pyg()`. |

@@ -2,7 +2,7 @@
 //!
 //! The compiler, the budget, the planner and the reference all read these, and none knows the job's precision.
 //! In int8, products and sums over neighbours round their operand, and a value that outlives its pass is rounded once
-//! for all of its readers. Whatever is not named here stays float32. int16 widens the same values, but for products'.
+//! for all of its readers. Whatever is not named here stays float32. int16 rounds residual streams too, but no product.
 
 use anyhow::Result;
 use stratum_base::bad_input;
@@ -204,8 +204,9 @@ fn round_among(
         let is_even = may_be_rounded(&node.op) && balanced[at] && !magnified[at];
         let bears_it = node.width >= LEAST_COLUMNS && (is_even || for_products[at] && node.op.is_row_wise());
         let is_rescaled = node.op == Op::Multiply && !read_as_floats[at];
-        let pays =
-            is_sum || is_rescaled || is_stored[at] && (!read_as_floats[at] || bears_it && !residual[at]);
+        // 16 bits keep the little that a deep layer adds.
+        let is_lost = residual[at] && widest[at] == Precision::Int8;
+        let pays = is_sum || is_rescaled || is_stored[at] && (!read_as_floats[at] || bears_it && !is_lost);
         let is_fetched_for = matches!(node.op, Op::MessagesGradient(_) | Op::Embedding(_));
         node.types.result =
             Type::int8_if(pays && !is_fetched_for && is_open(at) && !is_exact(at, node) && at != embedding.0);
@@ -348,6 +349,14 @@ mod tests {
         for node in tape.nodes.iter().filter(|node| matches!(node.op, Op::MatMul { .. })) {
             assert_eq!(node.types.operand == Type::Int8, (1..=6).contains(&node.layer));
         }
+    }
+
+    #[test]
+    fn in_int16_it_hands_on_no_floats_and_multiplies_nothing_else() {
+        let model = Model::new(&ModelSpec { num_layers: 6, ..ModelSpec::default() }, 32, 32).unwrap();
+        let tape = Tape::new(&model, Precision::Int16);
+        assert_eq!(handed_on(&tape, 3), [Type::Int16; 3]);
+        assert!(tape.nodes.iter().all(|node| node.op.crosses_edges() || !node.types.operand.is_rounded()));
     }
 
     #[test]

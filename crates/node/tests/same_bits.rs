@@ -278,10 +278,6 @@ fn check(seed: u64, (case, input): (Case, Input), precision: Precision, folder: 
     let dataset = testing::dataset(&folder.join("dataset"), &graph);
     let mut job = random_job(dice)?;
     job.training.precision = precision;
-    if precision == Precision::Int16 && seed % 2 == 1 {
-        let others = [("convs.0".into(), Precision::Int8), ("convs.2".into(), Precision::Float32)];
-        job.training.layer_precision = Some(others.into());
-    }
     if case == Case::Links {
         job.model.embeddings = dice.pick(&[None, Some(Embeddings::Learned), Some(Embeddings::Random)]);
         job.training.metric =
@@ -310,6 +306,10 @@ fn check(seed: u64, (case, input): (Case, Input), precision: Precision, folder: 
     };
     if input == Input::Table {
         custom::learn_features(&mut model, dataset.meta());
+    }
+    if precision == Precision::Int16 && seed % 2 == 1 {
+        let each = [Precision::Int8, Precision::Int8, precision, precision, Precision::Float32];
+        job.training.layer_precision = Some(model.layer_names.iter().cloned().zip(each).collect());
     }
     let hub_degrees: &[u64] = if has_strips { &[8, 12] } else { &[0, 6, 100, u64::MAX] };
     let plan = random_plan(dice, &dataset, model.layers(), hub_degrees)?;

@@ -9,8 +9,8 @@ there, and the epochs that it took to come within 3% of that seed's least loss i
 `errors` trains in float32, and from those weights compares the last precision's gradient, and
 its embeddings by degree. A slope of 1 means no bias.
 
-Graphs and runs are kept in FOLDER, so a second call goes on from the first. Put cora.npz,
-pubmed.npz and ppi_biogrid.npz there for the studies that use them.
+Graphs and runs are kept in FOLDER, so a second call goes on from the first. Put cora.npz and
+pubmed.npz there for the studies that use them.
 """
 
 import argparse
@@ -52,12 +52,6 @@ STUDIES = {
     "pubmed": citation("pubmed", GCNII(16, 256, dropout=0.5, theta=0.4), 5e-4),
     "pubmed-small": Study(
         "pubmed", GCNII(8, 64, dropout=0.5), Adam(lr=0.01, weight_decay=5e-4), UNTIL_BEST
-    ),
-    "proteins": Study(
-        "ppi_biogrid",
-        GCNII(8, 64, dropout=0.3),
-        Adam(lr=0.01),
-        replace(UNTIL_BEST, metric="roc_auc"),
     ),
     "links": Study(
         "cora_links",

@@ -35,6 +35,7 @@ things were when they were written. For how they are now, read the [architecture
 - [muon](muon.md): the Muon optimizer, orthogonalised in float32.
 - [programs](programs.md): compiling a stage, so that its memory can be counted.
 - [int8](int8.md): training in 8 bits, with the same bits on every plan.
+- [int16](int16.md): 16-bit rows, a precision for each layer, and two ideas for a leaner int8.
 - [harmful rounding](harmful-rounding.md): measuring what 8 bits lose, and ending a run that loses too much.
 - [dithered gradients](dithered-gradients.md): five bits for a gradient's terms, and where an int8 epoch's time goes.
 

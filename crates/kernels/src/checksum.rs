@@ -34,12 +34,12 @@ pub fn spoiled_unless_equal(a: u32, b: u32) -> u32 {
 }
 
 /// For data that may not fill whole words: the wrapping sum of its bytes.
+#[inline]
 pub fn bytes<T: bytemuck::Pod>(data: &[T]) -> u32 {
-    let mut sum = 0u32;
-    vectorized! {
-        sum = bytemuck::cast_slice::<T, u8>(data).iter().fold(0, |sum, &byte| sum.wrapping_add(byte.into()));
-    }
-    sum
+    // Every processor adds up a register's bytes in one instruction, so short rows need not pay for choosing a kernel.
+    let total = |bytes: &[u8]| bytes.iter().fold(0u32, |sum, &byte| sum.wrapping_add(byte.into()));
+    let (whole, rest) = bytemuck::cast_slice::<T, u8>(data).as_chunks::<32>();
+    whole.iter().fold(total(rest), |sum, bytes| sum.wrapping_add(total(bytes)))
 }
 
 /// The wrapping sums of some integers and of their high halves. Two sums of 32 bits are quicker than one of 64.

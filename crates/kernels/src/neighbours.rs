@@ -25,6 +25,9 @@ const MOST_EDGES_AHEAD: usize = 24;
 /// How many edges ahead they are lifted into the first-level cache.
 const EDGES_TO_LIFT: usize = 3;
 
+/// The peaks of a list of at most this many terms are read one by one.
+const FEW_TERMS: usize = 4;
+
 /// The words in a cache line.
 const LINE_WORDS: usize = 16;
 
@@ -40,12 +43,18 @@ impl Scale {
         Self((peak.to_bits() >> 23) as u8)
     }
 
-    /// The scale for a list of rows, given the greatest magnitude in every row.
+    /// Sets a scale for each of the `lists` of `sources`, given the greatest magnitude in every row. Returns the sum of
+    /// their bytes, which is taken before they reach memory.
     #[inline]
-    pub fn holding_all(peaks: &[f32], sources: &[u32]) -> Self {
-        let mut scale = Self::default();
-        Isa::chosen().run(Coarsest { peaks, sources, scale: &mut scale });
-        scale
+    pub fn fit_each(
+        scales: &mut [Self],
+        peaks: &[f32],
+        sources: &[u32],
+        lists: impl Iterator<Item = Range<usize>>,
+    ) -> u32 {
+        let mut checksum = 0;
+        Isa::chosen().run(Coarsest { peaks, sources, lists, scales, checksum: &mut checksum });
+        checksum
     }
 
     /// Makes it the coarser of the two. Returns what that added to its byte, for a checksum to follow.
@@ -90,17 +99,32 @@ impl Scale {
     }
 }
 
-struct Coarsest<'a> {
+struct Coarsest<'a, L> {
     peaks: &'a [f32],
     sources: &'a [u32],
-    scale: &'a mut Scale,
+    lists: L,
+    scales: &'a mut [Scale],
+    checksum: &'a mut u32,
 }
 
-impl Kernel for Coarsest<'_> {
+impl<L: Iterator<Item = Range<usize>>> Kernel for Coarsest<'_, L> {
     #[inline(always)]
     fn run<V: Vector>(self) {
-        // SAFETY: these are the kernel's own registers.
-        *self.scale = Scale::holding(f32::from_bits(unsafe { V::greatest(self.peaks, self.sources) }));
+        let (peaks, mut checksum) = (self.peaks, 0u32);
+        for (scale, terms) in self.scales.iter_mut().zip(self.lists) {
+            let list = &self.sources[terms];
+            // Most lists for other partitions are too short for a vector gather to pay.
+            let greatest = if (1..=FEW_TERMS).contains(&list.len()) {
+                let peak = |term: usize| peaks[list[term.min(list.len() - 1)] as usize].abs().to_bits();
+                (0..FEW_TERMS).map(peak).fold(0, u32::max)
+            } else {
+                // SAFETY: these are the kernel's own registers.
+                unsafe { V::greatest(peaks, list) }
+            };
+            let fitted = Scale::holding(f32::from_bits(greatest));
+            (*scale, checksum) = (fitted, checksum.wrapping_add(fitted.0.into()));
+        }
+        *self.checksum = checksum;
     }
 }
 
@@ -487,10 +511,19 @@ mod tests {
         let peaks = Vec::from_iter((0..90).map(|at| f32::from_bits(Stream::new(4).bits(at))));
         let list = Vec::from_iter((0..70).map(|at| at * 31 % 90));
         for (isa, terms) in Isa::all().flat_map(|isa| (0..70).map(move |terms| (isa, terms))) {
-            let (sources, mut scale) = (&list[terms / 2..terms], Scale(7));
-            isa.run(Coarsest { peaks: &peaks, sources, scale: &mut scale });
-            let plain = sources.iter().map(|&source| Scale::holding(peaks[source as usize])).max();
-            assert_eq!(scale, plain.unwrap_or_default(), "{isa:?} {terms}");
+            let lists = [terms / 2..terms, 0..terms, terms..70];
+            let plain = lists.clone().map(|terms| {
+                list[terms].iter().map(|&row| Scale::holding(peaks[row as usize])).max().unwrap_or_default()
+            });
+            let (lists, mut scales, mut checksum) = (lists.into_iter(), [Scale(7); 3], 0);
+            isa.run(Coarsest {
+                peaks: &peaks,
+                sources: &list,
+                lists,
+                scales: &mut scales,
+                checksum: &mut checksum,
+            });
+            assert_eq!((scales, checksum), (plain, checksum::bytes(&plain)), "{isa:?} {terms}");
         }
     }
 

@@ -40,6 +40,15 @@ pub fn fetch<T>(rows: &[T], row: usize, width: usize) {
     prefetch(rows.as_ptr().wrapping_add(row * width), width);
 }
 
+/// Asks for a few items that will soon be read.
+#[inline]
+pub fn fetch_all<T>(items: &[T]) {
+    fetch(items, 0, items.len().min(MOST_FETCHED_BYTES / size_of::<T>()));
+}
+
+/// The processor follows a longer stretch by itself.
+const MOST_FETCHED_BYTES: usize = 8 << 10;
+
 struct Gather<'a> {
     terms: Terms<'a>,
     sum: &'a mut [i32],

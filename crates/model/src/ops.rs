@@ -131,6 +131,7 @@ impl Edges {
     }
 
     /// How many edges of any type bring rows to a vertex.
+    #[inline]
     pub fn degree(self, vertex: &Vertex) -> u32 {
         if self.reversed { vertex.out_degree } else { vertex.in_degree }
     }

@@ -11,9 +11,9 @@ use std::sync::Mutex;
 use anyhow::Result;
 use bytemuck::Pod;
 use stratum_base::{Partition, lock};
-use stratum_kernels::checksum;
 use stratum_kernels::neighbours::Scale;
 use stratum_kernels::packing::Wanted;
+use stratum_kernels::{checksum, scaled};
 use stratum_model::{Edges, Types};
 
 use crate::all_to_all::{FrameId, Made};
@@ -65,6 +65,13 @@ pub(crate) struct Requests<'a> {
 }
 
 impl Requests<'_> {
+    /// Asks memory for those of some remote lists.
+    pub fn fetch(&self, lists: Range<usize>) {
+        scaled::fetch_all(&self.scales[1][lists.start * self.scales_a_row..][..lists.len()]);
+        let words = lists.start * self.wanted_words..lists.end * self.wanted_words;
+        self.wanted.into_iter().for_each(|[_, told]| scaled::fetch_all(&told[words.clone()]));
+    }
+
     #[inline]
     pub fn of(&self, list: List) -> Request<'_> {
         let (side, at) = match list {
@@ -169,7 +176,7 @@ impl Exchange<'_> {
             .try_for_each(|scales| scales.verify("the scales of sums over neighbours"))
     }
 
-    fn scales_a_row(&self) -> usize {
+    pub fn scales_a_row(&self) -> usize {
         if self.edges.column_scales { self.width } else { 1 }
     }
 
@@ -184,21 +191,15 @@ impl Exchange<'_> {
             move |buffers, due| {
                 let lists = self.lists_for(due, tiles);
                 let frame = buffers.frame_of(lists.len() * each);
-                let fitted = frame
-                    .chunks_exact_mut(each)
-                    .zip(lists)
-                    .map(|(scales, list)| self.fit_scales(scales, &routes.remote, routes.remote.terms(list)));
-                let check = fitted.fold(0, u32::wrapping_add);
+                let check =
+                    self.fit_scales(frame, &routes.remote, lists.map(|list| routes.remote.terms(list)));
                 Made::plain(frame, check)
             },
             scales.chunks_mut(round_rows * each).enumerate(),
             move |Workspace { buffers, .. }, (round, scales), turns| {
                 let rows = round * round_rows..round * round_rows + scales.len() / each;
-                let fitted = rows
-                    .clone()
-                    .zip(scales.chunks_exact_mut(each))
-                    .map(|(row, scales)| self.fit_scales(scales, &routes.local, self.local_terms(row)));
-                let mut check = fitted.fold(0, u32::wrapping_add);
+                let mut check =
+                    self.fit_scales(scales, &routes.local, rows.clone().map(|row| self.local_terms(row)));
                 for turn in turns {
                     let awaited = routes.awaited(turn.partition, rows.clone());
                     turn.receive(buffers.frame_of(awaited.len() * each), |theirs| {
@@ -254,6 +255,7 @@ impl Exchange<'_> {
         )
     }
 
+    #[inline]
     pub fn routes(&self) -> &Routes {
         self.part.routes(self.edges.reversed)
     }
@@ -267,6 +269,7 @@ impl Exchange<'_> {
         }
     }
 
+    #[inline(always)]
     pub fn local_terms(&self, row: usize) -> Range<usize> {
         self.routes().local_terms(row, self.part.vertices[row].self_loops, self.edges)
     }

@@ -36,6 +36,8 @@ impl Exchange<'_> {
         }
         let (narrow, wide) = (&mut narrow[..self.width], &mut wide[..self.width]);
         let (mut packer, mut check) = (self.packer(frame, to).expecting(references.count()), 0i64);
+        lists.fetch(due.clone());
+        requests.fetch(due.clone());
         for (at, list) in due.enumerate() {
             let (terms, request) = (lists.terms(list), requests.of(List::Remote(list)));
             if terms.len() > NARROW_TERMS {
@@ -207,23 +209,28 @@ impl Exchange<'_> {
         })
     }
 
-    /// Sets a list's scales to the finest that hold its terms, and returns their checksum.
-    #[inline]
-    pub fn fit_scales(&self, scales: &mut [Scale], lists: &Lists, terms: Range<usize>) -> u32 {
+    /// Sets the scales of some lists, given by their terms, to the finest that hold those. Returns their checksum.
+    pub fn fit_scales(
+        &self,
+        scales: &mut [Scale],
+        lists: &Lists,
+        each: impl Iterator<Item = Range<usize>>,
+    ) -> u32 {
         if self.is_plain() && !self.edges.column_scales {
-            let coarsest = Scale::holding_all(self.peaks, &lists.sources[terms]);
-            scales[0] = coarsest;
-            return bytemuck::cast::<_, u8>(coarsest).into();
+            return Scale::fit_each(scales, self.peaks, &lists.sources, each);
         }
-        self.fill_twice(scales, |scales| {
-            if self.edges.column_scales {
-                scales.fill(Scale::default());
-                self.column_terms(lists, terms.clone(), |terms| terms.raise(scales));
-            } else {
-                scales[0] = self.scale_of_messages(lists, terms.clone());
-            }
-            checksum::bytes(scales)
-        })
+        let checksums = scales.chunks_exact_mut(self.scales_a_row()).zip(each).map(|(scales, terms)| {
+            self.fill_twice(scales, |scales| {
+                if self.edges.column_scales {
+                    scales.fill(Scale::default());
+                    self.column_terms(lists, terms.clone(), |terms| terms.raise(scales));
+                } else {
+                    scales[0] = self.scale_of_messages(lists, terms.clone());
+                }
+                checksum::bytes(scales)
+            })
+        });
+        checksums.fold(0, u32::wrapping_add)
     }
 
     /// Whether every edge counts, with a weight of one.

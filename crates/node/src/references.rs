@@ -62,7 +62,9 @@ impl References {
         }));
         let round_rows = round_tiles * part.tile_rows;
         let received = replicas.partitions().map(|from| {
-            let awaited = |first| exchange.routes().awaited(from, first..first + round_rows).len();
+            let awaited = |first| {
+                exchange.routes().awaited(from, first..part.owned_rows().min(first + round_rows)).len()
+            };
             (0..part.owned_rows()).step_by(round_rows).map(|first| rest.take(awaited(first)).into()).collect()
         });
         Dealt { sent, received: received.collect() }

@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use stratum_base::{Partition, progress};
 use stratum_graph::{Direction, Meta, TileEdges};
 use stratum_kernels::neighbours::NARROW_TERMS;
+use stratum_kernels::scaled;
 use stratum_model::{Edges, Loops};
 use stratum_plan::{Cover, Flow, MOST_LONG_LISTS};
 
@@ -117,7 +118,16 @@ impl Lists {
         self.offsets.partition_point(|&start| start <= term as u64) - 1
     }
 
+    /// Asks memory for some lists. A frame has too few for the processor to see them coming.
+    pub fn fetch(&self, lists: Range<usize>) {
+        scaled::fetch_all(&self.offsets[lists.clone()]);
+        scaled::fetch_all(
+            &self.sources[self.offsets[lists.start] as usize..self.offsets[lists.end] as usize],
+        );
+    }
+
     /// Where a list's terms are.
+    #[inline(always)]
     pub fn terms(&self, list: usize) -> Range<usize> {
         self.offsets[list] as usize..self.offsets[list + 1] as usize
     }
@@ -159,6 +169,9 @@ pub(crate) struct Routes {
     first_lists: Vec<usize>,
     /// What each partition sends, by row.
     awaited: Vec<Vec<Awaited>>,
+    /// By owned tile and then by partition, the first of `awaited` for that tile or a later one.
+    first_awaited: Vec<u32>,
+    tile_rows: usize,
     delegation: Delegation,
     /// Until other partitions' edges have been adopted, the position of each remote list's destination.
     positions: Option<Vec<u32>>,
@@ -182,8 +195,25 @@ impl Routes {
             part.me
         );
         let (longest, first_lists, positions) = (Vec::new(), Vec::new(), Some(positions));
-        let mut routes =
-            Self { local, remote, longest, first_lists, awaited, delegation, positions, planned: *planned };
+        let tile_rows = part.tile_rows;
+        let mut first_awaited = Vec::with_capacity((part.tiles.len() + 1) * awaited.len());
+        for first in (0..=part.tiles.len()).map(|tile| tile * tile_rows) {
+            progress::note();
+            first_awaited
+                .extend(awaited.iter().map(|all| all.partition_point(|sum| sum.row() < first) as u32));
+        }
+        let mut routes = Self {
+            local,
+            remote,
+            longest,
+            first_lists,
+            awaited,
+            first_awaited,
+            tile_rows,
+            delegation,
+            positions,
+            planned: *planned,
+        };
         if planned.adopted_edges == 0 {
             progress::bounded(|| routes.adopt(part.dataset.meta(), &[]))?;
         }
@@ -244,6 +274,7 @@ impl Routes {
     }
 
     /// The terms of an owned row that has `own_loops` self loops.
+    #[inline(always)]
     pub fn local_terms(&self, row: usize, own_loops: u32, edges: Edges) -> Range<usize> {
         let Range { start, end } = self.local.terms(row);
         match edges.loops {
@@ -264,12 +295,12 @@ impl Routes {
         self.first_lists[ranks.start]..self.first_lists[ranks.end]
     }
 
-    /// The partial sums that a partition sends for some owned rows.
+    /// The partial sums that a partition sends for the rows of some owned tiles.
     pub fn awaited(&self, from: Partition, rows: Range<usize>) -> &[Awaited] {
-        let all = &self.awaited[from.index()];
-        let rest = &all[all.partition_point(|sum| sum.row() < rows.start)..];
-        // A partition sends at most one sum a row, so the end is near, and in cache.
-        &rest[..rest[..rows.len().min(rest.len())].partition_point(|sum| sum.row() < rows.end)]
+        debug_assert!(rows.start.is_multiple_of(self.tile_rows));
+        let first =
+            |row: usize| self.first_awaited[row.div_ceil(self.tile_rows) * self.awaited.len() + from.index()];
+        &self.awaited[from.index()][first(rows.start) as usize..first(rows.end) as usize]
     }
 }
 
@@ -279,7 +310,8 @@ impl Hash for Routes {
             hasher.write(bytemuck::cast_slice(attrs));
             (offsets, sources, types, weights.as_deref().map(bytemuck::cast_slice::<_, u32>)).hash(hasher);
         }
-        (&self.longest, &self.first_lists, &self.delegation, &self.positions).hash(hasher);
+        (&self.longest, &self.first_lists, &self.first_awaited, &self.delegation, &self.positions)
+            .hash(hasher);
         self.awaited.iter().for_each(|sums| hasher.write(bytemuck::cast_slice(sums)));
     }
 }

@@ -241,7 +241,7 @@ def test_status_fails_beside_a_train_that_is_cut_off_from_machines_that_go_on(la
 
 
 @pytest.mark.parametrize("has_successor", [False, True])
-def test_an_epoch_that_was_given_while_a_machine_was_away_stands_when_it_is_back(
+def test_the_latest_epoch_stays_the_same_while_a_machine_is_away_and_when_it_is_back(
     lab, shim, has_successor
 ):
     job = lab.job(lab.dataset(graphs.messy()), **grid(3, 1, machines=3, **PATIENT))
@@ -264,19 +264,20 @@ def test_an_epoch_that_was_given_while_a_machine_was_away_stands_when_it_is_back
     answers = [status(lab, job.run)["epoch"]]
     place = [job.run.folder / "credentials", "--join"]
     place += [job.run.address_of("agent", min(set("abc") - {leader}))]
-    # Under a coordinator that etcd backs, the workers could show that nothing was announced.
+    # Only etcd can show that the silent coordinator has published nothing more.
     held = [agent, *underway.pids("coordinator" if has_successor else "etcd")]
     first = underway.pids("coordinator")
     send(map(psutil.Process, held), signal.SIGSTOP)
     if has_successor:
         underway.wait_for("a successor", lambda: underway.pids("coordinator") != first)
+        answers += [status(lab, *place)["epoch"]]
     else:
-        wait_until("a later epoch", lambda: status(lab, *place)["epoch"] > answers[0], 30)
-    answers += [status(lab, *place)["epoch"]]
+        assert "cannot be reached" in refusal(lab, "status", *place)
+        assert status_in_doubt(lab, job.run)["epoch"] == answers[0]
     send(map(psutil.Process, held), signal.SIGCONT)
     answers += [status(lab, *place)["epoch"], status(lab, job.run)["epoch"], exported(lab, *place)]
     gate.unlink()
-    assert answers == sorted(answers)
+    assert len(set(answers)) == 1
 
 
 def test_a_batch_job_that_has_lost_only_the_host_of_train_is_not_called_stopped(lab):

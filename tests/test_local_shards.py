@@ -69,6 +69,19 @@ def test_a_bad_local_shard_is_told_of_and_never_used(lab):
     assert "every copy of saved epoch 4 is lost" in refusal
 
 
+@pytest.mark.parametrize("epochs", [4, 6])
+def test_train_makes_epoch_0_again_when_both_of_its_copies_are_lost(lab, epochs):
+    job = finished(lab, grid(2, 1))
+    lab.stratum("export", job.run, before := lab.fresh("weights"), "--epoch", 0)
+    for copy in list(job.run.folder.glob("machines/*/epochs/000000")):
+        shutil.rmtree(copy)
+    assert "`stratum train` makes it again" in lab.stratum("verify", job.run, code=1).stderr
+    lab.train(job.update(training={"epochs": epochs}))
+    lab.stratum("verify", job.run)
+    lab.stratum("export", job.run, after := lab.fresh("weights"), "--epoch", 0)
+    assert after.read_bytes() == before.read_bytes()
+
+
 def test_learned_embeddings_are_only_copied(lab):
     job = finished(lab, GRIDS["whole"], embeddings="learned")
     assert not local_shards(job)
@@ -130,3 +143,21 @@ def test_a_new_command_goes_on_from_local_shards_and_collects_the_epoch(lab):
     lab.stratum("export", job.run, out := lab.fresh("weights"), "--epoch", 4)
     assert out.read_bytes() == weights
     assert job.run.history() == lab.reference(job).history()
+
+
+def test_an_epoch_that_is_left_only_in_local_shards_is_rebuilt_when_it_is_collected(lab):
+    job = lab.job(lab.dataset(graphs.messy()), training={"epochs": 4}, **GRIDS["split"])
+    best = lab.train(job).events("finished")[-1]["best_epoch"]
+    lab.train(job.update(training={"epochs": 7, "eval_every": 0}))
+    lab.stratum("export", job.run, before := lab.fresh("weights"), "--epoch", best)
+    for copy in list(job.run.folder.glob(f"machines/*/epochs/{best:06}")):
+        shutil.rmtree(copy)
+    # No coordinator sees the earlier machines, so none can repair it first.
+    train = lab.start("train", job.update(training={"epochs": 8}, **grid(2, 1, **MANUAL)))
+    agents = join(lab, job, train, "ab")
+    train.finish()
+    end(*agents)
+    assert all((job.run.folder / it / f"epochs/{best:06}").exists() for it in ("kept", "kept/second"))
+    shutil.rmtree(job.run.folder / "machines")
+    lab.stratum("export", job.run, after := lab.fresh("weights"), "--epoch", best)
+    assert after.read_bytes() == before.read_bytes()

@@ -128,25 +128,25 @@ pub fn status(place: &Place) -> Result<Status> {
         Ok(archive) => archive,
     };
     // A stall may have been told meanwhile.
-    if archive.follower.is_some() && !archive.answers.awaited.is_empty() {
+    if archive.follower.is_some() && !archive.silent.is_empty() {
         archive.log = LogState::read(&archive.folder.path(EVENTS))?;
     }
     let job = match (archive.folder.read::<Job>(JOB), &archive.assignment) {
         (Ok(None) | Err(_), Some(assignment)) => Some(assignment.standing().subject.job.clone()),
         (job, _) => job?,
     };
-    let latest = archive.record_covering(archive.saved, PROMPT);
+    let latest = archive.record_covering(archive.saved.epoch(), PROMPT);
     let best =
         latest.as_ref().and_then(Record::best_epoch).and_then(|best| archive.record_covering(best, PROMPT));
     // Without its record, an epoch that is the best could be taken for none.
     let lacks_record =
-        latest.as_ref().map_or(archive.saved > 0, |it| it.best_epoch().is_some() && best.is_none());
+        latest.as_ref().map_or(archive.saved.epoch() > 0, |it| it.best_epoch().is_some() && best.is_none());
     let has_ended = latest.zip(job.as_ref()).is_some_and(|(latest, job)| latest.ends(&training(job)));
-    let wrong = archive.verdicts().require_trusted(archive.saved).err();
+    let wrong = archive.verdicts().require_trusted(archive.saved.epoch()).err();
     let (state, stall) = match state(&archive, has_ended)? {
         // Only those who know the latest epoch know that the run is over.
         (State::Finished | State::Stopped | State::Training, _)
-            if !archive.is_latest && archive.follower.is_none() =>
+            if !archive.saved.is_latest() && archive.follower.is_none() =>
         {
             (State::Stalled, None)
         }
@@ -159,7 +159,7 @@ pub fn status(place: &Place) -> Result<Status> {
         }
         known => known,
     };
-    let doubt = (!archive.is_latest).then(|| archive.doubt());
+    let doubt = (!archive.saved.is_latest()).then(|| archive.doubt());
     let remark = match state {
         State::Stalled => doubt.clone(),
         State::Finished => unmade_checks(&archive),
@@ -167,13 +167,13 @@ pub fn status(place: &Place) -> Result<Status> {
     };
     // Slurm's machines and a reference also keep their epochs in the run's folder.
     let is_local = job.as_ref().is_none_or(|job| job.cluster.launcher == Launcher::Local);
-    let has_grounds = archive.is_latest || is_worth_telling(&archive);
+    let has_grounds = archive.saved.is_latest() || is_worth_telling(&archive);
     let has_told_a_stall =
         |began| state == State::Stalled && archive.log.told.stalled && archive.log.bytes > began;
     let is_only_a_stall = !has_grounds && archive.follower.is_some_and(has_told_a_stall);
     Ok(Status {
         state,
-        epoch: archive.saved,
+        epoch: archive.saved.epoch(),
         best: best.map(|Record { epoch, facts, weights_sha256, machines, .. }| Best {
             epoch,
             facts,
@@ -244,15 +244,15 @@ fn unmade_checks(archive: &Archive) -> Option<String> {
     let subject = &archive.assignment.as_ref().filter(|_| archive.is_home)?.standing().subject;
     let (every, checked) =
         (subject.job.training.recompute_every, archive.log.checked().max(subject.inherited_epoch()));
-    (archive.saved.checked_div(every) > checked.checked_div(every))
+    (archive.saved.epoch().checked_div(every) > checked.checked_div(every))
         .then(|| "some checks of `recompute_every` have not been made; `stratum train` makes them".into())
 }
 
 /// Whether a machine that has yet to answer could not change the state.
 fn has_heard_the_workers(archive: &Archive) -> bool {
-    let Archive { answers, log, follower, .. } = archive;
-    let is_heard = |machine| !answers.awaited.contains(machine);
-    answers.awaited.is_empty()
+    let Archive { answers, calls, log, follower, .. } = archive;
+    let is_heard = |machine| !calls.awaited.contains(machine);
+    calls.awaited.is_empty()
         || (follower.is_some() && log.told.stalled)
         || answers.run().is_some_and(|run| run.placement.iter().all(is_heard))
 }
@@ -263,9 +263,9 @@ fn has_heard_the_workers(archive: &Archive) -> bool {
 /// machines must be too few to go on by themselves. Machines that are just back, perhaps with old disks, prove nothing.
 fn is_worth_telling(archive: &Archive) -> bool {
     let Some(assignment) = archive.assignment.as_ref().filter(|_| archive.is_home) else { return false };
-    let (Archive { silent, answers, .. }, spec) = (archive, &assignment.spec);
+    let (Archive { silent, answers, calls, .. }, spec) = (archive, &assignment.spec);
     // To go on with fewer than all its slots, a run must first have shrunk, which takes time and agents that run.
-    let running = silent.iter().filter(|machine| !answers.down.contains(machine)).count();
+    let running = silent.iter().filter(|machine| !calls.down.contains(machine)).count();
     let least_wait = spec.replace_after.unwrap_or(REPLACE_AFTER) * (1 + SHRINK_PATIENCE);
     let may_have_shrunk = spec.could_run_on(running) && !answers.have_worked_within(least_wait);
     let (stands_still, has_witness) =
@@ -283,10 +283,10 @@ fn is_worth_telling(archive: &Archive) -> bool {
 
 /// Whether a `train` that has just been started has yet to meet any machine, and each one's host says that its agent is
 /// not running. Only a firewall that rejects calls looks the same.
-fn waits_for_dead_machines(Archive { follower, log, answers, silent, .. }: &Archive) -> bool {
+fn waits_for_dead_machines(Archive { follower, log, answers, calls, silent, .. }: &Archive) -> bool {
     follower.is_some_and(|began| log.progress_bytes <= began)
         && answers.heartbeats.is_empty()
-        && silent.iter().all(|machine| answers.down.contains(machine))
+        && silent.iter().all(|machine| calls.down.contains(machine))
 }
 
 /// The state, and why it is stalled or has failed. `has_ended` says whether the latest epoch is the job's last.
@@ -295,7 +295,7 @@ fn state(archive: &Archive, has_ended: bool) -> Result<(State, Option<Stall>)> {
     let failed = |reason: &str| Some(Stall::new(Cause::Process, reason));
     let at_rest = || match &log.ending {
         Some(Event::Failed { reason }) => (State::Stopped, failed(reason)),
-        Some(Event::Finished { epoch, .. }) if *epoch == archive.saved => (State::Finished, None),
+        Some(Event::Finished { epoch, .. }) if *epoch == archive.saved.epoch() => (State::Finished, None),
         _ => (if has_ended { State::Finished } else { State::Stopped }, None),
     };
     // An ending that the present command has not written is an earlier one's.
@@ -362,7 +362,7 @@ fn followed(archive: &Archive, began: u64) -> Result<(State, Option<Stall>)> {
         (Phase::Finished | Phase::Failed, _) => by_log,
         (_, Some(stall)) => (State::Stalled, told.or(Some(stall))),
         (Phase::Running { .. }, None)
-            if archive.saved > archive.log.told.epoch || archive.log.is_witnessed =>
+            if archive.saved.epoch() > archive.log.told.epoch || archive.log.is_witnessed =>
         {
             (State::Training, None)
         }

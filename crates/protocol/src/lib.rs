@@ -9,6 +9,7 @@
 //! |---|---|
 //! | when a run is stalled | `failure_detector.rs` |
 //! | how an epoch is committed | `coordinator/commit.rs` |
+//! | which epoch a command is told is the latest | `saved.rs` |
 //! | which epoch a run resumes from | `coordinator/base.rs` |
 //! | when a checkpoint is removed | `coordinator/removal.rs` |
 //! | when nodes start again, and when a machine is replaced | `coordinator/generation.rs` |
@@ -27,6 +28,7 @@ mod leeway;
 mod message;
 pub mod monitor;
 mod paused;
+pub mod saved;
 mod spec;
 mod stall;
 pub mod store;

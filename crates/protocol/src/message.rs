@@ -202,9 +202,6 @@ pub struct Heartbeat {
     pub acks: Vec<EpochAck>,
     /// The last roll call that it and all its nodes have answered.
     pub roll: Roll,
-    /// The first epoch that was not committed when it last answered a roll call.
-    #[serde(default)]
-    pub answered_before: Option<Epoch>,
     /// What is on its disk.
     pub stored: Stored,
     /// The latest epoch that it knows to have been declared saved.
@@ -214,9 +211,6 @@ pub struct Heartbeat {
     /// Whether `saved` takes in the run's log, which has every epoch that was announced.
     #[serde(default)]
     pub knows_log: bool,
-    /// The latest epoch that a command has given as saved before it was declared so. Only commands read this.
-    #[serde(default)]
-    pub given: Epoch,
     /// The epoch up to which `recompute_every` needs nothing more, by a submitter's word or for want of room.
     #[serde(default)]
     pub checked: Epoch,
@@ -246,14 +240,6 @@ impl Heartbeat {
     /// was once the latest.
     pub fn is_well_led(&self) -> bool {
         self.run.as_ref().is_some_and(|run| run.knows_latest) && self.is_led() && !self.is_just_back
-    }
-
-    /// The latest epoch that can have been declared saved while the generation that its nodes run in lasts. Each takes a
-    /// roll call after its commit, which this machine must answer.
-    pub fn declarable(&self) -> Option<Epoch> {
-        let Phase::Running { base, .. } = self.run.as_ref()?.phase else { return None };
-        let answered_before = self.answered_before.filter(|_| self.nodes == NodesState::Running)?;
-        Some(answered_before.saturating_sub(1).max(base).max(self.saved.unwrap_or(0)))
     }
 
     /// Whether it shows that nothing later than `epoch` is saved.
@@ -342,6 +328,8 @@ pub struct RunState {
     pub saved: Option<Epoch>,
     /// Whether enough has been heard that no later one can have been.
     pub knows_latest: bool,
+    /// Whether so many machines are absent that `--new-etcd` would let them train without the others.
+    pub may_have_rival: bool,
 }
 
 impl RunState {

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use stratum_base::timeouts::SILENCE;
-use stratum_protocol::coordinator::{Answer, FencingToken, Generation, Request};
+use stratum_protocol::coordinator::{Answer, Commit, FencingToken, Generation, Request};
 use stratum_protocol::tenure::Following;
-use stratum_protocol::{AssignmentId, Machine, Record, Time};
+use stratum_protocol::{AssignmentId, Machine, Time};
 
 /// A host's index, and the id of its agent.
 pub type Leader = (usize, u64);
@@ -14,7 +14,7 @@ pub type Leader = (usize, u64);
 #[derive(Clone, Debug, Default)]
 pub struct Data {
     pub generation: Option<Generation>,
-    pub records: Vec<Record>,
+    pub commit: Commit,
     token: FencingToken,
 }
 
@@ -77,15 +77,15 @@ impl Etcd {
             _ if self.is_full => return Answer::Failed,
             Request::Load if leads => {
                 self.data.token = token;
-                return Answer::Loaded(self.data.generation.clone(), self.data.records.clone());
+                return Answer::Loaded(self.data.generation.clone(), self.data.commit.clone());
             }
             Request::Swap { from, to } if leads && *from == self.data.generation => {
                 self.data.generation = Some(to.clone());
             }
-            Request::Commit(generation, records)
+            Request::Commit(generation, commit)
                 if self.has_no_fence || (leads && token == self.data.token && self.allows(generation)) =>
             {
-                self.data.records.clone_from(records);
+                self.data.commit.clone_from(commit);
             }
             _ => return Answer::Failed,
         }

@@ -169,14 +169,7 @@ impl World {
         }
         let to_coordinator = up.leader.map(|(host, _)| (host, up.agent.heartbeat_for_coordinator(time)));
         let to_monitor = up.agent.heartbeat(time, self.monitor.commit_log().next_epoch());
-        let is_current =
-            self.etcd.data.generation.as_ref().is_some_and(|it| it.id == to_monitor.generation());
-        let is_led = to_monitor.is_led() && to_monitor.run.as_ref().is_some_and(|run| run.knows_latest);
-        let (told, limit) =
-            (self.monitor.told().epoch, to_monitor.declarable().filter(|_| is_current && is_led));
-        if limit.is_some_and(|limit| limit < told) && !self.checker.may_go_back {
-            return Err(format!("epoch {told} was announced, and host {index} would deny it"));
-        }
+        self.answer_reader(index, time);
         self.send(index, self.submitter(), Message::Heartbeat(to_monitor));
         if let Some((host, heartbeat)) = to_coordinator {
             self.send(index, host, Message::Heartbeat(heartbeat));

@@ -1,6 +1,6 @@
 //! Runs the real protocol through faults, and holds what happens against the promises.
 //!
-//! The agents, the coordinator, the monitor and the store's writes and syncs are the code that ships. The clock, the
+//! The agents, the coordinator, the monitor, a command's reading of the latest epoch, and the store's writes and syncs are the code that ships. The clock, the
 //! network, the disks, etcd and the nodes are models. A [`World`] can be driven by a script, as in
 //! `tests/scenarios.rs`, or by a seed: `cargo run -p stratum-simulation -- --replay SEED`.
 //!
@@ -17,6 +17,7 @@ mod host;
 mod lasting;
 mod nodes;
 mod notices;
+mod reader;
 mod storage;
 mod submitter;
 mod world;

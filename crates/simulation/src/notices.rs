@@ -102,6 +102,6 @@ impl World {
     }
 
     fn oldest_kept(&self) -> Epoch {
-        self.etcd.data.records.last().map_or(0, |record| record.kept_from)
+        self.etcd.data.commit.records.last().map_or(0, |record| record.kept_from)
     }
 }

@@ -131,7 +131,7 @@ impl World {
 
     /// The latest epoch that etcd holds, whether or not anybody has been told.
     pub fn committed(&self) -> u64 {
-        self.etcd.data.records.last().map_or(0, |record| record.epoch)
+        self.etcd.data.commit.records.last().map_or(0, |record| record.epoch)
     }
 
     /// The machines that the run would replace if it had a spare.

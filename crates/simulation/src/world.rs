@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use stratum_base::timeouts::HEARTBEAT;
 use stratum_base::{Cadence, NodeId};
-use stratum_protocol::coordinator::{Answer, FencingToken, Request};
+use stratum_protocol::coordinator::{Answer, Commit, FencingToken, Request};
 use stratum_protocol::monitor::{Event, Monitor, Told};
 use stratum_protocol::store::Store;
 use stratum_protocol::{
@@ -18,6 +18,7 @@ use crate::checker::Checker;
 use crate::disk::SimulatedDisk;
 use crate::etcd::{Etcd, Leader};
 use crate::host::Host;
+use crate::reader::Reader;
 use crate::submitter::{Submitter, with_leeway};
 
 pub const STEP: Duration = Duration::from_millis(100);
@@ -106,6 +107,7 @@ pub struct World {
     pub(crate) old_etcd: Etcd,
     pub(crate) monitor: Monitor,
     pub(crate) checker: Checker,
+    pub(crate) reader: Reader,
     /// Requests on their way to etcd: when each arrives, from whom, and its id.
     pub(crate) requests: Vec<(Time, Leader, u64, (FencingToken, Request))>,
     /// The generations in which nodes were started.
@@ -166,6 +168,7 @@ impl World {
             etcd,
             old_etcd: Etcd::default(),
             checker,
+            reader: Reader::default(),
             requests,
             starts,
             sent,
@@ -268,6 +271,7 @@ impl World {
                 self.step_host(index)?;
             }
         }
+        self.step_reader()?;
         if !self.submitter.is_up {
             return self.check_nothing_saved_is_lost();
         }
@@ -348,10 +352,10 @@ impl World {
             let current = etcd.data.generation.clone();
             let answer = etcd.carry_out(leader, token, &request);
             match (&request, &answer) {
-                (Request::Commit(_, records), Answer::Done) if is_old => {
-                    self.checker.check_rival_commit(records, !self.etcd.data.records.is_empty())?;
+                (Request::Commit(_, Commit { records, .. }), Answer::Done) if is_old => {
+                    self.checker.check_rival_commit(records, !self.etcd.data.commit.records.is_empty())?;
                 }
-                (Request::Commit(generation, records), Answer::Done) => {
+                (Request::Commit(generation, Commit { records, .. }), Answer::Done) => {
                     let generations = (generation, current.as_ref());
                     let nodes = self.submitter.spec(generation.assignment).node_count();
                     self.checker.check_commit(self.now, generations, records, nodes)?;

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, ensure};
@@ -62,8 +62,6 @@ pub struct AgentContext {
     pub submitter: Mutex<Option<SocketAddr>>,
     pub heartbeat: Mutex<Heartbeat>,
     pub turns: Turns,
-    /// See [`Heartbeat::given`].
-    pub given: AtomicU64,
 }
 
 impl AgentContext {

@@ -208,7 +208,7 @@ impl Loop {
         }
         let works = self.agent.decide(now);
         // Commands read this, and the other records from the disk. So does the work that is about to begin.
-        let heartbeat = self.agent.heartbeat(now, self.agent.first_unsynced(now));
+        let heartbeat = self.agent.heartbeat_for_command(now);
         self.agent.on_calls(self.port_watch.serve_agent(now, &heartbeat));
         *lock(&context.heartbeat) = heartbeat;
         context.turns.end(turn);

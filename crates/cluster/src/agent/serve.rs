@@ -3,7 +3,6 @@
 use std::fs::File;
 use std::io::{self, Cursor, ErrorKind, Read};
 use std::path::Path;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
@@ -27,12 +26,7 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
         Query::Heartbeat => {
             let (is_held_up, mut heartbeat) = (context.turns.is_held_up(), lock(&context.heartbeat).clone());
             heartbeat.is_just_back |= is_held_up;
-            heartbeat.given = context.given.load(Ordering::SeqCst);
             json_answer(&heartbeat)
-        }
-        Query::Give(epoch) => {
-            context.given.fetch_max(epoch, Ordering::SeqCst);
-            json_answer(&())
         }
         Query::Directory => {
             let assignment = context.assignment().map_or(Default::default(), |assignment| assignment.spec.id);

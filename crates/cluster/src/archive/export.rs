@@ -65,7 +65,7 @@ fn fetch_latest(place: &Place, archive: &Archive, store: &Store<Folder>) -> Resu
             std::thread::sleep(2 * POLL);
             let later = Archive::open_until(place, |_| true).ok()?;
             let is_saved =
-                later.saved >= epoch && later.record_covering(epoch, PROMPT)?.weights_sha256 == sum;
+                later.saved.epoch() >= epoch && later.record_covering(epoch, PROMPT)?.weights_sha256 == sum;
             store.manifest(epoch).ok().filter(|_| is_saved)
         };
         // Only an epoch that is no longer kept is the caller's mistake, which this one was not.
@@ -236,9 +236,9 @@ pub(super) fn longest(contents: &BTreeMap<Machine, Contents>) -> Option<&CommitL
 
 /// Fails unless `epoch` is known to be saved.
 pub(super) fn saved_record(archive: &Archive, epoch: Epoch) -> Result<Record> {
-    if epoch > archive.saved {
-        ensure!(archive.is_latest, "epoch {epoch} cannot be found: {}. Try again", archive.doubt());
-        bad_input!("epoch {epoch} is not saved; the latest is {}", archive.saved);
+    if epoch > archive.saved.epoch() {
+        ensure!(archive.saved.is_latest(), "epoch {epoch} cannot be found: {}. Try again", archive.doubt());
+        bad_input!("epoch {epoch} is not saved; the latest is {}", archive.saved.epoch());
     }
     match archive.record_covering(epoch, STORE_SCAN) {
         Some(record) if record.epoch == epoch => Ok(record),
@@ -259,7 +259,7 @@ pub(super) fn saved_record(archive: &Archive, epoch: Epoch) -> Result<Record> {
                 "the record of epoch {epoch} could not be read; try again with {} back",
                 listed(unread)
             );
-            ensure!(archive.saved > 0, "no machine has a saved epoch yet");
+            ensure!(archive.saved.epoch() > 0, "no machine has a saved epoch yet");
             bail!(Corrupt(format!("epoch {epoch} was saved, but no machine has its record")))
         }
     }
@@ -267,7 +267,8 @@ pub(super) fn saved_record(archive: &Archive, epoch: Epoch) -> Result<Record> {
 
 /// Fails if the run is known to keep `epoch` no more.
 fn require_kept(archive: &Archive, epoch: Epoch) -> Result<()> {
-    let Some(latest) = archive.record_covering(archive.saved, PROMPT).filter(|it| !it.keeps(epoch)) else {
+    let Some(latest) = archive.record_covering(archive.saved.epoch(), PROMPT).filter(|it| !it.keeps(epoch))
+    else {
         return Ok(());
     };
     let best =

@@ -1,6 +1,6 @@
 //! A run as seen from outside, in its folder and through its machines' agents.
 //!
-//! [`Archive::open`] is the one place that works out a run's latest epoch, and whether it can be sure of it.
+//! [`Archive::open`] gathers what [`Answers::saved`] needs to tell the latest epoch, and reads the stores that are here.
 
 mod export;
 mod keep;
@@ -22,16 +22,16 @@ use stratum_base::timeouts::{HEARTBEAT, LATE, STALL_DEADLINE};
 use stratum_base::{BadInput, bad_input};
 use stratum_job::{Job, Launcher};
 use stratum_protocol::agent::Wanted;
+use stratum_protocol::saved::{Answers, Saved, Vantage};
 use stratum_protocol::store::{Contents, Store};
-use stratum_protocol::{Epoch, Goal, Heartbeat, Machine, Part, Phase, Record, RunSpec, listed};
+use stratum_protocol::{Epoch, Goal, Heartbeat, Machine, Part, Record, RunSpec, listed};
 use stratum_wire::Credentials;
 
 pub use self::export::export;
 pub(crate) use self::export::{digest_of, latest_saved, record_of};
 pub(crate) use self::keep::{Collected, Collection, records_from};
 pub(crate) use self::predecessor::Predecessor;
-pub(crate) use self::roll_call::Answers;
-use self::roll_call::RollCall;
+use self::roll_call::{Calls, RollCall};
 pub use self::verify::{Finding, Verification, verify};
 use crate::agent::answer_from_store;
 use crate::assignment::Assignment;
@@ -45,8 +45,8 @@ use crate::verdicts::Verdicts;
 /// How many machines are asked at once for what any one of them can give.
 const FEW: usize = 3;
 
-/// By then a run that is well has declared what it had committed, and its agents have heard the coordinator.
-const DECLARING: Duration = HEARTBEAT.saturating_mul(3);
+/// By then the agents of a run that is well have heard the coordinator.
+const WORD_OF_THE_COORDINATOR: Duration = HEARTBEAT.saturating_mul(3);
 
 /// Where to find a run.
 #[derive(Clone, Debug)]
@@ -89,6 +89,7 @@ pub(crate) struct Archive {
     /// Machines that have not. They are not waited for again.
     pub silent: Vec<Machine>,
     pub answers: Answers,
+    pub calls: Calls,
     /// The newest, of the folder and the agents.
     pub assignment: Option<Assignment>,
     /// It is a floor for the latest epoch, and never more, as it may be behind or damaged.
@@ -99,25 +100,16 @@ pub(crate) struct Archive {
     pub is_home: bool,
     /// Whether the folder has all that was saved, as the machines keep their stores in it or were seen to stop.
     pub is_whole: bool,
-    /// Whether the machines keep their stores in a folder that is not this one.
-    has_folder_elsewhere: bool,
-    /// Records that only a silent machine's store in that folder has.
+    vantage: Vantage,
+    /// Records that only a silent machine's mirror has.
     unheard: Vec<Record>,
-    /// The latest epoch that anyone has called saved. Unlike `saved`, more answers can only raise it.
-    declared: Epoch,
-    /// What was committed when enough machines had first answered, or any other did. Nothing later was told before the call
-    /// began.
-    committed: Option<Epoch>,
-    /// The latest epoch that is known to be saved.
-    pub saved: Epoch,
-    /// Whether no later one can have been announced or given before the call began.
-    pub is_latest: bool,
+    pub saved: Saved,
 }
 
 impl Archive {
     /// Finds the run at `place`, and gives each of its machines a moment to answer.
     pub fn open(place: &Place) -> Result<Self> {
-        Self::open_until(place, |archive| archive.answers.awaited.is_empty())
+        Self::open_until(place, |archive| archive.calls.awaited.is_empty())
     }
 
     /// The same, but once it knows the latest epoch, it waits for more machines only until `has_heard_enough`.
@@ -151,23 +143,21 @@ impl Archive {
         // Saved epochs can be had without it, from stores that are all here or from agents that have it too.
         let assignment = folder.assignment().unwrap_or_default();
         let is_home = assignment.is_some() || [JOB, EVENTS].iter().any(|name| folder.path(name).exists());
-        let (silent, answers, is_whole, declared, committed, saved, is_latest) = Default::default();
+        let ((silent, answers, calls, is_whole, unheard), saved) = (Default::default(), Saved::AtLeast(0));
         let mut archive = Self {
             folder,
             holders,
             silent,
             answers,
+            calls,
             assignment,
             log,
             follower,
             is_home,
             is_whole,
-            has_folder_elsewhere: false,
-            unheard: Vec::new(),
-            declared,
-            committed,
+            vantage: Vantage::Joined,
+            unheard,
             saved,
-            is_latest,
         };
         archive.is_whole = archive.keeps_stores_in_folder() || archive.was_seen_to_stop();
         Ok(archive)
@@ -211,36 +201,22 @@ impl Archive {
             };
             roster.merge(theirs.roster.contacts());
         }
-        let agent = |answers: &Answers, name: &Machine| {
-            Some((name.clone(), Holder::Agent(client.to(name), answers.roster.contacts().get(name)?.address)))
-        };
-        let (mut call, mut goes_on) = (RollCall::begin(client.clone(), &roster), true);
-        while goes_on {
-            let is_about_to_know =
-                !self.is_latest && self.follower.is_none() && call.answers.await_an_election();
-            goes_on = call.listen(if is_about_to_know { 2 * STALL_DEADLINE } else { PROMPT });
-            self.learn_assignment(&call.answers, |name| agent(&call.answers, name));
-            std::mem::swap(&mut self.answers, &mut call.answers);
+        self.calls.roster = roster;
+        let mut call = RollCall::begin(client.clone());
+        while call.age() < self.patience() {
+            call.listen(&mut self.calls, &mut self.answers);
+            self.learn_assignment(&client);
             self.judge();
-            goes_on &= self.awaits_word(call.age()) || !(self.is_latest && has_heard_enough(self));
-            if goes_on {
-                std::mem::swap(&mut self.answers, &mut call.answers);
+            let may_hear_better = self.may_miss_a_mirror() && call.age() < WORD_OF_THE_COORDINATOR;
+            if self.saved.is_latest() && has_heard_enough(self) && !may_hear_better {
+                break;
             }
         }
-        if let Some(spec) = self.assignment.as_ref().map(|it| it.spec.clone()).filter(|_| !self.is_whole) {
-            let agents =
-                Vec::from_iter(self.answers.heartbeats.keys().filter_map(|it| agent(&self.answers, it)));
-            // An agent may have learnt a later record during the call, which `saved` does not count.
-            let from = self.answers.first_unknown().min(self.saved + 1);
-            let assignment = self.assignment.clone();
-            self.hear_the_silent(&spec, |machine| {
-                read_silent_store(&assignment.as_ref()?.subject.job, machine, from, &agents)
-            });
-            self.make_it_stand(&spec, |epoch| {
-                ask_at_once::<_, ()>(agents, Query::Give(epoch), PROMPT).count()
-            });
+        let agents = self.agents(&client);
+        if let Some(job) = self.assignment.as_ref().map(|it| it.subject.job.clone()) {
+            self.hear_the_silent(|machine, from| read_silent_store(&job, machine, from, &agents));
         }
-        for (name, agent) in self.answers.heartbeats.keys().filter_map(|name| agent(&self.answers, name)) {
+        for (name, agent) in agents {
             // An earlier launcher may have left a folder of the same name.
             let folder = self.holders.insert(name.clone(), agent);
             self.holders.extend(folder.map(|folder| (Machine::from(&*format!("{MACHINES}/{name}")), folder)));
@@ -248,33 +224,45 @@ impl Archive {
         Ok(())
     }
 
-    /// Whether it would give an epoch that is only committed, while it may yet hear better.
-    fn awaits_word(&self, waited: Duration) -> bool {
-        let may_run = self.answers.run().is_some_and(|run| matches!(run.phase, Phase::Running { .. }));
-        let is_unsure = may_run && self.saved > self.declared.max(self.answers.given());
-        let is_unled = self.has_folder_elsewhere && !self.silent.is_empty() && !self.answers.are_led();
-        (is_unsure && (waited < DECLARING || !self.answers.awaited.is_empty()))
-            || (is_unled && waited < DECLARING)
+    /// The agents that have answered.
+    fn agents(&self, client: &Arc<Client>) -> Vec<(Machine, Holder)> {
+        let heard = self
+            .calls
+            .roster
+            .contacts()
+            .iter()
+            .filter(|(name, _)| self.answers.heartbeats.contains_key(name));
+        heard.map(|(name, it)| (name.clone(), Holder::Agent(client.to(name), it.address))).collect()
     }
 
-    /// A machine that is cut off may still write to the run's folder, and a command there gives its last record. With no
-    /// coordinator to tell the others of that, its store is `read` too. If it cannot be, the latest epoch is not known.
-    fn hear_the_silent(&mut self, spec: &RunSpec, read: impl Fn(&Machine) -> Option<Vec<Record>>) {
-        if self.is_latest && self.has_folder_elsewhere && !self.answers.are_led() {
-            let found: Option<Vec<_>> = self.answers.silent(Some(spec)).iter().map(read).collect();
-            self.is_latest = found.is_some();
-            self.unheard = found.unwrap_or_default().concat();
-            self.saved = self.unheard.iter().map(|record| record.epoch).fold(self.saved, Epoch::max);
+    /// How long to go on asking. An election is awaited if only a coordinator's word is missing.
+    fn patience(&self) -> Duration {
+        let are_enough =
+            self.assignment.as_ref().is_some_and(|it| self.answers.are_enough(&it.spec, self.vantage));
+        if self.saved.is_latest() || !self.answers.can_elect() {
+            PROMPT
+        } else if self.follower.is_none() && !self.answers.have_all_caught_up() {
+            2 * STALL_DEADLINE
+        } else if are_enough && !self.answers.are_led() {
+            STALL_DEADLINE - 2 * HEARTBEAT
+        } else {
+            PROMPT
         }
     }
 
-    /// A later command that reaches other machines may find that the latest epoch was never declared. So the agents are
-    /// told that it is given: `tell` returns how many have heard. If those are too few, the latest epoch is not known.
-    fn make_it_stand(&mut self, spec: &RunSpec, tell: impl FnOnce(Epoch) -> usize) {
-        let needed = self.answers.witnesses_needed(spec);
-        let witnesses = self.answers.heartbeats.values().filter(|it| it.given >= self.saved).count();
-        if self.is_latest && self.saved > self.declared && witnesses < needed {
-            self.is_latest = self.answers.heartbeats.len() >= needed && tell(self.saved) >= needed;
+    /// A machine that is cut off may still write to the run's folder, with no coordinator to tell the others of that.
+    fn may_miss_a_mirror(&self) -> bool {
+        self.vantage == Vantage::JoinedToMirrors && !self.silent.is_empty() && !self.answers.are_led()
+    }
+
+    /// Has such a machine's records `read` too, from an epoch on. If they cannot be, the latest epoch is not known.
+    fn hear_the_silent(&mut self, read: impl Fn(&Machine, Epoch) -> Option<Vec<Record>>) {
+        if let (Saved::Exactly(epoch), true) = (self.saved, self.may_miss_a_mirror()) {
+            let from = epoch.min(self.answers.committed()) + 1;
+            let found: Option<Vec<_>> = self.silent.iter().map(|machine| read(machine, from)).collect();
+            self.unheard = found.as_deref().unwrap_or_default().concat();
+            self.saved =
+                Saved::new(self.unheard.iter().map(|it| it.epoch).fold(epoch, Epoch::max), found.is_some());
         }
     }
 
@@ -285,12 +273,18 @@ impl Archive {
     }
 
     /// Fetches the agents' assignment if it is newer, from several, as any one may die meanwhile.
-    fn learn_assignment(&mut self, answers: &Answers, agent: impl Fn(&Machine) -> Option<(Machine, Holder)>) {
-        let ours = self.assignment.as_ref().map(|it| it.spec.id).unwrap_or_default();
-        let newest =
-            answers.heartbeats.values().map(|it| it.assignment).max().filter(|&newest| newest > ours);
-        let ahead = answers.heartbeats.iter().filter(|(_, it)| Some(it.assignment) == newest);
-        let asked = ahead.filter_map(|(name, _)| agent(name)).take(FEW);
+    fn learn_assignment(&mut self, client: &Arc<Client>) {
+        let (ours, heartbeats) =
+            (self.assignment.as_ref().map(|it| it.spec.id).unwrap_or_default(), &self.answers.heartbeats);
+        let Some(newest) = heartbeats.values().map(|it| it.assignment).max().filter(|&newest| newest > ours)
+        else {
+            return;
+        };
+        let asked = self
+            .agents(client)
+            .into_iter()
+            .filter(|(name, _)| heartbeats[name].assignment == newest)
+            .take(FEW);
         if let Some((_, theirs)) = ask_at_once::<_, Assignment>(asked, Query::Assignment, PROMPT).next() {
             self.is_whole &= !matches!(theirs.standing().spec.goal, Goal::Train(_));
             self.assignment = Some(theirs);
@@ -299,56 +293,30 @@ impl Archive {
 
     /// Works out the latest epoch from all that has been heard so far.
     fn judge(&mut self) {
-        let assignment = self.assignment.take();
-        let spec = assignment.as_ref().map(|assignment| &assignment.spec);
-        let launcher = assignment.as_ref().map(|it| it.subject.job.cluster.launcher);
-        self.has_folder_elsewhere = !self.is_home && launcher.is_some_and(|it| !it.outlives_the_command());
-        let are_enough = self.reckon(spec.unwrap_or(&RunSpec::default()));
-        let expects_agents = !self.is_whole || !self.answers.roster.contacts().is_empty();
+        let unissued = RunSpec::default();
+        let spec = self.assignment.as_ref().map_or(&unissued, |assignment| &assignment.spec);
+        let expects_agents = !self.is_whole || !self.answers.asked.is_empty();
         self.silent = if expects_agents { self.answers.silent(spec) } else { Vec::new() };
-        let is_behind = self
-            .answers
-            .heartbeats
-            .values()
-            .any(|it| it.assignment > spec.map(|it| it.id).unwrap_or_default());
-        self.committed.take_if(|_| is_behind || spec.is_none());
-        self.is_latest = match spec {
-            _ if is_behind => false,
-            Some(_) => self.is_whole || are_enough,
+        self.vantage = match self.assignment.as_ref().map(|it| it.subject.job.cluster.launcher) {
+            _ if self.is_home => Vantage::Folder,
+            Some(launcher) if !launcher.outlives_the_command() => Vantage::JoinedToMirrors,
+            _ => Vantage::Joined,
+        };
+        let saved = self.answers.saved(spec, self.log.told.epoch, self.vantage);
+        let is_latest = match self.assignment {
+            _ if self.answers.heartbeats.values().any(|it| it.assignment > spec.id) => false,
+            Some(_) => self.is_whole || saved.is_latest(),
             // Nothing has been issued yet, or this is a reference.
             None => self.is_home && (self.silent.is_empty() || !self.folder.path(ASSIGNMENT).exists()),
         };
-        self.assignment = assignment;
-    }
-
-    /// Sets [`Self::saved`], and returns whether enough machines have answered to know it.
-    ///
-    /// It is the epoch last declared or given, unless a later one that is committed may have been, unheard. A command
-    /// on a folder that has the machines' stores gives their last record, and tells nobody.
-    fn reckon(&mut self, spec: &RunSpec) -> bool {
-        let are_enough = self.answers.are_enough(spec, self.is_home);
-        self.declared = self
-            .declared
-            .max(self.log.told.epoch)
-            .max(spec.reported.unwrap_or(0))
-            .max(self.answers.declared());
-        self.committed = are_enough
-            .then(|| self.committed.unwrap_or(self.answers.committed()).max(self.answers.first_word));
-        let has_caught_up = !self.is_whole && self.committed.is_some_and(|epoch| epoch <= self.declared);
-        self.saved = self.declared.max(match has_caught_up {
-            true => 0,
-            false if self.has_folder_elsewhere => self.answers.recorded(),
-            false if self.answers.may_have_missed_word(spec) => self.answers.may_have_been_told(spec),
-            false => self.answers.given(),
-        });
-        // That folder may or may not have a record that is still being written.
-        self.committed.is_some_and(|epoch| !self.has_folder_elsewhere || epoch <= self.saved)
+        self.saved = Saved::new(saved.epoch(), is_latest);
     }
 
     /// Raises the latest epoch to the last record in the folder. Beside a command that trains, a disk that hangs or fails
     /// must hide no stall. The log may be far behind, so the agents of such stores are asked what they have synced.
     fn read_own_stores(&mut self) {
-        let (from, is_in_use, (sender, answers)) = (self.saved, self.follower.is_some(), mpsc::channel());
+        let (from, is_in_use, (sender, answers)) =
+            (self.saved.epoch(), self.follower.is_some(), mpsc::channel());
         let mut unread = BTreeSet::new();
         for (name, holder) in &self.holders {
             if let Holder::Folder(dir) = holder {
@@ -366,24 +334,24 @@ impl Archive {
             let ends = reads.by_ref().inspect(|(name, (_, is_read))| _ = *is_read && unread.remove(name));
             ends.map(|(_, (end, _))| end).fold(from, Epoch::max)
         };
-        self.saved = read_for(if is_in_use { HEARTBEAT } else { Duration::MAX }, &mut unread);
+        let mut last = read_for(if is_in_use { HEARTBEAT } else { Duration::MAX }, &mut unread);
         let asks = is_in_use && !unread.is_empty() && self.keeps_stores_in_folder();
         let heartbeats = asks.then(|| self.call_announced_agents(|name| unread.contains(name), LATE).ok());
-        self.saved = self.saved.max(read_for(PROMPT, &mut unread));
+        last = last.max(read_for(PROMPT, &mut unread));
         if let Some(heartbeats) = heartbeats.flatten().filter(|_| !unread.is_empty()) {
-            self.saved =
-                heartbeats.map(|(_, it)| it.stored.synced.saturating_sub(1)).fold(self.saved, Epoch::max);
+            last = heartbeats.map(|(_, it)| it.stored.synced.saturating_sub(1)).fold(last, Epoch::max);
         }
         // The log of a command that trains has all that it has announced.
-        if self.keeps_stores_in_folder() && !is_in_use {
-            self.is_latest &= unread.len() < self.assignment.as_ref().map_or(1, |it| it.spec.copies);
-        }
+        let may_hide_one = self.keeps_stores_in_folder()
+            && !is_in_use
+            && unread.len() >= self.assignment.as_ref().map_or(1, |it| it.spec.copies);
+        self.saved = Saved::new(last, self.saved.is_latest() && !may_hide_one);
     }
 
     /// The latest saved epoch, if that can be known.
     pub fn latest(&self) -> Result<Epoch> {
-        ensure!(self.is_latest, "{}. Try again, or name an epoch with --epoch", self.doubt());
-        Ok(self.saved)
+        ensure!(self.saved.is_latest(), "{}. Try again, or name an epoch with --epoch", self.doubt());
+        Ok(self.saved.epoch())
     }
 
     /// Why [`Self::saved`] may not be the latest.
@@ -400,7 +368,7 @@ impl Archive {
             (lags || self.silent.is_empty())
                 .then(|| "the machines that answer have not caught up with the run".into()),
         ];
-        let floor = match self.saved {
+        let floor = match self.saved.epoch() {
             0 => String::new(),
             saved => format!(" (it is {saved} or later)"),
         };
@@ -574,4 +542,54 @@ fn ask_at_once<K: Send + 'static, T: DeserializeOwned + Send + 'static>(
         background("ask", move || holder.json(&query).is_ok_and(|answer| sender.send((key, answer)).is_ok()));
     }
     Replies { answers, asked, patience }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_protocol::{RunState, Stored};
+
+    use super::*;
+
+    fn well_led() -> Heartbeat {
+        let run =
+            RunState { placement: vec!["a".into(), "b".into()], knows_latest: true, ..Default::default() };
+        Heartbeat {
+            run: Some(run.into()),
+            stored: Stored { known: 8, ..Stored::default() },
+            ..Heartbeat::default()
+        }
+    }
+
+    #[test]
+    fn announced_agents_without_a_slot_are_awaited_only_if_a_worker_is_amiss() {
+        let heard = |b: Heartbeat| {
+            let replies = [("a", well_led()), ("b", b), ("late", well_led())];
+            until_the_workers(replies.into_iter().map(|(name, it)| (name.into(), it))).len()
+        };
+        assert_eq!(heard(well_led()), 2);
+        assert_eq!(heard(Heartbeat { etcd_member: Some(false), ..well_led() }), 3);
+        assert_eq!(heard(Heartbeat::default()), 3);
+    }
+
+    /// The coordinator on `b` was cut off as it committed epoch 8, and the others know of epoch 7.
+    #[test]
+    fn the_agents_give_no_older_epoch_than_the_mirror_of_a_coordinator_that_is_cut_off() {
+        let latest = |is_led: bool, in_mirror: Option<&[Epoch]>| {
+            let mut archive =
+                Archive::of_folder(RunFolder(tempfile::tempdir().unwrap().path().into())).unwrap();
+            (archive.vantage, archive.silent, archive.saved) =
+                (Vantage::JoinedToMirrors, vec!["b".into()], Saved::Exactly(7));
+            let asked = if is_led { PROMPT } else { Duration::ZERO };
+            archive.answers.hear(&"a".into(), Some(well_led()), asked..asked);
+            let first = Record::after(None, &Default::default(), "w".into(), Vec::new(), Default::default());
+            archive.hear_the_silent(|_, _| {
+                Some(in_mirror?.iter().map(|&epoch| Record { epoch, ..first.clone() }).collect())
+            });
+            archive.saved
+        };
+        assert_eq!(latest(false, Some(&[8])), Saved::Exactly(8));
+        assert_eq!(latest(false, Some(&[])), Saved::Exactly(7));
+        assert_eq!(latest(false, None), Saved::AtLeast(7), "the folder may have given 8");
+        assert_eq!(latest(true, None), Saved::Exactly(7));
+    }
 }

@@ -35,8 +35,8 @@ impl Predecessor {
         };
         subject.check_goes_on_from(&theirs.standing().subject, run)?;
         let epoch = epoch.or(archive.verdicts().first_wrong().map(|wrong| wrong.base));
-        ensure!(epoch.is_some() || archive.is_latest, "{}. Try again", archive.doubt());
-        let last = saved_record(&archive, epoch.unwrap_or(archive.saved))?;
+        ensure!(epoch.is_some() || archive.saved.is_latest(), "{}. Try again", archive.doubt());
+        let last = saved_record(&archive, epoch.unwrap_or(archive.saved.epoch()))?;
         archive.verdicts().require_trusted(last.epoch)?;
         if last.ends(&training(&subject.job)) {
             warn(format_args!(

@@ -70,7 +70,7 @@ fn read_through(archive: &Archive) -> Result<Option<Verification>> {
     let is_read = |it: &Contents| !it.is_partial && it.unreadable.is_empty();
     let unread = archive.holders.keys().filter(|machine| !contents.get(machine).is_some_and(is_read));
     let silent = Vec::from_iter(unread.chain(&archive.silent).cloned());
-    let (promise, saved) = (Promise::of(archive), archive.saved);
+    let (promise, saved) = (Promise::of(archive), archive.saved.epoch());
     let latest = commit_log.latest().map(|latest| latest.clone().checked_up_to(archive.log.cleared()));
     let keeps = |epoch| latest.as_ref().is_none_or(|latest| latest.keeps(epoch));
     let examined = commit_log.since(0).iter().map(|record| examine(record, &contents));
@@ -79,7 +79,7 @@ fn read_through(archive: &Archive) -> Result<Option<Verification>> {
     let findings = Vec::from_iter(examined.filter(|it| is_due(it) || stands_in(it)));
 
     let (mut problems, mut unchecked) =
-        (Vec::new(), Vec::from_iter((!archive.is_latest).then(|| archive.doubt())));
+        (Vec::new(), Vec::from_iter((!archive.saved.is_latest()).then(|| archive.doubt())));
     // What is missing is lost only if everyone was read.
     let mut missing = |what: String| match &silent[..] {
         [] => problems.push(what),
@@ -93,7 +93,12 @@ fn read_through(archive: &Archive) -> Result<Option<Verification>> {
     for finding in findings.iter().filter(|it| it.bad.is_empty() && promise.lacking(it) > 0) {
         let (epoch, has, needs) = (finding.epoch, promise.copies - promise.lacking(finding), promise.copies);
         let local = contents.iter().filter_map(|(machine, it)| Some((machine, it.local.get(&epoch)?)));
-        let hope = if has == 0 && Source::from_local(local).is_some() { IN_PIECES } else { "" };
+        let is_own = archive.assignment.as_ref().is_some_and(|it| it.subject.inherited.is_none());
+        let hope = match has {
+            0 if Source::from_local(local).is_some() => IN_PIECES,
+            0 if epoch == 0 && is_own => " (`stratum train` makes it again)",
+            _ => "",
+        };
         missing(format!("epoch {epoch} has {has} of the {needs} good copies that it needs{hope}"));
     }
     let is_torn = |it: &Contents| !it.commit_log_intact && !it.is_partial;

@@ -152,8 +152,8 @@ impl Etcd {
         answer["kvs"].as_array().into_iter().flatten().map(pair).collect()
     }
 
-    /// Sets a key, under a lease unless that is zero, if all guards hold. Returns whether they did.
-    pub fn put_if(&mut self, guards: &[Guard], key: &str, value: &str, lease: i64) -> Result<bool> {
+    /// Sets keys, under a lease unless that is zero, if all guards hold. Returns whether they did.
+    pub fn put_if(&mut self, guards: &[Guard], pairs: &[(&str, String)], lease: i64) -> Result<bool> {
         let compare = |guard: &Guard| match guard {
             Guard::Is(key, Some(value)) => {
                 json!({ "key": self.key(key), "target": "VALUE", "value": BASE64_STANDARD.encode(value) })
@@ -165,10 +165,13 @@ impl Etcd {
                 json!({ "key": self.key(key), "target": "CREATE", "result": "GREATER", "create_revision": "0" })
             }
         };
-        let put = json!({ "key": self.key(key), "value": BASE64_STANDARD.encode(value), "lease": lease.to_string() });
-        let compare: Vec<_> = guards.iter().map(compare).collect();
-        let answer =
-            self.call("kv/txn", &json!({ "compare": compare, "success": [{ "request_put": put }] }))?;
+        let put = |(key, value): &(&str, String)| {
+            let value = BASE64_STANDARD.encode(value);
+            json!({ "request_put": { "key": self.key(key), "value": value, "lease": lease.to_string() } })
+        };
+        let (compare, puts) =
+            (Vec::from_iter(guards.iter().map(compare)), Vec::from_iter(pairs.iter().map(put)));
+        let answer = self.call("kv/txn", &json!({ "compare": compare, "success": puts }))?;
         Ok(answer["succeeded"] == true)
     }
 

@@ -131,7 +131,7 @@ impl Lease<'_> {
         let (me, key) = (&self.shared.me, format!("{MEMBERS_PREFIX}{}", self.shared.me.name));
         let holder = read::<Registration>(etcd, &key)?.map(|holder| holder.contact);
         let Some(successor) = holder.filter(|holder| holder.started > me.contact.started) else {
-            etcd.put_if(&[], &key, &text(registration), self.id)?;
+            etcd.put_if(&[], &[(&key, text(registration))], self.id)?;
             lock(&self.shared.state).has_lost_its_name = false;
             return Ok(true);
         };
@@ -177,7 +177,7 @@ impl Lease<'_> {
             return Ok((leader, leads));
         }
         let guard = Guard::Is(LEADER_KEY, leader.as_ref().map(text));
-        let has_won = etcd.put_if(&[guard], LEADER_KEY, &text(&candidate), self.id)?;
+        let has_won = etcd.put_if(&[guard], &[(LEADER_KEY, text(&candidate))], self.id)?;
         Ok((has_won.then_some(candidate), has_won))
     }
 

@@ -1,4 +1,4 @@
-//! etcd, the one authority on who runs. Under the run's prefix it holds
+//! etcd, the one authority on who runs and what is saved. Under the run's prefix it holds
 //!
 //! | key | value | |
 //! |---|---|---|
@@ -7,6 +7,7 @@
 //! | `token` | the coordinator's fencing token | changed whenever a transaction's outcome is unknown |
 //! | `generation` | the slots' machines, and the start of the nodes | changed by compare-and-swap |
 //! | `commit` | the latest committed records | written if the token and the generation are current, and all members are there |
+//! | `saved` | the latest saved epoch | written with `commit` |
 //!
 //! Each agent, and the submitter, is a [`Participant`]: it holds a lease, and may run a member of the bundled etcd.
 
@@ -42,6 +43,7 @@ const LEADER_KEY: &str = "leader";
 const TOKEN_KEY: &str = "token";
 const GENERATION_KEY: &str = "generation";
 const COMMIT_KEY: &str = "commit";
+const SAVED_KEY: &str = "saved";
 
 /// What the submitter is called among the machines.
 pub const SUBMITTER: &str = "submitter";

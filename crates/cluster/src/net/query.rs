@@ -36,8 +36,6 @@ pub enum Query {
     Directory,
     /// The agent's latest heartbeat.
     Heartbeat,
-    /// Has the agent remember that a command gives this epoch as saved. The answer is empty.
-    Give(stratum_protocol::Epoch),
     /// The store's contents, with this many bytes of the newest copies read through.
     Contents(usize),
     /// The epochs that have a folder in the store.

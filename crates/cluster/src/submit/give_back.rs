@@ -149,11 +149,11 @@ pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery
     let is_here = |saved| folder.stores().iter().any(|(_, it)| store_at(it).epochs().contains(&saved));
     let is_gone = archive.silent.iter().all(|machine| recovery.gone.contains(&machine.to_string()));
     let silent = Vec::from_iter(archive.silent.iter().map(|machine| machine.as_str())).join(",");
-    let (saved, is_remote) = (archive.saved, archive.is_remote());
+    let (saved, is_remote) = (archive.saved.epoch(), archive.is_remote());
     let obstacle = if !is_remote && saved > 0 && !is_here(saved) {
         Some((format!("saved epoch {saved} is only on them, and none of them answers"), REDO.into()))
     } else {
-        (!archive.is_latest && !is_gone).then(|| (archive.doubt(), format!("--gone {silent}")))
+        (!archive.saved.is_latest() && !is_gone).then(|| (archive.doubt(), format!("--gone {silent}")))
     };
     match obstacle.filter(|_| !recovery.redo_lost) {
         // The roster stays, so the new machines wait for the old ones as for any of their own.

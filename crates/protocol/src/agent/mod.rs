@@ -82,8 +82,6 @@ pub struct Agent {
     highest_generation: GenerationId,
     saved: Option<Epoch>,
     knows_latest: bool,
-    /// See [`Heartbeat::answered_before`].
-    answered_before: Option<Epoch>,
     /// When a submitter that keeps the run's log last wrote.
     log_heard: Option<Time>,
     checked: Epoch,
@@ -131,7 +129,6 @@ impl Agent {
             highest_generation: 0,
             saved: None,
             knows_latest: false,
-            answered_before: None,
             log_heard: None,
             checked: 0,
             location: None,
@@ -467,8 +464,7 @@ impl Agent {
     }
 
     fn direct_nodes(&mut self, now: Time) {
-        let (Some(spec), Some(Directive { run, start, roll, known, .. })) = (&self.spec, &self.directive)
-        else {
+        let (Some(spec), Some(Directive { run, start, roll, .. })) = (&self.spec, &self.directive) else {
             return;
         };
         let own = spec.nodes_on(&run.placement, &self.name);
@@ -481,9 +477,7 @@ impl Agent {
         if is_over || run.phase != Phase::Finishing {
             self.nodes.keep(now, if is_over { &[] } else { own }, self.patience(), &mut self.work);
         }
-        let answered = self.nodes.answered;
         self.nodes.call_roll(*roll, &mut self.work);
-        self.answered_before = self.answered_before.max((self.nodes.answered != answered).then_some(*known));
         let Phase::Running { base, released } = run.phase else { return };
         if let Some((incarnation, peers)) = start
             && *incarnation == self.incarnation()
@@ -533,7 +527,7 @@ impl Agent {
     }
 
     /// The first epoch whose record may be only in memory, of the latest few.
-    pub fn first_unsynced(&self, now: Time) -> Epoch {
+    fn first_unsynced(&self, now: Time) -> Epoch {
         let latest_few = self.commit_log().since(0).iter().rev().take(8).next_back();
         self.storage.stored(now).synced.max(latest_few.map_or(0, |it| it.epoch))
     }
@@ -547,6 +541,17 @@ impl Agent {
     pub fn heartbeat_for_coordinator(&self, now: Time) -> Heartbeat {
         let known = self.directive.as_ref().map_or(Epoch::MAX, |directive| directive.known);
         Heartbeat { acks: self.nodes.acks(), roll: self.nodes.answered, ..self.heartbeat(now, known) }
+    }
+
+    /// Its heartbeat for a command, which must tell whether the coordinator has spoken since it began to ask.
+    pub fn heartbeat_for_command(&self, now: Time) -> Heartbeat {
+        let mut heartbeat = self.heartbeat(now, self.first_unsynced(now));
+        for (part, heard) in [(Part::Etcd, self.etcd_heard), (Part::Coordinator, self.coordinator_heard)] {
+            if now > heard + HEARTBEAT && heartbeat.silence_of(&part).is_zero() {
+                heartbeat.silences.push((part, now - heard));
+            }
+        }
+        heartbeat
     }
 
     /// Its heartbeat for a listener who has no record of `known` and later epochs.
@@ -593,12 +598,10 @@ impl Agent {
             released: self.nodes.released(),
             acks: Vec::new(),
             roll: Roll::default(),
-            answered_before: self.answered_before,
             stored: self.storage.stored(now),
             saved: self.saved,
             knows_latest: self.knows_latest,
             knows_log: self.knows_log(now),
-            given: 0,
             checked: self.checked,
             location: self.location,
             room: self.room,

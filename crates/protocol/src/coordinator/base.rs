@@ -9,7 +9,7 @@ use stratum_base::timeouts::{REPLACE_AFTER, SILENCE};
 
 use super::{Coordinator, Generation, Start};
 use crate::store::LocalState;
-use crate::{Cause, Epoch, Goal, Heartbeat, Machine, REDO, Rollback, Source, Stall, listed};
+use crate::{Cause, Epoch, Goal, Heartbeat, Machine, Phase, REDO, Rollback, Source, Stall, listed};
 
 impl Coordinator {
     /// Waits until the commit log is as long as that of etcd and of every machine that counts.
@@ -74,6 +74,10 @@ impl Coordinator {
         self.could_save(self.absent().filter(|machine| !self.departed().contains(machine)).count())
     }
 
+    pub(super) fn may_have_rival(&self) -> bool {
+        !self.spec.could_run_on(self.detector.present().count()) && self.absent().count() >= self.spec.copies
+    }
+
     /// Whether the run's log is heard, or not needed since no nodes start.
     fn has_log(&self) -> bool {
         self.spec.goal == Goal::Rest || self.detector.present().any(|(_, it)| it.knows_log)
@@ -134,6 +138,15 @@ impl Coordinator {
                 None
             }
         }
+    }
+
+    /// Whether the run has gone on without the last copy of epoch 0, and `stratum train` is there to make it again.
+    pub(super) fn must_remake_initial(&self) -> bool {
+        matches!(self.spec.goal, Goal::Train(training) if training.inherited == 0)
+            && matches!(self.run.phase, Phase::Running { .. } | Phase::Finishing)
+            && self.holders(0).next().is_none()
+            && self.has_log()
+            && self.may_hold(0).iter().all(|machine| self.departed().contains(machine))
     }
 
     /// Whether the user's leave covers the loss of `epoch`.

@@ -5,8 +5,8 @@
 //!    Meanwhile every other machine syncs its own nodes' shards, as [local shards](super::local).
 //! 3. Every machine answers a [roll call](super::roll_call), and one etcd transaction **commits** the record. That is
 //!    guarded by the generation and by every machine's lease.
-//! 4. The machines that hold it sync the record, and all answer another roll call. It is then **saved**: the user is
-//!    told, and the nodes are released to run further ahead.
+//! 4. The machines that hold it sync the record, and all answer another roll call. A transaction under the same guards
+//!    then **publishes** it, and may commit later epochs too. It is now **saved**: the user is told, and the nodes are released to run further ahead.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +14,7 @@ use stratum_base::NodeId;
 
 use super::local::Fresh;
 use super::roll_call::Ripe;
-use super::{Coordinator, Generation, Request};
+use super::{Commit, Coordinator, Generation, Request};
 use crate::{
     Cause, Epoch, EpochAck, Facts, Machine, NodesState, Phase, Record, Source, Stall, Training, listed,
 };
@@ -23,6 +23,10 @@ impl Coordinator {
     /// Takes every epoch of the running generation as far as it can go.
     pub(super) fn commit_epochs(&mut self, generation: &Generation, training: &Training) -> Option<Request> {
         self.advance();
+        let released = self.released();
+        if let Phase::Running { released: told, .. } = &mut self.run.phase {
+            *told = released;
+        }
         let (mut records, mut has_gap) = (Vec::<Record>::new(), false);
         for epoch in self.acked_epochs() {
             let Some((shards, facts)) = self.shards_of(epoch) else { break };
@@ -51,14 +55,10 @@ impl Coordinator {
         if self.run.saved.unwrap_or(0) < base && !self.run.placement.iter().all(is_linked) {
             return None;
         }
-        let Ripe { copied, recorded } = self.confirm(Ripe { copied, recorded: self.last_recorded(base) });
-        self.run.saved = self.run.saved.max((recorded > 0).then_some(recorded));
-        let released = self.released();
-        if let Phase::Running { released: told, .. } = &mut self.run.phase {
-            *told = released;
-        }
+        let recorded = if may_send { self.last_recorded(base) } else { 0 };
+        let Ripe { copied, recorded } = self.confirm(Ripe { copied, recorded });
         records.retain(|record| record.epoch <= copied);
-        self.commit(generation, records)
+        self.commit(generation, records, (recorded > 0).then_some(recorded))
     }
 
     /// Saves the initial weights like any other epoch.
@@ -70,14 +70,17 @@ impl Coordinator {
         self.commit(
             generation,
             vec![Record::after(None, &Training::default(), sum, holders, Facts::default())],
+            None,
         )
     }
 
     /// etcd is given every record that the disks may not have yet.
-    fn commit(&self, generation: &Generation, new: Vec<Record>) -> Option<Request> {
-        let undeclared = self.commit_log.since(self.run.saved.map_or(0, |saved| saved + 1));
-        (!new.is_empty())
-            .then(|| Request::Commit(generation.clone(), undeclared.iter().cloned().chain(new).collect()))
+    fn commit(&self, generation: &Generation, new: Vec<Record>, saved: Option<Epoch>) -> Option<Request> {
+        let unpublished = self.commit_log.since(self.run.saved.map_or(0, |saved| saved + 1));
+        (!new.is_empty() || saved.is_some()).then(|| {
+            let records = [unpublished, &new].concat();
+            Request::Commit(generation.clone(), Commit { records, saved: saved.max(self.run.saved) })
+        })
     }
 
     /// Moves the generation past the epochs that are committed and copied.

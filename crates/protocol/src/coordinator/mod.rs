@@ -77,7 +77,7 @@ pub type FencingToken = (u64, u64);
 /// One etcd transaction. Each does nothing unless this coordinator is still the elected one.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Request {
-    /// Stores the token, and reads the generation and the committed records.
+    /// Stores the token, and reads the generation and the last commit.
     Load,
     /// Replaces the generation, if it is still `from`.
     Swap {
@@ -86,15 +86,24 @@ pub enum Request {
         /// The next.
         to: Generation,
     },
-    /// Stores the records, if the token and the generation are current, and all of its machines hold their leases.
-    Commit(Generation, Vec<Record>),
+    /// Stores the commit, if the token and the generation are current, and all of its machines hold their leases.
+    Commit(Generation, Commit),
+}
+
+/// How far the run has got, as etcd holds it.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Commit {
+    /// The latest committed records, with all that the disks may lack.
+    pub records: Vec<Record>,
+    /// The latest saved epoch. While nodes train, nobody hears of one before it is here.
+    pub saved: Option<Epoch>,
 }
 
 /// How a [`Request`] ended.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Answer {
     /// This is what etcd holds.
-    Loaded(Option<Generation>, Vec<Record>),
+    Loaded(Option<Generation>, Commit),
     /// The change is made.
     Done,
     /// etcd has answered that it is not made, or that it may not be.
@@ -204,21 +213,19 @@ impl Coordinator {
             Answer::Loaded(..) => {}
         }
         match (self.request.take(), answer) {
-            (_, Answer::Loaded(generation, records)) => {
-                // Whatever comes before etcd's records was declared saved.
-                self.run.saved =
-                    self.run.saved.max(records.first().and_then(|first| first.first_epoch().checked_sub(1)));
-                self.learn_commit(&records);
-                self.recovered = records;
+            (_, Answer::Loaded(generation, commit)) => {
+                self.learn_commit(&commit);
+                self.recovered = commit.records;
                 self.enter(now, generation);
             }
             (Some(Request::Swap { to, .. }), Answer::Done) => self.enter(now, Some(to)),
-            (Some(Request::Commit(_, records)), Answer::Done) => self.learn_commit(&records),
+            (Some(Request::Commit(_, commit)), Answer::Done) => self.learn_commit(&commit),
             _ => (self.stored, self.retry_at, self.token.1) = (None, now + POLL, self.token.1 + 1),
         }
     }
 
-    fn learn_commit(&mut self, records: &[Record]) {
+    fn learn_commit(&mut self, Commit { records, saved }: &Commit) {
+        self.run.saved = self.run.saved.max(*saved);
         self.known_to_etcd = records.last().map_or(0, |last| last.epoch + 1);
         let before = self.commit_log.next_epoch();
         self.commit_log.extend(records);
@@ -247,6 +254,7 @@ impl Coordinator {
         self.now = now;
         self.detector.observe(now, &self.run.placement);
         self.run.knows_latest = self.run.knows_latest || self.has_witnesses();
+        self.run.may_have_rival = self.may_have_rival();
         let request = match self.stored.clone() {
             None => Some(Request::Load),
             Some(stored) => {

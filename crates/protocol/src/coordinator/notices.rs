@@ -49,7 +49,7 @@ impl Coordinator {
         }
         // A commit that is under way may have counted on their copies.
         let committing = match &self.request {
-            Some(Request::Commit(_, records)) => records.last().map_or(0, |last| last.epoch + 1),
+            Some(Request::Commit(_, commit)) => commit.records.last().map_or(0, |last| last.epoch + 1),
             _ => 0,
         };
         let (committed, keeping) = (self.commit_log.next_epoch().max(committing), self.keeping());

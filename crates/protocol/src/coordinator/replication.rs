@@ -67,6 +67,9 @@ impl Coordinator {
                 self.tasks.entry(machine).or_default().discard_local.push(epoch);
             }
         }
+        if self.must_remake_initial() {
+            self.assign_copies(0, &Source::Submitter);
+        }
     }
 
     /// The holders of `epoch`, or else local shards. A disk that may hang is asked only if the others will not do.

@@ -1,0 +1,221 @@
+//! Which epoch a command is told is the latest saved one. [`Answers::saved`] is the only function that says.
+//!
+//! | the run | its latest epoch | who may say so |
+//! |---|---|---|
+//! | has nodes at work | the one that the coordinator has published, by a fenced write to etcd | a coordinator, or all machines |
+//! | has none | the last that was committed, which it goes on from | a coordinator, or enough machines |
+//! | keeps its stores in its folder | the last record there, since that folder is read without any agent | the same |
+//!
+//! With fewer answers, a command is told only [`Saved::AtLeast`]. It never writes anything.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use stratum_base::timeouts::{HEARTBEAT, SILENCE};
+
+use crate::{Epoch, Goal, Heartbeat, Machine, NodesState, Part, Phase, RunSpec, RunState};
+
+/// What is known of a run's latest saved epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Saved {
+    /// Nobody can have been told of a later one before the question was asked.
+    Exactly(Epoch),
+    /// Machines that have not answered may know of a later one.
+    AtLeast(Epoch),
+}
+
+impl Saved {
+    /// `epoch` is saved, and may be known to be the latest.
+    pub fn new(epoch: Epoch, is_latest: bool) -> Self {
+        if is_latest { Self::Exactly(epoch) } else { Self::AtLeast(epoch) }
+    }
+
+    /// An epoch that is surely saved.
+    pub fn epoch(self) -> Epoch {
+        let (Self::Exactly(epoch) | Self::AtLeast(epoch)) = self;
+        epoch
+    }
+
+    /// Whether that is the latest.
+    pub fn is_latest(self) -> bool {
+        matches!(self, Self::Exactly(_))
+    }
+}
+
+/// Where a command stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Vantage {
+    /// In the run's folder, which lists every machine that `stratum train` has seen.
+    Folder,
+    /// It has only the credentials.
+    Joined,
+    /// Likewise, and the machines keep their stores in the run's folder.
+    JoinedToMirrors,
+}
+
+/// What a run's agents have said since a command began to ask.
+#[derive(Debug, Default)]
+pub struct Answers {
+    /// The machines that were asked.
+    pub asked: BTreeSet<Machine>,
+    /// The latest of each that has answered.
+    pub heartbeats: BTreeMap<Machine, Heartbeat>,
+    /// Whether one of them has heard both etcd and its coordinator since the call began.
+    has_fresh_word: bool,
+    /// Whether one has also had every record from a coordinator that knows the latest epoch.
+    are_led: bool,
+    /// No later epoch was committed when the call began, for all that they know. A reader does not chase a run beyond it.
+    committed_before: Epoch,
+    /// When each last ended a long wait. It may have been frozen until then, and its clock skips such a pause.
+    woke: BTreeMap<Machine, Duration>,
+}
+
+impl Answers {
+    /// Takes in what came of a question, which was asked and answered so long after the call began.
+    pub fn hear(&mut self, machine: &Machine, heartbeat: Option<Heartbeat>, wait: Range<Duration>) {
+        if wait.end - wait.start >= 2 * HEARTBEAT {
+            self.woke.insert(machine.clone(), wait.end);
+        }
+        let Some(heartbeat) = heartbeat else { return };
+        // A heartbeat for a command rounds these silences down, and leaves out those under a beat.
+        let leaderless = leaderless_for(&heartbeat).max(HEARTBEAT) + HEARTBEAT / 2;
+        let awake = wait.start.saturating_sub(self.woke.get(machine).copied().unwrap_or_default());
+        let word = heartbeat.run.as_ref().filter(|_| leaderless <= awake);
+        // One that lags far behind is not sent the newest records.
+        let is_led = word.is_some_and(|run| run.knows_latest && run.saved < Some(heartbeat.stored.known));
+        let is_news = self.heartbeats.get(machine).is_none_or(|it| !has_caught_up(it));
+        if is_news || (is_led && !self.are_led) {
+            self.committed_before = self.committed_before.max(heartbeat.stored.known.saturating_sub(1));
+        }
+        self.has_fresh_word |= word.is_some();
+        self.are_led |= is_led;
+        self.heartbeats.insert(machine.clone(), heartbeat);
+    }
+
+    /// The latest saved epoch of the run whose newest assignment is `spec`. The command knows of `floor` by itself.
+    pub fn saved(&self, spec: &RunSpec, floor: Epoch, vantage: Vantage) -> Saved {
+        let published = self.highest(|it| it.saved).max(floor).max(spec.reported.unwrap_or(0));
+        let (epoch, is_vouched_for) = match self.base_of_training(spec) {
+            // The folder may or may not have a record that is still being written.
+            _ if vantage == Vantage::JoinedToMirrors => {
+                (self.highest(|it| it.stored.synced.checked_sub(1)), false)
+            }
+            Some(base) => (base, self.has_fresh_word || self.remember_all(spec)),
+            None => (self.committed(), true),
+        };
+        let epoch = epoch.max(published);
+        let is_settled = is_vouched_for || epoch >= self.committed_before;
+        let is_current = self.heartbeats.values().all(|it| it.assignment <= spec.id);
+        Saved::new(epoch, is_settled && is_current && self.are_enough(spec, vantage))
+    }
+
+    /// The epoch that the nodes started from, if they train. After a blackout etcd may still hold such a generation.
+    fn base_of_training(&self, spec: &RunSpec) -> Option<Epoch> {
+        let run = self.run()?;
+        let Phase::Running { base, .. } = run.phase else { return None };
+        let is_a_pass = matches!(spec.goal, Goal::Predict(_))
+            && self.heartbeats.values().any(|it| it.assignment == spec.id);
+        let mut workers = self.workers().peekable();
+        let is_deserted = workers.peek().is_some() && !workers.any(|it| has_lived_through(it, run));
+        (!is_a_pass && !is_deserted).then_some(base)
+    }
+
+    /// Whether every machine has answered, and no worker has forgotten what it was told in this generation.
+    fn remember_all(&self, spec: &RunSpec) -> bool {
+        self.silent(spec).is_empty()
+            && self.run().is_some_and(|run| self.workers().all(|it| has_lived_through(it, run)))
+    }
+
+    /// Whether they know of every epoch that anybody can have been told of before the call began.
+    ///
+    /// Its record is in etcd and on `copies` machines. So it is enough to have heard etcd's coordinator, or every machine,
+    /// or all but fewer than `copies` if those have caught up. The last is no proof if the silent ones may have found
+    /// newcomers and gone on with them. Only `stratum train` can give a minority the quorum for that.
+    pub fn are_enough(&self, spec: &RunSpec, vantage: Vantage) -> bool {
+        let unread = self.heartbeats.values().filter(|it| it.stored.is_partial).count();
+        let silent = self.silent(spec).len() + unread;
+        let is_too_soon = |it: &Heartbeat| leaderless_for(it) < spec.patience(&Default::default()) + SILENCE;
+        let are_the_run = vantage == Vantage::Folder
+            || silent < self.heartbeats.len()
+            || self.heartbeats.values().any(is_too_soon);
+        let has_all_records = !self.heartbeats.is_empty() && self.have_all_caught_up();
+        // Only the run's folder knows whether the user has founded another etcd beyond a cut.
+        let is_unrivalled = self.run().is_some_and(|run| !run.may_have_rival)
+            || (vantage != Vantage::Joined && self.heartbeats.values().any(|it| it.assignment == spec.id));
+        (self.are_led && is_unrivalled)
+            || silent == 0
+            || (silent < spec.copies && has_all_records && are_the_run)
+    }
+
+    fn highest(&self, epoch_of: impl Fn(&Heartbeat) -> Option<Epoch>) -> Epoch {
+        self.heartbeats.values().filter_map(epoch_of).max().unwrap_or(0)
+    }
+
+    fn workers(&self) -> impl Iterator<Item = &Heartbeat> {
+        self.run().into_iter().flat_map(|run| &run.placement).filter_map(|it| self.heartbeats.get(it))
+    }
+
+    /// The latest epoch that they know to be committed. It has all its copies.
+    pub fn committed(&self) -> Epoch {
+        self.highest(|it| it.stored.known.checked_sub(1))
+    }
+
+    /// The newest word of any coordinator, under the newest assignment.
+    pub fn run(&self) -> Option<&RunState> {
+        let newest = self.heartbeats.values().map(|it| it.assignment).max()?;
+        let current = self.heartbeats.values().filter(|it| it.assignment == newest);
+        current.filter_map(|it| it.run.as_deref()).max_by_key(|run| run.version())
+    }
+
+    /// The machines that are known and have not answered, but for those that the user has named as gone.
+    pub fn silent(&self, spec: &RunSpec) -> Vec<Machine> {
+        let placed = self.run().into_iter().flat_map(|run| &run.placement);
+        let known =
+            BTreeSet::from_iter(self.asked.iter().chain(&spec.machines).chain(&spec.others).chain(placed));
+        known
+            .into_iter()
+            .filter(|it| !self.heartbeats.contains_key(it) && !spec.gone.contains(it))
+            .cloned()
+            .collect()
+    }
+
+    /// Whether any has heard etcd's coordinator since the call began, and so knows all that was committed before.
+    pub fn are_led(&self) -> bool {
+        self.are_led
+    }
+
+    /// Whether any of them has heard a coordinator since it started, and so does not speak from an old disk.
+    pub fn any_has_caught_up(&self) -> bool {
+        self.heartbeats.values().any(has_caught_up)
+    }
+
+    /// Whether all have.
+    pub fn have_all_caught_up(&self) -> bool {
+        self.heartbeats.values().all(has_caught_up)
+    }
+
+    /// Whether they have the etcd that elects a coordinator, so that one is about to speak.
+    pub fn can_elect(&self) -> bool {
+        self.heartbeats.values().any(|it| has_caught_up(it) && it.silence_of(&Part::Etcd) < SILENCE)
+    }
+
+    /// Whether one of them has nodes at work, and has had etcd and a coordinator within the last `span`.
+    pub fn have_worked_within(&self, span: Duration) -> bool {
+        let has_worked =
+            |it: &Heartbeat| it.nodes == NodesState::Running && !it.is_just_back && leaderless_for(it) < span;
+        self.heartbeats.values().any(has_worked)
+    }
+}
+
+fn has_lived_through(heartbeat: &Heartbeat, run: &RunState) -> bool {
+    heartbeat.first_generation.is_some_and(|first| first < run.generation)
+}
+
+fn has_caught_up(heartbeat: &Heartbeat) -> bool {
+    heartbeat.knows_latest && heartbeat.highest_generation > 0
+}
+
+fn leaderless_for(heartbeat: &Heartbeat) -> Duration {
+    heartbeat.silence_of(&Part::Etcd).max(heartbeat.silence_of(&Part::Coordinator))
+}

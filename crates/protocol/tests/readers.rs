@@ -1,0 +1,231 @@
+//! What a command is told of the latest saved epoch, given who answers it.
+
+use std::time::Duration;
+
+use stratum_base::timeouts::{HEARTBEAT, PROMPT};
+use stratum_protocol::saved::Saved::{self, AtLeast, Exactly};
+use stratum_protocol::saved::{Answers, Vantage};
+use stratum_protocol::*;
+
+fn spec(machines: &str) -> RunSpec {
+    RunSpec { copies: 2, machines: machines.split(' ').map(Machine::from).collect(), ..RunSpec::default() }
+}
+
+/// Just started, from a disk whose last record is of `epoch`.
+fn restarted(epoch: Epoch) -> Heartbeat {
+    Heartbeat { stored: Stored { known: epoch + 1, ..Stored::default() }, ..Heartbeat::default() }
+}
+
+/// Has committed one epoch more than the coordinator has published, and last heard of it `seconds` ago.
+fn training(saved: Epoch, seconds: u64) -> Heartbeat {
+    let (phase, placement) = (Phase::Running { base: 0, released: saved }, spec("a b").machines);
+    let run = RunState { generation: 2, phase, placement, knows_latest: true, ..RunState::default() };
+    Heartbeat {
+        run: Some(run.into()),
+        silences: vec![(Part::Etcd, Duration::from_secs(seconds))],
+        nodes: NodesState::Running,
+        saved: Some(saved),
+        first_generation: Some(1),
+        highest_generation: 2,
+        knows_latest: true,
+        ..restarted(saved + 1)
+    }
+}
+
+/// All that is committed has been published.
+fn in_an_epoch(saved: Epoch, seconds: u64) -> Heartbeat {
+    Heartbeat { stored: restarted(saved).stored, ..training(saved, seconds) }
+}
+
+fn told(mut heartbeat: Heartbeat, change: impl Fn(&mut RunState)) -> Heartbeat {
+    heartbeat.run.iter_mut().for_each(|run| change(std::sync::Arc::make_mut(run)));
+    heartbeat
+}
+
+fn without_nodes(heartbeat: Heartbeat) -> Heartbeat {
+    Heartbeat { nodes: NodesState::Preparing, ..heartbeat }
+}
+
+fn hearing(asked: Duration, heartbeats: &[(&str, Heartbeat)]) -> Answers {
+    let mut answers = Answers::default();
+    heartbeats.iter().for_each(|(name, it)| answers.hear(&(*name).into(), Some(it.clone()), asked..asked));
+    answers
+}
+
+fn latest(machines: &str, heartbeats: &[(&str, Heartbeat)]) -> Saved {
+    hearing(PROMPT, heartbeats).saved(&spec(machines), 0, Vantage::Joined)
+}
+
+#[test]
+fn one_machine_is_believed_only_if_it_has_heard_etcd_since_the_call_began() {
+    let at_once = hearing(Duration::ZERO, &[("a", in_an_epoch(7, 0))]);
+    assert_eq!(at_once.saved(&spec("a b c"), 0, Vantage::Joined), AtLeast(7));
+    assert_eq!(latest("a b c", &[("a", in_an_epoch(7, 0))]), Exactly(7));
+    assert_eq!(latest("a b c", &[("a", in_an_epoch(7, 4))]), AtLeast(7));
+}
+
+#[test]
+fn a_machine_that_wakes_during_the_call_has_not_yet_heard_etcd() {
+    let (mut answers, a) = (Answers::default(), Machine::from("a"));
+    answers.hear(&a, None, Duration::ZERO..2 * HEARTBEAT);
+    for (beats, expected) in [(3, AtLeast(7)), (4, Exactly(9))] {
+        answers.hear(&a, Some(in_an_epoch(expected.epoch(), 0)), beats * HEARTBEAT..beats * HEARTBEAT);
+        assert_eq!(answers.saved(&spec("a b c"), 0, Vantage::Folder), expected);
+    }
+}
+
+#[test]
+fn disks_that_may_be_old_are_believed_only_all_together() {
+    let [a, b, c] = [("a", restarted(3)), ("b", restarted(0)), ("c", restarted(9))];
+    assert_eq!(latest("a b c", &[a.clone(), b.clone()]), AtLeast(3));
+    assert_eq!(latest("a b c", &[a, b, c]), Exactly(9));
+}
+
+#[test]
+fn a_record_counts_where_nobody_can_remember_that_it_was_announced() {
+    let after_blackout = Heartbeat { first_generation: Some(2), ..without_nodes(training(7, 0)) };
+    assert_eq!(latest("a b c", &[("a", after_blackout)]), Exactly(8));
+    assert_eq!(latest("a b c", &[("b", training(7, 0)), ("c", training(7, 0))]), Exactly(7));
+}
+
+#[test]
+fn a_coordinator_that_is_cut_off_or_restarted_may_have_published_what_was_committed() {
+    let [a, b, c] = ["a", "b", "c"].map(|name| (name, training(7, 4)));
+    assert_eq!(latest("a b c", &[a.clone(), c.clone()]), AtLeast(7));
+    assert_eq!(latest("a b c", &[a.clone(), ("b", restarted(8)), c.clone()]), AtLeast(7));
+    assert_eq!(latest("a b c", &[a, b, c]), Exactly(7));
+}
+
+#[test]
+fn its_successor_has_read_whether_it_did() {
+    for published in [7, 8] {
+        let led =
+            |name| (name, Heartbeat { saved: Some(published), ..told(training(7, 0), |run| run.term = 1) });
+        assert_eq!(latest("a b c", &["a", "c"].map(led)), Exactly(published));
+    }
+}
+
+#[test]
+fn a_commit_is_not_given_in_a_stall_once_the_nodes_have_stopped() {
+    assert_eq!(latest("a b c", &["a", "c"].map(|name| (name, without_nodes(training(7, 0))))), Exactly(7));
+}
+
+/// A known issue: the run has given `b` up, and prepares to start from epoch 8, which it has yet to publish.
+#[test]
+#[should_panic(expected = "it is given in the stall")]
+fn nor_once_the_generation_has_ended() {
+    let ended = |name| (name, told(training(7, 0), |run| run.phase = Phase::Preparing { base: 8 }));
+    assert_eq!(latest("a b c", &["a", "c"].map(ended)), Exactly(7), "it is given in the stall");
+}
+
+#[test]
+fn an_epoch_that_was_given_between_generations_stands_in_the_next() {
+    let next = told(training(7, 0), |run| run.phase = Phase::Running { base: 8, released: 7 });
+    assert_eq!(latest("a b c", &[("a", next)]), Exactly(8));
+}
+
+#[test]
+fn a_spare_that_answers_first_does_not_make_a_committed_epoch_the_latest() {
+    let spare = ("spare", Heartbeat { first_generation: Some(2), ..without_nodes(training(7, 0)) });
+    assert_eq!(latest("a b", std::slice::from_ref(&spare)), Exactly(7));
+    assert_eq!(latest("a b", &[spare, ("a", training(7, 0))]), Exactly(7));
+}
+
+#[test]
+fn a_reader_does_not_chase_a_run_that_is_always_one_commit_ahead() {
+    let answers =
+        hearing(Duration::ZERO, &[("a", training(7, 0)), ("c", training(7, 0)), ("a", training(8, 0))]);
+    assert_eq!(answers.saved(&spec("a b c"), 0, Vantage::Joined), Exactly(8));
+}
+
+#[test]
+fn no_answer_goes_back_whichever_machines_two_calls_reach() {
+    let published_on_b = [training(7, 4), in_an_epoch(8, 4), training(7, 4), without_nodes(training(7, 4))];
+    let succeeded = [in_an_epoch(8, 0), in_an_epoch(8, 4), training(7, 4), without_nodes(in_an_epoch(8, 0))];
+    let held_up = |seconds| [0, 1, 2, 3].map(|_| training(7, seconds));
+    let known_to_b = [in_an_epoch(7, 4), training(7, 4), in_an_epoch(7, 4), without_nodes(in_an_epoch(7, 4))];
+    let with_a_spare = [training(7, 0), training(7, 0), training(7, 0), without_nodes(training(7, 0))];
+    let handed_on = [training(7, 0), training(7, 4), training(7, 0), training(7, 0)];
+    for state in [handed_on, published_on_b, succeeded, held_up(0), held_up(4), known_to_b, with_a_spare] {
+        for machines in ["a b", "a b c", "a b c d"] {
+            let agents = Vec::from_iter(machines.split(' ').zip(state.clone()));
+            let answer = |bits: usize| {
+                let reached = (0..agents.len()).filter(|at| bits >> at & 1 == 1).map(|at| agents[at].clone());
+                let reached = Vec::from_iter(reached);
+                let must_know = reached.len() == agents.len()
+                    || reached.iter().any(|(_, it)| it.is_led())
+                    || (reached.len() + 1 == agents.len()
+                        && reached.iter().all(|(_, it)| it.stored.known == 8));
+                let saved = latest(machines, &reached);
+                assert!(saved.is_latest() || !must_know, "{reached:?} refused");
+                saved
+            };
+            let answers = Vec::from_iter((1..1 << agents.len()).map(answer));
+            let highest = answers.iter().map(|it| it.epoch()).max().filter(|it| (7..=8).contains(it));
+            assert!(answers.iter().all(|it| !it.is_latest() || Some(it.epoch()) == highest), "{state:?}");
+        }
+    }
+}
+
+fn all_synced(mut heartbeat: Heartbeat) -> Heartbeat {
+    heartbeat.stored.synced = heartbeat.stored.known;
+    heartbeat
+}
+
+/// What `--join` gives for a run under Slurm.
+fn latest_of_a_mirrored_run(heartbeats: &[(&str, Heartbeat)]) -> Saved {
+    hearing(PROMPT, heartbeats).saved(&spec("a b c"), 0, Vantage::JoinedToMirrors)
+}
+
+#[test]
+fn the_agents_give_no_older_epoch_than_their_mirrors() {
+    let (recorded, latest) =
+        (|| all_synced(training(7, 0)), |a, c| latest_of_a_mirrored_run(&[("a", a), ("c", c)]));
+    assert_eq!(latest(recorded(), recorded()), Exactly(8));
+    assert_eq!(latest(training(7, 0), recorded()), Exactly(8));
+    assert_eq!(latest(in_an_epoch(7, 0), in_an_epoch(7, 0)), Exactly(7));
+}
+
+#[test]
+fn a_record_that_is_being_written_may_or_may_not_be_in_the_mirrors() {
+    for seconds in [0, 4] {
+        assert_eq!(
+            latest_of_a_mirrored_run(&["a", "c"].map(|name| (name, training(7, seconds)))),
+            AtLeast(7)
+        );
+    }
+}
+
+#[test]
+fn a_coordinator_that_only_the_reader_reaches_counts_though_it_answers_last() {
+    let unled = || all_synced(in_an_epoch(7, 4));
+    for (on_b, expected) in [(all_synced(training(7, 4)), Exactly(8)), (training(7, 4), AtLeast(7))] {
+        assert_eq!(latest_of_a_mirrored_run(&[("a", unled()), ("c", unled()), ("b", on_b)]), expected);
+    }
+}
+
+#[test]
+fn a_newcomer_that_hears_the_coordinator_is_not_believed_until_it_has_the_records() {
+    let joined =
+        |known| Heartbeat { saved: Some(700), ..told(without_nodes(known), |run| run.saved = Some(700)) };
+    assert_eq!(latest("a b c", &[("new", joined(in_an_epoch(200, 0)))]), AtLeast(700));
+    assert_eq!(latest("a b c", &[("new", joined(training(700, 0)))]), Exactly(700));
+}
+
+#[test]
+fn one_of_a_pair_is_believed_until_it_may_have_been_replaced() {
+    assert_eq!(latest("a b", &[("a", in_an_epoch(7, 10))]), Exactly(7));
+    assert_eq!(latest("a b", &[("a", in_an_epoch(7, 30))]), AtLeast(7));
+}
+
+#[test]
+fn a_coordinator_that_a_new_etcd_may_have_left_behind_is_believed_only_in_the_folder() {
+    let answers = hearing(
+        PROMPT,
+        &["a", "b"].map(|name| (name, told(in_an_epoch(7, 0), |run| run.may_have_rival = true))),
+    );
+    let (old, new) = (spec("a b c d"), RunSpec { id: AssignmentId(1), ..spec("c d") });
+    assert_eq!(answers.saved(&old, 0, Vantage::Joined), AtLeast(7));
+    assert_eq!(answers.saved(&old, 0, Vantage::Folder), Exactly(7));
+    assert_eq!(answers.saved(&new, 0, Vantage::Folder), AtLeast(7));
+}

@@ -9,6 +9,7 @@ import pytest
 import graphs
 from faults import status
 from harness import Job, Run, grid, wait_until
+from test_foreign_runs import edit_assignment
 from test_passes import end, job_by_hand, join
 from test_recompute import forge
 
@@ -72,7 +73,8 @@ def test_the_mark_is_on_the_machines_too(lab):
     lab.export(credentials, *place, "--epoch", 4)
 
 
-def test_the_epoch_before_a_wrong_one_is_collected_however_late_the_check(lab):
+@pytest.mark.parametrize("is_older_folder", [False, True])
+def test_the_epoch_before_a_wrong_one_is_collected_however_late_the_check(lab, is_older_folder):
     job = job_by_hand(lab, epochs=12, batches_per_epoch=30, recompute_every=8, keep_epochs=2)
     train = lab.start("train", job.update(training={"eval_every": 0}))
     agents = join(lab, job, train, "ab")
@@ -81,8 +83,26 @@ def test_the_epoch_before_a_wrong_one_is_collected_however_late_the_check(lab):
     train.wait()
     wait_until("the end", lambda: status(lab, job.run)["state"] == "finished")
     verdict = {"epoch": 8, "base": 7, "same": False, "attempts": 2, "partitions": 1, "stages": 1}
-    with (job.run.folder / "events.jsonl").open("a") as log:
-        print(json.dumps({"time": time.time(), "event": "recomputed"} | verdict), file=log)
+    if is_older_folder:
+        edit_assignment(job.run, lambda it: it.pop("state"))
+        with (job.run.folder / "events.jsonl").open("a") as log:
+            print(json.dumps({"time": time.time(), "event": "recomputed"} | verdict), file=log)
+    else:
+        edit_assignment(job.run, lambda it: it["state"].update(last_check=verdict))
     assert "--from" in lab.stratum("train", job, code=1).stderr
     end(*agents)
     lab.export(job.run, "--epoch", 7)
+    (job.run.folder / "events.jsonl").unlink()
+    assert "epoch 8 DIFFERS" in lab.stratum("export", job.run, lab.fresh("weights"), code=1).stderr
+
+
+@pytest.mark.parametrize("is_older_folder", [False, True])
+def test_checks_that_were_made_are_known_without_the_log(lab, is_older_folder):
+    job = lab.job(lab.dataset(graphs.messy()), training={"recompute_every": 5}, **grid(2, 1))
+    run = lab.train(job)
+    if is_older_folder:
+        edit_assignment(run, lambda it: it.pop("state"))
+        lab.train(job.update(training={"epochs": 7}))
+    assert [it["epoch"] for it in run.events("recomputed")] == [5]
+    (run.folder / "events.jsonl").unlink()
+    assert status(lab, run).items() >= {"state": "finished", "reason": None}.items()

@@ -114,11 +114,11 @@ impl Progress {
             News::Event(Event::Saved(record)) => self.saved(record),
             News::Event(Event::Resumed(epoch)) => self.say(&format!("resumed after epoch {epoch}")),
             News::Event(Event::Stalled(stall)) => self.say(&match stall.unreachable.len() {
-                0 => format!("stalled: {}", stall.reason),
+                0 => format!("stalled: {stall}"),
                 1..=MOST_NODES_NAMED => {
-                    format!("stalled: {} (unreachable nodes: {})", stall.reason, listed(&stall.unreachable))
+                    format!("stalled: {stall} (unreachable nodes: {})", listed(&stall.unreachable))
                 }
-                many => format!("stalled: {} ({many} unreachable nodes)", stall.reason),
+                many => format!("stalled: {stall} ({many} unreachable nodes)"),
             }),
             News::Event(Event::Repaired(epoch, machine)) => {
                 self.say(&format!("machine {machine} has restored its copy of epoch {epoch}"))

@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 use stratum_base::{bad_input, warn};
 use stratum_graph::testing::InMemoryGraph;
 use stratum_graph::{Labels, Meta};
-use stratum_job::{Job, ModelSpec, OptimizerKind, OptimizerSpec, Precision, TrainingSpec, WeightDecay};
+use stratum_job::{Job, ModelSpec, OptimizerSpec, Precision, TrainingSpec, WeightDecay};
 use stratum_model::shard::{self, Snapshot};
-use stratum_model::{Init, Model, Op, OpNode, Reference, Role, Tape, Unary, spares_frozen};
+use stratum_model::{Init, Model, Op, Reference, Role, Tape, spares_frozen};
 use stratum_protocol::{Goal, Training};
 use stratum_wire::Credentials;
 use xxhash_rust::xxh3::Xxh3;
@@ -145,7 +145,8 @@ impl Arithmetic {
                 (self.spares_winners, self.spares_frozen) != (earlier.spares_winners, earlier.spares_frozen)
                     || self.is_comparable_with(earlier) && self.weights_sha256 != earlier.weights_sha256
             }
-            None => self.spares_frozen || had_other_bits_before_trials(earlier),
+            // Only built-in models are known to have kept their bits.
+            None => self.spares_frozen || earlier.job.model.graph.is_some(),
         };
         let had_one_digit = earlier.job.training.precision == Precision::Int8 && !earlier.model.two_digits;
         if differs || had_one_digit {
@@ -184,19 +185,6 @@ fn regrouped(optimizer: &OptimizerSpec) -> OptimizerSpec {
     }
     optimizer.adamw.iter_mut().for_each(|group| group.params.clear());
     optimizer
-}
-
-/// Whether the job has any of the operations whose bits changed in the build that first recorded a trial.
-fn had_other_bits_before_trials(Subject { job, model, .. }: &Subject) -> bool {
-    let has_changed = |node: &OpNode| {
-        let mut in_message = node.with_inner().skip(1);
-        let in_message = in_message.any(|inner| match inner.op {
-            Op::Map(Unary::Exp) => job.training.precision == Precision::Int8,
-            _ => job.optimizer.kind == OptimizerKind::Muon,
-        });
-        in_message || node.uneven || matches!(node.op, Op::Attend(_))
-    };
-    job.model.graph.is_some() && Tape::new(model, job.training.precision).nodes.iter().any(has_changed)
 }
 
 /// What an agent must have checked before it trains for `assignment`, unless its very build has issued that.

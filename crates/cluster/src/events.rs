@@ -17,7 +17,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use stratum_base::{NodeId, lock};
 use stratum_protocol::monitor::{self, Told};
-use stratum_protocol::{Epoch, Facts, Machine, Record, Scores, Stall};
+use stratum_protocol::{Epoch, Facts, Machine, Record, Remedy, Scores, Stall};
 
 pub(crate) use self::claims::merge_claims;
 use self::claims::{Claim, read_from, whole_lines};
@@ -52,7 +52,13 @@ pub enum Event {
         weights_sha256: String,
         machines: Vec<Machine>,
     },
-    Stalled(Stall),
+    /// Its reason has the words of the remedies too.
+    Stalled {
+        #[serde(flatten)]
+        stall: Stall,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        remedies: Vec<Remedy>,
+    },
     Resumed {
         epoch: Epoch,
     },
@@ -102,11 +108,16 @@ impl Event {
         Self::EpochSaved { epoch, facts, weights_sha256, machines }
     }
 
+    pub fn stalled(mut stall: Stall) -> Self {
+        stall.reason = stall.to_string();
+        Self::Stalled { remedies: std::mem::take(&mut stall.remedies), stall }
+    }
+
     /// The line for what a monitor tells, unless that is the end of an assignment.
     pub(crate) fn told(event: &monitor::Event) -> Option<Self> {
         match event.clone() {
             monitor::Event::Saved(record) => Some(Self::saved(&record)),
-            monitor::Event::Stalled(stall) => Some(Self::Stalled(stall)),
+            monitor::Event::Stalled(stall) => Some(Self::stalled(stall)),
             monitor::Event::Resumed(epoch) => Some(Self::Resumed { epoch }),
             monitor::Event::Repaired(epoch, machine) => Some(Self::CopyRepaired { epoch, machine }),
             monitor::Event::Finished(_) | monitor::Event::Failed(_) => None,
@@ -181,14 +192,16 @@ pub struct LogState {
     pub told: Told,
     /// The latest epochs of the present plan, each with its seconds.
     pub recent: VecDeque<(Epoch, f64)>,
-    /// What has been told of a stall that has not ended.
-    pub stalls: Vec<Stall>,
-    /// Whether the last of those is a machine's word, and so may not be ended when the stall is.
+    /// The machines that the present stall has offered to redo lost epochs without.
+    pub offered_up: Vec<Machine>,
+    /// The last word of that stall.
+    pub stall: Option<Stall>,
+    /// Whether that is a machine's word, and so may not be ended when the stall is.
     pub is_witnessed: bool,
     /// The event that ended the run, unless it has been started again since.
     pub ending: Option<Event>,
     /// The latest epoch that was trained again.
-    pub recomputed: Option<Recomputed>,
+    pub(crate) recomputed: Option<Recomputed>,
     /// When its last line was written, in Unix seconds. A write that a full disk refuses changes the file's own time.
     pub last_time: Option<f64>,
     /// How long the log was after its last word of progress.
@@ -202,16 +215,6 @@ pub struct LogState {
 }
 
 impl LogState {
-    /// The epoch of the last check that was made, or 0.
-    pub(crate) fn checked(&self) -> Epoch {
-        self.recomputed.map_or(0, |verdict| verdict.epoch)
-    }
-
-    /// Up to where nothing need be kept for checks. A wrong epoch needs its base, which is the way back.
-    pub(crate) fn cleared(&self) -> Epoch {
-        self.recomputed.map_or(0, |verdict| if verdict.same { verdict.epoch } else { verdict.base })
-    }
-
     /// Reads a log. One that is missing is empty.
     pub fn read(path: &Path) -> io::Result<Self> {
         let (mut state, mut line, mut last) = (Self::default(), Vec::new(), Vec::new());
@@ -226,7 +229,7 @@ impl LogState {
             state.bytes += line.len() as u64;
             if let Ok(event) = serde_json::from_slice(&line) {
                 state.take(&event);
-                state.is_witnessed |= matches!(event, Event::Stalled(_)) && witnessed(&line).is_some();
+                state.is_witnessed |= matches!(event, Event::Stalled { .. }) && witnessed(&line).is_some();
                 if matches!(event, Event::EpochSaved { .. } | Event::Resumed { .. }) {
                     state.progress_bytes = state.bytes;
                 }
@@ -262,14 +265,19 @@ impl LogState {
             Event::Replanned { .. } => self.recent.clear(),
             Event::CopyRepaired { .. } | Event::NotRecomputed { .. } => {}
             Event::Recomputed(verdict) => self.recomputed = Some(*verdict),
-            Event::Stalled(stall) => self.stalls.push(stall.clone()),
-            Event::Resumed { .. } => self.stalls.clear(),
+            Event::Stalled { stall, remedies } => {
+                self.stall = Some(stall.clone());
+                if remedies.contains(&Remedy::RedoLostEpochs) {
+                    self.offered_up.extend_from_slice(&stall.machines);
+                }
+            }
+            Event::Resumed { .. } => (self.stall, self.offered_up) = Default::default(),
             Event::Finished { .. } | Event::Stopped { .. } | Event::Failed { .. } => {
                 self.ending = Some(event.clone())
             }
         }
-        self.told.stalled = !self.stalls.is_empty();
-        self.is_witnessed &= !matches!(event, Event::Stalled(_) | Event::Resumed { .. });
+        self.told.stalled = self.stall.is_some();
+        self.is_witnessed &= !matches!(event, Event::Stalled { .. } | Event::Resumed { .. });
     }
 }
 
@@ -368,7 +376,7 @@ impl Tail {
         let theirs = whole_lines(&added);
         written.bytes += theirs.len() as u64;
         if let Some(event) = theirs.split_inclusive(|&byte| byte == b'\n').filter_map(witnessed).next_back() {
-            written.owes_resumed = matches!(event, Event::Stalled(_));
+            written.owes_resumed = matches!(event, Event::Stalled { .. });
         }
         let (own, mut after) = (lock(&self.unwritten).clone(), *written);
         let lines = own.split_inclusive(|&byte| byte == b'\n').flat_map(|line| after.admit(line)).collect();
@@ -486,7 +494,7 @@ mod tests {
         let first = Record::after(None, &Default::default(), weights_sha256, machines, facts);
         let saved = |epoch| Event::saved(&Record { epoch, ..first.clone() });
         let stall = Stall::new(stratum_protocol::Cause::Machine, "m0 is silent");
-        let (stalled, resumed) = (Event::Stalled(stall.clone()), |epoch| Event::Resumed { epoch });
+        let (stalled, resumed) = (Event::stalled(stall.clone()), |epoch| Event::Resumed { epoch });
 
         let mut log = Log::open(&path)?;
         for events in [vec![saved(1)], vec![saved(2), saved(3)], vec![resumed(3), saved(4)]] {
@@ -530,7 +538,7 @@ mod tests {
     fn a_command_that_freezes_amid_a_write_keeps_no_witness_from_the_log() -> Result<()> {
         let (_scratch, folder, path) = shared_log()?;
         let (resumed, stopped) = (Event::Resumed { epoch: 0 }, Event::Stopped { epoch: 0 });
-        let stalled = Event::Stalled(Stall::new(stratum_protocol::Cause::Machine, "m0 is silent"));
+        let stalled = Event::stalled(Stall::new(stratum_protocol::Cause::Machine, "m0 is silent"));
         let mut frozen = Log::open(&path)?;
         frozen.add(&resumed);
         {

@@ -23,6 +23,7 @@ mod net;
 mod open_files;
 mod process;
 pub mod run_folder;
+mod run_state;
 mod sealed_json;
 mod solo;
 pub mod status;

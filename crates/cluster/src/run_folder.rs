@@ -8,7 +8,7 @@
 //! plan.json         the plan, as `stratum plan --json` prints it
 //! nodes.json        what each node used in the latest epoch
 //! trace.json        the timeline, if the job asks for one
-//! assignment.json   what the agents were last given
+//! assignment.json   what the agents were last given, whether they have stopped, and the last check
 //! ids.json          how far the ids of assignments have been reserved
 //! credentials/      what every port of the run asks for
 //! machines/NAME/    an emulated machine's own folder, or the mirror of a Slurm machine's store
@@ -44,11 +44,9 @@ use stratum_wire::Credentials;
 use crate::agent::ASSIGNMENT_FILE;
 use crate::assignment::{Assignment, Subject};
 use crate::disk::{self, store_at};
-use crate::events::LogState;
 use crate::process::background;
 use crate::sealed_json::{has_seal, seal, unseal};
 use crate::submit::dismiss_outlived;
-use crate::verdicts::Verdicts;
 
 /// The log of events.
 pub const EVENTS: &str = "events.jsonl";
@@ -370,16 +368,6 @@ impl RunFolder {
         let from_machine = |name: Machine| store_at(self.machine(name.as_str())).load(ASSIGNMENT_FILE).ok();
         let theirs = self.machines().into_iter().filter_map(from_machine);
         theirs.max_by_key(|it: &Assignment| it.spec.id).map_or(own, |found| Ok(Some(found)))
-    }
-
-    /// The marks on wrong epochs, as far as this folder knows. Earlier builds left them in the log alone.
-    pub(crate) fn verdicts(&self) -> Result<Verdicts> {
-        let mut verdicts = Verdicts::default();
-        if let Some(logged) = LogState::read(&self.path(EVENTS))?.recomputed {
-            verdicts.record(logged);
-        }
-        self.assignment()?.inspect(|assignment| verdicts.update(&assignment.verdicts));
-        Ok(verdicts)
     }
 }
 

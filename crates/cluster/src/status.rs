@@ -11,7 +11,7 @@ use stratum_job::{Job, Launcher};
 use stratum_planner::Forecast;
 use stratum_protocol::monitor::Monitor;
 use stratum_protocol::{
-    AssignmentId, Cause, Epoch, Facts, Goal, Heartbeat, Machine, Phase, REDO, Record, RunSpec, Stall,
+    AssignmentId, Cause, Epoch, Facts, Goal, Heartbeat, Machine, Phase, Record, Remedy, RunSpec, Stall,
 };
 
 use crate::archive::{Archive, PROMPT, Place};
@@ -183,7 +183,7 @@ pub fn status(place: &Place) -> Result<Status> {
         epochs: job.as_ref().map(|job| job.training.epochs),
         seconds_left: job.and_then(|job| seconds_left(&archive, &job)),
         unreachable: stall.as_ref().map(|stall| stall.unreachable.clone()).unwrap_or_default(),
-        reason: stall.as_ref().map(|stall| stall.reason.clone()).or(remark),
+        reason: stall.as_ref().map(Stall::to_string).or(remark),
         stall,
         emulated: is_local && archive.folder.has_cluster_machines(),
         is_worth_telling: has_grounds || is_only_a_stall,
@@ -209,7 +209,7 @@ fn awaiting_first_job(place: &Place) -> Option<Status> {
         epochs: None,
         seconds_left: None,
         unreachable: Vec::new(),
-        reason: Some(stall.reason.clone()),
+        reason: Some(stall.to_string()),
         stall: Some(stall),
         emulated: false,
         is_worth_telling: true,
@@ -230,7 +230,7 @@ pub(crate) fn log_untold_stall(folder: &RunFolder, witness: &Machine, are_runnin
         let has_slot =
             archive.assignment.as_ref().is_some_and(|it| placement(&archive, &it.spec).contains(witness));
         Ok(match has_slot.then(|| state(&archive, false)).transpose()? {
-            Some((State::Stalled, Some(stall))) if !seen.told.stalled => Some(Event::Stalled(stall)),
+            Some((State::Stalled, Some(stall))) if !seen.told.stalled => Some(Event::stalled(stall)),
             Some((State::Training, _)) if seen.told.stalled => {
                 Some(Event::Resumed { epoch: seen.told.epoch })
             }
@@ -243,7 +243,7 @@ pub(crate) fn log_untold_stall(folder: &RunFolder, witness: &Machine, are_runnin
 fn unmade_checks(archive: &Archive) -> Option<String> {
     let subject = &archive.assignment.as_ref().filter(|_| archive.is_home)?.standing().subject;
     let (every, checked) =
-        (subject.job.training.recompute_every, archive.log.checked().max(subject.inherited_epoch()));
+        (subject.job.training.recompute_every, archive.state.checked().max(subject.inherited_epoch()));
     (archive.saved.epoch().checked_div(every) > checked.checked_div(every))
         .then(|| "some checks of `recompute_every` have not been made; `stratum train` makes them".into())
 }
@@ -323,7 +323,7 @@ fn state(archive: &Archive, has_ended: bool) -> Result<(State, Option<Stall>)> {
         (Phase::Finished, _) => (State::Finished, None),
         // Agents know one another by name, and Ray gives the name of a host that is away to another.
         (Phase::Failed, Some(stall))
-            if stall.reason.contains(REDO)
+            if stall.remedies.contains(&Remedy::RedoLostEpochs)
                 && assignment.subject.job.cluster.launcher == Launcher::Ray
                 && log.ending.is_none() =>
         {
@@ -340,7 +340,7 @@ fn state(archive: &Archive, has_ended: bool) -> Result<(State, Option<Stall>)> {
 /// The state of a run that a command follows. Its log is believed while it grows. When it does not, the command may be
 /// suspended or its disk full, and the agents are.
 fn followed(archive: &Archive, began: u64) -> Result<(State, Option<Stall>)> {
-    let told = archive.log.stalls.last().cloned();
+    let told = archive.log.stall.clone();
     let by_log = (if told.is_some() { State::Stalled } else { State::Training }, told.clone());
     let is_starting = archive.log.bytes <= began && archive.is_whole;
     let Some(assignment) = archive.assignment.as_ref().filter(|_| !is_starting && is_quiet(&archive.log))

@@ -28,6 +28,7 @@ mod leeway;
 mod message;
 pub mod monitor;
 mod paused;
+mod remedy;
 pub mod saved;
 mod spec;
 mod stall;
@@ -41,6 +42,7 @@ pub use coordinator::Coordinator;
 pub use failure_detector::FailureDetector;
 pub use leeway::{Leeway, Resizing};
 pub use message::*;
+pub use remedy::Remedy;
 pub use spec::{AssignmentId, Epoch, Goal, Leave, Machine, REDO, RunSpec, Training};
 pub use stall::{Cause, Stall, listed};
 

@@ -116,12 +116,10 @@ pub struct Stored {
     /// Epochs of which it has a copy that gives errors of reading. That is no verdict, and it keeps trying.
     pub unreadable: BTreeSet<Epoch>,
     /// Its own nodes' shards of the latest epochs and the best.
-    #[serde(default)]
     pub local: BTreeMap<Epoch, LocalState>,
     /// Whether such errors have kept it from finding all of its copies and records.
     pub is_partial: bool,
     /// Whether a new epoch has kept failing to come.
-    #[serde(default)]
     pub cannot_fetch: bool,
     /// The last few copies that it has restored, each with the count of all so far.
     pub repaired: Vec<(u64, Epoch)>,
@@ -158,33 +156,25 @@ pub struct Heartbeat {
     /// Its host, if it can tell.
     pub location: Option<Location>,
     /// What it had for the run when it last had no nodes. An emulated machine has nothing of its own.
-    #[serde(default)]
     pub room: Option<Room>,
     /// What a coordinator last said, under that assignment.
     pub run: Option<Arc<RunState>>,
     /// What has been silent for a while, and for how long.
     pub silences: Vec<(Part, Duration)>,
     /// How long no work has moved on the machine, or zero if that is only moments.
-    #[serde(default)]
     pub still_for: Duration,
     /// Whether data moves between its nodes and others, or links between them are being made.
-    #[serde(default)]
     pub is_exchanging: bool,
     /// Whether its nodes are making their links, and have made one a moment ago.
-    #[serde(default)]
     pub is_joining: bool,
     /// The nodes that pause again and again, alone or with their agent, and for how long each has since an epoch was last
     /// committed. They need never be late, and hold up no save.
-    #[serde(default)]
     pub crawling: Vec<(NodeId, Duration)>,
     /// The ports of its nodes that do not answer its own calls.
-    #[serde(default)]
     pub walled: Vec<SocketAddr>,
     /// Whether its agent or a node was away a moment ago, for a listener that has not seen that.
-    #[serde(default)]
     pub is_just_back: bool,
     /// Whether it has had notice.
-    #[serde(default)]
     pub is_leaving: bool,
     /// Whether its member of etcd is running, if it has one.
     pub etcd_member: Option<bool>,
@@ -209,13 +199,10 @@ pub struct Heartbeat {
     /// Whether it has that from someone who knew it to be the latest, which no disk can say of itself.
     pub knows_latest: bool,
     /// Whether `saved` takes in the run's log, which has every epoch that was announced.
-    #[serde(default)]
     pub knows_log: bool,
     /// The epoch up to which `recompute_every` needs nothing more, by a submitter's word or for want of room.
-    #[serde(default)]
     pub checked: Epoch,
     /// The first generation that its agent was told of.
-    #[serde(default)]
     pub first_generation: Option<GenerationId>,
     /// The highest generation that it has heard of, under any assignment.
     pub highest_generation: GenerationId,
@@ -383,7 +370,6 @@ pub struct Directive {
     /// Its part in keeping copies.
     pub tasks: Tasks,
     /// Whether it has nothing to wait for, should it have notice.
-    #[serde(default)]
     pub may_leave: bool,
     /// The first epoch of which the coordinator has no record.
     pub known: Epoch,

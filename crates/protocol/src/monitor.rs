@@ -13,7 +13,7 @@ use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, LATE, SILENCE, STANDSTIL
 use crate::paused::PausedRun;
 use crate::{
     Cause, CommitLog, Epoch, Failure, FailureDetector, GenerationId, Goal, Heartbeat, Location, Machine,
-    NodesState, Part, Phase, Record, RunSpec, RunState, Stall, Time, listed,
+    NodesState, Part, Phase, Record, Remedy, RunSpec, RunState, Stall, Time, listed,
 };
 
 /// Something to tell the user.
@@ -50,8 +50,8 @@ struct Report {
     stall: Stall,
     /// The root of what had then been silent for long enough to stall the run by itself.
     root: Option<Cause>,
-    /// All that it said of what the user can do.
-    advice: String,
+    /// The monitor's own remedy, and what the coordinator said.
+    advice: (Option<Remedy>, Option<Stall>),
     /// The latest epoch that was saved by then.
     saved: Epoch,
     /// When it was last found to hold.
@@ -444,8 +444,7 @@ impl Monitor {
         let obstacle = self.obstacle().map(|it| self.translate(it));
         let lasting = Stall::merge(self.lasting_causes().into_iter().chain(obstacle.clone()).collect());
         let root = lasting.as_ref().map(|lasting| lasting.cause);
-        let way_out = self.advice(now);
-        let advice = way_out.clone() + obstacle.as_ref().map_or("", |obstacle| &obstacle.reason);
+        let advice = (self.remedy(now), obstacle.clone());
         let standstill = self.standstill(now).filter(|_| lasting.is_none() && self.failures.is_empty());
         self.last_report.iter_mut().filter(|_| obstacle.is_some()).for_each(|last| last.at = now);
         let is_due = match (&self.last_report, lasting) {
@@ -458,7 +457,7 @@ impl Monitor {
             (Some(last), Some(lasting)) => {
                 lasting.names_more_than(&last.stall)
                     || (lasting.cause != last.stall.cause && root != last.root)
-                    || (!advice.is_empty() && advice != last.advice)
+                    || (advice != (None, None) && advice != last.advice)
             }
             (Some(_), None) => false,
         };
@@ -470,7 +469,7 @@ impl Monitor {
         causes.dedup();
         causes.extend(self.causes(LATE).into_iter().chain(obstacle));
         causes.extend(standstill.filter(|_| causes.is_empty()));
-        let mut stall = Stall::merge(causes).unwrap_or_else(|| match self.detector.late(&self.placement) {
+        let stall = Stall::merge(causes).unwrap_or_else(|| match self.detector.late(&self.placement) {
             late if late.is_empty() => Stall::new(Cause::Process, "the nodes are being started again"),
             late => {
                 let reason =
@@ -478,12 +477,8 @@ impl Monitor {
                 Stall::new(Cause::Process, reason).blaming(late)
             }
         });
-        if stall.cause == Cause::Diverged {
-            stall = stall.adding("A bad machine can cause that, so the epoch is tried once more");
-        }
-        if !way_out.is_empty() {
-            stall = stall.adding(&way_out);
-        }
+        let retry = (stall.cause == Cause::Diverged).then_some(Remedy::Retry);
+        let stall = stall.offering(retry).offering(advice.0.clone());
         // A node that keeps failing in the same way is told of once.
         if self.last_report.as_ref().is_none_or(|last| last.stall != stall) {
             events.push(Event::Stalled(stall.clone()));
@@ -571,8 +566,8 @@ impl Monitor {
         })
     }
 
-    /// What the user can do about a stall that has outlasted `replace_after_seconds`, or nothing.
-    fn advice(&self, now: Time) -> String {
+    /// What the user can do about a stall that has outlasted `replace_after_seconds`.
+    fn remedy(&self, now: Time) -> Option<Remedy> {
         let patience = SILENCE + self.spec.patience(&self.commit_log);
         let mut silences =
             self.detector.present().map(|(_, heartbeat)| heartbeat.silence_of(&Part::Etcd)).peekable();
@@ -580,10 +575,9 @@ impl Monitor {
             && silences.all(|length| length >= patience)
             && now >= self.born + patience
         {
-            return match self.spec.site_etcd {
-                true => "etcd has no quorum. The run goes on when it is back, even empty".into(),
-                false => format!("etcd has no quorum among the machines that answer. {}", self.new_etcd()),
-            };
+            let silent = self.spec.silent(self.detector.known(), |it| self.detector.get(it).is_some());
+            let gone = if silent.len() >= self.fewest_slots() { silent } else { Vec::new() };
+            return Some(if self.spec.site_etcd { Remedy::RestoreEtcd } else { Remedy::NewEtcd { gone } });
         }
         // Nothing tells machines that are lost from those that go on beyond a cut, so the very first report says so.
         let known =
@@ -594,51 +588,22 @@ impl Monitor {
                 .filter(|it| self.detector.unheard_for(it) >= LATE && !self.spec.gone.contains(it)),
         );
         if !self.placement.is_empty() && self.spec.could_run_on(unheard.len()) && !self.is_led(LATE) {
-            return format!(
-                "If it is this host that is cut off, {} may be training, as `stratum status --join` would show",
-                listed(unheard)
-            );
+            return Some(Remedy::AskElsewhere { machines: unheard.into_iter().cloned().collect() });
         }
         // The coordinator may have yet to hear that a machine is back.
         let overdue = Vec::from_iter(self.overdue().iter().filter(|it| !self.detector.has_just_returned(it)));
-        let remedy = |machine| match self.detector.get(machine) {
-            None => ("bring", " back"),
-            Some(heartbeat) if heartbeat.has_sound_disk() => ("let the other machines reach", ""),
-            Some(_) => ("mend or free the disk of", ""),
+        let those = |has_sound_disk| {
+            let is_so =
+                |it: &&Machine| self.detector.get(it).map(Heartbeat::has_sound_disk) == has_sound_disk;
+            overdue.iter().copied().filter(is_so).cloned().collect()
         };
-        let mut remedies = BTreeMap::<_, Vec<_>>::new();
-        overdue.iter().for_each(|&machine| remedies.entry(remedy(machine)).or_default().push(machine));
-        let ways = remedies
-            .into_iter()
-            .map(|((verb, after), machines)| format!("{verb} {}{after}", listed(machines)));
-        match overdue[..] {
-            [] => String::new(),
-            _ => format!("There is no spare: {}, or start `stratum agent` on another machine", listed(ways)),
-        }
+        let [silent, cut_off, bad_disks] = [None, Some(true), Some(false)].map(those);
+        (!overdue.is_empty()).then_some(Remedy::AddMachine { silent, cut_off, bad_disks })
     }
 
     /// The fewest machines that could be saving epochs beyond a cut.
     pub fn fewest_slots(&self) -> usize {
         self.spec.fewest_slots(self.run.as_deref())
-    }
-
-    /// How to go on without etcd's quorum.
-    fn new_etcd(&self) -> String {
-        let silent = self.spec.silent(self.detector.known(), |machine| self.detector.get(machine).is_some());
-        let (care, gone) = match silent.len() >= self.fewest_slots() {
-            true => (
-                format!(
-                    "make sure that no agent runs on {}, which could be training beyond a cut, ",
-                    listed(&silent)
-                ),
-                format!(" --gone {}", silent.join(",")),
-            ),
-            false => Default::default(),
-        };
-        format!(
-            "If its machines come back with their disks, the run goes on by itself. If most of them or their disks are \
-             gone for good, {care}end this command and run `stratum train --new-etcd{gone}`, which loses no saved epoch"
-        )
     }
 
     /// The machines that the coordinator would replace if it had a spare. It says so only while etcd answers it.

@@ -193,14 +193,14 @@ impl RunSpec {
         self.replace_after.unwrap_or(REPLACE_AFTER.max(epoch.unwrap_or_default()))
     }
 
-    /// The names of its machines, and of the `others`, that do not answer.
+    /// Those of its machines, and of the `others`, that do not answer.
     pub fn silent<'a>(
         &'a self,
         others: impl Iterator<Item = &'a Machine>,
         answers: impl Fn(&Machine) -> bool,
-    ) -> Vec<String> {
+    ) -> Vec<Machine> {
         let known = BTreeSet::from_iter(others.chain(&self.machines).chain(&self.others));
-        known.into_iter().filter(|machine| !answers(machine)).map(Machine::to_string).collect()
+        known.into_iter().filter(|machine| !answers(machine)).cloned().collect()
     }
 
     /// The fewest machines that could be saving epochs beyond a cut, given what a coordinator has said of this assignment.

@@ -1,11 +1,11 @@
-//! Why a run is not training, in words for the user.
+//! Why a run is not training.
 
-use std::fmt::Display;
+use std::fmt::{self, Display};
 
 use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
 
-use crate::{Machine, RunSpec};
+use crate::{Machine, Remedy, RunSpec};
 
 /// The kind of a stall. When several show at once, the first in this list is the likely root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,8 +45,11 @@ pub struct Stall {
     pub unreachable: Vec<NodeId>,
     /// The machines to blame.
     pub machines: Vec<Machine>,
-    /// What has happened, and what the user can do about it.
+    /// What has happened, in words that no decision reads.
     pub reason: String,
+    /// What can be done about it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub remedies: Vec<Remedy>,
     /// The batch job that the run waits for, if the stall is Slurm's word.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slurm_job: Option<String>,
@@ -55,7 +58,8 @@ pub struct Stall {
 impl Stall {
     /// A stall that names no node or machine.
     pub fn new(cause: Cause, reason: impl Into<String>) -> Self {
-        Self { cause, unreachable: Vec::new(), machines: Vec::new(), reason: reason.into(), slurm_job: None }
+        let (unreachable, machines, remedies, slurm_job) = Default::default();
+        Self { cause, unreachable, machines, reason: reason.into(), remedies, slurm_job }
     }
 
     /// The same stall, also naming these nodes as unreachable.
@@ -80,9 +84,10 @@ impl Stall {
         self.blaming(machines.iter().copied()).naming(nodes.copied())
     }
 
-    /// The same stall, with a sentence more.
-    pub fn adding(self, sentence: &str) -> Self {
-        Self { reason: format!("{}. {sentence}", self.reason), ..self }
+    /// The same stall, also offering these remedies.
+    pub fn offering(mut self, remedies: impl IntoIterator<Item = Remedy>) -> Self {
+        self.remedies.extend(remedies);
+        self
     }
 
     /// One stall for several. It has the root cause, and names everyone.
@@ -97,7 +102,7 @@ impl Stall {
             } else if told == MOST_REASONS {
                 root.reason = format!("{}; and {} more", root.reason, count - told);
             }
-            root = root.naming(stall.unreachable).blaming(&stall.machines);
+            root = root.naming(stall.unreachable).blaming(&stall.machines).offering(stall.remedies);
         }
         Some(root)
     }
@@ -106,6 +111,14 @@ impl Stall {
     pub(crate) fn names_more_than(&self, told: &Self) -> bool {
         self.unreachable.iter().any(|node| !told.unreachable.contains(node))
             || self.machines.iter().any(|machine| !told.machines.contains(machine))
+    }
+}
+
+/// All that the user is told: the reason, and then each remedy.
+impl Display for Stall {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.reason)?;
+        self.remedies.iter().try_for_each(|remedy| write!(f, ". {remedy}"))
     }
 }
 
@@ -129,6 +142,14 @@ mod tests {
         let overflow = Stall::new(Cause::Diverged, "the loss is not finite");
         let told = Stall::merge(vec![overflow, flipped]).expect("there are stalls");
         assert_eq!((told.cause, told.unreachable), (Cause::Corrupt, vec![NodeId(3)]));
+    }
+
+    #[test]
+    fn a_remedy_outlives_a_reason_that_is_left_out() {
+        let mut stalls = vec![Stall::new(Cause::Machine, "silent"); 4];
+        stalls.push(Stall::new(Cause::Disk, "unread").offering([Remedy::RedoLostEpochs]));
+        let told = Stall::merge(stalls).expect("there are stalls").to_string();
+        assert!(told.contains("and 1 more. Only if") && told.contains(crate::REDO), "{told}");
     }
 
     #[test]

@@ -173,10 +173,10 @@ fn first_stall_hearing(heard: &[&str], is_led: bool) -> Stall {
 
 #[test]
 fn a_command_that_may_be_cut_off_says_at_once_who_may_be_training() {
-    assert!(first_stall_hearing(&[], false).reason.contains("a, b, c and d may be training"));
-    assert!(first_stall_hearing(&["a"], false).reason.contains("b, c and d may be training"));
-    assert!(!first_stall_hearing(&["a", "c"], true).reason.contains("may be training"));
-    assert!(!first_stall_hearing(&["a", "c", "d"], false).reason.contains("may be training"));
+    assert!(first_stall_hearing(&[], false).to_string().contains("a, b, c and d may be training"));
+    assert!(first_stall_hearing(&["a"], false).to_string().contains("b, c and d may be training"));
+    assert!(!first_stall_hearing(&["a", "c"], true).to_string().contains("may be training"));
+    assert!(!first_stall_hearing(&["a", "c", "d"], false).to_string().contains("may be training"));
 }
 
 /// `b` loses power just as the command starts, and is back before it is missed.

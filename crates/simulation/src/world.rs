@@ -248,7 +248,7 @@ impl World {
     pub fn transcript(&self) -> Vec<String> {
         let line = |(_, event): &(Time, Event)| match event {
             Event::Saved(_) => None,
-            Event::Stalled(stall) => Some(format!("stalled: {}", stall.reason)),
+            Event::Stalled(stall) => Some(format!("stalled: {stall}")),
             Event::Resumed(_) => Some("resumed".into()),
             other => Some(format!("{other:?}")),
         };

@@ -29,11 +29,6 @@ struct Greeting {
     dial: u64,
     /// Where in the stream this connection starts.
     offset: u64,
-    /// Earlier builds know neither.
-    #[serde(default)]
-    has_marks: bool,
-    #[serde(default)]
-    takes_padding: bool,
 }
 
 /// Opens node `me`'s `channels`, and keeps them open until all are closed. Their peers do the same, for the same
@@ -63,11 +58,7 @@ pub fn keep_connected(
                 && let Some(channel) = channels.iter().find(|channel| channel.peer == greeting.from)
             {
                 let mut receiver = lock(&channel.receiver);
-                receiver.most_mark_bytes = Some(match greeting.has_marks {
-                    true if greeting.takes_padding && channel.pads_marks => JUMBO_BYTES,
-                    true => size_of::<Mark>(),
-                    false => 0,
-                });
+                receiver.most_mark_bytes = if channel.pads_marks { JUMBO_BYTES } else { size_of::<Mark>() };
                 receiver.adopt(connection, greeting.dial, greeting.offset);
             }
             send_heartbeats_if_due();
@@ -129,15 +120,8 @@ impl Dialer<'_> {
             return Ok(());
         }
         lock(sender).resume(|offset| {
-            let greeting = Greeting {
-                generation: self.generation,
-                from: self.me,
-                to: *peer,
-                dial: self.dials,
-                offset,
-                has_marks: true,
-                takes_padding: true,
-            };
+            let greeting =
+                Greeting { generation: self.generation, from: self.me, to: *peer, dial: self.dials, offset };
             dial.greet(&serde_json::to_vec(&greeting)?, *tls)
         })
     }

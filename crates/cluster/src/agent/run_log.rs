@@ -11,7 +11,6 @@ use stratum_protocol::{Epoch, Time};
 use stratum_wire::Credentials;
 
 use super::context::AgentContext;
-use crate::events::LogState;
 use crate::process::background;
 use crate::run_folder::{CREDENTIALS, EVENTS, RunFolder, UNLOGGED};
 
@@ -54,15 +53,11 @@ fn folder_elsewhere(context: &AgentContext) -> Option<RunFolder> {
     (Credentials::load(&folder.path(CREDENTIALS)).ok()?.id() == context.credentials.id()).then_some(folder)
 }
 
-fn last_logged(folder: &RunFolder) -> Option<Epoch> {
-    LogState::read(&folder.path(EVENTS)).ok().map(|state| state.told.epoch)
-}
-
 /// The log's last epoch, if the run could have left word of going on beyond it. It is 0, which vouches for nothing, if it has.
 fn read(context: &AgentContext) -> Option<Epoch> {
     let folder = folder_elsewhere(context).filter(|it| tempfile::tempfile_in(&it.0).is_ok())?;
     let unlogged = folder.read::<Epoch>(UNLOGGED).ok()?;
-    last_logged(&folder).map(|logged| if unlogged > Some(logged) { 0 } else { logged })
+    folder.announced().ok().map(|logged| if unlogged > Some(logged) { 0 } else { logged })
 }
 
 /// Leaves word in the run's folder whenever epochs are saved that its log lacks. That log would otherwise vouch for images
@@ -78,7 +73,7 @@ pub fn mark_unlogged_epochs(context: &AgentContext) {
         if length != seen.0 {
             seen = (length, due);
         } else if due > seen.1 {
-            seen.1 = match last_logged(&folder) {
+            seen.1 = match folder.announced().ok() {
                 Some(logged) if logged >= due => logged,
                 Some(_) if folder.write_durably(UNLOGGED, &due).is_ok() => Epoch::MAX,
                 _ => seen.1,

@@ -18,10 +18,9 @@ use stratum_protocol::{CommitLog, Epoch, Machine, Record, Source};
 use super::Holder;
 use super::export::rebuild;
 use crate::disk::{self, Folder, store_at};
-use crate::events::LogState;
 use crate::net::Query;
 use crate::process::{background, within};
-use crate::run_folder::{EVENTS, RunFolder};
+use crate::run_folder::RunFolder;
 
 /// How long a holder may take over one piece. A disk that hangs has an agent that says for ever that it is working.
 const PIECE_PATIENCE: Duration = STALL_DEADLINE.saturating_mul(3);
@@ -105,7 +104,7 @@ impl Collection {
             });
         };
         // No record tells of the checks that were made after the last epoch.
-        let wanted = latest.clone().checked_up_to(LogState::read(&self.folder.path(EVENTS))?.cleared());
+        let wanted = latest.clone().checked_up_to(self.folder.state()?.cleared());
         // One log may lack a record that another has.
         let kept = logs.flat_map(|log| log.since(0)).filter(|record| wanted.keeps(record.epoch));
         let kept = BTreeMap::from_iter(kept.map(|record| (record.epoch, record)));

@@ -40,6 +40,7 @@ use crate::events::LogState;
 use crate::net::{Client, Directory, Query, Roster, resolve};
 use crate::process::background;
 use crate::run_folder::{ASSIGNMENT, CREDENTIALS, EVENTS, JOB, MACHINES, ROSTER, RunFolder};
+use crate::run_state::FolderState;
 use crate::verdicts::Verdicts;
 
 /// How many machines are asked at once for what any one of them can give.
@@ -92,6 +93,7 @@ pub(crate) struct Archive {
     pub calls: Calls,
     /// The newest, of the folder and the agents.
     pub assignment: Option<Assignment>,
+    pub state: FolderState,
     /// It is a floor for the latest epoch, and never more, as it may be behind or damaged.
     pub log: LogState,
     /// While a command trains the run from this folder, how long the log was when it began.
@@ -142,6 +144,7 @@ impl Archive {
         let (follower, log) = (folder.follower(), LogState::read(&folder.path(EVENTS))?);
         // Saved epochs can be had without it, from stores that are all here or from agents that have it too.
         let assignment = folder.assignment().unwrap_or_default();
+        let state = folder.state()?;
         let is_home = assignment.is_some() || [JOB, EVENTS].iter().any(|name| folder.path(name).exists());
         let ((silent, answers, calls, is_whole, unheard), saved) = (Default::default(), Saved::AtLeast(0));
         let mut archive = Self {
@@ -151,6 +154,7 @@ impl Archive {
             answers,
             calls,
             assignment,
+            state,
             log,
             follower,
             is_home,
@@ -159,7 +163,7 @@ impl Archive {
             unheard,
             saved,
         };
-        archive.is_whole = archive.keeps_stores_in_folder() || archive.was_seen_to_stop();
+        archive.is_whole = archive.keeps_stores_in_folder() || state.has_ended;
         Ok(archive)
     }
 
@@ -169,18 +173,9 @@ impl Archive {
         self.is_home && launcher.is_some_and(|launcher| !launcher.outlives_the_command())
     }
 
-    /// A command gives etcd up only once the machines have stopped, and one that is merely interrupted keeps it.
-    fn was_seen_to_stop(&self) -> bool {
-        let has_ended = self.log.ending.is_some();
-        self.assignment.as_ref().is_some_and(|it| it.etcd.is_none() && (has_ended || !it.spec.site_etcd))
-    }
-
     /// The marks on wrong epochs, by the folder and by the newest assignment.
     pub fn verdicts(&self) -> Verdicts {
-        let mut verdicts = Verdicts::default();
-        self.log.recomputed.into_iter().for_each(|logged| _ = verdicts.record(logged));
-        self.assignment.iter().for_each(|assignment| verdicts.update(&assignment.standing().verdicts));
-        verdicts
+        self.state.verdicts(self.assignment.as_ref())
     }
 
     fn call_agents(
@@ -375,7 +370,7 @@ impl Archive {
         let reasons = Vec::from_iter(reasons.into_iter().flatten()).join(", and ");
         // A run that does not know it either says whom it waits for, and how to go on without them.
         let wait = self.answers.run().filter(|run| !run.knows_latest).and_then(|run| run.obstacle.as_ref());
-        let wait = wait.map_or(String::new(), |stall| format!(". The run is stalled: {}", stall.reason));
+        let wait = wait.map_or(String::new(), |stall| format!(". The run is stalled: {stall}"));
         format!("the latest saved epoch is not known{floor}, as {reasons}{wait}")
     }
 

@@ -71,7 +71,7 @@ fn read_through(archive: &Archive) -> Result<Option<Verification>> {
     let unread = archive.holders.keys().filter(|machine| !contents.get(machine).is_some_and(is_read));
     let silent = Vec::from_iter(unread.chain(&archive.silent).cloned());
     let (promise, saved) = (Promise::of(archive), archive.saved.epoch());
-    let latest = commit_log.latest().map(|latest| latest.clone().checked_up_to(archive.log.cleared()));
+    let latest = commit_log.latest().map(|latest| latest.clone().checked_up_to(archive.state.cleared()));
     let keeps = |epoch| latest.as_ref().is_none_or(|latest| latest.keeps(epoch));
     let examined = commit_log.since(0).iter().map(|record| examine(record, &contents));
     let is_due = |it: &Finding| it.epoch <= saved && keeps(it.epoch);

@@ -64,9 +64,9 @@ pub fn member_name(host: &Machine, cluster: AssignmentId) -> String {
     format!("{host}@{}", cluster.0)
 }
 
-/// Whether a member's name may be of `cluster`. Those of earlier versions do not say.
+/// Whether a member's name is of `cluster`.
 fn is_of(name: &str, cluster: AssignmentId) -> bool {
-    name.split_once('@').is_none_or(|(_, id)| id == cluster.0.to_string())
+    name.split_once('@').is_some_and(|(_, id)| id == cluster.0.to_string())
 }
 
 /// A condition of a transaction.
@@ -248,5 +248,5 @@ fn certificates(path: &Path) -> Result<Vec<Certificate<'static>>> {
 fn members_of_another_cluster_are_told_apart() {
     let (old, new) = (AssignmentId(1), AssignmentId(2));
     let name = member_name(&"a".into(), new);
-    assert!(is_of(&name, new) && !is_of(&name, old) && is_of("a", old));
+    assert!(is_of(&name, new) && !is_of(&name, old));
 }

@@ -76,7 +76,6 @@ pub struct Registration {
     /// Where its member would listen, unless its disk could not hold one or it is leaving.
     pub member: Option<MemberAddresses>,
     /// Whether it hears no coordinator. If most do not, the elected one gives way.
-    #[serde(default)]
     pub is_unled: bool,
 }
 

@@ -41,14 +41,12 @@ pub struct Follow {
     /// The first epoch of which it has no record.
     pub known: Epoch,
     /// Whether it keeps the run's log.
-    #[serde(default)]
     pub has_log: bool,
     /// The last epoch that it has told the user is saved.
     pub reported: Option<Epoch>,
     /// Whether no later one can have been saved unseen.
     pub knows_latest: bool,
     /// The epoch up to which `recompute_every` needs nothing more.
-    #[serde(default)]
     pub checked: Epoch,
     /// Whether it has all that it wants of the agents.
     pub done: bool,
@@ -62,12 +60,10 @@ pub struct Status {
     /// The protocol's part.
     pub heartbeat: Heartbeat,
     /// The id of its assignment's [origin](stratum_protocol::RunSpec::origin).
-    #[serde(default)]
     pub origin: Option<AssignmentId>,
     /// Where a member of etcd would listen there.
     pub etcd: MemberAddresses,
     /// Tells that member's folder from the machine's earlier and later ones.
-    #[serde(default)]
     pub etcd_folder: u64,
     /// Its processes.
     pub processes: Vec<Started>,
@@ -76,7 +72,6 @@ pub struct Status {
     /// Whether its agent ends once the submitter is done.
     pub exits_when_done: bool,
     /// The last epoch that any submitter has told the user of, since the agent started.
-    #[serde(default)]
     pub reported: Option<Epoch>,
 }
 

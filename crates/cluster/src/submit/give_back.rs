@@ -13,9 +13,8 @@ use super::session::Session;
 use super::{Recovery, User};
 use crate::archive::{Archive, Collected, Collection, Holder, Place};
 use crate::disk::{self, store_at};
-use crate::events::LogState;
 use crate::process::background;
-use crate::run_folder::{DISMISSED, EVENTS, RAY, ROSTER, RunFolder};
+use crate::run_folder::{DISMISSED, RAY, ROSTER, RunFolder};
 
 impl Session<'_> {
     /// Collects the kept epochs as two copies, reads them back, and only then lets real machines go.
@@ -91,7 +90,7 @@ impl Session<'_> {
             folder: self.folder.clone(),
             agents: BTreeMap::from_iter(agents),
             commit_log: self.monitor.as_ref().map(|it| it.commit_log().clone()).unwrap_or_default(),
-            at_least: theirs.fold(announced(&self.folder)?, Epoch::max),
+            at_least: theirs.fold(self.folder.announced()?, Epoch::max),
         };
         let (former_hosts, gone) = (self.former_hosts(), self.given_up.clone());
         let thread = background("collect", move || -> Result<_> {
@@ -116,11 +115,6 @@ impl Session<'_> {
         }
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
-}
-
-/// The last epoch that the run's log tells of.
-pub fn announced(folder: &RunFolder) -> Result<Epoch> {
-    Ok(LogState::read(&folder.path(EVENTS))?.told.epoch)
 }
 
 /// Before a run moves to another launcher: stops the machines that it has, collects from them, and lets them go.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use stratum_job::{Job, Launcher};
 use stratum_protocol::monitor::Event;
-use stratum_protocol::{Leave, Location, Machine, REDO, RunSpec, listed};
+use stratum_protocol::{Leave, Location, Machine, Remedy, RunSpec, listed};
 
 use super::session::Session;
 use crate::assignment::Assignment;
@@ -38,9 +38,10 @@ impl Session<'_> {
     pub fn give_leave(&mut self) {
         let heartbeats = || self.statuses.values().map(|status| &status.heartbeat);
         let known = heartbeats().flat_map(|it| [it.saved, it.stored.known.checked_sub(1)]).flatten();
-        let logged = self.log.iter().flat_map(|log| &log.state().stalls);
-        let shown = logged.chain(heartbeats().filter_map(|it| it.run.as_ref()?.obstacle.as_ref()));
-        let offered = shown.filter(|stall| stall.reason.contains(REDO)).flat_map(|stall| &stall.machines);
+        let logged = self.log.iter().flat_map(|log| &log.state().offered_up);
+        let shown = heartbeats().filter_map(|it| it.run.as_ref()?.obstacle.as_ref());
+        let offers = shown.filter(|stall| stall.remedies.contains(&Remedy::RedoLostEpochs));
+        let offered = logged.chain(offers.flat_map(|stall| &stall.machines));
         let without = BTreeSet::from_iter(offered).into_iter().cloned().collect();
         self.losses.leave = Some(Leave { up_to: known.fold(self.told().epoch, u64::max), without });
     }

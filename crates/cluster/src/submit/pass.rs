@@ -22,9 +22,8 @@ use super::machines::emulated_machines;
 use super::session::Session;
 use super::train::failure;
 use crate::assignment::{Assignment, Subject};
-use crate::events::LogState;
 use crate::net::{Client, Query};
-use crate::run_folder::{ASSIGNMENT, EVENTS, RunFolder};
+use crate::run_folder::{ASSIGNMENT, RunFolder};
 
 /// A run's folder and its last assignment, whose job names the dataset where it is now.
 pub fn find_run(
@@ -47,7 +46,7 @@ pub fn open_run(run: &Path) -> Result<(RunFolder, Assignment)> {
             run.display()
         );
     };
-    // The file of an earlier build has no checksum, and nodes rely on what it says.
+    // Anybody may have written the file, and nodes rely on what it says.
     let Assignment { subject: Subject { model, dataset, .. }, plan, .. } = &assignment;
     let flaw = model.check(dataset.features, model.nodes.last().map_or(0, |last| last.width)).err();
     let misfit = || {
@@ -95,7 +94,7 @@ pub fn borrow_machines<'a>(
 /// An agent that restarts takes up its last assignment again, however long ago that was carried out or given up. Only
 /// training goes on without its command, and only on machines that do.
 fn is_wanted(theirs: &Assignment, folder: &RunFolder) -> bool {
-    let has_ended = LogState::read(&folder.path(EVENTS)).is_ok_and(|state| state.ending.is_some())
+    let has_ended = folder.state().is_ok_and(|state| state.has_ended)
         && matches!(folder.assignment(), Ok(Some(ours)) if ours.spec.id >= theirs.spec.id);
     matches!(theirs.spec.goal, Goal::Train(_))
         && theirs.subject.job.cluster.launcher.outlives_the_command()

@@ -69,7 +69,7 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
     let (folder, assignment) = find_run(run, dataset, &|| user.go_on())?;
     let job = assignment.subject.job.clone();
     let epoch = latest_saved(&Place { run: run.into(), join: None }, epoch)?.epoch;
-    folder.verdicts()?.require_trusted(epoch)?;
+    folder.state()?.verdicts(Some(&assignment)).require_trusted(epoch)?;
     check_room(&assignment.subject, embeddings, &folder, out)?;
     // Real machines that have their tiles need no dataset to be there, nor a cache of it here.
     let (found, mut checked) = (user.try_open(&job.dataset, Need::Tiles(&[], 0))?, None);

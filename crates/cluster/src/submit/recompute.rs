@@ -136,6 +136,10 @@ impl Session<'_> {
                 &Vec::from_iter(missed.extract_if(.., |due| *due <= record.epoch)),
                 record.epoch,
             );
+            // The folder has it before the user does, unless its disk hangs.
+            self.last_check = Some(verdict);
+            self.file_assignment();
+            self.linger(RECONNECT, |session| session.files.is_idle())?;
             self.user.note(verdict.to_string());
             self.record(&events::Event::Recomputed(verdict));
             if self.verdicts.record(verdict) {

@@ -16,10 +16,9 @@ use stratum_job::Launcher;
 use stratum_protocol::agent::{Inheritance, Wanted};
 use stratum_protocol::store::is_verdict;
 use stratum_protocol::{
-    AssignmentId, Cause, Epoch, Goal, Machine, Record, RunSpec, Source, Stall, Time, listed,
+    AssignmentId, Cause, Epoch, Goal, Machine, Record, Remedy, RunSpec, Source, Stall, Time, listed,
 };
 
-use super::give_back::announced;
 use super::launcher::{Absent, FormerHosts, Search};
 use super::session::Session;
 use crate::archive::{Holder, records_from};
@@ -90,7 +89,7 @@ pub struct Restorer {
     orders: BTreeMap<Machine, Inheritance>,
     /// Whether the needed epoch has been offered since the last start.
     has_offered_needed: bool,
-    last_note: String,
+    last_news: Option<Stall>,
 }
 
 impl Restorer {
@@ -232,36 +231,40 @@ impl Session<'_> {
         restorer.has_offered_needed |= estate.needed.is_some_and(|it| {
             estate.copies.contains_key(&it) || (held.contains(&it) && (synced..known).contains(&it))
         });
-        let gone = Vec::from_iter(self.given_up.iter().chain(&estate.awaited).map(String::as_str)).join(",");
         // A host may just be slow to come back, so no epoch is offered up for its sake.
-        let way_out = match estate.awaits_hosts {
-            true => format!("`stratum train --gone {gone}` does without it"),
-            false => "`stratum train --redo-lost-epochs` goes back to the newest good one".into(),
+        let gone = self.given_up.iter().chain(&estate.awaited).map(|host| host.as_str().into()).collect();
+        let remedy = if estate.awaits_hosts || estate.is_blind {
+            Remedy::GiveUp { gone }
+        } else {
+            Remedy::RedoLostEpochs
         };
-        let note = match (estate.copies.keys().next_back(), estate.needed) {
-            _ if estate.is_blind => format!(
-                "the latest saved epoch may be out of reach; waiting for {}. Only if that is gone for good: \
-                 `stratum train --gone {gone}` goes on from what can be read",
-                listed(&estate.awaited)
-            ),
-            (_, Some(needed)) if !estate.awaited.is_empty() && restorer.starting.is_some() => format!(
-                "saved epoch {needed} or a later one is out of reach; waiting for {}. Only if that is gone for good: \
-                 {way_out}",
-                listed(&estate.awaited)
-            ),
+        let of = |reason| Some(Stall::new(Cause::Machine, reason));
+        let wait = |what| {
+            Some(
+                of(format!("{what} out of reach; waiting for {}", listed(&estate.awaited)))?
+                    .offering([remedy]),
+            )
+        };
+        let news = match (estate.copies.keys().next_back(), estate.needed) {
+            _ if estate.is_blind => wait("the latest saved epoch may be".into()),
+            (_, Some(needed)) if !estate.awaited.is_empty() && restorer.starting.is_some() => {
+                wait(format!("saved epoch {needed} or a later one is"))
+            }
             (Some(_), _) if heirs.is_empty() => {
-                "waiting for a machine whose disk takes the saved epochs".into()
+                of("waiting for a machine whose disk takes the saved epochs".into())
             }
             (Some(newest), _) => {
-                format!("the machines get saved epochs, up to {newest}, from the run's folder")
+                of(format!("the machines get saved epochs, up to {newest}, from the run's folder"))
             }
-            _ => String::new(),
+            _ => None,
         };
         restorer.estate = Some(estate.clone());
-        if std::mem::replace(&mut restorer.last_note, note.clone()) != note && !note.is_empty() {
+        if std::mem::replace(&mut restorer.last_news, news.clone()) != news
+            && let Some(news) = news
+        {
             match self.restorer.is_held_up() && !self.may_go_back() {
-                true => self.tell_own_stall(Stall::new(Cause::Machine, note)),
-                false => self.user.note(note),
+                true => self.tell_own_stall(news),
+                false => self.user.note(news.to_string()),
             }
         }
         self.offer_estate(estate);
@@ -349,7 +352,7 @@ impl Inquiry {
         let mut paths = Vec::from_iter(self.folder.stores().into_iter().map(|(_, path)| path));
         paths.retain(|path| !(self.has_emulated_machines && path.starts_with(self.folder.path(MACHINES))));
         let stores = Vec::from_iter(paths.iter().cloned().map(Holder::Folder));
-        let told = self.told.unwrap_or_else(|| announced(&self.folder).unwrap_or(0));
+        let told = self.told.unwrap_or_else(|| self.folder.announced().unwrap_or(0));
         let mut estate = Estate { stores, latest: self.latest.clone(), ..Estate::default() };
         let mut unread = BTreeSet::new();
         let mut note_error = |path: &std::path::Path, error: io::Error| {

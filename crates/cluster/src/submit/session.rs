@@ -43,7 +43,8 @@ use crate::net::{
 };
 use crate::process::{Clock, gather, location};
 use crate::run_folder::{ASSIGNMENT, CREDENTIALS, ETCD, EVENTS, IDS, PLACEMENT, ROSTER, RunFolder};
-use crate::verdicts::Verdicts;
+use crate::run_state::{Filing, FolderState};
+use crate::verdicts::{Recomputed, Verdicts};
 
 /// What agents may ask the submitter for.
 #[derive(Default)]
@@ -73,6 +74,8 @@ pub struct Session<'a> {
     pub stalled_since: Option<Time>,
     /// The marks on wrong epochs, which every assignment carries on.
     pub verdicts: Verdicts,
+    /// See [`FolderState::last_check`].
+    pub last_check: Option<Recomputed>,
     /// The epoch up to which the machines need keep nothing for `recompute_every`.
     pub checked: Epoch,
     /// Tells of a standstill while the agents are not heard, and `muster` while there is no monitor yet.
@@ -135,7 +138,7 @@ impl<'a> Session<'a> {
             Err(_) if job.cluster.listen.as_ref().is_some_and(|at| !at.ends_with(":0")) => Roster::default(),
             read => read?.unwrap_or_default(),
         };
-        let filed = folder.assignment()?;
+        let (filed, state) = (folder.assignment()?, folder.state()?);
         let filed_id = filed.as_ref().map(|it| it.spec.id).unwrap_or_default();
         let restorer = Restorer::new(job.cluster.launcher, !roster.contacts().is_empty(), filed_id);
         let directory = Directory { roster, ..Directory::default() };
@@ -161,7 +164,8 @@ impl<'a> Session<'a> {
             monitor: None,
             ending: None,
             stalled_since: None,
-            verdicts: folder.verdicts()?,
+            verdicts: state.verdicts(filed.as_ref()),
+            last_check: state.last_check,
             checked: 0,
             watchdog: Arc::default(),
             muster: Muster::default(),
@@ -321,7 +325,8 @@ impl<'a> Session<'a> {
     pub fn file_assignment(&self) {
         let mut standing = self.assignment().standing().clone();
         standing.spec.gone.retain(|machine| self.losses.gone.contains(machine));
-        self.file(ASSIGNMENT, standing);
+        let state = FolderState { has_ended: false, last_check: self.last_check };
+        self.file(ASSIGNMENT, Filing { assignment: standing, state });
     }
 
     /// Pumps until the run's folder has taken all that it was given.
@@ -398,7 +403,9 @@ impl<'a> Session<'a> {
     pub fn retire_etcd(&self) -> Result<()> {
         self.files.flush()?;
         let Some(assignment) = self.folder.assignment()? else { return Ok(()) };
-        self.folder.write_durably(ASSIGNMENT, &Assignment { etcd: None, ..assignment })
+        let state = FolderState { has_ended: true, last_check: self.last_check };
+        self.folder
+            .write_durably(ASSIGNMENT, &Filing { assignment: Assignment { etcd: None, ..assignment }, state })
     }
 
     /// How much the log has told.

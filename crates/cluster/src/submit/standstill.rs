@@ -15,9 +15,8 @@ use stratum_job::Job;
 use stratum_protocol::monitor::{Event, Monitor};
 use stratum_protocol::{Cause, Machine, Stall, Time, listed};
 
-use super::train::may_be_training;
 use super::{News, User};
-use crate::events::{self, Log, LogState};
+use crate::events::{self, Log};
 use crate::process::background;
 use crate::run_folder::{CREDENTIALS, EVENTS, JOB, KEPT, REFERENCE_MACHINE, RunFolder};
 
@@ -125,8 +124,7 @@ impl Watchdog {
     fn log(&self, Early { job, before }: &mut Early, event: &Event) -> Result<()> {
         let (folder, path) = (RunFolder(job.run.clone()), job.run.join(EVENTS));
         ensure!(!folder.machine(REFERENCE_MACHINE).exists(), "it is no run");
-        let earlier = folder.assignment()?;
-        ensure!(!may_be_training(job, earlier.as_ref(), &LogState::read(&path)?), "it may be no stall");
+        ensure!(!folder.may_be_training(job)?, "it may be no stall");
         let had_folder = folder.0.exists();
         self.lock(&folder)?;
         let has_job = folder.path(JOB).exists() || folder.assignment()?.is_some();

@@ -27,7 +27,7 @@ use crate::archive::{Place, Predecessor, record_of};
 use crate::arithmetic::Arithmetic;
 use crate::assignment::{Assignment, Subject};
 use crate::disk::{self, store_at};
-use crate::events::{self, Log, LogState};
+use crate::events::{self, Log};
 use crate::open_files::check_open_files;
 use crate::process::give_back_memory;
 use crate::run_folder::{
@@ -112,23 +112,23 @@ fn train_under(
              epoch {saved}"
         ));
     }
-    let earlier = folder.assignment()?;
+    let (earlier, state) = (folder.assignment()?, folder.state()?);
     if let (Some(now), Some(earlier)) = (&subject.arithmetic, &earlier) {
         now.warn_unless_comparable(&earlier.subject);
     }
     // Machines that may not have heard of a wrong epoch are stopped first.
-    if !may_be_training(job, earlier.as_ref(), log.state()) {
-        folder.verdicts()?.require_trusted(Epoch::MAX)?;
+    if !folder.may_be_training(job)? {
+        state.verdicts(earlier.as_ref()).require_trusted(Epoch::MAX)?;
     }
     recovery.redo_lost &= recovery.redo_up_to.is_none_or(|epoch| log.state().told.epoch <= epoch);
     // The log has every saved epoch, unless machines may have gone on when a command left them.
     let knows_latest = earlier.as_ref().is_none_or(|it| {
         !it.subject.job.cluster.launcher.outlives_the_command()
-            || (it.etcd.is_none() && log.state().ending.is_some())
+            || (state.has_ended && log.state().ending.is_some())
     });
     let every = job.training.recompute_every;
     let is_new = earlier.is_none_or(|earlier| earlier.subject.job.training.recompute_every != every);
-    let (checked, inherited) = (log.state().checked(), subject.inherited_epoch());
+    let (checked, inherited) = (state.checked(), subject.inherited_epoch());
     let checks = Checks::new(every, is_new, checked.max(inherited), log.state().told.epoch.max(inherited));
     let (mut session, dataset) = (Session::open(job, genuine, folder, user)?, Arc::new(dataset));
     (session.log, session.watchdog) = (Some(log), watchdog.clone());
@@ -216,12 +216,6 @@ fn check_folder(folder: &RunFolder, subject: &Subject) -> Result<()> {
 /// Locks the folder, and checks it again, as another command may have had it meanwhile.
 fn claim(watchdog: &Watchdog, folder: &RunFolder, subject: &Subject) -> Result<()> {
     watchdog.lock(folder).and_then(|()| check_folder(folder, subject))
-}
-
-/// Whether machines may be at work on the `earlier` assignment, with no command to follow them.
-pub(super) fn may_be_training(job: &Job, earlier: Option<&Assignment>, log: &LogState) -> bool {
-    job.cluster.launcher.outlives_the_command()
-        && earlier.is_some_and(|it| it.etcd.is_some() || (it.spec.site_etcd && log.ending.is_none()))
 }
 
 struct Run<'a> {
@@ -433,7 +427,7 @@ impl Run<'_> {
         let stall =
             (launcher == Launcher::Slurm).then(|| held_by_slurm(&self.session.folder, &assignment.spec));
         if let Some(stall) = stall.flatten() {
-            self.session.close_log(&events::Event::Stalled(stall.clone()))?;
+            self.session.close_log(&events::Event::stalled(stall.clone()))?;
             (self.session.user.tell)(News::Event(&Event::Stalled(stall)));
             self.session.write_trace()?;
             return Err(anyhow!(
@@ -452,8 +446,8 @@ impl Run<'_> {
 /// The error that a failed run ends with.
 pub fn failure(stall: Stall) -> anyhow::Error {
     match stall.cause {
-        Cause::Diverged => Diverged(stall.reason).into(),
-        Cause::Corrupt => Corrupt(stall.reason).into(),
-        _ => anyhow!(stall.reason),
+        Cause::Diverged => Diverged(stall.to_string()).into(),
+        Cause::Corrupt => Corrupt(stall.to_string()).into(),
+        _ => anyhow!(stall.to_string()),
     }
 }

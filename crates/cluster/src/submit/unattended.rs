@@ -16,9 +16,8 @@ use super::User;
 use super::launcher::release_ray_machines;
 use super::pass::open_run;
 use super::session::Session;
-use super::train::may_be_training;
 use crate::assignment::Assignment;
-use crate::events::{self, Log, LogState};
+use crate::events::{self, Log};
 use crate::run_folder::{DISMISSED, EVENTS, ROSTER};
 
 /// Completes the log of a run that has ended, collects its epochs, and gives its machines back.
@@ -31,8 +30,8 @@ pub fn collect(run: &Path, user: &User) -> Result<()> {
         return release_ray_machines(&job.cluster, &folder);
     }
     // Machines that a command has chosen to keep wait for the user.
-    let logged = LogState::read(&path)?;
-    ensure!(may_be_training(job, Some(&ours), &logged), "a command has seen this run end");
+    let state = folder.state()?;
+    ensure!(!state.has_ended, "a command has seen this run end");
     let mut session = Session::open(job, None, folder, user)?;
     (session.log, session.is_collector) = (Some(Log::open(&path)?), true);
     let found = session.find_cluster(job, false)?;
@@ -55,9 +54,9 @@ pub fn collect(run: &Path, user: &User) -> Result<()> {
         return see_it_save(&mut session);
     }
     let epoch = session.told().epoch;
-    let checked = logged.checked().max(session.assignment().subject.inherited_epoch());
+    let checked = state.checked().max(session.assignment().subject.inherited_epoch());
     let ending = match session.ending.clone() {
-        Some(Event::Failed(stall)) => Some(events::Event::Failed { reason: stall.reason }),
+        Some(Event::Failed(stall)) => Some(events::Event::Failed { reason: stall.to_string() }),
         _ if goal == Goal::Rest => Some(events::Event::Stopped { epoch }),
         // It has not finished until its last check has passed. What the checks need is collected too.
         _ if epoch.checked_div(every) > checked.checked_div(every) => None,

@@ -9,7 +9,7 @@ use stratum_base::timeouts::{REPLACE_AFTER, SILENCE};
 
 use super::{Coordinator, Generation, Start};
 use crate::store::LocalState;
-use crate::{Cause, Epoch, Goal, Heartbeat, Machine, Phase, REDO, Rollback, Source, Stall, listed};
+use crate::{Cause, Epoch, Goal, Heartbeat, Machine, Phase, Remedy, Rollback, Source, Stall, listed};
 
 impl Coordinator {
     /// Waits until the commit log is as long as that of etcd and of every machine that counts.
@@ -102,10 +102,12 @@ impl Coordinator {
         if unread.is_empty() || (has_log && are_most && has_waited) {
             return Some(());
         }
-        let gone = Vec::from_iter(unread.iter().map(Machine::as_str)).join(",");
-        let flag = if are_most && !has_log { String::new() } else { format!(" --gone {gone}") };
-        let way_out = format!("`stratum train{flag}` goes on from what the others have");
-        self.wait_for(&unread, "later epochs may have been saved than those that can be read", &way_out);
+        let gone = if are_most && !has_log { Vec::new() } else { unread.iter().cloned().collect() };
+        self.wait_for(
+            &unread,
+            "later epochs may have been saved than those that can be read",
+            Remedy::GiveUp { gone },
+        );
         None
     }
 
@@ -168,21 +170,19 @@ impl Coordinator {
     /// No machine that is here has `epoch`. That is a stall while another might, and else the end of the run.
     fn miss<T>(&mut self, epoch: Epoch) -> Option<T> {
         let unread = self.may_hold(epoch);
-        let way_out =
-            format!("`stratum train {REDO}` goes back to the newest good one and computes the rest again");
         if !unread.is_empty() {
             let trouble = format!("no reachable machine has a good copy of saved epoch {epoch}");
-            self.wait_for(&unread, &trouble, &way_out);
+            self.wait_for(&unread, &trouble, Remedy::RedoLostEpochs);
         } else if self.detector.present().all(|(machine, _)| self.current(machine).is_some()) {
             // A heartbeat from before this generation might have been out of date.
-            let reason = format!("every copy of saved epoch {epoch} is lost or corrupt; {way_out}");
-            self.fail(Stall::new(Cause::Corrupt, reason));
+            let reason = format!("every copy of saved epoch {epoch} is lost or corrupt");
+            self.fail(Stall::new(Cause::Corrupt, reason).offering([Remedy::RedoLostEpochs]));
         }
         None
     }
 
     /// Says whom the run waits for, and after a while how to go on without them.
-    fn wait_for(&mut self, machines: &BTreeSet<Machine>, trouble: &str, way_out: &str) {
+    fn wait_for(&mut self, machines: &BTreeSet<Machine>, trouble: &str, remedy: Remedy) {
         if self.now < self.born + SILENCE {
             return;
         }
@@ -191,13 +191,12 @@ impl Coordinator {
             true => format!("the disk of {machine}, which gives errors of reading"),
             false => Machine::to_string(machine),
         };
-        let mut reason = format!("{trouble}; waiting for {}", listed(machines.iter().map(named)));
-        if self.now >= self.since + self.spec.patience(&self.commit_log) {
-            reason += &format!(". Only if they are gone for good: {way_out}");
-        }
+        let reason = format!("{trouble}; waiting for {}", listed(machines.iter().map(named)));
+        let remedy = (self.now >= self.since + self.spec.patience(&self.commit_log)).then_some(remedy);
         let cause = if machines.iter().all(is_here) { Cause::Disk } else { Cause::Machine };
         let nodes = machines.iter().flat_map(|machine| self.spec.nodes_on(&self.run.placement, machine));
-        self.run.obstacle = Some(Stall::new(cause, reason).blaming(machines).naming(nodes.copied()));
+        self.run.obstacle =
+            Some(Stall::new(cause, reason).blaming(machines).naming(nodes.copied()).offering(remedy));
     }
 
     /// The machines that may have a good copy of `epoch` without saying so.

@@ -11,7 +11,9 @@ use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, LATE, REPLACE_AFTER, SIL
 
 use super::roll_call::Ripe;
 use super::{Coordinator, Generation, Request, Start};
-use crate::{Cause, Epoch, Failure, Goal, Heartbeat, Machine, NodesState, Phase, Stall, Time, listed};
+use crate::{
+    Cause, Epoch, Failure, Goal, Heartbeat, Machine, NodesState, Phase, Remedy, Stall, Time, listed,
+};
 
 /// A node that fails by itself this often, with no epoch committed in between, will not do better next time.
 const MOST_STRIKES: u32 = 5;
@@ -214,8 +216,8 @@ impl Coordinator {
                 stalls.push(failure)
             }
             Some(failure) => {
-                self.setbacks.fatal =
-                    Some(failure.adding(&format!("That happened {MOST_STRIKES} times in a row")))
+                let reason = format!("{}. That happened {MOST_STRIKES} times in a row", failure.reason);
+                self.setbacks.fatal = Some(Stall { reason, ..failure });
             }
             None => {}
         }
@@ -396,13 +398,10 @@ impl Coordinator {
         if are_too_few || !self.recovered.is_empty() || !matches!(self.spec.goal, Goal::Train(_)) {
             return Some(());
         }
-        let reason = format!(
-            "{} do not answer, and are enough to be training this run beyond a cut. Mend the network, or make sure that \
-             their agents are not running and run `stratum train --gone {}`",
-            listed(&rivals),
-            Vec::from_iter(rivals.iter().map(|machine| machine.as_str())).join(",")
-        );
-        let stall = Stall::new(Cause::Machine, reason).blaming(rivals);
+        let reason =
+            format!("{} do not answer, and are enough to be training this run beyond a cut", listed(&rivals));
+        let remedy = Remedy::RuleOutSplit { gone: rivals.iter().copied().cloned().collect() };
+        let stall = Stall::new(Cause::Machine, reason).blaming(rivals).offering([remedy]);
         self.run.obstacle = Some(stall).filter(|_| self.now >= self.born + SILENCE);
         None
     }

@@ -140,7 +140,7 @@ impl Channel {
             let (is_heard, interest) = (sender.mark == mark, sender.next_heartbeat());
             let owes = sender.owes();
             drop(sender);
-            if (is_heard && !owes) || lock(&self.receiver).lacks_marks() {
+            if is_heard && !owes {
                 return true;
             }
             let left = deadline.saturating_duration_since(Instant::now());

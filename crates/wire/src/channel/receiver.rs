@@ -28,8 +28,8 @@ pub(crate) struct Receiver {
     buffer_bytes: usize,
     /// The last that this end was to say.
     mark: Mark,
-    /// The most bytes that the peer takes in a heartbeat, once it has called. Earlier builds take no padding, or no marks.
-    pub most_mark_bytes: Option<usize>,
+    /// The most bytes that the peer takes in a heartbeat, once it has called.
+    pub most_mark_bytes: usize,
 }
 
 struct Source {
@@ -72,10 +72,6 @@ impl Receiver {
         }
     }
 
-    pub fn lacks_marks(&self) -> bool {
-        self.most_mark_bytes == Some(0)
-    }
-
     /// Returns whether `mark` is new.
     pub fn say(&mut self, mark: Mark) -> bool {
         let is_new = std::mem::replace(&mut self.mark, mark) != mark;
@@ -92,7 +88,7 @@ impl Receiver {
             return;
         };
         *rested += HEARTBEAT;
-        let room = self.most_mark_bytes.filter(|&bytes| bytes > 0 && *mark != self.mark);
+        let room = (*mark != self.mark).then_some(self.most_mark_bytes);
         let is_due =
             is_busy || room.is_some() || !self.rests || said != offset || *rested >= RESTING_HEARTBEAT;
         if heartbeat.is_none() && is_due {

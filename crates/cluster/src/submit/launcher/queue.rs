@@ -54,7 +54,7 @@ pub(crate) fn wait_for_job(folder: &RunFolder, log: &LogState, spec: Option<&Run
         Ok(wait) => wait.map(|(Wait::Held(reason) | Wait::Running(reason))| of_all(reason, &trainer, spec)),
         // It is asked from a host that has no Slurm.
         Err(error) if error.is::<BadInput>() => None,
-        Err(_) => log.stalls.last().filter(|_| log.ending.is_none()).cloned(),
+        Err(_) => log.stall.as_ref().filter(|_| log.ending.is_none()).cloned(),
     }
 }
 
@@ -83,7 +83,7 @@ pub fn log_hold(folder: &RunFolder) -> Result<bool> {
         is_untold =
             matches!((&seen.ending, seen.told.stalled), (None, false) | (Some(Event::Stopped { .. }), _));
         let assignment = if is_untold { folder.assignment()? } else { None };
-        Ok(assignment.and_then(|it| held_by_slurm(folder, &it.spec)).map(Event::Stalled))
+        Ok(assignment.and_then(|it| held_by_slurm(folder, &it.spec)).map(Event::stalled))
     })?;
     Ok(!is_untold)
 }
@@ -93,14 +93,14 @@ pub fn log_deserted_job(folder: &RunFolder, stall: Stall, logged_bytes: u64) -> 
     log_from_login(folder, |seen| {
         let is_untold = seen.bytes <= logged_bytes && seen.ending.is_none() && !seen.told.stalled;
         let is_deserted = stall.slurm_job.is_some() && folder.follower().is_none();
-        Ok((is_untold && is_deserted).then_some(Event::Stalled(stall)))
+        Ok((is_untold && is_deserted).then_some(Event::stalled(stall)))
     })
 }
 
 /// Ends the log of a run whose job has ended while Slurm held it up, as it then has no command to do so.
 pub fn log_end_of_hold(folder: &RunFolder) -> Result<()> {
     log_from_login(folder, |seen| {
-        let is_held = seen.ending.is_none() && seen.stalls.last().is_some_and(|it| it.slurm_job.is_some());
+        let is_held = seen.ending.is_none() && seen.stall.as_ref().is_some_and(|it| it.slurm_job.is_some());
         let Some(trainer) = folder.read(TRAINER)?.filter(|_| is_held) else { return Ok(None) };
         let has_ended = look(&trainer)?.is_none() && folder.follower().is_none();
         Ok(has_ended.then_some(Event::Stopped { epoch: seen.told.epoch }))

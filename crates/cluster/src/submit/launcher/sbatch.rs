@@ -279,7 +279,7 @@ fn tell_untold_stalls(
         let is_same = logged_bytes() == bytes;
         if !is_same || !is_running.load(Ordering::Relaxed) {
             let log = (!is_same && !is_told && grew.elapsed() >= LATE).then(|| LogState::read(&events).ok());
-            let witnessed = log.flatten().filter(|log| log.is_witnessed).and_then(|mut log| log.stalls.pop());
+            let witnessed = log.flatten().filter(|log| log.is_witnessed).and_then(|log| log.stall);
             witnessed.inspect(|stall| tell(&stall.reason));
             (bytes, grew, is_told) = (logged_bytes(), Instant::now(), false);
             due = grew + SILENCE;

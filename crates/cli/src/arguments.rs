@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use clap::builder::{PathBufValueParser, TypedValueParser};
 use clap::{ArgMatches, Command};
+use stratum_archive::Place;
 use stratum_base::{BadInput, private, require_local};
-use stratum_cluster::archive::Place;
 
 /// Where a run is.
 #[derive(clap::Args)]

@@ -33,7 +33,7 @@ fn parse() -> anyhow::Result<Cli> {
 
 fn main() -> ExitCode {
     // Where a sandbox forbids this, a job that needs more is refused by the limit that stays.
-    let _ = stratum_cluster::lift_open_files_limit();
+    let _ = stratum_launcher::lift_open_files_limit();
     let outcome = parse().and_then(|cli| cli.command.run());
     stratum_supply::release_drafts();
     match outcome {

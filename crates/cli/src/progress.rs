@@ -12,11 +12,11 @@ use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use stratum_base::{lock, say};
-use stratum_cluster::submit::{News, User};
 use stratum_job::TrainingSpec;
 use stratum_planner::{Forecast, duration};
 use stratum_protocol::monitor::Event;
 use stratum_protocol::{CommitLog, Record, Scores, listed};
+use stratum_submit::{News, User};
 
 use crate::output::print;
 

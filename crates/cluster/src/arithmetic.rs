@@ -18,12 +18,9 @@ use stratum_job::{Job, ModelSpec, OptimizerSpec, Precision, TrainingSpec, Weight
 use stratum_model::shard::{self, Snapshot};
 use stratum_model::{Init, Model, Op, Reference, Role, Tape, spares_frozen};
 use stratum_protocol::{Goal, Training};
-use stratum_wire::Credentials;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::agent::{ASSIGNMENT_FILE, Options};
 use crate::assignment::{Assignment, Subject};
-use crate::disk::store_at;
 use crate::process::OWN_PROGRAM;
 
 const VERTICES: u32 = 96;
@@ -188,24 +185,10 @@ fn regrouped(optimizer: &OptimizerSpec) -> OptimizerSpec {
 }
 
 /// What an agent must have checked before it trains for `assignment`, unless its very build has issued that.
-pub(crate) fn due_check(assignment: &Assignment) -> Option<(&Arithmetic, Training)> {
+pub fn due_check(assignment: &Assignment) -> Option<(&Arithmetic, Training)> {
     let Assignment { spec, subject, .. } = assignment.standing();
     let Goal::Train(training) = spec.goal else { return None };
     Some((subject.arithmetic.as_ref().filter(|it| !it.is_ours())?, training))
-}
-
-/// Refuses to start an agent that would train the run on its disk under other arithmetic.
-pub fn check_agent(options: &Options) -> Result<()> {
-    // The agent itself says what is wrong with its options.
-    let Ok(credentials) = Credentials::load(&options.credentials) else { return Ok(()) };
-    let store = store_at(options.dir.join(credentials.id()));
-    let Ok(assignment) = store.load::<Assignment>(ASSIGNMENT_FILE) else { return Ok(()) };
-    let Some((_, training)) = due_check(&assignment) else { return Ok(()) };
-    if store.survey(0).commit_log.latest().is_some_and(|latest| latest.ends(&training)) {
-        return Ok(());
-    }
-    let subject = &assignment.standing().subject;
-    Arithmetic::of(subject).require_same(subject, &store.0.root)
 }
 
 /// The hash of this program, as two builds may well be of one size.

@@ -20,8 +20,11 @@ use stratum_protocol::store::Checksum;
 use stratum_protocol::{AssignmentId, Epoch, Goal, Leeway, Machine, RunSpec, RunState, Training};
 
 use crate::arithmetic::Arithmetic;
-use crate::etcd::Cluster;
+use crate::net::MemberAddresses;
 use crate::verdicts::Verdicts;
+
+/// The name of the assignment in a machine's store.
+pub const ASSIGNMENT_FILE: &str = "assignment";
 
 /// A longer wait than this century is as good as for ever, and sums of times would overflow.
 const NEVER_SECONDS: u64 = 100 * 365 * 86_400;
@@ -54,6 +57,15 @@ pub struct Inherited {
     pub epoch: Epoch,
     /// Identifies that epoch's weights.
     pub weights_sha256: String,
+}
+
+/// A bundled etcd, as the submitter founded it. Only etcd itself knows who its members are since.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cluster {
+    /// That of the assignment with which it was founded.
+    pub id: AssignmentId,
+    /// The first members: each one's host, the id of its folder, and its addresses.
+    pub founders: Vec<(Machine, u64, MemberAddresses)>,
 }
 
 /// A job, planned and addressed to machines. Agents pass on the one with the highest id.

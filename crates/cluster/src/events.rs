@@ -19,7 +19,7 @@ use stratum_base::{NodeId, lock};
 use stratum_protocol::monitor::{self, Told};
 use stratum_protocol::{Epoch, Facts, Machine, Record, Remedy, Scores, Stall};
 
-pub(crate) use self::claims::merge_claims;
+pub use self::claims::merge_claims;
 use self::claims::{Claim, read_from, whole_lines};
 use crate::net::{Part, Service, Started};
 use crate::process::{background, unix_time};
@@ -32,6 +32,7 @@ const RECENT_EPOCHS: usize = 200;
 /// A line of the log, without its time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "docs/reference.md defines each event and field for users")]
 pub enum Event {
     NodeStarted {
         node: NodeId,
@@ -96,25 +97,27 @@ pub enum Event {
 }
 
 impl Event {
-    pub fn started(machine: &Machine, &Started { part, pid, address }: &Started) -> Self {
+    fn started(machine: &Machine, &Started { part, pid, address }: &Started) -> Self {
         match part {
             Part::Node(node) => Self::NodeStarted { node, machine: machine.clone(), pid, address },
             Part::Service(role) => Self::ServiceStarted { role, machine: machine.clone(), pid, address },
         }
     }
 
+    /// The line for a saved epoch.
     pub fn saved(record: &Record) -> Self {
         let Record { epoch, facts, weights_sha256, machines, .. } = record.clone();
         Self::EpochSaved { epoch, facts, weights_sha256, machines }
     }
 
+    /// The line for a stall, which gets its words here.
     pub fn stalled(mut stall: Stall) -> Self {
         stall.reason = stall.to_string();
         Self::Stalled { remedies: std::mem::take(&mut stall.remedies), stall }
     }
 
     /// The line for what a monitor tells, unless that is the end of an assignment.
-    pub(crate) fn told(event: &monitor::Event) -> Option<Self> {
+    pub fn told(event: &monitor::Event) -> Option<Self> {
         match event.clone() {
             monitor::Event::Saved(record) => Some(Self::saved(&record)),
             monitor::Event::Stalled(stall) => Some(Self::stalled(stall)),
@@ -124,6 +127,7 @@ impl Event {
         }
     }
 
+    /// The last line of a run that has reached its goal.
     pub fn finished(last: &Record) -> Self {
         Self::Finished { epoch: last.epoch, best_epoch: last.best_epoch() }
     }
@@ -156,7 +160,7 @@ fn witnessed(line: &[u8]) -> Option<Event> {
 }
 
 /// Adds what a `witness` finds that the log lacks, unless another line gets there first.
-pub(crate) fn add_witnessed(
+pub fn add_witnessed(
     folder: &RunFolder,
     witness: &Machine,
     find_untold: impl FnOnce(&LogState) -> Result<Option<Event>>,
@@ -201,7 +205,7 @@ pub struct LogState {
     /// The event that ended the run, unless it has been started again since.
     pub ending: Option<Event>,
     /// The latest epoch that was trained again.
-    pub(crate) recomputed: Option<Recomputed>,
+    pub recomputed: Option<Recomputed>,
     /// When its last line was written, in Unix seconds. A write that a full disk refuses changes the file's own time.
     pub last_time: Option<f64>,
     /// How long the log was after its last word of progress.
@@ -401,6 +405,7 @@ impl Log {
         Ok(Self { tail: Arc::new(tail), state })
     }
 
+    /// Where it has got to, with the lines that are yet to be written.
     pub fn state(&self) -> &LogState {
         &self.state
     }
@@ -414,7 +419,7 @@ impl Log {
     }
 
     /// Announces a machine's services, and those of its nodes that are given a `number`.
-    pub(crate) fn add_processes(
+    pub fn add_processes(
         &mut self,
         machine: &Machine,
         processes: &[Started],

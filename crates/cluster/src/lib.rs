@@ -1,36 +1,24 @@
-//! The processes around the nodes, and the run's folder.
+//! What agents and commands share: assignments, connections, etcd, child processes, stores and the run's folder.
 //!
-//! `stratum-protocol` decides, and this crate does: it gives those decisions sockets, disks, child processes,
-//! a clock and etcd.
+//! `stratum-protocol` decides, and the crates above this one do. Each uses only those after it.
 //!
-//! ```text
-//! stratum train ── events.jsonl                      submit
-//!   ╎ assignment ↓   ↑ heartbeats
-//! supervisor ── agent ─┬─ nodes                      agent       on each machine
-//!                      ├─ etcd member                etcd        on three or five
-//!                      └─ coordinator                coordinator on the one that etcd elects
-//! ```
+//! | crate | who runs it |
+//! |---|---|
+//! | `stratum-submit` | `train` and `predict`, which give the machines work |
+//! | `stratum-agent` | each machine: its supervisor, its agent, and on one of them the coordinator |
+//! | `stratum-archive` | `status`, `export` and `verify`, which only read a run |
+//! | `stratum-launcher` | whoever has Ray or Slurm start agents |
 
-pub mod agent;
-pub mod archive;
-mod arithmetic;
-mod assignment;
-pub mod coordinator;
-mod disk;
-mod etcd;
-mod events;
-mod net;
-mod open_files;
-mod process;
+pub mod arithmetic;
+pub mod assignment;
+pub mod disk;
+pub mod etcd;
+pub mod events;
+mod locks;
+pub mod net;
+pub mod process;
 pub mod run_folder;
-mod run_state;
+pub mod run_state;
 mod sealed_json;
-mod solo;
-pub mod status;
-pub mod submit;
-pub mod supervisor;
-mod verdicts;
-
-pub use disk::{replace_durably, scratch_in};
-pub use open_files::lift_open_files_limit;
-pub use solo::train_alone;
+pub mod slurm;
+pub mod verdicts;

@@ -141,12 +141,14 @@ pub struct Clock {
     lived: stratum_protocol::Clock,
 }
 
-impl Clock {
+impl Default for Clock {
     /// Starts at zero.
-    pub fn new() -> Self {
+    fn default() -> Self {
         Self { origin: Instant::now(), lived: stratum_protocol::Clock::new(Duration::ZERO) }
     }
+}
 
+impl Clock {
     /// Must be read more than once a second.
     pub fn now(&mut self) -> Time {
         self.lived.read(self.origin.elapsed())

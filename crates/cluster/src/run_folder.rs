@@ -25,28 +25,23 @@
 //!
 //! The JSON files are under a checksum, and each that the run depends on has a second copy, `.NAME.spare`.
 
-use std::fs::{self, File, TryLockError};
-use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use stratum_base::timeouts::{POLL, PROMPT, SCHEDULER_POLL, STORE_SCAN};
-use stratum_base::{BadInput, Corrupt, bad_input, input, private, warn};
+use stratum_base::{BadInput, Corrupt, bad_input, input, private};
 use stratum_job::{Job, Launcher};
 use stratum_planner::Disk;
 use stratum_protocol::Machine;
 use stratum_wire::Credentials;
 
-use crate::agent::ASSIGNMENT_FILE;
-use crate::assignment::{Assignment, Subject};
+use crate::assignment::{ASSIGNMENT_FILE, Assignment, Subject};
 use crate::disk::{self, store_at};
-use crate::process::background;
 use crate::sealed_json::{has_seal, seal, unseal};
-use crate::submit::dismiss_outlived;
 
 /// The log of events.
 pub const EVENTS: &str = "events.jsonl";
@@ -60,28 +55,41 @@ pub const PLAN: &str = "plan.json";
 pub const NODES: &str = "nodes.json";
 /// The timeline.
 pub const TRACE: &str = "trace.json";
-pub(crate) const ASSIGNMENT: &str = "assignment.json";
-pub(crate) const IDS: &str = "ids.json";
-pub(crate) const DISMISSED: &str = "dismissed.json";
-pub(crate) const NAMES: &str = "names.json";
-pub(crate) const CREDENTIALS: &str = "credentials";
-pub(crate) const MACHINES: &str = "machines";
-pub(crate) const ROSTER: &str = "roster.json";
-pub(crate) const PLACEMENT: &str = "placement.json";
-pub(crate) const UNLOGGED: &str = "unlogged.json";
-pub(crate) const ETCD: &str = "etcd";
-pub(crate) const KEPT: &str = "kept";
-pub(crate) const SLURM: &str = "slurm";
-pub(crate) const RAY: &str = "ray";
+/// What the agents were last given, and the folder's state.
+pub const ASSIGNMENT: &str = "assignment.json";
+/// The reservation of assignments' ids.
+pub const IDS: &str = "ids.json";
+/// The assignment after which the agents were told to end.
+pub const DISMISSED: &str = "dismissed.json";
+/// What the dataset's columns and types are called.
+pub const NAMES: &str = "names.json";
+/// What every port of the run asks for.
+pub const CREDENTIALS: &str = "credentials";
+/// Emulated machines' folders, and Slurm's mirrors.
+pub const MACHINES: &str = "machines";
+/// Real machines' addresses.
+pub const ROSTER: &str = "roster.json";
+/// Which machines last had the slots.
+pub const PLACEMENT: &str = "placement.json";
+/// A machine's word that it has saved an epoch which the log lacks.
+pub const UNLOGGED: &str = "unlogged.json";
+/// The submitter's member of etcd.
+pub const ETCD: &str = "etcd";
+/// The store into which epochs are collected.
+pub const KEPT: &str = "kept";
+/// The files of batch jobs.
+pub const SLURM: &str = "slurm";
+/// The hosts that have served under Ray.
+pub const RAY: &str = "ray";
 const KEPT_AGAIN: &str = "kept/second";
 /// In the store of [`KEPT`].
-pub(crate) const SALVAGED: &str = "salvaged";
-const LOCK: &str = "lock";
-const TRAINING: &str = ".training";
-const COLLECTING: &str = ".collecting";
+pub const SALVAGED: &str = "salvaged";
+pub(crate) const LOCK: &str = "lock";
+pub(crate) const TRAINING: &str = ".training";
+pub(crate) const COLLECTING: &str = ".collecting";
 
 /// The one machine of a reference's folder.
-pub(crate) const REFERENCE_MACHINE: &str = "reference";
+pub const REFERENCE_MACHINE: &str = "reference";
 
 /// A run's folder, which need not exist yet.
 #[derive(Clone, Debug)]
@@ -93,7 +101,8 @@ impl RunFolder {
         self.0.join(name)
     }
 
-    pub(crate) fn machine(&self, name: &str) -> PathBuf {
+    /// The folder of an emulated machine, or the mirror of one of Slurm's.
+    pub fn machine(&self, name: &str) -> PathBuf {
         self.path(MACHINES).join(name)
     }
 
@@ -118,14 +127,14 @@ impl RunFolder {
     }
 
     /// Every store in the folder, whichever launcher has written it.
-    pub(crate) fn stores(&self) -> Vec<(Machine, PathBuf)> {
+    pub fn stores(&self) -> Vec<(Machine, PathBuf)> {
         let within = |parent| self.folders_in(parent).into_iter().map(move |name| format!("{parent}/{name}"));
         let others = within(MACHINES).chain(within(RAY)).map(|name| (name.as_str().into(), self.path(name)));
         self.kept().into_iter().chain(others).collect()
     }
 
     /// The emulated machines that have a folder.
-    pub(crate) fn machines(&self) -> Vec<Machine> {
+    pub fn machines(&self) -> Vec<Machine> {
         self.folders_in(MACHINES)
     }
 
@@ -139,12 +148,12 @@ impl RunFolder {
     }
 
     /// Whether any of those is a cluster's, and not a reference's.
-    pub(crate) fn has_cluster_machines(&self) -> bool {
+    pub fn has_cluster_machines(&self) -> bool {
         self.machines().iter().any(|name| name.as_str() != REFERENCE_MACHINE)
     }
 
     /// Fails unless the folder is this user's, and is a run or has nothing in it that could be lost.
-    pub(crate) fn check_is_ours(&self) -> Result<()> {
+    pub fn check_is_ours(&self) -> Result<()> {
         private::check_owner(&self.0)?;
         let is_a_run = matches!(self.read::<Job>(JOB), Ok(Some(_)))
             || Credentials::load(&self.path(CREDENTIALS)).is_ok()
@@ -161,7 +170,7 @@ impl RunFolder {
     }
 
     /// A copy of a run comes with its links, and commands write and remove files in all of these places.
-    pub(crate) fn check_has_no_links(&self) -> Result<()> {
+    pub fn check_has_no_links(&self) -> Result<()> {
         let is_written = |name: &str| {
             [EVENTS, LOCK, TRAINING, COLLECTING, MACHINES, KEPT, ETCD, SLURM, RAY].contains(&name)
                 || name.starts_with("slurm-")
@@ -184,7 +193,7 @@ impl RunFolder {
     }
 
     /// Creates the folder if need be. One that exists keeps its mode, as its owner may have opened it to others.
-    pub(crate) fn create(&self) -> Result<()> {
+    pub fn create(&self) -> Result<()> {
         self.check_is_ours()?;
         if !self.0.exists() {
             disk::create_private(&self.0).map_err(|error| self.unwritable(error))?;
@@ -192,99 +201,8 @@ impl RunFolder {
         Ok(())
     }
 
-    fn unwritable(&self, error: std::io::Error) -> BadInput {
+    pub(crate) fn unwritable(&self, error: std::io::Error) -> BadInput {
         BadInput(format!("cannot write to {}: {error}", self.0.display()))
-    }
-
-    /// Creates the folder if need be, and becomes its only writer until the file is dropped.
-    pub(crate) fn lock(&self) -> Result<File> {
-        self.create()?;
-        let file = self.open_lock(LOCK)?;
-        let (started, mut patience) = (Instant::now(), PROMPT);
-        let links = |found: std::io::Result<fs::Metadata>| found.ok().map(|it| it.nlink());
-        let told = std::sync::Once::new();
-        let is_requeued = std::env::var("SLURM_RESTART_COUNT").is_ok_and(|count| count != "0");
-        loop {
-            if self.dismiss_collector() {
-                patience = STORE_SCAN.min(started.elapsed() + PROMPT);
-            }
-            match file.try_lock() {
-                Err(TryLockError::WouldBlock) if started.elapsed() < patience => std::thread::sleep(POLL),
-                // Nobody would start a requeued job again.
-                Err(TryLockError::WouldBlock) if dismiss_outlived(self) || is_requeued => {
-                    let folder = self.0.display();
-                    told.call_once(|| {
-                        warn(format_args!("waiting for the run's earlier host to let go of {folder}"))
-                    });
-                    patience = started.elapsed() + SCHEDULER_POLL;
-                }
-                Err(TryLockError::WouldBlock) => {
-                    bail!(
-                        "another `stratum` command is already running {}; wait for it, or stop it first",
-                        self.0.display()
-                    )
-                }
-                // Its last holder was refused, and has removed it.
-                Ok(()) if links(file.metadata()) != links(fs::metadata(self.path(LOCK))) => {
-                    bail!("another `stratum` command has just given up {}; try again", self.0.display())
-                }
-                outcome => return Ok(outcome.map(|()| file)?),
-            }
-        }
-    }
-
-    /// Like [`Self::lock`], for a command that trains. A second lock says so, and how long the log was by then.
-    pub(crate) fn lock_to_train(&self) -> Result<[File; 2]> {
-        let lock = self.lock()?;
-        let mut sign = self.open_lock(TRAINING)?;
-        let logged_bytes = fs::metadata(self.path(EVENTS)).map_or(0, |log| log.len());
-        // A full disk must not keep the command from following the run.
-        let _ = write!(sign, "{logged_bytes:20}");
-        sign.lock()?;
-        Ok([lock, sign])
-    }
-
-    /// Like [`Self::lock`], for a command that no user has started. When any other wants the folder, `give_way` must
-    /// end the process.
-    pub(crate) fn lock_until_wanted(&self, give_way: impl FnOnce() + Send + 'static) -> Result<File> {
-        self.check_is_ours()?;
-        let (sign, lock) = (self.open_lock(COLLECTING)?, self.open_lock(LOCK)?);
-        sign.try_lock().context("another command collects the run")?;
-        sign.set_len(0)?;
-        lock.try_lock().context("another command is running the run")?;
-        let path = self.path(COLLECTING);
-        background("give way", move || {
-            // Only opening a file is sure to show what another host has done to it.
-            while input::open_plain(&path)
-                .ok()
-                .and_then(|it| it.metadata().ok())
-                .is_some_and(|it| it.len() == 0)
-            {
-                std::thread::sleep(POLL);
-            }
-            give_way();
-            drop(sign);
-        });
-        Ok(lock)
-    }
-
-    /// Asks such a command to go, and returns whether there is one. A longer file needs no room on the disk.
-    fn dismiss_collector(&self) -> bool {
-        open_own(&self.path(COLLECTING), File::options().read(true).write(true)).is_ok_and(|sign| {
-            matches!(sign.try_lock_shared(), Err(TryLockError::WouldBlock)) && sign.set_len(1).is_ok()
-        })
-    }
-
-    fn open_lock(&self, name: &str) -> Result<File> {
-        let opened = open_own(&self.path(name), File::options().write(true).create(true));
-        Ok(opened.map_err(|error| self.unwritable(std::io::Error::other(format!("{name}: {error}"))))?)
-    }
-
-    /// While a command trains the run from here, how long the log was when it began.
-    pub(crate) fn follower(&self) -> Option<u64> {
-        let sign = input::open_plain(&self.path(TRAINING)).ok()?;
-        let logged_bytes = || std::io::read_to_string(&sign).ok()?.trim().parse().ok();
-        matches!(sign.try_lock_shared(), Err(TryLockError::WouldBlock)).then(|| logged_bytes().unwrap_or(0))
     }
 
     /// A JSON file, or `None` if there is none. A damaged or missing one is read from its spare, and else is an error.
@@ -301,7 +219,7 @@ impl RunFolder {
     }
 
     /// Replaces a JSON file and its spare, and leaves both whole even if the power is lost.
-    pub(crate) fn write_durably(&self, name: &str, value: &impl Serialize) -> Result<()> {
+    pub fn write_durably(&self, name: &str, value: &impl Serialize) -> Result<()> {
         let (path, bytes) = (self.path(name), seal(value)?);
         // The spare comes first, so that it is never the older.
         [&spare_of(&path), &path]
@@ -311,7 +229,7 @@ impl RunFolder {
     }
 
     /// Replaces a JSON file without waiting for the disk. It is for what nothing depends on.
-    pub(crate) fn write(&self, name: &str, value: &impl Serialize) -> Result<()> {
+    pub fn write(&self, name: &str, value: &impl Serialize) -> Result<()> {
         self.replace(name, &seal(value)?)
     }
 
@@ -323,18 +241,18 @@ impl RunFolder {
     }
 
     /// Removes a JSON file and its spare.
-    pub(crate) fn remove(&self, name: &str) -> Result<()> {
+    pub fn remove(&self, name: &str) -> Result<()> {
         let path = self.path(name);
         Ok([&spare_of(&path), &path].into_iter().try_for_each(|path| disk::remove(path))?)
     }
 
     /// Removes all that a run has before it begins. The caller holds the lock, which goes last.
-    pub(crate) fn remove_unbegun(&self) -> Result<()> {
+    pub fn remove_unbegun(&self) -> Result<()> {
         [EVENTS, JOB, TRAINING, LOCK].into_iter().try_for_each(|name| self.remove(name))
     }
 
     /// What the agents were last given. Emulated machines have it too, should this folder's file be lost.
-    pub(crate) fn assignment(&self) -> Result<Option<Assignment>> {
+    pub fn assignment(&self) -> Result<Option<Assignment>> {
         let found = self.find_assignment()?;
         // Their names become those of folders.
         let is_a_path = |name: &&str| ["", ".", ".."].contains(name) || name.contains('/');
@@ -351,7 +269,7 @@ impl RunFolder {
     }
 
     /// What the run trains. One that goes on from another has epochs before it has an assignment.
-    pub(crate) fn subject(&self) -> Result<Option<Subject>> {
+    pub fn subject(&self) -> Result<Option<Subject>> {
         let path = self.path(KEPT).join(SALVAGED);
         match self.assignment()? {
             None if path.exists() => (store_at(self.path(KEPT)).load(SALVAGED).map(Some))

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use prometheus::{Counter, GaugeVec, Opts, Registry, TextEncoder};
-use stratum_cluster::status::State;
+use stratum_archive::status::State;
 
 use crate::history::SCALARS;
 use crate::snapshot::Snapshot;

@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use stratum_archive::status::Best;
 use stratum_base::input::read_plain;
-use stratum_cluster::status::Best;
 use stratum_model::Objective;
 use stratum_protocol::Facts;
 

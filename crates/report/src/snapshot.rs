@@ -6,10 +6,10 @@ use std::time::SystemTime;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use stratum_archive::Place;
+use stratum_archive::status::{State, Status, status};
 use stratum_base::{NodeId, Partition, Stage, bad_input};
-use stratum_cluster::archive::Place;
 use stratum_cluster::run_folder::{DATASET, EVENTS, JOB, NODES, PLAN, RunFolder};
-use stratum_cluster::status::{State, Status, status};
 use stratum_graph::Meta;
 use stratum_job::Job;
 

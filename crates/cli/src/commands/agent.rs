@@ -3,9 +3,9 @@
 use std::path::{PathBuf, absolute};
 
 use anyhow::Result;
+use stratum_agent::Options;
+use stratum_agent::supervisor::{Ending, supervise};
 use stratum_base::say;
-use stratum_cluster::agent::{self, Options};
-use stratum_cluster::supervisor::{Ending, supervise};
 use stratum_job::Ports;
 
 use crate::arguments::folder;
@@ -58,7 +58,7 @@ pub fn run(args: Args) -> Result<()> {
     let (Some(join), Some(credentials), Some(dir)) = (args.join, args.credentials, args.dir) else {
         let options: Options = serde_json::from_str(&args.supervised.unwrap_or_default())?;
         let [notice, stop] = if options.takes_notice() { notice_and_stop()? } else { Default::default() };
-        return agent::run(options, Ending { notice: &notice, stop: &stop });
+        return stratum_agent::run(options, Ending { notice: &notice, stop: &stop });
     };
     let (credentials, dir) = (absolute(credentials)?, absolute(dir)?);
     let mirror = args.mirror.map(absolute).transpose()?;

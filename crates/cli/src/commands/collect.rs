@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 
 use anyhow::Result;
 use stratum_base::say;
-use stratum_cluster::submit::{News, User, collect};
+use stratum_submit::{News, User, collect};
 
 /// Collects a Ray run that has ended with no command attached, and gives its machines back.
 #[derive(clap::Args)]

@@ -6,5 +6,5 @@ pub struct Args {}
 
 /// Runs the command.
 pub fn run(_args: Args) -> anyhow::Result<()> {
-    stratum_cluster::coordinator::run()
+    stratum_agent::coordinator::run()
 }

@@ -22,7 +22,7 @@ pub struct Args {
 
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
-    let epoch = stratum_cluster::archive::export(&args.run.into(), &args.out, args.epoch)?;
+    let epoch = stratum_archive::export(&args.run.into(), &args.out, args.epoch)?;
     say(format_args!("wrote epoch {epoch} to {}", args.out.display()));
     Ok(())
 }

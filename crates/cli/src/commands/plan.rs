@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use anyhow::Result;
 use stratum_base::say;
 use stratum_cluster::run_folder::RunFolder;
-use stratum_cluster::submit::check_machines;
 use stratum_job::{Job, Launcher};
 use stratum_model::Model;
 use stratum_planner::{Description, Hardware, Prediction, Resources};
+use stratum_submit::check_machines;
 use stratum_supply::Need;
 
 use crate::output::print;

@@ -5,12 +5,12 @@ use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use stratum_archive::{Place, export};
 use stratum_base::{bad_input, say};
-use stratum_cluster::archive::{Place, export};
-use stratum_cluster::submit::{Question, open_dataset, predict};
-use stratum_cluster::{replace_durably, scratch_in};
+use stratum_cluster::disk::{replace_durably, scratch_in};
 use stratum_job::TrainingSpec;
 use stratum_model::{RELATIONS, shard};
+use stratum_submit::{Question, open_dataset, predict};
 
 use crate::arguments::{file, folder, output};
 use crate::pairs::{OwnDecoder, Questions, Scorer};

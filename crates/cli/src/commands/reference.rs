@@ -26,7 +26,7 @@ pub fn run(args: Args) -> Result<()> {
     let job = Job::load(&args.job)?;
     let progress = Progress::new(&job.training)?;
     let commit_log =
-        stratum_cluster::train_alone(&job, &args.run, args.from.as_deref(), |record| progress.saved(record))?;
+        stratum_submit::train_alone(&job, &args.run, args.from.as_deref(), |record| progress.saved(record))?;
     progress.finish(&commit_log);
     Ok(())
 }

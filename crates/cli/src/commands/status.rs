@@ -1,7 +1,7 @@
 //! `stratum status`.
 
 use anyhow::Result;
-use stratum_cluster::status::{Status, status};
+use stratum_archive::status::{Status, status};
 use stratum_protocol::listed;
 
 use crate::arguments::Inquiry;

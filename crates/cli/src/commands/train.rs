@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use stratum_cluster::submit::Recovery;
 use stratum_job::Job;
 use stratum_report::tensorboard;
+use stratum_submit::Recovery;
 
 use crate::progress::Progress;
 
@@ -39,7 +39,7 @@ pub fn run(args: Args) -> Result<()> {
     let progress = Progress::new(&job.training)?;
     let Args { redo_lost_epochs: redo_lost, redo_up_to, new_etcd, gone, from, .. } = args;
     let recovery = Recovery { redo_lost, redo_up_to, new_etcd, gone, from };
-    let train = || progress.show(|user| stratum_cluster::submit::train(&job, recovery, user));
+    let train = || progress.show(|user| stratum_submit::train(&job, recovery, user));
     let commit_log = tensorboard::record_during(&job.run, train)?;
     progress.finish(&commit_log);
     Ok(())

@@ -3,11 +3,11 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use stratum_archive::{Finding, Place, verify};
 use stratum_base::Corrupt;
-use stratum_cluster::archive::{Finding, Place, verify};
-use stratum_cluster::submit::recompute;
 use stratum_job::{PlanSpec, TrainingSpec};
 use stratum_protocol::listed;
+use stratum_submit::recompute;
 
 use crate::arguments::Inquiry;
 use crate::output::print;

@@ -107,7 +107,7 @@ pub(super) fn keep(shared: &Shared, ports: &[Reserved; 2]) {
     let mut runner = Runner {
         shared,
         ports,
-        clock: Clock::new(),
+        clock: Clock::default(),
         saved,
         is_settled: false,
         running: None,

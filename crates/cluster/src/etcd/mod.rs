@@ -34,8 +34,8 @@ use stratum_wire::Credentials;
 pub use self::client::{Etcd, Target, check_site};
 pub use self::fence::carry_out;
 pub use self::member::check_program;
-use crate::assignment::Assignment;
-use crate::net::{Contact, Interface, Part, Service, Started};
+use crate::assignment::{Assignment, Cluster};
+use crate::net::{Contact, Interface, MemberAddresses, Part, Service, Started};
 use crate::process::background;
 
 const MEMBERS_PREFIX: &str = "members/";
@@ -47,24 +47,6 @@ const SAVED_KEY: &str = "saved";
 
 /// What the submitter is called among the machines.
 pub const SUBMITTER: &str = "submitter";
-
-/// Where a member of etcd listens.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct MemberAddresses {
-    /// For other members.
-    pub peer: SocketAddr,
-    /// For clients.
-    pub client: SocketAddr,
-}
-
-/// A bundled etcd, as the submitter founded it. Only etcd itself knows who its members are since.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Cluster {
-    /// That of the assignment with which it was founded.
-    pub id: AssignmentId,
-    /// The first members: each one's host, the id of its folder, and its addresses.
-    pub founders: Vec<(Machine, u64, MemberAddresses)>,
-}
 
 /// What a live machine, or the submitter, says of itself in etcd.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,7 +9,6 @@ use stratum_protocol::agent::Inheritance;
 use stratum_protocol::{AssignmentId, Directive, Epoch, Heartbeat, Machine};
 
 use super::{Contact, Roster};
-use crate::etcd::MemberAddresses;
 
 /// The sender of the messages on a connection.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,6 +72,15 @@ pub struct Status {
     pub exits_when_done: bool,
     /// The last epoch that any submitter has told the user of, since the agent started.
     pub reported: Option<Epoch>,
+}
+
+/// Where a member of etcd listens.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MemberAddresses {
+    /// For other members.
+    pub peer: SocketAddr,
+    /// For clients.
+    pub client: SocketAddr,
 }
 
 /// What a process that cannot reach etcd asks any other for, to find its way into the run.

@@ -9,6 +9,7 @@ mod query;
 mod roster;
 mod sender;
 mod server;
+mod stores;
 mod turns;
 
 pub use self::messages::*;
@@ -18,3 +19,4 @@ pub use self::query::{Answer, Client, Query, bytes_answer, json_answer};
 pub use self::roster::{Contact, Roster};
 pub use self::sender::Sender;
 pub use self::server::{Received, Server};
+pub use self::stores::answer_from_store;

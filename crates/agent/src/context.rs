@@ -1,0 +1,151 @@
+//! What an agent's threads share: who the machine is, its disk, and the way to other machines.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Result, ensure};
+use stratum_base::lock;
+use stratum_cluster::assignment::{ASSIGNMENT_FILE, Assignment};
+use stratum_cluster::disk::Folder;
+use stratum_cluster::etcd::{Participant, SUBMITTER};
+use stratum_cluster::net::{Client, Contact, Interface, Query, Roster};
+use stratum_cluster::process::background;
+use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
+use stratum_protocol::store::Store;
+use stratum_protocol::{Heartbeat, Machine, listed};
+use stratum_supply::TileCache;
+use stratum_wire::Credentials;
+
+use crate::Options;
+use crate::outbox::Outbox;
+use crate::turns::Turns;
+
+/// With this and the assignment, real machines carry on after a loss of power without the submitter.
+pub const ROSTER_FILE: &str = "roster";
+
+/// The machine whose folder this is.
+pub const NAME_FILE: &str = "name";
+
+pub struct AgentContext {
+    pub options: Options,
+    pub name: Machine,
+    pub contact: Contact,
+    pub interface: Interface,
+    pub join_address: SocketAddr,
+    pub credentials: Credentials,
+    pub client: Client,
+    /// For new checkpoints. It soon gives up on a silent connection, and so finds a healed network at once.
+    pub fetcher: Client,
+    pub etcd: Participant,
+    pub store: Store<Folder>,
+    pub outbox: Outbox,
+    pub tile_cache: TileCache,
+    /// The machine's folder for this run.
+    pub dir: PathBuf,
+    /// The folder itself, locked.
+    pub folder_lock: File,
+    /// The earlier name that the folder has kept because its disk refused the new one, and whether it has since been
+    /// found to have a third.
+    pub stale_name: Option<Machine>,
+    pub is_ousted: AtomicBool,
+    /// Held while the roster or the assignment is written.
+    pub saving: Mutex<()>,
+    pub roster: Mutex<Roster>,
+    pub assignment: Mutex<Option<Arc<Assignment>>>,
+    /// Where the submitter was last heard from.
+    pub submitter: Mutex<Option<SocketAddr>>,
+    pub heartbeat: Mutex<Heartbeat>,
+    pub turns: Turns,
+}
+
+impl AgentContext {
+    /// The assignment in force.
+    pub fn assignment(&self) -> Option<Arc<Assignment>> {
+        lock(&self.assignment).clone()
+    }
+
+    /// Writes the assignment in force. If that fails, the next agent learns it from another machine.
+    pub fn save_assignment(self: &Arc<Self>) {
+        let context = self.clone();
+        background("assignment", move || {
+            let _alone = lock(&context.saving);
+            context.store.save(ASSIGNMENT_FILE, &context.assignment())
+        });
+    }
+
+    /// Lets `change` alter the roster, and saves it if `change` says that it did.
+    pub fn update_roster(self: &Arc<Self>, change: impl FnOnce(&mut Roster) -> bool) {
+        if change(&mut lock(&self.roster)) && !self.options.emulated {
+            let context = self.clone();
+            background("roster", move || {
+                let _alone = lock(&context.saving);
+                let roster = lock(&context.roster).clone();
+                if context.store.load::<Roster>(ROSTER_FILE).ok().as_ref() != Some(&roster) {
+                    let _ = context.store.save(ROSTER_FILE, &roster);
+                }
+            });
+        }
+    }
+
+    /// Does disk work. With each sign of life it also looks whether an agent of another host has taken the folder.
+    pub fn carry_out(&self, task: DiskWork) -> DiskEvent {
+        if task == DiskWork::Pulse {
+            let is_stranger = |owner: Machine| owner != self.name && Some(owner) != self.stale_name;
+            let is_ousted = !self.options.emulated && self.store.load(NAME_FILE).is_ok_and(is_stranger);
+            self.is_ousted.store(is_ousted, Ordering::Relaxed);
+        }
+        task.run(&self.store, self)
+    }
+
+    /// Fails if the folder was wiped or swapped. The next agent then starts from what is really there.
+    pub fn check_still_there(&self) -> Result<()> {
+        let (held, dir) = (self.folder_lock.metadata()?, &self.dir);
+        let same = fs::metadata(dir).is_ok_and(|found| found.ino() == held.ino());
+        ensure!(same && self.outbox.exists(), "{} was wiped or replaced", dir.display());
+        ensure!(!self.store.0.has_lost_its_mirror(), "the mirror of {} was wiped", dir.display());
+        ensure!(!self.is_ousted.load(Ordering::Relaxed), "another machine has taken {}", dir.display());
+        Ok(())
+    }
+
+    /// The address of a machine's agent, or of the submitter.
+    pub fn address_of(&self, machine: Option<&Machine>) -> io::Result<SocketAddr> {
+        let address = match machine {
+            Some(machine) => lock(&self.roster).contacts().get(machine).map(|contact| contact.address),
+            None => *lock(&self.submitter),
+        };
+        address.ok_or(ErrorKind::HostUnreachable.into())
+    }
+}
+
+impl Supply for AgentContext {
+    fn ask(&self, holder: Option<&Machine>, wanted: Wanted) -> io::Result<Vec<u8>> {
+        let holder = holder.filter(|name| name.as_str() != SUBMITTER);
+        if let (Wanted::FreshShard(generation, epoch, node, offset), true) =
+            (wanted, holder == Some(&self.name))
+        {
+            return self.outbox.piece_of_shard(generation, epoch, node, offset);
+        }
+        let client = if matches!(wanted, Wanted::FreshShard(..)) { &self.fetcher } else { &self.client };
+        let query = holder.into_iter().fold(Query::Epoch(wanted), Query::to);
+        let ask = || client.bytes(self.address_of(holder)?, &query);
+        // One more try for a piece costs less than fetching the whole checkpoint again.
+        let answer =
+            ask().or_else(|error| if error.kind() == ErrorKind::TimedOut { ask() } else { Err(error) });
+        answer.map_err(|error| {
+            io::Error::other(format!("{} asked {} in vain: {error}", self.name, listed(holder)))
+        })
+    }
+
+    fn weights_sha256(&self, paths: &[String]) -> io::Result<String> {
+        self.store.0.weights_sha256(paths)
+    }
+
+    fn job(&self) -> Option<String> {
+        self.assignment().map(|assignment| assignment.subject.job_id())
+    }
+}

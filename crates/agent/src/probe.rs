@@ -1,0 +1,130 @@
+//! An agent's part in measuring the machines. All do it at the same time, so links are busy both ways as in an exchange.
+
+use std::io::{self, ErrorKind, Write};
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use stratum_base::Room;
+use stratum_cluster::net::{Client, Query};
+use stratum_planner::{Disk, Hardware, available_memory_bytes, cores_taken_during, link_bytes_towards};
+
+use crate::context::AgentContext;
+
+/// Enough that the round trip between two requests hardly counts.
+const FILLER_BYTES: u64 = 4 << 20;
+
+/// How long round trips are timed, and the rest before each, in which idle cores fall asleep as they do in a run.
+const ROUND_TRIPS_FOR: Duration = Duration::from_millis(300);
+const REST: Duration = Duration::from_millis(10);
+
+/// When a link is timed. A new connection is slow, and a plan is priced by the slowest link.
+const MEASURED: Range<Duration> = Duration::from_millis(400)..Duration::from_millis(1400);
+
+/// This machine's hardware. If there are no neighbours or one fails, the planner's guesses for the link stand.
+pub fn measure(context: &AgentContext, neighbours: &[SocketAddr]) -> io::Result<Hardware> {
+    let hardware = Hardware::probe(&context.store.0.root).map_err(io::Error::other)?.on(disk(context)?);
+    Ok(with_link(hardware, &context.client, neighbours).unwrap_or(hardware))
+}
+
+/// What the machine has for the run, if it has no nodes.
+pub fn room(context: &AgentContext) -> Option<Room> {
+    let disk = disk(context).ok()?;
+    Some(Room { memory_bytes: available_memory_bytes(), disk_bytes: disk.free_bytes + disk.held_bytes })
+}
+
+fn disk(context: &AgentContext) -> io::Result<Disk> {
+    stratum_cluster::disk::measure(&context.dir, std::slice::from_ref(&context.dir))
+}
+
+fn with_link(hardware: Hardware, client: &Client, neighbours: &[SocketAddr]) -> Option<Hardware> {
+    let first = *neighbours.first()?;
+    let (idle_cores, round_trips) =
+        cores_taken_during(|| with_each(neighbours, |it| round_trip_seconds(client, it), || ()));
+    let round_trip_seconds = round_trips.0.ok()?.iter().sum::<f64>() / neighbours.len() as f64;
+
+    let started = Instant::now();
+    let count_at = |moment: Duration| {
+        std::thread::sleep(moment.saturating_sub(started.elapsed()));
+        link_bytes_towards(first).map(|bytes| (bytes, started.elapsed()))
+    };
+    let (pulled, (before, (busy_cores, after))) = with_each(
+        neighbours,
+        |neighbour| pull(client, neighbour, started),
+        || (count_at(MEASURED.start), cores_taken_during(|| count_at(MEASURED.end))),
+    );
+    let pulled = pulled.ok()?.iter().sum::<u64>() as f64 / (MEASURED.end - MEASURED.start).as_secs_f64();
+    let (rate, link_cores) = match before.zip(after) {
+        // A run may be using the link too. So where the kernel counts its bytes, the rate is that of its slower way.
+        Some(((before, start), (after, end))) => {
+            let [received, sent] = [0, 1].map(|way| after[way].saturating_sub(before[way]));
+            let link_cores = (busy_cores - idle_cores).clamp(0.0, hardware.cores.into());
+            (received.min(sent) as f64 / (end - start).as_secs_f64(), link_cores)
+        }
+        // Over loopback the rest of the machine is the other agents.
+        None => (pulled, 0.0),
+    };
+    let link_core_seconds_per_byte = link_cores / rate;
+    (rate > 0.0).then_some(Hardware {
+        link_bytes_per_second: rate,
+        round_trip_seconds,
+        link_core_seconds_per_byte,
+        ..hardware
+    })
+}
+
+/// Does `work` with all neighbours at once, and something else `meanwhile`.
+fn with_each<T: Send, U>(
+    neighbours: &[SocketAddr],
+    work: impl Fn(SocketAddr) -> io::Result<T> + Sync,
+    meanwhile: impl FnOnce() -> U,
+) -> (io::Result<Vec<T>>, U) {
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(neighbours.iter().map(|neighbour| scope.spawn(|| work(*neighbour))));
+        let other = meanwhile();
+        (threads.into_iter().map(|thread| thread.join().expect("a panic ends the process")).collect(), other)
+    })
+}
+
+/// The mean of some, of which none has to connect.
+fn round_trip_seconds(client: &Client, neighbour: SocketAddr) -> io::Result<f64> {
+    let (started, mut times) = (Instant::now(), Vec::new());
+    client.bytes(neighbour, &Query::Filler(0))?;
+    while times.is_empty() || started.elapsed() < ROUND_TRIPS_FOR {
+        std::thread::sleep(REST);
+        let asked = Instant::now();
+        client.bytes(neighbour, &Query::Filler(0))?;
+        times.push(asked.elapsed().as_secs_f64());
+    }
+    Ok(times.iter().sum::<f64>() / times.len() as f64)
+}
+
+/// The bytes that a neighbour delivers within [`MEASURED`].
+fn pull(client: &Client, neighbour: SocketAddr, started: Instant) -> io::Result<u64> {
+    let mut meter = Meter { started, bytes: 0 };
+    loop {
+        match client.stream(neighbour, &Query::Filler(FILLER_BYTES), &mut meter) {
+            _ if started.elapsed() >= MEASURED.end => return Ok(meter.bytes as u64),
+            outcome => outcome?,
+        }
+    }
+}
+
+/// Counts the bytes that arrive within [`MEASURED`], and takes none after.
+struct Meter {
+    started: Instant,
+    bytes: usize,
+}
+
+impl Write for Meter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if MEASURED.contains(&self.started.elapsed()) {
+            self.bytes += bytes.len();
+        }
+        if self.started.elapsed() < MEASURED.end { Ok(bytes.len()) } else { Err(ErrorKind::TimedOut.into()) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,164 @@
+//! Keeps one machine's agent alive: a dead one is started again, and one that stays frozen for as long as the run
+//! waits for a machine is killed first.
+//!
+//! It passes a notice on to the agent, and to any that it has to start before the notice runs out.
+//!
+//! An agent leads a process group with its nodes, its etcd member and its coordinator, and they go together.
+
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use anyhow::Result;
+use rustix::process::{self as unix, Pid, Resource, Signal, WaitOptions};
+use stratum_base::BadInput;
+use stratum_base::timeouts::{HAND_OVER, HEARTBEAT, POLL};
+use stratum_cluster::arithmetic::{Arithmetic, due_check};
+use stratum_cluster::assignment::{ASSIGNMENT_FILE, Assignment};
+use stratum_cluster::disk::store_at;
+use stratum_cluster::process::{CAP_BYTES, Clock, Exit, Output, Process, gather, itself, limit_self};
+use stratum_cluster::slurm::is_left_over;
+use stratum_protocol::Time;
+use stratum_wire::Credentials;
+
+use crate::Options;
+
+const EXIT_CODE_OF_BAD_INPUT: i32 = BadInput::EXIT_CODE as i32;
+
+/// The two ways to be told to end.
+#[derive(Clone, Copy, Debug)]
+pub struct Ending<'a> {
+    /// Hand the checkpoints over first.
+    pub notice: &'a AtomicBool,
+    /// End at once.
+    pub stop: &'a AtomicBool,
+}
+
+impl Ending<'_> {
+    pub(crate) fn has_notice(self) -> bool {
+        self.notice.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn must_stop(self) -> bool {
+        self.stop.load(Ordering::Relaxed)
+    }
+}
+
+/// Tells when to end: at once if told to, or when a notice runs out.
+struct Term<'a> {
+    ending: Ending<'a>,
+    clock: Clock,
+    last_moment: Option<Time>,
+}
+
+impl Term<'_> {
+    fn is_over(&mut self) -> bool {
+        let now = self.clock.now();
+        let has_run_out = self.ending.has_notice()
+            && now >= *self.last_moment.get_or_insert(now + HAND_OVER + 2 * HEARTBEAT);
+        self.ending.must_stop() || has_run_out
+    }
+}
+
+/// What an agent says when it goes before its notice has served its purpose.
+pub(crate) fn unfinished_hand_over(dir: &Path) -> String {
+    format!("could not hand all over, so {} may have copies that the run needs", dir.display())
+}
+
+/// Runs agents one after another until it is told to end, one is dismissed, or one finds its options wrong.
+pub fn supervise(options: &Options, ending: Ending, note: &dyn Fn(String)) -> Result<()> {
+    // The agent's orphans then become ours, so we can wait until the last is gone.
+    unix::set_child_subreaper(Some(unix::getpid()))?;
+    // An emulated machine's supervisor is a thread of the submitter.
+    if !options.emulated {
+        limit_self(Resource::Data, Some(CAP_BYTES))?;
+    }
+    let mut last_complaint = String::new();
+    let mut term = Term { ending, clock: Clock::default(), last_moment: None };
+    while let Some(exit) = one_life(options, &mut term, note)? {
+        match exit.code {
+            Some(0) => return Ok(()),
+            Some(EXIT_CODE_OF_BAD_INPUT) => return Err(BadInput(format!("the agent {}", exit.how)).into()),
+            // A new agent would take the name, and the mirror, from that of the present job.
+            _ if options.run_folder().is_some_and(|folder| is_left_over(&folder)) => break,
+            _ if exit.killed || exit.how == last_complaint => {}
+            _ => note(format!("the agent in {} {}; starting it again", options.dir.display(), exit.how)),
+        }
+        last_complaint = exit.how;
+        std::thread::sleep(HEARTBEAT);
+    }
+    if ending.has_notice() {
+        note(format!("the agent {}", unfinished_hand_over(&options.dir)));
+    }
+    Ok(())
+}
+
+/// How the agent ended, or `None` if we were told to stop.
+fn one_life(options: &Options, term: &mut Term, note: &dyn Fn(String)) -> Result<Option<Exit>> {
+    if term.is_over() {
+        return Ok(None);
+    }
+    if !options.emulated {
+        check_arithmetic(options)?;
+    }
+    let mut command = itself();
+    command.args(["agent", "--supervised", &serde_json::to_string(options)?]).process_group(0);
+    let (sender, outputs) = mpsc::channel();
+    let agent = match Process::spawn(command, None, move |output| drop(sender.send(output))) {
+        Ok(agent) => agent,
+        Err(error) => {
+            return Ok(Some(Exit { code: None, killed: false, how: format!("could not start: {error}") }));
+        }
+    };
+    // Before its first sign of life an agent may have to restore checkpoints, which takes any time.
+    let (mut deadline, mut knows_of_notice) = (Time::MAX, false);
+    let exit = 'life: loop {
+        for output in gather(&outputs) {
+            match output {
+                Output::Line(line) => match line.parse() {
+                    Ok(seconds) => deadline = term.clock.now() + Duration::from_secs(seconds),
+                    Err(_) => note(line),
+                },
+                Output::Exit(exit) => break 'life Some(exit),
+            }
+        }
+        if term.ending.has_notice() && !std::mem::replace(&mut knows_of_notice, true) {
+            // A signal would be the agent's second, if the first went to all of the machine's processes.
+            agent.tell(&"notice");
+        }
+        if term.is_over() {
+            break None;
+        } else if term.clock.now() >= deadline {
+            break Some(Exit { code: None, killed: true, how: "froze".into() });
+        }
+    };
+    end_group(agent);
+    Ok(exit)
+}
+
+/// Refuses to start an agent that would train the run on its disk under other arithmetic.
+fn check_arithmetic(options: &Options) -> Result<()> {
+    // The agent itself says what is wrong with its options.
+    let Ok(credentials) = Credentials::load(&options.credentials) else { return Ok(()) };
+    let store = store_at(options.dir.join(credentials.id()));
+    let Ok(assignment) = store.load::<Assignment>(ASSIGNMENT_FILE) else { return Ok(()) };
+    let Some((_, training)) = due_check(&assignment) else { return Ok(()) };
+    if store.survey(0).commit_log.latest().is_some_and(|latest| latest.ends(&training)) {
+        return Ok(());
+    }
+    let subject = &assignment.standing().subject;
+    Arithmetic::of(subject).require_same(subject, &store.0.root)
+}
+
+fn end_group(agent: Process) {
+    let Some(group) = Pid::from_raw(agent.pid() as i32) else { return };
+    let _ = unix::kill_process_group(group, Signal::KILL);
+    agent.end();
+    while let Ok(reaped) = unix::waitpgid(group, WaitOptions::NOHANG) {
+        if reaped.is_none() {
+            std::thread::sleep(POLL / 10);
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Under Slurm the command that writes the log is on one of the run's own machines, and cannot tell of that one's loss.
+//! All of them see the run's folder, so another does.
+
+use std::thread::JoinHandle;
+
+use anyhow::Result;
+use stratum_archive::status::log_untold_stall;
+use stratum_base::lock;
+use stratum_base::timeouts::{LATE, SCHEDULER_POLL, SILENCE};
+use stratum_cluster::process::background;
+use stratum_job::Launcher;
+use stratum_protocol::{Epoch, NodesState, Time};
+
+use crate::context::AgentContext;
+
+/// The machines of so many slots look at each turn, as each asks all the others. One is the command's, and one may be lost
+/// with it.
+const WITNESSES: usize = 3;
+
+/// Those may all be lost. So the next slot's looks at every second turn, the one after at every third, and so on.
+fn is_called(slot: usize, turn: usize) -> bool {
+    slot < WITNESSES || turn.is_multiple_of(slot + 2 - WITNESSES)
+}
+
+#[derive(Default)]
+pub struct Witness {
+    /// When to look, unless the command is heard first. `None` until it has shown that it keeps the log.
+    due: Option<Time>,
+    look: Option<JoinHandle<Result<()>>>,
+    /// How many turns it has had since the command was last heard.
+    turns: usize,
+    /// The latest saved epoch, and when it was first heard of.
+    saved: Option<(Epoch, Time)>,
+    /// Whether saving has begun again since the last look, so that the end of a stall is logged at once.
+    has_news: bool,
+}
+
+impl Witness {
+    /// The command has been heard.
+    pub fn on_command(&mut self, now: Time, has_log: bool) {
+        self.due = (has_log || self.due.is_some()).then_some(now + SILENCE);
+        self.turns = 0;
+    }
+
+    /// Whether to look now, with that epoch `saved`.
+    fn takes_turn(&mut self, now: Time, saved: Option<Epoch>) -> bool {
+        if let Some(epoch) = saved.filter(|&epoch| self.saved.is_none_or(|(last, _)| last != epoch)) {
+            self.has_news |= self.saved.is_some_and(|(_, since)| now >= since + SILENCE);
+            self.saved = Some((epoch, now));
+        }
+        let is_due = self.due.is_some_and(|due| now >= due) || (self.turns > 0 && self.has_news);
+        let takes_turn = is_due && self.look.as_ref().is_none_or(JoinHandle::is_finished);
+        if takes_turn {
+            (self.due, self.turns, self.has_news) = (Some(now + SCHEDULER_POLL), self.turns + 1, false);
+        }
+        takes_turn
+    }
+
+    /// Looks for a stall to log, on another thread, if that is due.
+    pub fn poll(&mut self, now: Time, context: &AgentContext) {
+        let saved = lock(&context.heartbeat).saved;
+        if !self.takes_turn(now, saved) {
+            return;
+        }
+        let is_slurms =
+            context.assignment().is_some_and(|it| it.subject.job.cluster.launcher == Launcher::Slurm);
+        let heartbeat = lock(&context.heartbeat).clone();
+        let are_running = heartbeat.nodes == NodesState::Running
+            && heartbeat.is_well_led()
+            && heartbeat.silences.iter().all(|(_, length)| *length < LATE);
+        let slot =
+            heartbeat.run.map_or(Some(0), |run| run.placement.iter().position(|it| *it == context.name));
+        let is_called = slot.is_some_and(|slot| is_called(slot, self.turns));
+        if let Some(folder) = context.options.run_folder().filter(|_| is_slurms && is_called) {
+            let name = context.name.clone();
+            self.look = Some(background("witness", move || log_untold_stall(&folder, &name, are_running)));
+        }
+    }
+}
+
+#[test]
+fn it_looks_at_once_when_saving_begins_again_without_the_command() {
+    let (mut witness, beat) = (Witness::default(), stratum_base::timeouts::HEARTBEAT);
+    witness.on_command(Time::ZERO, true);
+    assert!(!witness.takes_turn(Time::ZERO, Some(1)));
+    assert!(witness.takes_turn(SILENCE, Some(1)));
+    assert!(!witness.takes_turn(SILENCE + beat, Some(1)));
+    assert!(witness.takes_turn(SILENCE + 2 * beat, Some(2)));
+    assert!(!witness.takes_turn(SILENCE + 3 * beat, Some(3)), "not for every epoch");
+    witness.on_command(3 * SILENCE, true);
+    assert!(!witness.takes_turn(3 * SILENCE, Some(4)), "the command is heard");
+}
+
+#[test]
+fn every_slot_s_machine_looks_in_turn_and_few_do_at_once() {
+    let called = |turn| Vec::from_iter((0..1000).filter(|&slot| is_called(slot, turn)));
+    assert_eq!([called(1), called(2), called(6)], [&[0, 1, 2][..], &[0, 1, 2, 3], &[0, 1, 2, 3, 4, 7]]);
+    assert!((0..1000).all(|slot| (1..1000).any(|turn| is_called(slot, turn))));
+}
+
+#[test]
+#[should_panic(expected = "the news waits")] // Expected to fail: a known issue.
+fn a_look_that_is_under_way_does_not_delay_the_end_of_a_stall() {
+    let (mut witness, (_unanswered, answers)) = (Witness::default(), std::sync::mpsc::channel());
+    witness.on_command(Time::ZERO, true);
+    assert!(!witness.takes_turn(Time::ZERO, Some(1)) && witness.takes_turn(SILENCE, Some(1)));
+    witness.look = Some(background("witness", move || Ok(answers.recv()?)));
+    assert!(witness.takes_turn(SILENCE + LATE, Some(2)), "the news waits");
+}

@@ -1,0 +1,362 @@
+//! Getting one saved epoch out of a run.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use stratum_base::timeouts::{POLL, STALL_DEADLINE, STORE_SCAN};
+use stratum_base::{BadInput, Corrupt, bad_input, warn};
+use stratum_cluster::disk::{self, Folder, store_at};
+use stratum_cluster::net::Query;
+use stratum_cluster::process::background;
+use stratum_cluster::run_folder::RAY;
+use stratum_job::Launcher;
+use stratum_launcher::search_ray_hosts;
+use stratum_model::shard::Snapshot;
+use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
+use stratum_protocol::store::{Contents, Manifest, Store, shard_path};
+use stratum_protocol::{CommitLog, Epoch, Machine, Record, Source, listed};
+
+use crate::{Archive, Holder, PROMPT, Place};
+
+/// A run with short epochs may remove the latest one while it is being read.
+pub(super) const ATTEMPTS: usize = 20;
+
+/// Writes the weights of `epoch`, or of the latest saved one, as a safetensors file. Returns the epoch.
+pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> {
+    let archive = Archive::open(place)?;
+    let folder = out.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let Ok(scratch) = disk::scratch_in(folder, ".weights-") else {
+        bad_input!("cannot write {}: its folder is missing or read-only", out.display());
+    };
+    let store = store_at(scratch.path());
+    let manifest = match epoch {
+        Some(epoch) => fetch(place, &archive, epoch, &store)?,
+        None => fetch_latest(place, &archive, &store)?,
+    };
+    archive.verdicts().require_trusted(manifest.epoch)?;
+    let paths: Vec<_> =
+        (0..manifest.shards.len()).map(|stage| store.0.path(shard_path(manifest.epoch, stage))).collect();
+    disk::replace_durably(out, |draft| Snapshot::open(&paths)?.export(&File::create(draft)?))
+        .with_context(|| format!("cannot write {}", out.display()))?;
+    Ok(manifest.epoch)
+}
+
+/// Short epochs are removed sooner than they can be asked for. It then takes the newest copy first, and sees afterwards
+/// whether that was saved.
+fn fetch_latest(place: &Place, archive: &Archive, store: &Store<Folder>) -> Result<Manifest> {
+    let latest = archive.latest()?;
+    fetch(place, archive, latest, store).or_else(|error| {
+        let newest_copy = |_| {
+            let stored = archive.ask_all::<BTreeSet<Epoch>>(Query::Epochs, PROMPT);
+            let newest =
+                stored.into_iter().filter_map(|(holder, epochs)| Some((*epochs.last()?, holder))).max();
+            newest.filter(|(newest, _)| *newest > latest)
+        };
+        let if_saved = |(epoch, holder)| {
+            let fetch = DiskWork::Fetch(epoch, Source::Copies(vec![holder]), 0);
+            let supply = Download::new(&archive.holders, store, STALL_DEADLINE);
+            let DiskEvent::Fetched(_, sum) = fetch.run(store, &supply) else { return None };
+            std::thread::sleep(2 * POLL);
+            let later = Archive::open_until(place, |_| true).ok()?;
+            let is_saved =
+                later.saved.epoch() >= epoch && later.record_covering(epoch, PROMPT)?.weights_sha256 == sum;
+            store.manifest(epoch).ok().filter(|_| is_saved)
+        };
+        // Only an epoch that is no longer kept is the caller's mistake, which this one was not.
+        if !error.is::<BadInput>() {
+            return Err(error);
+        }
+        let found = (0..ATTEMPTS).map_while(newest_copy).find_map(if_saved);
+        found.with_context(|| format!("the run removed epoch {latest} before it could be read; try again"))
+    })
+}
+
+/// Copies `epoch` into `store`, from the first holder that has it whole.
+pub(super) fn fetch(
+    place: &Place,
+    archive: &Archive,
+    epoch: Epoch,
+    store: &Store<Folder>,
+) -> Result<Manifest> {
+    let record = saved_record(archive, epoch)?;
+    let mut unread = BTreeSet::from_iter(archive.silent.iter().chain(archive.holders.keys()).cloned());
+    let (mut has_bad_copy, mut hung) = (false, VecDeque::<(Machine, Duration)>::new());
+    // Gives the outcome, unless another holder may do better.
+    let mut try_holder = |holder, patience, unread: &mut BTreeSet<Machine>, hung: &mut VecDeque<_>| {
+        match download(
+            &archive.holders,
+            &record,
+            Source::Copies(vec![Machine::clone(&holder)]),
+            store,
+            patience,
+        ) {
+            Err(error) if error.is::<Hung>() => hung.push_back((holder, patience)),
+            Err(error) if error.is::<Unread>() => {}
+            Err(error) if error.is::<Corrupt>() => {
+                has_bad_copy = true;
+                unread.remove(&holder);
+            }
+            outcome => return Some(outcome),
+        }
+        None
+    };
+    for (holder, epochs) in archive.ask_patiently::<BTreeSet<Epoch>>(Query::Epochs, STORE_SCAN) {
+        if !epochs.contains(&epoch) {
+            unread.remove(&holder);
+        } else if let Some(outcome) = try_holder(holder, STALL_DEADLINE, &mut unread, &mut hung) {
+            return outcome;
+        }
+    }
+    // A disk that hangs is waited for only once no other has the epoch. Several take ever longer turns, as one may be merely slow.
+    while let Some((holder, waited)) = hung.pop_front() {
+        warn(format_args!("waiting for the disk of {holder}, which hangs"));
+        let patience = if hung.is_empty() { Duration::MAX } else { 2 * waited };
+        if let Some(outcome) = try_holder(holder, patience, &mut unread, &mut hung) {
+            return outcome;
+        }
+    }
+    let contents = Vec::from_iter(archive.ask_patiently::<Contents>(Query::Contents(0), STORE_SCAN));
+    let found = contents.iter().map(|(name, contents)| (name, &archive.holders[name], contents));
+    if let Some(manifest) = rebuild(&record, found, store)? {
+        return Ok(manifest);
+    }
+    // The run may have removed it meanwhile.
+    require_kept(Archive::open_until(place, |_| true).as_ref().unwrap_or(archive), epoch)?;
+    if let Some(manifest) = fetch_from_former_hosts(archive, &record, store, &mut unread, &mut has_bad_copy)?
+    {
+        return Ok(manifest);
+    }
+    ensure!(
+        unread.is_empty(),
+        "no good copy of epoch {epoch} could be read; try again with {} back",
+        listed(&unread)
+    );
+    let lack = format!("no machine has a good copy of epoch {epoch}; see `stratum verify`");
+    ensure!(has_bad_copy, lack);
+    bail!(Corrupt(lack))
+}
+
+/// Puts an epoch together in `store` from the local shards that were `found`, if they make a good copy.
+pub(super) fn rebuild<'a>(
+    record: &Record,
+    found: impl Iterator<Item = (&'a Machine, &'a Holder, &'a Contents)>,
+    store: &Store<Folder>,
+) -> Result<Option<Manifest>> {
+    let found = Vec::from_iter(
+        found.filter_map(|(name, holder, it)| Some((name, holder, it.local.get(&record.epoch)?))),
+    );
+    let Some(source) = Source::from_local(found.iter().map(|&(name, _, state)| (name, state))) else {
+        return Ok(None);
+    };
+    let holders = found.iter().map(|&(name, holder, _)| (name.clone(), holder.clone())).collect();
+    match download(&holders, record, source, store, STALL_DEADLINE) {
+        Err(error) if error.is::<Corrupt>() || error.is::<Unread>() || error.is::<Hung>() => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+/// Ray may have taken a host from the run with its copy on it. Those that cannot be read are added to `unread`.
+fn fetch_from_former_hosts(
+    archive: &Archive,
+    record: &Record,
+    store: &Store<Folder>,
+    unread: &mut BTreeSet<Machine>,
+    has_bad_copy: &mut bool,
+) -> Result<Option<Manifest>> {
+    let (folder, hosts) = (&archive.folder, archive.folder.path(RAY));
+    let cluster = archive.assignment.as_ref().map(|assignment| &assignment.subject.job.cluster);
+    let Some(cluster) = cluster.filter(|it| it.launcher == Launcher::Ray && hosts.exists()) else {
+        return Ok(None);
+    };
+    let absent = search_ray_hosts(cluster, folder, record.epoch).with_context(|| {
+        format!(
+            "no machine that answers has epoch {}, and Ray's other hosts cannot be searched",
+            record.epoch
+        )
+    })?;
+    unread.extend(absent.iter().map(|host| Machine::from(host.as_str())));
+    let fetched = folder.stores().into_iter().filter(|(_, path)| path.starts_with(&hosts));
+    let fetched = BTreeMap::from_iter(fetched.map(|(name, path)| (name, Holder::Folder(path))));
+    for name in fetched.keys() {
+        match download(&fetched, record, Source::Copies(vec![name.clone()]), store, Duration::MAX) {
+            Err(error) if error.is::<Unread>() => drop(unread.insert(name.clone())),
+            Err(error) if error.is::<Corrupt>() => *has_bad_copy = true,
+            outcome => return outcome.map(Some),
+        }
+    }
+    Ok(None)
+}
+
+/// The record of `epoch`, or of the latest saved one, if the run still keeps it.
+pub fn latest_saved(place: &Place, epoch: Option<Epoch>) -> Result<Record> {
+    let archive = Archive::open(place)?;
+    let epoch = epoch.map_or_else(|| archive.latest(), Ok)?;
+    let record = saved_record(&archive, epoch)?;
+    require_kept(&archive, epoch)
+        .map(|()| record.clone())
+        .or_else(|error| if holders_of(&archive, epoch).next().is_some() { Ok(record) } else { Err(error) })
+}
+
+/// The record of a saved epoch, even if its shards are no longer kept.
+pub fn record_of(place: &Place, epoch: Epoch) -> Result<Record> {
+    saved_record(&Archive::open(place)?, epoch)
+}
+
+/// The digest of an epoch's whole state, if any machine still has it.
+pub fn digest_of(place: &Place, record: &Record) -> Result<Option<u64>> {
+    let (archive, epoch) = (Archive::open(place)?, record.epoch);
+    if holders_of(&archive, epoch).next().is_none() {
+        return Ok(None);
+    }
+    let scratch = disk::scratch_in(&place.run, ".weights-")?;
+    let store = store_at(scratch.path());
+    let stages = 0..fetch(place, &archive, epoch, &store)?.shards.len();
+    let paths = Vec::from_iter(stages.map(|stage| store.0.path(shard_path(epoch, stage))));
+    Ok(Some(Snapshot::open(&paths)?.digest()))
+}
+
+fn holders_of(archive: &Archive, epoch: Epoch) -> impl Iterator<Item = Machine> {
+    let stored = archive.ask_patiently::<BTreeSet<Epoch>>(Query::Epochs, STORE_SCAN);
+    stored.filter_map(move |(holder, epochs)| epochs.contains(&epoch).then_some(holder))
+}
+
+/// The longest commit log, and of those the fullest. They can differ in nothing else.
+pub(super) fn longest(contents: &BTreeMap<Machine, Contents>) -> Option<&CommitLog> {
+    contents
+        .values()
+        .map(|contents| &contents.commit_log)
+        .max_by_key(|commit_log| (commit_log.next_epoch(), commit_log.since(0).len()))
+}
+
+/// Fails unless `epoch` is known to be saved.
+pub(super) fn saved_record(archive: &Archive, epoch: Epoch) -> Result<Record> {
+    if epoch > archive.saved.epoch() {
+        ensure!(archive.saved.is_latest(), "epoch {epoch} cannot be found: {}. Try again", archive.doubt());
+        bad_input!("epoch {epoch} is not saved; the latest is {}", archive.saved.epoch());
+    }
+    match archive.record_covering(epoch, STORE_SCAN) {
+        Some(record) if record.epoch == epoch => Ok(record),
+        Some(next) => bad_input!(
+            "epoch {epoch} was not saved, because of `save_every`; the next that was is {}",
+            next.epoch
+        ),
+        None => {
+            require_kept(archive, epoch)?;
+            let read = archive.ask_all::<Contents>(Query::Contents(0), PROMPT);
+            let is_read = |name: &&Machine| {
+                read.get(name).is_some_and(|it| !it.is_partial && it.commit_log.get(epoch).is_none())
+            };
+            let unread =
+                Vec::from_iter(archive.silent.iter().chain(archive.holders.keys()).filter(|it| !is_read(it)));
+            ensure!(
+                unread.is_empty(),
+                "the record of epoch {epoch} could not be read; try again with {} back",
+                listed(unread)
+            );
+            ensure!(archive.saved.epoch() > 0, "no machine has a saved epoch yet");
+            bail!(Corrupt(format!("epoch {epoch} was saved, but no machine has its record")))
+        }
+    }
+}
+
+/// Fails if the run is known to keep `epoch` no more.
+fn require_kept(archive: &Archive, epoch: Epoch) -> Result<()> {
+    let Some(latest) = archive.record_covering(archive.saved.epoch(), PROMPT).filter(|it| !it.keeps(epoch))
+    else {
+        return Ok(());
+    };
+    let best =
+        latest.best_epoch().filter(|&best| best < latest.kept_from).map(|best| format!("{best} (the best)"));
+    let kept =
+        ["0".into()].into_iter().chain(best).chain([format!("{} to {}", latest.kept_from, latest.epoch)]);
+    bad_input!(
+        "epoch {epoch} is no longer kept; the run has {}. `keep_epochs` says how many stay",
+        listed(kept)
+    )
+}
+
+/// Fetches an epoch the way that an agent repairs one, and holds it to its record.
+fn download(
+    sources: &BTreeMap<Machine, Holder>,
+    record: &Record,
+    source: Source,
+    store: &Store<Folder>,
+    patience: Duration,
+) -> Result<Manifest> {
+    let fetch = DiskWork::Fetch(record.epoch, source, 0);
+    let supply = Download::new(sources, store, patience);
+    match fetch.run(store, &supply) {
+        DiskEvent::Fetched(epoch, sum) if sum == record.weights_sha256 => Ok(store.manifest(epoch)?),
+        DiskEvent::Refused(_, why) => {
+            Err(io::Error::other(why)).context(format!("cannot write to {}", store.0.root.display()))
+        }
+        _ if supply.has_hung.get() => bail!(Hung),
+        _ => match supply.unread.take() {
+            Some(why) => bail!(Unread(format!("epoch {} could not be read: {why}", record.epoch))),
+            None => bail!(Corrupt(format!(
+                "no machine that answers has a good copy of epoch {}; see `stratum verify`",
+                record.epoch
+            ))),
+        },
+    }
+}
+
+/// A copy could not be had, which says nothing of its bytes.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Unread(String);
+
+#[derive(Debug, thiserror::Error)]
+#[error("a disk hangs")]
+struct Hung;
+
+struct Download<'a> {
+    sources: &'a BTreeMap<Machine, Holder>,
+    into: &'a Folder,
+    /// The last failure that was no verdict on a copy.
+    unread: Cell<Option<io::Error>>,
+    /// For each read of a folder. An agent gives its own disk up.
+    patience: Duration,
+    has_hung: Cell<bool>,
+}
+
+impl<'a> Download<'a> {
+    fn new(sources: &'a BTreeMap<Machine, Holder>, store: &'a Store<Folder>, patience: Duration) -> Self {
+        Self { sources, into: &store.0, unread: Cell::new(None), patience, has_hung: Cell::new(false) }
+    }
+
+    fn read(&self, holder: &Holder, query: Query) -> io::Result<Vec<u8>> {
+        if matches!(holder, Holder::Agent(..)) {
+            return holder.bytes(&query);
+        }
+        let (holder, (sender, outcome)) = (holder.clone(), mpsc::channel());
+        background("read", move || sender.send(holder.bytes(&query)).is_ok());
+        outcome.recv_timeout(self.patience).unwrap_or_else(|why| {
+            self.has_hung.set(why == mpsc::RecvTimeoutError::Timeout);
+            Err(io::Error::other(why))
+        })
+    }
+}
+
+impl Supply for Download<'_> {
+    fn ask(&self, holder: Option<&Machine>, wanted: Wanted) -> io::Result<Vec<u8>> {
+        let holder = holder.and_then(|name| self.sources.get(name)).ok_or(io::ErrorKind::NotFound)?;
+        self.read(holder, Query::Epoch(wanted)).inspect_err(|error| {
+            // An agent gives its errors as text.
+            let (text, missing) = (error.to_string(), io::Error::from_raw_os_error(libc::ENOENT).to_string());
+            if text != missing && !text.ends_with("fails its checksum") {
+                self.unread.set(Some(io::Error::other(text)));
+            }
+        })
+    }
+
+    fn weights_sha256(&self, paths: &[String]) -> io::Result<String> {
+        self.into.weights_sha256(paths)
+    }
+}

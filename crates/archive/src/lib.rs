@@ -1,0 +1,593 @@
+//! The commands that read a run, in its folder and through its machines' agents: `status`, `export` and `verify`.
+//!
+//! [`Archive::open`] gathers what [`Answers::saved`] needs to tell the latest epoch, and reads the stores that are here.
+
+mod export;
+mod keep;
+mod predecessor;
+mod roll_call;
+pub mod status;
+mod verify;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use serde::de::DeserializeOwned;
+use stratum_base::timeouts::{HEARTBEAT, LATE, PROMPT, STALL_DEADLINE};
+use stratum_base::{BadInput, bad_input};
+use stratum_cluster::assignment::Assignment;
+use stratum_cluster::disk::{Folder, store_at};
+use stratum_cluster::events::LogState;
+use stratum_cluster::net::{Client, Directory, Query, Roster, answer_from_store, resolve};
+use stratum_cluster::process::background;
+use stratum_cluster::run_folder::{ASSIGNMENT, CREDENTIALS, EVENTS, JOB, MACHINES, ROSTER, RunFolder};
+use stratum_cluster::run_state::FolderState;
+use stratum_cluster::verdicts::Verdicts;
+use stratum_job::{Job, Launcher};
+use stratum_protocol::agent::Wanted;
+use stratum_protocol::saved::{Answers, Saved, Vantage};
+use stratum_protocol::store::{Contents, Store};
+use stratum_protocol::{Epoch, Goal, Heartbeat, Machine, Part, Record, RunSpec, listed};
+use stratum_wire::Credentials;
+
+pub use self::export::export;
+pub use self::export::{digest_of, latest_saved, record_of};
+pub use self::keep::{Collected, Collection, records_from};
+pub use self::predecessor::Predecessor;
+use self::roll_call::{Calls, RollCall};
+pub use self::verify::{Finding, Verification, verify};
+
+/// How many machines are asked at once for what any one of them can give.
+const FEW: usize = 3;
+
+/// By then the agents of a run that is well have heard the coordinator.
+const WORD_OF_THE_COORDINATOR: Duration = HEARTBEAT.saturating_mul(3);
+
+/// Where to find a run.
+#[derive(Clone, Debug)]
+pub struct Place {
+    /// The run's folder. With `join`, a copy of its credentials folder will do.
+    pub run: PathBuf,
+    /// `HOST:PORT` of any of its agents.
+    pub join: Option<String>,
+}
+
+/// Something that holds a store.
+#[derive(Clone)]
+pub enum Holder {
+    /// A store on this host.
+    Folder(PathBuf),
+    /// A machine's agent.
+    Agent(Arc<Client>, SocketAddr),
+}
+
+impl Holder {
+    /// Its answer to `query`.
+    pub fn bytes(&self, query: &Query) -> io::Result<Vec<u8>> {
+        match self {
+            Self::Agent(client, address) => client.bytes(*address, query),
+            Self::Folder(dir) => {
+                let mut bytes = Vec::new();
+                answer_from_store(&store_at(dir), query.clone())?.read_to_end(&mut bytes)?;
+                Ok(bytes)
+            }
+        }
+    }
+
+    fn json<T: DeserializeOwned>(&self, query: &Query) -> io::Result<T> {
+        Ok(serde_json::from_slice(&self.bytes(query)?)?)
+    }
+}
+
+/// What can be found of a run.
+pub struct Archive {
+    folder: RunFolder,
+    /// The stores in the folder, and the agents that have answered.
+    holders: BTreeMap<Machine, Holder>,
+    /// Machines that have not. They are not waited for again.
+    pub silent: Vec<Machine>,
+    answers: Answers,
+    calls: Calls,
+    /// The newest, of the folder and the agents.
+    assignment: Option<Assignment>,
+    state: FolderState,
+    /// It is a floor for the latest epoch, and never more, as it may be behind or damaged.
+    log: LogState,
+    /// While a command trains the run from this folder, how long the log was when it began.
+    follower: Option<u64>,
+    /// Whether the folder is the run's own, and no mere copy of its credentials.
+    is_home: bool,
+    /// Whether the folder has all that was saved, as the machines keep their stores in it or were seen to stop.
+    is_whole: bool,
+    vantage: Vantage,
+    /// Records that only a silent machine's mirror has.
+    unheard: Vec<Record>,
+    /// The latest saved epoch.
+    pub saved: Saved,
+}
+
+impl Archive {
+    /// Finds the run at `place`, and gives each of its machines a moment to answer.
+    pub fn open(place: &Place) -> Result<Self> {
+        Self::open_until(place, |archive| archive.calls.awaited.is_empty())
+    }
+
+    /// The same, but once it knows the latest epoch, it waits for more machines only until `has_heard_enough`.
+    fn open_until(place: &Place, has_heard_enough: impl Fn(&Self) -> bool) -> Result<Self> {
+        let mut archive = Self::of_folder(RunFolder(place.run.clone()))?;
+        let roster = match archive.folder.read::<Roster>(ROSTER) {
+            _ if archive.keeps_stores_in_folder() => None,
+            Err(_) if place.join.is_some() => None,
+            read => read?,
+        };
+        if roster.is_some() || place.join.is_some() {
+            archive.call_agents(roster.unwrap_or_default(), place.join.as_deref(), has_heard_enough)?;
+        } else if archive.holders.is_empty() && !archive.folder.path(EVENTS).exists() {
+            bad_input!(
+                "{} holds no run; name the folder that the job's `run` does, or add --join",
+                place.run.display()
+            );
+        } else {
+            archive.judge();
+        }
+        archive.read_own_stores();
+        Ok(archive)
+    }
+
+    fn of_folder(folder: RunFolder) -> Result<Self> {
+        let machines =
+            folder.machines().into_iter().map(|name| (name.clone(), folder.machine(name.as_str())));
+        let stores = machines.chain(folder.kept().into_iter().filter(|(_, dir)| dir.exists()));
+        let holders = stores.map(|(name, dir)| (name, Holder::Folder(dir))).collect();
+        let (follower, log) = (folder.follower(), LogState::read(&folder.path(EVENTS))?);
+        // Saved epochs can be had without it, from stores that are all here or from agents that have it too.
+        let assignment = folder.assignment().unwrap_or_default();
+        let state = folder.state()?;
+        let is_home = assignment.is_some() || [JOB, EVENTS].iter().any(|name| folder.path(name).exists());
+        let ((silent, answers, calls, is_whole, unheard), saved) = (Default::default(), Saved::AtLeast(0));
+        let mut archive = Self {
+            folder,
+            holders,
+            silent,
+            answers,
+            calls,
+            assignment,
+            state,
+            log,
+            follower,
+            is_home,
+            is_whole,
+            vantage: Vantage::Joined,
+            unheard,
+            saved,
+        };
+        archive.is_whole = archive.keeps_stores_in_folder() || state.has_ended;
+        Ok(archive)
+    }
+
+    /// Emulated machines and Slurm's do, and they go with the command that started them.
+    fn keeps_stores_in_folder(&self) -> bool {
+        let launcher = self.assignment.as_ref().map(|it| it.subject.job.cluster.launcher);
+        self.is_home && launcher.is_some_and(|launcher| !launcher.outlives_the_command())
+    }
+
+    /// The marks on wrong epochs, by the folder and by the newest assignment.
+    fn verdicts(&self) -> Verdicts {
+        self.state.verdicts(self.assignment.as_ref())
+    }
+
+    fn call_agents(
+        &mut self,
+        mut roster: Roster,
+        join: Option<&str>,
+        has_heard_enough: impl Fn(&Self) -> bool,
+    ) -> Result<()> {
+        let client = self.client()?;
+        if let Some(join) = join {
+            let address =
+                resolve(join).map_err(|error| BadInput(format!("cannot resolve --join {join}: {error}")))?;
+            let known = roster.contacts().values().map(|contact| contact.address).chain([address]);
+            let agents = known.map(|address| ((), Holder::Agent(client.clone(), address)));
+            let Some(((), theirs)) = ask_at_once::<_, Directory>(agents, Query::Directory, PROMPT).next()
+            else {
+                bail!("nobody with this run's credentials answers at {join}");
+            };
+            roster.merge(theirs.roster.contacts());
+        }
+        self.calls.roster = roster;
+        let mut call = RollCall::begin(client.clone());
+        while call.age() < self.patience() {
+            call.listen(&mut self.calls, &mut self.answers);
+            self.learn_assignment(&client);
+            self.judge();
+            let may_hear_better = self.may_miss_a_mirror() && call.age() < WORD_OF_THE_COORDINATOR;
+            if self.saved.is_latest() && has_heard_enough(self) && !may_hear_better {
+                break;
+            }
+        }
+        let agents = self.agents(&client);
+        if let Some(job) = self.assignment.as_ref().map(|it| it.subject.job.clone()) {
+            self.hear_the_silent(|machine, from| read_silent_store(&job, machine, from, &agents));
+        }
+        for (name, agent) in agents {
+            // An earlier launcher may have left a folder of the same name.
+            let folder = self.holders.insert(name.clone(), agent);
+            self.holders.extend(folder.map(|folder| (Machine::from(&*format!("{MACHINES}/{name}")), folder)));
+        }
+        Ok(())
+    }
+
+    /// The agents that have answered.
+    fn agents(&self, client: &Arc<Client>) -> Vec<(Machine, Holder)> {
+        let heard = self
+            .calls
+            .roster
+            .contacts()
+            .iter()
+            .filter(|(name, _)| self.answers.heartbeats.contains_key(name));
+        heard.map(|(name, it)| (name.clone(), Holder::Agent(client.to(name), it.address))).collect()
+    }
+
+    /// How long to go on asking. An election is awaited if only a coordinator's word is missing.
+    fn patience(&self) -> Duration {
+        let are_enough =
+            self.assignment.as_ref().is_some_and(|it| self.answers.are_enough(&it.spec, self.vantage));
+        if self.saved.is_latest() || !self.answers.can_elect() {
+            PROMPT
+        } else if self.follower.is_none() && !self.answers.have_all_caught_up() {
+            2 * STALL_DEADLINE
+        } else if are_enough && !self.answers.are_led() {
+            STALL_DEADLINE - 2 * HEARTBEAT
+        } else {
+            PROMPT
+        }
+    }
+
+    /// A machine that is cut off may still write to the run's folder, with no coordinator to tell the others of that.
+    fn may_miss_a_mirror(&self) -> bool {
+        self.vantage == Vantage::JoinedToMirrors && !self.silent.is_empty() && !self.answers.are_led()
+    }
+
+    /// Has such a machine's records `read` too, from an epoch on. If they cannot be, the latest epoch is not known.
+    fn hear_the_silent(&mut self, read: impl Fn(&Machine, Epoch) -> Option<Vec<Record>>) {
+        if let (Saved::Exactly(epoch), true) = (self.saved, self.may_miss_a_mirror()) {
+            let from = epoch.min(self.answers.committed()) + 1;
+            let found: Option<Vec<_>> = self.silent.iter().map(|machine| read(machine, from)).collect();
+            self.unheard = found.as_deref().unwrap_or_default().concat();
+            self.saved =
+                Saved::new(self.unheard.iter().map(|it| it.epoch).fold(epoch, Epoch::max), found.is_some());
+        }
+    }
+
+    fn client(&self) -> Result<Arc<Client>> {
+        let inside = self.folder.path(CREDENTIALS);
+        let credentials = Credentials::load(if inside.exists() { &inside } else { &self.folder.0 })?;
+        Ok(Arc::new(Client::new(credentials)))
+    }
+
+    /// Fetches the agents' assignment if it is newer, from several, as any one may die meanwhile.
+    fn learn_assignment(&mut self, client: &Arc<Client>) {
+        let (ours, heartbeats) =
+            (self.assignment.as_ref().map(|it| it.spec.id).unwrap_or_default(), &self.answers.heartbeats);
+        let Some(newest) = heartbeats.values().map(|it| it.assignment).max().filter(|&newest| newest > ours)
+        else {
+            return;
+        };
+        let asked = self
+            .agents(client)
+            .into_iter()
+            .filter(|(name, _)| heartbeats[name].assignment == newest)
+            .take(FEW);
+        if let Some((_, theirs)) = ask_at_once::<_, Assignment>(asked, Query::Assignment, PROMPT).next() {
+            self.is_whole &= !matches!(theirs.standing().spec.goal, Goal::Train(_));
+            self.assignment = Some(theirs);
+        }
+    }
+
+    /// Works out the latest epoch from all that has been heard so far.
+    fn judge(&mut self) {
+        let unissued = RunSpec::default();
+        let spec = self.assignment.as_ref().map_or(&unissued, |assignment| &assignment.spec);
+        let expects_agents = !self.is_whole || !self.answers.asked.is_empty();
+        self.silent = if expects_agents { self.answers.silent(spec) } else { Vec::new() };
+        self.vantage = match self.assignment.as_ref().map(|it| it.subject.job.cluster.launcher) {
+            _ if self.is_home => Vantage::Folder,
+            Some(launcher) if !launcher.outlives_the_command() => Vantage::JoinedToMirrors,
+            _ => Vantage::Joined,
+        };
+        let saved = self.answers.saved(spec, self.log.told.epoch, self.vantage);
+        let is_latest = match self.assignment {
+            _ if self.answers.heartbeats.values().any(|it| it.assignment > spec.id) => false,
+            Some(_) => self.is_whole || saved.is_latest(),
+            // Nothing has been issued yet, or this is a reference.
+            None => self.is_home && (self.silent.is_empty() || !self.folder.path(ASSIGNMENT).exists()),
+        };
+        self.saved = Saved::new(saved.epoch(), is_latest);
+    }
+
+    /// Raises the latest epoch to the last record in the folder. Beside a command that trains, a disk that hangs or fails
+    /// must hide no stall. The log may be far behind, so the agents of such stores are asked what they have synced.
+    fn read_own_stores(&mut self) {
+        let (from, is_in_use, (sender, answers)) =
+            (self.saved.epoch(), self.follower.is_some(), mpsc::channel());
+        let mut unread = BTreeSet::new();
+        for (name, holder) in &self.holders {
+            if let Holder::Folder(dir) = holder {
+                let (name, store, sender) = (name.clone(), store_at(dir), sender.clone());
+                unread.insert(name.clone());
+                background("read", move || {
+                    sender.send((name, last_recorded(&store, from, is_in_use))).is_ok()
+                });
+            }
+        }
+        drop(sender);
+        let mut reads = Replies { answers, asked: Instant::now(), patience: Duration::ZERO };
+        let mut read_for = |patience, unread: &mut BTreeSet<_>| {
+            reads.patience = patience;
+            let ends = reads.by_ref().inspect(|(name, (_, is_read))| _ = *is_read && unread.remove(name));
+            ends.map(|(_, (end, _))| end).fold(from, Epoch::max)
+        };
+        let mut last = read_for(if is_in_use { HEARTBEAT } else { Duration::MAX }, &mut unread);
+        let asks = is_in_use && !unread.is_empty() && self.keeps_stores_in_folder();
+        let heartbeats = asks.then(|| self.call_announced_agents(|name| unread.contains(name), LATE).ok());
+        last = last.max(read_for(PROMPT, &mut unread));
+        if let Some(heartbeats) = heartbeats.flatten().filter(|_| !unread.is_empty()) {
+            last = heartbeats.map(|(_, it)| it.stored.synced.saturating_sub(1)).fold(last, Epoch::max);
+        }
+        // The log of a command that trains has all that it has announced.
+        let may_hide_one = self.keeps_stores_in_folder()
+            && !is_in_use
+            && unread.len() >= self.assignment.as_ref().map_or(1, |it| it.spec.copies);
+        self.saved = Saved::new(last, self.saved.is_latest() && !may_hide_one);
+    }
+
+    /// The latest saved epoch, if that can be known.
+    fn latest(&self) -> Result<Epoch> {
+        ensure!(self.saved.is_latest(), "{}. Try again, or name an epoch with --epoch", self.doubt());
+        Ok(self.saved.epoch())
+    }
+
+    /// Why [`Self::saved`] may not be the latest.
+    pub fn doubt(&self) -> String {
+        let lags = !self.answers.heartbeats.is_empty() && !self.answers.any_has_caught_up();
+        if self.keeps_stores_in_folder() {
+            return format!(
+                "the latest saved epoch is not known, as {} gives errors of reading",
+                self.folder.0.display()
+            );
+        }
+        let reasons = [
+            (!self.silent.is_empty()).then(|| format!("{} cannot be reached", listed(&self.silent))),
+            (lags || self.silent.is_empty())
+                .then(|| "the machines that answer have not caught up with the run".into()),
+        ];
+        let floor = match self.saved.epoch() {
+            0 => String::new(),
+            saved => format!(" (it is {saved} or later)"),
+        };
+        let reasons = Vec::from_iter(reasons.into_iter().flatten()).join(", and ");
+        // A run that does not know it either says whom it waits for, and how to go on without them.
+        let wait = self.answers.run().filter(|run| !run.knows_latest).and_then(|run| run.obstacle.as_ref());
+        let wait = wait.map_or(String::new(), |stall| format!(". The run is stalled: {stall}"));
+        format!("the latest saved epoch is not known{floor}, as {reasons}{wait}")
+    }
+
+    /// The record that stands for `epoch`, which `save_every` may have skipped, if any holder has it.
+    fn record_covering(&self, epoch: Epoch, patience: Duration) -> Option<Record> {
+        let mut unsynced = self.answers.heartbeats.values().flat_map(|it| &it.records).chain(&self.unheard);
+        if let Some(record) = unsynced.find(|it| (it.first_epoch()..=it.epoch).contains(&epoch)) {
+            return Some(record.clone());
+        }
+        let began = Instant::now();
+        let ask = |holders: Vec<(Machine, Holder)>, patience| {
+            let pages =
+                ask_at_once::<_, Vec<Record>>(holders, Query::Epoch(Wanted::Records(epoch)), patience);
+            pages.filter_map(|(_, page)| page.into_iter().next()).find(|first| first.first_epoch() <= epoch)
+        };
+        let has_it = |name: &Machine| {
+            self.answers.heartbeats.get(name).is_none_or(|it| it.stored.synced > epoch && !hangs(it))
+        };
+        let likely = self.holders.iter().filter(|(name, _)| has_it(name)).take(FEW);
+        ask(likely.map(|(name, it)| (name.clone(), it.clone())).collect(), patience.min(PROMPT))
+            .or_else(|| {
+                ask(
+                    Vec::from_iter(self.holders.clone()),
+                    patience.min(PROMPT).saturating_sub(began.elapsed()),
+                )
+            })
+            // A store has the records of its copies a second time.
+            .or_else(|| {
+                let mut surveys = self
+                    .ask_patiently::<Contents>(Query::Contents(0), patience.saturating_sub(began.elapsed()));
+                surveys.find_map(|(_, contents)| contents.commit_log.covering(epoch).cloned())
+            })
+    }
+
+    /// Whether any holder is a real machine.
+    pub fn is_remote(&self) -> bool {
+        self.holders.values().any(|holder| matches!(holder, Holder::Agent(..)))
+    }
+
+    /// The answers of the holders that give one in time.
+    fn ask_all<T: DeserializeOwned + Send + 'static>(
+        &self,
+        query: Query,
+        patience: Duration,
+    ) -> BTreeMap<Machine, T> {
+        ask_at_once(self.holders.clone(), query, patience).collect()
+    }
+
+    /// The answers that come at once, by name, and then those of holders that are slow. One whose disk is known to hang
+    /// gets only a moment.
+    fn ask_patiently<T: DeserializeOwned + Send + 'static>(
+        &self,
+        query: Query,
+        patience: Duration,
+    ) -> impl Iterator<Item = (Machine, T)> {
+        let is_hung = |(name, _): &(Machine, Holder)| self.answers.heartbeats.get(name).is_some_and(hangs);
+        let (hung, sound): (Vec<_>, Vec<_>) = self.holders.clone().into_iter().partition(is_hung);
+        let hung = ask_at_once(hung, query.clone(), patience.min(PROMPT));
+        let mut sound = ask_at_once(sound, query, patience.min(HEARTBEAT));
+        let prompt = BTreeMap::from_iter(sound.by_ref());
+        sound.patience = patience;
+        prompt.into_iter().chain(sound).chain(hung)
+    }
+
+    /// The heartbeats of the agents that the log has announced, for a run that has no roster.
+    fn ask_announced_agents(&self) -> Result<BTreeMap<Machine, Heartbeat>> {
+        Ok(until_the_workers(self.call_announced_agents(|_| true, PROMPT)?))
+    }
+
+    fn call_announced_agents(
+        &self,
+        is_asked: impl Fn(&Machine) -> bool,
+        patience: Duration,
+    ) -> Result<Replies<Machine, Heartbeat>> {
+        let (client, agents) = (self.client()?, self.log.agents().filter(|(name, _)| is_asked(name)));
+        let agents = agents.map(|(name, at)| (name.clone(), Holder::Agent(client.to(name), at)));
+        Ok(ask_at_once(agents, Query::Heartbeat, patience))
+    }
+}
+
+/// Waits for no machine that has no slot, such as one that was lost and replaced, unless etcd may depend on it.
+fn until_the_workers(replies: impl Iterator<Item = (Machine, Heartbeat)>) -> BTreeMap<Machine, Heartbeat> {
+    let mut heard = BTreeMap::new();
+    for (machine, heartbeat) in replies {
+        heard.insert(machine, heartbeat);
+        let run = heard.values().filter_map(|it| it.run.as_ref()).max_by_key(|run| run.generation);
+        let is_led = |it| heard.get(it).is_some_and(|it| it.is_well_led() && it.etcd_member != Some(false));
+        if run.is_some_and(|run| !run.placement.is_empty() && run.placement.iter().all(is_led)) {
+            break;
+        }
+    }
+    heard
+}
+
+/// The records that `machine` has in the run's folder, `from` an epoch on. Slurm's `agents` all see that folder. Emulated
+/// ones keep to their own part of it, but are on this very host.
+fn read_silent_store(
+    job: &Job,
+    machine: &Machine,
+    from: Epoch,
+    agents: &[(Machine, Holder)],
+) -> Option<Vec<Record>> {
+    let (holders, query) = match job.cluster.launcher {
+        Launcher::Local => {
+            let store = Holder::Folder(RunFolder(job.run.clone()).machine(machine.as_str()));
+            (vec![(machine.clone(), store)], Query::Records(from))
+        }
+        _ => (
+            agents.iter().take(FEW).cloned().collect(),
+            Query::Mirror(machine.clone(), Query::Records(from).into()),
+        ),
+    };
+    ask_at_once(holders, query, PROMPT).next().map(|(_, records)| records)
+}
+
+fn hangs(heartbeat: &Heartbeat) -> bool {
+    heartbeat.stored.error.is_none() && heartbeat.silence_of(&Part::Disk) >= LATE
+}
+
+/// The epoch of a store's last record, or `from` if that is later, and whether all could be read that may say more.
+/// That is only the end of its commit log.
+fn last_recorded(store: &Store<Folder>, from: Epoch, is_in_use: bool) -> (Epoch, bool) {
+    let mut last = from;
+    let end = loop {
+        match store.records_from(last + 1) {
+            Ok(records) => last = records.last().map_or(last + 1, |record| record.epoch),
+            Err(error) => break error,
+        }
+    };
+    if is_in_use {
+        return (last, end.kind() == io::ErrorKind::NotFound);
+    }
+    // A later copy was never committed, unless the last line has rotted.
+    if store.list().is_ok_and(|epochs| epochs.last().is_none_or(|&newest| newest <= last)) {
+        return (last, true);
+    }
+    let Contents { commit_log, is_partial, .. } = store.survey(0);
+    (commit_log.latest().map_or(last, |latest| latest.epoch.max(last)), !is_partial)
+}
+
+/// Answers in the order that they come. Those who are late are left behind.
+struct Replies<K, T> {
+    answers: mpsc::Receiver<(K, T)>,
+    asked: Instant,
+    patience: Duration,
+}
+
+impl<K, T> Iterator for Replies<K, T> {
+    type Item = (K, T);
+
+    fn next(&mut self) -> Option<(K, T)> {
+        self.answers.recv_timeout(self.patience.saturating_sub(self.asked.elapsed())).ok()
+    }
+}
+
+fn ask_at_once<K: Send + 'static, T: DeserializeOwned + Send + 'static>(
+    holders: impl IntoIterator<Item = (K, Holder)>,
+    query: Query,
+    patience: Duration,
+) -> Replies<K, T> {
+    let ((sender, answers), asked) = (mpsc::channel(), Instant::now());
+    for (key, holder) in holders {
+        let (sender, query) = (sender.clone(), query.clone());
+        background("ask", move || holder.json(&query).is_ok_and(|answer| sender.send((key, answer)).is_ok()));
+    }
+    Replies { answers, asked, patience }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_protocol::{RunState, Stored};
+
+    use super::*;
+
+    fn well_led() -> Heartbeat {
+        let run =
+            RunState { placement: vec!["a".into(), "b".into()], knows_latest: true, ..Default::default() };
+        Heartbeat {
+            run: Some(run.into()),
+            stored: Stored { known: 8, ..Stored::default() },
+            ..Heartbeat::default()
+        }
+    }
+
+    #[test]
+    fn announced_agents_without_a_slot_are_awaited_only_if_a_worker_is_amiss() {
+        let heard = |b: Heartbeat| {
+            let replies = [("a", well_led()), ("b", b), ("late", well_led())];
+            until_the_workers(replies.into_iter().map(|(name, it)| (name.into(), it))).len()
+        };
+        assert_eq!(heard(well_led()), 2);
+        assert_eq!(heard(Heartbeat { etcd_member: Some(false), ..well_led() }), 3);
+        assert_eq!(heard(Heartbeat::default()), 3);
+    }
+
+    /// The coordinator on `b` was cut off as it committed epoch 8, and the others know of epoch 7.
+    #[test]
+    fn the_agents_give_no_older_epoch_than_the_mirror_of_a_coordinator_that_is_cut_off() {
+        let latest = |is_led: bool, in_mirror: Option<&[Epoch]>| {
+            let mut archive =
+                Archive::of_folder(RunFolder(tempfile::tempdir().unwrap().path().into())).unwrap();
+            (archive.vantage, archive.silent, archive.saved) =
+                (Vantage::JoinedToMirrors, vec!["b".into()], Saved::Exactly(7));
+            let asked = if is_led { PROMPT } else { Duration::ZERO };
+            archive.answers.hear(&"a".into(), Some(well_led()), asked..asked);
+            let first = Record::after(None, &Default::default(), "w".into(), Vec::new(), Default::default());
+            archive.hear_the_silent(|_, _| {
+                Some(in_mirror?.iter().map(|&epoch| Record { epoch, ..first.clone() }).collect())
+            });
+            archive.saved
+        };
+        assert_eq!(latest(false, Some(&[8])), Saved::Exactly(8));
+        assert_eq!(latest(false, Some(&[])), Saved::Exactly(7));
+        assert_eq!(latest(false, None), Saved::AtLeast(7), "the folder may have given 8");
+        assert_eq!(latest(true, None), Saved::Exactly(7));
+    }
+}

@@ -1,0 +1,109 @@
+//! Asking a run's agents how far it is.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use stratum_base::timeouts::HEARTBEAT;
+use stratum_cluster::net::{Client, Contact, Directory, Query, Roster};
+use stratum_cluster::process::{background, gather};
+use stratum_protocol::saved::Answers;
+use stratum_protocol::{Heartbeat, Machine};
+
+/// How many agents are asked for their roster. Any one may have an old one.
+const ROSTERS: usize = 8;
+
+/// Where the machines are, and why some have not answered.
+#[derive(Debug, Default)]
+pub(crate) struct Calls {
+    /// Those that have not yet answered or refused.
+    pub awaited: BTreeSet<Machine>,
+    /// Those whose host has said that nothing listens there.
+    pub down: BTreeSet<Machine>,
+    /// Where they all listen.
+    pub roster: Roster,
+}
+
+enum Reply {
+    Roster(Roster),
+    Down(Machine),
+    /// With the times at which it was asked for and came.
+    Heartbeat(Machine, Option<Box<Heartbeat>>, Range<Duration>),
+}
+
+/// Asks again and again, and hands over what has come.
+pub(super) struct RollCall {
+    client: Arc<Client>,
+    began: Instant,
+    called: BTreeSet<(Machine, SocketAddr)>,
+    rosters_asked: Arc<AtomicUsize>,
+    channel: (mpsc::Sender<Reply>, mpsc::Receiver<Reply>),
+}
+
+impl RollCall {
+    pub fn begin(client: Arc<Client>) -> Self {
+        let (called, rosters_asked) = Default::default();
+        Self { client, began: Instant::now(), called, rosters_asked, channel: mpsc::channel() }
+    }
+
+    /// How long ago it began.
+    pub fn age(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    /// Calls every machine of the roster, and waits a moment for more answers.
+    pub fn listen(&mut self, calls: &mut Calls, answers: &mut Answers) {
+        self.call_newcomers(calls, answers);
+        for reply in gather(&self.channel.1) {
+            match reply {
+                Reply::Roster(roster) => drop(calls.roster.merge(roster.contacts())),
+                Reply::Down(machine) => drop(calls.down.insert(machine)),
+                Reply::Heartbeat(machine, heartbeat, wait) => {
+                    calls.awaited.remove(&machine);
+                    answers.hear(&machine, heartbeat.map(|it| *it), wait);
+                }
+            }
+        }
+        self.call_newcomers(calls, answers);
+    }
+
+    fn call_newcomers(&mut self, calls: &mut Calls, answers: &mut Answers) {
+        for (machine, &Contact { address, .. }) in calls.roster.contacts() {
+            if self.called.insert((machine.clone(), address)) {
+                calls.awaited.insert(machine.clone());
+                answers.asked.insert(machine.clone());
+                self.keep_asking(machine.clone(), address);
+            }
+        }
+    }
+
+    fn keep_asking(&self, machine: Machine, address: SocketAddr) {
+        let (client, began, rosters_asked, replies) =
+            (self.client.to(&machine), self.began, self.rosters_asked.clone(), self.channel.0.clone());
+        let mut is_new = true;
+        background("ask", move || -> Result<(), mpsc::SendError<Reply>> {
+            loop {
+                let (asked, heartbeat) =
+                    (began.elapsed(), client.json::<Box<Heartbeat>>(address, &Query::Heartbeat.to(&machine)));
+                if heartbeat.as_ref().is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused) {
+                    replies.send(Reply::Down(machine.clone()))?;
+                }
+                // An agent listens a moment before it has read its disk.
+                let heartbeat = heartbeat.ok().filter(|it| it.incarnation.agent != 0);
+                if heartbeat.is_some()
+                    && std::mem::take(&mut is_new)
+                    && rosters_asked.fetch_add(1, Ordering::Relaxed) < ROSTERS
+                    && let Ok(Directory { roster, .. }) = client.json(address, &Query::Directory)
+                {
+                    replies.send(Reply::Roster(roster))?;
+                }
+                replies.send(Reply::Heartbeat(machine.clone(), heartbeat, asked..began.elapsed()))?;
+                std::thread::sleep(HEARTBEAT / 2);
+            }
+        });
+    }
+}

@@ -1,0 +1,187 @@
+//! Reading every stored copy through, and holding each to its record.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use serde::Serialize;
+use stratum_base::timeouts::STORE_SCAN;
+use stratum_cluster::net::Query;
+use stratum_cluster::run_folder::{DISMISSED, JOB};
+use stratum_job::Job;
+use stratum_protocol::store::{Contents, LocalState};
+use stratum_protocol::{AssignmentId, Epoch, Machine, Record, Source, listed};
+
+use crate::export::{ATTEMPTS, longest};
+use crate::{Archive, Place};
+
+const COLLECTED: &str = "the run's folder has two good copies of each epoch listed, which `export` and `train` use, but \
+    they share one disk. Start the machines' agents to have their copies checked";
+
+const IN_PIECES: &str = " (`export` and `train` put one together from the machines' local shards)";
+
+/// The copies of one epoch.
+#[derive(Clone, Debug, Serialize)]
+pub struct Finding {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// Who has a good copy.
+    pub good: Vec<Machine>,
+    /// Who has a bad one.
+    pub bad: Vec<Machine>,
+}
+
+/// What `stratum verify` found.
+#[derive(Clone, Debug, Serialize)]
+pub struct Verification {
+    /// One for each epoch that the run keeps.
+    pub findings: Vec<Finding>,
+    /// Machines that did not answer, or could not read their disks.
+    pub silent: Vec<Machine>,
+    /// All that is corrupt or lost, a sentence each.
+    pub problems: Vec<String>,
+    /// Whether any of that is stored data that is wrong, and not merely missing.
+    #[serde(skip)]
+    pub is_corrupt: bool,
+    /// The first epoch that came out otherwise when it was trained again.
+    pub first_wrong: Option<Epoch>,
+    /// All that could not be checked, likewise.
+    pub unchecked: Vec<String>,
+}
+
+/// Checks every copy of every epoch that the run keeps. The run may be training meanwhile.
+pub fn verify(place: &Place) -> Result<Verification> {
+    for _ in 0..ATTEMPTS {
+        if let Some(found) = read_through(&Archive::open(place)?)? {
+            return Ok(found);
+        }
+    }
+    bail!("the run removes its epochs faster than they can be read; raise `keep_epochs`, or stop it first")
+}
+
+/// Gives nothing if the run has removed the latest epoch before it was read, and no later one was read in its place.
+fn read_through(archive: &Archive) -> Result<Option<Verification>> {
+    let contents = archive.ask_all::<Contents>(Query::Contents(usize::MAX), Duration::MAX);
+    // Epochs that were removed while the copies were being read are no loss.
+    let afterwards = BTreeMap::from_iter(archive.ask_patiently::<Contents>(Query::Contents(0), STORE_SCAN));
+    let commit_log =
+        longest(&afterwards).into_iter().chain(longest(&contents)).max_by_key(|log| log.next_epoch());
+    let commit_log = commit_log.context("no machine of the run answers")?;
+    let is_read = |it: &Contents| !it.is_partial && it.unreadable.is_empty();
+    let unread = archive.holders.keys().filter(|machine| !contents.get(machine).is_some_and(is_read));
+    let silent = Vec::from_iter(unread.chain(&archive.silent).cloned());
+    let (promise, saved) = (Promise::of(archive), archive.saved.epoch());
+    let latest = commit_log.latest().map(|latest| latest.clone().checked_up_to(archive.state.cleared()));
+    let keeps = |epoch| latest.as_ref().is_none_or(|latest| latest.keeps(epoch));
+    let examined = commit_log.since(0).iter().map(|record| examine(record, &contents));
+    let is_due = |it: &Finding| it.epoch <= saved && keeps(it.epoch);
+    let stands_in = |it: &Finding| it.epoch >= saved && !keeps(saved) && promise.lacking(it) == 0;
+    let findings = Vec::from_iter(examined.filter(|it| is_due(it) || stands_in(it)));
+
+    let (mut problems, mut unchecked) =
+        (Vec::new(), Vec::from_iter((!archive.saved.is_latest()).then(|| archive.doubt())));
+    // What is missing is lost only if everyone was read.
+    let mut missing = |what: String| match &silent[..] {
+        [] => problems.push(what),
+        _ => unchecked.push(format!("{what}, and {} cannot be read", listed(&silent))),
+    };
+    let best = commit_log.get(saved).and_then(Record::best_epoch).filter(|&best| keeps(best));
+    let needed = BTreeSet::from_iter([0, saved].into_iter().chain(best).filter(|&epoch| keeps(epoch)));
+    for epoch in needed.into_iter().filter(|&epoch| commit_log.get(epoch).is_none() && saved > 0) {
+        missing(format!("no machine that answers has the record of saved epoch {epoch}"));
+    }
+    for finding in findings.iter().filter(|it| it.bad.is_empty() && promise.lacking(it) > 0) {
+        let (epoch, has, needs) = (finding.epoch, promise.copies - promise.lacking(finding), promise.copies);
+        let local = contents.iter().filter_map(|(machine, it)| Some((machine, it.local.get(&epoch)?)));
+        let is_own = archive.assignment.as_ref().is_some_and(|it| it.subject.inherited.is_none());
+        let hope = match has {
+            0 if Source::from_local(local).is_some() => IN_PIECES,
+            0 if epoch == 0 && is_own => " (`stratum train` makes it again)",
+            _ => "",
+        };
+        missing(format!("epoch {epoch} has {has} of the {needs} good copies that it needs{hope}"));
+    }
+    let is_torn = |it: &Contents| !it.commit_log_intact && !it.is_partial;
+    let torn =
+        contents.iter().filter(|(it, before)| is_torn(before) && afterwards.get(it).is_some_and(is_torn));
+    let (cut_short, damaged): (Vec<_>, Vec<_>) = torn.partition(|(_, it)| it.commit_log_cut_short);
+    for (machine, _) in cut_short {
+        problems.push(format!(
+            "the last write to the commit log on {machine} was cut short; its disk may be full"
+        ));
+    }
+    let merely_missing = problems.len();
+    for Finding { epoch, good, bad } in findings.iter().filter(|it| !it.bad.is_empty()) {
+        problems.push(format!("epoch {epoch} is corrupt on {}, and good on {}", listed(bad), listed(good)));
+    }
+    for Finding { epoch, .. } in &findings {
+        let is_damaged = |(_, it): &(_, &Contents)| it.local.get(epoch) == Some(&LocalState::Damaged);
+        for (machine, _) in contents.iter().filter(is_damaged) {
+            problems.push(format!("the local shards of epoch {epoch} are corrupt on {machine}"));
+        }
+    }
+    problems.extend(archive.verdicts().require_trusted(saved).err().map(|wrong| wrong.to_string()));
+    problems.extend(damaged.iter().map(|(machine, _)| format!("the commit log on {machine} is corrupt")));
+    let is_corrupt = problems.len() > merely_missing;
+    let failing = contents.iter().filter(|(_, it)| !is_read(it));
+    unchecked.extend(failing.map(|(machine, _)| format!("the disk of {machine} gives errors of reading")));
+    if commit_log.latest().is_none() && saved == 0 {
+        unchecked.push("no machine that answers has a saved epoch yet".into());
+    }
+    let is_collected = |it: &Finding| archive.folder.kept().iter().all(|(name, _)| it.good.contains(name));
+    if archive.is_whole && !silent.is_empty() && !unchecked.is_empty() && findings.iter().all(is_collected) {
+        unchecked.push(COLLECTED.into());
+    }
+    let first_wrong = archive.verdicts().first_wrong().map(|wrong| wrong.epoch);
+    let has_read_latest = findings.last().is_some_and(|last| last.epoch >= saved);
+    let is_final = has_read_latest || !problems.is_empty() || !unchecked.is_empty();
+    Ok(is_final.then_some(Verification { findings, silent, problems, is_corrupt, first_wrong, unchecked }))
+}
+
+/// The copies that each kept epoch must have.
+struct Promise {
+    copies: usize,
+    /// The holders that count. Others may be on one of those machines, or left by an earlier launcher.
+    holders: BTreeSet<Machine>,
+}
+
+impl Promise {
+    fn of(archive: &Archive) -> Self {
+        let assigned = archive.assignment.as_ref().map(|it| it.standing().subject.job.clone());
+        let job = archive.folder.read::<Job>(JOB).ok().flatten().or(assigned);
+        let cluster = job.map(|job| job.cluster).unwrap_or_default();
+        let (copies, kept) = (cluster.copies() as usize, archive.folder.kept().map(|(name, _)| name));
+        let holders = match archive.assignment.is_none() || archive.keeps_stores_in_folder() {
+            true => archive.holders.keys().filter(|name| !kept.contains(name)).cloned().collect(),
+            false if is_given_back(archive) => {
+                return Self { copies: copies.min(kept.len()), holders: kept.into() };
+            }
+            false => archive.answers.heartbeats.keys().cloned().collect(),
+        };
+        Self { copies, holders }
+    }
+
+    fn lacking(&self, finding: &Finding) -> usize {
+        self.copies.saturating_sub(finding.good.iter().filter(|it| self.holders.contains(it)).count())
+    }
+}
+
+/// Whether the machines have gone back to their scheduler or were told to end, which leaves the run to its folder.
+fn is_given_back(archive: &Archive) -> bool {
+    let dismissed_after = archive.folder.read::<AssignmentId>(DISMISSED).unwrap_or_default();
+    let was_dismissed =
+        dismissed_after.is_some() && dismissed_after == archive.assignment.as_ref().map(|it| it.spec.id);
+    archive.is_whole && (was_dismissed || (!archive.is_remote() && archive.silent.is_empty()))
+}
+
+fn examine(record: &Record, contents: &BTreeMap<Machine, Contents>) -> Finding {
+    let mut finding = Finding { epoch: record.epoch, good: Vec::new(), bad: Vec::new() };
+    for (machine, contents) in contents {
+        match contents.copies.get(&record.epoch) {
+            Some(sum) if *sum == record.weights_sha256 => finding.good.push(machine.clone()),
+            None if !contents.damaged.contains(&record.epoch) => {}
+            _ => finding.bad.push(machine.clone()),
+        }
+    }
+    finding
+}

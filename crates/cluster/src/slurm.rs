@@ -1,0 +1,100 @@
+//! Asking Slurm, and finding out whether a process has outlived its job. Commands and agents both need that.
+
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use stratum_base::BadInput;
+
+use crate::run_folder::RunFolder;
+
+/// Whether this process is part of a Slurm job.
+pub fn is_in_allocation() -> bool {
+    std::env::var_os("SLURM_JOB_NODELIST").is_some()
+}
+
+/// The file that names the start of the job whose command last ran the run.
+pub const HOLDER: &str = "slurm/holder.json";
+/// The file that names a start whose command was found to have outlived it.
+pub const OUTLIVED: &str = "slurm/outlived.json";
+
+/// A job's id, and how often it had been queued again.
+pub type Start = (String, String);
+
+/// The start that this process belongs to.
+pub fn own_start() -> Option<Start> {
+    Some((std::env::var("SLURM_JOB_ID").ok()?, std::env::var("SLURM_RESTART_COUNT").unwrap_or("0".into())))
+}
+
+/// Tells the command that last ran the run to end, if Slurm says that its job has. Returns whether it did.
+pub(crate) fn dismiss_outlived(folder: &RunFolder) -> bool {
+    let holder = is_in_allocation().then(|| folder.read::<Start>(HOLDER).ok().flatten()).flatten();
+    holder.is_some_and(|holder| has_ended(&holder) && folder.write_durably(OUTLIVED, &holder).is_ok())
+}
+
+/// Whether this process is left over from a job that has ended, and another job has run the run since.
+pub fn is_left_over(folder: &RunFolder) -> bool {
+    let has_passed_on =
+        |own: &Start| folder.read::<Start>(HOLDER).ok().flatten().is_some_and(|it| it != *own);
+    own_start().is_some_and(|own| has_passed_on(&own) && has_ended(&own))
+}
+
+fn has_ended((id, restarts): &Start) -> bool {
+    let options = ["--noheader", "--states=all", "--Format=State:40,RestartCnt:12"];
+    is_over(restarts, ask(Command::new("squeue").args(options).arg(format!("--job={id}"))))
+}
+
+/// The states in which a job has ended.
+pub const ENDS: [&str; 9] = [
+    "BOOT_FAIL",
+    "CANCELLED",
+    "COMPLETED",
+    "DEADLINE",
+    "FAILED",
+    "NODE_FAIL",
+    "OUT_OF_MEMORY",
+    "PREEMPTED",
+    "TIMEOUT",
+];
+
+/// Slurm forgets a job some minutes after its end.
+pub fn is_unknown_job(error: &anyhow::Error) -> bool {
+    error.to_string().contains("Invalid job id")
+}
+
+/// Whether `squeue`'s answer shows that the start with so many `restarts` is over. An array has a line for each task.
+fn is_over(restarts: &str, answer: Result<String>) -> bool {
+    let is_past = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
+        [state, count] => ENDS.contains(&state) || count != restarts,
+        _ => false,
+    };
+    answer.map_or_else(|error| is_unknown_job(&error), |it| it.split('\n').all(is_past))
+}
+
+/// A user's defaults, such as `SQUEUE_PARTITION` or `SCANCEL_INTERACTIVE`, would hide the job or spare it.
+pub fn without_filters(command: &mut Command) -> &mut Command {
+    let is_filter = |name: &str| name.starts_with("SQUEUE_") || name.starts_with("SCANCEL_");
+    let filters = std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(is_filter));
+    filters.fold(command, |command, (name, _)| command.env_remove(name))
+}
+
+/// Runs one of Slurm's commands, and returns what it prints.
+pub fn ask(command: &mut Command) -> Result<String> {
+    let program = command.get_program().to_string_lossy().into_owned();
+    let output = without_filters(command).output().map_err(|error| {
+        BadInput(format!("cannot run {program} ({error}); launcher = \"slurm\" needs a Slurm login node"))
+    })?;
+    ensure!(output.status.success(), "{program} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(String::from_utf8_lossy(&output.stdout).trim().to_owned())
+}
+
+#[test]
+fn only_slurms_word_shows_that_a_job_is_over() {
+    for over in ["CANCELLED 0", "RUNNING 1", "PENDING 1"] {
+        assert!(is_over("0", Ok(over.into())), "{over}");
+    }
+    for other in ["RUNNING 0", "SUSPENDED 0", "COMPLETING 0", "COMPLETED 0\nRUNNING 0", ""] {
+        assert!(!is_over("0", Ok(other.into())), "{other}");
+    }
+    assert!(is_over("0", Err(anyhow::anyhow!("slurm_load_jobs error: Invalid job id specified"))));
+    assert!(!is_over("0", Err(anyhow::anyhow!("Unable to contact slurm controller"))));
+}

@@ -1,0 +1,179 @@
+//! The one place where machines are let go, which is only after the run's folder has all that they keep.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail, ensure};
+use stratum_archive::{Archive, Collected, Collection, Holder, Place};
+use stratum_base::bad_input;
+use stratum_base::timeouts::{HEARTBEAT, SILENCE};
+use stratum_cluster::disk::{self, store_at};
+use stratum_cluster::process::background;
+use stratum_cluster::run_folder::{DISMISSED, RAY, ROSTER, RunFolder};
+use stratum_job::{Job, Launcher};
+use stratum_launcher::{Search, release_ray_machines};
+use stratum_protocol::{Epoch, Machine, REDO, listed};
+
+use crate::session::Session;
+use crate::{Recovery, User};
+
+impl Session<'_> {
+    /// Collects the kept epochs as two copies, reads them back, and only then lets real machines go.
+    ///
+    /// Otherwise the machines are kept. That is a failure if the latest epoch is what they are kept for.
+    pub fn give_back_machines(&mut self) -> Result<()> {
+        let launcher = self.assignment().subject.job.cluster.launcher;
+        if launcher == Launcher::Local {
+            return Ok(());
+        }
+        let fate = match launcher {
+            Launcher::Slurm => "the saved epochs stay in the machines' mirrors",
+            _ => "the machines are left running, with the saved epochs",
+        };
+        let again =
+            "run `stratum train` with the run's job again, and stop it with Ctrl-C if it is not to go on";
+        let Collected { latest, missing, awaited, .. } = match self.collect(launcher) {
+            Ok(collected) => collected,
+            Err(error) => bail!("{fate}: {error:#}. Once that is mended, {again}"),
+        };
+        let epochs = listed(&missing);
+        let lacks_latest = missing.last().is_some_and(|&last| latest.is_none_or(|it| it.epoch == last));
+        if !awaited.is_empty() {
+            let names = Vec::from_iter(awaited.iter().map(|machine| machine.as_str())).join(",");
+            let why = format!(
+                "{fate}: no good copy of these epochs could be had: {epochs}. One may be on {}. When that answers, \
+                 {again}",
+                listed(&awaited)
+            );
+            if lacks_latest {
+                bail!(why);
+            }
+            self.user.note(format!("{why}. To give those epochs up, add `--gone {names}`"));
+            return Ok(());
+        } else if lacks_latest {
+            bail!("{fate}: no machine has a good copy of these epochs: {epochs}");
+        } else if !missing.is_empty() {
+            self.user.note(format!("no machine that answers has a copy of these older epochs: {epochs}"));
+        }
+        // A machine whose agent is told to end is given back too, and `verify` does not miss it.
+        let ends_agents = self.statuses.values().any(|status| status.exits_when_done);
+        if launcher == Launcher::Ray || (launcher == Launcher::Manual && ends_agents) {
+            self.files.flush()?;
+            self.folder.write_durably(DISMISSED, &self.folder.assignment()?.map(|it| it.spec.id))?;
+        }
+        if launcher == Launcher::Ray {
+            // Nobody should look for the run on Ray's machines from here on, even if this command is cut short.
+            self.retire_etcd()?;
+            self.forget_roster()?;
+            disk::remove(&self.folder.path(RAY))?;
+        }
+        self.done = true;
+        self.linger(2 * HEARTBEAT, |session| session.statuses.is_empty())
+    }
+
+    /// The same, for a command whose own outcome must not be hidden by trouble here.
+    pub fn try_to_give_back_machines(&mut self) {
+        self.give_back_machines().unwrap_or_else(|error| self.user.note(format!("{error:#}")));
+    }
+
+    fn collect(&mut self, launcher: Launcher) -> Result<Collected> {
+        // A Slurm machine has nothing that its mirror lacks, and cannot be kept.
+        let is_asked = |name: &_| match launcher {
+            Launcher::Slurm => self.statuses.contains_key(name),
+            _ => !self.given_up.contains(&name.to_string()) || self.statuses.contains_key(name),
+        };
+        let roster = self.roster();
+        let agents = roster.contacts().iter().filter(|(name, _)| is_asked(name));
+        let agents = agents.map(|(name, it)| (name.clone(), Holder::Agent(self.client.to(name), it.address)));
+        let heartbeats = self.statuses.values().map(|status| &status.heartbeat);
+        let theirs = heartbeats.flat_map(|it| it.saved.into_iter().chain(it.stored.synced.checked_sub(1)));
+        let collection = Collection {
+            folder: self.folder.clone(),
+            agents: BTreeMap::from_iter(agents),
+            commit_log: self.monitor.as_ref().map(|it| it.commit_log().clone()).unwrap_or_default(),
+            at_least: theirs.fold(self.folder.announced()?, Epoch::max),
+        };
+        let (former_hosts, gone) = (self.former_hosts(), self.given_up.clone());
+        let thread = background("collect", move || -> Result<_> {
+            let run = || -> Result<_> {
+                let mut collected = collection.run()?;
+                collected.awaited.retain(|machine| !gone.contains(&machine.to_string()));
+                Ok(collected)
+            };
+            let first = run()?;
+            let search = Search::new(first.epochs.clone(), first.latest.as_ref(), gone.clone());
+            let absent = if first.missing.is_empty() { None } else { former_hosts.search(search) };
+            let Some(absent) = absent else { return Ok(first) };
+            let mut second = run()?;
+            if !second.missing.is_empty() {
+                second.awaited.extend(absent.hosts.iter().map(|host| Machine::from(host.as_str())));
+            }
+            Ok(second)
+        });
+        // The user's first Ctrl-C is what has led here, so it is not heeded. A second ends the process.
+        while !thread.is_finished() {
+            self.pump()?;
+        }
+        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+}
+
+/// Before a run moves to another launcher: stops the machines that it has, collects from them, and lets them go.
+pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery, user: &User) -> Result<()> {
+    let Some((id, earlier)) = folder.assignment()?.map(|it| (it.spec.id, it.subject.job)) else {
+        return Ok(());
+    };
+    let launcher = earlier.cluster.launcher;
+    if launcher == job.cluster.launcher || !launcher.outlives_the_command() {
+        return Ok(());
+    }
+    if !folder.path(ROSTER).exists() {
+        let is_given_up = recovery.redo_lost || !recovery.gone.is_empty();
+        if launcher == Launcher::Ray && folder.read(DISMISSED).unwrap_or_default() == Some(id) {
+            // A command was cut short after it had collected all, and before Ray had its machines back.
+            if let Err(error) = release_ray_machines(&earlier.cluster, folder) {
+                user.note(format!("Ray may still hold machines that the run no longer needs: {error:#}"));
+            }
+        } else if launcher == Launcher::Ray && folder.path(RAY).exists() && !is_given_up {
+            // They were never given back, and Ray knows where they are.
+            stop_and_collect(folder, &earlier, recovery, user)?;
+        }
+        return Ok(());
+    }
+    let archive = Archive::open(&Place { run: folder.0.clone(), join: None })?;
+    let is_here = |saved| folder.stores().iter().any(|(_, it)| store_at(it).epochs().contains(&saved));
+    let is_gone = archive.silent.iter().all(|machine| recovery.gone.contains(&machine.to_string()));
+    let silent = Vec::from_iter(archive.silent.iter().map(|machine| machine.as_str())).join(",");
+    let (saved, is_remote) = (archive.saved.epoch(), archive.is_remote());
+    let obstacle = if !is_remote && saved > 0 && !is_here(saved) {
+        Some((format!("saved epoch {saved} is only on them, and none of them answers"), REDO.into()))
+    } else {
+        (!archive.saved.is_latest() && !is_gone).then(|| (archive.doubt(), format!("--gone {silent}")))
+    };
+    match obstacle.filter(|_| !recovery.redo_lost) {
+        // The roster stays, so the new machines wait for the old ones as for any of their own.
+        Some(_) if !is_remote && job.cluster.launcher.outlives_the_command() => Ok(()),
+        Some((why, flag)) => bad_input!(
+            "the run cannot leave the machines of its earlier launcher: {why}. Start their agents, or run the job as \
+             it was and stop it with Ctrl-C. Only if they are gone for good, add `{flag}`"
+        ),
+        None if is_remote => stop_and_collect(folder, &earlier, recovery, user),
+        None => folder.remove(ROSTER),
+    }
+}
+
+fn stop_and_collect(folder: &RunFolder, earlier: &Job, recovery: &Recovery, user: &User) -> Result<()> {
+    user.note("the job names another launcher, so the run's machines are stopped and collected from first");
+    let mut session = Session::open(earlier, None, folder.clone(), user)?;
+    session.given_up.clone_from(&recovery.gone);
+    if let Some(theirs) = session.find_cluster(earlier, false)?.assignment {
+        session.follow(theirs)?;
+        session.rest(SILENCE)?;
+        session.give_back_machines()?;
+        ensure!(
+            session.done,
+            "the run stays with its earlier machines until all that they keep is collected"
+        );
+        session.retire_etcd()?;
+    }
+    session.forget_roster()
+}

@@ -1,0 +1,83 @@
+//! What the user has said of lost machines and epochs, and is told of copies that could be lost together.
+
+use std::collections::BTreeSet;
+
+use stratum_cluster::assignment::Assignment;
+use stratum_job::{Job, Launcher};
+use stratum_protocol::monitor::Event;
+use stratum_protocol::{Leave, Location, Machine, Remedy, RunSpec, listed};
+
+use crate::session::Session;
+
+/// What a command passes on with each assignment.
+pub struct Losses {
+    /// The machines that the user has named as gone, to this command or an earlier one.
+    pub gone: BTreeSet<Machine>,
+    /// The leave that the run has to go back.
+    pub leave: Option<Leave>,
+    /// Whether no epoch can have been saved that the log has not been told of.
+    pub knows_latest: bool,
+    has_told_of_one_host: bool,
+}
+
+impl Losses {
+    /// Goes on from the assignment that the run's folder has `filed`.
+    pub fn new(job: &Job, filed: Option<&Assignment>) -> Self {
+        Self {
+            gone: filed.iter().flat_map(|it| it.spec.gone.clone()).collect(),
+            leave: None,
+            knows_latest: false,
+            // An emulated run says so when it starts.
+            has_told_of_one_host: job.cluster.launcher == Launcher::Local,
+        }
+    }
+}
+
+impl Session<'_> {
+    /// Lets the run go back from where it is now, without the machines that it has offered to give up.
+    pub fn give_leave(&mut self) {
+        let heartbeats = || self.statuses.values().map(|status| &status.heartbeat);
+        let known = heartbeats().flat_map(|it| [it.saved, it.stored.known.checked_sub(1)]).flatten();
+        let logged = self.log.iter().flat_map(|log| &log.state().offered_up);
+        let shown = heartbeats().filter_map(|it| it.run.as_ref()?.obstacle.as_ref());
+        let offers = shown.filter(|stall| stall.remedies.contains(&Remedy::RedoLostEpochs));
+        let offered = logged.chain(offers.flat_map(|stall| &stall.machines));
+        let without = BTreeSet::from_iter(offered).into_iter().cloned().collect();
+        self.losses.leave = Some(Leave { up_to: known.fold(self.told().epoch, u64::max), without });
+    }
+
+    /// Whether that leave still holds. Assignments carry it on for good, but it is spent once the run has got further.
+    pub fn may_go_back(&self) -> bool {
+        self.losses.leave.as_ref().is_some_and(|leave| self.told().epoch <= leave.up_to)
+    }
+
+    /// Writes the leave into an assignment. Only a command that trains has a say in the leave.
+    pub fn stamp_losses(&self, spec: &mut RunSpec) {
+        spec.gone = self.losses.gone.iter().cloned().collect();
+        if self.log.is_some() {
+            spec.leave.clone_from(&self.losses.leave);
+        }
+    }
+
+    /// Says so, once, if an epoch is saved with all its copies on one host.
+    pub fn tell_of_one_host(&mut self, events: &[Event]) {
+        for event in events {
+            let Event::Saved(record) = event else { continue };
+            let location = |machine| self.statuses.get(machine)?.heartbeat.location;
+            let locations: Option<Vec<Location>> = record.machines.iter().map(location).collect();
+            let Some([first, rest @ ..]) = locations.as_deref() else { continue };
+            if !rest.is_empty()
+                && (rest.iter().all(|it| (it.kernel, it.network) == (first.kernel, first.network))
+                    || rest.iter().all(|it| it.server.is_some() && it.server == first.server))
+                && !std::mem::replace(&mut self.losses.has_told_of_one_host, true)
+            {
+                self.user.note(format!(
+                    "{} share one host or file server, and no other can take a copy, so losing that would lose epoch {} \
+                     and those saved like it. An agent on another host's own disk would get a copy of each",
+                    listed(&record.machines),
+                    record.epoch
+                ));
+            }
+        }
+    }
+}

@@ -1,0 +1,312 @@
+//! From a job to an assignment: finding the machines, measuring them, and planning for them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use stratum_base::timeouts::{RECONNECT, SILENCE};
+use stratum_base::{Refused, Room};
+use stratum_cluster::arithmetic::Arithmetic;
+use stratum_cluster::assignment::{Assignment, Subject};
+use stratum_cluster::events::Event;
+use stratum_cluster::net::{Directory, Query};
+use stratum_cluster::process::host_name;
+use stratum_cluster::run_folder::{CREDENTIALS, RunFolder};
+use stratum_graph::Dataset;
+use stratum_job::{Job, Launcher};
+use stratum_planner::{Prediction, Resources};
+use stratum_protocol::{Goal, Machine, Phase, listed};
+
+use crate::probe::probe;
+use crate::session::Session;
+use crate::split::Split;
+
+/// Plans `subject` for `resources`.
+pub fn plan(
+    subject: &Subject,
+    dataset: &Dataset,
+    resources: Resources,
+    goal: Goal,
+) -> Result<(Assignment, Prediction)> {
+    check_machines(&subject.job, resources.machines.len())?;
+    let planned = stratum_planner::plan(&subject.job, &subject.model, dataset, &resources)?;
+    Ok((Assignment::new(subject.clone(), &planned, resources, goal), planned.prediction))
+}
+
+/// Refuses a job that could not save an epoch on as many machines as it promises.
+pub fn check_machines(job: &Job, machines: usize) -> Result<()> {
+    let copies = job.cluster.copies() as usize;
+    if machines < copies {
+        let reason = format!(
+            "an epoch is saved only once it is on {copies} machines, and the job has {machines}. Under [cluster], \
+             raise `machines` to {copies}, or set `copies = {machines}` to accept that a lost disk may lose the run"
+        );
+        return Err(Refused(reason).into());
+    }
+    Ok(())
+}
+
+/// The emulated machines to start: the plan's, the spares, and any whose folder may hold epochs of an earlier plan.
+pub fn emulated_machines(assignment: &mut Assignment, folder: &RunFolder) -> Vec<Machine> {
+    let (spec, planned) = (&mut assignment.spec, assignment.resources.machines.len());
+    let spares = (planned..planned + assignment.subject.job.cluster.spares as usize)
+        .map(|index| Machine::from(&*format!("m{index}")));
+    spec.others.extend(spares.chain(folder.machines()).filter(|machine| !spec.machines.contains(machine)));
+    spec.others.sort();
+    spec.others.dedup();
+    [&spec.machines[..], &spec.others].concat()
+}
+
+/// What real machines are doing when a submitter comes.
+pub struct Found {
+    /// Their assignment, addressed to the machines that fill its slots now.
+    pub assignment: Option<Assignment>,
+    /// Whether they are at work on it, or would be but for a stall. If so it is given as it was issued.
+    pub is_live: bool,
+}
+
+impl Session<'_> {
+    /// Starts the emulated `machines`, and waits for them. One that cannot start does not hold the others up.
+    pub fn emulate(&mut self, job: &Job, machines: &[Machine]) -> Result<()> {
+        self.launch(job, machines)?;
+        self.await_machines(1)?;
+        self.linger(SILENCE, |session| session.statuses.len() >= machines.len())
+    }
+
+    /// Starts the launcher, and waits for a first machine to say what it is doing.
+    ///
+    /// The next assignment goes on with their etcd, unless the user asks for a `new_etcd`, or no machine can be
+    /// training.
+    pub fn find_cluster(&mut self, job: &Job, new_etcd: bool) -> Result<Found> {
+        self.launch(job, &[])?;
+        if job.cluster.launcher == Launcher::Manual {
+            let (credentials, address) = (self.folder.path(CREDENTIALS), self.public_address());
+            self.user.note(format!(
+                "on each machine, copy {} and run: stratum agent --join {address} --credentials COPY --dir FOLDER",
+                credentials.display()
+            ));
+        }
+        self.await_machines(1)?;
+        self.statuses.keys().take(1).try_for_each(|first| self.learn_roster_from(first))?;
+        self.linger(RECONNECT, |session| session.statuses.len() >= session.roster().contacts().len())?;
+        let (ours, count) = (self.folder.assignment()?, job.cluster.machine_count());
+        let Some(theirs) = self.ask_for_assignment(count)? else {
+            // Those that answer are new, and the run's own may be at work elsewhere.
+            let is_unended =
+                |ours: &Assignment| ours.etcd.is_some() && job.cluster.launcher == Launcher::Manual;
+            ours.filter(is_unended).inspect(|ours| self.leave_etcd(ours, None));
+            return Ok(Found { assignment: None, is_live: false });
+        };
+        // Whoever sent them on an errand is gone, or is about to be.
+        let theirs = theirs.standing().clone();
+        self.verdicts.update(&theirs.verdicts);
+        let is_retired = ours.as_ref().is_some_and(|ours| {
+            ours.etcd.is_none()
+                && !ours.spec.site_etcd
+                && (ours.spec.id >= theirs.spec.id || !matches!(theirs.spec.goal, Goal::Train(_)))
+        });
+        // Or they may have old disks.
+        let mut assignment = ours.filter(|ours| ours.spec.id > theirs.spec.id).unwrap_or(theirs);
+        self.verdicts.update(&assignment.verdicts);
+        let may_be_training = !is_retired && job.cluster.launcher.outlives_the_command();
+        let keeps_etcd = may_be_training && !new_etcd;
+        self.cluster = assignment.etcd.clone().filter(|_| keeps_etcd);
+        let heartbeats = self.statuses.values().map(|status| &status.heartbeat);
+        let runs =
+            heartbeats.filter(|it| it.assignment == assignment.spec.id).filter_map(|it| it.run.as_ref());
+        let run = runs.max_by_key(|run| run.version()).cloned();
+        let is_live = keeps_etcd
+            && !run.as_ref().is_some_and(|run| matches!(run.phase, Phase::Finished | Phase::Failed));
+        if let Some(run) = &run {
+            self.placed = (assignment.spec.id, run.placement.clone());
+        }
+        if !is_live {
+            self.readdress(&mut assignment);
+        }
+        self.split = Split::of(&assignment.spec, run.as_deref());
+        if may_be_training && new_etcd && !assignment.spec.site_etcd {
+            self.rule_out_a_split(&assignment, run.as_deref())?;
+        } else if is_retired {
+            let ending = self.log.as_ref().and_then(|log| log.state().ending.as_ref());
+            let is_done = assignment.spec.goal == Goal::Rest
+                || run.is_some_and(|run| run.phase == Phase::Finished)
+                || matches!(ending, Some(Event::Finished { .. }));
+            self.split = Split::after_end(&assignment, job.cluster.launcher, is_done);
+        }
+        Ok(Found { assignment: Some(assignment), is_live })
+    }
+
+    /// The newest assignment that the machines have, of which there should be `count`.
+    fn ask_for_assignment(&mut self, count: usize) -> Result<Option<Assignment>> {
+        let has_assignment =
+            |session: &Self| session.statuses.values().any(|it| it.heartbeat.assignment.0 > 0);
+        loop {
+            // The first machines to answer may be those with empty disks.
+            self.await_until(|session| has_assignment(session) || session.statuses.len() >= count)?;
+            let newest = self.statuses.iter().max_by_key(|(_, status)| status.heartbeat.assignment);
+            let (machine, client) = (newest.context("no machine is wanted")?.0.clone(), self.client.clone());
+            let address = self.address_of(&machine)?;
+            match self.meanwhile(move || Ok(client.json(address, &Query::Assignment)))? {
+                Ok(assignment) => return Ok(assignment),
+                Err(error) => {
+                    self.try_again(format!("machine {machine} does not say what it is doing: {error}"))?
+                }
+            }
+        }
+    }
+
+    /// Tells of trouble that may pass, and gives it a moment to.
+    fn try_again(&mut self, trouble: String) -> Result<()> {
+        self.user.note(format!("{trouble}. That is tried again"));
+        self.linger(RECONNECT, |session| session.user.has_interrupted())?;
+        self.heed_user()
+    }
+
+    pub fn learn_roster_from(&self, machine: &Machine) -> Result<()> {
+        if let Ok(Directory { roster, .. }) = self.client.json(self.address_of(machine)?, &Query::Directory) {
+            self.update_roster(|ours| ours.merge(roster.contacts()));
+        }
+        Ok(())
+    }
+
+    /// Hands the slots of an assignment that was found to the machines that last filled them.
+    pub fn readdress(&self, assignment: &mut Assignment) {
+        if self.placed.0 == assignment.spec.id {
+            assignment.readdress(&self.placed.1, |machine| self.room_of(machine));
+        }
+    }
+
+    /// What a machine had free when it last had no nodes.
+    pub fn room_of(&self, machine: &Machine) -> Option<Room> {
+        self.statuses.get(machine)?.heartbeat.room
+    }
+
+    /// `theirs`, unless another build planned it, and this one needs more memory for that plan than the nodes have.
+    pub fn unless_outgrown(
+        &mut self,
+        theirs: Assignment,
+        dataset: &Arc<Dataset>,
+    ) -> Result<Option<Assignment>> {
+        if theirs.subject.arithmetic.as_ref().is_some_and(Arithmetic::is_ours) {
+            return Ok(Some(theirs));
+        }
+        let dataset = dataset.clone();
+        let kept = self.meanwhile(move || {
+            let Assignment { subject: Subject { job, model, .. }, resources, plan, .. } = &theirs;
+            Ok(stratum_planner::has_the_memory(job, model, &dataset, resources, plan)?.then_some(theirs))
+        })?;
+        if kept.is_none() {
+            self.user.note(
+                "this build needs more memory for the run's plan than the nodes have, so it plans anew",
+            );
+        }
+        Ok(kept)
+    }
+
+    /// `theirs` for `subject`, which may save or keep more epochs, unless the disks that were measured cannot hold those.
+    pub fn carry_over(
+        &mut self,
+        mut theirs: Assignment,
+        subject: &Subject,
+        dataset: &Arc<Dataset>,
+    ) -> Result<Option<Assignment>> {
+        if stratum_planner::may_need_more_disk(&subject.job, &theirs.subject.job) {
+            let (Subject { job, model, .. }, dataset) = (subject.clone(), dataset.clone());
+            let (resources, plan) = (theirs.resources.clone(), theirs.plan.clone());
+            let refit = move || stratum_planner::refit(&job, &model, &dataset, &resources, &plan);
+            let Some(planned) = self.meanwhile(refit)? else { return Ok(None) };
+            planned.prediction.disk_warnings().iter().for_each(|warning| self.user.warn(warning));
+            let new = Assignment::new(subject.clone(), &planned, theirs.resources.clone(), Goal::Rest).spec;
+            (theirs.spec.needs, theirs.spec.leeway) = (new.needs, new.leeway);
+            theirs.plan.unsaved_epochs = planned.plan.unsaved_epochs;
+        }
+        Ok(Some(Assignment { subject: subject.clone(), ..theirs }))
+    }
+
+    /// The address to give agents that start elsewhere.
+    pub fn public_address(&self) -> String {
+        if self.contact.address.ip().is_unspecified() {
+            format!("{}:{}", host_name(), self.contact.address.port())
+        } else {
+            self.contact.address.to_string()
+        }
+    }
+
+    fn await_machines(&mut self, count: usize) -> Result<()> {
+        self.await_until(|session| session.statuses.len() >= count)
+    }
+
+    fn await_until(&mut self, are_enough: impl Fn(&Self) -> bool) -> Result<()> {
+        let mut announced = (self.clock.now() + RECONNECT, None);
+        while !are_enough(self) {
+            if self.clock.now() >= announced.0 && announced.1 != Some(self.statuses.len()) {
+                let present = listed(self.statuses.keys());
+                self.user.note(format!("waiting for more machines to join; so far: {present}"));
+                announced = (self.clock.now() + RECONNECT, Some(self.statuses.len()));
+            }
+            self.heed_user()?;
+            self.pump()?;
+        }
+        Ok(())
+    }
+
+    /// Whether a run that once shrank onto its survivors has its number of machines again.
+    pub fn can_grow(&mut self, assignment: &Assignment) -> Result<bool> {
+        let count = assignment.subject.job.cluster.machine_count();
+        if assignment.resources.machines.len() >= count {
+            return Ok(false);
+        }
+        let are_back = |session: &Self| session.statuses.len() >= count;
+        self.linger(RECONNECT, are_back)?;
+        Ok(are_back(self))
+    }
+
+    /// Waits for the job's number of machines and measures them. Any more are spares.
+    ///
+    /// If one fails, all are measured again, and those that have failed most often give way to the spares.
+    pub fn measure_machines(&mut self, job: &Job) -> Result<Resources> {
+        let (count, links) = (job.cluster.machine_count(), !job.cluster.states_its_links());
+        let mut failures = BTreeMap::<Machine, u32>::new();
+        loop {
+            self.await_machines(count)?;
+            let mut machines = Vec::from_iter(self.statuses.keys().cloned());
+            machines.sort_by_key(|machine| failures.get(machine).copied());
+            machines.truncate(count);
+            machines.sort();
+            let addresses =
+                machines.iter().map(|machine| self.address_of(machine)).collect::<Result<Vec<_>>>()?;
+            let client = self.client.clone();
+            let probed = self.meanwhile(move || Ok(probe(&client, &addresses, links)))?;
+            let (mut measured, mut trouble) = (Vec::new(), None);
+            for (machine, hardware) in machines.into_iter().zip(probed) {
+                match hardware {
+                    Ok(hardware) => measured.push((machine.to_string(), hardware)),
+                    Err(error) => {
+                        trouble = Some(format!("cannot measure machine {machine}: {error}"));
+                        *failures.entry(machine).or_default() += 1;
+                    }
+                }
+            }
+            match trouble {
+                Some(trouble) => self.try_again(trouble)?,
+                None => {
+                    let (folder, launcher) = (self.folder.clone(), job.cluster.launcher);
+                    let run_disk = Some(self.meanwhile(move || folder.disk(launcher))?);
+                    return Ok(Resources { run_disk, ..Resources::separate(job, measured) });
+                }
+            }
+        }
+    }
+
+    /// Names as others all known machines without a slot, as any of them may hold the latest epoch.
+    pub fn name_others(&self, assignment: &mut Assignment) {
+        let spec = &mut assignment.spec;
+        spec.others = self
+            .roster()
+            .contacts()
+            .keys()
+            .filter(|machine| !spec.machines.contains(machine))
+            .cloned()
+            .collect();
+    }
+}

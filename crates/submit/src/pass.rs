@@ -1,0 +1,223 @@
+//! Work that starts from a saved epoch and saves nothing, on the run's own machines: predicting, and recomputing.
+//!
+//! Such a pass is an *errand*: its assignment carries the run's own, with the next id. The command sends the machines
+//! back to that when it has its results. If it falls silent, they go back by themselves. So no pass can end or park a
+//! run, whoever dies during it.
+
+use std::io::Write;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use stratum_base::timeouts::{HEARTBEAT, RECONNECT, REPLACE_AFTER};
+use stratum_base::{NodeId, bad_input};
+use stratum_cluster::assignment::{Assignment, Subject};
+use stratum_cluster::net::{Client, Query};
+use stratum_cluster::run_folder::{ASSIGNMENT, RunFolder};
+use stratum_job::{Job, Launcher};
+use stratum_protocol::monitor::Event;
+use stratum_protocol::{Cause, Goal, Machine};
+use stratum_supply::Need;
+
+use crate::User;
+use crate::machines::emulated_machines;
+use crate::session::Session;
+use crate::train::failure;
+
+/// A run's folder and its last assignment, whose job names the dataset where it is now.
+pub fn find_run(
+    run: &Path,
+    dataset: Option<String>,
+    go_on: &dyn Fn() -> Result<()>,
+) -> Result<(RunFolder, Assignment)> {
+    let (folder, mut assignment) = open_run(run)?;
+    assignment.subject.job.dataset = find_dataset(&assignment.subject, dataset, go_on)?;
+    Ok((folder, assignment))
+}
+
+/// The same, wherever its dataset may be now.
+pub fn open_run(run: &Path) -> Result<(RunFolder, Assignment)> {
+    let folder = RunFolder(std::path::absolute(run)?);
+    folder.check_has_no_links()?;
+    let Some(assignment) = folder.assignment()?.map(|found| found.standing().clone()) else {
+        bad_input!(
+            "{} holds no run of `stratum train`; name the folder that the job's `run` does",
+            run.display()
+        );
+    };
+    // Anybody may have written the file, and nodes rely on what it says.
+    let Assignment { subject: Subject { model, dataset, .. }, plan, .. } = &assignment;
+    let flaw = model.check(dataset.features, model.nodes.last().map_or(0, |last| last.width)).err();
+    let misfit = || {
+        (!plan.is_well_formed(model.layers(), dataset))
+            .then(|| "its plan does not suit its model and graph".into())
+    };
+    if let Some(why) = flaw.map(|flaw| flaw.to_string()).or_else(misfit) {
+        bad_input!("{} is damaged ({why}); restore it from a backup", folder.path(ASSIGNMENT).display());
+    }
+    Ok((folder, assignment))
+}
+
+/// Starts or finds the machines of a run that is not training, and returns the assignment that leaves them at rest.
+pub fn borrow_machines<'a>(
+    folder: RunFolder,
+    mut assignment: Assignment,
+    checked: Option<stratum_supply::Genuine>,
+    user: &'a User<'a>,
+) -> Result<(Session<'a>, Assignment)> {
+    let job: Job = assignment.subject.job.clone();
+    stratum_cluster::etcd::check_program(&job.cluster)?;
+    let mut session = Session::open(&job, checked, folder, user)?;
+    if job.cluster.launcher == Launcher::Local {
+        let machines = emulated_machines(&mut assignment, &session.folder);
+        session.emulate(&job, &machines)?;
+    } else {
+        let found = session.find_cluster(&job, false)?;
+        let is_training = found.assignment.as_ref().is_some_and(|theirs| is_wanted(theirs, &session.folder));
+        ensure!(
+            !(found.is_live && is_training),
+            "the machines are still training this run; wait for it, or stop it first"
+        );
+        assignment = found.assignment.unwrap_or(assignment);
+        if found.is_live {
+            session.readdress(&mut assignment);
+        }
+    }
+    assignment.subject.job.dataset = job.dataset.clone();
+    (assignment.spec.goal, assignment.task, assignment.resumes) = (Goal::Rest, None, None);
+    Ok((session, assignment))
+}
+
+/// Whether anybody still waits for what the machines are doing.
+///
+/// An agent that restarts takes up its last assignment again, however long ago that was carried out or given up. Only
+/// training goes on without its command, and only on machines that do.
+fn is_wanted(theirs: &Assignment, folder: &RunFolder) -> bool {
+    let has_ended = folder.state().is_ok_and(|state| state.has_ended)
+        && matches!(folder.assignment(), Ok(Some(ours)) if ours.spec.id >= theirs.spec.id);
+    matches!(theirs.spec.goal, Goal::Train(_))
+        && theirs.subject.job.cluster.launcher.outlives_the_command()
+        && !has_ended
+}
+
+/// A bucket's URL as it is, and a path made absolute.
+pub fn located(given: String) -> Result<String> {
+    Ok(if stratum_base::is_url(&given) {
+        given
+    } else {
+        std::path::absolute(given)?.to_string_lossy().into_owned()
+    })
+}
+
+/// Where the run's dataset is: at `given`, or else where it was. Real machines may hold all that they need of it.
+fn find_dataset(
+    Subject { job, dataset, .. }: &Subject,
+    given: Option<String>,
+    go_on: &dyn Fn() -> Result<()>,
+) -> Result<String> {
+    let location = match given {
+        Some(given) => located(given)?,
+        None if job.cluster.launcher == Launcher::Local => job.dataset.clone(),
+        None => return Ok(job.dataset.clone()),
+    };
+    match stratum_supply::open_while(&location, Need::Structure, go_on) {
+        Ok(found) if found.meta().trains_like(dataset) => Ok(location),
+        Ok(_) => {
+            bad_input!(
+                "{location} is not the dataset that the run was trained on; name that with --dataset, or predict on this with --new-graph"
+            )
+        }
+        Err(error) => {
+            go_on()?;
+            bad_input!("{error:#}. If the dataset has moved, name it with --dataset")
+        }
+    }
+}
+
+/// What a node has made, which lies on its machine.
+pub struct NodeResult {
+    client: Arc<Client>,
+    address: SocketAddr,
+    machine: Machine,
+    node: NodeId,
+}
+
+impl NodeResult {
+    pub fn copy_into(self, into: &mut impl Write) -> Result<()> {
+        let Self { client, address, machine, node } = self;
+        client.stream(address, &Query::Predictions(node).to(&machine), into).with_context(|| {
+            format!("cannot get the result of node {node} from {machine}; run the command again")
+        })
+    }
+}
+
+impl Session<'_> {
+    /// Sends the machines on the errand of a `pass`, and waits until the nodes have done it.
+    pub fn run_pass(&mut self, pass: &Assignment) -> Result<()> {
+        self.issue(pass.clone())?;
+        loop {
+            self.heed_user()?;
+            self.heed_training()?;
+            self.pump()?;
+            if self.assignment().resumes.is_none() {
+                ensure!(self.log.is_none(), "the machines lost touch with this command, and trained on");
+                self.issue(pass.clone())?;
+            }
+            match self.ending.clone() {
+                // The run's folder may have a good copy of what the machines have just found to be bad.
+                Some(Event::Failed(stall))
+                    if stall.cause == Cause::Corrupt && self.restore(&pass.spec)? =>
+                {
+                    self.issue(pass.clone())?
+                }
+                Some(Event::Failed(stall)) => bail!(failure(stall)),
+                Some(_) => return Ok(()),
+                None => {}
+            }
+        }
+    }
+
+    /// Fails if an errand is held up while the machines could be training. That mends what an errand can only wait for.
+    pub fn heed_training(&mut self) -> Result<()> {
+        let Some((monitor, errand)) = self.monitor.as_ref().zip(self.errand()) else { return Ok(()) };
+        if !matches!(errand.standing().spec.goal, Goal::Train(_)) {
+            return Ok(());
+        }
+        ensure!(monitor.overdue().is_empty(), "a machine is lost");
+        // By then a spare has had its turn.
+        let (patience, now) = (2 * errand.spec.patience(monitor.commit_log()), self.clock.now());
+        let patience = patience.max(REPLACE_AFTER);
+        ensure!(self.stalled_since.is_none_or(|since| now < since + patience), "it was stalled for too long");
+        ensure!(self.files.busy_for() < patience, "the disk of the run's folder hangs");
+        if now >= self.disk_tried_at + HEARTBEAT {
+            self.disk_tried_at = now;
+            let folder = self.folder.0.clone();
+            self.files.put("a sign of life", move || {
+                let _ = tempfile::tempfile_in(&folder).and_then(|mut file| file.write_all(&[0]));
+                Ok(())
+            });
+        }
+        Ok(())
+    }
+
+    /// Sends the machines back to the run's own assignment, if they are on an errand, and gives them a moment to go.
+    pub fn end_errand(&mut self) -> Result<()> {
+        let Some(errand) = self.errand() else { return Ok(()) };
+        self.follow(errand.standing().clone())?;
+        self.await_uptake()
+    }
+
+    /// Waits a moment until the machines have the assignment, as this command may be about to end.
+    pub fn await_uptake(&mut self) -> Result<()> {
+        let id = self.assignment().spec.id;
+        self.linger(RECONNECT, |session| session.statuses.values().all(|it| it.heartbeat.assignment >= id))
+    }
+
+    /// Where to get what a node has made of that work.
+    pub fn result_of(&self, node: NodeId) -> Result<NodeResult> {
+        let (assignment, placement) = (self.assignment(), self.placement());
+        let machine = assignment.spec.host_of(&placement, node).context("a node has no machine")?.clone();
+        Ok(NodeResult { client: self.client.clone(), address: self.address_of(&machine)?, machine, node })
+    }
+}

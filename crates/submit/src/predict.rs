@@ -1,0 +1,209 @@
+//! `stratum predict`: one pass of the run's nodes, gathered into a `.npy` file in the source's vertex order.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use stratum_archive::{Place, latest_saved};
+use stratum_base::{ByteSize, NodeId, Refused};
+use stratum_cluster::assignment::{Assignment, Subject};
+use stratum_cluster::disk;
+use stratum_cluster::net::Query;
+use stratum_cluster::process::background;
+use stratum_cluster::run_folder::RunFolder;
+use stratum_graph::Dataset;
+use stratum_job::Launcher;
+use stratum_node::control::Task;
+use stratum_planner::Disk;
+use stratum_protocol::{Epoch, Goal};
+use stratum_supply::Need;
+
+use crate::User;
+use crate::names::check_same_names;
+use crate::new_graph::predict_on;
+use crate::pass::{borrow_machines, find_run};
+use crate::sbatch;
+use crate::session::Session;
+
+/// A `.npy` header is padded to this, which leaves room for any shape.
+const HEADER_BYTES: usize = 128;
+
+/// What to predict, and from what.
+#[derive(Default)]
+pub struct Question {
+    /// The epoch whose weights are used, if not the latest.
+    pub epoch: Option<Epoch>,
+    /// Whether to stop before the head.
+    pub embeddings: bool,
+    /// Where the dataset is, if it has moved.
+    pub dataset: Option<String>,
+    /// Another dataset to predict on, which needs no labels.
+    pub new_graph: Option<String>,
+    /// What the tracer knows the run's module by on a graph of that one's size.
+    pub signature: Option<String>,
+}
+
+/// A run's dataset, which is at `given` if it has moved, and the width of its model's output.
+pub fn open_dataset(run: &Path, given: Option<String>) -> Result<(Dataset, stratum_model::Model)> {
+    let (folder, Assignment { subject, .. }) = find_run(run, given, &|| Ok(()))?;
+    let dataset = stratum_supply::open(&subject.job.dataset, Need::Everything)?;
+    ensure!(
+        dataset.meta().trains_like(&subject.dataset),
+        "{} is no longer the run's dataset",
+        subject.job.dataset
+    );
+    check_same_names(&folder, &dataset)?;
+    Ok((dataset, subject.model))
+}
+
+/// Writes each vertex's output or embedding, and returns the epoch whose weights gave them.
+pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Result<Epoch> {
+    let Question { epoch, embeddings, dataset, new_graph, signature } = question;
+    if let Some(location) = new_graph {
+        user.check_dataset(&location, &user.open(&location, Need::Tiles(&[], 0))?, Launcher::Local, false)?;
+        return predict_on(location, signature.as_deref(), run, epoch, embeddings, out, user);
+    }
+    let (folder, assignment) = find_run(run, dataset, &|| user.go_on())?;
+    let job = assignment.subject.job.clone();
+    let epoch = latest_saved(&Place { run: run.into(), join: None }, epoch)?.epoch;
+    folder.state()?.verdicts(Some(&assignment)).require_trusted(epoch)?;
+    check_room(&assignment.subject, embeddings, &folder, out)?;
+    // Real machines that have their tiles need no dataset to be there, nor a cache of it here.
+    let (found, mut checked) = (user.try_open(&job.dataset, Need::Tiles(&[], 0))?, None);
+    if let Some(found) = found.filter(|it| it.meta().trains_like(&assignment.subject.dataset)) {
+        checked = user.check_dataset(
+            &job.dataset,
+            &found,
+            job.cluster.launcher,
+            job.cluster.launcher != Launcher::Local,
+        )?;
+    }
+    if sbatch::is_needed(&job.cluster) {
+        return sbatch::predict(&job, &folder, epoch, embeddings, out, user).map(|()| epoch);
+    }
+    let _lock = folder.lock()?;
+    disk::replace_durably(out, |draft| {
+        let file = File::create(draft)?;
+        let (mut session, assignment) = borrow_machines(folder, assignment, checked, user)?;
+        session.verdicts.require_trusted(epoch)?;
+        check_machines_room(&mut session, &assignment, embeddings)?;
+        session.run_pass(&assignment.errand(Goal::Predict(epoch), Some(Task::Predict { embeddings })))?;
+        gather(&mut session, embeddings, file)?;
+        session.end_errand()?;
+        session.try_to_give_back_machines();
+        Ok(())
+    })?;
+    Ok(epoch)
+}
+
+/// Refuses predictions that the disk of `out` cannot hold, or that of emulated machines, where they wait to be gathered.
+fn check_room(subject: &Subject, embeddings: bool, folder: &RunFolder, out: &Path) -> Result<()> {
+    let (vertices, width) = (subject.dataset.vertices, subject.model.predicted(embeddings).width as u64);
+    let waiting_bytes =
+        u64::from(subject.job.cluster.launcher == Launcher::Local) * 4 * vertices * (1 + width);
+    let (theirs, ours) = (disk::measure(out, &[])?, disk::measure(&folder.0, &[])?);
+    let out_bytes = 4 * vertices * width + if theirs.id == ours.id { waiting_bytes } else { 0 };
+    for (path, needed, disk) in [(out, out_bytes, theirs), (&*folder.0, waiting_bytes, ours)] {
+        let (path, needed, free) = (path.display(), ByteSize(needed), ByteSize(disk.free_bytes));
+        let advice = "Free some of it, or write them to another disk";
+        let reason =
+            format!("the predictions take {needed} on the disk of {path}, which has {free} free. {advice}");
+        ensure!(needed.0 <= free.0, Refused(reason));
+    }
+    Ok(())
+}
+
+/// Refuses predictions that the disks of the nodes that make them cannot hold. Machines that are silent are left to the pass.
+fn check_machines_room(session: &mut Session, assignment: &Assignment, embeddings: bool) -> Result<()> {
+    let Assignment { spec, plan, subject, .. } = assignment;
+    let (predicted, tile_rows) = (subject.model.predicted(embeddings), subject.dataset.tile_rows as u64);
+    let bytes_of = |&node: &NodeId| {
+        let (partition, stage) = plan.cell_of(node);
+        let predicts = plan.layers[stage.index()].contains(&predicted.layer);
+        // The last tile may be nearly empty.
+        let rows = plan.counts[partition.index()].tiles.saturating_sub(1) * tile_rows;
+        u64::from(predicts) * 4 * rows * (1 + predicted.width as u64)
+    };
+    let mut asked = Vec::new();
+    for (machine, nodes) in spec.machines.iter().zip(&spec.slots) {
+        let bytes = nodes.iter().map(bytes_of).sum::<u64>();
+        if bytes > 0 && session.statuses.contains_key(machine) {
+            let (client, address) = (session.client.to(machine), session.address_of(machine)?);
+            let disk = background("disk", move || client.json::<Disk>(address, &Query::Disk));
+            asked.push((machine.clone(), bytes, disk));
+        }
+    }
+    session.meanwhile(move || {
+        let mut taken = BTreeMap::new();
+        for (machine, bytes, disk) in asked {
+            let Ok(Ok(disk)) = disk.join() else { continue };
+            let needed = taken.entry(disk.id).or_insert(0);
+            *needed += bytes;
+            let (needed, free) = (ByteSize(*needed), ByteSize(disk.free_bytes));
+            let reason = format!(
+                "the predictions take at least {needed} on the disk of machine {machine}, which has {free} free. Free some of it"
+            );
+            ensure!(needed.0 <= free.0, Refused(reason));
+        }
+        Ok(())
+    })
+}
+
+fn gather(session: &mut Session, embeddings: bool, file: File) -> Result<()> {
+    let Assignment { spec, subject, .. } = &*session.assignment();
+    let width = subject.model.predicted(embeddings).width;
+    let mut rows = Scatter::new(file, subject.dataset.vertices, width)?;
+    let results =
+        spec.slots.iter().flatten().map(|&node| session.result_of(node)).collect::<Result<Vec<_>>>()?;
+    session.meanwhile(move || {
+        results.into_iter().try_for_each(|result| result.copy_into(&mut rows))?;
+        ensure!(rows.missing == 0 && rows.record.is_empty(), "the nodes left out {} vertices", rows.missing);
+        Ok(())
+    })
+}
+
+/// Takes a stream of records, each a `u32` vertex id and its row, and writes each row at its place.
+struct Scatter {
+    file: File,
+    vertices: u64,
+    row_bytes: usize,
+    record: Vec<u8>,
+    missing: u64,
+}
+
+impl Scatter {
+    fn new(mut file: File, vertices: u64, width: usize) -> io::Result<Self> {
+        const MAGIC: &[u8] = b"\x93NUMPY\x01\x00";
+        let text_bytes = HEADER_BYTES - MAGIC.len() - 2;
+        let text = format!("{{'descr': '<f4', 'fortran_order': False, 'shape': ({vertices}, {width}), }}");
+        let text = format!("{text:<padded$}\n", padded = text_bytes - 1);
+        file.write_all(&[MAGIC, &(text_bytes as u16).to_le_bytes(), text.as_bytes()].concat())?;
+        Ok(Self { file, vertices, row_bytes: 4 * width, record: Vec::new(), missing: vertices })
+    }
+}
+
+impl Write for Scatter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let taken = bytes.len().min(4 + self.row_bytes - self.record.len());
+        self.record.extend(&bytes[..taken]);
+        if let Some((id, row)) =
+            self.record.split_first_chunk().filter(|(_, row)| row.len() == self.row_bytes)
+        {
+            let vertex = u64::from(u32::from_le_bytes(*id));
+            if vertex >= self.vertices || self.missing == 0 {
+                return Err(io::Error::other(format!("a row of vertex {vertex} is not expected")));
+            }
+            self.file.write_all_at(row, HEADER_BYTES as u64 + vertex * self.row_bytes as u64)?;
+            self.missing -= 1;
+            self.record.clear();
+        }
+        Ok(taken)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,455 @@
+//! `stratum train`: begin or resume a run, and follow it to its end.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use anyhow::{Result, anyhow, ensure};
+use stratum_archive::{Place, Predecessor, record_of};
+use stratum_base::timeouts::{RECONNECT, SILENCE};
+use stratum_base::{Corrupt, Diverged, bad_input, warn};
+use stratum_cluster::arithmetic::Arithmetic;
+use stratum_cluster::assignment::{Assignment, Subject};
+use stratum_cluster::disk::{self, store_at};
+use stratum_cluster::events::{self, Log};
+use stratum_cluster::process::give_back_memory;
+use stratum_cluster::run_folder::{
+    ASSIGNMENT, DATASET, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder, SALVAGED, SLURM,
+};
+use stratum_graph::Dataset;
+use stratum_job::{Job, Launcher};
+use stratum_launcher::check_open_files;
+use stratum_launcher::machines_with_spares;
+use stratum_launcher::queue::held_by_slurm;
+use stratum_planner::{Prediction, Resources};
+use stratum_protocol::monitor::{Event, Told};
+use stratum_protocol::{Cause, CommitLog, Epoch, Phase, Stall, Time};
+use stratum_supply::Need;
+
+use crate::checks::Checks;
+use crate::give_back::leave_earlier_machines;
+use crate::machines::{check_machines, emulated_machines, plan};
+use crate::names::{check_names, record_names};
+use crate::replan::{Replanned, Replanner};
+use crate::sbatch;
+use crate::session::Session;
+use crate::standstill::Watchdog;
+use crate::{News, User};
+
+/// What the user allows a run that cannot go on by itself.
+#[derive(Clone, Debug, Default)]
+pub struct Recovery {
+    /// To go back to an older epoch, if no good copy of the latest is left.
+    pub redo_lost: bool,
+    /// That holds only until the run has saved more than this, for a command that a scheduler may run again.
+    pub redo_up_to: Option<Epoch>,
+    /// To found a new etcd, as most of the old one's members are gone for good.
+    pub new_etcd: bool,
+    /// Machines of which the user has made sure that they are not running.
+    pub gone: Vec<String>,
+    /// A run whose epochs this new one begins with.
+    pub from: Option<PathBuf>,
+}
+
+/// Trains `job` to its end, and returns its commit log.
+pub fn train(job: &Job, recovery: Recovery, user: &User) -> Result<CommitLog> {
+    Watchdog::guard(user, |watchdog| train_under(watchdog, job, recovery, user))
+}
+
+fn train_under(
+    watchdog: &Arc<Watchdog>,
+    job: &Job,
+    mut recovery: Recovery,
+    user: &User,
+) -> Result<CommitLog> {
+    watchdog.log_for(Some(job).filter(|_| !sbatch::is_needed(&job.cluster)));
+    let dataset = user.open(&job.dataset, Need::Structure)?;
+    dataset.check_seal(job.dataset_seal.as_deref(), &job.dataset)?;
+    let mut subject = Subject::new(job, dataset.meta())?;
+    let folder = RunFolder(job.run.clone());
+    job.cluster.machines.map_or(Ok(()), |machines| check_machines(job, machines as usize))?;
+    subject.check_initial_weights()?;
+    subject.inherited = folder.subject().ok().flatten().and_then(|earlier| earlier.inherited);
+    subject.arithmetic = Some(Arithmetic::of(&subject));
+    check_names(&folder, &dataset)?;
+    check_folder(&folder, &subject)?;
+    if let Some(earlier) = folder.assignment()? {
+        subject.keep_record_of_import(&earlier.subject);
+    }
+    let is_under_way = job.cluster.launcher != Launcher::Local && folder.path(ASSIGNMENT).exists();
+    let check_dataset = || user.check_dataset(&job.dataset, &dataset, job.cluster.launcher, is_under_way);
+    let may_have_a_batch_job = sbatch::is_needed(&job.cluster) && folder.path(SLURM).exists();
+    let genuine = if may_have_a_batch_job { None } else { check_dataset()? };
+    recovery.from.take().map_or(Ok(()), |old| go_on_from(&old, watchdog, &folder, &mut subject, user))?;
+    if sbatch::is_needed(&job.cluster) {
+        // The job that is submitted runs this command again.
+        watchdog.retire();
+        let check = || if may_have_a_batch_job { check_dataset().map(drop) } else { Ok(()) };
+        sbatch::train(&subject, &recovery, check, user)?;
+        return Ok(store_at(folder.path(KEPT)).survey(0).commit_log);
+    }
+    job.cluster.etcd.iter().try_for_each(stratum_cluster::etcd::check_site)?;
+    // A job that is refused leaves no folder behind, and one that cannot resume is not planned in vain.
+    check_open_files(&job.cluster, machines_with_spares(&job.cluster))?;
+    folder.path(EVENTS).exists().then(|| claim(watchdog, &folder, &subject)).transpose()?;
+    let planned = (job.cluster.launcher == Launcher::Local).then(|| -> Result<_> {
+        stratum_cluster::etcd::check_program(&job.cluster)?;
+        plan(&subject, &dataset, Resources::local(job, folder.disk(Launcher::Local)?)?, subject.goal())
+    });
+    let planned = planned.transpose()?;
+    claim(watchdog, &folder, &subject)?;
+    watchdog.log_for(None);
+    leave_earlier_machines(&folder, job, &recovery, user)?;
+    // A job that the machines may yet refuse does not replace one that they have accepted.
+    if !folder.path(ASSIGNMENT).exists() {
+        folder.write_durably(JOB, job)?;
+    }
+    folder.write_durably(DATASET, &subject.dataset)?;
+    let log = Log::open(&folder.path(EVENTS))?;
+    if let (saved, asked) = (log.state().told.epoch, job.training.epochs)
+        && saved > asked
+    {
+        warn(format_args!(
+            "[training] epochs is {asked}, and the run has saved {saved} already, so its latest weights stay those of \
+             epoch {saved}"
+        ));
+    }
+    let (earlier, state) = (folder.assignment()?, folder.state()?);
+    if let (Some(now), Some(earlier)) = (&subject.arithmetic, &earlier) {
+        now.warn_unless_comparable(&earlier.subject);
+    }
+    // Machines that may not have heard of a wrong epoch are stopped first.
+    if !folder.may_be_training(job)? {
+        state.verdicts(earlier.as_ref()).require_trusted(Epoch::MAX)?;
+    }
+    recovery.redo_lost &= recovery.redo_up_to.is_none_or(|epoch| log.state().told.epoch <= epoch);
+    // The log has every saved epoch, unless machines may have gone on when a command left them.
+    let knows_latest = earlier.as_ref().is_none_or(|it| {
+        !it.subject.job.cluster.launcher.outlives_the_command()
+            || (state.has_ended && log.state().ending.is_some())
+    });
+    let every = job.training.recompute_every;
+    let is_new = earlier.is_none_or(|earlier| earlier.subject.job.training.recompute_every != every);
+    let (checked, inherited) = (state.checked(), subject.inherited_epoch());
+    let checks = Checks::new(every, is_new, checked.max(inherited), log.state().told.epoch.max(inherited));
+    let (mut session, dataset) = (Session::open(job, genuine, folder, user)?, Arc::new(dataset));
+    (session.log, session.watchdog) = (Some(log), watchdog.clone());
+    session.losses.knows_latest = knows_latest;
+    session.given_up.clone_from(&recovery.gone);
+    session.losses.gone.extend(recovery.gone.iter().map(|name| name.as_str().into()));
+    let replanner = Replanner::new(dataset.clone(), session.client.clone());
+    let mut run = Run { session, dataset, replanner, checks };
+    if subject.inherited.is_none() {
+        run.session.offer_initial(&subject);
+    }
+    match planned {
+        Some((mut assignment, prediction)) => {
+            let machines = emulated_machines(&mut assignment, &run.session.folder);
+            user.note(format!(
+                "{} machines are emulated on this host, so the copies of each epoch share one physical disk",
+                machines.len()
+            ));
+            run.session.emulate(job, &machines)?;
+            run.begin(assignment, Some(prediction), &recovery)?;
+        }
+        None => run.join_real_machines(&mut subject, &recovery)?,
+    }
+    run.follow()
+}
+
+/// Begins a new run with the epochs of the `old` one. A run that has so begun is left alone, so that the same command
+/// resumes it.
+fn go_on_from(
+    old: &Path,
+    watchdog: &Watchdog,
+    folder: &RunFolder,
+    subject: &mut Subject,
+    user: &User,
+) -> Result<()> {
+    let has_begun = || [KEPT, ASSIGNMENT].iter().any(|name| folder.path(name).exists());
+    if has_begun() {
+        return check_began_from(old, folder, subject);
+    }
+    let predecessor = Predecessor::open(old, None, subject)?;
+    subject.inherited = Some(predecessor.inherited());
+    claim(watchdog, folder, subject)?;
+    ensure!(!has_begun(), "another `stratum` command has begun this run meanwhile");
+    folder.write_durably(JOB, &subject.job)?;
+    let draft = disk::scratch_in(&folder.0, ".weights-")?;
+    let store = store_at(draft.path());
+    predecessor.copy_into(&store, |_| {})?;
+    store.save(SALVAGED, subject)?;
+    std::fs::rename(draft.path(), folder.path(KEPT))?;
+    std::fs::File::open(&folder.0)?.sync_all()?;
+    user.note(format!("the run goes on after epoch {} of {}", subject.inherited_epoch(), old.display()));
+    Ok(())
+}
+
+/// Fails unless the run began from `old`, which may have been moved or removed since.
+fn check_began_from(old: &Path, folder: &RunFolder, subject: &Subject) -> Result<()> {
+    let place = Place { run: std::path::absolute(old)?, join: None };
+    let did = match &subject.inherited {
+        Some(it) => {
+            Path::new(&it.run) == place.run
+                || record_of(&place, it.epoch).is_ok_and(|found| found.weights_sha256 == it.weights_sha256)
+        }
+        // Earlier builds did not say from where.
+        None => folder.path(KEPT).join(SALVAGED).exists(),
+    };
+    if !did {
+        bad_input!(
+            "the run in {} has begun already, and not from {}; name a new `run`, or leave out --from to resume it",
+            folder.0.display(),
+            old.display()
+        );
+    }
+    Ok(())
+}
+
+/// Fails unless the folder is free, or the run in it is this job's.
+fn check_folder(folder: &RunFolder, subject: &Subject) -> Result<()> {
+    folder.check_is_ours()?;
+    if folder.machine(REFERENCE_MACHINE).exists() {
+        bad_input!("{} holds a reference's results; name another `run`", folder.0.display());
+    }
+    folder.subject()?.map_or(Ok(()), |earlier| subject.check_resumes(&earlier))
+}
+
+/// Locks the folder, and checks it again, as another command may have had it meanwhile.
+fn claim(watchdog: &Watchdog, folder: &RunFolder, subject: &Subject) -> Result<()> {
+    watchdog.lock(folder).and_then(|()| check_folder(folder, subject))
+}
+
+struct Run<'a> {
+    session: Session<'a>,
+    dataset: Arc<Dataset>,
+    replanner: Replanner,
+    checks: Checks,
+}
+
+impl Run<'_> {
+    /// Issues the command's first assignment. The folder says what job this is before any machine hears of it.
+    fn begin(
+        &mut self,
+        assignment: Assignment,
+        prediction: Option<Prediction>,
+        recovery: &Recovery,
+    ) -> Result<()> {
+        if recovery.redo_lost {
+            self.session.give_leave();
+        }
+        record_names(&self.session.folder, &self.dataset)?;
+        self.session.file(JOB, assignment.subject.job.clone());
+        self.issue(assignment, prediction)?;
+        self.session.files.flush()
+    }
+
+    fn issue(&mut self, assignment: Assignment, prediction: Option<Prediction>) -> Result<()> {
+        if let Some(prediction) = prediction {
+            (self.session.user.tell)(News::Planned(&prediction));
+            prediction.disk_warnings().iter().for_each(|warning| self.session.user.warn(warning));
+            self.session.file(PLAN, prediction);
+        }
+        self.session.issue(assignment)?;
+        self.session.file_assignment();
+        Ok(())
+    }
+
+    /// Follows machines that are already at this job, and gives any others a new assignment.
+    fn join_real_machines(&mut self, subject: &mut Subject, recovery: &Recovery) -> Result<()> {
+        let found = self.session.find_cluster(&subject.job, recovery.new_etcd)?;
+        if let Some(theirs) = &found.assignment {
+            // A new etcd is founded only once nothing can be training unseen.
+            let is_own = self.session.folder.path(ASSIGNMENT).exists();
+            if !is_own {
+                subject.inherited.clone_from(&theirs.subject.inherited);
+                self.checks.settle(self.checks.settled().max(subject.inherited_epoch()));
+            }
+            self.session.losses.knows_latest =
+                (self.session.losses.knows_latest && is_own) || recovery.new_etcd;
+        }
+        let goal = subject.goal();
+        let runs = self.session.statuses.values().filter_map(|status| status.heartbeat.run.as_ref());
+        let is_running =
+            runs.max_by_key(|run| run.version()).is_some_and(|it| matches!(it.phase, Phase::Running { .. }));
+        let has_news = !is_running && (recovery.redo_lost || !recovery.gone.is_empty());
+        found.assignment.as_ref().map_or(Ok(()), |theirs| subject.check_resumes(&theirs.subject))?;
+        if let Err(wrong) = self.session.verdicts.require_trusted(Epoch::MAX) {
+            let Some(theirs) = found.assignment else { return Err(wrong.into()) };
+            self.session.follow(theirs)?;
+            return Err(self.stop_for_good(wrong));
+        }
+        let theirs = found.assignment.filter(|theirs| theirs.subject.runs_like(subject));
+        let theirs = theirs.map_or(Ok(None), |theirs| self.session.unless_outgrown(theirs, &self.dataset))?;
+        theirs.iter().try_for_each(|theirs| self.tell_if_resized(theirs))?;
+        let carried = match theirs {
+            Some(theirs) if found.is_live && theirs.spec.goal == goal && !has_news => {
+                self.session
+                    .user
+                    .note("the machines are already training this job, and are followed from here");
+                // What differs is for this command alone.
+                self.session.follow(Assignment { subject: subject.clone(), ..theirs })?;
+                self.session.file(JOB, subject.job.clone());
+                self.session.file_assignment();
+                return Ok(());
+            }
+            Some(mut theirs) if !self.session.can_grow(&theirs)? => {
+                if found.is_live {
+                    self.session.readdress(&mut theirs);
+                }
+                self.session.carry_over(theirs, subject, &self.dataset)?
+            }
+            _ => None,
+        };
+        let (mut assignment, prediction) = match carried {
+            Some(theirs) => (theirs, None),
+            None => {
+                let resources = self.session.measure_machines(&subject.job)?;
+                plan(subject, &self.dataset, resources, goal)
+                    .map(|(new, prediction)| (new, Some(prediction)))?
+            }
+        };
+        assignment.spec.goal = goal;
+        self.session.name_others(&mut assignment);
+        self.begin(assignment, prediction, recovery)
+    }
+
+    /// Logs a change of plan that the machines have made by themselves, unless the run's folder has that assignment.
+    fn tell_if_resized(&mut self, Assignment { spec, plan, .. }: &Assignment) -> Result<()> {
+        let is_filed = self.session.folder.assignment()?.is_some_and(|it| it.spec.id == spec.id);
+        if spec.origin.is_some() && !is_filed {
+            let reason =
+                format!("with no command attached, the nodes moved onto {} machines", spec.slots.len());
+            self.tell_of_plan(plan.partitions(), plan.stages(), reason);
+        }
+        Ok(())
+    }
+
+    fn tell_of_plan(&mut self, partitions: u32, stages: u32, reason: String) {
+        let epoch = self.session.told().epoch;
+        self.session.user.note(format!("replanned after epoch {epoch}: {reason}"));
+        self.session.record(&events::Event::Replanned { epoch, partitions, stages, reason });
+    }
+
+    fn follow(&mut self) -> Result<CommitLog> {
+        let mut usage_due = Time::ZERO;
+        while !self.session.user.has_interrupted() {
+            self.session.checked = self.checks.settled();
+            self.session.pump()?.iter().for_each(|event| self.replanner.hear(event, &self.session));
+            let has_finished = matches!(self.session.ending, Some(Event::Finished(_)));
+            let Told { epoch, stalled, .. } = self.session.told();
+            match self.session.ending.clone() {
+                Some(Event::Failed(stall))
+                    if stall.cause == Cause::Corrupt && self.session.go_on_from_folder()? => {}
+                Some(Event::Failed(stall)) => return Err(self.fail(failure(stall))),
+                // A run has not finished until its last check has passed.
+                _ if !stalled && self.checks.is_due(epoch, has_finished) => self.check(has_finished)?,
+                Some(Event::Finished(last)) => {
+                    self.session.await_files()?;
+                    self.session.close_log(&events::Event::finished(&last))?;
+                    self.session.retire_etcd()?;
+                    return self.session.collect_results();
+                }
+                _ if stalled && self.session.has_left_etcd_behind() => {
+                    self.session.found_etcd_anew()?;
+                    self.replanner.start_over();
+                }
+                _ => self.replan()?,
+            }
+            if self.session.clock.now() >= usage_due {
+                usage_due = self.session.clock.now() + RECONNECT;
+                self.session.write_usage();
+                give_back_memory();
+            }
+        }
+        self.stop()
+    }
+
+    /// Lends the machines to `recompute_every`, and then trains on. A check that cannot be made stays due.
+    fn check(&mut self, has_finished: bool) -> Result<()> {
+        let outcome = self.session.pause_to_recompute(&mut self.checks, &self.dataset);
+        if let Err(wrong) = self.session.verdicts.require_trusted(Epoch::MAX) {
+            return Err(self.stop_for_good(wrong));
+        }
+        if let Some(error) = outcome.err().filter(|_| !self.session.user.has_interrupted()) {
+            self.session.tell_unchecked(self.checks.next_due(), format!("{error:#}"));
+            self.checks.put_off(self.session.told().epoch, has_finished);
+        }
+        self.session.end_errand()?;
+        self.replanner.start_over();
+        self.session.file_assignment();
+        Ok(())
+    }
+
+    /// Ends the run at an epoch that is `wrong`. The assignment that stops the machines also brings them the mark.
+    fn stop_for_good(&mut self, wrong: Corrupt) -> anyhow::Error {
+        if self.session.rest(SILENCE).is_ok_and(|is_over| is_over) {
+            return self.fail(wrong.into());
+        }
+        let _ = self.session.close_log(&events::Event::Failed { reason: wrong.to_string() });
+        self.session.user.note("not all machines are known to have stopped; the same command tries again");
+        wrong.into()
+    }
+
+    /// Ends the run for this `reason`, which no later trouble may hide.
+    fn fail(&mut self, reason: anyhow::Error) -> anyhow::Error {
+        let _ = self.session.close_log(&events::Event::Failed { reason: reason.to_string() });
+        let _ = self.session.retire_etcd();
+        self.session.try_to_give_back_machines();
+        reason
+    }
+
+    fn replan(&mut self) -> Result<()> {
+        let Some(Replanned { mut assignment, prediction, reason, .. }) = self.replanner.poll(&self.session)
+        else {
+            return Ok(());
+        };
+        self.tell_of_plan(prediction.partitions, prediction.stages, reason);
+        self.session.name_others(&mut assignment);
+        self.issue(assignment, Some(prediction))
+    }
+
+    fn stop(&mut self) -> Result<CommitLog> {
+        let assignment = self.session.assignment();
+        let launcher = assignment.subject.job.cluster.launcher;
+        if launcher.outlives_the_command() && !self.session.user.stop.load(Ordering::Relaxed) {
+            return Err(anyhow!(
+                "interrupted; the machines go on training, and the same command follows them again"
+            ));
+        }
+        // Epochs that were saved in the last instant are still told. Agents that end with the command may have had
+        // the same signal, and their silence is no stall.
+        let is_over = self.session.rest(if launcher.outlives_the_command() { SILENCE } else { RECONNECT })?;
+        self.session.files.flush()?;
+        if is_over {
+            self.session.retire_etcd()?;
+        }
+        let epoch = self.session.told().epoch;
+        // Slurm sends the same signal when it only queues the job again.
+        let stall =
+            (launcher == Launcher::Slurm).then(|| held_by_slurm(&self.session.folder, &assignment.spec));
+        if let Some(stall) = stall.flatten() {
+            self.session.close_log(&events::Event::stalled(stall.clone()))?;
+            (self.session.user.tell)(News::Event(&Event::Stalled(stall)));
+            self.session.write_trace()?;
+            return Err(anyhow!(
+                "interrupted after epoch {epoch}; the run goes on when Slurm starts its job again"
+            ));
+        }
+        self.session.close_log(&events::Event::Stopped { epoch })?;
+        self.session.write_trace()?;
+        if launcher.outlives_the_command() {
+            self.session.try_to_give_back_machines();
+        }
+        Err(anyhow!("interrupted after epoch {epoch}; the same command resumes the run"))
+    }
+}
+
+/// The error that a failed run ends with.
+pub fn failure(stall: Stall) -> anyhow::Error {
+    match stall.cause {
+        Cause::Diverged => Diverged(stall.to_string()).into(),
+        Cause::Corrupt => Corrupt(stall.to_string()).into(),
+        _ => anyhow!(stall.to_string()),
+    }
+}

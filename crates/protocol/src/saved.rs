@@ -78,7 +78,7 @@ impl Answers {
             self.woke.insert(machine.clone(), wait.end);
         }
         let Some(heartbeat) = heartbeat else { return };
-        // A heartbeat for a command rounds these silences down, and leaves out those under a beat.
+        // A heartbeat for a command leaves out silences under a beat, and is itself a moment old.
         let leaderless = leaderless_for(&heartbeat).max(HEARTBEAT) + HEARTBEAT / 2;
         let awake = wait.start.saturating_sub(self.woke.get(machine).copied().unwrap_or_default());
         let word = heartbeat.run.as_ref().filter(|_| leaderless <= awake);

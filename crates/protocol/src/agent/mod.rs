@@ -547,9 +547,8 @@ impl Agent {
     pub fn heartbeat_for_command(&self, now: Time) -> Heartbeat {
         let mut heartbeat = self.heartbeat(now, self.first_unsynced(now));
         for (part, heard) in [(Part::Etcd, self.etcd_heard), (Part::Coordinator, self.coordinator_heard)] {
-            if now > heard + HEARTBEAT && heartbeat.silence_of(&part).is_zero() {
-                heartbeat.silences.push((part, now - heard));
-            }
+            heartbeat.silences.retain(|(rounded, _)| *rounded != part);
+            heartbeat.silences.extend((now > heard + HEARTBEAT).then(|| (part, now - heard)));
         }
         heartbeat
     }

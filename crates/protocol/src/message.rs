@@ -282,6 +282,15 @@ pub struct Rollback {
     pub base: Epoch,
 }
 
+/// Another etcd that a run may have.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Rival {
+    /// The one before this, which too few machines have left.
+    Earlier,
+    /// One that `--new-etcd` would have founded, as so many machines are absent here.
+    Later,
+}
+
 /// The state of the run as a whole, as the coordinator has it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RunState {
@@ -315,8 +324,8 @@ pub struct RunState {
     pub saved: Option<Epoch>,
     /// Whether enough has been heard that no later one can have been.
     pub knows_latest: bool,
-    /// Whether so many machines are absent that `--new-etcd` would let them train without the others.
-    pub may_have_rival: bool,
+    /// Set if machines beyond a cut may be saving epochs under another etcd.
+    pub rival: Option<Rival>,
 }
 
 impl RunState {

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use stratum_base::timeouts::{HEARTBEAT, SILENCE};
 
-use crate::{Epoch, Goal, Heartbeat, Machine, NodesState, Part, Phase, RunSpec, RunState};
+use crate::{Epoch, Goal, Heartbeat, Machine, NodesState, Part, Phase, Rival, RunSpec, RunState};
 
 /// What is known of a run's latest saved epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,18 +96,18 @@ impl Answers {
     /// The latest saved epoch of the run whose newest assignment is `spec`. The command knows of `floor` by itself.
     pub fn saved(&self, spec: &RunSpec, floor: Epoch, vantage: Vantage) -> Saved {
         let published = self.highest(|it| it.saved).max(floor).max(spec.reported.unwrap_or(0));
-        let (epoch, is_vouched_for) = match self.base_of_training(spec) {
+        let has_caught_up = |epoch: Epoch| epoch.max(published) >= self.committed_before;
+        let (epoch, is_settled) = match self.base_of_training(spec) {
             // The folder may or may not have a record that is still being written.
             _ if vantage == Vantage::JoinedToMirrors => {
-                (self.highest(|it| it.stored.synced.checked_sub(1)), false)
+                let synced = self.highest(|it| it.stored.synced.checked_sub(1));
+                (synced, has_caught_up(synced))
             }
-            Some(base) => (base, self.has_fresh_word || self.remember_all(spec)),
-            None => (self.committed(), true),
+            Some(base) => (base, has_caught_up(base) || self.has_fresh_word || self.remember_all(spec)),
+            None => (self.committed(), self.committed() <= published || self.will_be_heard_again(spec)),
         };
-        let epoch = epoch.max(published);
-        let is_settled = is_vouched_for || epoch >= self.committed_before;
         let is_current = self.heartbeats.values().all(|it| it.assignment <= spec.id);
-        Saved::new(epoch, is_settled && is_current && self.are_enough(spec, vantage))
+        Saved::new(epoch.max(published), is_settled && is_current && self.are_enough(spec, vantage))
     }
 
     /// The epoch that the nodes started from, if they train. After a blackout etcd may still hold such a generation.
@@ -127,6 +127,14 @@ impl Answers {
             && self.run().is_some_and(|run| self.workers().all(|it| has_lived_through(it, run)))
     }
 
+    /// Whether the last commit has spread, so that the next command learns of it though it misses one more machine.
+    fn will_be_heard_again(&self, spec: &RunSpec) -> bool {
+        let committed = self.committed();
+        let witnesses = self.heartbeats.values().filter(|it| it.stored.known > committed).count();
+        // After a blackout, the next needs every machine or a coordinator in any case.
+        witnesses >= spec.copies.min(self.heartbeats.len()) || !self.any_has_caught_up()
+    }
+
     /// Whether they know of every epoch that anybody can have been told of before the call began.
     ///
     /// Its record is in etcd and on `copies` machines. So it is enough to have heard etcd's coordinator, or every machine,
@@ -140,9 +148,13 @@ impl Answers {
             || silent < self.heartbeats.len()
             || self.heartbeats.values().any(is_too_soon);
         let has_all_records = !self.heartbeats.is_empty() && self.have_all_caught_up();
-        // Only the run's folder knows whether the user has founded another etcd beyond a cut.
-        let is_unrivalled = self.run().is_some_and(|run| !run.may_have_rival)
-            || (vantage != Vantage::Joined && self.heartbeats.values().any(|it| it.assignment == spec.id));
+        let is_unrivalled = match self.run().and_then(|run| run.rival) {
+            // Only the run's folder knows whether the user has founded one.
+            Some(Rival::Later) => {
+                vantage != Vantage::Joined && self.heartbeats.values().any(|it| it.assignment == spec.id)
+            }
+            rival => rival.is_none(),
+        };
         (self.are_led && is_unrivalled)
             || silent == 0
             || (silent < spec.copies && has_all_records && are_the_run)

@@ -222,7 +222,7 @@ fn one_of_a_pair_is_believed_until_it_may_have_been_replaced() {
 fn a_coordinator_that_a_new_etcd_may_have_left_behind_is_believed_only_in_the_folder() {
     let answers = hearing(
         PROMPT,
-        &["a", "b"].map(|name| (name, told(in_an_epoch(7, 0), |run| run.may_have_rival = true))),
+        &["a", "b"].map(|name| (name, told(in_an_epoch(7, 0), |run| run.rival = Some(Rival::Later)))),
     );
     let (old, new) = (spec("a b c d"), RunSpec { id: AssignmentId(1), ..spec("c d") });
     assert_eq!(answers.saved(&old, 0, Vantage::Joined), AtLeast(7));

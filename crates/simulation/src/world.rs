@@ -255,11 +255,16 @@ impl World {
         self.events.iter().filter_map(line).collect()
     }
 
+    /// Whether the present etcd has one, and the old.
+    pub(crate) fn has_quorum(&self) -> [bool; 2] {
+        [false, true].map(|is_old| {
+            (0..self.hosts.len()).any(|host| self.follows_old_etcd(host) == is_old && self.reaches_etcd(host))
+        })
+    }
+
     fn step(&mut self) -> Result<(), String> {
         self.now += STEP;
-        let has_quorum = [false, true].map(|is_old| {
-            (0..self.hosts.len()).any(|host| self.follows_old_etcd(host) == is_old && self.reaches_etcd(host))
-        });
+        let has_quorum = self.has_quorum();
         self.etcd.tick(self.now, has_quorum[0]);
         self.old_etcd.tick(self.now, has_quorum[1]);
         self.spread_assignments();
@@ -341,7 +346,7 @@ impl World {
         self.sent = sent;
     }
 
-    fn carry_out_requests(&mut self, has_quorum: [bool; 2]) -> Result<(), String> {
+    pub(crate) fn carry_out_requests(&mut self, has_quorum: [bool; 2]) -> Result<(), String> {
         let due: Vec<_> = self.requests.extract_if(.., |(arrives, ..)| self.now >= *arrives).collect();
         for (_, leader, id, (token, request)) in due {
             let is_old = self.follows_old_etcd(leader.0);

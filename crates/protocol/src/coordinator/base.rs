@@ -5,11 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use stratum_base::timeouts::{REPLACE_AFTER, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, REPLACE_AFTER, SILENCE};
 
 use super::{Coordinator, Generation, Start};
 use crate::store::LocalState;
-use crate::{Cause, Epoch, Goal, Heartbeat, Machine, Phase, Remedy, Rollback, Source, Stall, listed};
+use crate::{Cause, Epoch, Goal, Heartbeat, Machine, Phase, Remedy, Rival, Rollback, Source, Stall, listed};
 
 impl Coordinator {
     /// Waits until the commit log is as long as that of etcd and of every machine that counts.
@@ -74,8 +74,13 @@ impl Coordinator {
         self.could_save(self.absent().filter(|machine| !self.departed().contains(machine)).count())
     }
 
-    pub(super) fn may_have_rival(&self) -> bool {
-        !self.spec.could_run_on(self.detector.present().count()) && self.absent().count() >= self.spec.copies
+    pub(super) fn rival(&self) -> Option<Rival> {
+        // An etcd is founded sooner than a machine is missed.
+        let is_heard = |(machine, _): &(&Machine, _)| self.detector.unheard_for(machine) < HEARTBEAT * 3 / 2;
+        let (heard, late): (Vec<_>, Vec<_>) = self.detector.present().partition(is_heard);
+        let could_be_left =
+            !self.spec.could_run_on(heard.len()) && late.len() + self.absent().count() >= self.spec.copies;
+        (!self.rivals().is_empty()).then_some(Rival::Earlier).or(could_be_left.then_some(Rival::Later))
     }
 
     /// Whether the run's log is heard, or not needed since no nodes start.

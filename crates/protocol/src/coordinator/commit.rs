@@ -5,8 +5,8 @@
 //!    Meanwhile every other machine syncs its own nodes' shards, as [local shards](super::local).
 //! 3. Every machine answers a [roll call](super::roll_call), and one etcd transaction **commits** the record. That is
 //!    guarded by the generation and by every machine's lease.
-//! 4. The machines that hold it sync the record, and all answer another roll call. A transaction under the same guards
-//!    then **publishes** it, and may commit later epochs too. It is now **saved**: the user is told, and the nodes are released to run further ahead.
+//! 4. The machines that hold it sync the record, and all answer another roll call. The nodes are released to run
+//!    further ahead, and a transaction under the same guards **publishes** it. It is then **saved**, and the user is told.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,10 +23,6 @@ impl Coordinator {
     /// Takes every epoch of the running generation as far as it can go.
     pub(super) fn commit_epochs(&mut self, generation: &Generation, training: &Training) -> Option<Request> {
         self.advance();
-        let released = self.released();
-        if let Phase::Running { released: told, .. } = &mut self.run.phase {
-            *told = released;
-        }
         let (mut records, mut has_gap) = (Vec::<Record>::new(), false);
         for epoch in self.acked_epochs() {
             let Some((shards, facts)) = self.shards_of(epoch) else { break };
@@ -55,10 +51,18 @@ impl Coordinator {
         if self.run.saved.unwrap_or(0) < base && !self.run.placement.iter().all(is_linked) {
             return None;
         }
-        let recorded = if may_send { self.last_recorded(base) } else { 0 };
-        let Ripe { copied, recorded } = self.confirm(Ripe { copied, recorded });
+        let Ripe { copied, recorded } = self.confirm(Ripe { copied, recorded: self.last_recorded(base) });
+        if recorded > 0 {
+            self.confirmed = (recorded, self.now);
+            self.run.saved = self.run.saved.max(self.published.min(Some(recorded)));
+        }
+        // The nodes do not wait for etcd's answer.
+        let released = self.released().max(self.confirmed.0.min(self.reached));
+        if let Phase::Running { released: told, .. } = &mut self.run.phase {
+            *told = released;
+        }
         records.retain(|record| record.epoch <= copied);
-        self.commit(generation, records, (recorded > 0).then_some(recorded))
+        self.commit(generation, records, Some(recorded).filter(|&it| it > self.published.unwrap_or(0)))
     }
 
     /// Saves the initial weights like any other epoch.
@@ -79,7 +83,10 @@ impl Coordinator {
         let unpublished = self.commit_log.since(self.run.saved.map_or(0, |saved| saved + 1));
         (!new.is_empty() || saved.is_some()).then(|| {
             let records = [unpublished, &new].concat();
-            Request::Commit(generation.clone(), Commit { records, saved: saved.max(self.run.saved) })
+            Request::Commit(
+                generation.clone(),
+                Commit { records, saved: saved.max(self.run.saved).max(self.published.filter(|&it| it > 0)) },
+            )
         })
     }
 

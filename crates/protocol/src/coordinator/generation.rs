@@ -391,11 +391,8 @@ impl Coordinator {
     ///
     /// A machine that answered when the etcd was founded may have been cut off since. One that is heard here has left.
     fn await_rivals(&mut self) -> Option<()> {
-        let given_up = self.spec.leave.iter().flat_map(|leave| &leave.without).chain(&self.spec.gone);
-        let excused = BTreeSet::from_iter(given_up.chain(self.detector.known()));
-        let rivals = Vec::from_iter(self.spec.rivals.iter().filter(|machine| !excused.contains(machine)));
-        let are_too_few = rivals.len() < self.spec.earlier_slots.unwrap_or(usize::MAX);
-        if are_too_few || !self.recovered.is_empty() || !matches!(self.spec.goal, Goal::Train(_)) {
+        let rivals = self.rivals();
+        if rivals.is_empty() {
             return Some(());
         }
         let reason =
@@ -404,6 +401,16 @@ impl Coordinator {
         let stall = Stall::new(Cause::Machine, reason).blaming(rivals).offering([remedy]);
         self.run.obstacle = Some(stall).filter(|_| self.now >= self.born + SILENCE);
         None
+    }
+
+    /// The machines that may still follow the old etcd, if they are enough to train.
+    pub(super) fn rivals(&self) -> Vec<&Machine> {
+        let given_up = self.spec.leave.iter().flat_map(|leave| &leave.without).chain(&self.spec.gone);
+        let excused = BTreeSet::from_iter(given_up.chain(self.detector.known()));
+        let rivals = Vec::from_iter(self.spec.rivals.iter().filter(|machine| !excused.contains(machine)));
+        let are_too_few = rivals.len() < self.spec.earlier_slots.unwrap_or(usize::MAX);
+        let is_moot = are_too_few || !self.recovered.is_empty() || !matches!(self.spec.goal, Goal::Train(_));
+        if is_moot { Vec::new() } else { rivals }
     }
 
     /// Declares an epoch saved that an earlier generation has committed. Returns whether it is.

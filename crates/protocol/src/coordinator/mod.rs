@@ -19,7 +19,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stratum_base::timeouts::{LATE, POLL, SILENCE, STANDSTILL};
+use stratum_base::timeouts::{HEARTBEAT, LATE, POLL, SILENCE, STANDSTILL};
 
 use self::generation::Setbacks;
 use self::replication::Hosts;
@@ -134,6 +134,10 @@ pub struct Coordinator {
     recovered: Vec<Record>,
     /// The epoch after etcd's latest record.
     known_to_etcd: Epoch,
+    /// The saved epoch that etcd holds, once that has been read.
+    published: Option<Epoch>,
+    /// The latest epoch whose record has passed a roll call, and when it did.
+    confirmed: (Epoch, Time),
     /// The latest epoch of the running generation that is committed and has its copies.
     reached: Epoch,
     /// Up to here nothing more is kept for checks, as they are made or a disk has been full.
@@ -175,6 +179,8 @@ impl Coordinator {
             commit_log: CommitLog::default(),
             recovered: Vec::new(),
             known_to_etcd: 0,
+            published: None,
+            confirmed: (0, now),
             reached: 0,
             checked: 0,
             roll_call: RollCall::default(),
@@ -214,18 +220,21 @@ impl Coordinator {
         }
         match (self.request.take(), answer) {
             (_, Answer::Loaded(generation, commit)) => {
-                self.learn_commit(&commit);
+                self.learn_commit(now, &commit);
                 self.recovered = commit.records;
                 self.enter(now, generation);
             }
             (Some(Request::Swap { to, .. }), Answer::Done) => self.enter(now, Some(to)),
-            (Some(Request::Commit(_, commit)), Answer::Done) => self.learn_commit(&commit),
+            (Some(Request::Commit(_, commit)), Answer::Done) => self.learn_commit(now, &commit),
             _ => (self.stored, self.retry_at, self.token.1) = (None, now + POLL, self.token.1 + 1),
         }
     }
 
-    fn learn_commit(&mut self, Commit { records, saved }: &Commit) {
-        self.run.saved = self.run.saved.max(*saved);
+    fn learn_commit(&mut self, now: Time, Commit { records, saved }: &Commit) {
+        // A predecessor may have told of what it published. Its own news needs another roll call, if it was held up.
+        if self.published.replace(saved.unwrap_or(0)).is_none() || now <= self.confirmed.1 + HEARTBEAT {
+            self.run.saved = self.run.saved.max(*saved);
+        }
         self.known_to_etcd = records.last().map_or(0, |last| last.epoch + 1);
         let before = self.commit_log.next_epoch();
         self.commit_log.extend(records);
@@ -237,7 +246,7 @@ impl Coordinator {
     fn enter(&mut self, now: Time, generation: Option<Generation>) {
         let own = generation.as_ref().filter(|generation| generation.assignment == self.spec.id);
         if let Some(generation) = own.filter(|generation| generation.id != self.run.generation) {
-            self.roll_call = RollCall::default();
+            (self.roll_call, self.confirmed.0) = Default::default();
             self.setbacks.note_swap(generation.start.is_some());
             (self.run.generation, self.run.placement) = (generation.id, generation.placement.clone());
             (self.since, self.reached) = (now, generation.start.as_ref().map_or(0, |start| start.base));
@@ -254,7 +263,7 @@ impl Coordinator {
         self.now = now;
         self.detector.observe(now, &self.run.placement);
         self.run.knows_latest = self.run.knows_latest || self.has_witnesses();
-        self.run.may_have_rival = self.may_have_rival();
+        self.run.rival = self.rival();
         let request = match self.stored.clone() {
             None => Some(Request::Load),
             Some(stored) => {

@@ -157,7 +157,9 @@ def test_an_epoch_that_is_left_only_in_local_shards_is_rebuilt_when_it_is_collec
     agents = join(lab, job, train, "ab")
     train.finish()
     end(*agents)
-    assert all((job.run.folder / it / f"epochs/{best:06}").exists() for it in ("kept", "kept/second"))
+    assert all(
+        (job.run.folder / it / f"epochs/{best:06}").exists() for it in ("kept", "kept/second")
+    )
     shutil.rmtree(job.run.folder / "machines")
     lab.stratum("export", job.run, after := lab.fresh("weights"), "--epoch", best)
     assert after.read_bytes() == before.read_bytes()

@@ -1,9 +1,11 @@
 """The batch script's host has the command that tells of stalls, and can be lost as any other."""
 
 import contextlib
+import re
 import shutil
 import signal
 import time
+from pathlib import Path
 
 import psutil
 import pytest
@@ -177,12 +179,14 @@ def test_a_stall_that_a_machine_has_logged_is_ended_without_the_command(isolated
 
 
 def watchdogs(lab) -> dict[psutil.Process, str]:
-    """With the host that each watches."""
+    """The agents that still watch, with the host that each does."""
     found = {}
     for process in lab.processes():
-        with contextlib.suppress(psutil.NoSuchProcess):
-            if process.name() == "sh" and "scontrol requeue" in "".join(words := process.cmdline()):
-                found[process] = words[-2]
+        with contextlib.suppress(psutil.NoSuchProcess, OSError):
+            host = re.search(r"--batch-host=(\S+)", " ".join(process.cmdline()))
+            threads = Path(f"/proc/{process.pid}/task").glob("*/comm")
+            if host and any(it.read_text() == "watchdog\n" for it in threads):
+                found[process] = host[1]
     return found
 
 

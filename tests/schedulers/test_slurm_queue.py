@@ -194,7 +194,7 @@ def test_the_last_of_six_hosts_logs_the_stall_and_has_the_job_queued_again(
     underway.train.kill()
 
     def with_steps_that_watch() -> set[str] | None:
-        found = [it for it in lab.processes() if words_of(it)[-2:] == ["m1", "10"]]
+        found = [it for it in lab.processes() if "--watch-every=10" in words_of(it)]
         hosts = {it.info["environ"].get("SLURMD_NODENAME") for it in found} - {"m1", None}
         return hosts if len(hosts) == 3 else None
 

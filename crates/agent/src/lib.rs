@@ -16,6 +16,7 @@ mod start;
 pub mod supervisor;
 mod tiles;
 mod turns;
+pub mod watchdog;
 mod witness;
 
 use std::collections::HashMap;

@@ -71,7 +71,7 @@ fn is_over(restarts: &str, answer: Result<String>) -> bool {
 }
 
 /// A user's defaults, such as `SQUEUE_PARTITION` or `SCANCEL_INTERACTIVE`, would hide the job or spare it.
-pub fn without_filters(command: &mut Command) -> &mut Command {
+fn without_filters(command: &mut Command) -> &mut Command {
     let is_filter = |name: &str| name.starts_with("SQUEUE_") || name.starts_with("SCANCEL_");
     let filters = std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(is_filter));
     filters.fold(command, |command, (name, _)| command.env_remove(name))

@@ -235,19 +235,14 @@ impl Launch {
             }
             Launcher::Slurm => {
                 let hosts = slurm::hosts(&site.cluster)?;
-                let watched = slurm::batch_host().filter(|_| site.cluster.spares > 0);
                 for (name, host) in site.machines().into_iter().zip(hosts.clone()) {
-                    let reserve = watched.as_ref().map(|it| slurm::reserve_watchdog(&hosts, it, &host));
-                    let (site, reserve) = (site.clone(), reserve.unwrap_or_default());
-                    launch.keep(move |handle| slurm::keep_agent(&site, &host, &name, &reserve, handle));
+                    let (site, options) =
+                        (site.clone(), slurm::watchdog_options(&site.cluster, &hosts, &host));
+                    launch.keep(move |handle| {
+                        slurm::keep_agent(&site, &host, &name, options.as_slice().as_flattened(), handle)
+                    });
                 }
                 launch.keep(move |handle| slurm::keep_place(&site, handle));
-                if let Some(host) = watched {
-                    for barred in slurm::barred_to_watchdogs(&hosts, &host) {
-                        let host = host.clone();
-                        launch.keep(move |handle| slurm::keep_watchdog(&host, &barred, handle));
-                    }
-                }
             }
         }
         Ok(launch)

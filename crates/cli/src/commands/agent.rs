@@ -1,10 +1,12 @@
 //! `stratum agent`.
 
 use std::path::{PathBuf, absolute};
+use std::time::Duration;
 
 use anyhow::Result;
 use stratum_agent::Options;
 use stratum_agent::supervisor::{Ending, supervise};
+use stratum_agent::watchdog::watch;
 use stratum_base::say;
 use stratum_job::Ports;
 
@@ -29,6 +31,12 @@ pub struct Args {
     /// Also write saved epochs to this folder, which serves this run and this machine name alone, and start from it.
     #[arg(long, hide = true)]
     mirror: Option<PathBuf>,
+    /// Have the Slurm job queued again once this host, which runs its script, is lost.
+    #[arg(long, hide = true, requires = "watch_every")]
+    batch_host: Option<String>,
+    /// The seconds between looks at that host.
+    #[arg(long, hide = true, requires = "batch_host")]
+    watch_every: Option<u64>,
     /// The machine's name [default: the one last used with this folder, or the host's]
     #[arg(long)]
     name: Option<String>,
@@ -76,5 +84,8 @@ pub fn run(args: Args) -> Result<()> {
     };
     let [notice, stop] =
         if options.takes_notice() { notice_and_stop()? } else { [Default::default(), interruption()?] };
+    if let Some((host, seconds)) = args.batch_host.zip(args.watch_every) {
+        watch(host, Duration::from_secs(seconds));
+    }
     supervise(&options, Ending { notice: &notice, stop: &stop }, &|note| say(note))
 }

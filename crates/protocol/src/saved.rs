@@ -127,12 +127,15 @@ impl Answers {
             && self.run().is_some_and(|run| self.workers().all(|it| has_lived_through(it, run)))
     }
 
-    /// Whether the last commit has spread, so that the next command learns of it though it misses one more machine.
+    /// Whether the next command will give the last commit too, though it misses one more machine.
     fn will_be_heard_again(&self, spec: &RunSpec) -> bool {
         let committed = self.committed();
         let witnesses = self.heartbeats.values().filter(|it| it.stored.known > committed).count();
+        // A machine that has yet to hear of a new assignment may still be led under the old.
+        let has_ended = self.run().is_some_and(|run| run.rival != Some(Rival::Earlier))
+            || (self.silent(spec).is_empty() && self.heartbeats.values().all(|it| it.run.is_none()));
         // After a blackout, the next needs every machine or a coordinator in any case.
-        witnesses >= spec.copies.min(self.heartbeats.len()) || !self.any_has_caught_up()
+        (has_ended && witnesses >= spec.copies.min(self.heartbeats.len())) || !self.any_has_caught_up()
     }
 
     /// Whether they know of every epoch that anybody can have been told of before the call began.

@@ -192,7 +192,10 @@ impl World {
             |task: &DiskWork| matches!(task, DiskWork::Fetch(_, Source::Copies(from), _) if is_misled(from));
         let host = &mut self.hosts[index];
         let Some(up) = host.up.as_mut().filter(|_| !host.disk_hangs) else { return Vec::new() };
-        let due: Vec<_> = up.disk_work.extract_if(.., |task| self.rng.u8(..4) > 0 && !waits(task)).collect();
+        let due: Vec<_> = up
+            .disk_work
+            .extract_if(.., |task| (self.rng.u8(..4) > 0 || self.setup.has_prompt_disks) && !waits(task))
+            .collect();
         let supply = Neighbours { world: self, index };
         let done: Vec<_> = due.into_iter().map(|task| task.run(&self.hosts[index].store, &supply)).collect();
         if self.hosts[index].store.0.0.borrow().fuse == Some(0) {

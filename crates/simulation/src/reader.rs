@@ -44,7 +44,11 @@ impl World {
                     "host {host} is told of epoch {epoch}, after {announced} was announced and {given} given"
                 ));
             }
-            Saved::Exactly(epoch) => given = epoch,
+            Saved::Exactly(epoch) if epoch == given => {}
+            Saved::Exactly(epoch) => {
+                self.trace(format_args!("host {host} is told of epoch {epoch}"));
+                given = epoch;
+            }
             Saved::AtLeast(_) if self.now < began + PROMPT => return Ok(()),
             Saved::AtLeast(_) => {}
         }

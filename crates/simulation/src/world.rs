@@ -53,6 +53,8 @@ pub struct Setup {
     pub save_every: u64,
     /// Whether a request may reach etcd long after its caller has given up.
     pub has_late_requests: bool,
+    /// Whether disks do all their work in the machine's next step. Otherwise they take any number, by chance.
+    pub has_prompt_disks: bool,
     /// Decides all that is left to chance.
     pub seed: u64,
     /// A mistake to plant.
@@ -76,6 +78,7 @@ impl Default for Setup {
             epoch: HEARTBEAT,
             save_every: 1,
             has_late_requests: false,
+            has_prompt_disks: false,
             seed: 0,
             bug: None,
             trace: false,

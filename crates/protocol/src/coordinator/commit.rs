@@ -51,7 +51,9 @@ impl Coordinator {
         if self.run.saved.unwrap_or(0) < base && !self.run.placement.iter().all(is_linked) {
             return None;
         }
-        let Ripe { copied, recorded } = self.confirm(Ripe { copied, recorded: self.last_recorded(base) });
+        // The roll is not called again for an epoch that is on its way to etcd.
+        let recorded = Some(self.last_recorded(base)).filter(|&it| may_send || it > self.confirmed.0);
+        let Ripe { copied, recorded } = self.confirm(Ripe { copied, recorded: recorded.unwrap_or(0) });
         if recorded > 0 {
             self.confirmed = (recorded, self.now);
             self.run.saved = self.run.saved.max(self.published.min(Some(recorded)));

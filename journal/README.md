@@ -89,6 +89,7 @@ things were when they were written. For how they are now, read the [architecture
 ## Saving and recovery
 
 - [pauses](pauses.md): the present control plane, in which a stall is a pause and etcd is the only authority.
+- [one-authority](one-authority.md): publishing the saved epoch in etcd, typed stalls, and what `train` still does.
 - [packets](packets.md): why 1,000 nodes had become twice as slow: small frames, etcd's readers, and a storm of handshakes.
 - [new-etcd](new-etcd.md): when a new etcd may be founded.
 - [saving](saving.md): where a checkpoint's copies go.

@@ -1,0 +1,67 @@
+# One authority for "saved", typed stalls, and what `train` still does
+
+**Decision.** While nodes train, an epoch is told to nobody until a fenced write has published it in etcd. One function without I/O, `Answers::saved`, tells every command
+`Exactly(n)` or `AtLeast(n)`. Readers write nothing, and the simulation runs that function from every host throughout.
+
+| | the reader weighs and writes back (075f0b3) | publish, and then tell (first try) | the same, as kept |
+|---|---|---|---|
+| kinds of epoch that a reader weighs | declared, given, declarable, committed, recorded | published, committed, recorded | the same |
+| readers write to agents | yes | no | no |
+| the reader is simulated | no | yes | yes |
+| etcd may hold commits up for 7.5 s with no stall | yes | **no** | yes |
+| no epoch is told later than a round trip after a loss, if the coordinator was frozen | yes | **no** | yes |
+| writes to etcd for an epoch | 1 | up to 2 | up to 2 |
+| etcd and a machine are both lost between a commit and its publication | gives the commit | "at least" | "at least" |
+
+## The problem
+
+A coordinator declared an epoch saved in its own memory. A reader that did not hear it had to guess whether it had, and then have two agents remember the guess, so that no
+later answer was older. [N6](bug-spare-answered-first.md), [N16](bug-slurm-mirrors-ahead-of-agents.md) and [N21](bug-epoch-given-in-a-stall.md) each added a case to that.
+
+## Options
+
+- **The last commit is the answer, always.** It needs no new write. But a successor hands a commit on in the middle of a stall, which is N21 again. Not built.
+- **Readers ask etcd themselves.** One could then read an epoch that no coordinator has learnt of, and a later reader that hears every machine and no etcd would go back. An etcd that is back from a
+  backup also needs a coordinator's judgement. So readers hear etcd through a coordinator, and wait for an election if they must. Not built.
+- **Publish.** Built. Two scenarios of the simulation failed on the first try, as the table shows. The nodes are now released when the roll call passes, without waiting for etcd. And a coordinator that learns late
+  of its own write calls the roll again before it tells. Only a successor takes etcd's value at once, since it cannot know who was told.
+
+## What the simulated reader found
+
+The first three were in the old reader too, by reading it. None was run on it.
+
+| flaw | cure |
+|---|---|
+| A machine that had been cut off for under 1.5 s passed for one that had heard etcd since the call began. The code believed that heartbeats leave out silences under 0.75 s. | A command's heartbeat has those two silences exactly. Rounded to a quarter of a second they still failed a real test. |
+| A coordinator that `--new-etcd` had left behind was believed. | It says when enough machines are unheard for that. Only the run's folder, which would know, then believes it. |
+| So was the new one, while it waited for rivals that trained on. | It says so, and nobody believes it. |
+| A commit was given just after a new assignment, while others were still led under the old. | It is given once a coordinator has ended the old generation, and two machines know it. |
+
+The check is off after etcd has come back from a backup with several machines down, since there the run itself may go back, which is a known issue.
+
+## The simulation's own flaws
+
+The new write shifted every schedule by a step, which showed three places where a scenario had passed by its timing.
+
+- A request could reach etcd after a blackout or a restore that took no time. Three scenarios then saw a commit that they had not counted. What is at etcd's door now lands before the blow. Late requests still land after it.
+- A machine that gets one step a second had a disk that skips a step at random. Four in a row are a hung disk, rightly told. One phase in ten met that, and an eleventh had 10 s between two saves. The scenario now runs ten phases with a prompt disk, and the old one with only that stall allowed.
+- Seed 104 of `--commands` once failed, and passes since another change shifted it. A machine with the idle nodes of a finished pass lost power 0.1 s after `train` came back and before it was heard, and was up 1.2 s later.
+  The checker wants those nodes named, and nothing did. That is [N52](bug-short-faults-beside-commands-untold.md)'s kind, and is not mended.
+
+## The log as state
+
+Whether a run has ended, and its last check, are now filed with the assignment. `FolderState::migrate` alone reads them from the log of an older folder.
+The log is still read for what it alone is the record of: which epochs and stalls the user was told of. That is the floor of every answer, and the guard against old disks after a blackout.
+A second file with the same number would have the same writer and the same disk, and so add a sync to each epoch and no safety.
+
+Stalls carry typed `Remedy` values, and get their words when they are logged or printed. That also mended a loss: a remedy went with its reason when a stall had more than four.
+
+## Whether `train` can be a client
+
+| duty | its stand-in | outcome |
+|---|---|---|
+| watching the host of a Slurm job's script | two tiers of shell scripts, one with job steps of its own | **Moved** to a thread of each agent's supervisor. The Slurm launcher starts agents and nothing else. |
+| planning | `leeway.rs`, `resizing.rs` | Not tried. It needs the whole graph's structure, and an agent has its own tiles and a cap of 2 GB. That changes once the machines count their own tiles for the planner. |
+| checking | epochs that are kept until `train` is back | Not tried. A check needs another plan, so it follows planning. |
+| collecting | `stratum collect` and Ray's actor | Not tried. Under Ray and by hand no machine sees the run's folder, so some process on its host must. |
+| founding etcd | the same | Not tried. With no etcd nobody is elected. |

@@ -36,6 +36,7 @@ The first three were in the old reader too, by reading it. None was run on it.
 | A coordinator that `--new-etcd` had left behind was believed. | It says when enough machines are unheard for that. Only the run's folder, which would know, then believes it. |
 | So was the new one, while it waited for rivals that trained on. | It says so, and nobody believes it. |
 | A commit was given just after a new assignment, while others were still led under the old. | It is given once a coordinator has ended the old generation, and two machines know it. |
+| One that was only in memory was given just before a blackout. | One of them must have synced it. |
 
 The check is off after etcd has come back from a backup with several machines down, since there the run itself may go back, which is a known issue.
 

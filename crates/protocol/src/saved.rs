@@ -131,11 +131,13 @@ impl Answers {
     fn will_be_heard_again(&self, spec: &RunSpec) -> bool {
         let committed = self.committed();
         let witnesses = self.heartbeats.values().filter(|it| it.stored.known > committed).count();
+        let is_durable = self.heartbeats.values().any(|it| it.stored.synced > committed);
         // A machine that has yet to hear of a new assignment may still be led under the old.
         let has_ended = self.run().is_some_and(|run| run.rival != Some(Rival::Earlier))
             || (self.silent(spec).is_empty() && self.heartbeats.values().all(|it| it.run.is_none()));
         // After a blackout, the next needs every machine or a coordinator in any case.
-        (has_ended && witnesses >= spec.copies.min(self.heartbeats.len())) || !self.any_has_caught_up()
+        (has_ended && is_durable && witnesses >= spec.copies.min(self.heartbeats.len()))
+            || !self.any_has_caught_up()
     }
 
     /// Whether they know of every epoch that anybody can have been told of before the call began.

@@ -84,7 +84,7 @@ fn disks_that_may_be_old_are_believed_only_all_together() {
 #[test]
 fn a_record_counts_where_nobody_can_remember_that_it_was_announced() {
     let after_blackout = Heartbeat { first_generation: Some(2), ..without_nodes(training(7, 0)) };
-    assert_eq!(latest("a b c", &[("a", after_blackout)]), Exactly(8));
+    assert_eq!(latest("a b c", &[("a", all_synced(after_blackout))]), Exactly(8));
     assert_eq!(latest("a b c", &[("b", training(7, 0)), ("c", training(7, 0))]), Exactly(7));
 }
 
@@ -114,7 +114,8 @@ fn a_commit_is_not_given_in_a_stall_once_the_nodes_have_stopped() {
 #[test]
 #[should_panic(expected = "it is given in the stall")]
 fn nor_once_the_generation_has_ended() {
-    let ended = |name| (name, told(training(7, 0), |run| run.phase = Phase::Preparing { base: 8 }));
+    let ended =
+        |name| (name, told(all_synced(training(7, 0)), |run| run.phase = Phase::Preparing { base: 8 }));
     assert_eq!(latest("a b c", &["a", "c"].map(ended)), Exactly(7), "it is given in the stall");
 }
 

@@ -24,7 +24,9 @@ impl Coordinator {
     pub(super) fn commit_epochs(&mut self, generation: &Generation, training: &Training) -> Option<Request> {
         self.advance();
         let (mut records, mut has_gap) = (Vec::<Record>::new(), false);
-        for epoch in self.acked_epochs() {
+        // Older copies go only once the confirmed epoch is published, so what the nodes make meanwhile stays in the outboxes.
+        let has_room_to = if self.awaits_publication() { self.acked_when_confirmed } else { Epoch::MAX };
+        for &epoch in self.acked_epochs().range(..=has_room_to) {
             let Some((shards, facts)) = self.shards_of(epoch) else { break };
             self.assign_copies(epoch, &Source::Outboxes(shards.clone()));
             self.order_local_shards(epoch, &shards);
@@ -55,6 +57,10 @@ impl Coordinator {
         let recorded = Some(self.last_recorded(base)).filter(|&it| may_send || it > self.confirmed.0);
         let Ripe { copied, recorded } = self.confirm(Ripe { copied, recorded: recorded.unwrap_or(0) });
         if recorded > 0 {
+            if !self.awaits_publication() {
+                self.acked_when_confirmed =
+                    self.acked_epochs().last().map_or(recorded, |&last| last.max(recorded));
+            }
             self.confirmed = (recorded, self.now);
             self.run.saved = self.run.saved.max(self.published.min(Some(recorded)));
         }
@@ -65,6 +71,10 @@ impl Coordinator {
         }
         records.retain(|record| record.epoch <= copied);
         self.commit(generation, records, Some(recorded).filter(|&it| it > self.published.unwrap_or(0)))
+    }
+
+    fn awaits_publication(&self) -> bool {
+        self.confirmed.0 > self.run.saved.unwrap_or(0)
     }
 
     /// Saves the initial weights like any other epoch.

@@ -138,6 +138,7 @@ pub struct Coordinator {
     published: Option<Epoch>,
     /// The latest epoch whose record has passed a roll call, and when it did.
     confirmed: (Epoch, Time),
+    acked_when_confirmed: Epoch,
     /// The latest epoch of the running generation that is committed and has its copies.
     reached: Epoch,
     /// Up to here nothing more is kept for checks, as they are made or a disk has been full.
@@ -181,6 +182,7 @@ impl Coordinator {
             known_to_etcd: 0,
             published: None,
             confirmed: (0, now),
+            acked_when_confirmed: 0,
             reached: 0,
             checked: 0,
             roll_call: RollCall::default(),

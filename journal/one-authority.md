@@ -26,6 +26,9 @@ later answer was older. [N6](bug-spare-answered-first.md), [N16](bug-slurm-mirro
 - **Publish.** Built. Two scenarios of the simulation failed on the first try, as the table shows. The nodes are now released when the roll call passes, without waiting for etcd. And a coordinator that learns late
   of its own write calls the roll again before it tells. Only a successor takes etcd's value at once, since it cannot know who was told.
 
+The second write also filled the disk in `test_a_random_job_trains_and_resumes_on_the_least_disk`. The first guess was that nodes which are released early make one copy too many. That can happen, so no copy is ordered
+meanwhile, but it was not the cause. Without the write that disk had 8 KB to spare: the planner counted one outbox for all the machines on a disk, though each writes its own replica. It now counts them all.
+
 ## What the simulated reader found
 
 The first three were in the old reader too, by reading it. None was run on it.

@@ -47,6 +47,7 @@ pub(crate) struct Checkpoints {
     table_bytes: u64,
     /// Whether machines keep local shards, as they do unless several partitions have rows of tables.
     has_local_shards: bool,
+    partitions: u64,
     pub copies: u64,
     /// How many are saved in all, without epoch 0.
     saved: u64,
@@ -90,6 +91,7 @@ impl Checkpoints {
             replicated_bytes: sets * set.replicated + FILE_BYTES * (u64::from(stages) + 3),
             table_bytes: sets * set.tables + table_files * (FILE_BYTES + sets * set.table_names),
             has_local_shards: set.tables == 0 || partitions == 1,
+            partitions: partitions.into(),
             copies: job.cluster.copies().into(),
             saved,
             kept,
@@ -142,9 +144,11 @@ impl Checkpoints {
         all.min(self.bytes(self.epochs().saturating_mul(machines)))
     }
 
-    /// The shards that wait in the outboxes of nodes that have this `share` of the vertices between them.
-    pub fn outbox_bytes(&self, share: f64) -> u64 {
-        let each = self.replicated_bytes + (self.table_bytes as f64 * share.min(1.0)).ceil() as u64;
+    /// The shards that wait in the outboxes of so many `machines`, which have this `share` of the vertices between them.
+    /// Each machine writes its own replica of a stage.
+    pub fn outbox_bytes(&self, machines: u64, share: f64) -> u64 {
+        let each = self.replicated_bytes * machines.min(self.partitions)
+            + (self.table_bytes as f64 * share.min(1.0)).ceil() as u64;
         each.saturating_mul(self.saved.min(self.unsaved + 2 * self.in_flight))
     }
 

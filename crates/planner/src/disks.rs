@@ -129,7 +129,7 @@ impl<'a> Tenants<'a> {
     fn with_checkpoints(&self, load: Load, checkpoints: &Checkpoints) -> Load {
         let parts = [
             checkpoints.store_and_local_bytes(load.machines, self.chance),
-            if load.nodes > 0 { checkpoints.outbox_bytes(load.share) } else { 0 },
+            if load.nodes > 0 { checkpoints.outbox_bytes(load.machines, load.share) } else { 0 },
             if load.has_run_folder { checkpoints.run_folder_bytes(self.holders) } else { 0 },
         ];
         Load { checkpoint_bytes: parts.into_iter().fold(0, u64::saturating_add), ..load }

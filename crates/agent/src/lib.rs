@@ -5,6 +5,7 @@
 
 mod context;
 pub mod coordinator;
+mod counting;
 mod discovery;
 mod leader;
 mod nodes;

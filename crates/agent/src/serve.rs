@@ -37,6 +37,9 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
         }
         Query::Predictions(node) => file(&context.outbox.predictions_path(node)),
         Query::Tiles(request) => bytes_answer(super::tiles::answer(context, &request)),
+        Query::Count(task) => {
+            bytes_answer(watched(|| Ok(serde_json::to_vec(&super::counting::count(context, &task)?)?)))
+        }
         Query::Trace => file(&context.outbox.trace_path()),
         Query::Hardware(neighbours) => unless_the_disk_hangs(context, move |context| {
             json_answer(&watched(|| super::probe::measure(context, &neighbours))?)

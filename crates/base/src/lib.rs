@@ -1,5 +1,6 @@
 //! The words that every part of Stratum shares: ids, sizes, and the kinds of failure that have an exit code.
 
+pub mod allocator;
 mod cadence;
 pub mod input;
 pub mod private;
@@ -39,6 +40,7 @@ macro_rules! id {
 
         impl $name {
             /// The id as a position in a list.
+            #[inline]
             pub fn index(self) -> usize {
                 self.0 as usize
             }
@@ -83,6 +85,11 @@ impl BadInput {
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Refused(pub String);
+
+impl Refused {
+    /// What a command that is refused exits with.
+    pub const EXIT_CODE: u8 = 3;
+}
 
 /// A loss or gradient is not finite, or rounding loses too much. The message names the epoch and the layer.
 #[derive(Debug, thiserror::Error)]

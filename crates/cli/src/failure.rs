@@ -20,7 +20,7 @@ fn classify(error: &anyhow::Error) -> (&'static str, u8) {
     if is::<BadInput>(error) {
         ("error", BadInput::EXIT_CODE)
     } else if is::<Refused>(error) {
-        ("error", 3)
+        ("error", Refused::EXIT_CODE)
     } else if is::<Diverged>(error) {
         ("error (diverged)", 1)
     } else if is::<Corrupt>(error) {

@@ -15,6 +15,10 @@ mod signals;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
+use stratum_base::allocator::Refusing;
+
+#[global_allocator]
+static ALLOCATOR: Refusing = Refusing;
 
 /// Trains deep graph neural networks that fit no single machine, with the same bits as if they did.
 #[derive(Parser)]

@@ -79,6 +79,14 @@ impl TileEdges {
         ]
     }
 
+    /// The lists at the start of a block, without their weights, types and features.
+    pub(crate) fn lists_of(meta: &Meta, tile: TileId, bytes: &[u8]) -> Option<Self> {
+        let (offsets, neighbours) = bytes.split_at(8 * (meta.tile_range(tile).len() + 1));
+        let offsets = offsets.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
+        let neighbours = neighbours.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
+        Some(Self { offsets, neighbours, ..Self::default() }).filter(|lists| lists.is_in_bounds(meta))
+    }
+
     /// Whether the engine may index with these numbers unchecked.
     fn is_in_bounds(&self, meta: &Meta) -> bool {
         self.offsets[0] == 0

@@ -14,7 +14,7 @@ use stratum_base::{BadInput, TileId, bad_input, private, progress};
 use crate::adjacency::{Adjacency, INDEX_FILE, index_bytes};
 use crate::meta::{MANIFEST_FILE, MAX_MANIFEST_BYTES, Manifest};
 use crate::names::{FromStart, NAME_FILES, NAME_LIST_FILE};
-use crate::summary::SUMMARY_FILE;
+use crate::summary::{SUMMARY_FILE, Summary};
 use crate::table::{DataFile, Folder, STACK_ROWS, Table, checksum, open_at_once, salted};
 use crate::workspace::recover;
 use crate::{Candidate, Direction, Labels, Meta, PART_DIGESTS_FILE, PairEnd, TileEdges};
@@ -67,6 +67,7 @@ pub struct Dataset {
     pub(crate) needs_seal: bool,
     /// Those that it has of the files that are only ever read from start to end.
     pub(crate) whole_files: BTreeMap<&'static str, File>,
+    pub(crate) summary: std::sync::OnceLock<Summary>,
     pub(crate) name_digests: std::sync::OnceLock<BTreeMap<String, String>>,
 }
 
@@ -107,6 +108,7 @@ impl Dataset {
                 .filter_map(open_whole)
                 .collect::<Result<_>>()?,
             name_digests: Default::default(),
+            summary: Default::default(),
             lists_names,
             needs_seal,
             manifest,
@@ -221,6 +223,7 @@ impl Dataset {
             let stored = &mut stored[..rows.len()];
             self.read_table(Table::Ranking, rows.clone(), stored)?;
             let ranked = stored.iter().map(|&[id, ins, outs]| (id, u64::from(ins) + u64::from(outs)));
+            hubs.try_reserve(rows.len()).context("no memory for the list of hubs")?;
             hubs.extend(ranked.take_while(|&(_, degree)| degree > above_degree));
             if hubs.len() < rows.end as usize {
                 break;
@@ -229,6 +232,13 @@ impl Dataset {
         progress::bounded(|| hubs.sort_unstable());
         hubs.shrink_to_fit();
         Ok(hubs)
+    }
+
+    /// The degree of the vertex that so many others precede, by falling degree.
+    pub fn degree_at_rank(&self, rank: u32) -> Result<u64> {
+        let mut row = [0u32; 3];
+        self.read_table(Table::Ranking, rank..rank + 1, &mut row)
+            .map(|()| u64::from(row[1]) + u64::from(row[2]))
     }
 
     /// Where the dataset is.

@@ -133,6 +133,14 @@ impl Digests {
         Guarded { digests: self, origin }
     }
 
+    /// Reads one batch of the dataset at `place`, and fails for it as [`Dataset::check_fingerprint`] would.
+    pub fn check_parts(&self, dataset: &Dataset, batch: &[Part], place: &str) -> Result<()> {
+        batch.iter().flat_map(|part| part.clone().in_pieces(dataset)).try_for_each(|unit| {
+            let bytes = dataset.parts(dataset, std::slice::from_ref(&unit))?;
+            Ok(self.check_part(dataset, &unit, &bytes).map_err(|_| crate::fingerprint::forged(place))?)
+        })
+    }
+
     /// Fails unless these are a unit's true bytes.
     pub(crate) fn check_part(&self, dataset: &Dataset, unit: &Part, bytes: &[u8]) -> Result<()> {
         self.require(unit.file_name(), self.of_part(dataset, unit, &unit.digest(bytes)))

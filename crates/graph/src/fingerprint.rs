@@ -107,23 +107,35 @@ impl Dataset {
         self.judge(findings, &key, place, go_on)
     }
 
-    /// The same for a whole dataset, which so many `threads` read. Each holds a batch.
+    /// The same for a whole dataset, on so many `threads`.
     pub fn check_own_fingerprint(&self, threads: usize, go_on: &dyn Fn() -> Result<()>) -> Result<Digests> {
+        self.check_fingerprint_on(threads, self, &self.folder().to_string_lossy(), go_on)
+    }
+
+    /// The same for any origin that so many `threads` can read at once. Each holds a batch.
+    pub fn check_fingerprint_on(
+        &self,
+        threads: usize,
+        origin: &(dyn Origin + Sync),
+        place: &str,
+        go_on: &dyn Fn() -> Result<()>,
+    ) -> Result<Digests> {
         let (key, units) = (&Digests::new()?, Part::units(self));
         let all = &Vec::from_iter(batches(self, &units));
         thread::scope(|scope| {
             let start_reader = |first| {
                 let (sender, found) = mpsc::sync_channel(1);
                 let mut own = all.iter().skip(first).step_by(threads);
-                let read =
-                    move || own.try_for_each(|batch| sender.send(Findings::of(self, self, batch, key)).ok());
+                let read = move || {
+                    own.try_for_each(|batch| sender.send(Findings::of(self, origin, batch, key)).ok())
+                };
                 let builder =
                     thread::Builder::new().name("fingerprint".into()).stack_size(READER_STACK_BYTES);
                 builder.spawn_scoped(scope, || progress::watched(read)).map(|_| found)
             };
             let readers = (0..threads.min(all.len())).map(start_reader).collect::<Result<Vec<_>, _>>()?;
             let findings = readers.iter().cycle().take(all.len()).map(|found| found.recv()?);
-            self.judge(findings, key, &self.folder().to_string_lossy(), go_on)
+            self.judge(findings, key, place, go_on)
         })
     }
 

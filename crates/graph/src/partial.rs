@@ -26,8 +26,8 @@ use crate::digests::PartDigest;
 use crate::meta::{BLOCK_BYTES, MANIFEST_FILE, Manifest};
 use crate::pairs::PAIRS_FILE;
 use crate::table::{Checksum, STACK_ROWS, Table, checksum};
-use crate::tags::{Tags, Units};
-use crate::{DIGESTS_FILE, Dataset, Digests, Direction, Meta};
+use crate::tags::{OpenFiles, Tags, Units};
+use crate::{DIGESTS_FILE, Dataset, Digests, Direction, Meta, TileEdges};
 
 /// The files that every copy has whole.
 const HEADER_FILES: [&str; 2] = [MANIFEST_FILE, INDEX_FILE];
@@ -41,10 +41,10 @@ const BATCH_PARTS: usize = 2048;
 pub struct Unwritable(PathBuf);
 
 /// The unit in which a dataset is copied and checked.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Part(Kind);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum Kind {
     Rows(Table, Range<u32>),
     Edges(Direction, TileId),
@@ -56,8 +56,12 @@ enum Kind {
 impl Part {
     /// The edges and the vertices of a tile: all that planning reads.
     pub fn structure(meta: &Meta, tile: TileId) -> impl Iterator<Item = Self> + use<> {
-        let edges = Direction::stored(meta).iter().map(move |&direction| Kind::Edges(direction, tile));
-        edges.chain([Kind::Rows(Table::Vertices, meta.tile_range(tile))]).map(Self)
+        Self::edges(meta, tile).chain([Self(Kind::Rows(Table::Vertices, meta.tile_range(tile)))])
+    }
+
+    /// A tile's edges in each stored direction.
+    pub fn edges(meta: &Meta, tile: TileId) -> impl Iterator<Item = Self> + use<> {
+        Direction::stored(meta).iter().map(move |&direction| Self(Kind::Edges(direction, tile)))
     }
 
     /// All of a tile.
@@ -150,7 +154,7 @@ impl Part {
     }
 
     /// Those pieces, or else itself.
-    fn in_pieces(self, dataset: &Dataset) -> Vec<Self> {
+    pub(crate) fn in_pieces(self, dataset: &Dataset) -> Vec<Self> {
         Some(self.pieces(dataset)).filter(|pieces| !pieces.is_empty()).unwrap_or_else(|| vec![self])
     }
 
@@ -350,11 +354,37 @@ pub fn batches<'a>(dataset: &'a Dataset, mut parts: &'a [Part]) -> impl Iterator
     })
 }
 
+/// The neighbour lists of one batch of [`Part::edges`], straight from an origin that has a [guard](Digests::guard).
+pub fn fetch_lists(dataset: &Dataset, batch: &[Part], origin: &dyn Origin) -> Result<Vec<TileEdges>> {
+    let tile_of = |part: &Part| part.block(dataset).expect("it is edges");
+    let wanted_bytes = |part: &Part| {
+        let (file, tile) = tile_of(part);
+        8 * (dataset.meta().tile_range(tile).len() + 1)
+            + 4 * (file.edges(tile).end - file.edges(tile).start) as usize
+    };
+    let pieces = batch[0].pieces(dataset);
+    let mut bytes = if pieces.is_empty() { origin.parts(dataset, batch)? } else { Vec::new() };
+    for piece in pieces.chunks(1).take(wanted_bytes(&batch[0]).div_ceil(BATCH_BYTES as usize)) {
+        bytes.try_reserve_exact(BATCH_BYTES as usize).context("no memory for a tile's edges")?;
+        bytes.extend(origin.parts(dataset, piece)?);
+    }
+    let mut start = 0;
+    let lists = |part: &Part| {
+        let own = bytes.get(start..start + wanted_bytes(part));
+        start += part.bytes(dataset) as usize;
+        Ok(own
+            .and_then(|own| TileEdges::lists_of(dataset.meta(), tile_of(part).1, own))
+            .ok_or_else(|| part.damaged())?)
+    };
+    batch.iter().map(lists).collect()
+}
+
 /// A folder that holds some of a dataset. Threads and processes may read it while it is being filled.
 #[derive(Debug)]
 pub struct PartialCopy {
     dataset: Dataset,
     tags: Tags,
+    written: OpenFiles,
     digests: OnceLock<Digests>,
     is_audited: bool,
 }
@@ -386,7 +416,13 @@ impl PartialCopy {
         let dataset = Dataset::open(folder).map_err(|error| Corrupt(error.to_string()))?;
         ensure!(dataset.meta().fingerprint == fingerprint, "{} holds another dataset", folder.display());
         let tags = Tags::new(folder, fingerprint, secret);
-        let copy = Self { dataset, tags, digests: OnceLock::new(), is_audited: false };
+        let copy = Self {
+            dataset,
+            tags,
+            written: OpenFiles::default(),
+            digests: OnceLock::new(),
+            is_audited: false,
+        };
         HEADER_FILES.iter().try_for_each(|name| copy.header_file(name).map(drop))?;
         Ok(copy)
     }
@@ -433,7 +469,8 @@ impl PartialCopy {
         let is_missing = |part: &Part| {
             part.clone().in_pieces(&self.dataset).iter().any(|piece| {
                 bytes.clear();
-                self.read(piece, &mut bytes).is_err()
+                let (name, numbers) = piece.tagged(&self.dataset);
+                self.tags.are_absent(&name, numbers) || self.read(piece, &mut bytes).is_err()
             })
         };
         parts.into_iter().filter(is_missing).collect()
@@ -496,9 +533,9 @@ impl PartialCopy {
     }
 
     fn store(&self, part: &Part, mut bytes: &[u8]) -> Result<()> {
-        let path = self.dataset.folder().join(part.file_name());
+        let open = || File::options().write(true).open(self.dataset.folder().join(part.file_name()));
         let mut write = || {
-            let file = File::options().write(true).open(&path)?;
+            let file = self.written.get(part.file_name(), open)?;
             part.spans(&self.dataset).into_iter().try_for_each(|span| {
                 let piece;
                 (piece, bytes) = bytes.split_at((span.end - span.start) as usize);

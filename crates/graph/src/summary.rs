@@ -263,7 +263,14 @@ fn chance(meta: &Meta, vertex: End) -> f64 {
 
 impl Dataset {
     /// The summary that import has stored, or else the same from one pass over the edges, on the current pool of threads.
-    pub fn summary(&self) -> Result<Summary> {
+    /// It is kept for the next call.
+    pub fn summary(&self) -> Result<&Summary> {
+        self.summary
+            .get()
+            .map_or_else(|| self.read_summary().map(|read| self.summary.get_or_init(|| read)), Ok)
+    }
+
+    fn read_summary(&self) -> Result<Summary> {
         let Some(expected) = &self.meta().summary else { return self.summarize() };
         let (mut bytes, lacking) = (Vec::new(), || self.lacks(SUMMARY_FILE));
         let file = self.whole_files.get(SUMMARY_FILE).ok_or_else(lacking)?;
@@ -337,7 +344,7 @@ mod tests {
                 piece.add_tile(meta, tile, &mut blocks, of_hubs)?;
                 whole = whole.merge(piece);
             }
-            let stored = dataset.summary()?;
+            let stored = dataset.read_summary()?;
             assert!(
                 stored == dataset.summarize()? && stored == whole.finish(meta, |id| degrees[id as usize])
             );

@@ -127,7 +127,7 @@ pub(crate) fn salted(checksum: u32, row_salt: u32) -> u32 {
 }
 
 /// The tables of a dataset, each with a row for every vertex.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Table {
     /// Original id, degrees, loops and split.
     Vertices,

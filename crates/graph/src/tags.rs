@@ -4,13 +4,16 @@
 //! header file gets a tag when it is stored: an HMAC of its place and its bytes, under a key made from the secret
 //! and the dataset's fingerprint. The tags of `NAME` lie in the sparse file `NAME.tags`.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use ring::hmac::{self, HMAC_SHA256, Key};
+use stratum_base::{input, lock};
 
 /// A forger cannot test guesses without the key, so a short tag is enough.
 pub(crate) const TAG_BYTES: usize = 8;
@@ -36,17 +39,34 @@ impl<'a> Units<'a> {
     }
 }
 
+/// Files that are opened when first needed, and stay open. A mirror's row takes far less time than opening one.
+#[derive(Debug, Default)]
+pub(crate) struct OpenFiles(Mutex<BTreeMap<String, Arc<File>>>);
+
+impl OpenFiles {
+    pub fn get(&self, name: &str, open: impl FnOnce() -> io::Result<File>) -> io::Result<Arc<File>> {
+        if let Some(file) = lock(&self.0).get(name) {
+            return Ok(file.clone());
+        }
+        let file = open()?.into();
+        Ok(lock(&self.0).entry(name.into()).or_insert(file).clone())
+    }
+}
+
 /// The tags of the copy in one folder.
 #[derive(Debug)]
 pub(crate) struct Tags {
     folder: PathBuf,
     key: Key,
+    read: OpenFiles,
+    written: OpenFiles,
 }
 
 impl Tags {
     pub fn new(folder: &Path, fingerprint: &str, secret: &[u8]) -> Self {
         let key = hmac::sign(&Key::new(HMAC_SHA256, secret), fingerprint.as_bytes());
-        Self { folder: folder.into(), key: Key::new(HMAC_SHA256, key.as_ref()) }
+        let (read, written) = Default::default();
+        Self { folder: folder.into(), key: Key::new(HMAC_SHA256, key.as_ref()), read, written }
     }
 
     /// Tags units that have come from a trusted origin.
@@ -57,17 +77,24 @@ impl Tags {
     /// The same with what [`Self::compute`] gave for units from number `first` on.
     pub fn write_computed(&self, file_name: &str, first: u32, tags: &[u8]) -> io::Result<()> {
         let (path, span) = self.place(file_name, first..first);
-        let file = File::options().write(true).create(true).truncate(false).open(path)?;
-        file.write_all_at(tags, span.start)
+        let open = || File::options().write(true).create(true).truncate(false).open(path);
+        self.written.get(file_name, open)?.write_all_at(tags, span.start)
     }
 
     /// Whether these very units were tagged.
     pub fn matches(&self, units: &Units) -> bool {
-        let mut stored = vec![0; units.count * TAG_BYTES];
-        let (path, span) = self.place(units.file_name, units.numbers());
-        let read = stratum_base::input::open_plain(&path)
-            .and_then(|file| file.read_exact_at(&mut stored, span.start));
-        read.is_ok() && stored == self.compute(units)
+        self.stored(units.file_name, units.numbers()).is_ok_and(|stored| stored == self.compute(units))
+    }
+
+    /// Whether none of these units was ever tagged, which is far quicker to tell.
+    pub fn are_absent(&self, file_name: &str, units: Range<u32>) -> bool {
+        self.stored(file_name, units).unwrap_or_default().iter().all(|&byte| byte == 0)
+    }
+
+    fn stored(&self, file_name: &str, units: Range<u32>) -> io::Result<Vec<u8>> {
+        let (mut stored, (path, span)) = (vec![0; units.len() * TAG_BYTES], self.place(file_name, units));
+        self.read.get(file_name, || input::open_plain(&path))?.read_exact_at(&mut stored, span.start)?;
+        Ok(stored)
     }
 
     /// The file that has the tags of some of another's units, and where in it they lie.

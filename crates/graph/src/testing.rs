@@ -1,16 +1,22 @@
 //! Small datasets, for tests and for the trial of a build's arithmetic. They go through the real import.
 
+use std::fs::{self, File};
 use std::path::Path;
 
 use anyhow::Result;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+use sha2::{Digest, Sha256};
 use stratum_base::without_warnings;
 
+use crate::adjacency::{INDEX_FILE, IndexEntry};
 use crate::import::convert;
+use crate::meta::{MANIFEST_FILE, Manifest};
+use crate::partial::data_files;
 use crate::source::{ArrayWriter, MASKS, PairList, Source};
+use crate::summary::{SUMMARY_FILE, Summary};
 use crate::workspace::Workspace;
-use crate::{Dataset, Labels, Options, Task};
+use crate::{Dataset, Labels, Meta, Options, Task};
 
 /// A graph under its original ids.
 #[derive(Clone, Debug)]
@@ -198,4 +204,23 @@ pub fn dataset(folder: &Path, graph: &InMemoryGraph) -> Dataset {
 /// Imports [`InMemoryGraph::awkward`] into `folder` and opens it.
 pub fn awkward(folder: &Path, seed: u64) -> Dataset {
     dataset(folder, &InMemoryGraph::awkward(seed))
+}
+
+/// Writes a symmetric dataset of any size that has a summary, and holes for all its parts. It can only be planned for.
+pub fn hollow(folder: &Path, meta: &Meta, summary: &Summary) -> Result<()> {
+    let (summary, tiles) = (summary.to_bytes(), u64::from(meta.tiles()));
+    let index = Vec::from_iter(
+        (1..=tiles).map(|done| IndexEntry { edges_so_far: meta.edges * done / tiles, checksum: 1 }),
+    );
+    let (index, meta) = (
+        bytemuck::cast_slice(&index),
+        Meta { summary: Some(format!("{:x}", Sha256::digest(&summary))), ..meta.clone() },
+    );
+    fs::create_dir_all(folder)?;
+    data_files(&meta).try_for_each(|(name, bytes)| File::create_new(folder.join(name))?.set_len(bytes))?;
+    let mut manifest = Manifest::new(meta, crc32fast::hash(index), 0);
+    (manifest.lists_names, manifest.needs_seal) = (false, false);
+    fs::write(folder.join(INDEX_FILE), index)?;
+    fs::write(folder.join(SUMMARY_FILE), summary)?;
+    Ok(fs::write(folder.join(MANIFEST_FILE), serde_json::to_vec(&manifest)?)?)
 }

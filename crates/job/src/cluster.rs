@@ -46,6 +46,10 @@ pub struct ClusterSpec {
     /// Whether tiles that only one real machine needs are also cached on a second, so that it can be replaced
     /// with the submitter gone. Left out: yes, unless the dataset is in a bucket.
     pub spare_tiles: Option<bool>,
+    /// Whether real machines count a plan's edges between them, so that the submitter reads none. Mirrors are then chosen
+    /// by degree, which sends about a fifth more. Left out: from 2^30 edges on. See `journal/planning-from-a-summary.md`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub count_on_machines: Option<bool>,
     /// How long a stall is waited out before what causes it is replaced. Left out: the length of the last epoch,
     /// and at least 20.
     pub replace_after_seconds: Option<u64>,

@@ -55,6 +55,15 @@ impl Job {
         self.training.oldest_age(u64::MAX, &self.optimizer)
     }
 
+    /// From this many edges on, a plan's are counted by the machines and not by the submitter.
+    pub fn edges_for_machines(&self) -> u64 {
+        match (self.cluster.launcher, self.cluster.count_on_machines) {
+            (Launcher::Local, _) | (_, Some(false)) => u64::MAX,
+            (_, Some(true)) => 0,
+            (_, None) => 1 << 30,
+        }
+    }
+
     /// Whether tiles that only one machine needs are also cached on a second. A bucket outlives any machine.
     pub fn keeps_spare_tiles(&self) -> bool {
         self.cluster.spare_tiles.unwrap_or(!self.reads_a_bucket())

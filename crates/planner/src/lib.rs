@@ -3,7 +3,7 @@
 //! The dataset's summary (`survey`) has a graph of tiles and a sample of vertices. The `search`
 //! estimates every grid from the sample, `cuts` its layers into stages that fit the nodes' own memory
 //! budget, and prices it (`cost`). For the best few it then assigns the tiles (`partition`) and counts
-//! every row (`tally`), so that no plan is accepted on an estimate. Nor is a job refused on a close one
+//! every row (`counting`), so that no plan is accepted on an estimate. Nor is a job refused on a close one
 //! (`last_resort`). The winner's mirrors are then chosen one by one (`mirroring`, `listing`).
 //! Where machines differ, so do the partitions' `sizes`. While a job runs, `replan` fits the
 //! cost model to its epochs and searches again.
@@ -13,6 +13,7 @@ mod cache;
 mod candidate;
 mod checkpoints;
 mod cost;
+mod counting;
 mod cuts;
 mod delta_coding;
 mod description;
@@ -55,11 +56,13 @@ use stratum_plan::Plan;
 
 pub use cache::Cache;
 pub use cost::Floor;
+pub use counting::{Counted, Counter, Graph, Partitioning};
 pub use description::Description;
 pub use disks::Disk;
 pub use forecast::Forecast;
 pub use page::duration;
 pub use placement::Together;
+pub use pool::refuse_without_memory;
 pub use prediction::{Item, Planned, Prediction, StageSummary};
 pub use prices::Unit;
 pub use probe::{available_memory_bytes, cores_taken_during, free_disk_bytes, link_bytes_towards};
@@ -80,9 +83,16 @@ const MOST_THREADS: usize = 32;
 ///
 /// Fails with [`stratum_base::BadInput`] if the job pins something impossible, and with
 /// [`stratum_base::Refused`] if nothing fits.
-pub fn plan(job: &Job, model: &Model, dataset: &Dataset, resources: &Resources) -> Result<Planned> {
+pub fn plan(job: &Job, model: &Model, dataset: &dyn Graph, resources: &Resources) -> Result<Planned> {
     pool(MOST_THREADS)?
         .install(|| choose(job, model, &Splits::of(dataset, job.plan.random_tiles)?, resources))
+}
+
+/// About what [`plan`] would predict, from the dataset's summary alone.
+pub fn estimate(job: &Job, model: &Model, dataset: &Dataset, resources: &Resources) -> Result<Prediction> {
+    pool(MOST_THREADS)?.install(|| {
+        Ok(choose(job, model, &Splits::uncounted(dataset, job.plan.random_tiles)?, resources)?.prediction)
+    })
 }
 
 /// What [`plan`] would predict for a graph like the one described.
@@ -144,7 +154,7 @@ pub fn may_need_more_disk(job: &Job, earlier: &Job) -> bool {
 pub fn refit(
     job: &Job,
     model: &Model,
-    dataset: &Dataset,
+    dataset: &dyn Graph,
     resources: &Resources,
     plan: &Plan,
 ) -> Result<Option<Planned>> {
@@ -163,7 +173,7 @@ pub fn refit(
 pub fn has_the_memory(
     job: &Job,
     model: &Model,
-    dataset: &Dataset,
+    dataset: &dyn Graph,
     resources: &Resources,
     plan: &Plan,
 ) -> Result<bool> {

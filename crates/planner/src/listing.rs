@@ -223,6 +223,7 @@ impl<'a, const W: usize> Rounds<'a, W> {
                 let (mut dice, tile) =
                     (Rng::with_seed((tile as u64) << 32 | u64::from(round)), TileId(tile as u32));
                 lists.read(self.dataset, tile)?;
+                lists.prefetch(|other| self.sums[other * self.directions].sites.is_empty());
                 mirrors.clear();
                 progress::bounded(|| {
                     for (row, vertex) in self.dataset.meta().tile_range(tile).enumerate() {
@@ -260,6 +261,7 @@ impl<'a, const W: usize> Rounds<'a, W> {
         let parts = tiles.try_fold(start, |(mut traffic, mut scratch, mut lists), (tile, sums)| {
             let (tile, home) = (TileId(tile as u32), self.owners[tile].index());
             lists.read(self.dataset, tile)?;
+            lists.prefetch(|other| self.holders[other].is_empty());
             let rows = meta.tile_range(tile).enumerate().zip(sums.chunks_mut(self.directions));
             progress::bounded(|| {
                 for ((row, vertex), sums) in rows {

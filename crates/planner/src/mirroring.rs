@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use rayon::prelude::*;
+use stratum_base::warn;
 use stratum_job::Precision;
 use stratum_plan::{Counts, Flow, Stash};
 
@@ -52,7 +53,8 @@ impl<'a> Search<'a> {
         let is_open = self.job.plan.hub_degree.is_none() && plan.fits() && split.partitions() > 1;
         let bytes = Listing::search_bytes(&self.graph.meta, split.counts.len())?;
         let mirrors = split.counts.iter().map(|counts| counts.mirrors).sum::<u64>();
-        self.graph.survey().filter(|_| is_open && mirrors <= MOST_LISTED && bytes <= self.resources.cap_bytes)
+        let survey = self.graph.survey().filter(|it| it.graph.is_some_and(|it| it.has_edges()));
+        survey.filter(|_| is_open && mirrors <= MOST_LISTED && bytes <= self.resources.cap_bytes)
     }
 
     /// Raises a plan's score by what it would lose for want of room for listed mirrors, which only the winner gets.
@@ -96,6 +98,13 @@ impl<'a> Search<'a> {
                 && self.job.plan.random_tiles.is_none()
                 && split.mean.tiles >= LEAST_TILES_TO_MOVE,
         };
+        if Listing::search_bytes(&self.graph.meta, split.counts.len()) > Some(crate::pool::memory_bytes() / 2)
+        {
+            warn(
+                "this host has too little memory to choose mirrors one by one, so the plan sends more than it need",
+            );
+            return Ok(winner);
+        }
         let listing = Listing::search(survey, &split.owners, &terms)?;
         let (counted, mut best) = (Memo::default(), winner.clone());
         // A plan that gives up most of the mirrors is not worth counting.

@@ -30,6 +30,7 @@ impl<const WORDS: usize> PartitionSet<WORDS> {
     }
 
     /// Visits the members in order.
+    #[inline(always)]
     pub fn each(self, mut visit: impl FnMut(usize)) {
         for (at, mut word) in self.0.into_iter().enumerate() {
             while word != 0 {

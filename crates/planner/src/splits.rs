@@ -1,13 +1,14 @@
 //! The ways to split a graph's vertices: estimated from a sample, or counted exactly. Each is kept.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
-use stratum_base::{Partition, TileId};
+use stratum_base::{Partition, TileId, lock};
 use stratum_graph::{Dataset, Direction, Meta};
 use stratum_plan::{Counts, ListedMirrors, Plan};
 
 use crate::cache::Footprint;
+use crate::counting::{Counted, Graph, Partitioning};
 use crate::listing::Listing;
 use crate::memo::Memo;
 use crate::partition::{self, EDGES, Load, ROWS, TRAFFIC};
@@ -27,7 +28,7 @@ const TOLERATED: Load = [0.01, 0.1, 0.1];
 pub(crate) enum Care {
     /// Estimated as if the dataset's order were cut into equal runs.
     Rough,
-    /// Estimated with the tiles really assigned.
+    /// Estimated with the tiles really assigned, unless that takes seconds.
     Placed,
     /// Counted over every edge.
     Counted,
@@ -142,16 +143,27 @@ pub(crate) struct Splits<'a> {
     known: Memo<(Sizes, u64, Care), Split>,
     placed: Memo<Sizes, Vec<Partition>>,
     naive: Memo<u32, f64>,
+    /// Held while a large graph's tiles are placed, which takes up to 1 GB.
+    placing: Mutex<()>,
 }
 
 impl<'a> Splits<'a> {
     /// With a `random_seed`, tiles are dealt at random.
-    pub fn of(dataset: &'a Dataset, random_seed: Option<u64>) -> Result<Self> {
+    pub fn of(graph: &'a dyn Graph, random_seed: Option<u64>) -> Result<Self> {
+        Ok(Self::surveyed(Survey::of(graph.dataset(), Some(graph))?, random_seed))
+    }
+
+    /// The same from the summary alone, so that all splits are estimates.
+    pub fn uncounted(dataset: &'a Dataset, random_seed: Option<u64>) -> Result<Self> {
+        Ok(Self::surveyed(Survey::of(dataset, None)?, random_seed))
+    }
+
+    fn surveyed(survey: Survey<'a>, random_seed: Option<u64>) -> Self {
+        let dataset = survey.dataset;
         let edges =
             |tile| [Direction::In, Direction::Out].map(|way| dataset.tile_edge_count(TileId(tile), way));
         let largest_tile_edges = (0..dataset.meta().tiles()).flat_map(edges).max().unwrap_or(0);
-        let source = Source::Data(Survey::of(dataset)?);
-        Ok(Self { random_seed, ..Self::new(dataset.meta().clone(), largest_tile_edges, source) })
+        Self { random_seed, ..Self::new(dataset.meta().clone(), largest_tile_edges, Source::Data(survey)) }
     }
 
     /// Splits into as many partitions as `plan` has will then be changes of its own.
@@ -182,11 +194,24 @@ impl<'a> Splits<'a> {
 
     /// A counted split with listed mirrors in place of its hubs'.
     pub fn with_listed(&self, split: &Split, listing: &Listing) -> Result<Split> {
-        let (survey, hub_degree) =
-            (self.survey().expect("only data can be counted"), self.above_all_degrees());
-        let (listed, owners) = (listing.listed(split.counts.len()), listing.owners.clone());
-        let (counts, hubs) = survey.count(&owners, split.partitions(), hub_degree, &listed)?;
-        Ok(Split { listed: listed.into(), ..self.counted(&split.sizes, hub_degree, hubs, counts, owners) })
+        let listed = listing.listed(split.counts.len());
+        self.count_once(&split.sizes, self.above_all_degrees(), listing.owners.clone(), listed)
+    }
+
+    fn count_once(
+        &self,
+        sizes: &Sizes,
+        hub_degree: u64,
+        owners: Vec<Partition>,
+        listed: ListedMirrors,
+    ) -> Result<Split> {
+        let graph = self.survey().and_then(|it| it.graph).expect("only data can be counted");
+        let split = Partitioning { owners, partitions: sizes.partitions(), hub_degree, listed };
+        let Counted { counts, hubs } = graph.count(&split)?;
+        Ok(Split {
+            listed: split.listed.into(),
+            ..self.counted(sizes, hub_degree, hubs, counts, split.owners)
+        })
     }
 
     fn above_all_degrees(&self) -> u64 {
@@ -199,7 +224,7 @@ impl<'a> Splits<'a> {
     }
 
     fn new(meta: Meta, largest_tile_edges: u64, source: Source<'a>) -> Self {
-        let (known, placed, naive) = Default::default();
+        let (known, placed, naive, placing) = Default::default();
         let far_share = source.sample().far_share();
         Self {
             meta,
@@ -211,6 +236,7 @@ impl<'a> Splits<'a> {
             known,
             placed,
             naive,
+            placing,
         }
     }
 
@@ -235,12 +261,16 @@ impl<'a> Splits<'a> {
     pub fn split(&self, sizes: &Sizes, hub_degree: u64, care: Care) -> Result<Arc<Split>> {
         let even = Sizes::even(sizes.partitions());
         self.known.try_get((sizes.clone(), hub_degree, care), |_| match (&self.source, care) {
-            (Source::Data(survey), Care::Counted) => self.count(survey, sizes, hub_degree),
+            (Source::Data(survey), Care::Counted) if survey.graph.is_some() => {
+                self.count(survey, sizes, hub_degree)
+            }
             _ if *sizes != even => {
                 let Split { mean, hubs, .. } = *self.split(&even, hub_degree, care)?;
                 Ok(self.resized(sizes, hub_degree, mean, hubs))
             }
-            (Source::Data(survey), Care::Placed) => {
+            (Source::Data(survey), Care::Placed | Care::Counted)
+                if care == Care::Counted || self.random_seed.is_some() || !survey.tiles.are_many() =>
+            {
                 let owners = self.place(survey, sizes);
                 Ok(self.estimate(sizes, hub_degree, |id| owners[self.meta.tile_of(id).index()].index()))
             }
@@ -272,6 +302,7 @@ impl<'a> Splits<'a> {
 
     fn place(&self, survey: &Survey, sizes: &Sizes) -> Arc<Vec<Partition>> {
         let (partitions, shares) = (sizes.partitions(), sizes.shares());
+        let _alone = survey.tiles.are_many().then(|| lock(&self.placing));
         self.placed.get(sizes.clone(), |_| match (self.random_seed, self.present) {
             (Some(seed), _) => partition::at_random(self.meta.tiles(), partitions, seed),
             (_, Some((count, owners))) if count == partitions => survey.tiles.rebalance(owners, &shares, &[]),
@@ -307,11 +338,7 @@ impl<'a> Splits<'a> {
     }
 
     fn count(&self, survey: &Survey, sizes: &Sizes, hub_degree: u64) -> Result<Split> {
-        let counted = |owners: Vec<Partition>| -> Result<Split> {
-            let (counts, hubs) =
-                survey.count(&owners, sizes.partitions(), hub_degree, &ListedMirrors::default())?;
-            Ok(self.counted(sizes, hub_degree, hubs, counts, owners))
-        };
+        let counted = |owners| self.count_once(sizes, hub_degree, owners, ListedMirrors::default());
         let first = counted(self.place(survey, sizes).to_vec())?;
         if self.random_seed.is_some() || self.unevenness(&first) <= 1.0 {
             return Ok(first);

@@ -130,14 +130,6 @@ impl<'a> Tally<'a> {
             receiver.byte_bits[1] += byte_bits;
         }
     }
-
-    pub fn merged(mut self, other: Self) -> Self {
-        self.hubs += other.hubs;
-        for (mine, theirs) in self.counts.iter_mut().zip(other.counts) {
-            *mine = combine(*mine, theirs, u64::saturating_add);
-        }
-        self
-    }
 }
 
 fn flow(counts: &mut Counts, backward: bool) -> &mut Flow {

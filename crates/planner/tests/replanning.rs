@@ -66,7 +66,7 @@ impl Run {
         let (model, mut resources) =
             (Model::for_job(&job, GRAPH.meta()).unwrap(), Resources::alike(&job, hardware));
         change(&mut resources);
-        Self { planned: plan(&job, &model, &GRAPH, &resources).unwrap(), job, model, resources }
+        Self { planned: plan(&job, &model, &*GRAPH, &resources).unwrap(), job, model, resources }
     }
 
     fn seconds(&self) -> f64 {
@@ -104,7 +104,7 @@ impl Run {
 
     fn running(&self, epochs_left: u64) -> Running<'_> {
         let Self { job, model, resources, planned } = self;
-        Running { job, model, dataset: &GRAPH, plan: &planned.plan, resources, epochs_left }
+        Running { job, model, dataset: &*GRAPH, plan: &planned.plan, resources, epochs_left }
     }
 
     fn review(&self, findings: &Findings, epochs_left: u64) -> anyhow::Result<Option<Move>> {
@@ -346,7 +346,7 @@ fn speed_is_not_bought_with_the_room_for_kept_epochs() {
         it.machines[0].hardware = Hardware { disk_bytes: 1 << 30, core_flops: 80e9, ..HARDWARE };
     });
     (run.job.training.epochs, run.job.training.keep_epochs) = (1000, stratum_job::KeepEpochs::All);
-    run.planned = plan(&run.job, &run.model, &GRAPH, &run.resources).unwrap();
+    run.planned = plan(&run.job, &run.model, &*GRAPH, &run.resources).unwrap();
     assert_eq!((run.tiles_on("m0"), run.planned.prediction.last_epoch_with_room), (0, None));
     let moved = run.review(&run.epoch(|_| 10.0), 1000).unwrap();
     assert_eq!(moved.and_then(|it| it.planned.prediction.last_epoch_with_room), None);

@@ -4,6 +4,7 @@
 //! nothing about saving, so a run on real machines goes on without it.
 
 mod checks;
+mod counting;
 mod give_back;
 mod ids;
 mod initial;
@@ -80,7 +81,7 @@ impl User<'_> {
         &self,
         location: &str,
         seen: &Dataset,
-        launcher: stratum_job::Launcher,
+        job: Option<&stratum_job::Job>,
         machines_have_tiles: bool,
     ) -> anyhow::Result<Option<stratum_supply::Genuine>> {
         let (began, told) = (std::time::Instant::now(), std::sync::Once::new());
@@ -93,10 +94,10 @@ impl User<'_> {
             anyhow::ensure!(!self.has_interrupted(), "interrupted while the dataset was being checked");
             Ok(())
         };
-        let checked = match launcher {
-            // Its machines read the folder in place, and between them all of it.
-            stratum_job::Launcher::Local => stratum_supply::check_genuine(location, &go_on),
-            _ => stratum_supply::check_for_fetching(location, &go_on),
+        let checked = match job.filter(|job| job.cluster.launcher != stratum_job::Launcher::Local) {
+            // Emulated machines read the folder in place, and between them all of it.
+            None => stratum_supply::check_genuine(location, &go_on),
+            Some(job) => stratum_supply::check_for_fetching(location, counting::need_to_plan(job), &go_on),
         };
         let Some(damage) = checked.as_ref().err().filter(|it| it.is::<stratum_base::Corrupt>()) else {
             let checked = checked?;

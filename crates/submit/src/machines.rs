@@ -12,11 +12,11 @@ use stratum_cluster::events::Event;
 use stratum_cluster::net::{Directory, Query};
 use stratum_cluster::process::host_name;
 use stratum_cluster::run_folder::{CREDENTIALS, RunFolder};
-use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher};
 use stratum_planner::{Prediction, Resources};
 use stratum_protocol::{Goal, Machine, Phase, listed};
 
+use crate::counting::ClusterGraph;
 use crate::probe::probe;
 use crate::session::Session;
 use crate::split::Split;
@@ -24,7 +24,7 @@ use crate::split::Split;
 /// Plans `subject` for `resources`.
 pub fn plan(
     subject: &Subject,
-    dataset: &Dataset,
+    dataset: &dyn stratum_planner::Graph,
     resources: Resources,
     goal: Goal,
 ) -> Result<(Assignment, Prediction)> {
@@ -185,7 +185,7 @@ impl Session<'_> {
     pub fn unless_outgrown(
         &mut self,
         theirs: Assignment,
-        dataset: &Arc<Dataset>,
+        dataset: &Arc<ClusterGraph>,
     ) -> Result<Option<Assignment>> {
         if theirs.subject.arithmetic.as_ref().is_some_and(Arithmetic::is_ours) {
             return Ok(Some(theirs));
@@ -193,7 +193,7 @@ impl Session<'_> {
         let dataset = dataset.clone();
         let kept = self.meanwhile(move || {
             let Assignment { subject: Subject { job, model, .. }, resources, plan, .. } = &theirs;
-            Ok(stratum_planner::has_the_memory(job, model, &dataset, resources, plan)?.then_some(theirs))
+            Ok(stratum_planner::has_the_memory(job, model, &*dataset, resources, plan)?.then_some(theirs))
         })?;
         if kept.is_none() {
             self.user.note(
@@ -208,12 +208,12 @@ impl Session<'_> {
         &mut self,
         mut theirs: Assignment,
         subject: &Subject,
-        dataset: &Arc<Dataset>,
+        dataset: &Arc<ClusterGraph>,
     ) -> Result<Option<Assignment>> {
         if stratum_planner::may_need_more_disk(&subject.job, &theirs.subject.job) {
             let (Subject { job, model, .. }, dataset) = (subject.clone(), dataset.clone());
             let (resources, plan) = (theirs.resources.clone(), theirs.plan.clone());
-            let refit = move || stratum_planner::refit(&job, &model, &dataset, &resources, &plan);
+            let refit = move || stratum_planner::refit(&job, &model, &*dataset, &resources, &plan);
             let Some(planned) = self.meanwhile(refit)? else { return Ok(None) };
             planned.prediction.disk_warnings().iter().for_each(|warning| self.user.warn(warning));
             let new = Assignment::new(subject.clone(), &planned, theirs.resources.clone(), Goal::Rest).spec;

@@ -18,7 +18,6 @@ use stratum_cluster::run_folder::{ASSIGNMENT, RunFolder};
 use stratum_job::{Job, Launcher};
 use stratum_protocol::monitor::Event;
 use stratum_protocol::{Cause, Goal, Machine};
-use stratum_supply::Need;
 
 use crate::User;
 use crate::machines::emulated_machines;
@@ -121,7 +120,7 @@ fn find_dataset(
         None if job.cluster.launcher == Launcher::Local => job.dataset.clone(),
         None => return Ok(job.dataset.clone()),
     };
-    match stratum_supply::open_while(&location, Need::Structure, go_on) {
+    match stratum_supply::open_while(&location, super::counting::need_to_plan(job), go_on) {
         Ok(found) if found.meta().trains_like(dataset) => Ok(location),
         Ok(_) => {
             bad_input!(

@@ -63,7 +63,7 @@ pub fn open_dataset(run: &Path, given: Option<String>) -> Result<(Dataset, strat
 pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Result<Epoch> {
     let Question { epoch, embeddings, dataset, new_graph, signature } = question;
     if let Some(location) = new_graph {
-        user.check_dataset(&location, &user.open(&location, Need::Tiles(&[], 0))?, Launcher::Local, false)?;
+        user.check_dataset(&location, &user.open(&location, Need::Tiles(&[], 0))?, None, false)?;
         return predict_on(location, signature.as_deref(), run, epoch, embeddings, out, user);
     }
     let (folder, assignment) = find_run(run, dataset, &|| user.go_on())?;
@@ -74,12 +74,8 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
     // Real machines that have their tiles need no dataset to be there, nor a cache of it here.
     let (found, mut checked) = (user.try_open(&job.dataset, Need::Tiles(&[], 0))?, None);
     if let Some(found) = found.filter(|it| it.meta().trains_like(&assignment.subject.dataset)) {
-        checked = user.check_dataset(
-            &job.dataset,
-            &found,
-            job.cluster.launcher,
-            job.cluster.launcher != Launcher::Local,
-        )?;
+        checked =
+            user.check_dataset(&job.dataset, &found, Some(&job), job.cluster.launcher != Launcher::Local)?;
     }
     if sbatch::is_needed(&job.cluster) {
         return sbatch::predict(&job, &folder, epoch, embeddings, out, user).map(|()| epoch);

@@ -17,15 +17,14 @@ use stratum_cluster::assignment::{Assignment, Subject};
 use stratum_cluster::run_folder::SLURM;
 use stratum_cluster::verdicts::Recomputed;
 use stratum_cluster::{disk, events};
-use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher, PlanSpec, Stash};
 use stratum_model::shard::Snapshot;
 use stratum_node::control::Task;
 use stratum_protocol::{Epoch, Goal, Record};
-use stratum_supply::Need;
 
 use crate::User;
 use crate::checks::{Agenda, Checks};
+use crate::counting::{ClusterGraph, need_to_plan};
 use crate::machines::plan;
 use crate::pass::{borrow_machines, find_run};
 use crate::sbatch;
@@ -60,7 +59,7 @@ pub fn recompute(
         return folder.read(&verdict_file)?.context("the Slurm job left no result");
     }
     let _lock = folder.lock().context("to recompute epochs while a run trains, set `recompute_every`")?;
-    let dataset = Arc::new(user.open(&job.dataset, Need::Structure)?);
+    let dataset = user.open(&job.dataset, need_to_plan(&job))?;
     if !dataset.meta().trains_like(&assignment.subject.dataset) {
         bad_input!(
             "{} is not the dataset that the run was trained on; name that with --dataset",
@@ -70,10 +69,11 @@ pub fn recompute(
     let checked = user.check_dataset(
         &job.dataset,
         &dataset,
-        job.cluster.launcher,
+        Some(&job),
         job.cluster.launcher != stratum_job::Launcher::Local,
     )?;
     let (mut session, assignment) = borrow_machines(folder, assignment, checked, user)?;
+    let dataset = session.graph(&assignment.subject.job, dataset);
     let other = match pins {
         Some(pins) => on_next_machines(&assignment, &dataset, pins)?,
         None => another_plan(std::slice::from_ref(&assignment), &dataset)?,
@@ -112,7 +112,7 @@ fn recomputable(run: &Path, epoch: Epoch) -> Result<Record> {
 impl Session<'_> {
     /// `recompute_every`: pauses the run, and trains the epochs that are due again, until one is wrong. Whatever
     /// comes of it, the machines may be left on an errand.
-    pub fn pause_to_recompute(&mut self, checks: &mut Checks, dataset: &Arc<Dataset>) -> Result<()> {
+    pub fn pause_to_recompute(&mut self, checks: &mut Checks, dataset: &Arc<ClusterGraph>) -> Result<()> {
         let original = self.as_placed();
         // Planning may take minutes, in which the run trains on.
         let other = self.plan_another(vec![original.clone()], dataset)?;
@@ -166,7 +166,7 @@ impl Session<'_> {
         self.record(&events::Event::NotRecomputed { epoch, reason });
     }
 
-    fn plan_another(&mut self, used: Vec<Assignment>, dataset: &Arc<Dataset>) -> Result<Assignment> {
+    fn plan_another(&mut self, used: Vec<Assignment>, dataset: &Arc<ClusterGraph>) -> Result<Assignment> {
         let dataset = dataset.clone();
         self.meanwhile(move || another_plan(&used, &dataset))
     }
@@ -177,7 +177,7 @@ impl Session<'_> {
     fn recompute(
         &mut self,
         original: &Assignment,
-        dataset: &Arc<Dataset>,
+        dataset: &Arc<ClusterGraph>,
         record: &Record,
         mut other: Assignment,
     ) -> Result<Recomputed> {
@@ -235,7 +235,7 @@ impl Session<'_> {
 ///
 /// Other partitions share the least with it. But a job may fit in one way only, and then every node is at least on
 /// another machine.
-fn another_plan(used: &[Assignment], dataset: &Dataset) -> Result<Assignment> {
+fn another_plan(used: &[Assignment], dataset: &ClusterGraph) -> Result<Assignment> {
     let original = &used[0];
     let (partitions, stages) = (original.plan.partitions(), original.plan.stages());
     let grid = |partitions, stages| PlanSpec { partitions: Some(partitions), stages, ..PlanSpec::default() };
@@ -263,7 +263,7 @@ fn another_plan(used: &[Assignment], dataset: &Dataset) -> Result<Assignment> {
 }
 
 /// Plans with `pins`, and with each machine in the place of the one before it, whose spare tiles it has.
-fn on_next_machines(original: &Assignment, dataset: &Dataset, pins: PlanSpec) -> Result<Assignment> {
+fn on_next_machines(original: &Assignment, dataset: &ClusterGraph, pins: PlanSpec) -> Result<Assignment> {
     let (job, mut resources) =
         (Job { plan: pins, ..original.subject.job.clone() }, original.resources.clone());
     resources.machines.rotate_left(1);

@@ -13,12 +13,12 @@ use anyhow::Result;
 use stratum_base::timeouts::SHRINK_PATIENCE;
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::net::{Client, Usage};
-use stratum_graph::Dataset;
 use stratum_plan::Cell;
 use stratum_planner::{Due, Findings, Former, Measured, Move, Prediction, Reviews, Running, Spent, Witness};
 use stratum_protocol::monitor::{Event, Monitor};
 use stratum_protocol::{Epoch, Machine};
 
+use crate::counting::ClusterGraph;
 use crate::newcomers::Newcomers;
 use crate::probe::probe;
 use crate::session::Session;
@@ -73,7 +73,7 @@ struct Training {
 
 /// Watches one run for reasons to plan again.
 pub struct Replanner {
-    dataset: Arc<Dataset>,
+    dataset: Arc<ClusterGraph>,
     client: Arc<Client>,
     reviews: Reviews,
     review: Review,
@@ -92,7 +92,7 @@ pub struct Replanner {
 }
 
 impl Replanner {
-    pub fn new(dataset: Arc<Dataset>, client: Arc<Client>) -> Self {
+    pub fn new(dataset: Arc<ClusterGraph>, client: Arc<Client>) -> Self {
         let (reviews, review, watch, resumed, newcomers, replaced, broken_promise) = Default::default();
         let (search, last_complaint) = Default::default();
         Self {
@@ -389,7 +389,7 @@ impl Witness for Scout<'_> {
 
 fn review(
     running: &Assignment,
-    dataset: &Dataset,
+    dataset: &ClusterGraph,
     epochs_left: u64,
     findings: &Findings,
     scout: &mut Scout,

@@ -50,11 +50,13 @@ use crate::{News, User};
 
 /// What agents may ask the submitter for.
 #[derive(Default)]
-struct Offer {
+pub(crate) struct Offer {
     assignment: Option<Arc<Assignment>>,
     initial: Option<Arc<InitialShard>>,
     estate: Arc<Estate>,
-    directory: Directory,
+    pub directory: Directory,
+    /// As JSON, for as long as each is being counted.
+    pub splits: Vec<std::sync::Weak<[u8]>>,
 }
 
 pub struct Session<'a> {
@@ -115,7 +117,7 @@ pub struct Session<'a> {
     agents_last: bool,
     credentials: Credentials,
     ports: Option<Ports>,
-    offer: Arc<Mutex<Offer>>,
+    pub(crate) offer: Arc<Mutex<Offer>>,
     launch: Option<Launch>,
     sender: Sender,
     recall: Recall,
@@ -743,6 +745,9 @@ fn answer(offer: &Mutex<Offer>, dataset: &Source, query: Query) -> io::Result<An
     match query {
         Query::Assignment => json_answer(&offer.assignment),
         Query::Directory => json_answer(&offer.directory),
+        Query::Partitioning(number) => Ok(Box::new(Cursor::new(
+            offer.splits.get(number).and_then(|it| it.upgrade()).ok_or(ErrorKind::NotFound)?,
+        ))),
         Query::Epoch(wanted) => {
             let initial = offer.initial.clone().filter(|_| InitialShard::has(wanted));
             let estate = offer.estate.clone();

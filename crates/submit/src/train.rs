@@ -16,7 +16,6 @@ use stratum_cluster::process::give_back_memory;
 use stratum_cluster::run_folder::{
     ASSIGNMENT, DATASET, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder, SALVAGED, SLURM,
 };
-use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher};
 use stratum_launcher::check_open_files;
 use stratum_launcher::machines_with_spares;
@@ -24,9 +23,9 @@ use stratum_launcher::queue::held_by_slurm;
 use stratum_planner::{Prediction, Resources};
 use stratum_protocol::monitor::{Event, Told};
 use stratum_protocol::{Cause, CommitLog, Epoch, Phase, Stall, Time};
-use stratum_supply::Need;
 
 use crate::checks::Checks;
+use crate::counting::{ClusterGraph, need_to_plan};
 use crate::give_back::leave_earlier_machines;
 use crate::machines::{check_machines, emulated_machines, plan};
 use crate::names::{check_names, record_names};
@@ -63,7 +62,7 @@ fn train_under(
     user: &User,
 ) -> Result<CommitLog> {
     watchdog.log_for(Some(job).filter(|_| !sbatch::is_needed(&job.cluster)));
-    let dataset = user.open(&job.dataset, Need::Structure)?;
+    let dataset = user.open(&job.dataset, need_to_plan(job))?;
     dataset.check_seal(job.dataset_seal.as_deref(), &job.dataset)?;
     let mut subject = Subject::new(job, dataset.meta())?;
     let folder = RunFolder(job.run.clone());
@@ -77,7 +76,7 @@ fn train_under(
         subject.keep_record_of_import(&earlier.subject);
     }
     let is_under_way = job.cluster.launcher != Launcher::Local && folder.path(ASSIGNMENT).exists();
-    let check_dataset = || user.check_dataset(&job.dataset, &dataset, job.cluster.launcher, is_under_way);
+    let check_dataset = || user.check_dataset(&job.dataset, &dataset, Some(job), is_under_way);
     let may_have_a_batch_job = sbatch::is_needed(&job.cluster) && folder.path(SLURM).exists();
     let genuine = if may_have_a_batch_job { None } else { check_dataset()? };
     recovery.from.take().map_or(Ok(()), |old| go_on_from(&old, watchdog, &folder, &mut subject, user))?;
@@ -132,7 +131,8 @@ fn train_under(
     let is_new = earlier.is_none_or(|earlier| earlier.subject.job.training.recompute_every != every);
     let (checked, inherited) = (state.checked(), subject.inherited_epoch());
     let checks = Checks::new(every, is_new, checked.max(inherited), log.state().told.epoch.max(inherited));
-    let (mut session, dataset) = (Session::open(job, genuine, folder, user)?, Arc::new(dataset));
+    let mut session = Session::open(job, genuine, folder, user)?;
+    let dataset = session.graph(job, dataset);
     (session.log, session.watchdog) = (Some(log), watchdog.clone());
     session.losses.knows_latest = knows_latest;
     session.given_up.clone_from(&recovery.gone);
@@ -222,7 +222,7 @@ fn claim(watchdog: &Watchdog, folder: &RunFolder, subject: &Subject) -> Result<(
 
 struct Run<'a> {
     session: Session<'a>,
-    dataset: Arc<Dataset>,
+    dataset: Arc<ClusterGraph>,
     replanner: Replanner,
     checks: Checks,
 }
@@ -305,7 +305,7 @@ impl Run<'_> {
             Some(theirs) => (theirs, None),
             None => {
                 let resources = self.session.measure_machines(&subject.job)?;
-                plan(subject, &self.dataset, resources, goal)
+                plan(subject, &*self.dataset, resources, goal)
                     .map(|(new, prediction)| (new, Some(prediction)))?
             }
         };

@@ -1,6 +1,7 @@
 //! One machine's partial copy: filling it, repairing it, serving it and clearing it out.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -8,12 +9,16 @@ use std::time::Instant;
 
 use anyhow::{Result, anyhow};
 use stratum_base::{Partition, TileId, lock};
-use stratum_graph::Dataset;
-use stratum_graph::partial::{Origin, Part, PartialCopy, batches};
+use stratum_graph::partial::{Origin, Part, PartialCopy, batches, fetch_lists};
+use stratum_graph::{Dataset, Digests, TileEdges};
 
 use crate::genuine::check_unless_marked;
+use crate::parallel::{FETCHERS, InFlight, in_parallel};
 use crate::request::{Fetcher, Supplier, Wanted};
 use crate::{Request, Shares, Sources, Unavailable};
+
+/// Edges are streamed in runs of tiles of about this size.
+const RUN_BYTES: u64 = 4 << 20;
 
 /// A machine's cache of the dataset. All its threads share one.
 #[derive(Debug)]
@@ -24,8 +29,10 @@ pub struct TileCache {
     copy: Mutex<Option<Arc<PartialCopy>>>,
     /// Held while tiles are filled for nodes. It has the latest check of each partition.
     filled: Mutex<HashMap<Partition, Check>>,
-    /// Held while a source is asked, so that nothing is asked for twice. No other lock is taken under it.
-    at_source: Mutex<()>,
+    /// One that has a batch in flight takes no lock but the next.
+    at_source: InFlight,
+    /// Held while lost digests are fetched.
+    for_digests: Mutex<()>,
     /// The stamp with which a folder that is read in place has last passed.
     passed: Mutex<String>,
 }
@@ -55,8 +62,8 @@ impl TileCache {
     ///
     /// Of what it finds in `folder`, it uses only what a cache with the same `secret` has put there.
     pub fn new(machine: &str, folder: PathBuf, secret: [u8; 32]) -> Self {
-        let (copy, filled, at_source, passed) = Default::default();
-        Self { machine: machine.to_owned(), folder, secret, copy, filled, at_source, passed }
+        let (copy, filled, at_source, for_digests, passed) = Default::default();
+        Self { machine: machine.to_owned(), folder, secret, copy, filled, at_source, for_digests, passed }
     }
 
     /// The disk that the cache takes now.
@@ -79,7 +86,7 @@ impl TileCache {
         let copy = self.reopen(&fetcher)?;
         let meta = copy.dataset().meta();
         self.fetch_tiles(&copy, &fetcher, shares, tiles)?;
-        self.fetch(&copy, &fetcher, &shares.holders[0][0], Part::ranking(meta, shares.hubs).collect())?;
+        self.fetch(&copy, &fetcher, &[(&shares.holders[0][0], Part::ranking(meta, shares.hubs).collect())])?;
         let mirrors = [&copy.hubs_next_to(tiles, shares.hub_degree)?[..], &key.2].concat();
         self.fetch_all(
             &copy,
@@ -219,14 +226,26 @@ impl TileCache {
         let mut groups = shares.by_seeder(parts);
         let own = groups.partition_point(|&(seeder, _)| seeder < self.machine.as_str());
         groups.rotate_left(own);
-        groups.into_iter().try_for_each(|(seeder, parts)| self.fetch(copy, fetcher, seeder, parts))
+        self.fetch(copy, fetcher, &groups)
     }
 
-    fn fetch(&self, copy: &PartialCopy, fetcher: &Fetcher, seeder: &str, parts: Vec<Part>) -> Result<()> {
-        let seeder = (seeder != self.machine).then(|| Supplier::Seeder(seeder.to_owned()));
-        batches(copy.dataset(), &copy.missing(parts)).try_for_each(|batch| {
-            let suppliers = seeder.iter().cloned().chain(Supplier::WHOLE).chain(fetcher.holders());
-            self.fetch_batch(copy, fetcher, batch, suppliers)
+    /// Fetches what is missing of each seeder's parts.
+    fn fetch(&self, copy: &PartialCopy, fetcher: &Fetcher, groups: &[(&str, Vec<Part>)]) -> Result<()> {
+        let all = groups
+            .iter()
+            .flat_map(|(seeder, parts)| batches(copy.dataset(), parts).map(move |it| (*seeder, it)));
+        in_parallel(&Vec::from_iter(all), |&(seeder, batch)| {
+            let missing = copy.missing(batch.iter().cloned());
+            if missing.is_empty() {
+                return Ok(());
+            }
+            let seeder = (seeder != self.machine).then(|| Supplier::Seeder(seeder.to_owned()));
+            self.fetch_batch(
+                copy,
+                fetcher,
+                &missing,
+                seeder.into_iter().chain(Supplier::WHOLE).chain(fetcher.holders()),
+            )
         })
     }
 
@@ -241,13 +260,81 @@ impl TileCache {
             if !Supplier::WHOLE.contains(supplier) {
                 return copy.fetch(batch, origin);
             }
-            let _alone = lock(&self.at_source);
-            let missing = copy.missing(batch.iter().cloned());
-            if missing.is_empty() {
-                return Ok(());
+            // All machines share the submitter's link and its open files.
+            let most = if *supplier == Supplier::Submitter { 1 } else { FETCHERS };
+            self.at_source.alone(batch, most, || {
+                let missing = copy.missing(batch.iter().cloned());
+                if missing.is_empty() {
+                    return Ok(());
+                }
+                copy.fetch(&missing, &self.digests(copy, fetcher)?.guard(origin))
+            })
+        })
+    }
+
+    /// The copy's digests, which are fetched again if they are lost.
+    fn digests<'c>(&self, copy: &'c PartialCopy, fetcher: &Fetcher) -> Result<&'c Digests> {
+        let _alone = lock(&self.for_digests);
+        copy.digests().map_or_else(|| copy.keep_digests(fetcher.digests(&self.scratch())?), Ok)
+    }
+
+    /// Prepares to read edges that are not kept. The dataset's copy then knows the hubs above `hub_degree`.
+    pub fn stream<'a>(&self, sources: Sources<'a>, hub_degree: u64) -> Result<EdgeStream<'a>> {
+        let fetcher = Fetcher::new(sources);
+        let copy = self.open(&fetcher)?;
+        let (dataset, mut ranks) = (copy.dataset(), 1024);
+        self.digests(&copy, &fetcher)?;
+        loop {
+            self.fetch(&copy, &fetcher, &[(&self.machine, Part::ranking(dataset.meta(), ranks).collect())])?;
+            if ranks >= dataset.meta().vertices || dataset.degree_at_rank(ranks as u32)? <= hub_degree {
+                return Ok(EdgeStream { copy, fetcher });
             }
-            let lost = || copy.keep_digests(fetcher.digests(&self.scratch())?);
-            copy.fetch(&missing, &copy.digests().map_or_else(lost, Ok)?.guard(origin))
+            ranks *= 2;
+        }
+    }
+}
+
+/// Edges that come from the source, are held to its fingerprint, and take no disk.
+pub struct EdgeStream<'a> {
+    copy: Arc<PartialCopy>,
+    fetcher: Fetcher<'a>,
+}
+
+impl EdgeStream<'_> {
+    /// The machine's copy.
+    pub fn dataset(&self) -> &Dataset {
+        self.copy.dataset()
+    }
+
+    /// Calls `work` on several threads with runs of the `tiles`, and with each one's lists in every stored direction.
+    pub fn each_run(
+        &self,
+        tiles: Range<u32>,
+        work: impl Fn(Range<u32>, &[TileEdges]) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let (dataset, digests) = (self.dataset(), self.copy.digests().expect("they have been fetched"));
+        let (mut runs, mut bytes) = (Vec::<Range<u32>>::new(), 0);
+        for tile in tiles {
+            let more = Part::edges(dataset.meta(), TileId(tile)).map(|part| part.bytes(dataset)).sum::<u64>();
+            match runs.last_mut().filter(|_| bytes + more <= RUN_BYTES) {
+                Some(run) => (run.end, bytes) = (tile + 1, bytes + more),
+                None => {
+                    runs.push(tile..tile + 1);
+                    bytes = more;
+                }
+            }
+        }
+        in_parallel(&runs, |run| {
+            let parts =
+                Vec::from_iter(run.clone().flat_map(|tile| Part::edges(dataset.meta(), TileId(tile))));
+            let mut lists = Vec::new();
+            for batch in batches(dataset, &parts) {
+                lists.extend(
+                    self.fetcher
+                        .first(Supplier::WHOLE, |_, it| fetch_lists(dataset, batch, &digests.guard(it)))?,
+                );
+            }
+            work(run.clone(), &lists)
         })
     }
 }

@@ -13,6 +13,7 @@ use stratum_graph::{Dataset, NAME_FILES, NAME_LIST_FILE, PART_DIGESTS_FILE};
 use crate::bucket::Bucket;
 use crate::drafts::{Entry, remove};
 use crate::genuine::is_checked_by_parts;
+use crate::parallel::FETCHERS;
 use crate::{Genuine, Need};
 
 /// Holds the copy, and the bucket for what the copy lacks, to the fingerprint.
@@ -23,7 +24,7 @@ pub(crate) fn check(bucket: &Bucket, url: &str, go_on: &dyn Fn() -> Result<()>) 
     let digests = match copy.digests() {
         Some(digests) => digests,
         None => {
-            let checked = dataset.check_fingerprint(&CopyFirst(&copy, bucket), url, go_on);
+            let checked = dataset.check_fingerprint_on(FETCHERS, &CopyFirst(&copy, bucket), url, go_on);
             if checked.as_ref().is_err_and(|error| error.is::<BadInput>() || error.is::<Corrupt>()) {
                 entry.discard_draft();
             }
@@ -80,10 +81,12 @@ pub(crate) fn open(bucket: &Bucket, need: Need, go_on: &dyn Fn() -> Result<()>) 
     let is_whole = !matches!(need, Need::Tiles(..));
     let dataset = if is_whole { with_names(bucket, folder)? } else { Dataset::open(folder)? };
 
-    let mut wanted: Vec<Part> = Part::ranking(meta, meta.vertices).filter(|_| is_whole).collect();
+    let mut wanted: Vec<Part> = Part::ranking(meta, meta.vertices).filter(|_| need.has_edges(meta)).collect();
     for tile in (0..meta.tiles()).map(TileId) {
         match need {
-            Need::Structure => wanted.extend(Part::structure(meta, tile)),
+            Need::Structure | Need::StructureBelow(_) => {
+                wanted.extend(Part::structure(meta, tile).filter(|_| need.has_edges(meta)))
+            }
             Need::Everything => wanted.extend(Part::tile(meta, tile)),
             Need::Tiles(tiles, most_bytes) => {
                 if tiles.contains(&tile) && dataset.tile_edge_bytes(tile) <= most_bytes {

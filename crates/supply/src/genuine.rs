@@ -5,15 +5,16 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
-use stratum_base::{is_url, private, progress};
-use stratum_graph::partial::data_files;
+use stratum_base::{TileId, is_url, private, progress};
+use stratum_graph::partial::{Part, batches, data_files};
 use stratum_graph::{DIGESTS_FILE, Dataset, Digests, Meta, Stamp};
 
-use crate::Request;
 use crate::bucket::Bucket;
 use crate::download;
 use crate::drafts::cache_folder;
+use crate::parallel::in_parallel;
 use crate::request::Wanted;
+use crate::{Need, Request};
 
 /// A smaller dataset is read in a moment, so it always is, and nothing is remembered of it.
 const LARGE_BYTES: u64 = 256 << 20;
@@ -58,17 +59,26 @@ pub fn check_genuine(location: &str, go_on: &dyn Fn() -> Result<()>) -> Result<G
     })
 }
 
-/// The check before machines fetch their own parts, which they hold to its digests. No part of a large dataset is read
-/// here, unless it has format 1.
-pub fn check_for_fetching(location: &str, go_on: &dyn Fn() -> Result<()>) -> Result<Genuine> {
+/// The check before machines fetch their own parts, which they hold to its digests. Of a large dataset it reads no more
+/// than the edges, and those only if the command has a `need` for them. One of format 1 is read through.
+pub fn check_for_fetching(location: &str, need: Need, go_on: &dyn Fn() -> Result<()>) -> Result<Genuine> {
     let folder =
         (!is_url(location)).then(|| progress::watched(|| Dataset::open(Path::new(location)))).transpose()?;
-    match folder.filter(|it| is_checked_by_parts(it.meta())) {
-        Some(dataset) => {
-            progress::watched(|| Genuine::new(&dataset, dataset.check_own_part_digests()?, None))
+    let Some(dataset) = &folder.filter(|it| is_checked_by_parts(it.meta())) else {
+        return check_genuine(location, go_on);
+    };
+    progress::watched(|| {
+        let (meta, digests) = (dataset.meta(), dataset.check_own_part_digests()?);
+        if need.has_edges(meta) {
+            let edges = (0..meta.tiles()).flat_map(|tile| Part::edges(meta, TileId(tile)));
+            let parts = Vec::from_iter(edges.chain(Part::ranking(meta, meta.vertices)));
+            for some in Vec::from_iter(batches(dataset, &parts)).chunks(MOST_READERS) {
+                in_parallel(some, |batch| digests.check_parts(dataset, batch, location))?;
+                go_on()?;
+            }
         }
-        None => check_genuine(location, go_on),
-    }
+        Genuine::new(dataset, digests, None)
+    })
 }
 
 /// Whether the digests that import has stored take the place of reading the dataset through.

@@ -15,6 +15,7 @@ mod drafts;
 mod genuine;
 mod location;
 mod objects;
+mod parallel;
 mod profile;
 mod request;
 mod shares;
@@ -26,7 +27,7 @@ use stratum_base::{TileId, is_url};
 use stratum_graph::{Dataset, Meta};
 
 use bucket::Bucket;
-pub use cache::TileCache;
+pub use cache::{EdgeStream, TileCache};
 pub use drafts::release_drafts;
 pub use genuine::{Genuine, Source, check_for_fetching, check_genuine, hold_genuine};
 pub use objects::{Upload, open_tables};
@@ -38,10 +39,23 @@ pub use shares::Shares;
 pub enum Need<'a> {
     /// Edges and vertices, to plan.
     Structure,
+    /// The same, but only the summary of a graph that has one, and has at least so many edges.
+    StructureBelow(u64),
     /// Features and labels too.
     Everything,
     /// Only those of these tiles whose edges take at most so many bytes, and no names.
     Tiles(&'a [TileId], u64),
+}
+
+impl Need<'_> {
+    /// Whether it takes in all the edges of such a dataset.
+    pub fn has_edges(self, meta: &Meta) -> bool {
+        match self {
+            Self::Structure | Self::Everything => true,
+            Self::StructureBelow(edges) => meta.edges < edges || meta.summary.is_none(),
+            Self::Tiles(..) => false,
+        }
+    }
 }
 
 /// What a dataset says of itself. Nothing else of a remote one is read.

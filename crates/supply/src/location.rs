@@ -1,8 +1,7 @@
 //! The job's `dataset` as one machine reads it: a bucket or a path, either of which may hang.
 
-use std::cell::OnceCell;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -18,7 +17,7 @@ pub(crate) struct Location {
     origin: Arc<dyn Origin + Send + Sync>,
     patience: Duration,
     /// The copy that is being filled, for calls that may outlive their caller.
-    copy: OnceCell<Arc<Dataset>>,
+    copy: OnceLock<Arc<Dataset>>,
 }
 
 impl Location {
@@ -31,7 +30,7 @@ impl Location {
             // The path is the submitter's. On this machine another user may have put something else there.
             Ok(Arc::new(Dataset::open_not_planted(Path::new(&location))?))
         };
-        Ok(Self { origin: unless_hung(patience, open)??, patience, copy: OnceCell::new() })
+        Ok(Self { origin: unless_hung(patience, open)??, patience, copy: OnceLock::new() })
     }
 }
 

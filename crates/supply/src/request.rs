@@ -1,13 +1,14 @@
 //! What machines ask each other for, and whom they ask in turn.
 
-use std::cell::{OnceCell, RefCell};
 use std::collections::VecDeque;
 use std::fs;
 use std::path::Path;
+use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
+use stratum_base::lock;
 use stratum_base::timeouts::{LAST_SUPPLIER, LATE};
 use stratum_graph::partial::{Origin, Part, PartialCopy, Unwritable};
 use stratum_graph::{DIGESTS_FILE, Dataset, Digests};
@@ -134,9 +135,9 @@ enum Turn {
 pub(crate) struct Fetcher<'a> {
     pub sources: Sources<'a>,
     /// The location is soon given up while there are others to ask, and waited for once it is asked last.
-    hasty: OnceCell<Result<Location>>,
-    patient: OnceCell<Result<Location>>,
-    slow: RefCell<Vec<String>>,
+    hasty: OnceLock<Result<Location>>,
+    patient: OnceLock<Result<Location>>,
+    slow: Mutex<Vec<String>>,
 }
 
 impl<'a> Fetcher<'a> {
@@ -166,7 +167,8 @@ impl<'a> Fetcher<'a> {
         });
         let mut suppliers = VecDeque::from(suppliers);
         while let Some(supplier) = &suppliers.pop_front() {
-            let started = Instant::now();
+            // Another thread may find it slow meanwhile.
+            let (started, was_slow) = (Instant::now(), self.is_slow(supplier));
             let outcome = match supplier {
                 Supplier::Location => self.location().and_then(|origin| attempt(supplier, origin)),
                 _ => attempt(supplier, &Remote { sources: self.sources, supplier }),
@@ -177,9 +179,9 @@ impl<'a> Fetcher<'a> {
                 Err(error) if error.is::<Unwritable>() => return Err(error),
                 Err(error) => failures.push(format!("{}: {error:#}", supplier.name())),
             }
-            if started.elapsed() > SLOW_FAILURE && !self.is_slow(supplier) {
+            if started.elapsed() > SLOW_FAILURE && !was_slow {
                 suppliers.extend((*supplier == Supplier::Location).then_some(Supplier::Location));
-                self.slow.borrow_mut().push(supplier.name().to_owned());
+                lock(&self.slow).push(supplier.name().to_owned());
             }
         }
         failures.truncate(4);
@@ -204,7 +206,7 @@ impl<'a> Fetcher<'a> {
     }
 
     fn is_slow(&self, supplier: &Supplier) -> bool {
-        self.slow.borrow().iter().any(|name| name == supplier.name())
+        lock(&self.slow).iter().any(|name| name == supplier.name())
     }
 
     fn location(&self) -> Result<&Location> {

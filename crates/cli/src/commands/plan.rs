@@ -73,6 +73,7 @@ impl Imagined {
 
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
+    stratum_planner::refuse_without_memory();
     let job = Job::load(&args.job)?;
     job.cluster.machines.map_or(Ok(()), |machines| check_machines(&job, machines as usize))?;
     let prediction = match args.graph.description() {
@@ -83,7 +84,8 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn with_data(job: &Job) -> Result<Prediction> {
-    let dataset = stratum_supply::open(&job.dataset, Need::Structure)?;
+    let need = Need::StructureBelow(job.edges_for_machines());
+    let dataset = stratum_supply::open(&job.dataset, need)?;
     dataset.check_seal(job.dataset_seal.as_deref(), &job.dataset)?;
     let model = Model::for_job(job, dataset.meta())?;
     let run_disk = RunFolder(job.run.clone()).disk(job.cluster.launcher)?;
@@ -93,6 +95,12 @@ fn with_data(job: &Job) -> Result<Prediction> {
         say("The machines are taken to be like this one, except where [cluster] says otherwise.");
         Resources { run_disk: Some(run_disk), ..Resources::imagined(job, Hardware::probe(&job.run)?) }
     };
+    if !need.has_edges(dataset.meta()) {
+        say(
+            "This is estimated from the dataset's summary. `stratum train` has its machines count every edge first.",
+        );
+        return stratum_planner::estimate(job, &model, &dataset, &resources);
+    }
     Ok(stratum_planner::plan(job, &model, &dataset, &resources)?.prediction)
 }
 

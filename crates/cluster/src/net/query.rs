@@ -48,6 +48,10 @@ pub enum Query {
     Epoch(Wanted),
     /// A piece of the dataset.
     Tiles(stratum_supply::Request),
+    /// What some tiles add to a plan's counts.
+    Count(CountTask),
+    /// The [`Partitioning`](stratum_planner::Partitioning) that the submitter is having counted under this number.
+    Partitioning(usize),
     /// A node's predictions. Nodes that compute none answer with no bytes.
     Predictions(NodeId),
     /// The nodes' spans, as lines of Chrome trace events.
@@ -61,6 +65,19 @@ pub enum Query {
     /// A query that only this machine may answer. All agents show the same certificate, so nothing else proves
     /// whom a connection has reached.
     To(Machine, Box<Query>),
+}
+
+/// One machine's share of counting a plan's edges.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountTask {
+    /// The job's `dataset`. The machine may have no job yet.
+    pub location: String,
+    /// The dataset's fingerprint.
+    pub fingerprint: String,
+    /// The number for [`Query::Partitioning`], whose answer is too large for a query.
+    pub split: usize,
+    /// The tiles to count.
+    pub tiles: std::ops::Range<u32>,
 }
 
 impl Query {

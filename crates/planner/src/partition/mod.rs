@@ -87,6 +87,11 @@ impl Tiles {
         }
     }
 
+    /// Whether they are in groups. Partitions are then so large that runs of the order cut hardly more than the best deal.
+    pub fn are_many(&self) -> bool {
+        self.tiles_a_group > 1
+    }
+
     /// As [`split`].
     pub fn split(&self, shares: &[f64]) -> Vec<Partition> {
         self.by_tile(&split(&self.groups, shares))

@@ -12,7 +12,7 @@ use std::cmp::Ordering;
 
 use anyhow::Result;
 use stratum_base::TileId;
-use stratum_graph::{Dataset, Direction};
+use stratum_graph::Direction;
 use stratum_job::{Job, PlanSpec};
 use stratum_model::Model;
 use stratum_plan::Plan;
@@ -58,7 +58,7 @@ pub struct Running<'a> {
     /// Its model.
     pub model: &'a Model,
     /// Its dataset.
-    pub dataset: &'a Dataset,
+    pub dataset: &'a dyn crate::Graph,
     /// The plan that it follows.
     pub plan: &'a Plan,
     /// What that was made for.
@@ -555,6 +555,7 @@ impl Choice<'_> {
             partition * plan.stages() as usize..(partition + 1) * plan.stages() as usize
         };
         let mut seconds = vec![0.0; self.offered.machines.len()];
+        let dataset = dataset.dataset();
         let tile_bytes = (4 * dataset.meta().tile_rows * dataset.meta().features) as u64;
         for ((tile, was), is) in (0..).map(TileId).zip(&plan.owners).zip(&new.owners) {
             let edges = dataset.tile_edge_count(tile, Direction::In);

@@ -11,9 +11,8 @@ pub(crate) const SAVED_BITS: f64 = 3.7;
 pub(crate) const MOST_SAVED_SHARE: f64 = 0.5;
 
 /// It is tried only if links take this many times as long as the usual machine's cores. It costs the cores about as
-/// much as a virtual network would have taken for the bytes that it saves, and the slowest machine has none to spare
-/// (journal/separate-machines.md).
-pub(crate) const LINK_BOUND: f64 = 2.5;
+/// much as a virtual network would have taken for the bytes that it saves.
+pub(crate) const LINK_BOUND: f64 = 1.0;
 
 /// Whether a layout has it, and for how many sums.
 #[derive(Clone, Copy, PartialEq)]

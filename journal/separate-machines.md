@@ -1,7 +1,7 @@
 # Why separate machines' links and cores idle together
 
-**Decision.** The slowest machine sets the pace, and what it lacks is cores. Three things follow. Up to 4 MiB may wait on a link from another computer, in place of 1.
-Delta coding is tried only where links take 2.5 times as long as cores. And a small partition's rounds are spread among the others'.
+**Decision.** The slowest machine sets the pace, and what it lacks is cores. Two things follow. Up to 4 MiB may wait on a link from another computer, in place of 1.
+And a small partition's rounds are spread among the others'. The main job is about 1.2 times as fast as at 075f0b3, in two turns, where the aim was 1.6.
 
 A trial build changed its settings from one exchange to the next, on 11 virtual machines of 4 cores, with GCNII of 4 or 8 layers on the stand-in as 11 x 1. Bare TCP carried 170 to 300 MB/s.
 Each row is one change by itself, with its standard error where there were enough exchanges to tell.
@@ -42,6 +42,22 @@ One run of 4 layers, with 792 ms from one exchange to the next. Bare TCP would h
 
 A small partition has rounds as large as any other's, and fewer. With 8 layers, a machine that had been given 0.7 of a partition was waited for most, and yet slept for 130 ms at the end of each exchange,
 where the others slept for 30. Frames are now ordered by the share of their receiver's rounds that is done. That is kept on this reasoning alone.
+
+## The main job
+
+Two turns of `benchmarks/across_machines.py` on the same 11 machines, in float32, with one timed epoch each. All gave the same hashes. These builds lack the second round's work on gathers and passes.
+
+| | plan | promised, s | epochs 2 and 4, s | GB between machines | the mean link, MB/s | bare TCP before and after each |
+|---|---|---|---|---|---|---|
+| 075f0b3 | 10 x 4, one small partition | 61.7 | 67.6, 68.1 | 138, 128 | 205, 188 | 198, 154; 163, 227 |
+| 7d8aea76, resumed by 2c4837e6 | 11 x 4, one small partition, delta-coded | 47.0 | 55.5, 57.3 | 116, 109 | 191, 174 | 187, 199; 155, 190 |
+| 2c4837e6 with `delta_coding = false` | 11 x 4, even | 52.3 | 83.6, 48.5 | 146, 135 | 159, 253 | 317, 201; 199, 277 |
+
+In five of the six the mean link carried what bare TCP did, so on such a day only fewer bytes gain anything. The planner was 15% and 18% short for its own choice, but no probe of a second can foresee the last row.
+Hand-offs fell from 0.7 or 0.8 s to 0.13.
+
+**Wrong guess: delta coding does not pay on these machines.** After the trials with 8 layers, 401de0d3 tried it only where links take 2.5 times as long as cores. But the main job's coded plan sent a fifth fewer
+bytes than the uncoded one, and was faster on average, so that was taken back. The two plans also differ in sizes and mirrors, so the question is still open.
 
 ## Trials that misled
 

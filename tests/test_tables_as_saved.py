@@ -81,7 +81,7 @@ def clean(lab):
 
 
 def test_a_clean_table_keeps_its_fingerprint(clean):
-    assert clean[0] == "a977642dc5d6bf38772e7ac907023ded0da97b597d10533660f8c161ca833c27"
+    assert clean[0] == "4520a379263bc2235f7c346044cd60f8653eb4158308adcb18d70b9595cd7ffe"
 
 
 LAYOUTS = {

@@ -24,6 +24,13 @@ use crate::assignment::{Assignment, Subject};
 use crate::process::OWN_PROGRAM;
 
 const VERTICES: u32 = 96;
+/// The weights depend on the order of the vertices, and runs have recorded their trials with this one.
+const ORDER: [u32; VERTICES as usize] = [
+    23, 58, 50, 63, 13, 84, 53, 37, 77, 60, 68, 93, 76, 12, 29, 20, 85, 92, 4, 18, 69, 52, 21, 44, 61, 36, 5,
+    45, 28, 57, 66, 16, 8, 32, 73, 24, 17, 65, 64, 9, 49, 56, 89, 48, 33, 40, 80, 81, 72, 25, 41, 88, 0, 1,
+    51, 70, 11, 10, 71, 15, 2, 55, 26, 87, 31, 42, 7, 47, 34, 14, 43, 94, 83, 6, 22, 95, 90, 39, 82, 74, 3,
+    79, 62, 54, 91, 86, 78, 67, 30, 19, 38, 59, 27, 75, 46, 35,
+];
 
 /// The most weights, and the most columns of all its matrices, of a user's model that is itself tried.
 const MOST_ENTRIES: usize = 1 << 20;
@@ -236,7 +243,8 @@ fn train(job: &Job, graph: &InMemoryGraph, own: Option<&Model>, folder: &Path) -
         loss,
         ..TrainingSpec::default()
     };
-    let (job, dataset) = (Job { training, ..job.clone() }, graph.import(folder)?);
+    let (job, dataset) =
+        (Job { training, ..job.clone() }, graph.import_in_order(folder, Some(ORDER.into()))?);
     let model = own.map_or_else(|| Model::for_job(&job, dataset.meta()), |own| Ok(own.clone()))?;
     let mut reference = Reference::new(&dataset, &model, &job)?.ignoring_harm();
     (0..2).try_for_each(|_| reference.train_epoch().map(drop))?;

@@ -12,11 +12,11 @@ use bytemuck::{Pod, cast_slice_mut};
 use stratum_base::{BadInput, TileId, bad_input, private, progress};
 
 use crate::adjacency::{Adjacency, INDEX_FILE, index_bytes};
+use crate::hidden::recover;
 use crate::meta::{MANIFEST_FILE, MAX_MANIFEST_BYTES, Manifest};
 use crate::names::{FromStart, NAME_FILES, NAME_LIST_FILE};
 use crate::summary::{SUMMARY_FILE, Summary};
 use crate::table::{DataFile, Folder, STACK_ROWS, Table, checksum, open_at_once, salted};
-use crate::workspace::recover;
 use crate::{Candidate, Direction, Labels, Meta, PART_DIGESTS_FILE, PairEnd, TileEdges};
 
 /// What is known of a vertex besides its features and label.

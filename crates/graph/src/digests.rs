@@ -12,9 +12,8 @@ use ring::rand::SystemRandom;
 use sha2::{Digest, Sha256};
 use stratum_base::progress;
 
+use crate::Dataset;
 use crate::partial::{BATCH_BYTES, Origin, Part};
-use crate::table::Table;
-use crate::{Dataset, Meta};
 
 /// The name that they go by among a copy's header files. No dataset has such a file.
 pub const DIGESTS_FILE: &str = "digests.bin";
@@ -51,17 +50,6 @@ impl BlockDigests {
         self.done.push(self.piece.finalize().into());
         self.done
     }
-}
-
-/// The digests of a table's rows from `first_row` on. They begin and end where parts do, as all tiles do, and in the
-/// ranking all multiples of 256.
-pub(crate) fn of_rows(meta: &Meta, table: Table, first_row: u32, mut bytes: &[u8]) -> Vec<PartDigest> {
-    let row_bytes = table.row_bytes(meta) as usize;
-    let parts =
-        Part::row_units(meta, table, first_row).map_while(|rows| bytes.split_off(..rows.len() * row_bytes));
-    let digests = parts.map(|part| Sha256::digest(part).into()).collect();
-    assert!(bytes.is_empty(), "the rows must end where a part does");
-    digests
 }
 
 /// The checksum of stored [`Digests`]. It starts from the version of their definition, so that older ones do not pass.

@@ -1,6 +1,7 @@
 //! Synthetic graphs: power-law degrees, communities of uneven size, a few giant hubs, and classes that follow
 //! the communities. Edges are drawn as Chung and Lu do, and are undirected and without repeats.
 
+use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
 
@@ -14,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::import::import_with;
 use crate::meta::{MAX_VERTICES, MAX_WIDTH};
-use crate::sorter::Sorter;
+use crate::sorter::Sorted;
 use crate::source::{Array, ArrayWriter, MASKS, Source};
 use crate::workspace::{Workspace, ranges};
 use crate::{Meta, Options};
@@ -54,7 +55,8 @@ pub struct Recipe {
 /// Makes the dataset `destination` from a recipe.
 pub fn generate(recipe: &Recipe, destination: &Path, options: &Options) -> Result<Meta> {
     recipe.check()?;
-    import_with(destination, &Options { undirected: true, ..*options }, |workspace| {
+    let stamp = || Ok(Some(format!("{recipe:?}")));
+    import_with(destination, &Options { undirected: true, ..*options }, &stamp, |workspace| {
         workspace.make_room_for(recipe.vertices, None)?;
         Population::new(recipe).source(workspace)
     })
@@ -153,7 +155,7 @@ impl<'a> Population<'a> {
         first + self.mass_before[first..end].partition_point(|&before| before <= mass) - 1
     }
 
-    /// One task's pairs of ids, the smaller first.
+    /// One task's pairs of ids, the greater first: that spreads the hubs' over all buckets.
     fn draw_pairs(&self, (stream, draws): &(Stream, Range<u64>)) -> Vec<[u32; 2]> {
         let (vertices, mut random) = (self.id_of_rank.len(), self.recipe.random(*stream, draws.start));
         let pairs = draws.clone().filter_map(|draw| {
@@ -167,42 +169,46 @@ impl<'a> Population<'a> {
             let among = if random.random_bool(self.recipe.mixing) { 0..vertices } else { community };
             Some([from, self.draw_rank(among, &mut random)].map(|rank| self.id_of_rank[rank]))
         });
-        pairs.filter(|[a, b]| a != b).map(|[a, b]| [a.min(b), a.max(b)]).collect()
+        pairs.filter(|[a, b]| a != b).map(|[a, b]| [a.max(b), a.min(b)]).collect()
     }
 
-    /// Draws the edges twice, to count them for the sorter and then to sort out the repeats.
+    /// Draws the edges, and sorts out the repeats.
     fn edges(&self, workspace: &Workspace) -> Result<[Array; 2]> {
         let Recipe { vertices, edges, hubs, .. } = *self.recipe;
-        let tasks: Vec<_> = [(Stream::Edges, edges / 2), (Stream::HubEdges, hubs * vertices)]
+        let draws: Vec<_> = [(Stream::Edges, edges / 2), (Stream::HubEdges, hubs * vertices)]
             .into_iter()
             .flat_map(|(stream, draws)| {
                 ranges(draws, TASK_DRAWS).into_iter().map(move |range| (stream, range))
             })
             .collect();
-        let mut counts = vec![0u32; vertices as usize];
-        workspace.map_in_order(
-            "drawing edges",
-            &tasks,
-            |task| Ok(self.draw_pairs(task)),
-            |pairs| {
-                pairs.iter().for_each(|pair| counts[pair[0] as usize] += 1);
+        let distinct = workspace.steps().prepared(|steps, last| {
+            // The greater an id, the more often it is the greater of two.
+            let pairs_of = |id: u32| hubs + (edges as f64 * f64::from(id) / (vertices as f64).powi(2)) as u64;
+            let rows = workspace.buckets(vertices as u32, 1, |id| 10 * pairs_of(id) + 16);
+            let tasks = workspace.tasks(draws.len() as u64, 8 * TASK_DRAWS);
+            let shuffled = steps.shuffle("drawing edges", (2, &rows), &tasks, |some| {
+                let pairs = some.clone().flat_map(|at| self.draw_pairs(&draws[at as usize]));
+                Ok((Vec::from_iter(pairs).into_flattened(), ()))
+            })?;
+            last.run("dropping repeats", &shuffled.buckets, |bucket, output| {
+                let sorted = Sorted::of(workspace, bucket)?;
+                for end in 0..2 {
+                    let mut latest = [0; 2];
+                    sorted.scan(0..sorted.count, |pairs| {
+                        let distinct = pairs
+                            .as_chunks()
+                            .0
+                            .iter()
+                            .filter(|&&it| std::mem::replace(&mut latest, it) != it);
+                        Ok(output
+                            .write_all(bytemuck::cast_slice(&Vec::from_iter(distinct.map(|it| it[end]))))?)
+                    })?;
+                    output.end_section();
+                }
                 Ok(())
-            },
-        )?;
-        let sorter = Sorter::<2>::new(workspace, vertices as u32, 1, |id| counts[id as usize].into())?;
-        workspace.map_in_order("storing edges", &tasks, |task| sorter.push(self.draw_pairs(task)), Ok)?;
-
-        let (mut from, mut to) = (ArrayWriter::<u32>::new(workspace)?, ArrayWriter::<u32>::new(workspace)?);
-        sorter.drain(
-            workspace,
-            "dropping repeats",
-            |_, pairs| pairs.whole(),
-            |mut pairs| {
-                pairs.dedup();
-                pairs.iter().try_for_each(|pair| from.extend(&pair[..1]).and_then(|()| to.extend(&pair[1..])))
-            },
-        )?;
-        Ok([from.finish("sources", 1)?, to.finish("destinations", 1)?])
+            })
+        })?;
+        Ok([0, 1].map(|end| Array::stored::<u32>("edges", distinct.files.section(end), 1)))
     }
 
     fn features(&self, workspace: &Workspace) -> Result<Array> {
@@ -216,11 +222,16 @@ impl<'a> Population<'a> {
                 let row = StandardNormal.sample_iter(mean).take(width).zip(&mut noise);
                 values.extend(row.map(|(mean, noise): (f32, f32)| scale * mean + noise));
             }
-            Ok(values)
+            values
         };
-        let mut x = ArrayWriter::<f32>::new(workspace)?;
-        let tasks = ranges(self.recipe.vertices, TASK_DRAWS.div_ceil(width as u64));
-        workspace.map_in_order("drawing features", &tasks, draw_rows, |values| x.extend(&values))?;
-        x.finish("x", width)
+        let draws = ranges(self.recipe.vertices, TASK_DRAWS.div_ceil(width as u64));
+        let tasks = workspace.tasks(draws.len() as u64, 4 * TASK_DRAWS);
+        let drawn = workspace.steps().run("drawing features", &tasks, |some, output| {
+            some.clone()
+                .try_for_each(|at| output.write_all(bytemuck::cast_slice(&draw_rows(&draws[at as usize]))))?;
+            output.end_section();
+            Ok(())
+        })?;
+        Ok(Array::stored::<f32>("x", drawn.files.section(0), width))
     }
 }

@@ -8,6 +8,7 @@ mod dataset;
 mod digests;
 mod fingerprint;
 mod generate;
+mod hidden;
 mod import;
 #[cfg(test)]
 mod large_offsets;
@@ -21,6 +22,7 @@ mod source;
 pub mod summary;
 mod table;
 mod tags;
+mod tasks;
 pub mod testing;
 mod workspace;
 
@@ -40,6 +42,7 @@ pub use source::{
     DrawnSplit, OpenStorage, Quotes, Role, SimilarNames, Storage, StoredFile, TableFile, Tables, TextFormat,
     UnknownEnds,
 };
+pub use tasks::{Draft, Ended, Sharing, Store};
 pub use workspace::Progress;
 
 #[cfg(target_endian = "big")]

@@ -139,6 +139,8 @@ pub(crate) enum Table {
 
 impl Table {
     pub const ALL: [Self; 4] = [Self::Vertices, Self::Features, Self::Labels, Self::Ranking];
+    /// In the order of the fingerprint.
+    pub const AS_HASHED: [Self; 4] = [Self::Vertices, Self::Labels, Self::Features, Self::Ranking];
 
     pub fn file_name(self) -> &'static str {
         match self {

@@ -148,11 +148,16 @@ impl InMemoryGraph {
 
     /// Imports it into `folder`, which is new, empty or a dataset, and opens it.
     pub fn import(&self, folder: &Path) -> Result<Dataset> {
+        self.import_in_order(folder, None)
+    }
+
+    /// The same with the original id of each row given, so that the dataset does not depend on how import orders.
+    pub fn import_in_order(&self, folder: &Path, order: Option<Vec<u32>>) -> Result<Dataset> {
         let task = Task::of(self.labels);
         let options = Options { task, keep_order: self.keep_order, threads: Some(1), ..Options::default() };
         // The graph is made up, so its leaks and empty classes are none of the user's.
-        Workspace::build(folder, &options, |workspace| {
-            without_warnings(|| self.source(workspace).and_then(|source| convert(workspace, source)))
+        Workspace::build(folder, &options, &|| Ok(None), |workspace| {
+            without_warnings(|| self.source(workspace).and_then(|source| convert(workspace, source, order)))
         })?;
         Dataset::open(folder)
     }

@@ -1,25 +1,26 @@
-//! Where a dataset is built: a hidden folder that takes the dataset's name only once it is whole, and
-//! threads that together stay within the memory cap.
+//! What one process of an import works with: its folders, and threads that together stay within the memory cap.
 
-use std::ffi::OsStr;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use rustix::fs::{CWD, RenameFlags};
-use stratum_base::{BadInput, ByteSize, bad_input, lock, peak_resident_bytes, private, warn};
+use sha2::{Digest, Sha256};
+use stratum_base::{BadInput, ByteSize, Corrupt, bad_input, lock, peak_resident_bytes, private, warn};
+use tempfile::TempDir;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Options;
-use crate::adjacency::{Direction, INDEX_FILE};
-use crate::meta::MANIFEST_FILE;
+use crate::hidden::{BUILT, Hidden, check_replaceable, resolve};
 use crate::names::{self, NAME_FILES, NAME_LIST_FILE, NameList};
-use crate::pairs::PAIRS_FILE;
-use crate::table::Table;
+use crate::sorter::SOURCE_CHANGED;
+use crate::tasks::{
+    Attempt, Blob, Ended, FolderStore, LEADER_POLL, Sharing, Steps, Store, TASKS_FOLDER, Upload,
+};
 
 /// The memory that justifies one more thread. A thread uses up to a third of it; the rest is left for the
 /// arrays that have an entry for each vertex.
@@ -37,13 +38,14 @@ const LEAST_BUFFER_BYTES: u64 = 4_000_000;
 /// No lower cap can be kept. One that is asked for still sizes the buffers.
 const LEAST_CAP_BYTES: u64 = 20_000_000;
 const MAX_TASK_BYTES: u64 = 256 << 20;
+const LEAST_TASK_BYTES: u64 = 64 << 10;
+/// A step is cut into this many tasks, unless they would be smaller than the size that follows or larger than memory allows.
+const TASKS_PER_STEP: u64 = 256;
+const SMALL_TASK_BYTES: u64 = 4 << 20;
+/// A worker gives up if there is no import to join for so long.
+const WAIT_FOR_LEADER: Duration = Duration::from_secs(120);
 
 const MAX_THREADS: u64 = 1024;
-
-/// Where in the hidden folder a dataset is built.
-const BUILT: &str = "new";
-/// Where in the hidden folder a dataset waits while it has lost its name, and its successor has not yet taken it.
-const SET_ASIDE: &str = "old";
 
 /// How far the making of a dataset has come.
 #[derive(Clone, Copy, Debug)]
@@ -54,7 +56,7 @@ pub struct Progress<'a> {
     pub done: f64,
 }
 
-/// The folder, threads and options of one import. Dropping it removes whatever was not published.
+/// The folder, threads and options of one import.
 pub(crate) struct Workspace<'a> {
     pub options: &'a Options<'a>,
     /// The size of one task's largest buffer. It follows the memory cap, so no result may depend on it.
@@ -62,50 +64,124 @@ pub(crate) struct Workspace<'a> {
     /// The memory that lists of pairs may take. No result may depend on it either.
     pub list_bytes: u64,
     /// How many tasks run at once.
-    width: usize,
+    pub width: usize,
     /// What to say if the cap is passed, where only trying can tell whether it will be.
     refusal: Mutex<Option<String>>,
-    hidden: Hidden,
+    pub attempt: Attempt,
+    /// Has this process's scratch files, and the dataset's small files in [`BUILT`].
+    folder: PathBuf,
+    /// Has those that take the most room.
+    scratch: PathBuf,
+    uploads: Mutex<Vec<Upload>>,
+    /// The step that was last reported, and how much of it was done.
+    reported: Mutex<(String, u64, u64)>,
 }
 
-/// The locked folder in which a dataset is built. Dropping it removes it.
-///
-/// Others may be able to write beside it. So it is opened once and checked, and from then on used only through that
-/// handle. Even so, nothing is removed from it that an import would not have written.
-struct Hidden {
-    /// Leads to it by way of `_lock`.
-    folder: PathBuf,
-    name: PathBuf,
-    destination: PathBuf,
-    _lock: File,
-}
+/// Describes a source and the state of its files, unless it could not be recognised again.
+pub(crate) type SourceStamp<'a> = dyn Fn() -> Result<Option<String>> + 'a;
 
 impl<'a> Workspace<'a> {
     /// Runs `build` on the workspace's threads, then gives the files that it wrote the name `destination`.
+    ///
+    /// What a killed import of the same source has done is used again. So is the work of a shared one that was stopped or
+    /// has failed, unless it would only fail again.
     pub fn build<T: Send>(
         destination: &Path,
         options: &'a Options<'a>,
+        stamp: &SourceStamp,
         build: impl FnOnce(&mut Self) -> Result<T> + Send,
     ) -> Result<T> {
-        let destination = resolve(destination)?;
-        check_replaceable(&destination)?;
-        let memory_bytes = options.memory_bytes.min(address_space_limit());
-        let wanted =
-            options.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-        let threads = (wanted as u64).min(memory_bytes / BYTES_PER_THREAD).clamp(1, MAX_THREADS);
-        share_one_malloc_arena();
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads as usize).build()?;
+        let (destination, source) = (resolve(destination)?, stamp()?);
+        let identity = source.as_ref().map(|source| identity(options, source)).transpose()?;
+        if identity.is_none() && options.sharing != Sharing::Alone {
+            bad_input!("workers cannot share a source that is a pipe; save it to a file first");
+        }
+        if options.sharing == Sharing::Worker {
+            let (attempt, _handle) = find_leader(&destination, options, &identity)?;
+            let scratch = options.scratch.map_or_else(std::env::temp_dir, Into::into);
+            let own = tempfile::tempdir_in(&scratch).map_err(|error| unwritable(&scratch, error))?;
+            let mut workspace = Self::new(options, attempt, [own.path(); 2])?;
+            return workspace.run(build).or_else(|error| workspace.attempt.leave().and(Err(error)));
+        }
 
+        check_replaceable(&destination)?;
         let hidden = Hidden::claim(&destination)?;
-        let task_bytes = (memory_bytes / threads / 16).min(MAX_TASK_BYTES);
-        let (list_bytes, width) = (memory_bytes / 4, threads as usize);
-        let mut workspace =
-            Self { options, task_bytes, list_bytes, width, refusal: Mutex::default(), hidden };
-        fs::create_dir(workspace.output())?;
-        let built = pool.install(|| build(&mut workspace))?;
-        workspace.check_peak()?;
-        workspace.publish().with_context(|| format!("cannot write {}", destination.display()))?;
+        let claim_scratch = |folder: &Path| {
+            let folder = fs::canonicalize(folder).map_err(|error| unwritable(folder, error))?;
+            Hidden::claim(&folder.join(format!("{:x}", xxh3_64(destination.as_os_str().as_encoded_bytes()))))
+        };
+        let scratch = options.scratch.map(claim_scratch).transpose()?;
+        let folders = [&*hidden.folder, &scratch.as_ref().unwrap_or(&hidden).folder];
+        let attempt = Attempt::lead(stores(options, folders), identity, Limits::of(options).task_bytes)?;
+        let mut workspace = Self::new(options, attempt, folders)?;
+        let built = workspace.run(build).and_then(|built| {
+            ensure!(
+                stamp()? == source,
+                BadInput(format!("{SOURCE_CHANGED}; import it again once it is complete"))
+            );
+            workspace.report("syncing to disk", 0, 1).map(|()| built)
+        });
+        let is_in_vain = |error: &anyhow::Error| error.is::<BadInput>() || error.is::<Corrupt>();
+        if options.sharing == Sharing::Leader {
+            if built.as_ref().is_err_and(|error| !is_in_vain(error)) {
+                return built;
+            }
+            // A bucket has no lock, so another import may have taken this one's place.
+            workspace.attempt.check_current()?;
+        }
+        let published = built.and_then(|built| {
+            workspace.attempt.end()?;
+            lock(&workspace.uploads).drain(..).try_for_each(|it| it.complete(&*workspace.attempt.home))?;
+            Ok(built)
+        });
+        // This comes before the sync, so that the disk is spared what it has not yet been given.
+        let own = FolderStore::new(folders[1], Sharing::Alone);
+        if let Err(error) = workspace.attempt.remove().and_then(|()| own.remove(TASKS_FOLDER)) {
+            warn(format_args!("cannot remove {TASKS_FOLDER}, which is of no more use: {error:#}"));
+        }
+        let built = published?;
+        hidden.publish().with_context(|| format!("cannot write {}", destination.display()))?;
         Ok(built)
+    }
+
+    fn new(options: &'a Options<'a>, attempt: Attempt, folders: [&Path; 2]) -> Result<Self> {
+        let (Limits { memory_bytes, threads, .. }, task_bytes) = (Limits::of(options), attempt.task_bytes());
+        let width = threads.min(memory_bytes / 16 / task_bytes.max(1)).max(1) as usize;
+        let ([folder, scratch], (refusal, uploads, reported)) =
+            (folders.map(PathBuf::from), Default::default());
+        fs::create_dir(folder.join(BUILT))?;
+        let list_bytes = memory_bytes / 4;
+        Ok(Self {
+            options,
+            task_bytes,
+            list_bytes,
+            width,
+            refusal,
+            attempt,
+            folder,
+            scratch,
+            uploads,
+            reported,
+        })
+    }
+
+    fn run<T: Send>(&mut self, build: impl FnOnce(&mut Self) -> Result<T> + Send) -> Result<T> {
+        share_one_malloc_arena();
+        let threads = Limits::of(self.options).threads as usize;
+        rayon::ThreadPoolBuilder::new().num_threads(threads).build()?.install(|| build(self))
+    }
+
+    /// The import's sequence of steps.
+    pub fn steps(&self) -> Steps<'_> {
+        self.attempt.steps(self)
+    }
+
+    /// Makes some of the dataset's files from the tasks' results. That is the last step, so a worker ends here.
+    pub fn join(&self, files: &[(&'static str, Blob)]) -> Result<()> {
+        let uploads = Upload::all(&self.steps(), files)?;
+        ensure!(self.options.sharing != Sharing::Worker, Ended);
+        *lock(&self.uploads) = uploads;
+        Ok(())
     }
 
     /// What the cap leaves for buffers while tables are read, if there is a cap. A graph that it has no room for is refused.
@@ -165,19 +241,20 @@ impl<'a> Workspace<'a> {
 
     /// A file without a name, which vanishes when it is closed.
     pub fn scratch_file(&self) -> Result<File> {
-        tempfile::tempfile_in(&self.hidden.folder).context("cannot make a scratch file")
+        tempfile::tempfile_in(&self.folder).context("cannot make a scratch file")
     }
 
-    /// The same for edges that are being sorted or clustered, which take the most room.
+    /// The same for edges that are being sorted, which take the most room.
     pub fn edge_file(&self) -> Result<File> {
-        let Some(folder) = self.options.scratch else { return self.scratch_file() };
-        tempfile::tempfile_in(folder)
-            .map_err(|error| BadInput(format!("cannot write to {}: {error}", folder.display())).into())
+        tempfile::tempfile_in(&self.scratch).context("cannot make a scratch file")
     }
 
-    /// A buffer that becomes a scratch file if it outgrows a task's.
-    pub fn spooled_file(&self) -> tempfile::SpooledTempFile {
-        tempfile::spooled_tempfile_in(self.task_bytes as usize, &self.hidden.folder)
+    /// A folder that vanishes when it is dropped, or else with the tasks' results.
+    pub fn scratch_folder(&self) -> Result<TempDir> {
+        let parent = self.scratch.join(TASKS_FOLDER);
+        fs::create_dir_all(&parent)
+            .and_then(|()| tempfile::tempdir_in(parent))
+            .context("cannot make a scratch folder")
     }
 
     /// Creates one of the dataset's files.
@@ -205,11 +282,19 @@ impl<'a> Workspace<'a> {
     /// Tells the user how far a step has come, and fails if they have asked to stop.
     pub fn report(&self, step: &str, done: u64, total: u64) -> Result<()> {
         self.check_peak()?;
+        let reported = &mut *lock(&self.reported);
+        *reported = (step.into(), done, total);
         let progress = Progress { step, done: done as f64 / total.max(1) as f64 };
         self.options.progress.map_or(Ok(()), |report| report(progress))
     }
 
-    /// Maps tasks in parallel and consumes their results in order, holding two results a thread at most.
+    /// The same where nothing new is to be told.
+    pub fn report_again(&self) -> Result<()> {
+        let (step, done, total) = lock(&self.reported).clone();
+        self.report(&step, done, total)
+    }
+
+    /// Maps tasks on this process's threads and consumes their results in order, holding two results a thread at most.
     /// The first task's error is the one reported.
     pub fn map_in_order<T: Sync, R: Send>(
         &self,
@@ -231,121 +316,125 @@ impl<'a> Workspace<'a> {
         Ok(())
     }
 
-    /// Cuts `0..count` into ranges of items that fill one task's buffer.
+    /// Cuts `0..count` into ranges of items that are each a task.
     pub fn tasks(&self, count: u64, item_bytes: u64) -> Vec<Range<u64>> {
-        ranges(count, (self.task_bytes / item_bytes).max(1))
+        ranges(count, (self.task_bytes_for(count.saturating_mul(item_bytes)) / item_bytes).max(1))
     }
 
-    /// The folder in which the dataset is made.
-    pub fn output(&self) -> PathBuf {
-        self.hidden.folder.join(BUILT)
+    /// The same with as few as memory allows.
+    pub fn largest_tasks(&self, count: u64, item_bytes: u64) -> Vec<Range<u64>> {
+        ranges(count, (self.largest_task_bytes() / item_bytes).max(1))
     }
 
-    fn publish(&self) -> Result<()> {
-        let (output, destination) = (&self.output(), &self.hidden.destination);
-        self.report("syncing to disk", 0, 1)?;
-        for entry in fs::read_dir(output)? {
-            File::open(entry?.path())?.sync_all()?;
-        }
-        File::open(output)?.sync_all()?;
-        let parent = destination.parent().context("it has no parent")?;
-        fs::create_dir_all(parent)?;
-        check_replaceable(destination)?;
-        if !destination.exists() {
-            fs::rename(output, destination)?;
-        } else if rustix::fs::renameat_with(CWD, output, CWD, destination, RenameFlags::EXCHANGE).is_err() {
-            exchange_in_steps(output, destination, &self.hidden.folder.join(SET_ASIDE))?;
-        }
-        Ok(File::open(parent)?.sync_all()?)
+    /// The same for rows of different sizes. No tile is split, so a single one may be larger than a task.
+    pub fn buckets(&self, rows: u32, tile_rows: u32, row_bytes: impl Fn(u32) -> u64) -> Vec<Range<u32>> {
+        let rows_of = |tiles: Range<u32>| tiles.start * tile_rows..rows.min(tiles.end * tile_rows);
+        let bytes = (0..rows.div_ceil(tile_rows)).map(|tile| rows_of(tile..tile + 1).map(&row_bytes).sum());
+        // Runs fall short of their limit, and too many would take a shuffle one more level.
+        let limit = self.task_bytes_for(bytes.clone().sum::<u64>() / 4 * 5);
+        runs(bytes, limit).into_iter().map(rows_of).collect()
+    }
+
+    /// The size of a task in a step that handles so many bytes.
+    pub fn task_bytes_for(&self, step_bytes: u64) -> u64 {
+        (step_bytes / TASKS_PER_STEP).max(SMALL_TASK_BYTES).min(self.largest_task_bytes())
+    }
+
+    pub fn largest_task_bytes(&self) -> u64 {
+        self.task_bytes.max(LEAST_TASK_BYTES)
+    }
+
+    /// How much to read at once of something that is streamed.
+    pub fn scan_bytes(&self) -> u64 {
+        self.task_bytes_for(0)
+    }
+
+    fn output(&self) -> PathBuf {
+        self.folder.join(BUILT)
     }
 }
 
-impl Hidden {
-    /// Its name, on the destination's file system.
-    fn name_for(destination: &Path) -> Result<PathBuf> {
-        let base =
-            destination.ancestors().skip(1).find(|folder| folder.exists()).context("it has no parent")?;
-        let name = destination.strip_prefix(base)?.to_string_lossy().replace('/', "-");
-        Ok(base.join(format!(".{name}.importing")))
-    }
+/// What the options and the host allow.
+struct Limits {
+    memory_bytes: u64,
+    threads: u64,
+    task_bytes: u64,
+}
 
-    /// Makes and locks it, and clears what a killed import left in it.
-    fn claim(destination: &Path) -> Result<Self> {
-        let name = Self::name_for(destination)?;
-        if let Err(error) = DirBuilder::new().mode(0o700).create(&name)
-            && error.kind() != io::ErrorKind::AlreadyExists
+impl Limits {
+    fn of(options: &Options) -> Self {
+        let memory_bytes = options.memory_bytes.min(address_space_limit());
+        let wanted =
+            options.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+        let threads = (wanted as u64).min(memory_bytes / BYTES_PER_THREAD).clamp(1, MAX_THREADS);
+        Self { memory_bytes, threads, task_bytes: (memory_bytes / threads / 16).min(MAX_TASK_BYTES) }
+    }
+}
+
+/// A hash of all that an import's tasks depend on: the build, the source and the options.
+fn identity(options: &Options, source: &str) -> Result<String> {
+    let Options {
+        normalize_features,
+        keep_order,
+        undirected,
+        directed,
+        disjoint_train_ratio,
+        ogb_split,
+        task,
+        memory_bytes,
+        is_memory_a_cap,
+        scratch,
+        sharing,
+        threads: _,
+        bucket: _,
+        progress: _,
+        seal: _,
+    } = *options;
+    // One host's results are not synced, so they count only until it restarts.
+    let boot = || fs::read("/proc/sys/kernel/random/boot_id").map_err(|_| Instant::now());
+    let alone = (sharing == Sharing::Alone).then(|| (scratch, boot()));
+    let meaning =
+        (normalize_features, keep_order, undirected, directed, disjoint_train_ratio, ogb_split, task);
+    let build = names::digest(&File::open("/proc/self/exe")?)?;
+    let all = format!("{:?}", (build, source, meaning, memory_bytes, is_memory_a_cap, alone));
+    Ok(format!("{:x}", Sha256::digest(all)))
+}
+
+/// The stores for the dataset's files and for the tasks' results, given the hidden folder and the one for scratch.
+fn stores(options: &Options, folders: [&Path; 2]) -> [Arc<dyn Store>; 2] {
+    let folders = if options.sharing == Sharing::Alone { folders } else { [folders[0]; 2] };
+    folders.map(|folder| {
+        options.bucket.cloned().unwrap_or_else(|| Arc::new(FolderStore::new(folder, options.sharing)))
+    })
+}
+
+/// Waits for a leader's attempt. Its folder is reached through the handle that comes with it.
+fn find_leader(
+    destination: &Path,
+    options: &Options,
+    identity: &Option<String>,
+) -> Result<(Attempt, Option<File>)> {
+    let started = Instant::now();
+    while started.elapsed() < WAIT_FOR_LEADER {
+        let (handle, folder) = private::open_own(&Hidden::name_for(destination)?).ok().unzip();
+        if (folder.is_some() || options.bucket.is_some())
+            && let Some(attempt) =
+                Attempt::join(stores(options, [&*folder.unwrap_or_default(); 2]), identity)?
         {
-            let base = name.parent().unwrap_or(&name).display();
-            bad_input!("cannot write in {base}: {error}; name a folder that you can write to");
+            return Ok((attempt, handle));
         }
-        let Ok((lock, folder)) = private::open_own(&name) else {
-            bad_input!(
-                "{} is in the way, and is no folder of your own; have it removed, or give the dataset another name",
-                name.display()
-            );
-        };
-        if let Err(fs::TryLockError::WouldBlock) = lock.try_lock() {
-            bad_input!(
-                "another import is writing {}; wait for it, or name another folder",
-                destination.display()
-            );
-        }
-        let hidden = Self { folder, name, destination: destination.into(), _lock: lock };
-        if let Err(error) = hidden.clear() {
-            bad_input!("cannot clear {}: {error}; move what is yours out of it", hidden.name.display());
-        }
-        Ok(hidden)
+        let progress = Progress { step: "waiting for an import to join", done: 0.0 };
+        options.progress.map_or(Ok(()), |report| report(progress))?;
+        std::thread::sleep(LEADER_POLL);
     }
-
-    /// Gives a dataset that was set aside its name again, if nothing took its place, and removes the rest.
-    fn clear(&self) -> io::Result<()> {
-        let aside = self.folder.join(SET_ASIDE);
-        if private::open_own(&aside).is_ok() && !self.destination.exists() {
-            fs::rename(&aside, &self.destination)?;
-        }
-        for entry in fs::read_dir(&self.folder)? {
-            let (name, path, kind) = entry.and_then(|it| Ok((it.file_name(), it.path(), it.file_type()?)))?;
-            let is_dataset = name == BUILT || name == SET_ASIDE;
-            if is_dataset && kind.is_dir() {
-                let files = fs::read_dir(&path)?.flatten();
-                files
-                    .filter(|it| is_part_of_a_dataset(&it.file_name()))
-                    .try_for_each(|it| fs::remove_file(it.path()))?;
-                fs::remove_dir(path)?;
-            } else if is_dataset && kind.is_symlink() || name.as_encoded_bytes().starts_with(b".tmp") {
-                fs::remove_file(path)?;
-            }
-        }
-        Ok(())
-    }
+    bad_input!(
+        "there is no import to join; start one with --share, and give each worker the same build, source, dataset, \
+         options and --memory"
+    )
 }
 
-impl Drop for Hidden {
-    fn drop(&mut self) {
-        // What cannot be removed now is removed by the next import to the same place.
-        let _ = self.clear().and_then(|()| fs::remove_dir(&self.name));
-    }
-}
-
-/// Puts back a dataset that a killed import had set aside. Returns whether it is there now.
-pub(crate) fn recover(dataset: &Path) -> bool {
-    let Ok(dataset) = resolve(dataset) else { return false };
-    if Hidden::name_for(&dataset).is_ok_and(|hidden| hidden.join(SET_ASIDE).exists()) {
-        drop(Hidden::claim(&dataset));
-    }
-    dataset.join(MANIFEST_FILE).exists()
-}
-
-/// The folder that a user means. Another user's link must not have a dataset replaced that lies elsewhere.
-fn resolve(given: &Path) -> Result<PathBuf> {
-    let path = private::follow_own_links(given)
-        .map_err(|error| BadInput(format!("cannot use {}: {error}", given.display())))?;
-    Ok(if path.file_name().is_some() { path } else { fs::canonicalize(&path).unwrap_or(path) })
-}
-
-/// For file systems that cannot exchange two names at once, such as NFS. [`Hidden::clear`] undoes half of it.
-fn exchange_in_steps(new: &Path, old: &Path, aside: &Path) -> io::Result<()> {
-    [(old, aside), (new, old), (aside, new)].into_iter().try_for_each(|(from, to)| fs::rename(from, to))
+fn unwritable(folder: &Path, error: io::Error) -> BadInput {
+    BadInput(format!("cannot write to {}: {error}", folder.display()))
 }
 
 /// Cuts `0..count` into ranges of `size`, the last perhaps shorter.
@@ -380,38 +469,6 @@ fn check_address_space(vertices: u64) -> Result<()> {
     Ok(())
 }
 
-/// Only a dataset or an empty folder is ever replaced. Whatever else a dataset's folder holds, such as a run,
-/// would go with it.
-fn check_replaceable(destination: &Path) -> Result<()> {
-    let is_dataset = [MANIFEST_FILE, INDEX_FILE].iter().all(|name| destination.join(name).is_file());
-    let is_empty = fs::read_dir(destination).is_ok_and(|mut entries| entries.next().is_none());
-    if destination.exists() && !is_dataset && !is_empty {
-        bad_input!("{} exists and is not a dataset; name a new folder, or remove it", destination.display());
-    }
-    let mut entries = fs::read_dir(destination).into_iter().flatten().flatten();
-    if let Some(other) = entries.find(|entry| !is_part_of_a_dataset(&entry.file_name())) {
-        bad_input!(
-            "replacing the dataset would also remove {}; move that out of it, or name a new folder",
-            other.path().display()
-        );
-    }
-    Ok(())
-}
-
-fn is_part_of_a_dataset(name: &OsStr) -> bool {
-    let edges = [Direction::In, Direction::Out].map(Direction::file_name);
-    let tables = Table::ALL.map(Table::file_name);
-    let others = [
-        MANIFEST_FILE,
-        INDEX_FILE,
-        PAIRS_FILE,
-        NAME_LIST_FILE,
-        crate::summary::SUMMARY_FILE,
-        crate::PART_DIGESTS_FILE,
-    ];
-    edges.iter().chain(&tables).chain(&others).chain(&NAME_FILES).any(|own| *own == name)
-}
-
 fn address_space_limit() -> u64 {
     rustix::process::getrlimit(rustix::process::Resource::As).current.unwrap_or(u64::MAX)
 }
@@ -422,46 +479,5 @@ fn share_one_malloc_arena() {
     // SAFETY: `mallopt` takes two integers and may be called at any time.
     unsafe {
         libc::mallopt(libc::M_ARENA_MAX, 1);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn import(destination: &Path, manifest: &str) -> Result<()> {
-        Workspace::build(destination, &Options::default(), |workspace| {
-            anyhow::ensure!(!manifest.is_empty(), "the source is bad");
-            workspace.create(INDEX_FILE)?;
-            Ok(fs::write(workspace.output().join(MANIFEST_FILE), manifest)?)
-        })
-    }
-
-    #[test]
-    fn a_dataset_that_is_being_replaced_never_lacks_its_name() -> Result<()> {
-        let parent = tempfile::tempdir()?;
-        let destination = parent.path().join("dataset");
-        import(&destination, "first")?;
-        std::thread::scope(|scope| {
-            let imports = scope.spawn(|| (0..50).try_for_each(|_| import(&destination, "next")));
-            while !imports.is_finished() {
-                assert!(destination.exists());
-            }
-            imports.join().expect("it does not panic")
-        })
-    }
-
-    #[test]
-    fn a_dataset_that_a_killed_import_had_set_aside_is_put_back() -> Result<()> {
-        let parent = tempfile::tempdir()?;
-        let destination = parent.path().join("dataset");
-        import(&destination, "first")?;
-        let folder = Hidden::name_for(&destination)?;
-        fs::create_dir(&folder)?;
-        // With nothing new to rename, it stops after its first step.
-        assert!(exchange_in_steps(&folder.join("new"), &destination, &folder.join(SET_ASIDE)).is_err());
-        assert!(!destination.exists() && import(&destination, "").is_err());
-        assert_eq!(fs::read_to_string(destination.join(MANIFEST_FILE))?, "first");
-        Ok(())
     }
 }

@@ -4,6 +4,7 @@ mod open_files;
 pub mod queue;
 mod ray;
 mod slurm;
+pub mod workers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};

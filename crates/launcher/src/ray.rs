@@ -118,7 +118,7 @@ pub fn keep_machines(site: &Site, searches: &Receiver<SearchRequest>, handle: &L
 }
 
 /// The Python that this binary was installed for, unless `STRATUM_PYTHON` names another.
-fn python() -> Result<PathBuf> {
+pub fn python() -> Result<PathBuf> {
     let beside = Some(executable().with_file_name("python3")).filter(|python| python.exists());
     let python = std::env::var_os("STRATUM_PYTHON").map(PathBuf::from).or(beside).unwrap_or("python3".into());
     Ok(if python.components().count() > 1 { absolute(python)? } else { python })

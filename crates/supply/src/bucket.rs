@@ -26,7 +26,7 @@ const PIECE_BYTES: u64 = 16 << 20;
 const RETRY_FOR: Duration = Duration::from_secs(35);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// One connection to S3 carries under 100 MB/s, so a longer range than this is fetched over several.
-const REQUEST_BYTES: u64 = 2 << 20;
+pub(crate) const REQUEST_BYTES: u64 = 2 << 20;
 pub(crate) const REQUESTS_AT_ONCE: usize = 8;
 pub(crate) const CHECK_ACCESS: &str = "check your permissions, and AWS_PROFILE or AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
 

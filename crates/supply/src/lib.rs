@@ -19,6 +19,7 @@ mod parallel;
 mod profile;
 mod request;
 mod shares;
+mod task_store;
 
 use std::path::Path;
 

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, WriteMultipart};
 use stratum_base::{BadInput, bad_input};
-use stratum_graph::{MANIFEST_FILE, Storage, StoredFile};
+use stratum_graph::{MANIFEST_FILE, Storage, Store, StoredFile};
 
 use crate::bucket::{Bucket, CHECK_ACCESS, REQUESTS_AT_ONCE, pieces};
 
@@ -26,7 +26,18 @@ pub fn open_tables(url: &str) -> Result<Arc<dyn Storage>> {
     Ok(Arc::new(Bucket::open(url)?))
 }
 
+pub(crate) fn uploaded_piece_bytes(object_bytes: u64) -> u64 {
+    object_bytes.div_ceil(MOST_UPLOADED_PIECES).max(UPLOADED_PIECE_BYTES)
+}
+
 impl Bucket {
+    pub fn check_vacant(&self) -> Result<()> {
+        if self.length_if_readable(MANIFEST_FILE).map_err(|error| self.refusal(error))?.is_some() {
+            bad_input!("{} holds a dataset already; name a new prefix, or delete that one", self.url);
+        }
+        Ok(())
+    }
+
     fn refusal(&self, error: impl std::fmt::Display) -> BadInput {
         BadInput(format!("cannot read {}: {error:#}; {CHECK_ACCESS}", self.url))
     }
@@ -71,14 +82,14 @@ impl Storage for Bucket {
 }
 
 /// A prefix that holds no dataset, and is to get one. A bucket cannot replace one in a single step.
-pub struct Upload(Bucket);
+pub struct Upload(Arc<Bucket>);
 
 impl Upload {
     /// Refuses a prefix that has a dataset or cannot be written to, before any work is done.
     pub fn to(url: &str) -> Result<Self> {
-        let upload = Self(Bucket::open(url)?);
-        upload.check_vacant()?;
-        let (Bucket { store, runtime, .. }, trial) = (&upload.0, upload.0.path(".importing")?);
+        let upload = Self(Bucket::open(url)?.into());
+        upload.0.check_vacant()?;
+        let (Bucket { store, runtime, .. }, trial) = (&*upload.0, upload.0.path(".importing")?);
         if let Err(error) = runtime.block_on(store.put(&trial, "".into())) {
             bad_input!("cannot write to {url}: {error}; {CHECK_ACCESS}");
         }
@@ -87,11 +98,9 @@ impl Upload {
         Ok(upload)
     }
 
-    fn check_vacant(&self) -> Result<()> {
-        if self.0.length_if_readable(MANIFEST_FILE).map_err(|error| self.0.refusal(error))?.is_some() {
-            bad_input!("{} holds a dataset already; name a new prefix, or delete that one", self.0.url);
-        }
-        Ok(())
+    /// The prefix, for the workers of an import to write to.
+    pub fn store(&self) -> Arc<dyn Store> {
+        self.0.clone()
     }
 
     /// Copies a dataset, until `go_on` fails. The manifest comes last, so that the prefix has all of a dataset or none.
@@ -100,7 +109,7 @@ impl Upload {
             let copied = self.0.runtime.block_on(self.put(dataset, name, go_on));
             copied.with_context(|| format!("cannot write {}/{name}", self.0.url))
         };
-        self.check_vacant()?;
+        self.0.check_vacant()?;
         for entry in fs::read_dir(dataset)? {
             let name = entry?.file_name();
             if name != MANIFEST_FILE {
@@ -113,7 +122,7 @@ impl Upload {
     async fn put(&self, folder: &Path, name: &str, go_on: &dyn Fn() -> Result<()>) -> Result<()> {
         let (store, path, file) = (&self.0.store, self.0.path(name)?, File::open(folder.join(name))?);
         let bytes = file.metadata()?.len();
-        let piece_bytes = bytes.div_ceil(MOST_UPLOADED_PIECES).max(UPLOADED_PIECE_BYTES);
+        let piece_bytes = uploaded_piece_bytes(bytes);
         let next_piece = || {
             let mut piece = Vec::with_capacity(piece_bytes.min(bytes) as usize);
             (&file).take(piece_bytes).read_to_end(&mut piece)?;

@@ -10,9 +10,10 @@ use clap::builder::{NonEmptyStringValueParser, PossibleValuesParser, TypedValueP
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use stratum_base::{BadInput, ByteSize, bad_input, is_url, require_local, say};
 use stratum_graph::{
-    DrawnSplit, Meta, Options, Progress, Quotes, Role, SimilarNames, TableFile, Tables, Task, TextFormat,
-    UnknownEnds,
+    DrawnSplit, Ended, Meta, Options, Progress, Quotes, Role, Sharing, SimilarNames, TableFile, Tables, Task,
+    TextFormat, UnknownEnds,
 };
+use stratum_launcher::workers::Workers;
 use stratum_supply::Upload;
 
 use crate::output::print;
@@ -252,9 +253,46 @@ pub struct Limits {
     /// vertices need it]
     #[arg(long)]
     memory: Option<ByteSize>,
-    /// A folder for sorting the edges, which takes 16 bytes for each [default: beside the dataset]
+    /// A folder for this host's scratch files. What workers share is always beside the dataset [default: there too, or
+    /// TMPDIR for a worker]
     #[arg(long)]
     scratch: Option<PathBuf>,
+    /// Let workers on other hosts join in. They must see the source and the dataset's folder or bucket.
+    #[arg(long)]
+    share: bool,
+    /// Be a worker for the same command with --share.
+    #[arg(long)]
+    worker: bool,
+    /// Share the work, and start workers with this scheduler.
+    #[arg(long, requires = "machines")]
+    launcher: Option<Launcher>,
+    /// How many machines the launcher asks for.
+    #[arg(long, requires = "launcher", value_parser = clap::value_parser!(u32).range(1..=1000))]
+    machines: Option<u32>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Launcher {
+    Slurm,
+    Ray,
+}
+
+impl Limits {
+    fn sharing(&self) -> Sharing {
+        match (self.worker, self.share || self.launcher.is_some()) {
+            (true, _) => Sharing::Worker,
+            (false, true) => Sharing::Leader,
+            (false, false) => Sharing::Alone,
+        }
+    }
+
+    fn start_workers(&self) -> Result<Option<Workers>> {
+        let start = |(launcher, machines)| match launcher {
+            Launcher::Slurm => Workers::on_slurm(machines),
+            Launcher::Ray => Workers::on_ray(machines),
+        };
+        self.launcher.zip(self.machines).filter(|_| !self.worker).map(start).transpose()
+    }
 }
 
 /// Runs the command.
@@ -293,7 +331,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// Runs `make` with a progress bar, lets Ctrl-C stop it cleanly, and says what it made. A dataset for a bucket is made
-/// in a folder first.
+/// in a folder first, or only its small files are if workers share it.
 pub fn make_dataset(
     dataset: &Path,
     limits: &Limits,
@@ -306,8 +344,12 @@ pub fn make_dataset(
     let folder = if upload.is_some() { staged() } else { dataset.into() };
     let style = ProgressStyle::with_template("{elapsed:>4} {bar:30} {percent:>3}% {msg}")?;
     let bar = ProgressBar::new(BAR_LENGTH).with_style(style);
+    let sharing = limits.sharing();
+    let bucket = upload.as_ref().filter(|_| sharing != Sharing::Alone).map(Upload::store);
+    let outcome =
+        if sharing == Sharing::Alone { "nothing was written" } else { "the same command resumes it" };
     let show = |Progress { step, done }: Progress| {
-        ensure!(!interrupted.load(Ordering::Relaxed), "interrupted; nothing was written");
+        ensure!(!interrupted.load(Ordering::Relaxed), "interrupted; {outcome}");
         if bar.message() != step {
             bar.set_message(step.to_owned());
             if bar.is_hidden() {
@@ -318,6 +360,7 @@ pub fn make_dataset(
         Ok(())
     };
     let (usual, seal) = (Options::default(), std::sync::OnceLock::new());
+    let workers = limits.start_workers()?;
     let made = make(
         &folder,
         Options {
@@ -327,10 +370,17 @@ pub fn make_dataset(
             progress: Some(&show),
             seal: Some(&seal),
             scratch: limits.scratch.as_deref(),
+            sharing,
+            bucket: bucket.as_ref(),
             ..usual
         },
     );
     bar.finish_and_clear();
+    drop(workers);
+    if limits.worker && made.as_ref().is_err_and(|error| error.is::<Ended>()) {
+        say("the import has no more work");
+        return Ok(());
+    }
     let summary = summary(&made?);
     if let Some(upload) = upload {
         say(format_args!("copying it to {url}"));

@@ -3,98 +3,166 @@
 use std::ops::Range;
 
 use anyhow::Result;
+use num_integer::Integer;
+use serde::{Deserialize, Serialize};
 use stratum_base::bad_input;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Direction;
 use crate::source::{Edge, Source};
+use crate::tasks::{Bucket, Files};
 use crate::workspace::Workspace;
 
-/// What one pass over the edges tells. Vertices have their original ids.
+/// What one pass over the edges tells.
 pub(crate) struct Census {
-    /// Indexed by vertex, then by [`Direction`].
-    degrees: Vec<[u32; 2]>,
+    pub shuffle: Permutation,
+    /// The in-degree, out-degree and loops at each position.
+    counts: Vec<[u32; 3]>,
     pub edges: u64,
     pub symmetric: bool,
     pub edge_types: u32,
     pub has_negative_weights: bool,
-    /// For each vertex of a weighted graph, its loops up to 255. It is empty unless some vertex has several.
-    pub repeated_loops: Vec<u8>,
+}
+
+/// Each vertex's neighbours, as records of two positions.
+pub(crate) struct Neighbours {
+    /// For each run of positions, its edges in, and those out unless the graph is symmetric.
+    pub buckets: Vec<Vec<Bucket>>,
+    files: Vec<Files>,
+}
+
+/// Gives each vertex a position far from those of the ids around it, by steps of the golden ratio.
+///
+/// That gives equal runs of positions about equally many edges. In clustering it keeps neighbours out of each other's
+/// batch, and spreads the vertices that belong nowhere.
+#[derive(Clone, Copy)]
+pub(crate) struct Permutation {
+    count: u64,
+    step: u64,
+    inverse: u64,
+}
+
+impl Permutation {
+    fn of(count: u64) -> Self {
+        let step =
+            ((count * 0x9e37_79b9) >> 32..).find(|step| step.gcd(&count) == 1).expect("count + 1 is one");
+        let inverse = (step as i64).extended_gcd(&(count as i64)).x.rem_euclid(count as i64) as u64;
+        Self { count, step, inverse }
+    }
+
+    fn position_of(self, vertex: u32) -> u32 {
+        (u64::from(vertex) * self.step % self.count) as u32
+    }
+
+    pub fn vertex_at(self, position: u32) -> u32 {
+        (u64::from(position) * self.inverse % self.count) as u32
+    }
 }
 
 /// What one task has read.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Tally {
-    ends: Vec<(u32, u32)>,
-    /// Each edge adds its hash and takes away its reverse's. The total is 0 for a symmetric graph, and for any
-    /// other with a chance near 2^-128.
+    edges: u64,
+    /// Each edge adds a hash that it shares with its reverse, or takes it away if it starts at the greater end. The
+    /// total is 0 for a symmetric graph, and for any other with a chance near 2^-128.
     imbalance: u128,
     last_kind: u32,
     has_negative_weights: bool,
 }
 
 impl Tally {
-    fn of(source: &Source, range: &Range<u64>) -> Result<Self> {
-        let mut tally = Self::default();
-        source.read_edges(range)?.for_each(|Edge { from, to, kind, weight_bits, .. }| {
-            let hash = |a: u32, b: u32| xxh3_128(bytemuck::bytes_of(&[a, b, kind, weight_bits]));
-            tally.imbalance = tally.imbalance.wrapping_add(hash(from, to)).wrapping_sub(hash(to, from));
-            tally.last_kind = tally.last_kind.max(kind);
-            tally.has_negative_weights |= f32::from_bits(weight_bits) < 0.0;
-            tally.ends.push((from, to));
-        });
-        Ok(tally)
+    fn see(&mut self, Edge { from, to, kind, weight_bits, .. }: Edge) {
+        let hash = xxh3_128(bytemuck::bytes_of(&[from.min(to), from.max(to), kind, weight_bits]));
+        self.imbalance = self.imbalance.wrapping_add(hash.wrapping_mul(to.cmp(&from) as i128 as u128));
+        self.edges += 1;
+        self.last_kind = self.last_kind.max(kind);
+        self.has_negative_weights |= f32::from_bits(weight_bits) < 0.0;
+    }
+
+    fn merge(self, other: &Self) -> Self {
+        Self {
+            edges: self.edges + other.edges,
+            imbalance: self.imbalance.wrapping_add(other.imbalance),
+            last_kind: self.last_kind.max(other.last_kind),
+            has_negative_weights: self.has_negative_weights || other.has_negative_weights,
+        }
     }
 }
 
 impl Census {
-    pub fn take(workspace: &Workspace, source: &Source) -> Result<Self> {
-        let mut degrees = vec![[0u32; 2]; source.vertices() as usize];
-        let (mut edges, mut imbalance, mut last_kind) = (0, 0u128, 0);
-        let mut has_negative_weights = false;
-        let mut loops = vec![0u8; if source.edge_weight.is_some() { degrees.len() } else { 0 }];
-        // One thread counts: with atomic counters, all threads fight over the hubs'.
-        let count = |tally: Tally| {
-            for &(from, to) in &tally.ends {
-                for (vertex, direction) in [(to, Direction::In), (from, Direction::Out)] {
-                    let degree = &mut degrees[vertex as usize][direction as usize];
-                    *degree = degree.wrapping_add(1);
-                }
-                if let Some(count) = loops.get_mut(to as usize).filter(|_| from == to) {
-                    *count = count.saturating_add(1);
-                }
-            }
-            has_negative_weights |= tally.has_negative_weights;
-            edges += tally.ends.len() as u64;
-            (imbalance, last_kind) =
-                (imbalance.wrapping_add(tally.imbalance), last_kind.max(tally.last_kind));
-            Ok(())
+    pub fn take(workspace: &Workspace, source: &Source) -> Result<(Self, Neighbours)> {
+        let (steps, vertices) = (workspace.steps(), source.vertices());
+        let (shuffle, tasks) = (Permutation::of(vertices), source.edge_tasks(workspace, 16));
+        let row_bytes = 24 + 8 * source.most_edges().div_ceil(vertices);
+        let rows = workspace.buckets(vertices as u32, 1, |_| row_bytes);
+        let list = |direction: Direction| {
+            steps.shuffle("checking edges", (2, &rows), &tasks, |range: &Range<u64>| {
+                let (mut records, mut tally) = (Vec::new(), Tally::default());
+                let edges = source.read_edges(range)?;
+                records.reserve_exact((range.end - range.start) as usize);
+                edges.for_each(|edge| {
+                    let ends =
+                        if direction == Direction::In { [edge.to, edge.from] } else { [edge.from, edge.to] };
+                    records.push(ends.map(|end| shuffle.position_of(end)));
+                    tally.see(edge);
+                });
+                Ok((records.into_flattened(), tally))
+            })
         };
-        let tasks = source.edge_tasks(workspace, 16);
-        workspace.map_in_order("checking edges", &tasks, |range| Tally::of(source, range), count)?;
+        let ins = list(Direction::In)?;
+        let Tally { edges, imbalance, last_kind, has_negative_weights } =
+            ins.notes.iter().fold(Tally::default(), Tally::merge);
+        let symmetric = imbalance == 0;
+        let mut neighbours =
+            Neighbours { buckets: rows.iter().map(|_| Vec::new()).collect(), files: Vec::new() };
+        for listed in [ins].into_iter().chain((!symmetric).then(|| list(Direction::Out)).transpose()?) {
+            neighbours.buckets.iter_mut().zip(listed.buckets).for_each(|(all, bucket)| all.push(bucket));
+            neighbours.files.push(listed.files);
+        }
 
-        if degrees.iter().flatten().map(|&degree| u64::from(degree)).sum::<u64>() != 2 * edges {
+        let counted = steps.run("counting degrees", &neighbours.buckets, |buckets, output| {
+            let mut counts = vec![[0u32; 3]; buckets[0].rows.len()];
+            for (direction, bucket) in buckets.iter().enumerate() {
+                bucket.scan(&steps, |records| {
+                    for &[row, other] in records.as_chunks().0 {
+                        let own = &mut counts[(row - bucket.rows.start) as usize];
+                        own[direction] = own[direction].wrapping_add(1);
+                        own[2] = own[2].wrapping_add(u32::from(row == other && direction == 0));
+                    }
+                })?;
+            }
+            counts.iter_mut().filter(|_| symmetric).for_each(|own| own[1] = own[0]);
+            output.section(&counts)?;
+            Ok(counts.iter().map(|&own| degree(own)).sum::<u64>())
+        })?;
+        if counted.notes.iter().sum::<u64>() != 2 * edges {
             bad_input!("a vertex has over {} edges in one direction; remove repeated edges", u32::MAX);
         }
         let edge_types = if source.edge_type.is_some() { last_kind + 1 } else { 0 };
-        let repeated_loops = if loops.iter().any(|&count| count > 1) { loops } else { Vec::new() };
-        Ok(Self {
-            degrees,
-            edges,
-            symmetric: imbalance == 0,
-            edge_types,
-            has_negative_weights,
-            repeated_loops,
-        })
+        let counts = counted.files.section(0).read_all()?;
+        Ok((Self { shuffle, counts, edges, symmetric, edge_types, has_negative_weights }, neighbours))
     }
 
-    /// The in-degree and out-degree of a vertex.
-    pub fn degrees(&self, vertex: u32) -> [u32; 2] {
-        self.degrees[vertex as usize]
+    /// The in-degree, out-degree and loops of the vertex with this original id.
+    pub fn counts(&self, vertex: u32) -> [u32; 3] {
+        self.counts[self.shuffle.position_of(vertex) as usize]
     }
 
-    /// The sum of the two.
-    pub fn degree(&self, vertex: u32) -> u64 {
-        self.degrees(vertex).map(u64::from).iter().sum()
+    pub fn degrees_by_position(&self) -> impl ExactSizeIterator<Item = u64> {
+        self.counts.iter().map(|&own| degree(own))
+    }
+
+    pub fn has_repeated_loops(&self) -> bool {
+        self.counts.iter().any(|own| own[2] > 1)
+    }
+}
+
+fn degree([ins, outs, _]: [u32; 3]) -> u64 {
+    u64::from(ins) + u64::from(outs)
+}
+
+impl Neighbours {
+    pub fn discard(self, workspace: &Workspace) -> Result<()> {
+        self.files.into_iter().try_for_each(|files| workspace.steps().discard(files))
     }
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::slice;
 
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use stratum_base::{bad_input, warn};
 
 use super::scales::Peaks;
@@ -146,7 +147,7 @@ pub(super) fn stored(&Meta { labels, has_missing_labels, .. }: &Meta, value: f32
 }
 
 /// What one pass over the labels tells.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Survey {
     /// By [`Task`]: the first label in a mask that it does not admit, with its row.
     misfits: [Option<(u64, f32)>; 3],
@@ -174,10 +175,8 @@ impl Survey {
             Ok(part)
         };
         let (tasks, mut whole) = (workspace.tasks(y.shape[0], 8 * y.width()), Self::default());
-        workspace.map_in_order("checking labels", &tasks, survey_rows, |part| {
-            whole.merge(part);
-            Ok(())
-        })?;
+        let parts = workspace.steps().run("checking labels", &tasks, |rows, _| survey_rows(rows))?;
+        parts.notes.into_iter().for_each(|part| whole.merge(part));
         Ok(whole)
     }
 

@@ -3,7 +3,6 @@
 //! A vertex's edges are otherwise stored by their content, so that the source's order does not matter.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use anyhow::Result;
 
@@ -28,14 +27,17 @@ struct Last {
 impl LastLoops {
     /// Reads the edges again if some vertex has several weighted loops.
     pub fn find(workspace: &Workspace, source: &Source, census: &Census) -> Result<Self> {
-        let (mut found, counts) = (Self::default(), &census.repeated_loops);
-        if counts.is_empty() {
+        let mut found = Self::default();
+        if source.edge_weight.is_none() || !census.has_repeated_loops() {
             return Ok(found);
         }
-        let is_repeated = |edge: &Edge| edge.from == edge.to && counts[edge.to as usize] > 1;
-        let read = |range: &Range<u64>| Ok(Vec::from_iter(source.read_edges(range)?.filter(is_repeated)));
-        workspace.map_in_order("checking loops", &source.edge_tasks(workspace, 40), read, |loops| {
-            for Edge { to, kind, weight_bits, .. } in loops {
+        let is_repeated = |edge: &Edge| edge.from == edge.to && census.counts(edge.to)[2] > 1;
+        let listed =
+            workspace.steps().run("checking loops", &source.edge_tasks(workspace, 40), |range, output| {
+                output.section(&Vec::from_iter(source.read_edges(range)?.filter(is_repeated)))
+            })?;
+        listed.files.section(0).scan(workspace.scan_bytes() / size_of::<Edge>() as u64, |loops| {
+            for &Edge { to, kind, weight_bits, .. } in loops {
                 let new = Last { weight_bits, kind: kind as u16, follows_another_weight: false };
                 let last = found.of_all.entry(to).or_insert(Last { ..new });
                 if last.kind != new.kind {

@@ -1,8 +1,9 @@
 //! Import: check a source, order its vertices, and write it as tiles.
 //!
 //! Memory holds a few numbers for each vertex; edges and features are only ever streamed. The result depends
-//! on the source alone, never on threads or memory.
+//! on the source alone, never on threads, workers or memory.
 
+mod blocks;
 mod census;
 mod labels;
 mod leaks;
@@ -10,19 +11,22 @@ mod loops;
 mod pairs;
 mod reverses;
 mod scales;
+mod stamp;
 mod write;
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::Result;
+use rayon::prelude::*;
 use stratum_base::warn;
 
-pub(crate) use census::Census;
+pub(crate) use census::{Census, Neighbours};
 pub use labels::Task;
 
 use crate::source::{Source, Tables};
-use crate::workspace::Workspace;
-use crate::{Labels, Meta, Preparation, Progress, Uneven, Vertex, order};
+use crate::workspace::{SourceStamp, Workspace};
+use crate::{Labels, Meta, Preparation, Progress, Sharing, Store, Uneven, Vertex, order};
 
 /// Is told of an import's progress.
 pub type Observer<'a> = dyn Fn(Progress) -> Result<()> + Sync + 'a;
@@ -52,7 +56,11 @@ pub struct Options<'a> {
     pub is_memory_a_cap: bool,
     /// Where edges are sorted and clustered; by default beside the dataset.
     pub scratch: Option<&'a Path>,
-    /// Called often. An error from it stops the import and leaves nothing behind.
+    /// Whether other processes share the work. They meet beside the dataset.
+    pub sharing: Sharing,
+    /// Where they meet instead. It then gets the dataset's large files, and the destination only the others.
+    pub bucket: Option<&'a Arc<dyn Store>>,
+    /// Called often. An error from it stops the import, and leaves nothing behind unless that is shared.
     pub progress: Option<&'a Observer<'a>>,
     /// Gets the dataset's seal. One that is read from its folder afterwards may be a forger's.
     pub seal: Option<&'a std::sync::OnceLock<String>>,
@@ -73,6 +81,8 @@ impl Default for Options<'_> {
             memory_bytes,
             is_memory_a_cap: false,
             scratch: None,
+            sharing: Sharing::Alone,
+            bucket: None,
             progress: None,
             seal: None,
         }
@@ -82,24 +92,39 @@ impl Default for Options<'_> {
 /// Makes the dataset `destination` from `source`, a folder of `.npy` files, an `.npz` file or an OGB
 /// folder. A dataset that is already there is replaced once the new one is whole.
 pub fn import(source: &Path, destination: &Path, options: &Options) -> Result<Meta> {
-    import_with(destination, options, |workspace| Source::open(workspace, source))
+    import_with(destination, options, &|| Ok(stamp::of_arrays(source)), |workspace| {
+        Source::open(workspace, source)
+    })
 }
 
 /// Like [`import`], from tables. The dataset keeps the vertices' ids in `ids.txt`.
 pub fn import_tables(tables: &Tables, destination: &Path, options: &Options) -> Result<Meta> {
-    import_with(destination, options, |workspace| tables.open(workspace))
+    let stamp = || {
+        Ok(tables
+            .stamp()?
+            .map(|files| format!("{:?} {files}", Tables { open_storage: None, ..tables.clone() })))
+    };
+    import_with(destination, options, &stamp, |workspace| tables.open(workspace))
 }
 
 /// Makes a dataset from the source that `open` returns.
 pub(crate) fn import_with(
     destination: &Path,
     options: &Options,
+    stamp: &SourceStamp,
     open: impl FnOnce(&mut Workspace) -> Result<Source> + Send,
 ) -> Result<Meta> {
-    Workspace::build(destination, options, |workspace| open(workspace).and_then(|it| convert(workspace, it)))
+    Workspace::build(destination, options, stamp, |workspace| {
+        open(workspace).and_then(|it| convert(workspace, it, None))
+    })
 }
 
-pub(crate) fn convert(workspace: &mut Workspace, mut source: Source) -> Result<Meta> {
+/// `order` gives the original id of each row, unless import is to choose.
+pub(crate) fn convert(
+    workspace: &mut Workspace,
+    mut source: Source,
+    order: Option<Vec<u32>>,
+) -> Result<Meta> {
     // Everything is checked before the slow work begins.
     source.check_shapes()?;
     workspace.make_room_for(source.vertices(), source.pairs[0].as_ref().map(|_| 0))?;
@@ -112,7 +137,9 @@ pub(crate) fn convert(workspace: &mut Workspace, mut source: Source) -> Result<M
             workspace.make_room_for(source.vertices(), Some(pairs.counts[0]))?;
             source.hidden = pairs.hidden(workspace, &source)?;
         }
-        leaks::warn_of_leaks(workspace, &source)?;
+        if workspace.options.sharing != Sharing::Worker {
+            leaks::warn_of_leaks(workspace, &source)?;
+        }
         (vec![0; source.vertices() as usize], (Labels::Links, false, false))
     } else {
         let splits = labels::read_splits(workspace, &source)?;
@@ -120,7 +147,7 @@ pub(crate) fn convert(workspace: &mut Workspace, mut source: Source) -> Result<M
         (splits, labels)
     };
     let (workspace, source, pairs) = (&*workspace, &source, pairs.as_ref());
-    let census = Census::take(workspace, source)?;
+    let (census, neighbours) = Census::take(workspace, source)?;
     if census.has_negative_weights {
         warn(
             "some of `edge_weight` is negative; gcn and gcnii diverge if a vertex's weights add up to less than 0",
@@ -140,7 +167,7 @@ pub(crate) fn convert(workspace: &mut Workspace, mut source: Source) -> Result<M
         labels,
         tile_rows: Meta::tile_rows_for(source.vertices()),
         symmetric: census.symmetric && source.edge_attr.is_none(),
-        edge_features: source.edge_attr.as_ref().map_or(0, |attr| attr.width() as usize),
+        edge_features: source.edge_features(),
         weighted: source.edge_weight.is_some(),
         edge_types: census.edge_types,
         train,
@@ -158,18 +185,24 @@ pub(crate) fn convert(workspace: &mut Workspace, mut source: Source) -> Result<M
         },
         fingerprint: String::new(),
     };
-    let order = if workspace.options.keep_order {
-        (0..meta.vertices as u32).collect()
-    } else {
-        order::by_communities(workspace, source, &census, meta.tile_rows as u32)?
+    let order = match order {
+        Some(given) => given,
+        None if workspace.options.keep_order => (0..meta.vertices as u32).collect(),
+        None => order::by_communities(workspace, &census, &neighbours, meta.tile_rows as u32)?,
     };
+    neighbours.discard(workspace)?;
     // This takes the memory that ordering has given back.
     let last_loops = &loops::LastLoops::find(workspace, source, &census)?;
     let meta = Meta { has_unequal_loops: !last_loops.is_empty(), ..meta };
+    let (counts, symmetric): (Vec<_>, _) =
+        (order.par_iter().map(|&id| census.counts(id)).collect(), census.symmetric);
+    drop(census);
     write::Writer {
         workspace,
         source,
-        census: &census,
+        symmetric,
+        counts: &counts,
+        row_of: &order::inverse(&order),
         last_loops,
         pairs,
         splits: &splits,

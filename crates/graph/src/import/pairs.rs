@@ -1,7 +1,6 @@
 //! Checks the pairs of a source for link prediction, and writes them by tile.
 
 use std::collections::BTreeSet;
-use std::io::{self, BufWriter, Seek, Write};
 use std::ops::Range;
 
 use anyhow::Result;
@@ -10,15 +9,12 @@ use rayon::prelude::*;
 use stratum_base::{bad_input, warn};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::adjacency::IndexEntry;
-use crate::digests::{BlockDigests, PartDigest};
-use crate::order::inverse;
-use crate::pairs::{MAX_KINDS, PAIRS_FILE};
-use crate::sorter::{Sorted, Sorter};
+use super::blocks::{Block, Blocks};
+use super::write::Writer;
+use crate::pairs::MAX_KINDS;
 use crate::source::{Edge, PAIR_ARRAYS, PairList, Source, read_ids};
-use crate::table::Checksum;
 use crate::workspace::Workspace;
-use crate::{Candidate, Meta, PairEnd, Pairs};
+use crate::{Candidate, PairEnd, Pairs};
 
 /// What one pass over the pairs tells. Vertices have their original ids.
 pub(super) struct PairCensus {
@@ -96,67 +92,43 @@ impl PairCensus {
         Ok(hidden)
     }
 
-    /// Writes the pairs' file, adds its blocks to `index` and `content`, and describes it.
+    /// Writes the pairs' file, and describes it.
     pub fn write(
         &self,
-        workspace: &Workspace,
-        source: &Source,
-        (meta, order): (&Meta, &[u32]),
-        index: &mut Vec<IndexEntry>,
-        content: &mut Vec<PartDigest>,
-    ) -> Result<Pairs> {
-        let degree = |row: u32| u64::from(self.degrees[order[row as usize] as usize]);
-        let sorter = Sorter::<4>::new(workspace, meta.vertices as u32, meta.tile_rows as u32, degree)?;
-        let new_id = inverse(order);
-        for (split, list) in source.pair_lists() {
+        &Writer { workspace, source, meta, order, row_of, .. }: &Writer,
+    ) -> Result<(Blocks, Pairs)> {
+        let tasks = Vec::from_iter(source.pair_lists().flat_map(|(split, list)| {
+            workspace.tasks(list.len(), 96).into_iter().map(move |range| (split, list, range))
+        }));
+        let records = |&(split, list, ref range): &(usize, &PairList, Range<u64>)| {
             let both_ends = |pair: Edge| {
                 let flag = u8::from(split > 0 || is_learned(workspace, pair)) << split;
                 [([pair.from, pair.to], false), ([pair.to, pair.from], true)].map(|(ends, is_tail)| {
                     let (ids, answer) =
-                        (ends.map(|id| new_id[id as usize]), self.candidates[ends[1] as usize]);
-                    cast(PairEnd::new(ids, answer, pair.kind, flag, is_tail))
+                        (ends.map(|id| row_of[id as usize]), self.candidates[ends[1] as usize]);
+                    cast::<_, [u32; 4]>(PairEnd::new(ids, answer, pair.kind, flag, is_tail))
                 })
             };
-            let push = |range: &Range<u64>| {
-                sorter.push(list.read(range, meta.vertices)?.into_iter().flat_map(both_ends))
-            };
-            workspace.map_in_order("sorting pairs", &workspace.tasks(list.len(), 96), push, Ok)?;
-        }
-
-        let cut_into_tiles = |rows: Range<u32>, sorted: Sorted<4>| {
-            let (mut bytes, mut blocks, mut start) = (workspace.spooled_file(), Vec::new(), 0);
-            for tile in rows.step_by(meta.tile_rows).map(|first| meta.tile_of(first)) {
-                let ends = meta.tile_range(tile).map(degree).sum::<u64>();
-                let (mut checksum, mut digest) = (Checksum::at(tile.0), BlockDigests::default());
-                let mut partners = BTreeSet::new();
-                sorted.scan(start..start + ends, |records| {
-                    checksum.update(cast_slice(records));
-                    digest.update(cast_slice::<_, u8>(records));
-                    partners.extend(cast_slice::<_, PairEnd>(records).iter().map(|end| end.partner));
-                    Ok(bytes.write_all(cast_slice(records))?)
-                })?;
-                start += ends;
-                blocks.push((ends, partners.len() as u64, checksum.finish(), digest.finish()));
-            }
-            bytes.rewind()?;
-            Ok((bytes, blocks))
+            Ok(list.read(range, meta.vertices)?.into_iter().flat_map(both_ends).flatten().collect())
         };
-        let mut file = BufWriter::with_capacity(1 << 20, workspace.create(PAIRS_FILE)?);
-        let (types, kinds) = (self.types, self.kinds.clone());
-        let mut pairs = Pairs { types, kinds, ..Pairs::default() };
-        sorter.drain(workspace, "writing pairs", cut_into_tiles, |(mut bytes, blocks)| {
-            io::copy(&mut bytes, &mut file)?;
-            for (ends, partners, checksum, digest) in blocks {
-                pairs.ends += ends;
-                pairs.most_tile_ends = pairs.most_tile_ends.max(ends);
-                pairs.most_tile_partners = pairs.most_tile_partners.max(partners);
-                index.push(IndexEntry { edges_so_far: pairs.ends, checksum });
-                content.extend(digest);
-            }
-            Ok(())
-        })?;
-        file.flush()?;
-        Ok(pairs)
+        let fill = |block: &mut Block| {
+            let mut partners = BTreeSet::new();
+            block.sorted.scan(block.span.clone(), |records| {
+                partners.extend(cast_slice::<_, PairEnd>(records).iter().map(|end| end.partner));
+                block.put(records)
+            })?;
+            Ok([block.span.end - block.span.start, partners.len() as u64])
+        };
+        let degree = |row: u32| u64::from(self.degrees[order[row as usize] as usize]);
+        let Blocks { bytes, index, digests, notes } =
+            Blocks::write((workspace, meta), "pairs", (4, degree), &tasks, records, fill)?;
+        let mut pairs = Pairs { types: self.types, kinds: self.kinds.clone(), ..Pairs::default() };
+        for [ends, partners] in notes {
+            pairs.ends += ends;
+            pairs.most_tile_ends = pairs.most_tile_ends.max(ends);
+            pairs.most_tile_partners = pairs.most_tile_partners.max(partners);
+        }
+        Ok((Blocks { bytes, index, digests, notes: Vec::new() }, pairs))
     }
 }
 

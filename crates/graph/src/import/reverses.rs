@@ -5,18 +5,18 @@
 //! `to_pyg()` follows the same rule, in `tracing/prepared.py`.
 
 use std::collections::BTreeSet;
-use std::io::{self, Seek, Write};
+use std::io::{self, Write};
 use std::ops::Range;
-use std::slice;
 
 use anyhow::Result;
 use bytemuck::{bytes_of, cast_slice};
+use serde::{Deserialize, Serialize};
 use stratum_base::{bad_input, warn};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Census;
-use crate::sorter::{Sorted, Sorter};
+use crate::sorter::Sorted;
 use crate::source::{Edge, Reverses, Source};
+use crate::tasks::Results;
 use crate::workspace::Workspace;
 
 /// About how many edges are looked at to tell what share of all have their reverse.
@@ -24,38 +24,20 @@ const SAMPLED_EDGES: u64 = 1 << 16;
 /// Edges are matched with their reverses only if more than one in so many seems to have one.
 const FEW: u64 = 10;
 
-/// An edge's lesser and greater end, its type, its weight, 64 bits of its features' hash, and its position in two
-/// halves. The position's highest bit says that it starts at the greater end.
-type Record = [u32; 8];
+/// A record has a hash of the edge's ends, its lesser and greater end, type, weight and features, and its position in two
+/// halves. The position's highest bit says that it starts at the greater end. This many words are not features.
+const FIXED_WORDS: usize = 7;
+/// The hash takes about one value for so many edges.
+const EDGES_PER_ROW: u64 = 8;
 
 pub(super) fn choose(workspace: &Workspace, source: &Source) -> Result<Reverses> {
     if have_few_reverses(workspace, source)? {
         return Ok(Reverses::All);
     }
-    let census = Census::take(workspace, source)?;
-    if census.symmetric && source.edge_attr.is_none() {
-        warn("every edge has its reverse already, so --undirected adds none");
-        return Ok(Reverses::None);
-    }
-    let (mut file, mut all) = (workspace.edge_file()?, Tally::default());
-    let match_up = |_, sorted: Sorted<8>| {
-        let mut lacking = workspace.spooled_file();
-        let tally = Matcher::run(&sorted, &mut lacking)?;
-        lacking.rewind()?;
-        Ok((tally, lacking))
-    };
-    sort(workspace, source, &census)?.drain(
-        workspace,
-        "matching reverses",
-        match_up,
-        |(tally, mut lacking)| {
-            all.matched += tally.matched;
-            all.single += tally.single;
-            all.clash = all.clash.or(tally.clash);
-            Ok(io::copy(&mut lacking, &mut file).map(drop)?)
-        },
-    )?;
-    let Tally { matched, single, clash } = all;
+    let matching = match_up(workspace, source)?;
+    let (matched, single) =
+        matching.notes.iter().fold((0, 0), |sums, it| (sums.0 + it.matched, sums.1 + it.single));
+    let clash = matching.notes.iter().filter_map(|it| it.clash).min();
     if matched <= single {
         if FEW * matched > matched + single {
             warn(format_args!(
@@ -78,7 +60,7 @@ pub(super) fn choose(workspace: &Workspace, source: &Source) -> Result<Reverses>
     warn(format_args!(
         "most edges have their reverse already, so --undirected adds only the {single} that lack"
     ));
-    Ok(Reverses::Listed { file, count: single })
+    Ok(Reverses::Listed { edges: matching.files.section(0), count: single })
 }
 
 fn have_few_reverses(workspace: &Workspace, source: &Source) -> Result<bool> {
@@ -86,40 +68,52 @@ fn have_few_reverses(workspace: &Workspace, source: &Source) -> Result<bool> {
     let one_in = source.ends[0].shape[0].div_ceil(SAMPLED_EDGES).max(1);
     let is_sampled =
         |it: &Edge| it.from != it.to && xxh3_64(&it.unordered().to_le_bytes()).is_multiple_of(one_in);
-    let read = |range: &Range<u64>| {
-        Ok(BTreeSet::from_iter(
-            source.read_edges(range)?.filter(is_sampled).map(|it| (it.from, it.to, it.kind)),
-        ))
-    };
-    let mut sample = BTreeSet::new();
-    workspace.map_in_order("looking for reverses", &source.edge_tasks(workspace, 32), read, |more| {
-        sample.extend(more);
-        Ok(())
-    })?;
+    let samples =
+        workspace.steps().run("looking for reverses", &source.edge_tasks(workspace, 32), |range, _| {
+            Ok(BTreeSet::from_iter(
+                source.read_edges(range)?.filter(is_sampled).map(|it| (it.from, it.to, it.kind)),
+            ))
+        })?;
+    let sample = BTreeSet::from_iter(samples.notes.into_iter().flatten());
     let mutual = sample.iter().filter(|&&(from, to, kind)| sample.contains(&(to, from, kind))).count();
     Ok(FEW * mutual as u64 <= sample.len() as u64)
 }
 
-/// Brings each edge but the loops together with its repeats and reverses.
-fn sort(workspace: &Workspace, source: &Source, census: &Census) -> Result<Sorter<8>> {
-    let sorter = Sorter::new(workspace, source.vertices() as u32, 256, |vertex| census.degree(vertex))?;
-    let width = source.edge_attr.as_ref().map_or(0, |attr| attr.width());
-    let push = |range: &Range<u64>| {
-        let attr =
-            source.edge_attr.as_ref().map_or(Ok(Vec::new()), |it| it.floats(slice::from_ref(range)))?;
-        let record = |Edge { from, to, kind, weight_bits, position }| {
-            let features = &attr[((position - range.start) * width) as usize..][..width as usize];
-            let [hash, place] = [xxh3_64(cast_slice(features)), u64::from(from > to) << 63 | position]
-                .map(|it| [(it >> 32) as u32, it as u32]);
-            [from.min(to), from.max(to), kind, weight_bits, hash[0], hash[1], place[0], place[1]]
-        };
-        sorter.push(source.read_edges(range)?.filter(|it| it.from != it.to).map(record))
+/// Brings each edge but the loops together with its repeats and reverses, and writes the reverses that lack.
+fn match_up(workspace: &Workspace, source: &Source) -> Result<Results<Tally>> {
+    let words = FIXED_WORDS + source.edge_features();
+    let hashes = source.most_edges().div_ceil(EDGES_PER_ROW).min(1 << 28);
+    let records_of = |range: &Range<u64>| {
+        let mut records = Vec::with_capacity((range.end - range.start) as usize * words);
+        source.each_edge_with_features(
+            range,
+            |edge @ Edge { from, to, kind, weight_bits, position }, features| {
+                if from != to {
+                    let (row, place) = (
+                        xxh3_64(&edge.unordered().to_le_bytes()) % hashes,
+                        u64::from(from > to) << 63 | position,
+                    );
+                    records.extend([row as u32, from.min(to), from.max(to), kind, weight_bits]);
+                    records.extend_from_slice(cast_slice(features));
+                    records.extend([(place >> 32) as u32, place as u32]);
+                }
+            },
+        )?;
+        Ok((records, ()))
     };
-    workspace.map_in_order("sorting edges", &source.edge_tasks(workspace, 64 + 8 * width), push, Ok)?;
-    Ok(sorter)
+    workspace.steps().prepared(|steps, last| {
+        let row_bytes = 4 * words as u64 * source.most_edges().div_ceil(hashes);
+        // Chance fills some buckets more than others.
+        let rows = workspace.buckets(hashes as u32, 1, |_| row_bytes / 4 * 5);
+        let tasks = source.edge_tasks(workspace, 8 * words as u64);
+        let shuffled = steps.shuffle("sorting edges", (words, &rows), &tasks, records_of)?;
+        last.run("matching reverses", &shuffled.buckets, |bucket, output| {
+            Matcher::run(&Sorted::of(workspace, bucket)?, output).inspect(|_| output.end_section())
+        })
+    })
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Tally {
     /// Edges that have a reverse of their own.
     matched: u64,
@@ -133,7 +127,7 @@ struct Tally {
 #[derive(Default)]
 struct Matcher {
     tally: Tally,
-    first: Record,
+    first: Vec<u32>,
     /// How many of the group start at the lesser end, and at the greater.
     counts: [u64; 2],
     /// The ends and type of the latest reverse that was lacking.
@@ -142,34 +136,37 @@ struct Matcher {
 
 impl Matcher {
     /// Writes the reverses that are lacking to `out`.
-    fn run(sorted: &Sorted<8>, out: &mut impl Write) -> Result<Tally> {
-        let (mut matcher, mut out) = (Self::default(), io::BufWriter::new(out));
-        sorted.scan(0..sorted.count(), |records| {
-            for record in records {
-                if record[..6] != matcher.first[..6] {
-                    matcher.end_group(&mut out)?;
-                    matcher.first = *record;
+    fn run(sorted: &Sorted, out: &mut impl Write) -> Result<Tally> {
+        let (mut matcher, alike) =
+            (Self { first: vec![0; sorted.words], ..Self::default() }, sorted.words - 2);
+        sorted.scan(0..sorted.count, |records| {
+            for record in records.chunks(sorted.words) {
+                if record[..alike] != matcher.first[..alike] {
+                    matcher.end_group(out)?;
+                    matcher.first.copy_from_slice(record);
                 }
-                matcher.counts[(record[6] >> 31) as usize] += 1;
+                matcher.counts[(record[alike] >> 31) as usize] += 1;
             }
             Ok(())
         })?;
-        matcher.end_group(&mut out)?;
-        out.flush()?;
+        matcher.end_group(out)?;
         Ok(matcher.tally)
     }
 
     fn end_group(&mut self, out: &mut impl Write) -> io::Result<()> {
-        let ([up, down], [a, b, kind, weight_bits, _, _, high, low]) =
-            (std::mem::take(&mut self.counts), self.first);
+        let [_, a, b, kind, weight_bits, ref features @ .., high, low] = self.first[..] else {
+            unreachable!("every record has these")
+        };
+        let [up, down] = std::mem::take(&mut self.counts);
         self.tally.matched += 2 * up.min(down);
         self.tally.single += up.abs_diff(down);
         let [from, to] = if up > down { [b, a] } else { [a, b] };
         if up != down && std::mem::replace(&mut self.latest, [from, to, kind]) == [to, from, kind] {
-            self.tally.clash.get_or_insert([a, b]);
+            self.tally.clash = self.tally.clash.into_iter().chain([[a, b]]).min();
         }
         let position = u64::from(high & !(1 << 31)) << 32 | u64::from(low);
         let reverse = Edge { from, to, kind, weight_bits, position };
-        (0..up.abs_diff(down)).try_for_each(|_| out.write_all(bytes_of(&reverse)))
+        let mut parts = (0..up.abs_diff(down)).flat_map(|_| [bytes_of(&reverse), cast_slice(features)]);
+        parts.try_for_each(|part| out.write_all(part))
     }
 }

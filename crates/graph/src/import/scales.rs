@@ -4,9 +4,8 @@
 //! A column of features or targets that is far smaller than another would get a gradient with few digits, or none,
 //! so such a dataset is marked as [`Uneven`](crate::Uneven).
 
-use std::ops::Range;
-
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use stratum_base::warn;
 
 use crate::source::{Array, read_finite};
@@ -16,13 +15,16 @@ use crate::workspace::Workspace;
 const WIDEST_RATIO: f32 = (1 << 24) as f32;
 
 /// The greatest magnitude in each column.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Peaks(Vec<f32>);
 
 impl Peaks {
     pub fn raise(&mut self, row: &[f32]) {
         self.0.resize(self.0.len().max(row.len()), 0.0);
-        self.0.iter_mut().zip(row).for_each(|(peak, value)| *peak = peak.max(value.abs()));
+        self.0
+            .iter_mut()
+            .zip(row)
+            .for_each(|(peak, value)| *peak = if value.abs() > *peak { value.abs() } else { *peak });
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -48,15 +50,12 @@ impl Peaks {
 
 /// Checks that all features are finite, and tells whether their scales are far apart.
 pub(super) fn check_features(workspace: &Workspace, x: &Array) -> Result<bool> {
-    let peaks_of = |rows: &Range<u64>| {
+    let (tasks, mut peaks) = (workspace.tasks(x.shape[0], 8 * x.width()), Peaks::default());
+    let found = workspace.steps().run("checking features", &tasks, |rows, _| {
         let mut peaks = Peaks::default();
         read_finite(x, rows)?.chunks(x.width() as usize).for_each(|row| peaks.raise(row));
         Ok(peaks)
-    };
-    let (tasks, mut peaks) = (workspace.tasks(x.shape[0], 8 * x.width()), Peaks::default());
-    workspace.map_in_order("checking features", &tasks, peaks_of, |more| {
-        peaks.merge(&more);
-        Ok(())
     })?;
+    found.notes.iter().for_each(|more| peaks.merge(more));
     Ok(peaks.are_far_apart(&x.place))
 }

@@ -1,20 +1,20 @@
-//! The undirected, weighted graph that is clustered. Its lists live in a scratch file, and memory holds only
-//! where each begins.
+//! The undirected, weighted graph that is clustered. Memory holds where each list begins, and the lists themselves only
+//! if they fit a task. Results are the same either way.
 
-use std::fs::File;
-use std::io::Write;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
 use anyhow::Result;
-use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
+use bytemuck::{Pod, Zeroable};
 
-use crate::workspace::{Workspace, runs};
+use crate::tasks::{Blob, Files, Note, Output, Steps, group_by};
+use crate::workspace::runs;
 
-/// Links that one task reads at once.
-const TASK_LINKS: u64 = 1 << 17;
 /// Stands for no vertex.
 pub(super) const NONE: u32 = u32::MAX;
+pub(super) const LINK_BYTES: u64 = size_of::<Link>() as u64;
+pub(super) const TITLE: &str = "finding communities";
+/// How many tasks a sweep over some stored lists is shared among, if they are large enough.
+const TASKS_PER_SWEEP: u64 = 128;
 
 /// One entry of a vertex's list.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
@@ -24,56 +24,160 @@ pub(super) struct Link {
     pub to: u32,
 }
 
-/// Sorts links by their end and adds up those with the same one. The sums depend only on the set of links.
-pub(super) fn merge_parallel(links: &mut Vec<Link>) {
-    links.sort_unstable_by_key(|link| u64::from(link.to) << 32 | u64::from(link.weight.to_bits()));
-    links.dedup_by(|next, kept| {
-        kept.weight += if next.to == kept.to { next.weight } else { 0.0 };
-        next.to == kept.to
-    });
+/// Adds up links by their end, in the order in which they come.
+#[derive(Default)]
+pub(super) struct Sums {
+    /// A hash table. Vertices are shuffled already, so their low bits serve as the hash.
+    slots: Vec<Link>,
+    mask: usize,
+    used: Vec<u32>,
+    count: usize,
 }
 
-/// The lists of some consecutive vertices.
+impl Sums {
+    const FREE: Link = Link { weight: 0.0, to: NONE };
+
+    /// Makes room for so many links, in a graph of so many vertices.
+    #[inline]
+    pub fn expect(&mut self, links: usize, vertices: usize) {
+        self.mask = (2 * links).max(2048).min(vertices).next_power_of_two() - 1;
+        if self.slots.len() <= self.mask {
+            self.slots.resize(self.mask + 1, Self::FREE);
+            self.used.resize(self.mask + 2, 0);
+        }
+    }
+
+    #[inline]
+    pub fn add(&mut self, links: impl Iterator<Item = Link>) {
+        let (mask, mut count) = (self.mask, self.count);
+        let (slots, used) = (&mut self.slots[..=mask], &mut self.used[..]);
+        for Link { to, weight } in links {
+            let mut at = to as usize & mask;
+            // Whether the end is new cannot be predicted, so that takes no branch.
+            while (slots[at].to ^ to).min(!slots[at].to) != 0 {
+                at = (at + 1) & mask;
+            }
+            used[count] = at as u32;
+            count += usize::from(slots[at].to == NONE);
+            slots[at] = Link { to, weight: slots[at].weight + weight };
+        }
+        self.count = count;
+    }
+
+    /// Visits the sums and forgets them.
+    #[inline]
+    pub fn drain(&mut self, mut visit: impl FnMut(Link)) {
+        for &at in &self.used[..std::mem::take(&mut self.count)] {
+            visit(std::mem::replace(&mut self.slots[at as usize], Self::FREE));
+        }
+    }
+}
+
+/// The lists of some consecutive vertices, in the making.
 #[derive(Default)]
 pub(super) struct Lists {
-    links: Vec<Link>,
-    ends: Vec<usize>,
+    pub links: Vec<Link>,
+    heads: Vec<Head>,
+    ended: usize,
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Head {
+    degree: u32,
+    volume: f32,
 }
 
 impl Lists {
-    pub fn push(&mut self, list: impl IntoIterator<Item = Link>) {
-        self.links.extend(list);
-        self.ends.push(self.links.len());
+    /// From records of a row, an end and a weight's bits.
+    fn of(rows: &Range<u32>, records: Vec<u32>, vertices: u32) -> Self {
+        let (grouped, starts) = group_by(&records, 3, rows.len(), |row| (row - rows.start) as usize);
+        drop(records);
+        let (mut lists, mut sums) = (Self::default(), Sums::default());
+        lists.links.reserve_exact(grouped.len() / 3);
+        for ends in starts.windows(2) {
+            sums.expect((ends[1] - ends[0]) / 3, vertices as usize);
+            sums.add(links_of(&grouped[ends[0]..ends[1]]));
+            lists.push(&mut sums);
+        }
+        lists.links.shrink_to_fit();
+        lists
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &[Link]> {
-        let starts = std::iter::once(&0).chain(&self.ends);
-        starts.zip(&self.ends).map(|(&start, &end)| &self.links[start..end])
+    fn push(&mut self, sums: &mut Sums) {
+        sums.drain(|link| self.links.push(link));
+        self.end_list();
+    }
+
+    pub fn end_list(&mut self) {
+        let list = &self.links[std::mem::replace(&mut self.ended, self.links.len())..];
+        self.heads
+            .push(Head { degree: list.len() as u32, volume: list.iter().map(|link| link.weight).sum() });
+    }
+
+    pub fn write(&self, output: &mut Output) -> Result<()> {
+        output.section(&self.links)?;
+        output.section(&self.heads)
+    }
+}
+
+fn links_of(records: &[u32]) -> impl Iterator<Item = Link> {
+    records.as_chunks().0.iter().map(|&[_, to, weight]| Link { to, weight: f32::from_bits(weight) })
+}
+
+/// The lists of some consecutive vertices, in memory.
+pub(super) struct Window<'a> {
+    pub vertices: Range<u32>,
+    offsets: &'a [u64],
+    pub links: &'a [Link],
+}
+
+impl Window<'_> {
+    /// Each vertex, and where its list lies in `links`.
+    pub fn spans(&self) -> impl Iterator<Item = (u32, Range<usize>)> {
+        let at = |offset: u64| (offset - self.offsets[0]) as usize;
+        self.vertices.clone().zip(self.offsets.windows(2).map(move |it| at(it[0])..at(it[1])))
     }
 }
 
 /// A graph without loops, in which each edge is listed at both of its ends.
 pub(super) struct Links {
-    file: File,
+    lists: Place,
     offsets: Vec<u64>,
-    /// Scaled so that chance alone would link two vertices with the product of their volumes.
+    /// Each vertex's total weight, until it is scaled for a clustering.
     pub volumes: Vec<f32>,
 }
 
+enum Place {
+    Held(Vec<Link>),
+    Stored(Blob),
+}
+
 impl Links {
-    /// A graph whose `vertices` lists are yet to be appended.
-    pub fn new(workspace: &Workspace, vertices: u32) -> Result<Self> {
-        let mut offsets = Vec::with_capacity(vertices as usize + 1);
-        offsets.push(0);
-        Ok(Self { file: workspace.edge_file()?, offsets, volumes: Vec::with_capacity(vertices as usize) })
+    /// The graph whose [`Lists`] a step's tasks have written.
+    pub fn written_to(steps: &Steps, files: &Files) -> Result<Self> {
+        let (lists, heads) = (files.section(0), files.section(1));
+        let is_small = lists.bytes() <= (32 * steps.least_task_bytes()).min(steps.workspace.scan_bytes());
+        let lists = if is_small { Place::Held(lists.read_all()?) } else { Place::Stored(lists) };
+        let mut graph = Self::new(lists, heads.bytes() as usize / size_of::<Head>());
+        heads.scan(steps.workspace.scan_bytes() / size_of::<Head>() as u64, |heads| {
+            graph.add(heads);
+            Ok(())
+        })?;
+        Ok(graph)
     }
 
-    /// Adds vertices, each with its total weight as its volume.
-    pub fn append(&mut self, lists: &Lists) -> Result<()> {
-        let base = self.link_count();
-        self.offsets.extend(lists.ends.iter().map(|&end| base + end as u64));
-        self.volumes.extend(lists.iter().map(|list| list.iter().map(|link| link.weight).sum::<f32>()));
-        Ok(self.file.write_all(cast_slice(&lists.links))?)
+    fn new(lists: Place, vertices: usize) -> Self {
+        let mut offsets = Vec::with_capacity(vertices + 1);
+        offsets.push(0);
+        Self { lists, offsets, volumes: Vec::with_capacity(vertices) }
+    }
+
+    fn add(&mut self, heads: &[Head]) {
+        for head in heads {
+            self.offsets.push(self.link_count() + u64::from(head.degree));
+            self.volumes.push(head.volume);
+        }
     }
 
     pub fn vertices(&self) -> u32 {
@@ -84,131 +188,146 @@ impl Links {
         self.offsets[self.offsets.len() - 1]
     }
 
+    pub fn is_held(&self) -> bool {
+        matches!(self.lists, Place::Held(_))
+    }
+
     pub fn degree(&self, vertex: u32) -> u64 {
         self.offsets[vertex as usize + 1] - self.offsets[vertex as usize]
     }
 
-    /// Runs of vertices with about `links` links each.
-    pub fn chunks(&self, links: u64) -> Vec<Range<u32>> {
-        runs((0..self.vertices()).map(|vertex| self.degree(vertex) + 1), links.min(TASK_LINKS))
+    /// Where the links of some vertices lie among all.
+    pub fn span(&self, vertices: &Range<u32>) -> Range<u64> {
+        self.offsets[vertices.start as usize]..self.offsets[vertices.end as usize]
     }
 
-    pub fn read(&self, vertices: &Range<u32>) -> Result<Lists> {
-        let offsets = &self.offsets[vertices.start as usize..=vertices.end as usize];
-        let mut links = Vec::new();
-        self.read_links(offsets[0]..offsets[vertices.len()], &mut links)?;
-        Ok(Lists { links, ends: offsets[1..].iter().map(|end| (end - offsets[0]) as usize).collect() })
-    }
-
-    fn read_links(&self, span: Range<u64>, onto: &mut Vec<Link>) -> Result<()> {
-        let held = onto.len();
-        onto.resize(held + (span.end - span.start) as usize, Link::zeroed());
-        Ok(self
-            .file
-            .read_exact_at(cast_slice_mut(&mut onto[held..]), span.start * size_of::<Link>() as u64)?)
-    }
-
-    /// The graph of the links for which `keep(from, to)` holds.
-    pub fn filter(
-        self,
-        workspace: &Workspace,
-        step: &str,
-        keep: impl Fn(u32, u32) -> bool + Sync,
-    ) -> Result<Self> {
-        let filter_chunk = |vertices: &Range<u32>| {
-            let mut kept = Lists::default();
-            for (from, list) in vertices.clone().zip(self.read(vertices)?.iter()) {
-                kept.push(list.iter().copied().filter(|link| keep(from, link.to)));
+    /// Some vertices as a graph of their own. Their links must stay among them, and count from the first.
+    pub fn part(&self, steps: &Steps, vertices: &Range<u32>) -> Result<Self> {
+        let (span, at) = (self.span(vertices), vertices.start as usize..vertices.end as usize);
+        let lists = match &self.lists {
+            Place::Held(all) => Place::Held(all[span.start as usize..span.end as usize].to_vec()),
+            Place::Stored(all)
+                if (span.end - span.start) * LINK_BYTES <= steps.workspace.largest_task_bytes() =>
+            {
+                Place::Held(all.read(span.clone())?)
             }
-            Ok(kept)
+            Place::Stored(all) => Place::Stored(all.slice(span.start * LINK_BYTES..span.end * LINK_BYTES)),
         };
-        let mut filtered = Self::new(workspace, self.vertices())?;
-        workspace
-            .map_in_order(step, &self.chunks(TASK_LINKS), filter_chunk, |lists| filtered.append(&lists))?;
-        Ok(filtered)
+        let offsets = self.offsets[at.start..=at.end].iter().map(|offset| offset - span.start).collect();
+        Ok(Self { lists, offsets, volumes: self.volumes[at].to_vec() })
     }
 
-    /// The graph of the clusters, and each cluster's vertex in it. A cluster of vertices without links has
-    /// [`NONE`]: leaving those out makes every level much smaller than the last.
-    pub fn contract(
+    fn with_window<T>(&self, vertices: &Range<u32>, visit: impl FnOnce(Window) -> T) -> Result<T> {
+        let (span, offsets) =
+            (self.span(vertices), &self.offsets[vertices.start as usize..=vertices.end as usize]);
+        let visit = |links: &[Link]| visit(Window { vertices: vertices.clone(), offsets, links });
+        Ok(match &self.lists {
+            Place::Held(all) => visit(&all[span.start as usize..span.end as usize]),
+            Place::Stored(all) => visit(&all.read(span)?),
+        })
+    }
+
+    /// Runs of `vertices` whose lists are each a task.
+    fn tasks(&self, steps: &Steps, vertices: Range<u32>) -> Vec<Range<u32>> {
+        let span = self.span(&vertices);
+        let bytes = ((span.end - span.start) * LINK_BYTES / TASKS_PER_SWEEP).max(steps.least_task_bytes());
+        let links = bytes.min(steps.workspace.largest_task_bytes()) / LINK_BYTES;
+        let tasks = runs(vertices.clone().map(|vertex| self.degree(vertex)), links);
+        tasks.into_iter().map(|it| vertices.start + it.start..vertices.start + it.end).collect()
+    }
+
+    /// Adds to `found` what `visit` finds in the lists of some vertices, in their order. `scratch` is only for reuse.
+    pub fn sweep<S: Default, N: Note>(
         &self,
-        workspace: &Workspace,
-        step: &str,
-        cluster_of: &[u32],
-    ) -> Result<(Self, Vec<u32>)> {
-        let members = Members::of(self, cluster_of);
-        let contract_chunk = |coarse_vertices: &Range<u32>| {
-            let (mut lists, mut list) = (Lists::default(), Vec::new());
-            for coarse in coarse_vertices.clone() {
-                let coarse_of = |vertex: u32| members.coarse_of[cluster_of[vertex as usize] as usize];
-                self.gather(members.list(coarse), coarse_of, &mut list)?;
-                lists.push(list.drain(..).filter(|link| link.to != coarse));
-            }
-            Ok(lists)
-        };
-        let count = members.starts.len() as u32 - 1;
-        let loads =
-            (0..count).map(|coarse| members.list(coarse).iter().map(|&member| self.degree(member)).sum());
-        let mut graph = Self::new(workspace, count)?;
-        workspace
-            .map_in_order(step, &runs(loads, TASK_LINKS), contract_chunk, |lists| graph.append(&lists))?;
-        for (coarse, volume) in (0..).zip(&mut graph.volumes) {
-            let volumes = members.list(coarse).iter().map(|&member| f64::from(self.volumes[member as usize]));
-            *volume = volumes.sum::<f64>() as f32;
+        steps: &Steps,
+        vertices: Range<u32>,
+        (scratch, found): (&mut S, &mut Vec<N>),
+        visit: impl Fn(Window, &mut S, &mut Vec<N>) + Sync,
+    ) -> Result<()> {
+        if self.is_held() {
+            return self.with_window(&vertices, |window| visit(window, scratch, found));
         }
-        Ok((graph, members.coarse_of))
-    }
-
-    /// Collects the renamed links of `vertices`, merging as it goes so that a huge cluster needs little memory.
-    fn gather(&self, vertices: &[u32], rename: impl Fn(u32) -> u32, list: &mut Vec<Link>) -> Result<()> {
-        let mut merge_at = TASK_LINKS as usize;
-        for &vertex in vertices {
-            let held = list.len();
-            self.read_links(self.offsets[vertex as usize]..self.offsets[vertex as usize + 1], list)?;
-            list[held..].iter_mut().for_each(|link| link.to = rename(link.to));
-            if list.len() > merge_at {
-                merge_parallel(list);
-                merge_at = merge_at.max(2 * list.len());
-            }
-        }
-        merge_parallel(list);
+        let results = steps.run(TITLE, &self.tasks(steps, vertices), |vertices, _| {
+            let mut found = Vec::new();
+            self.with_window(vertices, |window| visit(window, &mut S::default(), &mut found)).map(|()| found)
+        })?;
+        found.extend(results.notes.into_iter().flatten());
         Ok(())
     }
-}
 
-/// The linked vertices of a graph, grouped by cluster.
-struct Members {
-    /// The number of each cluster among those that have members.
-    coarse_of: Vec<u32>,
-    starts: Vec<u32>,
-    vertices: Vec<u32>,
-}
-
-impl Members {
-    fn of(graph: &Links, cluster_of: &[u32]) -> Self {
-        let linked = || (0..graph.vertices()).filter(|&vertex| graph.degree(vertex) > 0);
-        let mut sizes = vec![0; cluster_of.len()];
-        linked().for_each(|vertex| sizes[cluster_of[vertex as usize] as usize] += 1);
-        let (mut coarse_of, mut starts, mut total) = (sizes, Vec::new(), 0);
-        for entry in &mut coarse_of {
-            let size = std::mem::replace(entry, NONE);
-            if size > 0 {
-                (*entry, total) = (starts.len() as u32, total + size);
-                starts.push(total);
+    /// A graph of `count` vertices, in which each vertex's links go to its `name`, and parallel ones are added up.
+    /// `end` gets the names at both ends of a link, and gives what it is to point to, or [`NONE`] to drop it.
+    pub fn renamed<E: Fn(u32) -> u32>(
+        &self,
+        steps: &Steps,
+        count: u32,
+        name: &[u32],
+        end: impl Fn(u32) -> E + Sync,
+    ) -> Result<Self> {
+        let records_of = |window: Window| {
+            let (mut records, mut kept) = (vec![[0; 3]; window.links.len() + 1], 0);
+            // A loop of its own keeps many of these reads in flight.
+            records[1..].iter_mut().zip(window.links).for_each(|(it, link)| it[1] = name[link.to as usize]);
+            for (vertex, span) in window.spans().filter(|(_, span)| !span.is_empty()) {
+                let (row, end) = (name[vertex as usize], end(name[vertex as usize]));
+                for at in span {
+                    let to = end(records[at + 1][1]);
+                    records[kept] = [row, to, window.links[at].weight.to_bits()];
+                    kept += usize::from(to != NONE);
+                }
             }
+            records.truncate(kept);
+            records.into_flattened()
+        };
+        if self.is_held() {
+            let Lists { links, heads, .. } =
+                Lists::of(&(0..count), self.with_window(&(0..self.vertices()), records_of)?, count);
+            let mut graph = Self::new(Place::Held(links), heads.len());
+            graph.add(&heads);
+            return Ok(graph);
         }
-        // Filling each list from its end turns the ends into starts.
-        let mut vertices = vec![0; total as usize];
-        for vertex in linked().rev() {
-            let start = &mut starts[coarse_of[cluster_of[vertex as usize] as usize] as usize];
-            *start -= 1;
-            vertices[*start as usize] = vertex;
+
+        let mut loads = vec![0u32; count as usize];
+        for (vertex, &row) in (0..).zip(name).filter(|(_, row)| **row != NONE) {
+            loads[row as usize] = loads[row as usize].saturating_add(self.degree(vertex) as u32);
         }
-        starts.push(total);
-        Self { coarse_of, starts, vertices }
+        let rows = steps.workspace.buckets(count, 1, |row| 12 * u64::from(loads[row as usize]) + 16);
+        drop(loads);
+        let shuffled =
+            steps.shuffle(TITLE, (3, &rows), &self.tasks(steps, 0..self.vertices()), |vertices| {
+                Ok((self.with_window(vertices, records_of)?, ()))
+            })?;
+        let written = steps.run(TITLE, &shuffled.buckets, |bucket, output| {
+            if bucket.rows.len() > 1 {
+                return Lists::of(&bucket.rows, bucket.records.read_all()?, count).write(output);
+            }
+            // A huge cluster has a bucket to itself, which may be of any size.
+            let (mut lists, mut sums) = (Lists::default(), Sums::default());
+            sums.expect(bucket.count() as usize, count as usize);
+            bucket.scan(steps, |records| sums.add(links_of(records)))?;
+            lists.push(&mut sums);
+            lists.write(output)
+        })?;
+        steps.discard(shuffled.files)?;
+        Self::written_to(steps, &written.files)
     }
 
-    fn list(&self, coarse: u32) -> &[u32] {
-        &self.vertices[self.starts[coarse as usize] as usize..self.starts[coarse as usize + 1] as usize]
+    /// The graph of the clusters, and the cluster that each of its vertices stands for. Clusters of vertices without
+    /// links are left out, which makes every level much smaller than the last.
+    pub fn contract(&self, steps: &Steps, cluster_of: &[u32]) -> Result<(Self, Vec<u32>)> {
+        let linked = || (0..self.vertices()).filter(|&vertex| self.degree(vertex) > 0).map(|it| it as usize);
+        let mut coarse_of = vec![NONE; cluster_of.len()];
+        linked().for_each(|vertex| coarse_of[cluster_of[vertex] as usize] = 0);
+        let clusters = Vec::from_iter((0..self.vertices()).filter(|&it| coarse_of[it as usize] != NONE));
+        (0..).zip(&clusters).for_each(|(coarse, &cluster)| coarse_of[cluster as usize] = coarse);
+        let name = Vec::from_iter(cluster_of.iter().map(|&cluster| coarse_of[cluster as usize]));
+        drop(coarse_of);
+
+        let outward = |own: u32| move |other: u32| if other == own { NONE } else { other };
+        let mut coarse = self.renamed(steps, clusters.len() as u32, &name, outward)?;
+        let mut volumes = vec![0.0; clusters.len()];
+        linked().for_each(|vertex| volumes[name[vertex] as usize] += f64::from(self.volumes[vertex]));
+        coarse.volumes.iter_mut().zip(volumes).for_each(|(volume, sum)| *volume = sum as f32);
+        Ok((coarse, clusters))
     }
 }

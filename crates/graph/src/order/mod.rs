@@ -2,56 +2,45 @@
 //!
 //! The graph is split into communities, each community into its own, and so on until the groups fit a tile.
 //! Listing that tree's leaves keeps neighbours close at every scale, so any contiguous cut is a good one.
+//! A community's order depends on that community alone, so each is a task.
 //! `journal/ordering.md` compares this with the alternatives.
 
 mod links;
 mod louvain;
 
+use std::io::Write;
 use std::ops::Range;
 
 use anyhow::Result;
-use rayon::prelude::*;
+use bytemuck::cast_slice;
 
-use crate::import::Census;
-use crate::sorter::{Sorted, Sorter, take_row};
-use crate::source::{Edge, Source};
-use crate::workspace::Workspace;
-use links::{Link, Links, Lists, merge_parallel};
-use louvain::Louvain;
+use crate::import::{Census, Neighbours};
+use crate::tasks::{Results, Step, Steps, group_by};
+use crate::workspace::{Workspace, runs};
+use links::{LINK_BYTES, Link, Links, Lists, NONE};
 
 /// A vertex with this many times the mean degree says nothing about communities, and is left out.
 const GIANT_FACTOR: u64 = 1024;
 /// Groups straddle tiles, so they are split until several fit one.
 const LEAVES_PER_TILE: u32 = 4;
 const MAX_DEPTH: u32 = 8;
+/// Small communities are joined into about so many tasks.
+const COMMUNITY_TASKS: u64 = 2048;
 
 /// The original id of each vertex, in the dataset's order.
 pub(crate) fn by_communities(
     workspace: &Workspace,
-    source: &Source,
     census: &Census,
+    neighbours: &Neighbours,
     tile_rows: u32,
 ) -> Result<Vec<u32>> {
-    // Shuffling keeps neighbours out of each other's batch, and spreads the vertices that belong nowhere.
-    let mut shuffled: Vec<u32> = (0..source.vertices() as u32).collect();
-    shuffled.par_sort_unstable_by_key(|&vertex| (scramble(vertex), vertex));
-    let mut graph = weigh_edges(workspace, source, census, &shuffled)?;
-    let mut groups = Groups { start_of: vec![0; shuffled.len()] };
-    for depth in 1..=MAX_DEPTH {
-        let step = format!("finding communities, depth {depth}");
-        let louvain = Louvain { workspace, step: &step };
-        groups.scale_volumes(&mut graph.volumes);
-        let community_of = louvain.communities(&graph)?;
-        let places = louvain.places(&graph, &community_of, 1.0)?;
-        let open = groups.split(&community_of, &places, tile_rows / LEAVES_PER_TILE);
-        drop((community_of, places));
-        graph =
-            graph.filter(workspace, &step, |from, to| open[from as usize] && groups.together(from, to))?;
-        if graph.link_count() == 0 {
-            break;
-        }
-    }
-    Ok(groups.sorted_by(|_| ()).into_iter().map(|vertex| shuffled[vertex as usize]).collect())
+    let ordered = workspace.steps().prepared(|steps, last| {
+        let limits = Limits { leaf_rows: tile_rows / LEAVES_PER_TILE, depth: MAX_DEPTH };
+        Communities::of(steps, weigh_edges(steps, census, neighbours)?, limits)?.order_as_tasks(steps, last)
+    })?;
+    let mut order: Vec<u32> = ordered.files.section(0).read_all()?;
+    order.iter_mut().for_each(|position| *position = census.shuffle.vertex_at(*position));
+    Ok(order)
 }
 
 /// Where each value of a permutation is.
@@ -65,98 +54,142 @@ fn scramble(value: u32) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&value.to_le_bytes())
 }
 
-/// The source as an undirected graph on the positions in `shuffled`, weighted as GCN weighs it.
+/// The source as an undirected graph on the census's positions, weighted as GCN weighs it.
 ///
 /// At full weight a hub's edges glue communities together. Weighing by the greater degree alone sorts the
 /// vertices by degree instead, which leaves some partitions several times the edges of others.
-fn weigh_edges(workspace: &Workspace, source: &Source, census: &Census, shuffled: &[u32]) -> Result<Links> {
-    let giant_degree = GIANT_FACTOR * (2 * census.edges.div_ceil(source.vertices())).max(8);
+fn weigh_edges(steps: &Steps, census: &Census, neighbours: &Neighbours) -> Result<Links> {
+    let degrees = census.degrees_by_position();
+    let giant_degree = GIANT_FACTOR * (2 * census.edges.div_ceil(degrees.len() as u64)).max(8);
     let scale_of = |degree: u64| if degree > giant_degree { 0.0 } else { (degree as f32).sqrt().recip() };
-    let scales: Vec<f32> = shuffled.par_iter().map(|&vertex| scale_of(census.degree(vertex))).collect();
-    let counts = |vertex: u32| scales[vertex as usize] > 0.0;
-
-    let capacity = |vertex: u32| census.degree(shuffled[vertex as usize]) >> u32::from(census.symmetric);
-    let vertices = shuffled.len() as u32;
-    let sorter =
-        Sorter::<2>::new(
-            workspace,
-            vertices,
-            64,
-            |vertex| if counts(vertex) { capacity(vertex) } else { 0 },
-        )?;
-    let position = inverse(shuffled);
-    let push = |range: &Range<u64>| {
-        let ends = source
-            .read_edges(range)?
-            .map(|Edge { from, to, .. }| [from, to].map(|end| position[end as usize]));
-        let kept = ends.filter(|&[from, to]| from != to && counts(from) && counts(to));
-        sorter.push(kept.flat_map(|[from, to]| {
-            [[from, to], [to, from]].into_iter().take(if census.symmetric { 1 } else { 2 })
-        }))
-    };
-    workspace.map_in_order("reading the graph", &source.edge_tasks(workspace, 16), push, Ok)?;
-
-    let into_lists = |rows: Range<u32>, sorted: Sorted<2>| {
-        let records = sorted.whole()?;
-        let (mut lists, mut list, mut records) = (Lists::default(), Vec::new(), &records[..]);
-        let link = |&[from, to]: &[u32; 2]| Link { to, weight: scales[from as usize] * scales[to as usize] };
-        for row in rows {
-            list.extend(take_row(&mut records, row).iter().map(link));
-            merge_parallel(&mut list);
-            lists.push(list.drain(..));
+    let scales = Vec::from_iter(degrees.map(scale_of));
+    let written = steps.run("weighing edges", &neighbours.buckets, |buckets, output| {
+        let (rows, mut kept) = (&buckets[0].rows, Vec::<[u32; 2]>::new());
+        for bucket in buckets {
+            let counts = |&&[row, other]: &&[u32; 2]| row != other && scales[row as usize] > 0.0;
+            bucket.scan(steps, |records| kept.extend(records.as_chunks().0.iter().filter(counts)))?;
         }
-        Ok(lists)
-    };
-    let mut graph = Links::new(workspace, vertices)?;
-    sorter.drain(workspace, "weighing edges", into_lists, |lists| graph.append(&lists))?;
-    Ok(graph)
+        let (mut grouped, starts) =
+            group_by(kept.as_flattened(), 2, rows.len(), |it| (it - rows.start) as usize);
+        drop(kept);
+        // Each record gives its row's place to the other end's scale, in a loop that keeps many reads in flight.
+        let records = grouped.as_chunks_mut().0;
+        records.iter_mut().for_each(|[scale, other]| *scale = scales[*other as usize].to_bits());
+        let mut lists = Lists::default();
+        lists.links.reserve_exact(records.len());
+        for (row, ends) in rows.clone().zip(starts.windows(2)) {
+            let list = &mut records[ends[0] / 2..ends[1] / 2];
+            list.sort_unstable_by_key(|&[_, other]| other);
+            let links = list.chunk_by(|a, b| a == b).map(|same| Link {
+                to: same[0][1],
+                weight: scales[row as usize] * f32::from_bits(same[0][0]) * same.len() as f32,
+            });
+            lists.links.extend(links.filter(|link| link.weight > 0.0));
+            lists.end_list();
+        }
+        lists.write(output)
+    })?;
+    drop(scales);
+    Links::written_to(steps, &written.files)
 }
 
-/// An order known only down to groups of vertices.
-struct Groups {
-    /// Where each vertex's group starts in the order.
-    start_of: Vec<u32>,
+/// Where splitting ends.
+#[derive(Clone, Copy)]
+struct Limits {
+    leaf_rows: u32,
+    depth: u32,
 }
 
-impl Groups {
-    fn together(&self, a: u32, b: u32) -> bool {
-        self.start_of[a as usize] == self.start_of[b as usize]
-    }
+/// A graph, sorted by community.
+struct Communities {
+    order: Vec<u32>,
+    /// The stretches of `order` that are worth splitting again: larger than a leaf, and smaller than the graph.
+    open: Vec<Range<u32>>,
+    /// The links within those, by place in `order`.
+    inner: Option<Links>,
+    limits: Limits,
+}
 
-    /// All vertices, by group and then by `key`.
-    fn sorted_by<K: Ord>(&self, key: impl Fn(u32) -> K + Sync) -> Vec<u32> {
-        let mut order: Vec<u32> = (0..self.start_of.len() as u32).collect();
-        order.par_sort_unstable_by_key(|&vertex| (self.start_of[vertex as usize], key(vertex), vertex));
-        order
-    }
+impl Communities {
+    fn of(steps: &Steps, mut graph: Links, limits: Limits) -> Result<Self> {
+        // Chance alone would now link two vertices with the product of their volumes.
+        let scale = graph.volumes.iter().map(|&it| f64::from(it)).sum::<f64>().sqrt() as f32;
+        graph.volumes.iter_mut().filter(|it| **it > 0.0).for_each(|it| *it /= scale);
+        let mut community_of = louvain::communities(steps, &graph)?;
+        let places = louvain::places(steps, &graph, &community_of, 1.0)?;
 
-    /// Makes each group a graph of its own to modularity, so that one clustering splits them all.
-    fn scale_volumes(&self, volumes: &mut [f32]) {
-        let mut totals = vec![0.0; volumes.len()];
-        for (&group, &volume) in self.start_of.iter().zip(&*volumes) {
-            totals[group as usize] += f64::from(volume);
-        }
-        for (&group, volume) in self.start_of.iter().zip(volumes).filter(|(_, volume)| **volume > 0.0) {
-            *volume /= totals[group as usize].sqrt() as f32;
-        }
-    }
-
-    /// Splits each group into its communities, in the order of their places. Returns whether each vertex's
-    /// new group is worth splitting again: it is larger than `leaf_rows`, and smaller than before.
-    fn split(&mut self, community_of: &[u32], places: &[u32], leaf_rows: u32) -> Vec<bool> {
-        let community = |vertex: u32| community_of[vertex as usize];
-        let order = self.sorted_by(|vertex| (places[community(vertex) as usize], community(vertex)));
-        let (mut start_of, mut open, mut start) = (vec![0; order.len()], vec![false; order.len()], 0);
-        for group in order.chunk_by(|&a, &b| self.together(a, b)) {
-            for part in group.chunk_by(|&a, &b| community(a) == community(b)) {
-                for &vertex in part {
-                    start_of[vertex as usize] = start;
-                    open[vertex as usize] = part.len() > leaf_rows as usize && part.len() < group.len();
-                }
-                start += part.len() as u32;
+        let mut sizes = vec![0; community_of.len()];
+        community_of.iter().for_each(|&community| sizes[community as usize] += 1);
+        let mut all = Vec::from_iter((0..graph.vertices()).filter(|&it| sizes[it as usize] > 0));
+        all.sort_unstable_by_key(|&community| (places[community as usize], community));
+        drop(places);
+        let (mut next, mut open, mut start) = (sizes, Vec::new(), 0);
+        for community in all {
+            let size = std::mem::replace(&mut next[community as usize], start);
+            if limits.depth > 1 && size > limits.leaf_rows.max(2) && size < graph.vertices() {
+                open.push(start..start + size);
             }
+            start += size;
         }
-        self.start_of = start_of;
-        open
+        for entry in &mut community_of {
+            let next = &mut next[*entry as usize];
+            (*entry, *next) = (*next, *next + 1);
+        }
+        drop(next);
+
+        let position = community_of;
+        let within = |own: u32| {
+            let found = open.get(open.partition_point(|it| it.end <= own)).filter(|it| it.start <= own);
+            let (start, size) = found.map_or((0, 0), |it| (it.start, it.end - it.start));
+            move |other: u32| if other.wrapping_sub(start) < size { other.wrapping_sub(start) } else { NONE }
+        };
+        let inner = (!open.is_empty()).then(|| graph.renamed(steps, graph.vertices(), &position, within));
+        drop(graph);
+        let limits = Limits { depth: limits.depth - 1, ..limits };
+        Ok(Self { order: inverse(&position), inner: inner.transpose()?, open, limits })
     }
+
+    /// Gives the final order from the end of the open community before `some` to the end of their last. One past the last
+    /// open community stands for the rest of the order.
+    fn list(&self, steps: &Steps, some: Range<u32>, put: &mut dyn FnMut(&[u32]) -> Result<()>) -> Result<()> {
+        for at in some.map(|it| it as usize) {
+            let done = at.checked_sub(1).map_or(0, |before| self.open[before].end as usize);
+            let Some((rows, inner)) = self.open.get(at).zip(self.inner.as_ref()) else {
+                return put(&self.order[done..]);
+            };
+            put(&self.order[done..rows.start as usize])?;
+            let mut order = order_of(steps, inner.part(steps, rows)?, self.limits)?;
+            order.iter_mut().for_each(|it| *it = self.order[(rows.start + *it) as usize]);
+            put(&order)?;
+        }
+        Ok(())
+    }
+
+    fn order_as_tasks(&self, steps: &Steps, step: &Step) -> Result<Results<()>> {
+        let links = self.inner.iter().flat_map(|inner| self.open.iter().map(|rows| inner.span(rows)));
+        let bytes = links.map(|span| (span.end - span.start) * LINK_BYTES).chain([0]);
+        let task_bytes = (bytes.clone().sum::<u64>() / COMMUNITY_TASKS).max(steps.least_task_bytes() / 8);
+        step.run("ordering communities", &runs(bytes, task_bytes), |some, output| {
+            self.list(steps, some.clone(), &mut |order| Ok(output.write_all(cast_slice(order))?))?;
+            output.end_section();
+            Ok(())
+        })
+    }
+}
+
+/// The order of one community, found by one task.
+fn order_of(steps: &Steps, graph: Links, limits: Limits) -> Result<Vec<u32>> {
+    if !graph.is_held() {
+        return steps.within_a_task(|steps| {
+            let ordered = steps
+                .prepared(|steps, last| Communities::of(steps, graph, limits)?.order_as_tasks(steps, last))?;
+            ordered.files.section(0).read_all()
+        });
+    }
+    let (communities, mut order) = (Communities::of(steps, graph, limits)?, Vec::new());
+    communities.list(steps, 0..communities.open.len() as u32 + 1, &mut |more| {
+        order.extend(more);
+        Ok(())
+    })?;
+    Ok(order)
 }

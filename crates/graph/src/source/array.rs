@@ -10,6 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 
+use crate::tasks::{Blob, ReadAt};
 use crate::workspace::{Workspace, ranges};
 
 /// The types of element that a source may have.
@@ -56,7 +57,7 @@ pub(crate) struct Array {
     pub shape: Vec<u64>,
     pub element: Element,
     pub big_endian: bool,
-    pub file: Arc<File>,
+    pub file: Arc<dyn ReadAt>,
     pub offset: u64,
 }
 
@@ -91,6 +92,18 @@ impl Array {
     reader! {
         /// Reads rows rounded to `f32`.
         floats -> f32
+    }
+
+    /// What some tasks have written, in rows of `width`.
+    pub fn stored<T: Stored>(place: &str, values: Blob, width: usize) -> Self {
+        let len = values.bytes() / size_of::<T>() as u64;
+        Self::in_file::<T>(place, Arc::new(values), len, width)
+    }
+
+    /// The first `len` values of a file, in rows of `width`.
+    pub fn in_file<T: Stored>(place: &str, file: Arc<dyn ReadAt>, len: u64, width: usize) -> Self {
+        let shape = if width == 1 { vec![len] } else { vec![len / width.max(1) as u64, width as u64] };
+        Self { place: place.into(), shape, element: T::ELEMENT, big_endian: false, file, offset: 0 }
     }
 
     /// A column of zeros, which takes no room.
@@ -133,7 +146,7 @@ impl Array {
             let (height, width) = ((down.end - down.start) as usize, (across.end - across.start) as usize);
             let mut by_column = vec![0; height * width * size as usize];
             for (at, piece) in pieces(&mut by_column, across, down, rows) {
-                self.file.read_exact_at(piece, self.offset + at * size)?;
+                self.file.fill(piece, self.offset + at * size)?;
             }
             let mut by_row = vec![0; by_column.len()];
             for (index, element) in by_row.chunks_mut(size as usize).enumerate() {
@@ -158,7 +171,7 @@ impl Array {
         for range in rows {
             let piece = &mut bytes[filled..][..((range.end - range.start) * row_bytes) as usize];
             let offset = self.offset + range.start * row_bytes;
-            self.file.read_exact_at(piece, offset).with_context(|| format!("cannot read {}", self.place))?;
+            self.file.fill(piece, offset).with_context(|| format!("cannot read {}", self.place))?;
             filled += piece.len();
         }
         if self.big_endian {
@@ -229,9 +242,6 @@ impl<T: Stored> ArrayWriter<T> {
 
     /// The array of all that was written, in rows of `width`.
     pub fn finish(self, place: &str, width: usize) -> Result<Array> {
-        let shape =
-            if width == 1 { vec![self.len] } else { vec![self.len / width.max(1) as u64, width as u64] };
-        let file = Arc::new(self.file.into_inner()?);
-        Ok(Array { place: place.into(), shape, element: T::ELEMENT, big_endian: false, file, offset: 0 })
+        Ok(Array::in_file::<T>(place, Arc::new(self.file.into_inner()?), self.len, width))
     }
 }

@@ -1,12 +1,13 @@
 //! Collects the features in some columns of a table, and lays those of several tables side by side.
 
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::slice;
+use std::sync::Arc;
 
 use anyhow::Result;
 use stratum_base::bad_input;
 
-use super::array::Element;
 use super::batch::Batch;
 use super::cell::Cell;
 use super::table::Table;
@@ -59,7 +60,7 @@ pub(super) struct Features {
     pub width: usize,
     /// Whether an empty cell counts as zeros.
     fills: bool,
-    values: Option<Array>,
+    values: Option<(Array, Arc<File>)>,
 }
 
 impl Features {
@@ -71,7 +72,8 @@ impl Features {
         let columns = columns.iter().map(column).collect::<Result<Vec<_>>>()?;
         let (width, place) =
             (columns.iter().map(|it| it.width).sum(), format!("{} (features)", table.path.display()));
-        let values = (width > 0).then(|| Array::zeros(workspace, &place, 0)).transpose()?;
+        let file = (width > 0).then(|| workspace.scratch_file().map(Arc::new)).transpose()?;
+        let values = file.map(|file| (Array::in_file::<f32>(&place, file.clone(), 0, width), file));
         Ok(Self { columns, width, fills, values })
     }
 
@@ -121,15 +123,14 @@ impl Features {
 
     /// Stores the rows from `position` on.
     pub fn write(&self, position: u64, values: &[f32]) -> Result<()> {
-        let Some(array) = &self.values else { return Ok(()) };
-        Ok(array.file.write_all_at(bytemuck::cast_slice(values), 4 * position * self.width as u64)?)
+        let Some((_, file)) = &self.values else { return Ok(()) };
+        Ok(file.write_all_at(bytemuck::cast_slice(values), 4 * position * self.width as u64)?)
     }
 
     /// `owner` is the table's kind or type.
     pub fn finish(self, rows: u64, owner: Option<&str>) -> Block {
         let span = |it: Column| Span { owner: owner.map(Into::into), name: Some(it.name), width: it.width };
-        let values =
-            self.values.map(|it| Array { shape: vec![rows, self.width as u64], element: Element::F32, ..it });
+        let values = self.values.map(|(it, _)| Array { shape: vec![rows, self.width as u64], ..it });
         Block { rows, values, spans: self.columns.into_iter().map(span).collect() }
     }
 }

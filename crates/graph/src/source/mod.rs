@@ -27,14 +27,12 @@ mod tables;
 mod text;
 mod vertices;
 
-use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::slice;
 
 use anyhow::Result;
-use bytemuck::{Pod, Zeroable, cast_slice_mut};
+use bytemuck::{Pod, Zeroable, cast_slice, pod_read_unaligned};
 use stratum_base::{bad_input, warn};
 
 pub(crate) use array::{Array, ArrayWriter};
@@ -47,6 +45,7 @@ pub use tables::{TableFile, Tables, UnknownEnds};
 pub use text::{Role, TextFormat};
 
 use crate::meta::{MAX_EDGE_FEATURES, MAX_VERTICES, MAX_WIDTH};
+use crate::tasks::Blob;
 use crate::workspace::Workspace;
 
 /// The masks' names, in the order of their flags in [`crate::Vertex::split`].
@@ -83,9 +82,9 @@ pub(crate) enum Reverses {
     All,
     /// Each edge does, so that a loop counts twice.
     AllAndLoops,
-    /// The [`Edge`]s in a scratch file, which follow the source's own.
+    /// Edges that follow the source's own, each stored as an [`Edge`] and its features.
     Listed {
-        file: File,
+        edges: Blob,
         count: u64,
     },
 }
@@ -197,6 +196,15 @@ impl Source {
         }
     }
 
+    /// There are no more edges than this.
+    pub fn most_edges(&self) -> u64 {
+        match self.reverses {
+            Reverses::None => self.ends[0].shape[0],
+            Reverses::All | Reverses::AllAndLoops => 2 * self.ends[0].shape[0],
+            Reverses::Listed { count, .. } => self.ends[0].shape[0] + count,
+        }
+    }
+
     /// Checks that the arrays' shapes and types agree. Nothing else may be called before this.
     pub fn check_shapes(&self) -> Result<()> {
         let (x, vertices, edges) = (&self.x, self.vertices(), self.ends[0].shape[0]);
@@ -228,17 +236,51 @@ impl Source {
         ids.try_for_each(|array| require_integers(array, "int64"))
     }
 
+    /// Like [`Self::read_edges`], with each edge's features.
+    pub fn each_edge_with_features(
+        &self,
+        range: &Range<u64>,
+        mut visit: impl FnMut(Edge, &[f32]),
+    ) -> Result<()> {
+        let (own, width) = (self.own_part(range), self.edge_features());
+        let features =
+            self.edge_attr.as_ref().map_or(Ok(Vec::new()), |it| it.floats(slice::from_ref(&own)))?;
+        let features_of = |edge: Edge| &features[(edge.position - own.start) as usize * width..][..width];
+        self.read_edges(&own)?.for_each(|edge| visit(edge, features_of(edge)));
+        self.each_listed_reverse(range, visit)
+    }
+
+    pub fn edge_features(&self) -> usize {
+        self.edge_attr.as_ref().map_or(0, |attr| attr.width() as usize)
+    }
+
+    fn own_part(&self, range: &Range<u64>) -> Range<u64> {
+        range.start.min(self.ends[0].shape[0])..range.end.min(self.ends[0].shape[0])
+    }
+
+    fn is_shown(&self, edge: &Edge) -> bool {
+        self.hidden.binary_search(&edge.unordered()).is_err()
+    }
+
+    fn each_listed_reverse(&self, range: &Range<u64>, mut visit: impl FnMut(Edge, &[f32])) -> Result<()> {
+        let Reverses::Listed { edges, .. } = &self.reverses else { return Ok(()) };
+        let words = size_of::<Edge>() / 4 + self.edge_features();
+        let at = |edge: u64| edge.saturating_sub(self.ends[0].shape[0]) * words as u64;
+        for record in edges.read::<f32>(at(range.start)..at(range.end))?.chunks(words) {
+            let (edge, features) = record.split_at(size_of::<Edge>() / 4);
+            let edge = pod_read_unaligned(cast_slice(edge));
+            if self.is_shown(&edge) {
+                visit(edge, features);
+            }
+        }
+        Ok(())
+    }
+
     /// Reads and checks some edges.
     pub fn read_edges(&self, range: &Range<u64>) -> Result<impl Iterator<Item = Edge> + use<'_>> {
-        let own = self.ends[0].shape[0];
-        let (range, beyond) = (
-            &(range.start.min(own)..range.end.min(own)),
-            range.start.max(own) - own..range.end.max(own) - own,
-        );
-        let mut added = vec![Edge::zeroed(); (beyond.end - beyond.start) as usize];
-        if let Reverses::Listed { file, .. } = &self.reverses {
-            file.read_exact_at(cast_slice_mut(&mut added), beyond.start * size_of::<Edge>() as u64)?;
-        }
+        let mut added = Vec::new();
+        self.each_listed_reverse(range, |edge, _| added.push(edge))?;
+        let range = &self.own_part(range);
         let read_ends = |array| read_ids(array, range, self.vertices(), "vertex ids (x has a row for each)");
         let (from, to) = (read_ends(&self.ends[0])?, read_ends(&self.ends[1])?);
         let kinds =
@@ -257,12 +299,10 @@ impl Source {
             Reverses::AllAndLoops => true,
             Reverses::None | Reverses::Listed { .. } => false,
         };
-        Ok(listed.chain(added).filter(|edge| self.hidden.binary_search(&edge.unordered()).is_err()).flat_map(
-            move |edge| {
-                let reverse = Edge { from: edge.to, to: edge.from, ..edge };
-                std::iter::once(edge).chain(doubles(&edge).then_some(reverse))
-            },
-        ))
+        Ok(listed.filter(|edge| self.is_shown(edge)).chain(added).flat_map(move |edge| {
+            let reverse = Edge { from: edge.to, to: edge.from, ..edge };
+            std::iter::once(edge).chain(doubles(&edge).then_some(reverse))
+        }))
     }
 }
 

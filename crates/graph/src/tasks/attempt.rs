@@ -1,0 +1,127 @@
+//! Whose results lie in a store: those of one command, on one state of its source, by one build.
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use stratum_base::say;
+
+use super::{Steps, Store};
+use crate::workspace::Workspace;
+
+/// All that tasks make lies in this folder of their store.
+pub(crate) const TASKS_FOLDER: &str = ".import-tasks";
+const PLAN_FOLDER: &str = ".import-tasks/plan";
+const PLAN_FILE: &str = ".import-tasks/plan/plan.json";
+
+/// A process's part in an import.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sharing {
+    /// It does all the work.
+    Alone,
+    /// It begins the import, shares the tasks with any workers, and publishes the dataset.
+    Leader,
+    /// It helps a leader, and ends with [`Ended`].
+    Worker,
+}
+
+/// The import has no more work for this process.
+#[derive(Debug, thiserror::Error)]
+#[error("the import has ended, or another has taken its place")]
+pub struct Ended;
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Plan {
+    /// A hash of all that the results depend on. A source that cannot be recognised again, such as a pipe, has none.
+    identity: Option<String>,
+    /// It is random, so that nothing which a worker of an earlier attempt still writes is ever read.
+    folder: String,
+    /// All processes cut their tasks to this size, whatever their threads.
+    task_bytes: u64,
+}
+
+impl Plan {
+    fn find(home: &dyn Store) -> Result<Option<Self>> {
+        Ok(home.get_one(PLAN_FILE)?.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
+    }
+}
+
+pub(crate) struct Attempt {
+    /// Has the plan and the dataset's files.
+    pub home: Arc<dyn Store>,
+    /// Has the tasks' results. It is often the same.
+    store: Arc<dyn Store>,
+    plan: Plan,
+    steps: Arc<AtomicU32>,
+}
+
+impl Attempt {
+    /// The attempt in `home`, if it has this identity.
+    pub fn join([home, store]: [Arc<dyn Store>; 2], identity: &Option<String>) -> Result<Option<Self>> {
+        let plan = Plan::find(&*home)?.filter(|plan| identity.is_some() && plan.identity == *identity);
+        Ok(plan.map(|plan| Self { home, store, plan, steps: Arc::default() }))
+    }
+
+    /// The same, or else a new one in place of whatever is there.
+    pub fn lead(stores: [Arc<dyn Store>; 2], identity: Option<String>, task_bytes: u64) -> Result<Self> {
+        if let Some(earlier) = Self::join(stores.clone(), &identity)? {
+            say("resuming an earlier import");
+            return Ok(earlier);
+        }
+        let ([home, store], folder) =
+            (stores, format!("{TASKS_FOLDER}/{:x}", RandomState::new().hash_one(0)));
+        let attempt =
+            Self { home, store, plan: Plan { identity, folder, task_bytes }, steps: Arc::default() };
+        attempt.remove()?;
+        attempt.home.put(PLAN_FILE, &serde_json::to_vec(&attempt.plan)?).map(|()| attempt)
+    }
+
+    pub fn folder(&self) -> &str {
+        &self.plan.folder
+    }
+
+    pub fn task_bytes(&self) -> u64 {
+        self.plan.task_bytes
+    }
+
+    pub fn steps<'a>(&self, workspace: &'a Workspace<'a>) -> Steps<'a> {
+        Steps {
+            workspace,
+            store: self.store.clone(),
+            sharing: workspace.options.sharing,
+            folder: self.plan.folder.clone(),
+            count: self.steps.clone(),
+            goals: Vec::new(),
+            is_within_a_task: false,
+        }
+    }
+
+    /// Fails with [`Ended`] once it has.
+    pub fn check_current(&self) -> Result<()> {
+        ensure!(Plan::find(&*self.home)?.as_ref() == Some(&self.plan), Ended);
+        Ok(())
+    }
+
+    /// The same for a worker that stops. It removes what it may have written after the end.
+    pub fn leave(&self) -> Result<()> {
+        let is_over =
+            || self.store.list(TASKS_FOLDER).is_ok_and(|names| names.iter().all(|name| name != "plan"));
+        self.check_current().inspect_err(|error| {
+            if error.is::<Ended>() && is_over() {
+                _ = self.store.remove(&self.plan.folder);
+            }
+        })
+    }
+
+    /// From now on nobody joins or resumes it.
+    pub fn end(&self) -> Result<()> {
+        self.home.put(PLAN_FILE, b"null")
+    }
+
+    pub fn remove(&self) -> Result<()> {
+        self.home.remove(PLAN_FOLDER)?;
+        [&self.store, &self.home].iter().try_for_each(|it| it.remove(TASKS_FOLDER))
+    }
+}

@@ -1,0 +1,138 @@
+//! Stretches of stored files, read as if they were one.
+
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use bytemuck::{Pod, cast_slice_mut};
+
+use super::Store;
+use crate::workspace::ranges;
+
+/// Bytes that any thread may read by position.
+pub(crate) trait ReadAt: Send + Sync + std::fmt::Debug {
+    fn fill(&self, into: &mut [u8], offset: u64) -> Result<()>;
+}
+
+impl ReadAt for File {
+    fn fill(&self, into: &mut [u8], offset: u64) -> Result<()> {
+        Ok(self.read_exact_at(into, offset)?)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Blob {
+    store: Arc<dyn Store>,
+    pieces: Vec<Piece>,
+}
+
+#[derive(Clone, Debug)]
+struct Piece {
+    file: Arc<str>,
+    offset: u64,
+    /// Its place in the blob.
+    span: Range<u64>,
+}
+
+impl Blob {
+    pub(super) fn empty(store: Arc<dyn Store>) -> Self {
+        Self { store, pieces: Vec::new() }
+    }
+
+    pub(super) fn push(&mut self, file: &Arc<str>, stretch: Range<u64>) {
+        let span = self.bytes()..self.bytes() + stretch.end - stretch.start;
+        self.pieces.extend((!span.is_empty()).then(|| Piece {
+            file: file.clone(),
+            offset: stretch.start,
+            span,
+        }));
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.pieces.last().map_or(0, |last| last.span.end)
+    }
+
+    pub fn slice(&self, span: Range<u64>) -> Self {
+        let mut slice = Self::empty(self.store.clone());
+        self.stretches(span).for_each(|(file, stretch)| slice.push(file, stretch));
+        slice
+    }
+
+    pub fn followed_by(mut self, more: &Self) -> Self {
+        more.stretches(0..more.bytes()).for_each(|(file, stretch)| self.push(file, stretch));
+        self
+    }
+
+    /// Some of its values, if it holds `T`s.
+    pub fn read<T: Pod>(&self, span: Range<u64>) -> Result<Vec<T>> {
+        let mut values = vec![T::zeroed(); (span.end - span.start) as usize];
+        self.fill(cast_slice_mut(&mut values), span.start * size_of::<T>() as u64).map(|()| values)
+    }
+
+    pub fn read_all<T: Pod>(&self) -> Result<Vec<T>> {
+        self.read(0..self.bytes() / size_of::<T>() as u64)
+    }
+
+    /// Visits all of its values, so many at a time.
+    pub fn scan<T: Pod>(&self, at_once: u64, mut visit: impl FnMut(&[T]) -> Result<()>) -> Result<()> {
+        let (size, mut values) = (size_of::<T>() as u64, Vec::new());
+        ranges(self.bytes() / size, at_once).into_iter().try_for_each(|span| {
+            values.resize((span.end - span.start) as usize, T::zeroed());
+            self.fill(cast_slice_mut(&mut values), span.start * size)?;
+            visit(&values)
+        })
+    }
+
+    pub fn reader(&self) -> impl Read + Seek {
+        Reader { blob: self, position: 0 }
+    }
+
+    fn stretches(&self, span: Range<u64>) -> impl Iterator<Item = (&Arc<str>, Range<u64>)> {
+        let pieces = &self.pieces[self.pieces.partition_point(|piece| piece.span.end <= span.start)..];
+        pieces.iter().take_while(move |piece| piece.span.start < span.end).map(move |piece| {
+            let in_file =
+                |at: u64| piece.offset + at.clamp(piece.span.start, piece.span.end) - piece.span.start;
+            (&piece.file, in_file(span.start)..in_file(span.end))
+        })
+    }
+}
+
+impl ReadAt for Blob {
+    fn fill(&self, mut into: &mut [u8], offset: u64) -> Result<()> {
+        let span = offset..offset + into.len() as u64;
+        ensure!(span.end <= self.bytes(), "a task's result is shorter than expected");
+        let reads = self.stretches(span).filter(|(_, stretch)| !stretch.is_empty()).map(|(file, stretch)| {
+            let part = into.split_off_mut(..(stretch.end - stretch.start) as usize);
+            (&**file, stretch.start, part.expect("the stretches add up to it"))
+        });
+        self.store.read(reads.collect())
+    }
+}
+
+struct Reader<'a> {
+    blob: &'a Blob,
+    position: u64,
+}
+
+impl Read for Reader<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let count = into.len().min(self.blob.bytes().saturating_sub(self.position) as usize);
+        self.blob.fill(&mut into[..count], self.position).map_err(io::Error::other)?;
+        self.position += count as u64;
+        Ok(count)
+    }
+}
+
+impl Seek for Reader<'_> {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.position = match to {
+            SeekFrom::Start(position) => position,
+            SeekFrom::Current(ahead) => self.position.saturating_add_signed(ahead),
+            SeekFrom::End(ahead) => self.blob.bytes().saturating_add_signed(ahead),
+        };
+        Ok(self.position)
+    }
+}

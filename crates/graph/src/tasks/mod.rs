@@ -1,0 +1,362 @@
+//! Import as steps, each a set of tasks that any thread of any host may run, any number of times.
+//!
+//! Every process of an import runs the same program, and so comes to the same steps in the same order. A task's result
+//! depends on the source alone, and appears in the [`Store`] whole or not at all. So an import resumes by running again
+//! and skipping what it finds done, and a worker that is killed, paused or late costs only time.
+
+mod attempt;
+mod blob;
+mod claims;
+mod shuffle;
+mod store;
+mod uploads;
+
+use std::io::{self, Write};
+use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bytemuck::{Pod, cast_slice};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use stratum_base::lock;
+
+pub(crate) use attempt::{Attempt, TASKS_FOLDER};
+pub use attempt::{Ended, Sharing};
+pub(crate) use blob::{Blob, ReadAt};
+use claims::Claims;
+pub(crate) use shuffle::{Bucket, group_by};
+pub(crate) use store::FolderStore;
+pub use store::{Draft, Store};
+pub(crate) use uploads::Upload;
+
+use crate::workspace::Workspace;
+
+/// The file in a step's folder that has all its tasks' notes, once there are all.
+const DONE: &str = "done";
+/// How often a worker looks for what only the leader can give.
+pub(crate) const LEADER_POLL: Duration = Duration::from_millis(200);
+/// A task that took less is as quickly repeated as recorded.
+const WORTH_RECORDING: Duration = Duration::from_millis(20);
+
+/// What a task tells every process. Anything large belongs in its [`Output`].
+pub(crate) trait Note: Serialize + DeserializeOwned + Send {}
+impl<T: Serialize + DeserializeOwned + Send> Note for T {}
+
+/// Where each section of a task's output ends, and its note.
+type Receipt<N> = (Vec<u64>, N);
+
+/// A sequence of steps. Which steps there are, and their tasks, must not depend on the host or its threads.
+#[derive(Clone)]
+pub(crate) struct Steps<'a> {
+    pub workspace: &'a Workspace<'a>,
+    store: Arc<dyn Store>,
+    sharing: Sharing,
+    folder: String,
+    count: Arc<AtomicU32>,
+    /// The folders of the steps that these only prepare for.
+    goals: Vec<String>,
+    is_within_a_task: bool,
+}
+
+/// One place in such a sequence.
+pub(crate) struct Step<'a> {
+    steps: &'a Steps<'a>,
+    folder: String,
+}
+
+/// What a step's tasks have made, in their order.
+pub(crate) struct Results<N> {
+    pub notes: Vec<N>,
+    pub files: Files,
+}
+
+/// The outputs of a step's tasks.
+pub(crate) struct Files {
+    store: Arc<dyn Store>,
+    folder: String,
+    ends: Vec<Vec<u64>>,
+}
+
+/// A task's file, which it writes section by section.
+pub(crate) struct Output<'a> {
+    store: &'a dyn Store,
+    name: String,
+    draft: Option<Box<dyn Draft + 'a>>,
+    bytes: u64,
+    ends: Vec<u64>,
+}
+
+impl<'a> Steps<'a> {
+    /// Runs the next step.
+    pub fn run<T: Sync, N: Note>(
+        &self,
+        title: &str,
+        tasks: &[T],
+        work: impl Fn(&T, &mut Output) -> Result<N> + Sync,
+    ) -> Result<Results<N>> {
+        self.next().unless_done(|step| step.run(title, tasks, work))
+    }
+
+    /// Runs the next step after some that only prepare for it. Once it is done, those are removed and never run again.
+    pub fn prepared<N: Note>(
+        &self,
+        run: impl FnOnce(&Steps, &Step) -> Result<Results<N>>,
+    ) -> Result<Results<N>> {
+        let step = self.next();
+        let mut before =
+            Self { folder: format!("{}-before", step.folder), count: Arc::default(), ..self.clone() };
+        before.goals.push(step.folder.clone());
+        let results = step.unless_done(|step| run(&before, step))?;
+        self.remove(&before.folder).map(|()| results)
+    }
+
+    /// Something that all must agree on, though it would come out differently each time.
+    fn decided_by_leader<N: Note>(&self, decide: impl FnOnce() -> Result<N>) -> Result<N> {
+        let name = self.next().file(DONE);
+        loop {
+            if let Some(decision) = self.store.get_one(&name)? {
+                return Ok(postcard::from_bytes(&decision)?);
+            }
+            if self.sharing != Sharing::Worker {
+                let decision = decide()?;
+                return self.store.put(&name, &postcard::to_allocvec(&decision)?).map(|()| decision);
+            }
+            self.workspace.report_again().and_then(|()| self.check_wanted())?;
+            std::thread::sleep(LEADER_POLL);
+        }
+    }
+
+    /// Gives a task that is too large for memory steps of its own, which no other process sees.
+    pub fn within_a_task<T>(&self, run: impl FnOnce(&Steps) -> Result<T>) -> Result<T> {
+        let scratch = self.workspace.scratch_folder()?;
+        run(&Self {
+            workspace: self.workspace,
+            store: Arc::new(FolderStore::new(scratch.path(), Sharing::Alone)),
+            sharing: Sharing::Alone,
+            folder: TASKS_FOLDER.into(),
+            count: Arc::default(),
+            goals: Vec::new(),
+            is_within_a_task: true,
+        })
+    }
+
+    /// Frees files that only the tasks of finished steps have read.
+    pub fn discard(&self, files: Files) -> Result<()> {
+        self.remove(&files.folder)
+    }
+
+    /// The size below which a task costs more to hand out than to do.
+    pub fn least_task_bytes(&self) -> u64 {
+        if self.sharing == Sharing::Alone { 128 << 10 } else { 8 << 20 }
+    }
+
+    fn remove(&self, folder: &str) -> Result<()> {
+        if self.sharing == Sharing::Worker { Ok(()) } else { self.store.remove(folder) }
+    }
+
+    fn next(&self) -> Step<'_> {
+        Step { steps: self, folder: format!("{}/{}", self.folder, self.count.fetch_add(1, Relaxed)) }
+    }
+
+    /// Fails if the others have gone on so far that these steps are of no more use.
+    fn check_wanted(&self) -> Result<()> {
+        for goal in &self.goals {
+            ensure!(!self.store.list(goal)?.iter().any(|name| name == DONE), "{goal} is done");
+        }
+        self.workspace.attempt.check_current()
+    }
+}
+
+impl Step<'_> {
+    /// Sees to it that each task is done. On one host, the first task's error is the one reported.
+    pub fn run<T: Sync, N: Note>(
+        &self,
+        title: &str,
+        tasks: &[T],
+        work: impl Fn(&T, &mut Output) -> Result<N> + Sync,
+    ) -> Result<Results<N>> {
+        let Steps { store, sharing, is_within_a_task, .. } = self.steps;
+        let receipt_of = |task: usize| {
+            let (name, started) = (format!("{}/out/{task}", self.folder), Instant::now());
+            let mut output = Output { store: &**store, name, draft: None, bytes: 0, ends: Vec::new() };
+            let note = work(&tasks[task], &mut output)?;
+            output.draft.map_or(Ok(()), Draft::finish)?;
+            let receipt = postcard::to_allocvec::<Receipt<N>>(&(output.ends, note))?;
+            if *sharing != Sharing::Alone || !is_within_a_task && started.elapsed() > WORTH_RECORDING {
+                store.put(&self.file(task), &receipt)?;
+            }
+            Ok(receipt)
+        };
+        self.results(&match sharing {
+            Sharing::Alone => self.run_alone(title, tasks.len(), &receipt_of)?,
+            _ => self.run_shared(title, tasks.len(), &receipt_of)?,
+        })
+    }
+
+    /// Whatever fails here does not matter if someone else has finished the step, and removed its inputs.
+    fn unless_done<N: Note>(&self, run: impl FnOnce(&Self) -> Result<Results<N>>) -> Result<Results<N>> {
+        let done = || self.steps.store.get_one(&self.file(DONE))?.map(|it| self.results(&it)).transpose();
+        done()?.map_or_else(|| run(self).or_else(|error| done().ok().flatten().ok_or(error)), Ok)
+    }
+
+    fn run_alone(
+        &self,
+        title: &str,
+        count: usize,
+        receipt_of: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
+    ) -> Result<Vec<u8>> {
+        let receipts = self.receipts(count)?;
+        let open = Mutex::new(Vec::from_iter((0..count).rev().filter(|&task| receipts[task].is_none())));
+        let next = || {
+            let open = &mut *lock(&open);
+            self.report(title, count - open.len(), count).map(|()| open.pop())
+        };
+        let receipts = Mutex::new(receipts);
+        self.on_threads(&next, &|task| receipt_of(task).map(|it| lock(&receipts)[task] = Some(it)))?;
+        self.close(std::mem::take(&mut lock(&receipts)))
+    }
+
+    /// Closing the step is one more task, so that the others read one file and not all receipts.
+    fn run_shared(
+        &self,
+        title: &str,
+        count: usize,
+        receipt_of: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
+    ) -> Result<Vec<u8>> {
+        let claims = Mutex::new(Claims::new(&*self.steps.store, &self.folder, count));
+        let next = || {
+            let claims = &mut *lock(&claims);
+            self.report(title, claims.finished, count)?;
+            if claims.is_time_to_look_up() {
+                self.steps.check_wanted()?;
+            }
+            claims.next()
+        };
+        let run = |task| {
+            let started = Instant::now();
+            if task == count { self.close(self.receipts(count)?) } else { receipt_of(task) }?;
+            lock(&claims).took(started.elapsed());
+            Ok(())
+        };
+        loop {
+            self.on_threads(&next, &run)?;
+            if let Some(receipts) = self.steps.store.get_one(&self.file(DONE))? {
+                return Ok(receipts);
+            }
+            let pause = lock(&claims).pause();
+            std::thread::sleep(pause);
+        }
+    }
+
+    /// Runs tasks until there is no `next`, or one has failed.
+    fn on_threads(
+        &self,
+        next: &(dyn Fn() -> Result<Option<usize>> + Sync),
+        run: &(dyn Fn(usize) -> Result<()> + Sync),
+    ) -> Result<()> {
+        let errors = Mutex::new(Vec::new());
+        let work = || {
+            while lock(&errors).is_empty()
+                && let Some(task) = next().map_err(|error| (0, error))?
+            {
+                run(task).map_err(|error| (task, error))?;
+            }
+            Ok(())
+        };
+        // A task's own steps get idle threads only if memory allows for all threads at once.
+        let width = self.steps.workspace.width;
+        let width =
+            if self.steps.is_within_a_task && width < rayon::current_num_threads() { 1 } else { width };
+        rayon::scope(|scope| {
+            for _ in 0..width {
+                scope.spawn(|_| work().unwrap_or_else(|error| lock(&errors).push(error)));
+            }
+        });
+        let first = lock(&errors).drain(..).min_by_key(|(task, _)| *task);
+        first.map_or(Ok(()), |(_, error)| Err(error))
+    }
+
+    fn receipts(&self, count: usize) -> Result<Vec<Option<Vec<u8>>>> {
+        self.steps.store.get(&Vec::from_iter((0..count).map(|task| self.file(task))))
+    }
+
+    fn close(&self, receipts: Vec<Option<Vec<u8>>>) -> Result<Vec<u8>> {
+        let all =
+            receipts.into_iter().collect::<Option<Vec<_>>>().context("a task's result is gone")?.concat();
+        self.steps.store.put(&self.file(DONE), &all).map(|()| all)
+    }
+
+    fn results<N: Note>(&self, mut receipts: &[u8]) -> Result<Results<N>> {
+        let (mut ends, mut notes) = (Vec::new(), Vec::new());
+        while !receipts.is_empty() {
+            let receipt: Receipt<N>;
+            (receipt, receipts) = postcard::take_from_bytes(receipts)?;
+            ends.push(receipt.0);
+            notes.push(receipt.1);
+        }
+        Ok(Results {
+            notes,
+            files: Files { store: self.steps.store.clone(), folder: self.file("out"), ends },
+        })
+    }
+
+    fn file(&self, name: impl std::fmt::Display) -> String {
+        format!("{}/{name}", self.folder)
+    }
+
+    fn report(&self, title: &str, done: usize, count: usize) -> Result<()> {
+        match self.steps.is_within_a_task {
+            true => self.steps.workspace.report_again(),
+            false => self.steps.workspace.report(title, done as u64, count as u64),
+        }
+    }
+}
+
+impl Files {
+    /// One section of every task's output, joined.
+    pub fn section(&self, section: usize) -> Blob {
+        self.sections(0..self.ends.len(), section..section + 1).remove(0)
+    }
+
+    /// The same for some tasks, and each of some sections.
+    fn sections(&self, tasks: Range<usize>, sections: Range<usize>) -> Vec<Blob> {
+        let mut blobs = vec![Blob::empty(self.store.clone()); sections.len()];
+        for task in tasks {
+            let (name, ends) = (Arc::from(format!("{}/{task}", self.folder)), &self.ends[task]);
+            for (blob, section) in blobs.iter_mut().zip(sections.clone()) {
+                blob.push(&name, section.checked_sub(1).map_or(0, |before| ends[before])..ends[section]);
+            }
+        }
+        blobs
+    }
+}
+
+impl Output<'_> {
+    /// Writes `values`, and ends the section with them.
+    pub fn section<T: Pod>(&mut self, values: &[T]) -> Result<()> {
+        self.write_all(cast_slice(values))?;
+        self.end_section();
+        Ok(())
+    }
+
+    pub fn end_section(&mut self) {
+        self.ends.push(self.bytes);
+    }
+}
+
+impl Write for Output<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let draft = match &mut self.draft {
+            Some(draft) => draft,
+            none => none.insert(self.store.create(&self.name).map_err(io::Error::other)?),
+        };
+        draft.write(bytes).inspect(|&count| self.bytes += count as u64)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

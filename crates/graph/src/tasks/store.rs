@@ -1,0 +1,174 @@
+//! Where tasks keep their results: a folder, or a bucket.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, BufWriter, ErrorKind, Write};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use stratum_base::Corrupt;
+use tempfile::NamedTempFile;
+
+use super::Sharing;
+use crate::hidden::BUILT;
+
+/// Files that appear whole or not at all. Their names are relative paths.
+pub trait Store: Send + Sync + std::fmt::Debug {
+    /// Begins a file, which replaces any of that name once it is finished.
+    fn create(&self, name: &str) -> Result<Box<dyn Draft + '_>>;
+    /// Makes an empty file, and says whether there was none. A wrong yes costs only time.
+    fn claim(&self, name: &str) -> Result<bool>;
+    /// Each of some files, if it exists.
+    fn get(&self, names: &[String]) -> Result<Vec<Option<Vec<u8>>>>;
+    /// Fills buffers, each from a file and an offset. A file that is missing is [`Corrupt`].
+    fn read(&self, reads: Vec<(&str, u64, &mut [u8])>) -> Result<()>;
+    /// The names within a folder, which need not exist.
+    fn list(&self, folder: &str) -> Result<Vec<String>>;
+    /// Removes a folder with all in it, if it exists.
+    fn remove(&self, folder: &str) -> Result<()>;
+
+    /// Begins one of the dataset's files, which may lie in `folder` until it is complete. Returns the upload's id.
+    fn begin_upload(&self, name: &str, folder: &str) -> Result<String>;
+    /// Writes the part with this number and offset, and returns its tag.
+    fn upload_part(&self, upload: [&str; 2], number: usize, offset: u64, bytes: Vec<u8>) -> Result<String>;
+    /// Makes the file of an upload's name and id a part of the dataset.
+    fn complete_upload(&self, upload: [&str; 2], tags: Vec<String>) -> Result<()>;
+    /// The least size of the parts of a file of this size.
+    fn least_part_bytes(&self, file_bytes: u64) -> u64;
+
+    /// Writes a whole file.
+    fn put(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let mut draft = self.create(name)?;
+        draft.write_all(bytes)?;
+        draft.finish()
+    }
+
+    /// A file, if it exists.
+    fn get_one(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        Ok(self.get(&[name.into()])?.pop().flatten())
+    }
+}
+
+/// A file of a [`Store`] that nobody sees yet.
+pub trait Draft: Write {
+    /// Gives it its name.
+    fn finish(self: Box<Self>) -> Result<()>;
+}
+
+#[derive(Debug)]
+pub(crate) struct FolderStore {
+    root: PathBuf,
+    sharing: Sharing,
+}
+
+struct FolderDraft<'a> {
+    store: &'a FolderStore,
+    file: BufWriter<NamedTempFile>,
+    path: PathBuf,
+}
+
+impl FolderStore {
+    pub fn new(root: &Path, sharing: Sharing) -> Self {
+        Self { root: root.into(), sharing }
+    }
+
+    /// Makes the folder that a file is to lie in. No worker brings back the outermost, which goes when an import ends.
+    fn folder_for(&self, name: &str) -> io::Result<PathBuf> {
+        let mut folder = self.root.clone();
+        for (depth, part) in Path::new(name).parent().into_iter().flatten().enumerate() {
+            folder.push(part);
+            if (depth > 0 || self.sharing != Sharing::Worker) && !folder.exists() {
+                unless(ErrorKind::AlreadyExists, fs::create_dir(&folder))?;
+            }
+        }
+        Ok(folder)
+    }
+
+    /// One host's results are not synced, and so not trusted after it has restarted.
+    fn sync(&self, file: &File) -> io::Result<()> {
+        if self.sharing == Sharing::Alone { Ok(()) } else { file.sync_data() }
+    }
+}
+
+fn unless<T>(harmless: ErrorKind, outcome: io::Result<T>) -> io::Result<Option<T>> {
+    outcome.map(Some).or_else(|error| if error.kind() == harmless { Ok(None) } else { Err(error) })
+}
+
+impl Store for FolderStore {
+    fn create(&self, name: &str) -> Result<Box<dyn Draft + '_>> {
+        let file = BufWriter::with_capacity(1 << 16, NamedTempFile::new_in(self.folder_for(name)?)?);
+        Ok(Box::new(FolderDraft { store: self, file, path: self.root.join(name) }))
+    }
+
+    fn claim(&self, name: &str) -> Result<bool> {
+        self.folder_for(name)?;
+        Ok(unless(ErrorKind::AlreadyExists, File::create_new(self.root.join(name)))?.is_some())
+    }
+
+    fn get(&self, names: &[String]) -> Result<Vec<Option<Vec<u8>>>> {
+        names.iter().map(|name| Ok(unless(ErrorKind::NotFound, fs::read(self.root.join(name)))?)).collect()
+    }
+
+    fn read(&self, reads: Vec<(&str, u64, &mut [u8])>) -> Result<()> {
+        reads.into_iter().try_for_each(|(name, offset, into)| {
+            let file = unless(ErrorKind::NotFound, File::open(self.root.join(name)))?;
+            let read = file.map(|it| unless(ErrorKind::UnexpectedEof, it.read_exact_at(into, offset)));
+            read.transpose()?.flatten().with_context(|| Corrupt(format!("{name} is lost; import again")))
+        })
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<String>> {
+        let entries = unless(ErrorKind::NotFound, fs::read_dir(self.root.join(folder)))?;
+        entries.into_iter().flatten().map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+    }
+
+    fn remove(&self, folder: &str) -> Result<()> {
+        // Workers may still be adding files, and NFS keeps those that are open. What stays goes with the next removal.
+        for _ in 0..20 {
+            match fs::remove_dir_all(self.root.join(folder)) {
+                Err(error)
+                    if matches!(error.kind(), ErrorKind::DirectoryNotEmpty | ErrorKind::ResourceBusy) => {}
+                outcome => return Ok(unless(ErrorKind::NotFound, outcome).map(drop)?),
+            }
+        }
+        Ok(())
+    }
+
+    fn begin_upload(&self, name: &str, folder: &str) -> Result<String> {
+        let folder = self.folder_for(&format!("{folder}/{name}"))?;
+        let file = tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(folder)?;
+        Ok(file.keep()?.1.strip_prefix(&self.root)?.to_string_lossy().into())
+    }
+
+    fn upload_part(&self, [_, id]: [&str; 2], _: usize, offset: u64, bytes: Vec<u8>) -> Result<String> {
+        let file = File::options().write(true).open(self.root.join(id))?;
+        file.write_all_at(&bytes, offset)?;
+        Ok(self.sync(&file).map(|()| String::new())?)
+    }
+
+    fn complete_upload(&self, [name, id]: [&str; 2], _: Vec<String>) -> Result<()> {
+        Ok(fs::rename(self.root.join(id), self.root.join(BUILT).join(name))?)
+    }
+
+    fn least_part_bytes(&self, _: u64) -> u64 {
+        0
+    }
+}
+
+impl Write for FolderDraft<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
+impl Draft for FolderDraft<'_> {
+    fn finish(self: Box<Self>) -> Result<()> {
+        let file = self.file.into_inner()?;
+        self.store.sync(file.as_file())?;
+        Ok(file.into_temp_path().persist(self.path)?)
+    }
+}

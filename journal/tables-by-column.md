@@ -28,6 +28,9 @@ came in one commit, and were not timed apart.
 A fifth of it was `memcmp` on two empty strings, and almost a third went to inserting ids and growing their table. Comparing lengths, and sizing the table by the footers, took
 a vertex with an integer id from 0.46-0.49 to 0.32-0.37 µs. With ids as text no gain showed. Features are written to their places by the threads that decode them.
 
+**Workers.** The edges' units are tasks of the import, so workers share them and a killed import keeps them. A task numbers its own types, which are renumbered
+as they are read. Every process still reads all vertices for itself, and all edges too if their ends become vertices. This was not timed.
+
 **Text** still goes through the `csv` crate, which then fills Arrow's columns. Arrow's own reader gives no access to a record, which the checks for stray quotes, blank rows and
 R's short header need. A file cannot be cut at a line end without knowing whether a quote is open there, so one file has one thread. Passing over blocks without a quote
 took an edge from 0.29, 0.35 and 0.41 to 0.23, 0.29 and 0.34 µs.

@@ -98,7 +98,7 @@ def test_there_may_be_more_parts_than_open_files(lab, suffix):
     assert b"1,200 edges" in printed
 
 
-def test_threads_and_memory_change_nothing(lab):
+def test_threads_memory_and_workers_change_nothing(lab):
     random, count = np.random.default_rng(0), 40_000
     ids, x = random.permutation(count) * 7, random.random((count, 64), "f4")
     ends, types = random.integers(count, size=(2, 300_000)), np.arange(300_000) // 9_000
@@ -117,6 +117,15 @@ def test_threads_and_memory_change_nothing(lab):
         from_edges.add(lab.stratum("import", "dataset", *options, limit).stdout)
     assert len(from_edges) == 1
     assert_fits(lab, 30, vertices, *options)
+
+    command = ["import", vertices, "shared", *options, "--threads=1"]
+    leader = lab.start(*command, "--share")
+    worker = lab.start(*command, "--worker")
+    leader.wait_for("the edges", lambda: "reading edges" in leader.log.read_text())
+    leader.kill()
+    leader.finish(code=None)
+    assert expected["fingerprint"] in lab.stratum(*command, "--share").stdout
+    worker.finish()
 
 
 def zipped(path, text):

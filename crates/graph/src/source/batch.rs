@@ -168,11 +168,14 @@ impl Batch<'_> {
         (0..self.rows).try_for_each(|row| visit(row).map_err(|error| self.locate(row, error)))
     }
 
+    pub fn place_of(&self, row: usize) -> String {
+        format!("{}, row {}", self.path.display(), self.rows_before + row as u64 + 1)
+    }
+
     #[cold]
     pub fn locate(&self, row: usize, error: anyhow::Error) -> anyhow::Error {
-        let (path, row) = (self.path.display(), self.rows_before + row as u64 + 1);
         error
             .downcast::<BadInput>()
-            .map_or_else(|other| other, |what| BadInput(format!("{path}, row {row}: {what}")).into())
+            .map_or_else(|other| other, |what| BadInput(format!("{}: {what}", self.place_of(row))).into())
     }
 }

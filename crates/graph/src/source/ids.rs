@@ -159,10 +159,19 @@ impl Ids {
         for (row, end) in ends.iter_mut().enumerate().filter(|it| it.1.is_none()) {
             *end = self.find(kind, &column.cell(row).text());
         }
-        for (total, is_linked) in self.kinds.iter().filter_map(|it| it.total.as_ref()) {
-            is_linked.fetch_or(ends.contains(&Some(*total)), Relaxed);
-        }
         ends
+    }
+
+    /// The vertices that may be rows of sums.
+    pub fn totals(&self) -> impl Iterator<Item = u32> {
+        self.kinds.iter().filter_map(|it| Some(it.total.as_ref()?.0))
+    }
+
+    /// One of those that has an edge or a pair is no such row.
+    pub fn note_links(&self, has_link: impl Fn(u32) -> bool) {
+        for (total, is_linked) in self.kinds.iter().filter_map(|it| it.total.as_ref()) {
+            is_linked.fetch_or(has_link(*total), Relaxed);
+        }
     }
 
     /// Refuses an end that is no vertex.

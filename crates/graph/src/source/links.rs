@@ -1,4 +1,4 @@
-//! Reads the tables of edges and of pairs.
+//! Finds the ends and types in the tables of edges and of pairs.
 
 use std::collections::HashMap;
 use std::sync::RwLock;
@@ -8,26 +8,26 @@ use stratum_base::{bad_input, warn};
 
 use super::batch::Batch;
 use super::cell::{Cell, whole_part};
-use super::features::{Features, side_by_side};
+use super::features::Features;
 use super::ids::{Ids, may_be_rounded};
 use super::names::Coding;
 use super::split::parse_split;
 use super::table::Table;
-use super::tables::{UnknownEnds, place, require_somewhere, those_present};
-use super::{Array, ArrayWriter, PairList, Role, TableFile, Tables, warn_of_unused};
-use crate::names::{Columns, EDGE_TYPES_FILE, PAIR_TYPES_FILE};
+use super::tables::{UnknownEnds, place, those_present};
+use super::{ArrayWriter, PairList, Role, TableFile, Tables, warn_of_unused};
+use crate::names::PAIR_TYPES_FILE;
 use crate::workspace::Workspace;
 
 const UNPOISONED: &str = "no thread has panicked";
 
 /// A table of edges or pairs, and where it has their ends and their type.
 pub(super) struct Links<'a> {
-    tables: &'a Tables,
+    pub tables: &'a Tables,
     pub table: Table,
     ends: [usize; 2],
     pub kinds: [Option<&'a str>; 2],
     type_column: Option<usize>,
-    own_type: Option<String>,
+    pub own_type: Option<String>,
     /// Whether the ends were only assumed to come first, before a column with no use.
     may_be_shifted: bool,
     /// Whether its rows are both edges and pairs. Those that are drawn for validation or test are then no edges.
@@ -36,28 +36,32 @@ pub(super) struct Links<'a> {
 
 /// What a table has besides ends and types.
 #[derive(Clone, Copy, Default)]
-struct Extras<'a> {
-    weight: Option<usize>,
-    split: Option<usize>,
-    features: Option<(&'a [usize], &'a Features)>,
+pub(super) struct Extras<'a> {
+    pub weight: Option<usize>,
+    pub split: Option<usize>,
+    pub features: Option<(&'a [usize], &'a Features)>,
 }
 
 /// A batch's edges or pairs. What their table lacks is empty.
 #[derive(Default)]
-struct Found {
-    ends: [Vec<u32>; 2],
-    types: Vec<i64>,
-    weights: Vec<f32>,
+pub(super) struct Found {
+    pub ends: [Vec<u32>; 2],
+    pub types: Vec<i64>,
+    pub weights: Vec<f32>,
     splits: Vec<u8>,
-    features: Vec<f32>,
+    pub features: Vec<f32>,
 }
 
 /// In the place of an end that is no vertex, or none so far.
 const UNKNOWN: u32 = u32::MAX;
 
 impl Found {
-    fn len(&self) -> usize {
+    pub fn len(&self) -> usize {
         self.ends[0].len()
+    }
+
+    pub fn touches(&self, vertex: u32) -> bool {
+        self.ends.iter().any(|it| it.contains(&vertex))
     }
 
     fn ends_of(&self, row: usize) -> [u32; 2] {
@@ -137,7 +141,7 @@ impl<'a> Links<'a> {
         self.table.check_header(names.iter().zip(self.kinds).all(is_id) && names != ["source", "target"])
     }
 
-    fn warn_of_others(&self, used: &[usize], uses: &str) {
+    pub fn warn_of_others(&self, used: &[usize], uses: &str) {
         let used = [&self.ends, self.type_column.as_slice(), used].concat();
         let others = self.table.other_columns(&used, &self.tables.ignored_columns);
         let others = others.iter().map(|&at| self.table.columns[at].as_str());
@@ -145,7 +149,7 @@ impl<'a> Links<'a> {
     }
 
     /// Gives `consume` all rows that stay, in order. Only new vertices and new types are left to that one thread.
-    fn scan<'t>(
+    pub fn scan<'t>(
         &'t self,
         workspace: &Workspace,
         extras: Extras,
@@ -153,16 +157,11 @@ impl<'a> Links<'a> {
         type_names: &mut Coding,
         mut consume: impl FnMut(Found) -> Result<()>,
     ) -> Result<()> {
-        // A table with no rows keeps its number too.
-        let own_type = self.own_type.as_deref().filter(|_| self.type_column.is_none());
-        let own_type = own_type.map(|name| type_names.code_type(Cell::Text(name))).transpose()?;
-        let optional = [self.type_column, extras.weight, extras.split, self.may_be_shifted.then_some(2)];
-        let mut wanted = [&self.ends[..], extras.features.map_or(&[][..], |it| it.0)].concat();
-        wanted.extend(optional.into_iter().flatten());
+        let (own_type, wanted) = (self.number_own_type(type_names)?, self.wanted(extras));
         let (vertices, ids, mut skipped) = (ids.count().into(), RwLock::new(ids), 0);
         let convert = |mut batch: Batch<'t>| {
             let found = self.convert(&batch, extras, &ids.read().expect(UNPOISONED))?;
-            let is_complete = !found.ends.iter().any(|it| it.contains(&UNKNOWN));
+            let is_complete = !found.touches(UNKNOWN);
             for (at, column) in batch.columns.iter_mut().enumerate() {
                 column.take_if(|_| Some(at) != self.type_column && (is_complete || !self.ends.contains(&at)));
             }
@@ -181,41 +180,75 @@ impl<'a> Links<'a> {
                     })
                 })?;
                 workspace.room_beside(ids.count().into())?;
-                drop(ids);
-                found.retain(|ends| !ends.contains(&UNKNOWN));
-                skipped += batch.rows - found.len();
             }
-            if let Some(split) =
-                self.tables.drawn_split.filter(|_| self.is_both && self.table.role == Some(Role::Edges))
-            {
-                found.retain(|ends| matches!(split.of_pair(ends), None | Some(0)));
-            }
-            if let Some(at) = self.type_column {
-                let mut numbers = vec![None; batch.rows];
-                for kind in &mut found.types {
-                    let row = *kind as usize;
-                    let code = || {
-                        type_names.code_type(batch.cell(at, row)).map_err(|error| batch.locate(row, error))
-                    };
-                    *kind = numbers[row].map_or_else(code, Ok)?;
-                    numbers[row] = Some(*kind);
-                }
-            } else if let Some(own) = own_type {
-                found.types = vec![own; found.len()];
-            }
+            ids.read().expect(UNPOISONED).note_links(|total| found.touches(total));
+            skipped += self.sift(&mut found);
+            self.number_types(&batch, &mut found, own_type, |name, _| type_names.code_type(name))?;
             consume(found)
         })?;
+        self.warn_of_skipped(skipped);
+        Ok(())
+    }
+
+    /// The columns to read.
+    pub fn wanted(&self, extras: Extras) -> Vec<usize> {
+        let optional = [self.type_column, extras.weight, extras.split, self.may_be_shifted.then_some(2)];
+        let features = extras.features.into_iter().flat_map(|it| it.0);
+        self.ends.iter().chain(features).chain(optional.iter().flatten()).copied().collect()
+    }
+
+    /// The type of all rows, if the table's name gives it. A table with no rows keeps its number too.
+    pub fn number_own_type(&self, type_names: &mut Coding) -> Result<Option<i64>> {
+        let name = self.own_type.as_deref().filter(|_| self.type_column.is_none());
+        name.map(|name| type_names.code_type(Cell::Text(name))).transpose()
+    }
+
+    /// Leaves out the rows that are held out, and those with an unknown end, whose number it returns.
+    pub fn sift(&self, found: &mut Found) -> usize {
+        let rows = found.len();
+        if found.touches(UNKNOWN) {
+            found.retain(|ends| !ends.contains(&UNKNOWN));
+        }
+        let (skipped, are_edges) = (rows - found.len(), self.table.role == Some(Role::Edges));
+        if let Some(split) = self.tables.drawn_split.filter(|_| self.is_both && are_edges) {
+            found.retain(|ends| matches!(split.of_pair(ends), None | Some(0)));
+        }
+        skipped
+    }
+
+    /// Gives each row the `number` of its type, which is asked once, with its first row. Or else the table's `own`.
+    pub fn number_types(
+        &self,
+        batch: &Batch,
+        found: &mut Found,
+        own: Option<i64>,
+        mut number: impl FnMut(Cell, usize) -> Result<i64>,
+    ) -> Result<()> {
+        let Some(at) = self.type_column else {
+            found.types = own.map(|it| vec![it; found.len()]).unwrap_or_default();
+            return Ok(());
+        };
+        let mut numbers = vec![None; batch.rows];
+        for kind in &mut found.types {
+            let row = *kind as usize;
+            let ask = || number(batch.cell(at, row), row).map_err(|error| batch.locate(row, error));
+            *kind = numbers[row].map_or_else(ask, Ok)?;
+            numbers[row] = Some(*kind);
+        }
+        Ok(())
+    }
+
+    pub fn warn_of_skipped(&self, skipped: usize) {
         if skipped > 0 {
             warn(format_args!(
                 "import skips {skipped} rows of {} that have an unknown end",
                 self.table.path.display()
             ));
         }
-        Ok(())
     }
 
     /// All that needs no earlier batch. For a type it gives the batch's first row of that type.
-    fn convert(&self, batch: &Batch, extras: Extras, ids: &Ids) -> Result<Found> {
+    pub fn convert(&self, batch: &Batch, extras: Extras, ids: &Ids) -> Result<Found> {
         if self.may_be_shifted && batch.position == Some(0) {
             let number = |row: usize| batch.cell(0, row).number().map(|it| it - row as f64);
             let counts = self.tables.adds_ends()
@@ -233,7 +266,12 @@ impl<'a> Links<'a> {
         let ends = ends.map(|all| all.iter().map(|it| it.unwrap_or(UNKNOWN)).collect());
         let features = extras.features.map_or(Ok(Vec::new()), |it| it.1.of(batch))?;
         let (mut found, mut first_rows) = (Found { ends, features, ..Found::default() }, HashMap::new());
+        let refuses =
+            !self.tables.adds_ends() && self.tables.unknown_ends.is_none() && found.touches(UNKNOWN);
         batch.for_each(|row| {
+            if let Some(end) = (0..2).find(|&end| refuses && found.ends[end][row] == UNKNOWN) {
+                return ids.refuse(self.kinds[end], &batch.cell(self.ends[end], row).text());
+            }
             if let Some(at) = self.type_column {
                 found.types.push(*first_rows.entry(batch.cell(at, row).text()).or_insert(row as i64));
             }
@@ -254,7 +292,7 @@ impl<'a> Links<'a> {
     /// Finds, adds or refuses the `vertex` at an end, if it is unknown. It stays so if its row is to be skipped.
     fn settle(&self, batch: &Batch, row: usize, end: usize, vertex: &mut u32, ids: &mut Ids) -> Result<()> {
         let (adds, skips) = (self.tables.adds_ends(), self.tables.unknown_ends == Some(UnknownEnds::Skip));
-        if *vertex != UNKNOWN || skips && !adds {
+        if *vertex != UNKNOWN || !adds {
             return Ok(());
         }
         let (kind, cell) = (self.kinds[end], batch.cell(self.ends[end], row));
@@ -263,7 +301,6 @@ impl<'a> Links<'a> {
         let is_missing = cell.says_missing() || ["-", "?", ".", "nan", "NaN"].contains(&&*id);
         *vertex = match ids.find(kind, &id) {
             Some(added) => added,
-            None if !adds => return ids.refuse(kind, &id),
             None if id == "#" || id == "%" => bad_input!("it looks like a comment; add --comment '{id}'"),
             None if !is_missing && may_be_rounded(cell) => {
                 bad_input!(
@@ -279,62 +316,6 @@ impl<'a> Links<'a> {
         };
         Ok(())
     }
-}
-
-/// The edges' ends, and their weights, types and features.
-pub(super) fn read_edges(
-    workspace: &Workspace,
-    tables: &Tables,
-    edges: &[Links],
-    ids: &mut Ids,
-    columns: &mut Columns,
-) -> Result<([Array; 2], [Option<Array>; 3])> {
-    let all = || edges.iter().map(|it| &it.table);
-    require_somewhere(all(), tables.weight_column.as_slice(), "--weight-column")?;
-    require_somewhere(all(), &tables.edge_feature_columns, "--edge-feature-column")?;
-    // The column of types may be for the pairs alone, if the edges' tables have names.
-    if tables.pairs.is_empty() || tables.edges.iter().all(|table| table.name.is_none()) {
-        require_somewhere(all(), tables.type_column.as_slice(), "--type-column")?;
-    }
-    let is_typed = are_typed(edges)?;
-    let (mut sources, mut targets) = (ArrayWriter::new(workspace)?, ArrayWriter::new(workspace)?);
-    let (mut weights, mut types) = (ArrayWriter::new(workspace)?, ArrayWriter::new(workspace)?);
-    let (mut type_names, mut blocks) =
-        (Coding::new(workspace, EDGE_TYPES_FILE, tables.similar_names), Vec::new());
-    for links in edges {
-        let weight = those_present(&links.table, tables.weight_column.as_slice(), "--weight-column")?.pop();
-        let features = those_present(&links.table, &tables.edge_feature_columns, "--edge-feature-column")?;
-        links.warn_of_others(
-            &[weight.as_slice(), &features].concat(),
-            "the weight column or the type column, or as an edge feature,",
-        );
-        let (attr, mut rows) = (Features::new(workspace, &links.table, &features, false)?, 0);
-        let extras = Extras { weight, split: None, features: Some((&features, &attr)) };
-        links.scan(workspace, extras, ids, &mut type_names, |mut found| {
-            if tables.weight_column.is_some() {
-                found.weights.resize(found.len(), 1.0);
-            }
-            sources.extend(&found.ends[0])?;
-            targets.extend(&found.ends[1])?;
-            weights.extend(&found.weights)?;
-            types.extend(&found.types)?;
-            attr.write(rows, &found.features)?;
-            rows += found.len() as u64;
-            Ok(())
-        })?;
-        blocks.push(attr.finish(rows, links.own_type.as_deref()));
-    }
-    columns.edge_attr = blocks.iter().flat_map(|block| block.spans.clone()).collect();
-    type_names.finish()?;
-    let place = |what: &str| place(&tables.edges, what);
-    Ok((
-        [sources.finish(&place("sources"), 1)?, targets.finish(&place("targets"), 1)?],
-        [
-            tables.weight_column.as_ref().map(|_| weights.finish(&place("weights"), 1)).transpose()?,
-            is_typed.then(|| types.finish(&place("types"), 1)).transpose()?,
-            side_by_side(workspace, &place("features"), &blocks)?,
-        ],
-    ))
 }
 
 /// Each split's pairs.
@@ -383,7 +364,7 @@ pub(super) fn read_pairs(
 }
 
 /// Whether the rows of some tables have types. It must be all of them or none.
-fn are_typed(tables: &[Links]) -> Result<bool> {
+pub(super) fn are_typed(tables: &[Links]) -> Result<bool> {
     let has_types = |links: &Links| links.type_column.is_some() || links.own_type.is_some();
     match tables.iter().find(|table| !has_types(table)) {
         Some(Links { table, .. }) if tables.iter().any(has_types) => {

@@ -4,6 +4,7 @@ mod array;
 mod batch;
 mod cell;
 mod doubts;
+mod edges;
 mod features;
 mod id_map;
 mod ids;

@@ -21,10 +21,10 @@ const THREAD_BYTES: u64 = 16 << 20;
 
 /// A part that is text, or one group of a Parquet part's rows. It can be read without any other.
 pub(super) struct Unit {
-    part: usize,
+    pub part: usize,
     group: Option<usize>,
     /// As in its first [`Batch`].
-    rows_before: u64,
+    pub rows_before: u64,
     position: Option<u64>,
 }
 
@@ -101,10 +101,14 @@ impl Table {
             }
             anyhow::Ok(())
         })?;
+        self.warn_unless(has_rows);
+        Ok(())
+    }
+
+    pub fn warn_unless(&self, has_rows: bool) {
         if let Some(role) = self.role.filter(|_| !has_rows) {
             warn(format_args!("{} has a header and no rows, so it gives no {role}", self.path.display()));
         }
-        Ok(())
     }
 
     /// The first answer that `find` has for a batch of one column of a Parquet table.
@@ -127,7 +131,7 @@ impl Table {
     }
 
     /// How many threads read, and the bytes that each has for batches and results. Refuses what one cannot read.
-    fn share_memory(
+    pub fn share_memory(
         &self,
         workspace: &Workspace,
         wanted: &[usize],
@@ -159,7 +163,7 @@ impl Table {
 }
 
 /// Reads one unit after another on one thread.
-struct Reader<'t> {
+pub(super) struct Reader<'t> {
     table: &'t Table,
     wanted: Vec<usize>,
     batch_values: u64,
@@ -168,7 +172,7 @@ struct Reader<'t> {
 }
 
 impl<'t> Reader<'t> {
-    fn new(table: &'t Table, wanted: &[usize], spare_bytes: u64) -> Self {
+    pub fn new(table: &'t Table, wanted: &[usize], spare_bytes: u64) -> Self {
         Self {
             table,
             wanted: wanted.into(),
@@ -178,7 +182,7 @@ impl<'t> Reader<'t> {
     }
 
     /// Visits a unit's batches for as long as `visit` returns true.
-    fn read(
+    pub fn read(
         &mut self,
         workspace: &Workspace,
         unit: &Unit,

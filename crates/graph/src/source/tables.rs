@@ -10,8 +10,9 @@ use anyhow::Result;
 use stratum_base::input::is_special;
 use stratum_base::{BadInput, bad_input};
 
+use super::edges::read_edges;
 use super::ids::Ids;
-use super::links::{Links, read_edges, read_pairs};
+use super::links::{Links, read_pairs};
 use super::parts::Part;
 use super::table::Table;
 use super::vertices::Vertices;

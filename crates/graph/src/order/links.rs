@@ -217,6 +217,15 @@ impl Links {
         Ok(Self { lists, offsets, volumes: self.volumes[at].to_vec() })
     }
 
+    /// The same with its lists in the store of `steps`, which may be far nearer.
+    pub fn copied(self, steps: &Steps) -> Result<Self> {
+        let Place::Stored(all) = &self.lists else { return Ok(self) };
+        let copy = steps.run(TITLE, &steps.workspace.tasks(all.bytes(), 1), |span, output| {
+            output.section(&all.read::<u8>(span.clone())?)
+        })?;
+        Ok(Self { lists: Place::Stored(copy.files.section(0)), ..self })
+    }
+
     fn with_window<T>(&self, vertices: &Range<u32>, visit: impl FnOnce(Window) -> T) -> Result<T> {
         let (span, offsets) =
             (self.span(vertices), &self.offsets[vertices.start as usize..=vertices.end as usize]);
@@ -308,7 +317,7 @@ impl Links {
             lists.push(&mut sums);
             lists.write(output)
         })?;
-        steps.discard(shuffled.files)?;
+        steps.discard(&shuffled.files)?;
         Self::written_to(steps, &written.files)
     }
 

@@ -90,6 +90,7 @@ fn weigh_edges(steps: &Steps, census: &Census, neighbours: &Neighbours) -> Resul
         lists.write(output)
     })?;
     drop(scales);
+    neighbours.discard(steps.workspace)?;
     Links::written_to(steps, &written.files)
 }
 
@@ -181,6 +182,7 @@ impl Communities {
 fn order_of(steps: &Steps, graph: Links, limits: Limits) -> Result<Vec<u32>> {
     if !graph.is_held() {
         return steps.within_a_task(|steps| {
+            let graph = graph.copied(steps)?;
             let ordered = steps
                 .prepared(|steps, last| Communities::of(steps, graph, limits)?.order_as_tasks(steps, last))?;
             ordered.files.section(0).read_all()

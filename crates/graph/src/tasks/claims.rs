@@ -32,6 +32,8 @@ pub(super) struct Claims<'a> {
     patience: Duration,
     looked_up: Option<Instant>,
     last_busy: Instant,
+    /// Whether a listing since the last pause had nothing, which spares the other threads theirs.
+    is_idle: bool,
 }
 
 impl<'a> Claims<'a> {
@@ -47,14 +49,16 @@ impl<'a> Claims<'a> {
             looked_up,
             patience: PATIENCE,
             last_busy: Instant::now(),
+            is_idle: false,
         }
     }
 
     /// Claims a task, if one is to be had now. Once all are done, there is one more with the number `count`.
     pub fn next(&mut self) -> Result<Option<usize>> {
         for is_retry in [false, true] {
-            if is_retry {
+            if is_retry && !self.is_idle {
                 self.list()?;
+                self.is_idle = self.open.is_empty();
             }
             for (task, turn) in std::iter::from_fn(|| self.open.pop()).take(MOST_MISSES) {
                 if self.store.claim(&format!("{}/{task}.{turn}", self.folder))? {
@@ -66,12 +70,14 @@ impl<'a> Claims<'a> {
     }
 
     pub fn took(&mut self, time: Duration) {
+        self.is_idle = false;
         self.finished = self.count.min(self.finished + 1);
         (self.patience, self.last_busy) = (self.patience.max(3 * time), Instant::now());
     }
 
     /// How long to wait before asking again.
-    pub fn pause(&self) -> Duration {
+    pub fn pause(&mut self) -> Duration {
+        self.is_idle = false;
         (self.last_busy.elapsed() / 4).clamp(PAUSES[0], PAUSES[1])
     }
 

@@ -144,7 +144,7 @@ impl<'a> Steps<'a> {
     }
 
     /// Frees files that only the tasks of finished steps have read.
-    pub fn discard(&self, files: Files) -> Result<()> {
+    pub fn discard(&self, files: &Files) -> Result<()> {
         self.remove(&files.folder)
     }
 

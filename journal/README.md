@@ -41,6 +41,7 @@ things were when they were written. For how they are now, read the [architecture
 
 ## Graphs and plans
 
+- [import-as-tasks](import-as-tasks.md): steps that resume, and that many machines can share.
 - [import](import.md): importing under a memory cap, into a format that can be checked in pieces.
 - [sources-misread](sources-misread.md): URLs taken for folders, OGB's missing reverses, and edges held as matrices.
 - [ordering](ordering.md): the order of the vertices, which bounds traffic and cache misses.

@@ -119,7 +119,7 @@ impl Run {
     }
 
     fn stays(&self, findings: &Findings) -> bool {
-        self.review(findings, 1000).unwrap().inspect(|it| println!("{}", it.reason)).is_none()
+        self.review(findings, 1000).unwrap().is_none()
     }
 }
 

@@ -12,7 +12,7 @@ const LINK_BOUND: f64 = 0.15;
 const MOST_LINK_FACTOR: f64 = 16.0;
 
 /// It raises them by no more than this above a probe.
-const MOST_PROBED_FACTOR: f64 = 1.1;
+pub(super) const MOST_PROBED_FACTOR: f64 = 1.1;
 
 /// Nor, unless a probe says so, by more than this above what an epoch proves. A fit that blames the cores too much would
 /// otherwise take the links for endless, and give the machine with the best cores more than its link can carry.

@@ -319,8 +319,10 @@ impl Fitter<'_> {
                 .for_each(|it| it.hardware = timed.hardware);
         }
         let error = epochs.seconds / self.on(&fitted, self.running.plan).epoch_seconds();
-        // If the probe found slower links than the epochs had, no plan may count on the difference.
-        let error = if link_rates.is_some() { error.max(1.0) } else { error };
+        // If the probe found slower links than the epochs had, no plan may count on the difference. Nor on what the fit
+        // has added to every link in vain.
+        let least_error = error.recip().min(measured::MOST_PROBED_FACTOR);
+        let error = if link_rates.is_some() { error.max(least_error) } else { error };
         let rival_seconds = error * self.on(&offered, &choice.planned.plan).epoch_seconds();
         Comparison { epochs: epochs.epochs, present_seconds: epochs.seconds, rival_seconds }
     }

@@ -17,7 +17,10 @@ ordered by a task of its own.
 | misses a vertex in a cache of 1,500 rows | 13.35 | 13.35 |
 
 These are single runs on a busy host, the second at a load of 140, and before the edges' tables became tasks. Writing is slower while
-all fits the page cache, as features are now copied three times. No larger graph, and no second host, has been timed yet.
+all fits the page cache, as features are now copied three times. No second host has been tried.
+
+On a generated graph with four times the vertices, all from checking to writing the edges took 54 s, against 12 s for the stand-in. The first
+communities grew most, from 4.6 s to 24 s. Scratch files peaked at 5.5 GB, and memory at 460 MB.
 
 ## The problem
 

@@ -12,8 +12,9 @@ use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use stratum_base::{BadInput, warn};
 use stratum_cluster::process::{Output, Process, executable};
+use stratum_cluster::slurm::is_in_allocation;
 
-use crate::{apart, ray, slurm};
+use crate::{apart, ray};
 
 /// How long the scheduler's clients get to give their machines back.
 const TIME_TO_RELEASE: Duration = Duration::from_secs(10);
@@ -32,9 +33,10 @@ impl Workers {
     pub fn on_slurm(machines: u32) -> Result<Self> {
         Self::start((0..machines).map(|number| {
             let mut command = Command::new("srun");
-            match slurm::is_in_allocation() {
-                true => command.args(slurm::ONE_TASK).args(["--whole", &format!("--relative={number}")]),
-                false => command.args(["--nodes=1", "--ntasks=1", "--cpu-bind=none", "--exclusive"]),
+            command.args(["--nodes=1", "--ntasks=1", "--cpu-bind=none"]);
+            match is_in_allocation() {
+                true => command.args(["--overlap", "--whole", &format!("--relative={number}")]),
+                false => command.arg("--exclusive"),
             };
             // That setting is meant for the client, and would slow a worker down.
             command.args(["--job-name=stratum-import", "env", "--unset=MALLOC_MMAP_THRESHOLD_"]);

@@ -14,9 +14,22 @@ The gathers, which did not change, agreed within 2%. Compare only within a row.
 
 With the second row `exp` went from 609, which was 1.4% of the whole run, to too little to find. All of it had been the test of known bits.
 
+All of it together, as the sum of those four columns in single pairs of runs with equal hashes:
+
+| model | before | after |
+|---|---|---|
+| GCNII 8 x 256 | 14,981 | 12,978 |
+| the same with AVX2, on this Xeon | 26,367 | 23,716 |
+| GCN 3 x 512 | 20,328 | 16,630 |
+| SAGE 6 x 100 with dropout | 4,361 | 4,004 |
+| GCNII 8 x 64 | 2,379 | 2,243 |
+| GCNII 2 x 256 on the whole stand-in as 11 nodes, an hour apart, as multiples of the gathers' time | 2.57 | 2.15 |
+
+A run in int8 took as long as before, since its products ask for nothing.
+
 ## The problem, and the floor
 
-In the main job on 32 cores these four took about 15 core-seconds a layer, where bare multiply-adds on one idle core need 4.5. The aim was 9. The changes above take about a tenth off, so **that aim was missed**.
+In the main job on 32 cores these four took about 15 core-seconds a layer, where bare multiply-adds on one idle core need 4.5. The aim was 9. The changes above take about an eighth off on four cores, so **that aim was missed**.
 
 A tile's product of 256 x 256 x 256 takes 210 µs as bare multiply-adds. After the first row, in a quiet minute, it took 240 and a gradient 296, and a layer's chains and checksums 140.
 That is 6.4 core-seconds a layer for the whole stand-in. A few minutes later, on a busier host, the same binary took 327, 430 and 185.

@@ -11,7 +11,7 @@
 | etcd may hold commits up for 7.5 s with no stall | yes | **no** | yes |
 | no epoch is told later than a round trip after a loss, if the coordinator was frozen | yes | **no** | yes |
 | writes to etcd for an epoch | 1 | up to 2 | up to 2 |
-| etcd and a machine are both lost between a commit and its publication | gives the commit | "at least" | "at least" |
+| etcd and a machine are both lost between a commit and its publication | gives the commit | "at least" | "at least" if two may have synced its record, and else the epoch before |
 
 ## The problem
 
@@ -40,17 +40,24 @@ The first three were in the old reader too, by reading it. None was run on it.
 | So was the new one, while it waited for rivals that trained on. | It says so, and nobody believes it. |
 | A commit was given just after a new assignment, while others were still led under the old. | It is given once a coordinator has ended the old generation, and two machines know it. |
 | One that was only in memory was given just before a blackout. | One of them must have synced it. |
+| Old disks that had read the log passed for caught up, and gave its epoch 53 after 54 was given. The check had at first been off after such restores, which hid this. | One of them must have that epoch's record. |
 
-The check is off after etcd has come back from a backup with several machines down, since there the run itself may go back, which is a known issue.
+The check is always on. It fails only in the two known issues in which the run itself goes back.
 
-## The simulation's own flaws
+075f0b3's answer without etcd and one machine was no guess: two agents remembered it. What is left of that loss is a known issue. Curing it takes that write back, and a wait for all but one machine in every reader.
+
+## Scenarios that had passed by luck
 
 The new write shifted every schedule by a step, which showed three places where a scenario had passed by its timing.
 
-- A request could reach etcd after a blackout or a restore that took no time. Three scenarios then saw a commit that they had not counted. What is at etcd's door now lands before the blow. Late requests still land after it.
-- A machine that gets one step a second had a disk that skips a step at random. Four in a row are a hung disk, rightly told. One phase in ten met that, and an eleventh had 10 s between two saves. The scenario now runs ten phases with a prompt disk, and the old one with only that stall allowed.
-- Seed 104 of `--commands` once failed, and passes since another change shifted it. A machine with the idle nodes of a finished pass lost power 0.1 s after `train` came back and before it was heard, and was up 1.2 s later.
-  The checker wants those nodes named, and nothing did. That is [N52](bug-short-faults-beside-commands-untold.md)'s kind, and is not mended.
+- A request could reach etcd after a blackout or a restore that took no time. Three scenarios then saw a commit that they had not counted. What is at etcd's door now lands before the blow or is lost, by lot. Late requests still land after it.
+- A machine that gets one step a second has a disk that skips a step at random, and four in a row were told as a hung disk. That was first taken for right. But the disk was blamed for its machine's pauses,
+  so up to 1.5 s of those now count for no pulse. Of 110 runs (10 seeds, 11 phases), 12 told that stall before and 1 after. More would name a hung disk later than a standstill.
+  In 28 of them (30 before) two saves are over 10 s apart. In the one that was traced, the epoch takes 5 s, and the first that the slow machine must hold waits for two of its writes and two roll calls.
+  Work moves throughout, and the promise excepts a slowed machine, so that stays as a known issue.
+- Seed 104 of `--commands` once failed. A machine with the idle nodes of a finished pass lost power just after `train` came back, and was up 1.2 s later. [N52](bug-short-faults-beside-commands-untold.md)'s cure needs nodes
+  that are found running, and a pass's never are. A young agent's heartbeat now has its uptime, and one that is younger than the monitor has restarted. Scripted in ten phases, 8 told nothing before and none after.
+  In the other 2 the checker wanted the pass's numbers for the nodes. It now wants all that the machine has in the present assignment.
 
 ## The log as state
 

@@ -264,16 +264,15 @@ def test_the_latest_epoch_stays_the_same_while_a_machine_is_away_and_when_it_is_
     answers = [status(lab, job.run)["epoch"]]
     place = [job.run.folder / "credentials", "--join"]
     place += [job.run.address_of("agent", min(set("abc") - {leader}))]
-    # Only etcd can show that the silent coordinator has published nothing more.
+    # With no etcd, the others show that the silent coordinator has published nothing more.
     held = [agent, *underway.pids("coordinator" if has_successor else "etcd")]
     first = underway.pids("coordinator")
     send(map(psutil.Process, held), signal.SIGSTOP)
     if has_successor:
         underway.wait_for("a successor", lambda: underway.pids("coordinator") != first)
-        answers += [status(lab, *place)["epoch"]]
-    else:
-        assert "cannot be reached" in refusal(lab, "status", *place)
-        assert status_in_doubt(lab, job.run)["epoch"] == answers[0]
+    answers += [status(lab, *place)["epoch"]]
+    if not has_successor:
+        answers += [exported(lab, *place)]
     send(map(psutil.Process, held), signal.SIGCONT)
     answers += [status(lab, *place)["epoch"], status(lab, job.run)["epoch"], exported(lab, *place)]
     gate.unlink()

@@ -202,6 +202,8 @@ pub struct Heartbeat {
     pub knows_log: bool,
     /// The epoch up to which `recompute_every` needs nothing more, by a submitter's word or for want of room.
     pub checked: Epoch,
+    /// How long its agent has run at most, while that is too short for the machine to have been missed before.
+    pub uptime: Option<Duration>,
     /// The first generation that its agent was told of.
     pub first_generation: Option<GenerationId>,
     /// The highest generation that it has heard of, under any assignment.

@@ -247,11 +247,20 @@ impl Monitor {
 
     /// Whether the first heartbeat of a machine is of a later agent than the one whose nodes were found running. That one
     /// had made them ready in the generation before.
+    ///
+    /// Nodes of an earlier assignment are never found running. But in a run that is under way, an agent that has records
+    /// and is younger than this listener has restarted too.
     fn has_restarted_unheard(&self, machine: &Machine, heartbeat: &Heartbeat) -> bool {
-        self.first_running.as_ref().is_some_and(|run| {
-            run.placement.contains(machine)
-                && heartbeat.first_generation.map_or(heartbeat.run.is_none(), |first| first >= run.generation)
-        })
+        let awaited = self.detector.unheard_for(machine);
+        let is_younger = heartbeat.uptime.is_some_and(|it| it < awaited && awaited < SILENCE);
+        let is_under_way = || self.detector.present().any(|(_, it)| it.highest_generation > 0);
+        (is_younger && heartbeat.stored.known > 0 && is_under_way())
+            || self.first_running.as_ref().is_some_and(|run| {
+                run.placement.contains(machine)
+                    && heartbeat
+                        .first_generation
+                        .map_or(heartbeat.run.is_none(), |first| first >= run.generation)
+            })
     }
 
     /// A link that waits for its turn is not cut. At a start, its silence counts from when either end last made another.

@@ -103,7 +103,10 @@ impl Answers {
                 let synced = self.highest(|it| it.stored.synced.checked_sub(1));
                 (synced, has_caught_up(synced))
             }
-            Some(base) => (base, has_caught_up(base) || self.has_fresh_word || self.remember_all(spec)),
+            Some(base) => {
+                let is_last = self.remember_all(spec) || self.rule_out_later(spec, base.max(published));
+                (base, has_caught_up(base) || self.has_fresh_word || is_last)
+            }
             None => (self.committed(), self.committed() <= published || self.will_be_heard_again(spec)),
         };
         let is_current = self.heartbeats.values().all(|it| it.assignment <= spec.id);
@@ -127,10 +130,24 @@ impl Answers {
             && self.run().is_some_and(|run| self.workers().all(|it| has_lived_through(it, run)))
     }
 
+    /// Whether too few machines can have synced a record after `epoch` for that to have been published.
+    fn rule_out_later(&self, spec: &RunSpec, epoch: Epoch) -> bool {
+        let Some(run) = self.run() else { return false };
+        let may_have_synced = |it: &&Heartbeat| {
+            it.stored.synced > epoch + 1 || it.stored.is_partial || !has_lived_through(it, run)
+        };
+        self.silent(spec).len() + self.heartbeats.values().filter(may_have_synced).count() < spec.copies
+    }
+
     /// Whether the next command will give the last commit too, though it misses one more machine.
     fn will_be_heard_again(&self, spec: &RunSpec) -> bool {
         let committed = self.committed();
-        let witnesses = self.heartbeats.values().filter(|it| it.stored.known > committed).count();
+        // One that has neither synced it nor heard that its generation is over would rule it out.
+        let is_witness = |it: &&Heartbeat| {
+            let is_current = self.run().is_none_or(|run| it.generation() == run.generation);
+            committed < if is_current { it.stored.known } else { it.stored.synced }
+        };
+        let witnesses = self.heartbeats.values().filter(is_witness).count();
         let is_durable = self.heartbeats.values().any(|it| it.stored.synced > committed);
         // A machine that has yet to hear of a new assignment may still be led under the old.
         let has_ended = self.run().is_some_and(|run| run.rival != Some(Rival::Earlier))
@@ -152,7 +169,10 @@ impl Answers {
         let are_the_run = vantage == Vantage::Folder
             || silent < self.heartbeats.len()
             || self.heartbeats.values().any(is_too_soon);
-        let has_all_records = !self.heartbeats.is_empty() && self.have_all_caught_up();
+        // Old disks may have learnt an epoch's number from the log, which can be a moment behind, and still lack its record.
+        let has_all_records = !self.heartbeats.is_empty()
+            && self.have_all_caught_up()
+            && self.committed() >= self.highest(|it| it.saved);
         let is_unrivalled = match self.run().and_then(|run| run.rival) {
             // Only the run's folder knows whether the user has founded one.
             Some(Rival::Later) => {

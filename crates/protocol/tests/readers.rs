@@ -90,14 +90,38 @@ fn a_record_counts_where_nobody_can_remember_that_it_was_announced() {
 
 #[test]
 fn a_coordinator_that_is_cut_off_or_restarted_may_have_published_what_was_committed() {
-    let [a, b, c] = ["a", "b", "c"].map(|name| (name, training(7, 4)));
+    let [a, b, c] = ["a", "b", "c"].map(|name| (name, all_synced(training(7, 4))));
     assert_eq!(latest("a b c", &[a.clone(), c.clone()]), AtLeast(7));
     assert_eq!(latest("a b c", &[a.clone(), ("b", restarted(8)), c.clone()]), AtLeast(7));
     assert_eq!(latest("a b c", &[a, b, c]), Exactly(7));
 }
 
 #[test]
-fn its_successor_has_read_whether_it_did() {
+fn but_not_if_too_few_can_have_synced_its_record() {
+    let with = |c| latest("a b c", &[("a", training(7, 4)), ("c", c)]);
+    assert_eq!(with(training(7, 4)), Exactly(7));
+    assert_eq!(with(all_synced(training(7, 4))), AtLeast(7));
+    assert_eq!(with(Heartbeat { first_generation: Some(2), ..training(7, 4) }), AtLeast(7));
+}
+
+#[test]
+fn a_commit_is_not_given_while_the_others_would_rule_it_out() {
+    let ended = told(all_synced(training(7, 0)), |run| {
+        (run.generation, run.phase) = (3, Phase::Preparing { base: 8 })
+    });
+    assert!(!latest("a b c", &[("a", training(7, 4)), ("b", ended), ("c", training(7, 4))]).is_latest());
+}
+
+/// A known issue: only etcd or `b` knows whether epoch 8 was published.
+#[test]
+#[should_panic(expected = "all but one are not enough")]
+fn all_but_one_know_the_latest_epoch_without_etcd() {
+    let saved = latest("a b c", &["a", "c"].map(|name| (name, all_synced(training(7, 4)))));
+    assert!(saved.is_latest(), "all but one are not enough");
+}
+
+#[test]
+fn a_successor_has_read_what_was_published() {
     for published in [7, 8] {
         let led =
             |name| (name, Heartbeat { saved: Some(published), ..told(training(7, 0), |run| run.term = 1) });
@@ -141,7 +165,8 @@ fn a_reader_does_not_chase_a_run_that_is_always_one_commit_ahead() {
 
 #[test]
 fn no_answer_goes_back_whichever_machines_two_calls_reach() {
-    let published_on_b = [training(7, 4), in_an_epoch(8, 4), training(7, 4), without_nodes(training(7, 4))];
+    let published_on_b =
+        [all_synced(training(7, 4)), in_an_epoch(8, 4), training(7, 4), without_nodes(training(7, 4))];
     let succeeded = [in_an_epoch(8, 0), in_an_epoch(8, 4), training(7, 4), without_nodes(in_an_epoch(8, 0))];
     let held_up = |seconds| [0, 1, 2, 3].map(|_| training(7, seconds));
     let known_to_b = [in_an_epoch(7, 4), training(7, 4), in_an_epoch(7, 4), without_nodes(in_an_epoch(7, 4))];
@@ -156,7 +181,7 @@ fn no_answer_goes_back_whichever_machines_two_calls_reach() {
                 let must_know = reached.len() == agents.len()
                     || reached.iter().any(|(_, it)| it.is_led())
                     || (reached.len() + 1 == agents.len()
-                        && reached.iter().all(|(_, it)| it.stored.known == 8));
+                        && reached.iter().all(|(_, it)| it.stored.synced <= 8));
                 let saved = latest(machines, &reached);
                 assert!(saved.is_latest() || !must_know, "{reached:?} refused");
                 saved

@@ -83,10 +83,9 @@ impl World {
         self.checker.is_troubled = true;
         // Time may not pass before these are healed, but an etcd that loses power takes what is at its door first or never.
         if matches!(fault, Fault::Blackout | Fault::OldEtcd) {
-            self.carry_out_requests(self.has_quorum()).expect("no promise is broken");
+            let takes = if self.rng.clone().bool() { self.has_quorum() } else { [false; 2] };
+            self.carry_out_requests(takes).expect("no promise is broken");
         }
-        self.checker.has_been_restored |=
-            fault == Fault::OldEtcd && self.hosts.iter().filter(|it| it.up.is_none()).count() > 1;
         self.checker.lacks_a_copy |= matches!(fault, Fault::Rot(_) | Fault::EmptyDisk(_) | Fault::OldDisk(_));
         let mut victims = self.held_away(fault);
         if let Fault::FreezeNode(host) = fault {

@@ -35,11 +35,7 @@ impl World {
     pub(crate) fn step_reader(&mut self) -> Result<(), String> {
         let Reader { host, began, announced, mut given, ref answers, .. } = self.reader;
         match answers.saved(&self.spec, 0, Vantage::Joined) {
-            Saved::Exactly(epoch)
-                if epoch < announced.max(given)
-                    && !self.checker.may_go_back
-                    && !self.checker.has_been_restored =>
-            {
+            Saved::Exactly(epoch) if epoch < announced.max(given) && !self.checker.may_go_back => {
                 return Err(format!(
                     "host {host} is told of epoch {epoch}, after {announced} was announced and {given} given"
                 ));

@@ -98,5 +98,5 @@ fn a_log_from_the_same_backup_does_not_vouch_for_it() {
     let mut world = training(true).unwrap();
     world.kill_train();
     black_out(&mut world, 40).unwrap();
-    assert!(!goes_on(&mut world).unwrap(), "it trains saved epochs again");
+    assert_eq!(goes_on(&mut world), Ok(false), "it trains saved epochs again");
 }

@@ -75,6 +75,23 @@ fn a_train_that_comes_back_during_its_pass_ends_it_at_once() -> Outcome {
 }
 
 #[test]
+fn a_machine_that_restarts_just_as_train_comes_back_to_a_pass_is_named() -> Outcome {
+    for steps in 1..=10 {
+        let mut world = training(Setup::default())?;
+        world.begin_pass(&[1, 2]);
+        within(10, &mut world, "the result", |world| world.has_result())?;
+        world.kill_train();
+        world.run(steps * STEP)?;
+        world.restart_train();
+        world.suffer(PowerLoss(2), 12 * STEP)?;
+        world.run(12 * SECOND)?;
+        assert!(world.transcript().iter().any(|it| it.contains("machine m2 restarted")));
+        trains_on(&mut world)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_machine_that_cannot_hear_train_does_not_end_the_pass_for_all() -> Outcome {
     let mut world = training(Setup { spares: 1, epoch: 30 * SECOND, ..Setup::default() })?;
     world.begin_pass(&[1, 2]);

@@ -87,21 +87,33 @@ fn short_faults_that_follow_one_another_add_up() -> Outcome {
     Ok(())
 }
 
-/// It gets one step a second, so a disk that skips four by chance has hung for five seconds. Nothing else may be told.
 #[test]
 fn a_machine_that_runs_in_fits_and_starts_raises_no_stall() -> Outcome {
-    for (tenths, has_prompt_disks) in (0..10).map(|tenths| (tenths, true)).chain([(0, false)]) {
-        let mut world = training(Setup { has_prompt_disks, ..Setup::default() })?;
-        world.run(seconds(f64::from(tenths) / 10.0))?;
-        for _ in 0..100 {
-            world.suffer(Freeze(1), seconds(0.9))?;
-            world.run(seconds(0.1))?;
-        }
-        let is_of_the_disk =
-            |told: &String| ["stalled: the disk of m1 hangs", "resumed"].contains(&told.as_str());
-        let told = world.transcript();
-        assert!(told.iter().all(|it| !has_prompt_disks && is_of_the_disk(it)), "{told:?}");
+    run_in_fits_and_starts(Setup::default(), 0)
+}
+
+#[test]
+fn nor_does_it_in_any_phase_of_an_epoch() -> Outcome {
+    (0..=10).try_for_each(|tenths| {
+        run_in_fits_and_starts(Setup { has_prompt_disks: true, ..Setup::default() }, tenths)
+    })
+}
+
+/// A known issue. Its epoch takes 5 s, and each write and each half of a roll call a second or more.
+#[test]
+#[should_panic(expected = "ten seconds have passed with no stall told")]
+fn nor_do_ten_seconds_pass_between_its_saves() {
+    (0..=10).for_each(|tenths| run_in_fits_and_starts(Setup::default(), tenths).unwrap());
+}
+
+fn run_in_fits_and_starts(setup: Setup, tenths: u32) -> Outcome {
+    let mut world = training(setup)?;
+    world.run(seconds(f64::from(tenths) / 10.0))?;
+    for _ in 0..100 {
+        world.suffer(Freeze(1), seconds(0.9))?;
+        world.run(seconds(0.1))?;
     }
+    assert!(world.transcript().is_empty());
     Ok(())
 }
 

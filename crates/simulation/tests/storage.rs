@@ -345,8 +345,9 @@ fn the_log_lets_a_run_go_on_without_a_machine_that_a_blackout_took() -> Outcome 
 }
 
 /// A known issue: to them, this is a blackout from which every machine that the run had has come back.
+/// A command is given the old epoch before the nodes start from it.
 #[test]
-#[should_panic(expected = "training resumed from epoch")]
+#[should_panic(expected = "is told of epoch")]
 fn disks_from_before_a_holder_came_take_no_run_below_a_saved_epoch() {
     with_most_disks_old(false).and_then(|mut world| world.run(seconds(30.0))).unwrap();
 }

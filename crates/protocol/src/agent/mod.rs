@@ -75,6 +75,7 @@ pub struct Inheritance {
 pub struct Agent {
     name: Machine,
     id: u64,
+    born: Time,
     spec: Option<RunSpec>,
     /// The latest directive under that spec.
     directive: Option<Directive>,
@@ -123,6 +124,7 @@ impl Agent {
             storage: Storage::new(now, name.clone(), contents),
             name,
             id,
+            born: now,
             spec: None,
             directive: None,
             first_generation: None,
@@ -182,6 +184,7 @@ impl Agent {
     /// Takes in its clock's [longest gap](crate::Clock::take_gap). Call it before each decision.
     pub fn on_gap(&mut self, now: Time, gap: Duration) {
         self.nodes.on_gap(now, gap);
+        self.storage.on_gap(gap);
     }
 
     /// The command that issued the assignment is still there.
@@ -540,7 +543,12 @@ impl Agent {
     /// Its heartbeat for the coordinator.
     pub fn heartbeat_for_coordinator(&self, now: Time) -> Heartbeat {
         let known = self.directive.as_ref().map_or(Epoch::MAX, |directive| directive.known);
-        Heartbeat { acks: self.nodes.acks(), roll: self.nodes.answered, ..self.heartbeat(now, known) }
+        Heartbeat {
+            acks: self.nodes.acks(),
+            roll: self.nodes.answered,
+            uptime: None,
+            ..self.heartbeat(now, known)
+        }
     }
 
     /// Its heartbeat for a command, which must tell whether the coordinator has spoken since it began to ask.
@@ -566,6 +574,7 @@ impl Agent {
             let quarters = (now.saturating_sub(since).as_millis() / (HEARTBEAT / 2).as_millis()) as u32;
             (quarters >= 6).then(|| (part, HEARTBEAT / 2 * quarters))
         };
+        let beats_lived = now.saturating_sub(self.born).as_millis().div_ceil(HEARTBEAT.as_millis()) as u32;
         Heartbeat {
             assignment: self.assignment(),
             incarnation: self.incarnation(),
@@ -604,6 +613,7 @@ impl Agent {
             checked: self.checked,
             location: self.location,
             room: self.room,
+            uptime: Some(HEARTBEAT * beats_lived).filter(|&it| it <= SILENCE),
             first_generation: self.first_generation,
             highest_generation: self.highest_generation,
             records: self.commit_log().page(known),

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::mem::{Discriminant, discriminant};
+use std::time::Duration;
 
 use stratum_base::NodeId;
-use stratum_base::timeouts::{HEARTBEAT, LATE, SCRUB_REST, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, LATE, SCRUB_REST, SILENCE, STANDSTILL};
 
 use super::local::Local;
 use super::log_writer::LogWriter;
@@ -23,6 +24,9 @@ const AT_ONCE: usize = 16;
 
 /// How many inherited checkpoints are fetched at a time.
 const INHERITED_AT_ONCE: usize = 3;
+
+/// How much of a pulse's time is put down to the machine's own pauses. A disk that hangs is still named before a standstill is told.
+const MOST_EXCUSED: Duration = STANDSTILL.saturating_sub(SILENCE).saturating_sub(HEARTBEAT);
 
 /// Work on the store. It may take any time, and pieces may finish in any order.
 #[derive(Clone, Debug, PartialEq)]
@@ -117,6 +121,8 @@ pub(super) struct Storage {
     /// When the next pulse or probe is due, or when the one under way began.
     pulse_at: Time,
     is_pulsing: bool,
+    /// For how long the machine has been paused since that one began.
+    excused: Duration,
 }
 
 impl Storage {
@@ -147,6 +153,7 @@ impl Storage {
             error,
             pulse_at: now,
             is_pulsing: false,
+            excused: Duration::ZERO,
         };
         storage.hold_copies_to_records(0);
         storage
@@ -199,7 +206,7 @@ impl Storage {
 
     pub fn decide(&mut self, now: Time, directive: Option<&Directive>, work: &mut Vec<Work>) {
         if !self.is_pulsing && now >= self.pulse_at {
-            (self.pulse_at, self.is_pulsing) = (now, true);
+            (self.pulse_at, self.is_pulsing, self.excused) = (now, true, Duration::ZERO);
             if self.is_unlisted && !std::mem::replace(&mut self.is_listing, true) {
                 work.push(Work::Disk(DiskWork::List));
             }
@@ -413,6 +420,14 @@ impl Storage {
             DiskWork::List => self.is_listing = false,
             DiskWork::Probe => (self.pulse_at, self.is_pulsing) = (now + HEARTBEAT, false),
             _ => {}
+        }
+    }
+
+    /// The agent has not run for `gap`. Nor then has the thread that writes, which is no fault of the disk.
+    pub fn on_gap(&mut self, gap: Duration) {
+        if self.is_pulsing && gap > HEARTBEAT {
+            let more = gap.min(2 * HEARTBEAT).min(MOST_EXCUSED - self.excused);
+            (self.pulse_at, self.excused) = (self.pulse_at + more, self.excused + more);
         }
     }
 

@@ -26,8 +26,6 @@ pub struct Checker {
     pub lacks_a_copy: bool,
     /// Whether a script has taken the run beyond the promise that it resumes from the latest epoch.
     pub may_go_back: bool,
-    /// Whether etcd has come back from a backup with several machines down. Old disks can then pass for the run: a known issue.
-    pub has_been_restored: bool,
     /// Whether a script has destroyed every copy of that epoch, which has yet to be computed again.
     pub may_lose_all: bool,
     /// Whether it may destroy the whole copies, and leave only local shards.

@@ -58,7 +58,8 @@ impl World {
         let working = host.nodes().take(count).filter(|(_, node)| node.run.is_some()).map(|(id, _)| id);
         let mut working = Vec::from_iter(working);
         // Stalls are then counted in the numbers of the pass, while the machine runs the run's own nodes.
-        if is_beside_pass && !working.is_empty() {
+        // A whole machine is likewise due by the nodes that it has now, whichever assignment its processes were of.
+        if (is_beside_pass || count == usize::MAX) && !working.is_empty() {
             working = self.spec.nodes_on(self.monitor.placement(), &host.name).to_vec();
         }
         let has_slot = self.monitor.placement().contains(&host.name);

@@ -1,4 +1,4 @@
-//! Threads for planning, as many as a cap on address space has room for.
+//! Threads for planning, as many as the caps on memory have room for.
 
 use anyhow::Result;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -13,7 +13,7 @@ const THREAD_BYTES: u64 = 192 << 20;
 
 /// A thread for each core, up to `most`.
 pub(crate) fn pool(most: usize) -> Result<ThreadPool> {
-    let room = getrlimit(Resource::As).current.map_or(most, |bytes| (bytes / THREAD_BYTES) as usize);
+    let room = limits().min().map_or(most, |bytes| (bytes / THREAD_BYTES) as usize);
     let threads = std::thread::available_parallelism()?.get().min(room.clamp(1, most));
     let pool =
         ThreadPoolBuilder::new().num_threads(threads).start_handler(|_| refuse_without_memory()).build();
@@ -27,6 +27,10 @@ pub fn refuse_without_memory() {
 
 /// The most memory that this process can hope for.
 pub(crate) fn memory_bytes() -> u64 {
-    let limits = [Resource::As, Resource::Data].into_iter().filter_map(|it| getrlimit(it).current);
-    limits.fold(crate::available_memory_bytes(), u64::min)
+    limits().fold(crate::available_memory_bytes(), u64::min)
+}
+
+/// This process's caps on address space and on data. Threads' stacks count against both.
+fn limits() -> impl Iterator<Item = u64> {
+    [Resource::As, Resource::Data].into_iter().filter_map(|it| getrlimit(it).current)
 }

@@ -95,7 +95,7 @@ def test_the_page_shows_the_run_and_fetches_nothing(lab, finished, page):
     expect(figure(page, "Validation accuracy")).to_be_visible()
     expect(page.locator("#shares")).to_contain_text("waiting for links")
     expect(page.locator("#pipeline-note")).to_contain_text("zoom")
-    expect(page.locator("canvas")).to_have_count(6)
+    expect(page.locator("canvas")).to_have_count(8)
     assert all(canvas.evaluate(SHADES) > 10 for canvas in page.locator("canvas").all())
 
     page.locator("#grid .cell").last.hover()

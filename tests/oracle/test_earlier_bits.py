@@ -15,10 +15,10 @@ from harness import rewrite
 pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
 
 
-@pytest.mark.parametrize(("kind", "resumes"), [(GCN, True), (GAT, False)])
-def test_a_run_whose_bits_have_changed_is_refused_and_left_alone(imported, lab, kind, resumes):
-    graph, dataset = imported("messy")
-    module, folder = kind(graph["x"].shape[1], 8, 2, 5), lab.fresh("run")
+@pytest.mark.parametrize(("kind", "resumes"), [(stratum.GCN, True), (GCN, False), (GAT, False)])
+def test_a_traced_run_with_no_trial_is_refused_and_left_alone(imported, lab, kind, resumes):
+    (graph, dataset), folder = imported("messy"), lab.fresh("run")
+    module = kind(2, 8) if kind is stratum.GCN else kind(graph["x"].shape[1], 8, 2, 5)
 
     def job(epochs: int) -> stratum.Job:
         return stratum.Job(dataset, folder, module, training=stratum.Training(epochs=epochs))

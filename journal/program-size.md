@@ -1,0 +1,22 @@
+# Keeping the program small
+
+**Decision.** A release build has one code unit for each crate, thin link-time optimisation, and optimises for size the crates that have no inner loop.
+
+| | MB | seconds to build from nothing, on a busy host of 32 cores |
+|---|---|---|
+| 075f0b3 | 29.0 | |
+| with Arrow, the buckets' writer and the split crates | 43.7 | |
+| one unit a crate, and fat link-time optimisation | 35.3 | 727 |
+| one unit a crate, and cold crates at `s` | 32.4 | 307 |
+| that, and fat | 26.6 | 409 |
+| cold crates at `s` or `z` | 31.8 | 165 |
+| **that, and thin** | **29.5** | **166** |
+
+The host's load differed between rows, but for the last two. A few more small libraries were added to the last row's list. The effect on speed was not timed by itself.
+
+A node's cap bounds its address space, and that holds the whole program, though little of it is ever resident. The budget allowed 36 MiB for the process.
+When tables came to be read with Arrow (61cc948c), nodes of accepted plans died for lack of memory. The budget now follows the program's size (0de806c1).
+But then a job in `test_embeddings.py`, which fits 16 nodes of 150 MB, was refused by 12 MB, as a user's job at its cap would have been.
+
+Fat optimisation gives the smallest program, but takes minutes on one core in every build. Raising a node's limit by the program's unused part would have weakened the cap.
+A program of its own for nodes would end the matter, and was not tried.

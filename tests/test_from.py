@@ -73,6 +73,16 @@ def test_inherited_epochs_are_never_trained_again(lab, precisions):
     assert "cannot redo" in lab.stratum("train", new, "--redo-lost-epochs", code=1).stderr
 
 
+def test_epochs_that_were_taken_over_belong_to_the_job_that_took_them(lab):
+    old = lab.job(lab.dataset(graphs.messy()), **grid(2, 1))
+    lab.train(old)
+    new = successor(lab, old, 8, optimizer={"lr": 0.003})
+    # The first command is refused once it has taken the epochs over.
+    lab.stratum("train", new.update(cluster={"memory": "1MB"}), "--from", old.run, code=3)
+    new.update(cluster={"memory": None}, optimizer={"lr": 0.02})
+    assert "`optimizer.lr`" in lab.stratum("train", new, code=2).stderr
+
+
 def test_what_cannot_carry_over_is_refused_by_name(lab):
     old = lab.job(lab.dataset(graphs.messy()))
     lab.train(old)

@@ -123,8 +123,10 @@ impl Sources<'_> {
     /// not `wanted`. Returns its checksum.
     pub fn sum(self, sum: &mut [i32], terms: Range<usize>, scale: Scale, wanted: Wanted) -> i64 {
         let mut checksum = 0;
-        let terms = Gather { sources: self, terms, multiplier: scale.factor(), skipped: () };
-        Isa::chosen().run(Sum { terms, sum, wanted, checksum: &mut checksum });
+        macro_rules! go { ($($m:literal)*) => { match MODE.get() { $($m => {
+        let terms = Trial::<$m>(Gather { sources: self, terms, multiplier: scale.factor(), skipped: () });
+        Isa::chosen().run(Sum { terms, sum, wanted, checksum: &mut checksum }); })* _ => unreachable!() } } }
+        go!(0 1 2 3 4 5);
         checksum
     }
 
@@ -250,6 +252,36 @@ impl<V: Vector, S: Skipped> Terms<V> for Gather<'_, S> {
                 }
                 let row = &rows[list[term] as usize * width + columns.start..][..count];
                 for (i, sum) in sums.iter_mut().enumerate() {
+                    *sum = sum.add_rounded(register::<V, N>(row, i), multiplier);
+                }
+            }
+            sums
+        }
+    }
+}
+
+thread_local! { #[allow(missing_docs)] pub static MODE: std::cell::Cell<usize> = const { std::cell::Cell::new(0) }; }
+struct Trial<'a, const M: usize>(Gather<'a, ()>);
+impl<const M: usize> Kernel for Sum<'_, Trial<'_, M>> {
+    #[inline(always)]
+    fn run<V: Vector>(self) { self.make::<V>() }
+}
+impl<V: Vector, const M: usize> Terms<V> for Trial<'_, M> {
+    #[inline(always)]
+    fn columns<const N: usize>(&self, sum: &[i32], columns: Range<usize>) -> [V; N] {
+        if M == 0 || N != 16 { return self.0.columns(sum, columns); }
+        let (Sources { rows, list }, width) = (self.0.sources, sum.len());
+        let later = |term: usize| rows.as_ptr().wrapping_add(list[term.min(list.len() - 1)] as usize * width + columns.start);
+        use std::arch::x86_64::*;
+        unsafe {
+            let (mut sums, multiplier) = ([V::splat(0.0); N], V::splat(self.0.multiplier));
+            for term in self.0.terms.clone() {
+                let row = &rows[list[term] as usize * width + columns.start..][..columns.len()];
+                let near = later(term + 2);
+                for (i, sum) in sums.iter_mut().enumerate() {
+                    let ahead = match M { 1 | 2 => 64 - i / 2 * 7, 3 => 30 - i / 2 * 3, 4 => 6, _ => 12 - i / 2 };
+                    _mm_prefetch::<_MM_HINT_T1>(later(term + ahead).wrapping_add(16 * i).cast());
+                    if M == 2 { _mm_prefetch::<_MM_HINT_T0>(near.wrapping_add(16 * i).cast()); }
                     *sum = sum.add_rounded(register::<V, N>(row, i), multiplier);
                 }
             }

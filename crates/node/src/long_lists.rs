@@ -44,7 +44,7 @@ impl Exchange<'_> {
             |Workspace { buffers, .. }, first| {
                 let FrameBuffers { narrow, wide, .. } = buffers;
                 let (sums, mut checksums) = (&mut wide[..longest.len() * width], vec![0i64; longest.len()]);
-                sums.fill(0);
+                let _t = crate::partial_sums::T::new(2,1); sums.fill(0);
                 for slice in first..slices.min(first + SLICES_A_TASK) {
                     for ((&list, sum), checksum) in
                         longest.iter().zip(sums.chunks_mut(width)).zip(&mut checksums)

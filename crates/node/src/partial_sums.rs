@@ -37,6 +37,7 @@ impl Exchange<'_> {
         }
         let (narrow, wide) = (&mut narrow[..self.width], &mut wide[..self.width]);
         let (mut packer, mut check) = (self.packer(frame, to).expecting(references.count()), 0i64);
+        let _t = T::new(0, lists.terms(due.end-1).end - lists.terms(due.start).start);
         for (at, list) in due.enumerate() {
             let (terms, request) = (lists.terms(list), requests.of(List::Remote(list)));
             if terms.len() > NARROW_TERMS {
@@ -68,6 +69,7 @@ impl Exchange<'_> {
             rows.clone().map(|row| self.is_wide(row).then(|| wide.next()).flatten()).collect();
         let mut check = 0i64;
         let in_place = self.types.result == Type::Float32;
+        let t = T::new(1, 1);
         out.overwrite(words, |at, row| {
             if !in_place {
                 scaled::fetch(totals, at + ROWS_AHEAD, width);
@@ -79,6 +81,7 @@ impl Exchange<'_> {
                 None => self.narrow_sum(narrow, &routes.local, self.local_terms(first + at), request(at)),
             });
         })?;
+        drop(t); let t = T::new(3, 1);
         let narrow: &mut [i32] = bytemuck::cast_slice_mut(if in_place { out.rows } else { totals });
         for turn in turns {
             let due = FrameId {
@@ -99,6 +102,7 @@ impl Exchange<'_> {
             ensure_intact(frame.is_empty(), "a frame of partial sums")?;
             check = check.wrapping_add(theirs);
         }
+        drop(t); let _t = T::new(4,1);
         let (spare, mut is_intact): (&mut [f32], _) = (bytemuck::cast_slice_mut(&mut spare[..width]), true);
         out.fill_sealed(words, |at, row| {
             let (Request { scales, wanted }, wide) = (request(at), wide[at].as_deref());
@@ -238,3 +242,11 @@ impl Exchange<'_> {
         Packer::new(room).with_rice(leaves_host || self.references.is_some())
     }
 }
+
+pub struct T(usize, usize, u64);
+unsafe extern "C" { fn clock_gettime(c: i32, t: *mut [u64; 2]) -> i32; }
+fn cpu() -> u64 { let mut t = [0; 2]; unsafe { clock_gettime(3, &mut t) }; t[0] * 1_000_000_000 + t[1] }
+static LOG: std::sync::Mutex<Vec<u32>> = std::sync::Mutex::new(Vec::new());
+impl T { pub fn new(kind: usize, _: usize) -> Self { let t = cpu(); let m = (t.wrapping_mul(0x9e3779b97f4a7c15) >> 40) as usize % 6; sums::MODE.set(m); Self(kind, m, t) } }
+impl Drop for T { fn drop(&mut self) { let d = cpu() - self.2; let mut log = LOG.lock().unwrap(); log.extend([self.0 as u32, self.1 as u32, d as u32]);
+ if log.len() > 900 { use std::io::Write; std::fs::OpenOptions::new().append(true).create(true).open(std::env::temp_dir().join("trial.bin")).unwrap().write_all(bytemuck::cast_slice(&log)).unwrap(); log.clear(); } } }

@@ -272,7 +272,13 @@ fn tell_untold_stalls(
         if is_running.load(Ordering::Relaxed) {
             ran = Some(Instant::now());
         } else if ran.is_some_and(|ran| ran.elapsed() >= SCHEDULER_POLL) {
-            ran = (!log_hold(folder).unwrap_or(false)).then(Instant::now);
+            let was_logged = log_hold(folder);
+            // A job that Slurm holds has no command to say so.
+            let log = matches!(was_logged, Ok(false)).then(|| LogState::read(&events).ok()).flatten();
+            if let Some(stall) = log.and_then(|log| log.stall) {
+                user.note(format!("stalled: {}", stall.reason));
+            }
+            ran = (!was_logged.unwrap_or(false)).then(Instant::now);
         }
         // Lines that a witness finished for a lost command would pass for a sign of its life.
         let _ = merge_claims(&events);

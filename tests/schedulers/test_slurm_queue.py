@@ -109,6 +109,8 @@ def test_the_login_machine_logs_a_requeue_that_no_host_has_lived_to(
     underway.wait_for("its word", lambda: "job 1 is running" in underway.train.log.read_text())
     lose_all_at_once(lab, site, request)
     wait_until("the stall", lambda: open_stall(underway.run))
+    told = f"stalled: {open_stall(underway.run)}"
+    wait_until("the terminal's word", lambda: told in underway.train.log.read_text(), seconds=10)
     await_state(lab, underway.run, "stalled", "queued job 1 again")
 
 

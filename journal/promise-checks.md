@@ -23,6 +23,58 @@ which also says how to repeat it. Every node is its own process, and every machi
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
 
+## The fifteenth check, up to 8b4e5b88
+
+It followed the publishing of saved epochs, int16, format 2, lent hand-offs and import's tasks. No record had a wrong bit, a lost epoch or a passed cap. Ten runs held and two were **broken**.
+All had clients and datasets of format 2, and none was repeated. Up to five shared two to six cores, at a load of 23 to 165 on 32.
+
+| `--scenario`, seed | build | faults | minutes | dealt | epochs | calls | verdict |
+|---|---|---|---|---|---|---|---|
+| mixed 4610001 | a draft of 2e4a6154 | the usual | 5.7 | 19 | 357 | 2,026 | **broken**: P62, by N50 |
+| counted 4610002 | 9af2a97e | notices, a split, an old disk, a blackout | 4.8 | 7 | 236 | 864 | held |
+| grid 4620001 | 385cb16a | the usual | 6.9 | 21 | 533 | 2,006 | held |
+| int16 4620002 | 385cb16a | the usual | 6.7 | 21 | 353 | 2,595 | held |
+| threads 4620003, Slurm | 385cb16a | the list's | 6.0 | 11 | 213 | 2,331 | **broken**: P65, by N108 |
+| triplets 4620004 | 385cb16a | `--harsh` | 6.9 | 20 | 339 | 2,876 | held |
+| grid 4620005, Ray | 385cb16a | the usual | 6.0 | 15 | 390 | 2,310 | held |
+| grid 4630001 | 852022c3 | the usual | 7.5 | 18 | 338 | 1,506 | held |
+| triplets 4630002 | 852022c3 | old disks, blackouts, cuts, frozen etcd | 6.9 | 16 | 193 | 1,902 | held |
+| mixed 4630003, Slurm | 852022c3 | the usual | 4.7 | 14 | 231 | 2,059 | held |
+| grid 4640001 | 8b4e5b88 | the usual | 5.3 | 18 | 336 | 1,234 | held |
+| int16 4640002 | 8b4e5b88 | the usual | 5.1 | 13 | 312 | 2,281 | held |
+
+The slowest timed stall report took 7.7 s, but for two. One came 56 s into a blackout that took the log's machine, 0.7 s after `train` was back.
+The other came 10.2 s after a node began to crawl, and 6.1 s after the last save. `int16` has the very cap that the planner asks for.
+
+- **[N50](bug-epoch-given-in-a-stall.md) again.** A machine crashed 0.04 s after epoch 305 was copied, and the commit reached the disks 1.2 s later. Commands gave the epoch 2.7 s before the log did. Publishing has not ended this.
+- **N108, which is open and has no test.** The batch script's host was killed, and Slurm queued the job again at once. `status` told the stall after 0.2 s and the log after 6.9 s, but the terminal showed only the job's states.
+  By reading, `tell_untold_stalls` resets its clock at every turn while the job does not run, and so never prints the stall that it has logged. 075f0b3 has the same lines.
+
+`audit flip` on threads, with seed 4620006 on 385cb16a, flipped 60 bits. Of those, 39 were caught with their machine named, and 21 were harmless.
+
+Five imports of 1.5 million edges, on 385cb16a, were struck at random moments and typed again. Each gave the bytes of an undisturbed one, and the earlier dataset stayed whole until then.
+
+| source | faults |
+|---|---|
+| arrays | 16 kills |
+| Parquet in parts | 4 kills |
+| each, with `--share` | 40 losses of the disk's power |
+| arrays, with two workers | 40 kills and pauses of any of the three |
+
+Not made: a soak, `thousand`, a graph of over 8,000 vertices under the audit, traced models, links, buckets, faults during a count, and Ray after 385cb16a.
+
+| the changed test or guard | verdict of a second reader |
+|---|---|
+| The tests of int8's one digit, and `wrong_epochs` with `--from` | **Weaker** in one assertion: that a changed job cannot go on from epochs that were taken over. It is back in `from::belong_to_the_job`. |
+| `fits_and_starts` | It had passed by its seed: of 300 seeds, 106 failed before publishing and 92 after. It was loosened, and 852022c3 restored it. |
+| The simulated reader's excuse after a restored etcd, and `answers::stays_the_same_while` | **Weaker**, and restored by 852022c3. |
+| `readers::no_answer_goes_back` | Stricter on the answers, and **weaker** on who must know: all machines but one may now be in doubt without etcd. That has a test that is expected to fail. |
+| `blackouts::a_log_from_the_same_backup`, which is expected to fail | **Weaker**: any complaint of the checker now passes for the expected one. |
+| `earlier_bits::with_no_trial` | The product changed: a traced run from before trials is now always refused. The changelog said otherwise, and is corrected. |
+| The kernels' tests for 16 bits, with the bound of half a step | As strict. That bound is slightly tighter. |
+| The tracer's refusals, `urls`, `fuzz`, `supply`, the watchdogs', the pinned fingerprint and the count of charts | As strict. What is no longer refused has tests of its own. |
+| A prefetched strip is checked only after use, and a lent matrix only by its receiver | By reading, a lasting flip in a sealed block is still caught, on the same machine. |
+
 ## The fourteenth check, of the code of 185a706d
 
 It followed the rewriting of the kernels, the exchange, its codes and the choice of mirrors. Three runs with clients, and the flips, ran side by side, once each.

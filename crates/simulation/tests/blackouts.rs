@@ -93,7 +93,7 @@ fn machines_that_see_no_log_go_on_with_no_command() {
 
 /// A known issue. The run's folder is back from the same backup as the disks, so it has no word of later epochs either.
 #[test]
-#[should_panic(expected = "it trains saved epochs again")]
+#[should_panic(expected = "is told of epoch 21, after 20 was announced")]
 fn a_log_from_the_same_backup_does_not_vouch_for_it() {
     let mut world = training(true).unwrap();
     world.kill_train();

@@ -47,8 +47,12 @@ The slowest timed stall report took 7.7 s, but for two. One came 56 s into a bla
 The other came 10.2 s after a node began to crawl, and 6.1 s after the last save. `int16` has the very cap that the planner asks for.
 
 - **[N50](bug-epoch-given-in-a-stall.md) again.** A machine crashed 0.04 s after epoch 305 was copied, and the commit reached the disks 1.2 s later. Commands gave the epoch 2.7 s before the log did. Publishing has not ended this.
-- **N108, which is open and has no test.** The batch script's host was killed, and Slurm queued the job again at once. `status` told the stall after 0.2 s and the log after 6.9 s, but the terminal showed only the job's states.
+- **N108, since mended.** The batch script's host was killed, and Slurm queued the job again at once. `status` told the stall after 0.2 s and the log after 6.9 s, but the terminal showed only the job's states.
   By reading, `tell_untold_stalls` resets its clock at every turn while the job does not run, and so never prints the stall that it has logged. 075f0b3 has the same lines.
+  It now prints it, and `test_the_login_machine_logs_a_requeue_that_no_host_has_lived_to` fails without that.
+- **The same seed, with that mended,** ran for 6.7 minutes, with 15 faults and 286 epochs. Both losses of the batch host were told within 7.9 s. It was **broken** at its last fault.
+  A new plan had put both nodes on m0, which also ran `stratum train`, and m0 was cut off. The stall was told after 5.0 s, but from m0's side: it named m1 and no nodes.
+  That is the known limit of a `train` that is cut off, and was not mended. Nothing was lost.
 
 `audit flip` on threads, with seed 4620006 on 385cb16a, flipped 60 bits. Of those, 39 were caught with their machine named, and 21 were harmless.
 

@@ -31,7 +31,7 @@ pub const MOST_LONG_LISTS: usize = 32;
 /// The program and its libraries as mapped, the main stack, a few small threads and the allocator's slack.
 /// Nodes run the program that plans, and its size depends on how it was built.
 fn process_bytes() -> u64 {
-    const BESIDE_THE_PROGRAM: u64 = 8 << 20;
+    const BESIDE_THE_PROGRAM: u64 = 7 << 20;
     const LEAST: u64 = 36 << 20;
     unsafe extern "C" {
         /// The linker puts these around the program.

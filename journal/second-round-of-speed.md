@@ -17,6 +17,17 @@ The round is [passes](passes-and-memory.md), [the work around the gathers](gathe
 
 Every run ended with the [baseline's](baseline.md) hash of epoch 3. The [smaller build](program-size.md) came after these runs.
 
+At 8 layers, with each build's own import from arrays, on such a host:
+
+| | 075f0b3 | 8b4e5b88 |
+|---|---|---|
+| import | 18, 15, 13 | 9, 9, 10 |
+| an epoch in float32 | 13.2, 11.7, 12.5 | 12.4, 11.3, 12.4 |
+| in int16 | | 10.9, 10.4, 11.5 |
+| in int8 | 9.4, 9.0, 8.8 | 11.6, 10.9, 10.7 |
+
+That build's [link-time optimisation](program-size.md) slowed it, which is how that was found. It is gone, and these have yet to be timed again.
+
 **Wrong guess, for the second time: that what a kernel gains on four cores, it gains on 32.** Passes took 10% less there with AVX2, and here the work is within 2% of 075f0b3's in two pairs of three.
 Either memory's bandwidth is the limit, or the 32 cores are threads of fewer. [The profile](gathers-at-full-size.md) has signs of the first, and products that take twice as long on 32 cores point to the second.
 Neither has been measured on an idle host, and that must come before more work on kernels.

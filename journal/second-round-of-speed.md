@@ -26,7 +26,12 @@ At 8 layers, with each build's own import from arrays, on such a host:
 | in int16 | | 10.9, 10.4, 11.5 |
 | in int8 | 9.4, 9.0, 8.8 | 11.6, 10.9, 10.7 |
 
-That build's [link-time optimisation](program-size.md) slowed it, which is how that was found. It is gone, and these have yet to be timed again.
+That build's [link-time optimisation](program-size.md) slowed it, which is how that was found. Without it, and on 075f0b3's import, with equal hashes in each precision:
+
+| an epoch of 8 layers | 075f0b3 | 1ba0ccd6 | medians |
+|---|---|---|---|
+| float32 | 12.6, 12.6, 12.4 | 10.9, 10.8, 10.6 | 1.16 |
+| int8 | 9.2, 9.0, 8.5 | 8.1, 8.1, 7.8 | 1.12 |
 
 **Wrong guess, for the second time: that what a kernel gains on four cores, it gains on 32.** Passes took 10% less there with AVX2, and here the work is within 2% of 075f0b3's in two pairs of three.
 Either memory's bandwidth is the limit, or the 32 cores are threads of fewer. [The profile](gathers-at-full-size.md) has signs of the first, and products that take twice as long on 32 cores point to the second.

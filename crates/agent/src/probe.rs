@@ -24,6 +24,7 @@ const MEASURED: Range<Duration> = Duration::from_millis(400)..Duration::from_mil
 /// This machine's hardware. If there are no neighbours or one fails, the planner's guesses for the link stand.
 pub fn measure(context: &AgentContext, neighbours: &[SocketAddr]) -> io::Result<Hardware> {
     let hardware = Hardware::probe(&context.store.0.root).map_err(io::Error::other)?.on(disk(context)?);
+    let hardware = Hardware { rack: context.options.rack, ..hardware };
     Ok(with_link(hardware, &context.client, neighbours).unwrap_or(hardware))
 }
 

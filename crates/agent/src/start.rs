@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow};
 use rustix::process::Resource;
 use serde::{Deserialize, Serialize};
 use stratum_base::timeouts::{LATE, RECONNECT};
-use stratum_base::{BadInput, bad_input};
+use stratum_base::{BadInput, Rack, bad_input};
 use stratum_cluster::assignment::ASSIGNMENT_FILE;
 use stratum_cluster::disk::{self, Folder};
 use stratum_cluster::etcd::{Identity, Participant, SUBMITTER};
@@ -44,6 +44,8 @@ pub struct Options {
     pub mirror: Option<PathBuf>,
     /// Left out: the name that the folder was last used under, or else the host's.
     pub name: Option<String>,
+    /// The rack that the machine stands in.
+    pub rack: Option<Rack>,
     /// The host name or address by which others reach it. Left out: the address from which `join` is reached.
     pub advertise: Option<String>,
     /// The agent's own port. Left out: the one that it last had, or else any.
@@ -83,7 +85,8 @@ pub fn run(options: Options, ending: Ending) -> Result<()> {
     let mut state = Loop {
         sender: Sender::new(context.credentials.clone(), &caller),
         agent: Agent::new(now, context.name.clone(), context.contact.started, context.store.recover())
-            .at(disk::location_of(&context.dir)),
+            .at(disk::location_of(&context.dir))
+            .in_rack(context.options.rack),
         nodes: Nodes::new(context.clone(), input.clone(), node_niceness),
         coordinator: CoordinatorProcess::new(coordinator_port, input.clone()),
         leader: None,

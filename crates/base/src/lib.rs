@@ -6,6 +6,7 @@ pub mod input;
 pub mod private;
 mod process;
 pub mod progress;
+mod rack;
 pub mod timeouts;
 mod units;
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use cadence::Cadence;
 pub use process::{lock, peak_resident_bytes, say, warn, without_warnings};
+pub use rack::Rack;
 pub use units::{ByteRate, ByteSize};
 
 /// Memory and disk: what a machine has for a run, or what its part in one takes.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use stratum_base::{ByteRate, ByteSize};
+use stratum_base::{ByteRate, ByteSize, Rack};
 
 /// The `[cluster]` table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -15,6 +15,9 @@ pub struct ClusterSpec {
     pub nodes: Option<u32>,
     /// How many machines they are spread over.
     pub machines: Option<u32>,
+    /// How many equal racks emulated machines stand in. Real ones have `stratum agent --rack`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub racks: Option<u32>,
     /// The hard cap on each node's memory.
     pub memory: Option<ByteSize>,
     /// The most that a node may spill. Left out: its share of what is free.
@@ -29,6 +32,9 @@ pub struct ClusterSpec {
     pub disk_rate: Option<ByteRate>,
     /// How fast each machine's network link carries data, each way.
     pub link_rate: Option<ByteRate>,
+    /// What one rack can send to all others.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uplink_rate: Option<ByteRate>,
     /// How long one machine takes to get an answer from another.
     pub link_round_trip_ms: Option<f64>,
     /// The processor time that the kernel and any tunnel take to send a gigabyte and receive another.
@@ -85,6 +91,13 @@ impl ClusterSpec {
     /// How many real machines the job runs on, without its spares.
     pub fn machine_count(&self) -> usize {
         self.machines.unwrap_or(self.copies().max(2)) as usize
+    }
+
+    /// The rack of the emulated machine with this number. Spares are dealt round the racks.
+    pub fn rack_of(&self, machine: usize) -> Option<Rack> {
+        let (racks, machines) = (self.racks? as usize, self.machine_count());
+        let rack = machine.checked_sub(machines).map_or(machine * racks / machines, |spare| spare % racks);
+        format!("r{rack}").parse().ok()
     }
 }
 

@@ -219,12 +219,15 @@ impl Job {
         within("cluster.copies", cluster.copies(), 1, MOST_MACHINES)?;
         within("cluster.machines", cluster.machine_count() as u64, 1, MOST_MACHINES)?;
         within("cluster.spares", cluster.spares, 0, MOST_MACHINES)?;
+        within("cluster.racks", cluster.racks.unwrap_or(1), 1, cluster.machine_count() as u64)?;
         let speed = cluster.core_gflops;
         let rule = "must be above 0, from a millionth to a billion";
         require(speed.is_none_or(|it| (1e-6..=1e9).contains(&it)), "cluster.core_gflops", rule)?;
-        for (key, rate) in
-            [("cluster.disk_rate", cluster.disk_rate), ("cluster.link_rate", cluster.link_rate)]
-        {
+        for (key, rate) in [
+            ("cluster.disk_rate", cluster.disk_rate),
+            ("cluster.link_rate", cluster.link_rate),
+            ("cluster.uplink_rate", cluster.uplink_rate),
+        ] {
             require(
                 rate.is_none_or(|it| it.0.is_finite() && it.0 >= 1.0),
                 key,

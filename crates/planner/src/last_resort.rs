@@ -89,6 +89,8 @@ mod tests {
         memory_bytes: 1 << 40,
         disk_bytes: 1 << 40,
         disk: None,
+        rack: None,
+        uplink_bytes_per_second: None,
         core_flops: 100e9,
         disk_bytes_per_second: 1e9,
         link_bytes_per_second: 1e9,

@@ -47,6 +47,8 @@ impl Hardware {
             memory_bytes: offered(available_memory_bytes()),
             disk_bytes: offered(free_bytes),
             disk: None,
+            rack: None,
+            uplink_bytes_per_second: None,
             core_flops: core_flops()?,
             disk_bytes_per_second: disk_bytes_per_second(&trial).with_context(measuring)?,
             link_bytes_per_second: ASSUMED_LINK_BYTES_PER_SECOND,

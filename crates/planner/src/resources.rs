@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use stratum_base::{ByteSize, Room};
+use stratum_base::{ByteSize, Rack, Room};
 use stratum_job::{ClusterSpec, Job, PlanSpec};
 
 use crate::cache::Cache;
@@ -35,6 +35,12 @@ pub struct Hardware {
     /// What the kernel and any tunnel take of the cores to send a byte and receive another.
     #[serde(default)]
     pub link_core_seconds_per_byte: f64,
+    /// The rack that it stands in. Machines that name none count as one more rack.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rack: Option<Rack>,
+    /// What that rack can send to all others, if that is known to limit it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uplink_bytes_per_second: Option<f64>,
 }
 
 impl Hardware {
@@ -66,6 +72,8 @@ impl Hardware {
             link_core_seconds_per_byte: stated
                 .link_core_seconds_per_gb
                 .map_or(self.link_core_seconds_per_byte, |it| it / 1e9),
+            rack: self.rack,
+            uplink_bytes_per_second: stated.uplink_rate.map(|rate| rate.0).or(self.uplink_bytes_per_second),
         }
     }
 }
@@ -232,7 +240,8 @@ pub(crate) fn steady<'a>(rates: impl Iterator<Item = &'a mut f64>, noise: f64) {
 }
 
 fn numbered(cluster: &ClusterSpec, hardware: Hardware) -> Vec<(String, Hardware)> {
-    (0..cluster.machine_count()).map(|index| (format!("m{index}"), hardware)).collect()
+    let machine = |index| (format!("m{index}"), Hardware { rack: cluster.rack_of(index), ..hardware });
+    (0..cluster.machine_count()).map(machine).collect()
 }
 
 /// Exactly the pinned grid, or else `unpinned` nodes unless what is pinned needs more.

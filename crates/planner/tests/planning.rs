@@ -17,6 +17,8 @@ const HARDWARE: Hardware = Hardware {
     memory_bytes: 1 << 40,
     disk_bytes: 1 << 40,
     disk: None,
+    rack: None,
+    uplink_bytes_per_second: None,
     core_flops: 180e9,
     disk_bytes_per_second: 500e6,
     link_bytes_per_second: 1.25e9,

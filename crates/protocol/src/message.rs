@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_base::timeouts::LATE;
-use stratum_base::{NodeId, Room};
+use stratum_base::{NodeId, Rack, Room};
 
 use crate::store::{Checksum, LocalShards, LocalState};
 use crate::{AssignmentId, Epoch, Facts, Machine, Record, Resizing, Stall};
@@ -155,6 +155,9 @@ pub struct Heartbeat {
     pub incarnation: Incarnation,
     /// Its host, if it can tell.
     pub location: Option<Location>,
+    /// Its rack, if it was told.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rack: Option<Rack>,
     /// What it had for the run when it last had no nodes. An emulated machine has nothing of its own.
     pub room: Option<Room>,
     /// What a coordinator last said, under that assignment.

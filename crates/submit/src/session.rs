@@ -697,12 +697,14 @@ impl Drop for Session<'_> {
 }
 
 fn emulate_one(launch: &mut Launch, job: &Job, folder: &RunFolder, address: SocketAddr, name: &Machine) {
+    let number = name.as_str().strip_prefix('m').and_then(|number| number.parse().ok());
     let options = Options {
         join: address.to_string(),
         credentials: folder.path(CREDENTIALS),
         dir: folder.machine(name.as_str()),
         name: Some(name.to_string()),
         ports: job.cluster.ports.clone(),
+        rack: number.and_then(|number| job.cluster.rack_of(number)),
         emulated: true,
         ..Options::default()
     };

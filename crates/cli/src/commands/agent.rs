@@ -7,7 +7,7 @@ use anyhow::Result;
 use stratum_agent::Options;
 use stratum_agent::supervisor::{Ending, supervise};
 use stratum_agent::watchdog::watch;
-use stratum_base::say;
+use stratum_base::{Rack, say};
 use stratum_job::Ports;
 
 use crate::arguments::folder;
@@ -40,6 +40,9 @@ pub struct Args {
     /// The machine's name [default: the one last used with this folder, or the host's]
     #[arg(long)]
     name: Option<String>,
+    /// The rack that the machine stands in: those that share its uplink, and may be lost with it.
+    #[arg(long, value_name = "NAME")]
+    rack: Option<Rack>,
     /// The name or address by which other machines reach this one [default: the one facing --join]
     #[arg(long, value_name = "HOST")]
     advertise: Option<String>,
@@ -62,7 +65,7 @@ pub struct Args {
 
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
-    let Args { name, advertise, port, ports, exit_when_done, .. } = args;
+    let Args { name, rack, advertise, port, ports, exit_when_done, .. } = args;
     let (Some(join), Some(credentials), Some(dir)) = (args.join, args.credentials, args.dir) else {
         let options: Options = serde_json::from_str(&args.supervised.unwrap_or_default())?;
         let [notice, stop] = if options.takes_notice() { notice_and_stop()? } else { Default::default() };
@@ -76,6 +79,7 @@ pub fn run(args: Args) -> Result<()> {
         dir,
         mirror,
         name,
+        rack,
         advertise,
         port,
         ports,

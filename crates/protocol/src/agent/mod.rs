@@ -87,6 +87,7 @@ pub struct Agent {
     log_heard: Option<Time>,
     checked: Epoch,
     location: Option<Location>,
+    rack: Option<stratum_base::Rack>,
     room: Option<stratum_base::Room>,
     coordinator_heard: Time,
     etcd_heard: Time,
@@ -134,6 +135,7 @@ impl Agent {
             log_heard: None,
             checked: 0,
             location: None,
+            rack: None,
             room: None,
             coordinator_heard: now,
             etcd_heard: now,
@@ -157,6 +159,11 @@ impl Agent {
     /// The same agent, knowing which host it is on.
     pub fn at(self, location: Option<Location>) -> Self {
         Self { location, ..self }
+    }
+
+    /// The same agent, knowing which rack it is in.
+    pub fn in_rack(self, rack: Option<stratum_base::Rack>) -> Self {
+        Self { rack, ..self }
     }
 
     /// Takes in what the machine has free while it has no nodes.
@@ -612,6 +619,7 @@ impl Agent {
             knows_log: self.knows_log(now),
             checked: self.checked,
             location: self.location,
+            rack: self.rack,
             room: self.room,
             uptime: Some(HEARTBEAT * beats_lived).filter(|&it| it <= SILENCE),
             first_generation: self.first_generation,

@@ -1,6 +1,7 @@
 # Keeping the program small
 
-**Decision.** A release build has one code unit for each crate, and optimises for size the crates that have no inner loop.
+**Decision.** A release build has one code unit for each crate, and optimises for size the crates that have no inner loop. Import is a program of its own,
+which by itself took the mapped size from 34.9 to 26.8 MB, in a build with 16 units a crate. The table is from before that.
 
 | | MB | seconds to build from nothing, on a busy host of 32 cores |
 |---|---|---|
@@ -24,4 +25,6 @@ We think that the link step takes the last crate's level, `z`, and so vectorises
 The budget allowed 8 MiB beside the program's size rounded up, and now allows 7. That leaves 7.7 today. At e29ac581 it left 6.3, and the tests of tight caps passed.
 
 Fat optimisation gives the smallest program, but takes minutes on one core in every build. Raising a node's limit by the program's unused part would have weakened the cap.
-A program of its own for nodes would end the matter, and was not tried.
+
+A program of its own for nodes would end the matter, and was not built. An agent starts its nodes from its own open program, so that an upgrade in place brings no other arithmetic into a run.
+A second file would have to be held open from the supervisor down, and matched to the first. Import has no such tie. Moving only `--edges` out saved 0.7 MB, as OGB's folders reach the same readers.

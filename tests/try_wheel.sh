@@ -10,6 +10,8 @@ cd "$trial"
 alone() { env -i PATH="$trial/venv/bin" HOME="$trial" "$@"; }
 
 alone pip install --quiet --no-index --find-links "$wheels" stratum
+printf 'source,target\na,b\n' > edges.csv
+alone stratum import table --edges edges.csv
 alone stratum generate data --vertices 2000
 alone python - <<'PYTHON'
 import stratum

@@ -6,7 +6,7 @@ mod coordinator;
 mod describe;
 mod export;
 mod generate;
-mod import;
+pub mod import;
 mod node;
 mod plan;
 mod predict;
@@ -17,6 +17,9 @@ mod sample;
 mod status;
 mod train;
 mod verify;
+
+/// Runs `stratum import`.
+pub type Import = fn(import::Args) -> anyhow::Result<()>;
 
 /// What the user asked for.
 #[derive(clap::Subcommand)]
@@ -47,9 +50,9 @@ pub enum Command {
 
 impl Command {
     /// Runs the command to its end.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run(self, import: Import) -> anyhow::Result<()> {
         match self {
-            Self::Import(args) => import::run(*args),
+            Self::Import(args) => import(*args),
             Self::Generate(args) => generate::run(args),
             Self::Describe(args) => describe::run(args),
             Self::Plan(args) => plan::run(args),

@@ -17,6 +17,9 @@ use std::process::ExitCode;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use stratum_base::allocator::Refusing;
 
+pub use crate::commands::Import;
+pub use crate::commands::import::run as import;
+
 #[global_allocator]
 static ALLOCATOR: Refusing = Refusing;
 
@@ -35,10 +38,11 @@ fn parse() -> anyhow::Result<Cli> {
     Ok(Cli::from_arg_matches(&matches)?)
 }
 
-fn main() -> ExitCode {
+/// Runs the command that the arguments name. Each program has its own way to import.
+pub fn main(import: Import) -> ExitCode {
     // Where a sandbox forbids this, a job that needs more is refused by the limit that stays.
     let _ = stratum_launcher::lift_open_files_limit();
-    let outcome = parse().and_then(|cli| cli.command.run());
+    let outcome = parse().and_then(|cli| cli.command.run(import));
     stratum_supply::release_drafts();
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -60,6 +60,8 @@ pub struct AgentContext {
     /// Where the submitter was last heard from.
     pub submitter: Mutex<Option<SocketAddr>>,
     pub heartbeat: Mutex<Heartbeat>,
+    /// See [`Query::Give`]. Only commands hear of it.
+    pub given: Mutex<Option<stratum_protocol::Epoch>>,
     pub turns: Turns,
 }
 

@@ -25,7 +25,13 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
         Query::Heartbeat => {
             let (is_held_up, mut heartbeat) = (context.turns.is_held_up(), lock(&context.heartbeat).clone());
             heartbeat.is_just_back |= is_held_up;
+            heartbeat.saved = heartbeat.saved.max(*lock(&context.given));
             json_answer(&heartbeat)
+        }
+        Query::Give(epoch) => {
+            let mut given = lock(&context.given);
+            *given = given.max(Some(epoch));
+            json_answer(&())
         }
         Query::Directory => {
             let assignment = context.assignment().map_or(Default::default(), |assignment| assignment.spec.id);

@@ -205,6 +205,9 @@ impl Archive {
             call.listen(&mut self.calls, &mut self.answers);
             self.learn_assignment(&client);
             self.judge();
+            if let Some(assignment) = self.assignment.as_ref().filter(|_| !self.saved.is_latest()) {
+                call.spread(self.answers.rumour(&assignment.spec));
+            }
             let may_hear_better = self.may_miss_a_mirror() && call.age() < WORD_OF_THE_COORDINATOR;
             if self.saved.is_latest() && has_heard_enough(self) && !may_hear_better {
                 break;

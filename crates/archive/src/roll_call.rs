@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -12,7 +12,7 @@ use stratum_base::timeouts::HEARTBEAT;
 use stratum_cluster::net::{Client, Contact, Directory, Query, Roster};
 use stratum_cluster::process::{background, gather};
 use stratum_protocol::saved::Answers;
-use stratum_protocol::{Heartbeat, Machine};
+use stratum_protocol::{Epoch, Heartbeat, Machine};
 
 /// How many agents are asked for their roster. Any one may have an old one.
 const ROSTERS: usize = 8;
@@ -41,18 +41,24 @@ pub(super) struct RollCall {
     began: Instant,
     called: BTreeSet<(Machine, SocketAddr)>,
     rosters_asked: Arc<AtomicUsize>,
+    rumour: Arc<AtomicU64>,
     channel: (mpsc::Sender<Reply>, mpsc::Receiver<Reply>),
 }
 
 impl RollCall {
     pub fn begin(client: Arc<Client>) -> Self {
-        let (called, rosters_asked) = Default::default();
-        Self { client, began: Instant::now(), called, rosters_asked, channel: mpsc::channel() }
+        let (called, rosters_asked, rumour) = Default::default();
+        Self { client, began: Instant::now(), called, rosters_asked, rumour, channel: mpsc::channel() }
     }
 
     /// How long ago it began.
     pub fn age(&self) -> Duration {
         self.began.elapsed()
+    }
+
+    /// Tells the agents that have not heard so that `epoch` is saved, before it asks them again.
+    pub fn spread(&self, epoch: Epoch) {
+        self.rumour.store(epoch, Ordering::Relaxed);
     }
 
     /// Calls every machine of the roster, and waits a moment for more answers.
@@ -84,7 +90,7 @@ impl RollCall {
     fn keep_asking(&self, machine: Machine, address: SocketAddr) {
         let (client, began, rosters_asked, replies) =
             (self.client.to(&machine), self.began, self.rosters_asked.clone(), self.channel.0.clone());
-        let mut is_new = true;
+        let (mut is_new, rumour) = (true, self.rumour.clone());
         background("ask", move || -> Result<(), mpsc::SendError<Reply>> {
             loop {
                 let (asked, heartbeat) =
@@ -101,8 +107,14 @@ impl RollCall {
                 {
                     replies.send(Reply::Roster(roster))?;
                 }
+                let known = heartbeat.as_ref().map(|it| it.saved.unwrap_or(0));
                 replies.send(Reply::Heartbeat(machine.clone(), heartbeat, asked..began.elapsed()))?;
                 std::thread::sleep(HEARTBEAT / 2);
+                let rumour = rumour.load(Ordering::Relaxed);
+                if known.is_some_and(|known| known < rumour) {
+                    // The next heartbeat shows whether it has heard.
+                    let _ = client.json::<()>(address, &Query::Give(rumour).to(&machine));
+                }
             }
         });
     }

@@ -213,6 +213,11 @@ impl FailureDetector {
         present.map(|(machine, (_, heartbeat))| (machine, heartbeat))
     }
 
+    /// The latest epoch that `count` of the machines that were ever heard have known to be saved.
+    pub(crate) fn witnessed(&self, count: usize) -> crate::Epoch {
+        crate::saved::witnessed(self.heartbeats.values().map(|(_, heartbeat)| heartbeat), count)
+    }
+
     /// Every machine that was ever heard.
     pub fn known(&self) -> impl Iterator<Item = &Machine> {
         self.heartbeats.keys()

@@ -325,8 +325,10 @@ pub struct RunState {
     pub leaving: BTreeMap<Machine, u64>,
     /// Set if this coordinator has gone back.
     pub rollback: Option<Rollback>,
-    /// The latest epoch that the user may be told is saved.
+    /// The latest saved epoch.
     pub saved: Option<Epoch>,
+    /// The latest that `copies` machines know to be saved. While nodes train, the user is told of no later one.
+    pub witnessed: Epoch,
     /// Whether enough has been heard that no later one can have been.
     pub knows_latest: bool,
     /// Set if machines beyond a cut may be saving epochs under another etcd.

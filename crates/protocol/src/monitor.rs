@@ -78,6 +78,8 @@ pub struct Monitor {
     /// The first word that nodes run, of a coordinator that had just been heard.
     first_running: Option<Arc<RunState>>,
     placement: Vec<Machine>,
+    /// The latest epoch that any coordinator has called saved, and the latest that no command can miss any more.
+    published: Epoch,
     saved: Epoch,
     /// What was saved when it found the run under way, or 0 if it saw the start. An earlier command may have told of
     /// all that, in a log that this disk no longer has.
@@ -285,7 +287,10 @@ impl Monitor {
     }
 
     fn hear_coordinator(&mut self, run: &Arc<RunState>, is_fresh: bool) {
-        self.saved = self.saved.max(run.saved.unwrap_or(0));
+        self.published = self.published.max(run.saved.unwrap_or(0));
+        // Commands give whatever is committed between generations, and so a generation's base.
+        let certain = if let Phase::Running { base, .. } = run.phase { base } else { Epoch::MAX };
+        self.saved = self.saved.max(run.saved.unwrap_or(0).min(certain));
         self.found = self.found.or(run.saved.filter(|_| is_fresh));
         if is_fresh && matches!(run.phase, Phase::Running { .. }) {
             self.first_running.get_or_insert_with(|| run.clone());
@@ -326,6 +331,9 @@ impl Monitor {
     /// What there is to tell now. Call it several times a second.
     pub fn poll(&mut self, now: Time) -> Vec<Event> {
         self.detector.observe(now, &self.placement);
+        if self.saved < self.published {
+            self.saved = self.detector.witnessed(self.spec.copies).clamp(self.saved, self.published);
+        }
         let mut events = std::mem::take(&mut self.repairs);
         let phase = self.phase();
         // A pass is over for the machines, but its results have yet to be fetched from them.

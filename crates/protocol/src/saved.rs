@@ -2,11 +2,14 @@
 //!
 //! | the run | its latest epoch | who may say so |
 //! |---|---|---|
-//! | has nodes at work | the one that the coordinator has published, by a fenced write to etcd | a coordinator, or all machines |
-//! | has none | the last that was committed, which it goes on from | a coordinator, or enough machines |
+//! | has nodes at work | the one that the coordinator has published, by a fenced write to etcd | a coordinator, or enough machines |
+//! | has none | the last that was committed, which it goes on from | the same |
 //! | keeps its stores in its folder | the last record there, since that folder is read without any agent | the same |
 //!
-//! With fewer answers, a command is told only [`Saved::AtLeast`]. It never writes anything.
+//! With fewer answers, a command is told only [`Saved::AtLeast`].
+//!
+//! Nobody is told of a published epoch until `copies` machines know of it. So with no etcd, all machines but one still
+//! show how far anyone was told. A command that finds the news half spread [spreads it](Answers::rumour) itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -95,7 +98,8 @@ impl Answers {
 
     /// The latest saved epoch of the run whose newest assignment is `spec`. The command knows of `floor` by itself.
     pub fn saved(&self, spec: &RunSpec, floor: Epoch, vantage: Vantage) -> Saved {
-        let published = self.highest(|it| it.saved).max(floor).max(spec.reported.unwrap_or(0));
+        let witnessed = witnessed(self.heartbeats.values(), self.witnesses_needed(spec));
+        let published = witnessed.max(floor).max(spec.reported.unwrap_or(0));
         let has_caught_up = |epoch: Epoch| epoch.max(published) >= self.committed_before;
         let (epoch, is_settled) = match self.base_of_training(spec) {
             // The folder may or may not have a record that is still being written.
@@ -104,13 +108,27 @@ impl Answers {
                 (synced, has_caught_up(synced))
             }
             Some(base) => {
-                let is_last = self.remember_all(spec) || self.rule_out_later(spec, base.max(published));
-                (base, has_caught_up(base) || self.has_fresh_word || is_last)
+                let know_all = self.has_fresh_word
+                    || self.include_a_witness(spec)
+                    || self.rule_out_later(spec, base.max(published));
+                (base, has_caught_up(base) || (know_all && self.rumour(spec) <= base.max(published)))
             }
-            None => (self.committed(), self.committed() <= published || self.will_be_heard_again(spec)),
+            None if self.will_be_heard_again(spec) => (self.committed(), true),
+            None => (published, self.committed() <= published),
         };
         let is_current = self.heartbeats.values().all(|it| it.assignment <= spec.id);
         Saved::new(epoch.max(published), is_settled && is_current && self.are_enough(spec, vantage))
+    }
+
+    /// The epoch that a command which is in doubt has the agents remember, and report as saved to later commands.
+    pub fn rumour(&self, spec: &RunSpec) -> Epoch {
+        let is_final = self.base_of_training(spec).is_none() && self.is_last_commit_final(spec);
+        self.highest(|it| it.saved).max(if is_final { self.committed() } else { 0 })
+    }
+
+    /// How many machines must know of an epoch, so that no command can be sure without hearing one of them.
+    fn witnesses_needed(&self, spec: &RunSpec) -> usize {
+        spec.copies.min((self.heartbeats.len() + self.silent(spec).len() + 1).saturating_sub(spec.copies))
     }
 
     /// The epoch that the nodes started from, if they train. After a blackout etcd may still hold such a generation.
@@ -124,10 +142,13 @@ impl Answers {
         (!is_a_pass && !is_deserted).then_some(base)
     }
 
-    /// Whether every machine has answered, and no worker has forgotten what it was told in this generation.
-    fn remember_all(&self, spec: &RunSpec) -> bool {
-        self.silent(spec).is_empty()
-            && self.run().is_some_and(|run| self.workers().all(|it| has_lived_through(it, run)))
+    /// Whether they include one that remembers, of whichever machines have witnessed an epoch.
+    fn include_a_witness(&self, spec: &RunSpec) -> bool {
+        let (silent, sure) =
+            (self.silent(spec).len(), self.heartbeats.values().filter(|it| has_caught_up(it)).count());
+        let remember_all = |run| silent == 0 && self.workers().all(|it| has_lived_through(it, run));
+        (sure >= spec.copies && silent + self.heartbeats.len() - sure < spec.copies)
+            || self.run().is_some_and(remember_all)
     }
 
     /// Whether too few machines can have synced a record after `epoch` for that to have been published.
@@ -142,19 +163,26 @@ impl Answers {
     /// Whether the next command will give the last commit too, though it misses one more machine.
     fn will_be_heard_again(&self, spec: &RunSpec) -> bool {
         let committed = self.committed();
-        // One that has neither synced it nor heard that its generation is over would rule it out.
-        let is_witness = |it: &&Heartbeat| {
-            let is_current = self.run().is_none_or(|run| it.generation() == run.generation);
-            committed < if is_current { it.stored.known } else { it.stored.synced }
+        // One that still takes the generation for running would rule it out.
+        let is_witness = |it: &&Heartbeat| match self.run() {
+            Some(run) if it.generation() != run.generation => {
+                it.saved >= Some(committed) || (!has_caught_up(it) && committed < it.stored.synced)
+            }
+            _ => committed < it.stored.known,
         };
         let witnesses = self.heartbeats.values().filter(is_witness).count();
-        let is_durable = self.heartbeats.values().any(|it| it.stored.synced > committed);
+        // After a blackout, the next needs every machine or a coordinator in any case.
+        (self.is_last_commit_final(spec) && witnesses >= self.witnesses_needed(spec))
+            || !self.any_has_caught_up()
+    }
+
+    /// Whether the last commit is on a disk, and its generation is over.
+    fn is_last_commit_final(&self, spec: &RunSpec) -> bool {
         // A machine that has yet to hear of a new assignment may still be led under the old.
         let has_ended = self.run().is_some_and(|run| run.rival != Some(Rival::Earlier))
             || (self.silent(spec).is_empty() && self.heartbeats.values().all(|it| it.run.is_none()));
-        // After a blackout, the next needs every machine or a coordinator in any case.
-        (has_ended && is_durable && witnesses >= spec.copies.min(self.heartbeats.len()))
-            || !self.any_has_caught_up()
+        let committed = self.committed();
+        has_ended && self.heartbeats.values().any(|it| it.stored.synced > committed)
     }
 
     /// Whether they know of every epoch that anybody can have been told of before the call began.
@@ -243,6 +271,14 @@ impl Answers {
             |it: &Heartbeat| it.nodes == NodesState::Running && !it.is_just_back && leaderless_for(it) < span;
         self.heartbeats.values().any(has_worked)
     }
+}
+
+/// The latest epoch that `count` machines know to be saved, by their `heartbeats` or by a coordinator's word in those.
+pub(crate) fn witnessed<'a>(heartbeats: impl Iterator<Item = &'a Heartbeat>, count: usize) -> Epoch {
+    let (mut own, by_word): (Vec<_>, Vec<_>) =
+        heartbeats.map(|it| (it.saved.unwrap_or(0), it.run.as_ref().map_or(0, |run| run.witnessed))).unzip();
+    own.sort_unstable();
+    by_word.into_iter().chain(own.into_iter().nth_back(count.saturating_sub(1))).max().unwrap_or(0)
 }
 
 fn has_lived_through(heartbeat: &Heartbeat, run: &RunState) -> bool {

@@ -29,6 +29,7 @@ fn in_phase(phase: Phase) -> Heartbeat {
         ..RunState::default()
     };
     Heartbeat {
+        saved: run.saved,
         assignment: spec().id,
         run: Some(Arc::new(run)),
         nodes: NodesState::Running,

@@ -19,7 +19,14 @@ fn restarted(epoch: Epoch) -> Heartbeat {
 /// Has committed one epoch more than the coordinator has published, and last heard of it `seconds` ago.
 fn training(saved: Epoch, seconds: u64) -> Heartbeat {
     let (phase, placement) = (Phase::Running { base: 0, released: saved }, spec("a b").machines);
-    let run = RunState { generation: 2, phase, placement, knows_latest: true, ..RunState::default() };
+    let run = RunState {
+        generation: 2,
+        phase,
+        placement,
+        knows_latest: true,
+        witnessed: saved,
+        ..RunState::default()
+    };
     Heartbeat {
         run: Some(run.into()),
         silences: vec![(Part::Etcd, Duration::from_secs(seconds))],
@@ -84,24 +91,27 @@ fn disks_that_may_be_old_are_believed_only_all_together() {
 #[test]
 fn a_record_counts_where_nobody_can_remember_that_it_was_announced() {
     let after_blackout = Heartbeat { first_generation: Some(2), ..without_nodes(training(7, 0)) };
-    assert_eq!(latest("a b c", &[("a", all_synced(after_blackout))]), Exactly(8));
+    let [a, c] = ["a", "c"].map(|name| (name, all_synced(after_blackout.clone())));
+    assert_eq!(latest("a b c", &[a.clone(), c]), Exactly(8));
+    assert_eq!(latest("a b c", &[a]), AtLeast(7), "the other two may remember that it was not");
     assert_eq!(latest("a b c", &[("b", training(7, 0)), ("c", training(7, 0))]), Exactly(7));
 }
 
 #[test]
-fn a_coordinator_that_is_cut_off_or_restarted_may_have_published_what_was_committed() {
+fn two_machines_that_are_cut_off_or_restarted_may_have_witnessed_what_was_committed() {
     let [a, b, c] = ["a", "b", "c"].map(|name| (name, all_synced(training(7, 4))));
-    assert_eq!(latest("a b c", &[a.clone(), c.clone()]), AtLeast(7));
-    assert_eq!(latest("a b c", &[a.clone(), ("b", restarted(8)), c.clone()]), AtLeast(7));
+    assert_eq!(latest("a b c d", &[a.clone(), c.clone()]), AtLeast(7));
+    assert_eq!(latest("a b c", &[a.clone(), ("b", restarted(8))]), AtLeast(7));
+    assert_eq!(latest("a b c", &[a.clone(), ("b", restarted(8)), c.clone()]), Exactly(7));
     assert_eq!(latest("a b c", &[a, b, c]), Exactly(7));
 }
 
 #[test]
 fn but_not_if_too_few_can_have_synced_its_record() {
-    let with = |c| latest("a b c", &[("a", training(7, 4)), ("c", c)]);
+    let with = |c| latest("b c", &[("c", told(c, |run| run.placement = spec("b c").machines))]);
     assert_eq!(with(training(7, 4)), Exactly(7));
     assert_eq!(with(all_synced(training(7, 4))), AtLeast(7));
-    assert_eq!(with(Heartbeat { first_generation: Some(2), ..training(7, 4) }), AtLeast(7));
+    assert!(!with(Heartbeat { first_generation: Some(2), ..training(7, 4) }).is_latest());
 }
 
 #[test]
@@ -112,12 +122,31 @@ fn a_commit_is_not_given_while_the_others_would_rule_it_out() {
     assert!(!latest("a b c", &[("a", training(7, 4)), ("b", ended), ("c", training(7, 4))]).is_latest());
 }
 
-/// A known issue: only etcd or `b` knows whether epoch 8 was published.
 #[test]
-#[should_panic(expected = "all but one are not enough")]
 fn all_but_one_know_the_latest_epoch_without_etcd() {
-    let saved = latest("a b c", &["a", "c"].map(|name| (name, all_synced(training(7, 4)))));
-    assert!(saved.is_latest(), "all but one are not enough");
+    assert_eq!(latest("a b c", &["a", "c"].map(|name| (name, all_synced(training(7, 4))))), Exactly(7));
+}
+
+/// The only one to have heard that epoch 8 is published, `seconds` ago.
+fn first_to_hear(seconds: u64) -> Heartbeat {
+    told(all_synced(in_an_epoch(8, seconds)), |run| (run.saved, run.witnessed) = (Some(8), 7))
+}
+
+#[test]
+fn the_log_waits_for_a_second_machine_to_hear_of_an_epoch() {
+    let mut monitor = monitor::Monitor::new(Time::ZERO, spec("a b"), Default::default());
+    let after = |last: Option<&Record>| {
+        let cadence = stratum_base::Cadence { epochs: 99, save_every: 1, eval_every: 0 };
+        Record::after(last, &Training { cadence, ..Default::default() }, "w".into(), vec![], Facts::default())
+    };
+    let records =
+        Vec::from_iter(std::iter::successors(Some(after(None)), |it| Some(after(Some(it)))).take(9));
+    let logged = ["a", "b"].map(|name| {
+        monitor.hear(Time::ZERO, &name.into(), Heartbeat { records: records.clone(), ..first_to_hear(0) });
+        monitor.poll(Time::ZERO);
+        monitor.told().epoch
+    });
+    assert_eq!(logged, [7, 8]);
 }
 
 #[test]
@@ -163,32 +192,54 @@ fn a_reader_does_not_chase_a_run_that_is_always_one_commit_ahead() {
     assert_eq!(answers.saved(&spec("a b c"), 0, Vantage::Joined), Exactly(8));
 }
 
+/// A whole call, which reaches those of the `agents` whose bits are set.
+fn call(machines: &str, agents: &mut [(&str, Heartbeat)], bits: usize) -> Saved {
+    let mut reached = Vec::from_iter(agents.iter_mut().enumerate().filter(|(at, _)| bits >> at & 1 == 1));
+    let mut round = || {
+        let answers = hearing(PROMPT, &Vec::from_iter(reached.iter().map(|(_, it)| (**it).clone())));
+        let saved = answers.saved(&spec(machines), 0, Vantage::Joined);
+        for (_, (_, agent)) in reached.iter_mut().filter(|_| !saved.is_latest()) {
+            agent.saved = agent.saved.max(Some(answers.rumour(&spec(machines))));
+        }
+        saved
+    };
+    round();
+    round()
+}
+
 #[test]
 fn no_answer_goes_back_whichever_machines_two_calls_reach() {
-    let published_on_b =
-        [all_synced(training(7, 4)), in_an_epoch(8, 4), training(7, 4), without_nodes(training(7, 4))];
+    let published_on_b = |seconds| {
+        [all_synced(training(7, 4)), first_to_hear(seconds), training(7, 4), without_nodes(training(7, 4))]
+    };
     let succeeded = [in_an_epoch(8, 0), in_an_epoch(8, 4), training(7, 4), without_nodes(in_an_epoch(8, 0))];
     let held_up = |seconds| [0, 1, 2, 3].map(|_| training(7, seconds));
     let known_to_b = [in_an_epoch(7, 4), training(7, 4), in_an_epoch(7, 4), without_nodes(in_an_epoch(7, 4))];
     let with_a_spare = [training(7, 0), training(7, 0), training(7, 0), without_nodes(training(7, 0))];
     let handed_on = [training(7, 0), training(7, 4), training(7, 0), training(7, 0)];
-    for state in [handed_on, published_on_b, succeeded, held_up(0), held_up(4), known_to_b, with_a_spare] {
+    let recorded = held_up(4).map(all_synced);
+    let mut ended_on_b = recorded.clone();
+    ended_on_b[1] =
+        told(recorded[1].clone(), |run| (run.generation, run.phase) = (3, Phase::Preparing { base: 8 }));
+    let states =
+        [handed_on, succeeded, held_up(0), held_up(4), known_to_b, with_a_spare, recorded, ended_on_b];
+    for state in states.into_iter().chain([0, 4].map(published_on_b)) {
         for machines in ["a b", "a b c", "a b c d"] {
             let agents = Vec::from_iter(machines.split(' ').zip(state.clone()));
-            let answer = |bits: usize| {
-                let reached = (0..agents.len()).filter(|at| bits >> at & 1 == 1).map(|at| agents[at].clone());
-                let reached = Vec::from_iter(reached);
-                let must_know = reached.len() == agents.len()
-                    || reached.iter().any(|(_, it)| it.is_led())
-                    || (reached.len() + 1 == agents.len()
-                        && reached.iter().all(|(_, it)| it.stored.synced <= 8));
-                let saved = latest(machines, &reached);
-                assert!(saved.is_latest() || !must_know, "{reached:?} refused");
-                saved
-            };
-            let answers = Vec::from_iter((1..1 << agents.len()).map(answer));
-            let highest = answers.iter().map(|it| it.epoch()).max().filter(|it| (7..=8).contains(it));
-            assert!(answers.iter().all(|it| !it.is_latest() || Some(it.epoch()) == highest), "{state:?}");
+            let sets = || 1usize..1 << agents.len();
+            for (first, second) in sets().flat_map(|first| sets().map(move |second| (first, second))) {
+                let mut agents = agents.clone();
+                let is_told =
+                    |it: &Heartbeat| it.is_led() && it.run.as_ref().map(|it| it.witnessed) == it.saved;
+                let earlier = call(machines, &mut agents, first);
+                let must_know = second.count_ones() as usize >= 2.max(agents.len() - 1)
+                    || agents.iter().enumerate().any(|(at, (_, it))| second >> at & 1 == 1 && is_told(it));
+                let later = call(machines, &mut agents, second);
+                let goes_back = later.is_latest() && later.epoch() < earlier.epoch();
+                assert!(!goes_back, "{first:b}, then {second:b}, of {agents:?}");
+                assert!(later.is_latest() || !must_know, "{second:b} refused, of {agents:?}");
+                assert!((7..=8).contains(&later.epoch()));
+            }
         }
     }
 }
@@ -232,8 +283,10 @@ fn a_coordinator_that_only_the_reader_reaches_counts_though_it_answers_last() {
 
 #[test]
 fn a_newcomer_that_hears_the_coordinator_is_not_believed_until_it_has_the_records() {
-    let joined =
-        |known| Heartbeat { saved: Some(700), ..told(without_nodes(known), |run| run.saved = Some(700)) };
+    let joined = |known| Heartbeat {
+        saved: Some(700),
+        ..told(without_nodes(known), |run| (run.saved, run.witnessed) = (Some(700), 700))
+    };
     assert_eq!(latest("a b c", &[("new", joined(in_an_epoch(200, 0)))]), AtLeast(700));
     assert_eq!(latest("a b c", &[("new", joined(training(700, 0)))]), Exactly(700));
 }

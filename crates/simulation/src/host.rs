@@ -47,6 +47,8 @@ pub struct Up {
     pub renew_at: Time,
     /// When the agent last ran.
     pub ran_at: Time,
+    /// What commands have had it remember.
+    pub given: Option<Epoch>,
 }
 
 #[derive(Debug)]
@@ -96,6 +98,7 @@ impl World {
             coordinator,
             renew_at,
             ran_at,
+            given: None,
         });
         self.look_at_disk(index);
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use stratum_base::timeouts::{HEARTBEAT, PROMPT};
 use stratum_protocol::saved::{Answers, Saved, Vantage};
-use stratum_protocol::{Epoch, Time};
+use stratum_protocol::{Epoch, Heartbeat, Time};
 
 use crate::World;
 
@@ -25,7 +25,12 @@ impl World {
         let (asked, age) =
             (self.reader.due.get(&index).copied().unwrap_or_default(), self.now - self.reader.began);
         if age >= asked && !self.is_cut(index, self.reader.host) && !self.is_cut(self.reader.host, index) {
-            let heartbeat = self.hosts[index].up.as_ref().map(|up| up.agent.heartbeat_for_command(time));
+            let rumour = (!asked.is_zero()).then(|| self.reader.answers.rumour(&self.spec));
+            let heartbeat = self.hosts[index].up.as_mut().map(|up| {
+                let heartbeat = up.agent.heartbeat_for_command(time);
+                up.given = up.given.max(rumour);
+                Heartbeat { saved: heartbeat.saved.max(up.given), ..heartbeat }
+            });
             self.reader.answers.hear(&self.hosts[index].name, heartbeat, asked..age);
             self.reader.due.insert(index, age + HEARTBEAT / 2);
         }

@@ -36,6 +36,8 @@ pub enum Query {
     Directory,
     /// The agent's latest heartbeat.
     Heartbeat,
+    /// Nothing. From now on, that heartbeat says that this epoch is saved, as a command is about to give it.
+    Give(stratum_protocol::Epoch),
     /// The store's contents, with this many bytes of the newest copies read through.
     Contents(usize),
     /// The epochs that have a folder in the store.

@@ -266,6 +266,7 @@ impl Coordinator {
         self.detector.observe(now, &self.run.placement);
         self.run.knows_latest = self.run.knows_latest || self.has_witnesses();
         self.run.rival = self.rival();
+        self.run.witnessed = self.run.witnessed.max(self.detector.witnessed(self.spec.copies));
         let request = match self.stored.clone() {
             None => Some(Request::Load),
             Some(stored) => {

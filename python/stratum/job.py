@@ -46,6 +46,7 @@ class Training:
     after it. `class_weights` is torch's `weight` for classes, or `pos_weight` for multi-label.
     `metrics` are reported beside `metric`, in each epoch's `val_scores` and `test_scores`.
     `layer_precision` gives some layers another precision, as in `{"convs.3": "int16"}`.
+    Saved epochs are also copied to `backup`, a folder or a bucket such as `"s3://bucket/prefix"`.
     `loss`, `negatives` and `eval_negatives` are for link prediction.
     """
 
@@ -58,6 +59,7 @@ class Training:
     save_every: int = 1
     eval_every: int = 10
     keep_epochs: int | Literal["all"] = 3
+    backup: PathLike | None = None
     patience: int | None = None
     metric: Metric | None = None
     metrics: Sequence[Metric] | None = None
@@ -203,13 +205,14 @@ class Job:
         path = local(path, "path").absolute()
         path.parent.mkdir(parents=True, exist_ok=True)
         has_decoder = isinstance(model, TracedModel) and "scorer" in model.operations
+        backup = {"backup": self.training.backup and located(self.training.backup)}
         tables = {
             "dataset": self._dataset_location(),
             "dataset_seal": self.dataset_seal,
             "run": Path(self.run),
             "model": model.table(path) | {"decoder": self.decoder},
             "optimizer": optimizer,
-            "training": (_OWN_DECODER if has_decoder else {}) | _plain(self.training),
+            "training": (_OWN_DECODER if has_decoder else {}) | _plain(self.training) | backup,
             "cluster": self.cluster,
             "plan": self.pin,
         }
@@ -239,11 +242,12 @@ class Job:
 
         `on_epoch` is called for each epoch once it is saved, while training goes on, and may raise
         `StopTraining`. If every copy of the latest epoch is bad, this raises unless
-        `redo_lost_epochs` allows going back. `new_etcd` lets a run go on that has lost most of
-        etcd's members for good, and `gone` names machines that are surely not running, if it asks
-        for that. With `from_run`, this new run begins with that one's epochs and optimizer state,
-        and may have another rate, schedule or precision. `salvage` is another name for it. The job
-        file is left beside the run as `<run>.toml`, unless one of your own is there.
+        `redo_lost_epochs` allows going back, to the `backup` if all else is gone. `new_etcd` lets a
+        run go on that has lost most of etcd's members for good, and `gone` names machines that are
+        surely not running, if it asks for that. With `from_run`, this new run begins with that
+        one's epochs and optimizer state, and may have another rate, schedule or precision.
+        `salvage` is another name for it. The job file is left beside the run as `<run>.toml`,
+        unless one of your own is there.
         """
         options = flags(
             {"redo_lost_epochs": redo_lost_epochs, "new_etcd": new_etcd, "gone": list(gone)}

@@ -110,6 +110,7 @@ SCENARIOS = {
         precision="int16",
         training={"layer_precision": {"convs.1": "int8", "convs.2": "int8", "convs.5": "float32"}},
     ),
+    "backed-up": Scenario(3, 2, machines=3, spares=1, training={"backup": "backup"}),
     "counted": Scenario(3, 2, machines=3, spares=1, cluster={"count_on_machines": True}),
     "sparing": Scenario(3, 2, machines=3, spares=1, vertices=2_000, save_every=3),
     "traced": Scenario(3, 2, machines=3, spares=1, layers=4, is_traced=True),

@@ -13,6 +13,7 @@ from collections.abc import Iterator
 
 from safetensors.numpy import load_file
 
+from .backups import check_backup, train_from_backup
 from .clients import BedWithClients
 from .faults import KINDS
 from .observer import Observer, Reference
@@ -100,6 +101,8 @@ class Audit:
             if not self._recovers():
                 return False
             self.bed.export()
+            if "backup" in self.bed.scenario.training:
+                check_backup(self.bed)
         return True
 
     def _deck(self) -> Iterator[str]:
@@ -193,6 +196,8 @@ class Audit:
             bed.export_kept(epoch)
         bed.read_charts()
         bed.verify()
+        if "backup" in grid.training:
+            train_from_backup(bed)
 
     def _await_train(self, name: str, expected: list[int]) -> None:
         with contextlib.suppress(subprocess.TimeoutExpired):

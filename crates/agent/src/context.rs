@@ -63,6 +63,7 @@ pub struct AgentContext {
     /// See [`Query::Give`]. Only commands hear of it.
     pub given: Mutex<Option<stratum_protocol::Epoch>>,
     pub turns: Turns,
+    pub backup: Mutex<Option<stratum_archive::backup::Keeper>>,
 }
 
 impl AgentContext {

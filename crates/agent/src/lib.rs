@@ -3,6 +3,7 @@
 //! The loop never waits for a disk, the network or a child. If it did, a slow machine would pass for a dead one.
 //! A [`supervisor`] keeps it alive, and the one that etcd elects also runs the [`coordinator`].
 
+mod backup;
 mod context;
 pub mod coordinator;
 mod counting;
@@ -244,6 +245,7 @@ impl Loop {
             self.context.check_still_there()?;
             self.sender.sweep(now);
             self.look_for_progress(now);
+            backup::keep(&self.context, self.coordinator.process().is_some());
         }
         if let Err(error) = self.coordinator.keep(now, &self.context, self.leader.as_ref()) {
             self.complain(format!("{error:#}"));

@@ -33,6 +33,7 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
             *given = given.max(Some(epoch));
             json_answer(&())
         }
+        Query::Backup => json_answer(&lock(&context.backup).as_ref().map(|keeper| keeper.progress())),
         Query::Directory => {
             let assignment = context.assignment().map_or(Default::default(), |assignment| assignment.spec.id);
             let etcd = context.etcd.state().endpoints();

@@ -49,7 +49,7 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
 
 /// Short epochs are removed sooner than they can be asked for. It then takes the newest copy first, and sees afterwards
 /// whether that was saved.
-fn fetch_latest(place: &Place, archive: &Archive, store: &Store<Folder>) -> Result<Manifest> {
+pub(super) fn fetch_latest(place: &Place, archive: &Archive, store: &Store<Folder>) -> Result<Manifest> {
     let latest = archive.latest()?;
     fetch(place, archive, latest, store).or_else(|error| {
         let newest_copy = |_| {

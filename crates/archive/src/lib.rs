@@ -2,6 +2,7 @@
 //!
 //! [`Archive::open`] gathers what [`Answers::saved`] needs to tell the latest epoch, and reads the stores that are here.
 
+pub mod backup;
 mod export;
 mod keep;
 mod predecessor;
@@ -35,6 +36,7 @@ use stratum_protocol::store::{Contents, Store};
 use stratum_protocol::{Epoch, Goal, Heartbeat, Machine, Part, Record, RunSpec, listed};
 use stratum_wire::Credentials;
 
+use self::backup::{Backup, is_backup};
 pub use self::export::export;
 pub use self::export::{digest_of, latest_saved, record_of};
 pub use self::keep::{Collected, Collection, records_from};
@@ -51,7 +53,7 @@ const WORD_OF_THE_COORDINATOR: Duration = HEARTBEAT.saturating_mul(3);
 /// Where to find a run.
 #[derive(Clone, Debug)]
 pub struct Place {
-    /// The run's folder. With `join`, a copy of its credentials folder will do.
+    /// The run's folder, or its backup. With `join`, a copy of its credentials folder will do.
     pub run: PathBuf,
     /// `HOST:PORT` of any of its agents.
     pub join: Option<String>,
@@ -64,6 +66,8 @@ pub enum Holder {
     Folder(PathBuf),
     /// A machine's agent.
     Agent(Arc<Client>, SocketAddr),
+    /// A run's backup.
+    Backup(Arc<Backup>),
 }
 
 impl Holder {
@@ -71,6 +75,7 @@ impl Holder {
     pub fn bytes(&self, query: &Query) -> io::Result<Vec<u8>> {
         match self {
             Self::Agent(client, address) => client.bytes(*address, query),
+            Self::Backup(backup) => backup.answer(query),
             Self::Folder(dir) => {
                 let mut bytes = Vec::new();
                 answer_from_store(&store_at(dir), query.clone())?.read_to_end(&mut bytes)?;
@@ -120,6 +125,13 @@ impl Archive {
     /// The same, but once it knows the latest epoch, it waits for more machines only until `has_heard_enough`.
     fn open_until(place: &Place, has_heard_enough: impl Fn(&Self) -> bool) -> Result<Self> {
         let mut archive = Self::of_folder(RunFolder(place.run.clone()))?;
+        if is_backup(&place.run) {
+            let backup = Backup::open(&place.run.to_string_lossy())?;
+            let (assignment, saved) =
+                (backup.description()?.assignment, Saved::AtLeast(backup.newest().unwrap_or(0)));
+            let holders = [("the backup".into(), Holder::Backup(backup.into()))].into();
+            return Ok(Self { holders, assignment: Some(assignment), saved, ..archive });
+        }
         let roster = match archive.folder.read::<Roster>(ROSTER) {
             _ if archive.keeps_stores_in_folder() => None,
             Err(_) if place.join.is_some() => None,
@@ -357,6 +369,12 @@ impl Archive {
 
     /// Why [`Self::saved`] may not be the latest.
     pub fn doubt(&self) -> String {
+        if self.backup().is_some() {
+            return format!(
+                "the latest saved epoch is not known (it is {} or later), as a backup may lag",
+                self.saved.epoch()
+            );
+        }
         let lags = !self.answers.heartbeats.is_empty() && !self.answers.any_has_caught_up();
         if self.keeps_stores_in_folder() {
             return format!(
@@ -409,6 +427,13 @@ impl Archive {
                     .ask_patiently::<Contents>(Query::Contents(0), patience.saturating_sub(began.elapsed()));
                 surveys.find_map(|(_, contents)| contents.commit_log.covering(epoch).cloned())
             })
+    }
+
+    /// The backup, if that is what was opened.
+    fn backup(&self) -> Option<&Backup> {
+        self.holders
+            .values()
+            .find_map(|it| if let Holder::Backup(backup) = it { Some(&**backup) } else { None })
     }
 
     /// Whether any holder is a real machine.

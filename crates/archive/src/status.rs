@@ -9,8 +9,11 @@ use stratum_base::NodeId;
 use stratum_base::timeouts::{REPLACE_AFTER, SHRINK_PATIENCE, SILENCE};
 use stratum_cluster::assignment::{Assignment, training};
 use stratum_cluster::events::{Event, LogState, add_witnessed};
+use stratum_cluster::net::Query;
 use stratum_cluster::process::unix_time;
-use stratum_cluster::run_folder::{ASSIGNMENT, EVENTS, JOB, KEPT, MACHINES, PLACEMENT, PLAN, RunFolder};
+use stratum_cluster::run_folder::{
+    ASSIGNMENT, BACKUP, EVENTS, JOB, KEPT, MACHINES, PLACEMENT, PLAN, RunFolder,
+};
 use stratum_job::{Job, Launcher};
 use stratum_launcher::queue::{held_by_slurm, wait_for_job};
 use stratum_planner::Forecast;
@@ -19,7 +22,8 @@ use stratum_protocol::{
     AssignmentId, Cause, Epoch, Facts, Goal, Heartbeat, Machine, Phase, Record, Remedy, RunSpec, Stall,
 };
 
-use crate::{Archive, PROMPT, Place};
+use crate::backup::Progress;
+use crate::{Archive, PROMPT, Place, ask_at_once};
 
 /// What a run is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -73,6 +77,9 @@ pub struct Status {
     pub reason: Option<String>,
     /// Whether its machines are emulated, so that its copies share one physical host.
     pub emulated: bool,
+    /// How far the job's `backup` has got, if it has one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub backup: Option<BackupLag>,
     /// Whether there is anything to tell but the doubt.
     #[serde(skip)]
     pub is_worth_telling: bool,
@@ -85,6 +92,16 @@ pub struct Status {
     /// What `reason` tells of, if that is more than a remark.
     #[serde(skip)]
     pub stall: Option<Stall>,
+}
+
+/// A backup, as whoever keeps it has last seen it. The bucket is not asked, as it may hang.
+#[derive(Clone, Debug, Serialize)]
+pub struct BackupLag {
+    /// What it has.
+    #[serde(flatten)]
+    pub progress: Progress,
+    /// How many epochs would be redone if only the backup were left.
+    pub epochs_behind: Epoch,
 }
 
 /// The best epoch, as its `epoch_saved` event has it.
@@ -167,7 +184,7 @@ pub fn status(place: &Place) -> Result<Status> {
     };
     // Slurm's machines and a reference also keep their epochs in the run's folder.
     let is_local = job.as_ref().is_none_or(|job| job.cluster.launcher == Launcher::Local);
-    let has_grounds = archive.saved.is_latest() || is_worth_telling(&archive);
+    let has_grounds = archive.saved.is_latest() || archive.backup().is_some() || is_worth_telling(&archive);
     let has_told_a_stall =
         |began| state == State::Stalled && archive.log.told.stalled && archive.log.bytes > began;
     let is_only_a_stall = !has_grounds && archive.follower.is_some_and(has_told_a_stall);
@@ -181,6 +198,7 @@ pub fn status(place: &Place) -> Result<Status> {
             machines,
         }),
         epochs: job.as_ref().map(|job| job.training.epochs),
+        backup: job.as_ref().and_then(|job| backup_lag(&archive, job)),
         seconds_left: job.and_then(|job| seconds_left(&archive, &job)),
         unreachable: stall.as_ref().map(|stall| stall.unreachable.clone()).unwrap_or_default(),
         reason: stall.as_ref().map(Stall::to_string).or(remark),
@@ -208,6 +226,7 @@ fn awaiting_first_job(place: &Place) -> Option<Status> {
         is_best_known: true,
         epochs: None,
         seconds_left: None,
+        backup: None,
         unreachable: Vec::new(),
         reason: Some(stall.to_string()),
         stall: Some(stall),
@@ -239,6 +258,21 @@ pub fn log_untold_stall(folder: &RunFolder, witness: &Machine, are_running: bool
     })
 }
 
+fn backup_lag(archive: &Archive, job: &Job) -> Option<BackupLag> {
+    let location = job.training.backup.clone().filter(|_| archive.backup().is_none())?;
+    let elected = archive.answers.run().and_then(|run| archive.holders.get(&run.coordinator.as_ref()?.0));
+    let theirs = ask_at_once::<_, Progress>(elected.map(|it| ((), it.clone())), Query::Backup, PROMPT).next();
+    let known = [archive.folder.read(BACKUP).unwrap_or_default(), theirs.map(|((), it)| it)];
+    let mut progress = Progress { location: location.clone(), ..Progress::default() };
+    for later in known.into_iter().flatten().filter(|it| it.location == location) {
+        progress = Progress { epoch: later.epoch.or(progress.epoch), ..later };
+    }
+    Some(BackupLag {
+        epochs_behind: archive.saved.epoch().saturating_sub(progress.epoch.unwrap_or(0)),
+        progress,
+    })
+}
+
 /// Machines may reach the last epoch without `stratum train`, which alone makes the checks and logs them.
 fn unmade_checks(archive: &Archive) -> Option<String> {
     let subject = &archive.assignment.as_ref().filter(|_| archive.is_home)?.standing().subject;
@@ -249,7 +283,7 @@ fn unmade_checks(archive: &Archive) -> Option<String> {
 }
 
 /// Whether a machine that has yet to answer could not change the state.
-fn has_heard_the_workers(archive: &Archive) -> bool {
+pub(crate) fn has_heard_the_workers(archive: &Archive) -> bool {
     let Archive { answers, calls, log, follower, .. } = archive;
     let is_heard = |machine| !calls.awaited.contains(machine);
     calls.awaited.is_empty()
@@ -306,7 +340,8 @@ fn state(archive: &Archive, has_ended: bool) -> Result<(State, Option<Stall>)> {
             followed(archive, began)
         };
     }
-    let trains = |it: &&Assignment| matches!(it.standing().spec.goal, Goal::Train(_));
+    let trains =
+        |it: &&Assignment| matches!(it.standing().spec.goal, Goal::Train(_)) && archive.backup().is_none();
     let Some(assignment) = archive.assignment.as_ref().filter(trains) else { return Ok(at_rest()) };
     // Until Slurm finds that the command's host is lost, the job holds its other machines.
     let may_be_orphaned = assignment.subject.job.cluster.launcher == Launcher::Slurm && log.ending.is_none();

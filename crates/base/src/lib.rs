@@ -115,8 +115,8 @@ pub fn require_local(path: &std::path::Path) -> Result<(), String> {
         return Ok(());
     }
     Err(format!(
-        "is the URL {}, and only datasets and tables can be in a bucket; give a local path, and copy the \
-         files to or from there",
+        "is the URL {}, and only datasets, tables and a run with --backup can be in a bucket; give a local path, and \
+         copy the files to or from there",
         path.display()
     ))
 }

@@ -10,16 +10,19 @@ use stratum_base::{BadInput, private, require_local};
 /// Where a run is.
 #[derive(clap::Args)]
 pub struct RunArgs {
-    /// The run's folder. With --join, a copy of its credentials folder will do.
+    /// The run's folder, or its backup. With --join, a copy of its credentials folder will do.
     #[arg(value_parser = folder())]
     run: PathBuf,
     /// Ask the run's machines, starting with the agent here.
     #[arg(long, value_name = "HOST:PORT")]
     join: Option<String>,
+    /// RUN is the job's `backup` in a bucket. One in a folder is known without this.
+    #[arg(long, conflicts_with = "join")]
+    backup: bool,
 }
 
 impl From<RunArgs> for Place {
-    fn from(RunArgs { run, join }: RunArgs) -> Self {
+    fn from(RunArgs { run, join, .. }: RunArgs) -> Self {
         Self { run, join }
     }
 }
@@ -34,9 +37,10 @@ pub struct Inquiry {
     pub json: bool,
 }
 
-/// Refuses a URL in any argument whose type is a path. One that may name a bucket is a `String`.
+/// Refuses a URL in any argument whose type is a path. One that may name a bucket is a `String`, or a run with `--backup`.
 pub fn refuse_urls(command: &Command, matches: &ArgMatches) -> Result<(), BadInput> {
-    for argument in command.get_arguments() {
+    let reads_a_backup = matches!(matches.try_get_one("backup"), Ok(Some(true)));
+    for argument in command.get_arguments().filter(|it| !(reads_a_backup && it.get_id() == "run")) {
         let id = argument.get_id().as_str();
         let name = argument.get_long().map_or_else(|| format!("`{id}`"), |long| format!("--{long}"));
         for path in matches.try_get_many::<PathBuf>(id).into_iter().flatten().flatten() {

@@ -19,6 +19,6 @@ pub mod net;
 pub mod process;
 pub mod run_folder;
 pub mod run_state;
-mod sealed_json;
+pub mod sealed_json;
 pub mod slurm;
 pub mod verdicts;

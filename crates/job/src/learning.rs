@@ -497,6 +497,9 @@ pub struct TrainingSpec {
     pub eval_every: u64,
     /// How many saved epochs to keep, besides epoch 0 and the best.
     pub keep_epochs: KeepEpochs,
+    /// A folder or a bucket's prefix to which saved epochs are also copied, in the background.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub backup: Option<String>,
     /// Stops at the first evaluation that comes this many epochs or more after the one of least loss.
     pub patience: Option<u64>,
     /// What `val_score` and `test_score` are. Left out: accuracy for classes, F1 for multi-label, R² for regression, MRR for pairs.
@@ -535,6 +538,7 @@ impl Default for TrainingSpec {
             save_every: 1,
             eval_every: 10,
             keep_epochs: KeepEpochs::Latest(3),
+            backup: None,
             patience: None,
             metric: None,
             metrics: None,

@@ -22,6 +22,18 @@ impl Job {
         if job.run.is_file() {
             bad_input!("{}: `run` is the file {}; name a folder", path.display(), job.run.display());
         }
+        if job
+            .training
+            .backup
+            .as_ref()
+            .map(Path::new)
+            .is_some_and(|it| it.starts_with(&job.run) || it.is_file())
+        {
+            bad_input!(
+                "{}: `training.backup` must be a bucket, or a folder outside the run's own",
+                path.display()
+            );
+        }
         Ok(job)
     }
 
@@ -60,12 +72,15 @@ impl Job {
         if !self.reads_a_bucket() {
             self.dataset = resolve(Path::new(&self.dataset)).to_string_lossy().into_owned();
         }
+        if let Some(backup) = self.training.backup.as_mut().filter(|it| !stratum_base::is_url(it)) {
+            *backup = resolve(Path::new(backup)).to_string_lossy().into_owned();
+        }
         for (_, path) in self.local_paths() {
             *path = resolve(path);
         }
     }
 
-    /// Every path but the dataset's, which may be a URL, with its key.
+    /// Every path but the dataset's and the backup's, which may be URLs, with its key.
     fn local_paths(&mut self) -> impl Iterator<Item = (&'static str, &mut PathBuf)> {
         let etcd = self.cluster.etcd.iter_mut().flat_map(|EtcdSpec { ca, cert, key, .. }| {
             [("cluster.etcd.ca", ca), ("cluster.etcd.cert", cert), ("cluster.etcd.key", key)]

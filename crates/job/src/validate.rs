@@ -208,6 +208,10 @@ impl Job {
             "training.recompute_every",
             "starts from the epoch before the latest, so `keep_epochs` must be at least 2",
         )?;
+        let is_place =
+            |it: &str| if stratum_base::is_url(it) { it.starts_with("s3:/") } else { !it.is_empty() };
+        let rule = "must be a folder, or a bucket as in \"s3://bucket/prefix\"";
+        require(training.backup.as_deref().is_none_or(is_place), "training.backup", rule)?;
         let mut weights = training.class_weights.iter().flatten();
         weights.try_for_each(|&weight| not_negative("training.class_weights", weight.into()))
     }

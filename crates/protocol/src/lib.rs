@@ -14,11 +14,13 @@
 //! | when a checkpoint is removed | `coordinator/removal.rs` |
 //! | when nodes start again, and when a machine is replaced | `coordinator/generation.rs` |
 //! | when a machine that has had notice may go | `coordinator/notices.rs` |
+//! | what a backup copies and removes | `backup.rs` |
 //! | what the user is told | `monitor.rs` |
 //!
 //! `docs/protocol.md` explains the design, and `stratum-simulation` runs this code through faults.
 
 pub mod agent;
+pub mod backup;
 mod clock;
 mod commit_log;
 pub mod coordinator;

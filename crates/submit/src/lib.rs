@@ -3,6 +3,7 @@
 //! It plans, issues an assignment, starts the agents if it is to, and tells the user what they report. It decides
 //! nothing about saving, so a run on real machines goes on without it.
 
+mod backup;
 mod checks;
 mod counting;
 mod give_back;

@@ -24,6 +24,7 @@ use stratum_planner::{Prediction, Resources};
 use stratum_protocol::monitor::{Event, Told};
 use stratum_protocol::{Cause, CommitLog, Epoch, Phase, Stall, Time};
 
+use crate::backup::{self, Backups};
 use crate::checks::Checks;
 use crate::counting::{ClusterGraph, need_to_plan};
 use crate::give_back::leave_earlier_machines;
@@ -79,6 +80,12 @@ fn train_under(
     let check_dataset = || user.check_dataset(&job.dataset, &dataset, Some(job), is_under_way);
     let may_have_a_batch_job = sbatch::is_needed(&job.cluster) && folder.path(SLURM).exists();
     let genuine = if may_have_a_batch_job { None } else { check_dataset()? };
+    // A batch job has had the backup's epochs from the command that submitted it.
+    if recovery.redo_lost && recovery.redo_up_to.is_none() && folder.follower().is_none() {
+        backup::go_back(&folder, &mut subject, |subject| claim(watchdog, &folder, subject), user)?;
+    } else {
+        backup::check_is_free(&folder, job)?;
+    }
     recovery.from.take().map_or(Ok(()), |old| go_on_from(&old, watchdog, &folder, &mut subject, user))?;
     if sbatch::is_needed(&job.cluster) {
         // The job that is submitted runs this command again.
@@ -154,7 +161,15 @@ fn train_under(
         }
         None => run.join_real_machines(&mut subject, &recovery)?,
     }
-    run.follow()
+    let mut backups = Backups::start(&run.session.folder, job);
+    let outcome = run.follow(&mut backups);
+    // A log that is still open is of machines that go on, and keep the backup themselves.
+    let has_ended = run.session.log.is_none();
+    drop(run);
+    if has_ended {
+        backups.finish(user, || watchdog.feed());
+    }
+    outcome
 }
 
 /// Begins a new run with the epochs of the `old` one. A run that has so begun is left alone, so that the same command
@@ -331,13 +346,14 @@ impl Run<'_> {
         self.session.record(&events::Event::Replanned { epoch, partitions, stages, reason });
     }
 
-    fn follow(&mut self) -> Result<CommitLog> {
+    fn follow(&mut self, backups: &mut Backups) -> Result<CommitLog> {
         let mut usage_due = Time::ZERO;
         while !self.session.user.has_interrupted() {
             self.session.checked = self.checks.settled();
             self.session.pump()?.iter().for_each(|event| self.replanner.hear(event, &self.session));
             let has_finished = matches!(self.session.ending, Some(Event::Finished(_)));
             let Told { epoch, stalled, .. } = self.session.told();
+            backups.poll(epoch, self.session.user);
             match self.session.ending.clone() {
                 Some(Event::Failed(stall))
                     if stall.cause == Cause::Corrupt && self.session.go_on_from_folder()? => {}

@@ -1,19 +1,28 @@
-//! A bucket as the place where the workers of an import meet.
+//! A bucket as the place where the workers of an import meet, or where a run is backed up.
 
 use std::io::{self, Write};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 use stratum_base::Corrupt;
-use stratum_graph::{Draft, Store};
+use stratum_graph::{Draft, FolderStore, Sharing, Store};
 
 use crate::bucket::{Bucket, REQUEST_BYTES, REQUESTS_AT_ONCE};
 use crate::objects::uploaded_piece_bytes;
 
 /// A longer result is sent in parts of this size.
 const DRAFT_BYTES: usize = 8 << 20;
+
+/// A bucket's prefix, or a folder whose files are synced.
+pub fn open_store(location: &str) -> Result<Arc<dyn Store>> {
+    if stratum_base::is_url(location) {
+        return Ok(Arc::new(Bucket::open(location)?));
+    }
+    Ok(Arc::new(FolderStore::new(location.as_ref(), Sharing::Leader)))
+}
 
 impl std::fmt::Debug for Bucket {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {

@@ -4,8 +4,8 @@ import signal
 import time
 
 from .. import copies
-from ..machines import send
-from ..strike import destroyed, flip_a_bit, frozen, powered_off
+from ..machines import send, sh
+from ..strike import NoTarget, destroyed, flip_a_bit, frozen, powered_off
 from .kinds import fault
 
 
@@ -118,3 +118,17 @@ def hung_disk_at_start(strike):
     with machine.disk.blocked():
         strike.bed.start(machine)
         yield
+
+
+@fault(aimed=True)
+def read_only_backup(strike):
+    backup = strike.bed.folder / "backup"
+    if not backup.exists() or backup in strike.taken:
+        raise NoTarget
+    strike.announce("never")
+    strike.taken.append(backup)
+    sh("mount", "--bind", "-o", "ro", backup, backup)
+    try:
+        yield
+    finally:
+        sh("umount", "--lazy", backup)

@@ -5,12 +5,15 @@ use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use stratum_archive::{Place, export};
+use stratum_archive::backup::{Backup, is_backup};
+use stratum_archive::{Place, export, latest_saved};
 use stratum_base::{bad_input, say};
 use stratum_cluster::disk::{replace_durably, scratch_in};
+use stratum_cluster::run_folder::RunFolder;
 use stratum_job::TrainingSpec;
 use stratum_model::{RELATIONS, shard};
 use stratum_submit::{Question, open_dataset, predict};
+use tempfile::TempDir;
 
 use crate::arguments::{file, folder, output};
 use crate::pairs::{OwnDecoder, Questions, Scorer};
@@ -20,9 +23,12 @@ use crate::progress::Progress;
 /// it writes their embeddings, or answers questions about pairs.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The run's folder.
+    /// The run's folder, or its backup.
     #[arg(value_parser = folder())]
     run: PathBuf,
+    /// RUN is the job's `backup` in a bucket. One in a folder is known without this.
+    #[arg(long)]
+    backup: bool,
     /// The .npy file to write, or with --pairs or --partners a file of lines.
     #[arg(value_parser = output())]
     out: PathBuf,
@@ -53,7 +59,9 @@ pub struct Args {
 }
 
 /// Runs the command.
-pub fn run(args: Args) -> Result<()> {
+pub fn run(mut args: Args) -> Result<()> {
+    let restored = (args.backup || is_backup(&args.run)).then(|| restore(&args)).transpose()?;
+    restored.iter().for_each(|folder| args.run = folder.path().into());
     let [dataset, new_graph, signature] = [&args.dataset, &args.new_graph, &args.signature].map(Clone::clone);
     let question = Question { epoch: args.epoch, embeddings: args.embeddings, dataset, new_graph, signature };
     let epoch = match args.pairs.as_ref().or(args.partners.as_ref()) {
@@ -62,6 +70,21 @@ pub fn run(args: Args) -> Result<()> {
     };
     say(format_args!("wrote {} with the weights of epoch {epoch}", args.out.display()));
     Ok(())
+}
+
+/// A run's folder with the wanted epoch of a backup, for as long as the command takes.
+fn restore(Args { run, out, epoch, .. }: &Args) -> Result<TempDir> {
+    let (epoch, scratch) =
+        (latest_saved(&Place { run: run.clone(), join: None }, *epoch)?.epoch, scratch_beside(out)?);
+    Backup::open(&run.to_string_lossy())?.restore(&RunFolder(scratch.path().into()), |it| it == epoch)?;
+    Ok(scratch)
+}
+
+fn scratch_beside(out: &Path) -> Result<TempDir> {
+    let Ok(scratch) = scratch_in(&std::path::absolute(out)?.with_file_name(""), ".predict-") else {
+        bad_input!("cannot write {}: its folder is missing or read-only", out.display());
+    };
+    Ok(scratch)
 }
 
 fn write_rows(run: &Path, out: &Path, question: Question) -> Result<u64> {
@@ -73,10 +96,7 @@ fn write_rows(run: &Path, out: &Path, question: Question) -> Result<u64> {
 fn answer(Args { run, out, pairs, top, .. }: &Args, asked: &Path, question: Question) -> Result<u64> {
     let (dataset, model) = open_dataset(run, question.dataset.clone())?;
     let questions = Questions::read(asked, if pairs.is_some() { 2 } else { 1 }, &dataset)?;
-    let folder = std::path::absolute(out)?.with_file_name("");
-    let Ok(scratch) = scratch_in(&folder, ".predict-") else {
-        bad_input!("cannot write {}: its folder is missing or read-only", out.display());
-    };
+    let scratch = scratch_beside(out)?;
     let [rows, weights] = ["rows.npy", "weights.safetensors"].map(|name| scratch.path().join(name));
     let epoch = export(&Place { run: run.clone(), join: None }, &weights, question.epoch)?;
     let relations = shard::read_exported(&weights, RELATIONS)?;

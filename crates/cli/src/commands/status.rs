@@ -1,7 +1,7 @@
 //! `stratum status`.
 
 use anyhow::Result;
-use stratum_archive::status::{Status, status};
+use stratum_archive::status::{BackupLag, Status, status};
 use stratum_protocol::listed;
 
 use crate::arguments::Inquiry;
@@ -33,6 +33,15 @@ fn in_words(status: Status) -> String {
     lines.dedup();
     if !status.unreachable.is_empty() {
         lines.push(format!("unreachable nodes: {}", listed(&status.unreachable)));
+    }
+    if let Some(BackupLag { progress, epochs_behind }) = status.backup {
+        let has =
+            progress.epoch.map_or("no epoch that is known here".into(), |epoch| format!("epoch {epoch}"));
+        let trouble = progress.error.map_or(String::new(), |error| format!(": {error}"));
+        lines.push(format!(
+            "the backup at {} has {has}, and is {epochs_behind} behind{trouble}",
+            progress.location
+        ));
     }
     if status.emulated {
         lines.push("its machines are emulated, so its copies share one physical host".into());

@@ -38,6 +38,8 @@ pub enum Query {
     Heartbeat,
     /// Nothing. From now on, that heartbeat says that this epoch is saved, as a command is about to give it.
     Give(stratum_protocol::Epoch),
+    /// How far the backup has got, if this agent keeps it.
+    Backup,
     /// The store's contents, with this many bytes of the newest copies read through.
     Contents(usize),
     /// The epochs that have a folder in the store.

@@ -55,8 +55,9 @@ pub trait Draft: Write {
     fn finish(self: Box<Self>) -> Result<()>;
 }
 
+/// A folder as a [`Store`].
 #[derive(Debug)]
-pub(crate) struct FolderStore {
+pub struct FolderStore {
     root: PathBuf,
     sharing: Sharing,
 }
@@ -68,6 +69,7 @@ struct FolderDraft<'a> {
 }
 
 impl FolderStore {
+    /// Its files are synced unless one process is [alone](Sharing::Alone) in it.
     pub fn new(root: &Path, sharing: Sharing) -> Self {
         Self { root: root.into(), sharing }
     }

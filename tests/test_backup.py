@@ -1,0 +1,190 @@
+"""`backup` brings a run back when every machine and its folder are lost, and never holds it up."""
+
+import json
+import shutil
+import signal
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pytest
+
+import graphs
+import stratum
+from faults import Underway, status
+from harness import Job, Lab, grid, wait_until
+from sites import MANUAL
+from test_passes import end, join
+from test_supply import bucket  # noqa: F401
+
+URL = "s3://graphs/backups/one"
+
+
+def epochs_in(backup: Path) -> list[int]:
+    manifests = backup.glob("run-*/epochs/*/manifest.json")
+    return sorted(int(it.parent.name.partition("-")[0]) for it in manifests)
+
+
+def job_with(lab: Lab, backup: Path | str, **training: object) -> Job:
+    training = {"backup": str(backup), **training}
+    return lab.job(lab.dataset(graphs.messy()), training=training, **grid(2, 2))
+
+
+def server_of(lab: Lab) -> psutil.Process:
+    [server] = [it for it in lab.processes() if it.name() == "versitygw"]
+    return server
+
+
+@pytest.mark.parametrize("kind", ["bucket", "folder"])
+def test_train_export_and_predict_work_from_the_backup_alone(
+    lab: Lab,
+    bucket: Path,  # noqa: F811
+    kind: str,
+) -> None:
+    files = bucket / "backups/one"
+    place = [URL, "--backup"] if kind == "bucket" else [files]
+    (stranger := files / "epochs/000001/notes.txt").parent.mkdir(parents=True)
+    stranger.write_text("not the run's")
+    job = job_with(lab, place[0], epochs=30, keep_epochs=2)
+    run = lab.train(job)
+    best, weights = status(lab, run)["best"]["epoch"], lab.export(run)
+    assert epochs_in(files) == sorted({0, best, 29, 30}) and stranger.exists()
+    lag = {"location": str(place[0]), "epoch": 30, "error": None, "epochs_behind": 0}
+    assert status(lab, run)["backup"] == lag
+    token = (run.folder / "credentials/token").read_bytes().strip()
+    assert not any(token in it.read_bytes() for it in files.rglob("*") if it.is_file())
+    lab.stratum("predict", run, "before.npy")
+    shutil.rmtree(run.folder)
+
+    told = json.loads(lab.stratum("status", *place, "--json", code=1).stdout)
+    assert told["epoch"] == 30 and "30 or later" in told["doubt"]
+    assert "30 or later" in lab.stratum("export", *place, "latest.safetensors", code=1).stderr
+    np.testing.assert_equal(lab.export(*place, "--epoch=30"), weights)
+    lab.stratum("predict", *place, "after.npy", "--epoch=30")
+    assert (lab.folder / "after.npy").read_bytes() == (lab.folder / "before.npy").read_bytes()
+    lab.stratum("verify", *place)
+
+    job.update(training={"epochs": 40}, **grid(3, 1, machines=3))
+    assert "--redo-lost-epochs" in lab.stratum("train", job, code=2).stderr
+    assert not run.folder.exists()
+    assert "from epoch 30" in lab.stratum("train", job, "--redo-lost-epochs").stderr
+    assert run.history() == lab.reference(job).history()
+    assert epochs_in(files) == sorted({0, status(lab, run)["best"]["epoch"], 39, 40})
+    lab.stratum("verify", run)
+
+
+def test_machines_keep_the_backup_with_no_train_and_new_ones_go_on_from_it(
+    lab: Lab,
+    bucket: Path,  # noqa: F811
+) -> None:
+    job = job_with(lab, URL).update(**grid(3, 1, machines=3, **MANUAL))
+    underway = Underway(lab, job)
+    agents = join(lab, job, underway.train, "abc")
+    underway.save_more()
+    underway.train.kill()
+    goal = job.run.latest_epoch() + 50
+    wait_until("the backup", lambda: (status(lab, job.run)["backup"]["epoch"] or 0) > goal)
+    end(*agents)
+    for name in [*"abc", job.run.folder]:
+        shutil.rmtree(lab.folder / name)
+    newest = epochs_in(bucket / "backups/one")[-1]
+
+    underway = Underway(lab, job, "--redo-lost-epochs")
+    join(lab, job, underway.train, "xyz")
+    underway.wait_for("new epochs", lambda: job.run.latest_epoch() > newest)
+    saves = job.run.events("epoch_saved")
+    assert max(it["epoch"] for it in saves if set(it["machines"]) <= set("abc")) == newest
+    underway.conclude()
+
+
+def test_a_folder_that_outlives_its_machines_goes_back_to_a_backup_that_lags(lab: Lab) -> None:
+    job = job_with(lab, files := lab.fresh("backup"), epochs=10)
+    lab.train(job)
+    old = shutil.copytree(files, lab.fresh("old"))
+    lab.train(job.update(training={"epochs": 20}))
+    shutil.rmtree(files)
+    old.rename(files)
+    shutil.rmtree(job.run.folder / "machines")
+    job.update(training={"epochs": 25})
+    assert "--redo-lost-epochs" in lab.start("train", job).finish(code=None)
+    assert job.run.latest_epoch() == 20 and epochs_in(files)[-1] == 10
+    lab.stratum("train", job, "--redo-lost-epochs")
+    assert any("epoch 10" in it["reason"] for it in job.run.events("stalled"))
+    assert job.run.history() == lab.reference(job).history()
+    assert epochs_in(files)[-1] == 25
+
+
+def test_a_bucket_that_hangs_holds_nothing_up_and_status_tells_the_lag(
+    lab: Lab,
+    bucket: Path,  # noqa: F811
+) -> None:
+    underway = Underway(lab, job_with(lab, URL))
+    run, files = underway.run, bucket / "backups/one"
+    underway.wait_for("a first copy", lambda: len(epochs_in(files)) > 1)
+    server_of(lab).suspend()
+    underway.save_more(50)
+    lag = status(lab, run)["backup"]
+    assert lag["epochs_behind"] >= 45 and lag["epoch"] in epochs_in(files)
+    server_of(lab).resume()
+    wait_until("it to catch up", lambda: status(lab, run)["backup"]["epoch"] > lag["epoch"] + 45)
+    server_of(lab).suspend()
+    underway.save_more()
+    underway.train.send_signal(signal.SIGINT)
+    assert "was not completed" in underway.train.finish(code=1)
+    assert not run.events("stalled")
+    assert "behind" in lab.stratum("status", run).stdout
+
+
+def test_nothing_is_pruned_until_a_newer_epoch_is_there(lab: Lab) -> None:
+    job = job_with(lab, files := lab.fresh("backup"), keep_epochs=1, eval_every=0)
+    lab.train(job)
+    [records] = files.glob("run-*/records")
+    shutil.rmtree(records)
+    records.write_text("in the way")
+    assert "not completed" in lab.stratum("train", job.update(training={"epochs": 12})).stderr
+    lag = status(lab, job.run)["backup"]
+    assert epochs_in(files) == [0, 6] and lag["epochs_behind"] == 6 and lag["error"]
+    records.unlink()
+    lab.train(job)
+    assert epochs_in(files) == [0, 12] and not status(lab, job.run)["backup"]["error"]
+
+
+def test_another_run_never_writes_to_it(lab: Lab) -> None:
+    first = job_with(lab, files := lab.fresh("backup"))
+    lab.train(first)
+    before = {it: it.read_bytes() for it in files.rglob("*") if it.is_file()}
+    other = job_with(lab, files, seed=1, epochs=20)
+    assert "name another `backup`" in lab.stratum("train", other, code=2).stderr
+    assert "`training.seed`" in lab.stratum("train", other, "--redo-lost-epochs", code=2).stderr
+    lab.train(other.update(training={"backup": None}))
+    other.update(training={"backup": str(files), "epochs": 22})
+    assert "belongs to another run" in lab.stratum("train", other).stderr
+    assert {it: it.read_bytes() for it in files.rglob("*") if it.is_file()} == before
+    for wrong in ("gs://bucket", "", f"{other.run.folder}/inside", other.path):
+        other.update(training={"backup": str(wrong)})
+        assert "`training.backup` must be" in lab.stratum("train", other, code=2).stderr
+
+
+@pytest.mark.parametrize("bucket", ["with metadata"], indirect=True)
+def test_python_goes_on_from_the_newest_good_copy_of_large_embeddings(
+    lab: Lab,
+    bucket: Path,  # noqa: F811
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    for name, value in lab.environment.items():
+        monkeypatch.setenv(name, value)
+    lab.stratum("generate", dataset := lab.fresh("dataset"), "--vertices=30000", "--edges=60000")
+    model = stratum.GCNII(num_layers=2, hidden_channels=64, embeddings="learned")
+    training, tables = stratum.Training(epochs=3, backup=URL), grid(2, 1)
+    places = {"cluster": tables["cluster"], "pin": tables["plan"]}
+    job = stratum.Job(dataset, lab.fresh("run"), model, training=training, **places)
+    history = job.train(progress=False).history
+    shutil.rmtree(job.run)
+    shard = max(bucket.glob("backups/one/*/epochs/000003-*/*"), key=lambda it: it.stat().st_size)
+    assert shard.stat().st_size > 8 << 20
+    shard.write_bytes(shard.read_bytes()[:-4] + b"rot!")
+    assert "epoch 3 is corrupt" in lab.start("verify", URL, "--backup").finish(code=None)
+    again = job.train(progress=False, redo_lost_epochs=True).history
+    assert [it.weights_sha256 for it in again] == [it.weights_sha256 for it in history]
+    assert [a.seconds == b.seconds for a, b in zip(again, history, strict=True)] == [1, 1, 0]
+    lab.stratum("verify", URL, "--backup")

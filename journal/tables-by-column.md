@@ -54,3 +54,9 @@ by itself whether its pair is held out.
 ## Not done
 
 Each kind's rows still store all kinds' columns, most of them zeros. Storing only a row's own span needs another layout of `features.bin`.
+
+## Each kind stored every kind's columns
+
+Eight kinds of 256 features took eight times their size. A row is now stored as a window of neighbouring columns, if no row needs more than three quarters of them, and that dataset takes 1.12 times its features.
+Import finds the window from the values, so it also serves a `HeteroData` and one-hot rows, and no bit of training changes. Spans from the tables' names would have served only tables.
+Rows of different lengths would save more where one kind is far wider than the rest, but every partial copy finds a row by its position. A `HeteroData` is still laid out whole in Python's memory first.

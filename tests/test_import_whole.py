@@ -60,6 +60,26 @@ def test_each_column_of_lists_has_features_of_its_own(lab):
         imported([[1, 2], [3], [3]], [[4], [5, 6], [5, 6]])
 
 
+@pytest.mark.parametrize("normalized", [False, True])
+def test_a_vertex_stores_only_its_own_kinds_columns(lab, normalized):
+    random, count, widths = np.random.default_rng(0), 40, [30, 7, 50, 20]
+    whole, tables = np.zeros((count * len(widths), sum(widths)), "f4"), {}
+    for kind, width in enumerate(widths):
+        rows = random.normal(size=(count, width)).astype("f4")
+        whole[kind * count :, sum(widths[:kind]) :][:count, :width] = rows
+        tables[f"kind{kind}"] = path = lab.fresh("vertices", ".parquet")
+        pyarrow.parquet.write_table(pyarrow.table({"id": range(count), "x": list(rows)}), path)
+    links = {("kind0", "binds", "kind1"): table(lab, ["source", "target"], [(0, 1)])}
+    options = {"keep_order": True, "normalize_features": normalized}
+    dataset = stratum.Dataset.from_tables(tables, links, lab.fresh("dataset"), **options)
+    assert (dataset.path / "features.bin").stat().st_size == 4 * len(whole) * (max(widths) + 2)
+
+    (sample := lab.fresh("sample")).mkdir()
+    lab.stratum("sample", dataset.path, sample, f"--vertices={len(whole)}")
+    due = whole / abs(whole).sum(1, keepdims=True) if normalized else whole
+    np.testing.assert_allclose(np.fromfile(sample / "x", "<f4"), due.ravel(), rtol=1e-6)
+
+
 def test_a_parquet_page_that_fails_its_checksum_is_refused(lab):
     mass = np.arange(60, dtype="f4") + 0.5
     columns = {

@@ -207,7 +207,13 @@ impl Dataset {
 
     /// Reads `meta.features` numbers for each of `rows`.
     pub fn read_features(&self, rows: Range<u32>, into: &mut [f32]) -> Result<()> {
-        self.read_table(Table::Features, rows, into)
+        let Some(window) = self.meta.feature_window else {
+            return self.read_table(Table::Features, rows, into);
+        };
+        assert_eq!(into.len(), rows.len() * self.meta.features, "the buffer must fit rows {rows:?}");
+        self.read_table(Table::Features, rows.clone(), &mut into[..rows.len() * (1 + window)])?;
+        crate::window::expand(into, self.meta.features, window);
+        Ok(())
     }
 
     /// Reads `meta.labels.width()` numbers for each of `rows`. An unlabelled vertex has zeros.
@@ -294,6 +300,9 @@ impl Dataset {
                 has_degrees() && word(3) <= word(1).min(word(2)) && word(4) & !0xff07 == 0
             }
             (Table::Ranking, ..) => has_degrees(),
+            (Table::Features, ..) => {
+                self.meta.feature_window.is_none_or(|window| word(0) as usize + window <= self.meta.features)
+            }
             (Table::Labels, Labels::Classes(count), _) => {
                 (0.0..count as f32).contains(&f32::from_bits(word(0)))
             }

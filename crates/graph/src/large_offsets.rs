@@ -32,6 +32,7 @@ fn meta() -> Meta {
         test: 0,
         has_missing_labels: false,
         has_kinds: false,
+        feature_window: None,
         has_unequal_loops: false,
         uneven: Default::default(),
         preparation: Default::default(),

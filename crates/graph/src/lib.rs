@@ -24,6 +24,7 @@ mod table;
 mod tags;
 mod tasks;
 pub mod testing;
+mod window;
 mod workspace;
 
 pub use adjacency::{Direction, TileEdges};

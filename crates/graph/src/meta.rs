@@ -114,6 +114,9 @@ pub struct Meta {
     pub edges: u64,
     /// Features a vertex, which may be none.
     pub features: usize,
+    /// How many neighbouring columns are stored of each row, if all its others are zero.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub feature_window: Option<usize>,
     /// What is predicted.
     pub labels: Labels,
     /// Vertices in every tile but the last.
@@ -248,6 +251,7 @@ impl Meta {
             && self.edge_features <= MAX_EDGE_FEATURES
             && self.edges <= MAX_EDGES / (1 + self.edge_features as u64)
             && self.features <= MAX_WIDTH
+            && self.feature_window.is_none_or(|window| window < self.features)
             && self.pairs.is_some() == (self.labels == Labels::Links)
             && self.pairs.as_ref().is_none_or(|it| it.is_possible(self.vertices) && it.ends <= MAX_EDGES)
             && (1..=MAX_WIDTH).contains(&self.labels.outputs())

@@ -155,7 +155,7 @@ impl Table {
         4 * match self {
             Self::Vertices => 5,
             // Without features there is a column of zeros.
-            Self::Features => meta.features.max(1) as u64,
+            Self::Features => meta.feature_window.map_or(meta.features.max(1), |window| 1 + window) as u64,
             Self::Labels => meta.labels.width() as u64,
             Self::Ranking => 3,
         }

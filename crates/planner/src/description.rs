@@ -64,6 +64,7 @@ impl Description {
             test: self.vertices / 10,
             has_missing_labels: false,
             has_kinds: false,
+            feature_window: None,
             has_unequal_loops: false,
             uneven: Default::default(),
             preparation: Default::default(),

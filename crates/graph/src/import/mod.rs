@@ -154,7 +154,8 @@ pub(crate) fn convert(
         );
     }
     let check = |features| scales::check_features(workspace, features);
-    let features = check(&source.x)? | source.edge_attr.as_ref().map_or(Ok(false), check)?;
+    let (are_uneven, feature_window) = check(&source.x)?;
+    let features = are_uneven | source.edge_attr.as_ref().map(check).transpose()?.is_some_and(|it| it.0);
 
     let count = |flag: u8| splits.iter().filter(|&&split| split & flag != 0).count() as u64;
     let [train, val, test] =
@@ -164,6 +165,7 @@ pub(crate) fn convert(
         vertices: source.vertices(),
         edges: census.edges,
         features: if source.featureless { 0 } else { source.x.width() as usize },
+        feature_window,
         labels,
         tile_rows: Meta::tile_rows_for(source.vertices()),
         symmetric: census.symmetric && source.edge_attr.is_none(),

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use stratum_base::warn;
 
 use crate::source::{Array, read_finite};
+use crate::window;
 use crate::workspace::Workspace;
 
 /// Up to this ratio, the smaller column's gradient keeps 15 bits at worst.
@@ -48,14 +49,18 @@ impl Peaks {
     }
 }
 
-/// Checks that all features are finite, and tells whether their scales are far apart.
-pub(super) fn check_features(workspace: &Workspace, x: &Array) -> Result<bool> {
+/// Checks that all features are finite. Tells whether their scales are far apart, and the [`window`] to store them in.
+pub(super) fn check_features(workspace: &Workspace, x: &Array) -> Result<(bool, Option<usize>)> {
     let (tasks, mut peaks) = (workspace.tasks(x.shape[0], 8 * x.width()), Peaks::default());
     let found = workspace.steps().run("checking features", &tasks, |rows, _| {
-        let mut peaks = Peaks::default();
-        read_finite(x, rows)?.chunks(x.width() as usize).for_each(|row| peaks.raise(row));
-        Ok(peaks)
+        let (mut peaks, mut widest) = (Peaks::default(), 0);
+        for row in read_finite(x, rows)?.chunks(x.width() as usize) {
+            peaks.raise(row);
+            widest = window::used(row).len().max(widest);
+        }
+        Ok((peaks, widest))
     })?;
-    found.notes.iter().for_each(|more| peaks.merge(more));
-    Ok(peaks.are_far_apart(&x.place))
+    found.notes.iter().for_each(|(more, _)| peaks.merge(more));
+    let widest = found.notes.iter().map(|&(_, widest)| widest).max().unwrap_or(0);
+    Ok((peaks.are_far_apart(&x.place), window::choose(x.width() as usize, widest)))
 }

@@ -24,7 +24,7 @@ use crate::summary::{SUMMARY_FILE, Summary, SummaryPiece};
 use crate::table::{STACK_ROWS, Table, checksum, salted};
 use crate::tasks::{Output, Results};
 use crate::workspace::Workspace;
-use crate::{Direction, Meta, Pairs, fingerprint};
+use crate::{Direction, Meta, Pairs, fingerprint, window};
 
 /// All that is known of a dataset before it is written.
 pub(super) struct Writer<'a> {
@@ -209,13 +209,20 @@ impl Writer<'_> {
             (Table::Labels, Some(pairs)) => self.compute(table, "writing labels", |row| {
                 cast::<_, [u32; 2]>(pairs.candidates[self.order[row] as usize])
             }),
-            (Table::Labels, None) => self.reorder(table, "labels", &source.y, |row| {
-                row.iter_mut().for_each(|value| *value = labels::stored(meta, *value))
+            (Table::Labels, None) => self.reorder(table, "labels", &source.y, |row, words| {
+                words.extend(row.iter().map(|&value| labels::stored(meta, value).to_bits()));
+                Ok(())
             }),
-            (Table::Features, _) if workspace.options.normalize_features => {
-                self.reorder(table, "features", &source.x, normalize)
-            }
-            (Table::Features, _) => self.reorder(table, "features", &source.x, |_| ()),
+            (Table::Features, _) => self.reorder(table, "features", &source.x, |row, words| {
+                if workspace.options.normalize_features {
+                    normalize(row);
+                }
+                match meta.feature_window {
+                    Some(columns) => window::store(row, columns, words)?,
+                    None => words.extend_from_slice(cast_slice(row)),
+                }
+                Ok(())
+            }),
             (Table::Ranking, _) => {
                 let ranking = self.ranking();
                 self.compute(table, "ranking hubs", |rank| {
@@ -257,26 +264,25 @@ impl Writer<'_> {
         })
     }
 
-    /// Writes an array of the source, with each row prepared.
+    /// Writes an array of the source, of which `store` appends each row as it is stored.
     fn reorder(
         &self,
         table: Table,
         what: &str,
         array: &Array,
-        prepare: impl Fn(&mut [f32]) + Sync,
+        store: impl Fn(&mut [f32], &mut Vec<u32>) -> Result<()> + Sync,
     ) -> Result<Unsealed> {
-        let (Self { workspace, meta, .. }, words) = (self, 1 + array.width() as usize);
+        let (Self { workspace, meta, .. }, words) = (self, 1 + table.row_bytes(self.meta) as usize / 4);
         workspace.steps().prepared(|steps, last| {
             let row_bytes = 4 * words as u64 + 32;
             let rows = workspace.buckets(meta.vertices as u32, meta.tile_rows as u32, |_| row_bytes);
-            let tasks = workspace.tasks(meta.vertices, row_bytes);
+            let tasks = workspace.tasks(meta.vertices, 4 * array.width() + 36);
             let shuffled = steps.shuffle(&format!("sorting {what}"), (words, &rows), &tasks, |ids| {
                 let mut values = array.floats(slice::from_ref(ids))?;
                 let mut records = Vec::with_capacity((ids.end - ids.start) as usize * words);
-                for (id, row) in ids.clone().zip(values.chunks_mut(words - 1)) {
-                    prepare(row);
+                for (id, row) in ids.clone().zip(values.chunks_mut(array.width() as usize)) {
                     records.push(self.row_of[id as usize]);
-                    records.extend_from_slice(cast_slice(row));
+                    store(row, &mut records)?;
                 }
                 Ok((records, ()))
             })?;

@@ -68,7 +68,7 @@ pub(super) fn read_edges(
         [
             tables.weight_column.as_ref().map(|_| Array::in_file::<f32>(&place("weights"), weights, rows, 1)),
             is_typed.then(|| Array::in_file::<i64>(&place("types"), types, rows, 1)),
-            side_by_side(workspace, &place("features"), &blocks)?,
+            side_by_side(&place("features"), &blocks),
         ],
     ))
 }

@@ -1,6 +1,7 @@
 //! Collects the features in some columns of a table, and lays those of several tables side by side.
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::slice;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use super::cell::Cell;
 use super::table::Table;
 use super::{Array, ArrayWriter};
 use crate::names::Span;
+use crate::tasks::ReadAt;
 use crate::workspace::Workspace;
 
 /// One table's features.
@@ -151,25 +153,43 @@ fn list_width(workspace: &Workspace, table: &Table, at: usize, fills: bool) -> R
 }
 
 /// One table's rows after another's, each with its features in columns of its own, so that a matrix has other weights
-/// for each.
-pub(super) fn side_by_side(workspace: &Workspace, place: &str, blocks: &[Block]) -> Result<Option<Array>> {
-    let width_of = |block: &Block| block.values.as_ref().map_or(0, |array| array.width() as usize);
-    let width: usize = blocks.iter().map(width_of).sum();
-    if width == 0 || blocks.len() == 1 {
-        return Ok(blocks.last().and_then(|block| block.values.clone()));
-    }
-    let (mut all, mut first) = (ArrayWriter::new(workspace)?, 0);
+/// for each. The zeros take no room.
+pub(super) fn side_by_side(place: &str, blocks: &[Block]) -> Option<Array> {
+    let (mut placed, mut rows, mut width) = (Vec::new(), 0, 0);
     for block in blocks {
-        let (mut row, own) = (vec![0f32; width], width_of(block));
-        for rows in workspace.tasks(block.rows, 8 * width as u64) {
-            let values =
-                block.values.as_ref().map_or(Ok(Vec::new()), |it| it.floats(slice::from_ref(&rows)))?;
-            for at in 0..(rows.end - rows.start) as usize {
-                row[first..][..own].copy_from_slice(&values[at * own..][..own]);
-                all.extend(&row)?;
+        if let Some(values) = &block.values {
+            placed.push((values.clone(), rows..rows + block.rows, width));
+            width += values.width() as usize;
+        }
+        rows += block.rows;
+    }
+    if width == 0 || blocks.len() == 1 {
+        return blocks.last().and_then(|block| block.values.clone());
+    }
+    Some(Array::in_file::<f32>(place, Arc::new(SideBySide { placed, width }), rows * width as u64, width))
+}
+
+#[derive(Debug)]
+struct SideBySide {
+    /// Each table's features, with their rows and their first column.
+    placed: Vec<(Array, Range<u64>, usize)>,
+    width: usize,
+}
+
+impl ReadAt for SideBySide {
+    /// Only whole rows are read.
+    fn fill(&self, into: &mut [u8], offset: u64) -> Result<()> {
+        let row_bytes = 4 * self.width;
+        let [start, end] = [offset, offset + into.len() as u64].map(|at| at / row_bytes as u64);
+        into.fill(0);
+        for (values, rows, column) in &self.placed {
+            let [first, last] = [start, end].map(|row| row.clamp(rows.start, rows.end));
+            let read = values.floats(slice::from_ref(&(first - rows.start..last - rows.start)))?;
+            let places = into.chunks_mut(row_bytes).skip(first.saturating_sub(start) as usize);
+            for (place, row) in places.zip(read.chunks(values.width() as usize)) {
+                place[4 * column..][..4 * row.len()].copy_from_slice(bytemuck::cast_slice(row));
             }
         }
-        first += own;
+        Ok(())
     }
-    all.finish(place, width).map(Some)
 }

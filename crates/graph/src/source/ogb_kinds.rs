@@ -59,15 +59,12 @@ pub(super) fn open(workspace: &Workspace, folder: &Path, split: &Path) -> Result
     };
     let total = blocks.iter().map(|it| it.rows).sum();
     let own = Block { values: Some(labels.clone()), ..Block::blank(labels.shape[0]) };
-    let y = side_by_side(
-        workspace,
-        &labels.place,
-        &[Block::blank(vertices.start), own, Block::blank(total - vertices.end)],
-    )?;
+    let y =
+        side_by_side(&labels.place, &[Block::blank(vertices.start), own, Block::blank(total - vertices.end)]);
     let mask =
         |name| read_mask(workspace, &split.join(format!("{kind}/{name}.csv.gz")), vertices, total).map(Some);
     let masks = [mask("train")?, mask("valid")?, mask("test")?];
-    let x = side_by_side(workspace, "node-feat", &blocks)?;
+    let x = side_by_side("node-feat", &blocks);
     let featureless = x.is_none();
     let x = x.map_or_else(|| Array::zeros(workspace, "the vertices", total), Ok)?;
     let (ends, types) = read_edges(workspace, &raw, &kinds)?;

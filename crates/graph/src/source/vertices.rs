@@ -189,7 +189,7 @@ impl<'a> Vertices<'a> {
             let chosen: Vec<u8> = splits.iter().map(|&given| u8::from(given == Some(split))).collect();
             ArrayWriter::array_of(workspace, &place(&tables.split_column), &chosen, 1).map(Some)
         };
-        let x = side_by_side(workspace, &place("features"), &blocks)?;
+        let x = side_by_side(&place("features"), &blocks);
         let featureless = x.is_none();
         let x = x.map_or_else(|| Array::zeros(workspace, "the vertices", ids.count().into()), Ok)?;
         let (y, masks) = match has_labels {

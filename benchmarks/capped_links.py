@@ -1,10 +1,12 @@
 """Trains in network namespaces with capped links, and compares an epoch with its floors.
 
     .venv/bin/python benchmarks/capped_links.py DATASET --layers 8 [--machines 6 --rate 85]
+        [--racks 2 --oversubscription 4]
         [--rival old=OLD/stratum --rival new=NEW/stratum,training.precision=int8 --turns 3]
 
-It needs root and iproute2. The machines divide the cores that it may use, and each has one link to
-a bridge, capped each way. An epoch has two floors: the seconds that bare TCP takes for the busiest
+It needs root and iproute2. The machines divide the cores that it may use, or share them if they
+are too few. Each has one link to its rack's bridge, and each rack one uplink, capped each way.
+An epoch has two floors: the seconds that bare TCP takes for the busiest
 machine's bytes, and the busiest machine's processor seconds for each core. `--unevenness` draws
 every link's rate anew several times a second. The results are a line of JSON each.
 """
@@ -20,7 +22,7 @@ import tempfile
 import threading
 import time
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import pairwise, product
 from pathlib import Path
 
 import psutil
@@ -45,12 +47,13 @@ class Machine:
     name: str
     address: str
     cores: list[int]
+    rack: str
 
     def plug_in(self) -> None:
         name = self.name
         sh(f"ip netns add {name}")
         sh(f"ip link add {name} mtu {MTU} type veth peer name eth0 mtu {MTU} netns {name}")
-        sh(f"ip link set {name} master switch up")
+        sh(f"ip link set {name} master {self.rack} up")
         for step in (f"addr add {self.address}/24 dev eth0", "link set eth0 up", "link set lo up"):
             sh(f"ip -n {name} {step}")
 
@@ -59,21 +62,36 @@ class Machine:
         return subprocess.Popen(["nsenter", f"--net=/run/netns/{self.name}", *pinned], **streams)
 
 
-def lay_network(count: int) -> list[Machine]:
+def lay_network(count: int, racks: int) -> list[Machine]:
     sh("mount -t tmpfs tmpfs /run")
     sh("ip link set lo up")
     sh(f"ip link add switch up mtu {MTU} type bridge")
     sh(f"ip address add {SWITCH}/24 dev switch")
+    for rack in (f"r{at}" for at in range(racks)):
+        sh(f"ip link add {rack} up mtu {MTU} type bridge")
+        sh(f"ip link add {rack}up mtu {MTU} type veth peer name {rack}down mtu {MTU}")
+        sh(f"ip link set {rack}up master {rack} up")
+        sh(f"ip link set {rack}down master switch up")
     cores = sorted(os.sched_getaffinity(0))
-    if len(cores) < count:
-        sys.exit(f"{count} machines need a core each, and there are {len(cores)}")
     each = len(cores) // count
     machines = [
-        Machine(f"m{at}", f"192.0.2.{at + 1}", cores[at * each :][:each]) for at in range(count)
+        Machine(
+            f"m{at}",
+            f"192.0.2.{at + 1}",
+            cores[at * each :][:each] or cores,
+            f"r{at * racks // count}",
+        )
+        for at in range(count)
     ]
     for machine in machines:
         machine.plug_in()
     return machines
+
+
+def shaping(device: str, rate: float) -> str:
+    return (
+        f"qdisc replace dev {device} root tbf rate {round(8000 * rate)}kbit burst 256kb limit 16mb"
+    )
 
 
 def cap_links(machines: list[Machine], rate: float, unevenness: float) -> None:
@@ -87,9 +105,8 @@ def cap_links(machines: list[Machine], rate: float, unevenness: float) -> None:
     ends = [end for it in machines for end in ((tc("-n", it.name), "eth0"), (switch, it.name))]
     while True:
         for shaper, device in ends:
-            drawn = round(8000 * rate * dice.uniform(1 - unevenness, 1 + unevenness))
-            limit = f"rate {drawn}kbit burst 256kb limit 16mb"
-            print(f"qdisc replace dev {device} root tbf {limit}", file=shaper.stdin)
+            drawn = rate * dice.uniform(1 - unevenness, 1 + unevenness)
+            print(shaping(device, drawn), file=shaper.stdin)
         time.sleep(REDRAW_SECONDS)
 
 
@@ -119,10 +136,11 @@ def train(rival: Rival, job: Path, machines: list[Machine], epochs: int) -> floa
             time.sleep(0.05)
         join = [rival.binary, "agent", "--join", f"{SWITCH}:{PORT}", "--exit-when-done"]
         join += ["--credentials", run / "credentials"]
-        agents = [
-            it.start(*join, "--name", it.name, "--dir", run.with_name(it.name), stderr=output)
-            for it in machines
-        ]
+        agents, usage = [], subprocess.check_output([rival.binary, "agent", "--help"], text=True)
+        for it in machines:
+            place = ["--name", it.name, "--dir", run.with_name(it.name)]
+            rack = ["--rack", it.rack] if "--rack" in usage else []
+            agents.append(it.start(*join, *place, *rack, stderr=output))
     # Nodes end with the last save, so it is no mark.
     for mark in (1, epochs - 1):
         while submitter.poll() is None and len(saved_epochs(run)) < mark:
@@ -154,6 +172,13 @@ def measure(
             link_bytes(recorded(run, "nodes")),
             seconds_by_work(run),
         )
+        plan, rack_of = recorded(run, "plan"), {it.name: it.rack for it in machines}
+        crossed = sum(
+            count
+            for node in recorded(run, "nodes")
+            for to, count in node["bytes_sent"].items()
+            if rack_of[to] != rack_of[node["machine"]]
+        )
     seconds = [later["time"] - earlier["time"] for earlier, later in pairwise(epochs)]
     epoch, link = statistics.mean(seconds), max(links) / bare
     figures = {"epoch": epoch, "link_floor": link, "core_floor": cores}
@@ -163,6 +188,11 @@ def measure(
         "over_floor": round(epoch / max(link, cores), 3),
         "bare_bytes_a_second": round(bare),
         "mean_link_bytes": round(statistics.mean(links)),
+        "bytes_between_racks": crossed,
+        "plan": {
+            key: plan.get(key)
+            for key in ("epoch_seconds", "relays", "uplink_bytes_per_second", "delta_coded_share")
+        },
         "seconds_by_work": {kind: round(spent, 2) for kind, spent in work.items() if spent > 0.005},
         "weights_sha256": epochs[-1]["weights_sha256"][:12],
     }
@@ -174,6 +204,8 @@ def main() -> None:
     parser.add_argument("--machines", type=int, default=6)
     parser.add_argument("--rate", type=float, default=85, help="each link's MB/s")
     parser.add_argument("--unevenness", type=float, default=0.3, help="as a share of the rate")
+    parser.add_argument("--racks", type=int, default=1)
+    parser.add_argument("--oversubscription", type=float, default=4, help="of each rack's uplink")
     parser.add_argument("--rival", type=Rival.parse, action="append")
     parser.add_argument("--turns", type=int, default=1)
     add_job_options(parser)
@@ -185,7 +217,10 @@ def main() -> None:
         apart = ["unshare", "--mount", "--net", "--pid", "--mount-proc", "--kill-child"]
         os.execvp("unshare", [*apart, sys.executable, *sys.argv])
 
-    machines = lay_network(options.machines)
+    machines = lay_network(options.machines, options.racks)
+    uplink = options.rate * options.machines / options.racks / options.oversubscription
+    for rack, way in product(range(options.racks if options.racks > 1 else 0), ("up", "down")):
+        sh("tc " + shaping(f"r{rack}{way}", uplink))
     caps = (machines, options.rate, options.unevenness)
     threading.Thread(target=cap_links, args=caps, daemon=True).start()
     for _ in range(options.turns):

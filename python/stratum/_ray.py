@@ -127,6 +127,9 @@ class Machine:
         # Tells this stay from any earlier one of the same host.
         self.stay = f"{self.ip}@{os.urandom(4).hex()}"
         self.replaces = self.is_reborn = ray.get_runtime_context().was_current_actor_reconstructed
+        # Older versions of Ray do not tell.
+        labels: Any = getattr(ray.get_runtime_context(), "get_node_labels", dict)
+        self.rack = labels().get("rack")
         self.submitter = f"{request.host}:{request.port}"
         self.command: str | None = None
         self.address: str | None = None
@@ -183,6 +186,7 @@ class Machine:
                 *("agent", "--exit-when-done", "--join", join, "--name", self.name),
                 *("--dir", str(folder), "--credentials", credentials, "--advertise", self.ip),
                 *(["--ports", request.ports] if request.ports else []),
+                *(["--rack", self.rack] if self.rack else []),
             ]
             agent = subprocess.Popen(
                 command,

@@ -36,6 +36,7 @@ class Epoch:
     lr: float | None = None
     grad_norms: list[float] = dataclasses.field(default_factory=list)
     """Of each layer, in the epoch's last step."""
+    bytes_between_racks: int = 0
 
     @classmethod
     def from_event(cls, event: Event) -> Self:

@@ -115,6 +115,18 @@ impl AgentContext {
         Ok(())
     }
 
+    /// The plan's numbers of the machines that are in other racks than this one, spares as they stand in now.
+    pub fn in_other_racks(&self) -> Vec<u32> {
+        let run = lock(&self.heartbeat).run.clone();
+        let Some((assignment, run)) = self.assignment().zip(run) else { return Vec::new() };
+        let (mut machines, roster) = (assignment.machines_by_number(&run.placement), lock(&self.roster));
+        machines.retain(|&number, name| {
+            let planned = assignment.resources.machines[number as usize].hardware.rack;
+            roster.contacts().get(*name).map_or(planned, |contact| contact.rack) != self.options.rack
+        });
+        machines.into_keys().collect()
+    }
+
     /// The address of a machine's agent, or of the submitter.
     pub fn address_of(&self, machine: Option<&Machine>) -> io::Result<SocketAddr> {
         let address = match machine {

@@ -325,6 +325,11 @@ fn ack(
         grad_norms: done.step.grad_norms.clone(),
         seconds,
         bytes_between_nodes: done.bytes_sent.values().sum(),
+        bytes_between_racks: context
+            .in_other_racks()
+            .iter()
+            .filter_map(|machine| done.bytes_sent.get(machine))
+            .sum(),
         peak_node_bytes: done.peak_bytes,
         staleness_seen: done.oldest_version_age,
         scores: done.scores.as_deref().cloned().map_or(Scores::default(), stratum_cluster::events::scores),

@@ -147,7 +147,8 @@ fn settle(options: Options, input: mpsc::Sender<Input>) -> Result<(AgentContext,
     })?;
     let interface = Interface { ip, ports: options.ports.clone() };
     let listener = listen(&options, &interface, last_address, &credentials)?;
-    let contact = Contact::new(SocketAddr::new(interface.ip, listener.local_addr().port()));
+    let address = SocketAddr::new(interface.ip, listener.local_addr().port());
+    let contact = Contact { rack: options.rack, ..Contact::new(address) };
     roster.meet(&name, contact);
     if !options.emulated {
         println!("machine {name} listens at {}, and joins {}", contact.address, options.join);

@@ -374,6 +374,14 @@ impl Assignment {
         Self { spec, task, resumes: Some(self.standing().clone().into()), ..self.clone() }
     }
 
+    /// The machines that `placement` gives nodes, by their numbers in the plan.
+    pub fn machines_by_number<'p>(&self, placement: &'p [Machine]) -> BTreeMap<u32, &'p Machine> {
+        let slots = self.spec.slots.iter().zip(placement);
+        slots
+            .filter_map(|(nodes, name)| Some((self.plan.cells[nodes.first()?.index()].machine, name)))
+            .collect()
+    }
+
     /// Hands each slot to the machine that `placement` has in it, for an assignment that follows this one.
     ///
     /// A spare may be smaller than the machine that it has replaced, so later plans count on no more than `room_of` it.

@@ -87,6 +87,14 @@ pub fn ask(command: &mut Command) -> Result<String> {
     Ok(String::from_utf8_lossy(&output.stdout).trim().to_owned())
 }
 
+/// The lowest switch or block above this host, in a job step on a cluster that has a topology.
+pub fn rack() -> Option<stratum_base::Rack> {
+    let [address, pattern] = ["SLURM_TOPOLOGY_ADDR", "SLURM_TOPOLOGY_ADDR_PATTERN"].map(std::env::var);
+    // The host's own name comes last, and may have dots.
+    let levels_above = pattern.ok()?.split('.').count().checked_sub(2)?;
+    address.ok()?.split('.').nth(levels_above)?.parse().ok()
+}
+
 #[test]
 fn only_slurms_word_shows_that_a_job_is_over() {
     for over in ["CANCELLED 0", "RUNNING 1", "PENDING 1"] {

@@ -185,6 +185,9 @@ pub struct PlanSpec {
     pub threads: Option<u32>,
     /// Pins whether partial sums travel as differences from the layer before's.
     pub delta_coding: Option<bool>,
+    /// Pins whether a rack adds up its partial sums before they leave it, and passes totals on inside it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub relays: Option<bool>,
     /// Deals the tiles to partitions at random, from this seed.
     pub random_tiles: Option<u64>,
     /// Considers only grids that leave no node idle.

@@ -11,15 +11,16 @@
 //!
 //! - *It is written.* A thread claims only the earliest frame whose link is not busy, and nothing while that one is
 //!   not ready. Whoever frees a link looks again before it sleeps or leaves. So a thread holds this frame or is free to.
-//! - *It is read.* Rounds are handed out in order, so a thread has its round, and always watches the earliest frame
-//!   that it lacks. It stays with another only once that has begun to arrive, whose writer never lets go of it.
+//! - *It is read.* Rounds are handed out in order, so a thread has its round. All earlier frames have been made, so
+//!   a [relay](crate::relays) has room for it. The thread always watches the earliest frame that it lacks.
+//!   It stays with another only once that has begun to arrive, whose writer never lets go of it.
 //!
 //! Neither needs any room in the sockets' buffers.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -56,8 +57,9 @@ enum Way {
 }
 
 /// A frame at the start of a buffer. An empty one is not sent.
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Made {
-    bytes: usize,
+    pub bytes: usize,
     checksum: Option<u32>,
 }
 
@@ -80,7 +82,11 @@ struct Progress<'a> {
     number: u64,
     legs: &'a [Leg<'a>],
     sent: &'a [Slots],
-    received: Slots,
+    received: &'a [Slots],
+    /// What is received on any link.
+    rounds: Slots,
+    /// Whether a thread has found no room for its round, and should be woken when a frame is made.
+    lacks_room: AtomicBool,
     backlog: Mutex<Backlog>,
     /// By link and way, the slot whose frame may use it.
     turns: Vec<[AtomicU64; 2]>,
@@ -129,7 +135,7 @@ impl<'a> Progress<'a> {
 
     /// Gives a link to its next frame.
     fn pass_turn(&self, way: Way, slot: Slot, shift: usize) {
-        let next = if matches!(way, Way::Out) { &self.sent[shift] } else { &self.received }.after(slot);
+        let next = if matches!(way, Way::Out) { self.sent } else { self.received }[shift].after(slot);
         self.turns[shift][way as usize].store(next.0, SeqCst);
         for (sleeper, waker) in self.sleepers.iter().zip(&self.replicas.workers.wakers) {
             if next != Slot::END && sleeper[way as usize].load(SeqCst) == next.0 {
@@ -138,12 +144,16 @@ impl<'a> Progress<'a> {
         }
     }
 
-    /// Wakes the threads if a frame that was not ready may be so now.
+    /// Wakes the threads if a frame that was not ready may be so now, or a round have room.
     fn end_round(&self, thread: usize) {
-        if std::mem::take(&mut lock(&self.backlog).is_held_up) {
-            let wakers = self.replicas.workers.wakers.iter().enumerate();
-            wakers.filter(|&(other, _)| other != thread).for_each(|(_, waker)| waker.wake());
+        if std::mem::take(&mut lock(&self.backlog).is_held_up) | self.lacks_room.swap(false, SeqCst) {
+            self.wake_all_but(thread);
         }
+    }
+
+    fn wake_all_but(&self, thread: usize) {
+        let wakers = self.replicas.workers.wakers.iter().enumerate();
+        wakers.filter(|&(other, _)| other != thread).for_each(|(_, waker)| waker.wake());
     }
 }
 
@@ -199,13 +209,16 @@ impl Thread<'_> {
             return Ok(false);
         }
         let is_ready = |slot: Slot, shift| (progress.legs[slot.leg()].is_ready)(progress.frame(slot, shift));
-        let end = progress.received.place(end);
+        let end = progress.rounds.place(end);
         let Some((slot, shift)) = lock(&progress.backlog).claim(progress.sent, end, is_ready) else {
             return Ok(false);
         };
         let Made { bytes, checksum } =
             (progress.legs[slot.leg()].make)(self.outbox, progress.frame(slot, shift));
         progress::note();
+        if progress.lacks_room.swap(false, SeqCst) {
+            progress.wake_all_but(self.number);
+        }
         let payload = self.outbox.frame_of(bytes);
         let outgoing = Outgoing::new(slot.tag(progress.number), payload)?;
         self.held = Some(Held { slot, shift, bytes, outgoing });
@@ -232,6 +245,21 @@ impl Thread<'_> {
             woken?;
         }
         tickets.iter().for_each(|ticket| ticket.store(Slot::END.0, SeqCst));
+        Ok(())
+    }
+
+    /// Takes up a round, once there is room for it.
+    fn begin(&mut self, round: Slot) -> Result<()> {
+        let (progress, leg) = (self.progress, &self.progress.legs[round.leg()]);
+        while !(leg.has_room)(round.round()) {
+            progress.lacks_room.store(true, SeqCst);
+            if !self.advance(Slot::END)? && !(leg.has_room)(round.round()) {
+                self.sleep(&[])?;
+            }
+        }
+        self.round = round;
+        let sends = |&shift: &usize| (leg.comes_from)(progress.replicas.at(Way::In, shift));
+        self.untried.extend((1..progress.sent.len()).filter(sends));
         Ok(())
     }
 
@@ -318,24 +346,36 @@ impl Turn<'_, '_> {
     }
 }
 
-/// A round's turns. They go on until every other partition's frame has been received, in any order.
+/// A round's turns. They go on until every sender's frame has been received, in any order.
 pub(crate) type Turns<'i, 't, 'a> = &'i mut dyn Iterator<Item = Turn<'t, 'a>>;
 
 impl Replicas<'_> {
     /// Sends and receives all the frames of some `legs`.
     pub fn all_to_all(self, legs: &[Leg]) -> Result<()> {
+        if legs.is_empty() {
+            return Ok(());
+        }
+        self.workers.relayed.clear();
         let (count, threads) = (self.partitions().len(), self.workers.wakers.len());
         let sent_to = |shift| Slots::sent(if shift == 0 { &[] } else { legs }, self.at(Way::Out, shift));
-        let (sent, received) = (&Vec::from_iter((0..count).map(sent_to)), Slots::received(legs));
+        let received_from = |shift| Slots::received(legs, Some(self.at(Way::In, shift)));
+        let (sent, received) =
+            (&Vec::from_iter((0..count).map(sent_to)), &Vec::from_iter((0..count).map(received_from)));
         let progress = &Progress {
             replicas: self,
             number: self.generation.all_to_alls.fetch_add(1, SeqCst),
             legs,
             sent,
             backlog: Mutex::new(Backlog::new(sent, threads)),
-            turns: sent.iter().map(|sent| [sent, &received].map(|it| it.first().0.into())).collect(),
+            turns: sent
+                .iter()
+                .zip(received)
+                .map(|(sent, received)| [sent, received].map(|it| it.first().0.into()))
+                .collect(),
             sleepers: (0..threads).map(|_| [Slot::END.0; 2].map(AtomicU64::new)).collect(),
             received,
+            rounds: Slots::received(legs, None),
+            lacks_room: false.into(),
             waiting: Mutex::new(Waiting {
                 asleep: 0,
                 idle: threads as i32,
@@ -343,9 +383,10 @@ impl Replicas<'_> {
                 total: Duration::ZERO,
             }),
         };
-        let onward = |first| std::iter::successors(Some(first), |&slot| Some(progress.received.after(slot)));
-        let rounds = Queue::new(onward(progress.received.first()).take(progress.received.len()));
-        let tasks = progress.received.len().max(sent.iter().map(Slots::len).sum());
+        let onward = |first| std::iter::successors(Some(first), |&slot| Some(progress.rounds.after(slot)));
+        let rounds = Queue::new(onward(progress.rounds.first()).take(progress.rounds.len()));
+        let tasks = progress.rounds.len().max(sent.iter().map(Slots::len).sum());
+        let lead_rounds = LEAD_ROUNDS * (1 + self.lanes().len());
         let outcome = self.workers.run(self.generation, tasks, |Worker { number, workspace, outbox }| {
             lock(&progress.waiting).change(0, -1);
             let (number, untried, passed_over) = (*number, VecDeque::new(), Vec::new());
@@ -354,10 +395,9 @@ impl Replicas<'_> {
             let thread = RefCell::new(thread);
             rounds.drain(self.generation, |round| {
                 {
-                    let (mut thread, end) = (thread.borrow_mut(), onward(round).nth(LEAD_ROUNDS));
+                    let (mut thread, end) = (thread.borrow_mut(), onward(round).nth(lead_rounds));
                     while thread.advance(end.unwrap_or(Slot::END))? {}
-                    thread.round = round;
-                    thread.untried.extend(1..count);
+                    thread.begin(round)?;
                 }
                 let turn = |shift| Turn { partition: self.at(Way::In, shift), shift, thread: &thread };
                 let turns = std::iter::from_fn(|| thread.borrow_mut().next_link());

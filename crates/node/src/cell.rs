@@ -133,14 +133,19 @@ impl Cell {
         Peers { replicas, part: &self.part, owners: &self.setup.plan.owners }
     }
 
-    /// Swaps the edges that are summed away from both their ends. Any replica may be new, so each generation does.
+    /// Swaps the edges that are summed away from both their ends, and tells relays what passes through them. Any replica
+    /// may be new, so each generation does.
     pub fn swap_edges(&mut self, mesh: &Mesh, generation: &Generation) -> Result<()> {
-        if self.setup.plan.listed.count() > 0 {
-            self.part.swap_edges(Replicas { mesh, workers: &self.workers, generation }, &self.setup.plan)?;
-            // Like the tiles, they are part of no epoch.
-            mesh.move_bytes_sent(&mut Default::default());
-            self.workers.take_link_wait();
+        let (replicas, plan) = (Replicas { mesh, workers: &self.workers, generation }, &self.setup.plan);
+        if plan.listed.count() > 0 {
+            self.part.swap_edges(replicas, plan)?;
         }
+        if plan.racks.relays() {
+            self.part.meet_relays(replicas, plan)?;
+        }
+        // Like the tiles, they are part of no epoch.
+        mesh.move_bytes_sent(&mut Default::default());
+        self.workers.take_link_wait();
         Ok(())
     }
 

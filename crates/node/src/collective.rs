@@ -42,7 +42,7 @@ impl Replicas<'_> {
         from: Vec<&mut [T]>,
         arrived: impl Fn(&[T]) + Sync,
     ) -> Result<()> {
-        self.all_to_all(&[self.delivery(width, count_for, row_for, from, arrived)])
+        self.all_to_all(&[self.delivery(width, count_for, &row_for, from, &arrived)])
     }
 
     /// The leg that does that.
@@ -50,9 +50,9 @@ impl Replicas<'_> {
         self,
         width: usize,
         count_for: impl Fn(Partition) -> usize,
-        row_for: impl Fn(Partition, usize) -> &'r [T] + Sync + 'l,
+        row_for: impl Fn(Partition, usize) -> &'r [T] + Send + Sync + 'l,
         from: Vec<&'l mut [T]>,
-        arrived: impl Fn(&[T]) + Sync + 'l,
+        arrived: impl Fn(&[T]) + Send + Sync + 'l,
     ) -> Leg<'l> {
         // A frame may begin and end within a row, which may be longer than a frame.
         let most = DELIVERY_BYTES.min(self.workers.frame_bytes) / size_of::<T>();
@@ -87,33 +87,77 @@ impl Replicas<'_> {
         )
     }
 
-    /// Makes `blocks` the sum of every replica's. Each adds up one share, and then gives it to the others.
+    /// Gives each other partition one value, and returns theirs. This one's own place is zero.
+    pub fn swap<T: Pod + Send + Sync>(self, values: &[T]) -> Result<Vec<T>> {
+        let mut theirs = vec![T::zeroed(); values.len()];
+        let others = self.partitions().map(|it| usize::from(it != self.mesh.me));
+        let room = theirs.chunks_mut(1).zip(others).map(|(place, count)| &mut place[..count]).collect();
+        self.deliver(1, |_| 1, |to, _| &values[to.index()..=to.index()], room, |_| ())?;
+
+        Ok(theirs)
+    }
+
+    /// Gives each other partition a list, and returns theirs, with the checksum that those were sent with.
+    pub fn swap_lists<T: Pod + Send + Sync>(self, lists: &[&[T]]) -> Result<(Vec<Vec<T>>, u32)> {
+        let notes = Vec::from_iter(lists.iter().map(|list| [list.len() as u32, checksum::words(list)]));
+        let notes = self.swap(&notes)?;
+        let mut theirs = Vec::from_iter(notes.iter().map(|&[len, _]| vec![T::zeroed(); len as usize]));
+        let room = theirs.iter_mut().map(Vec::as_mut_slice).collect();
+        self.deliver(1, |to| lists[to.index()].len(), |to, at| &lists[to.index()][at..=at], room, |_| ())?;
+        ensure_intact(
+            theirs.iter().zip(&notes).all(|(list, &[_, sum])| checksum::words(list) == sum),
+            "another partition's list",
+        )?;
+        Ok((theirs, notes.iter().fold(0, |total, &[_, sum]| total.wrapping_add(sum))))
+    }
+
+    /// Makes `blocks` the sum of every replica's. Each adds up one share, and then gives it to the others. A rack's
+    /// relay for that replica adds up the rack's part first, and passes the share on.
     pub fn all_reduce(self, blocks: &mut [Block]) -> Result<()> {
         check_sums(blocks)?;
         let (count, total) = (self.mesh.replicas.len(), blocks.len());
-        let mut shares = split(blocks, (0..count).map(|p| total * (p + 1) / count - total * p / count));
+        let length = |owner: Partition| total * (owner.index() + 1) / count - total * owner.index() / count;
+        let mut shares = split(blocks, self.partitions().map(length));
         let own = std::mem::take(&mut shares[self.mesh.me.index()]);
+        let to_relays = self.by_lane(&mut shares).map(|(sum, parts)| self.merging(parts, sum));
+        self.all_to_all(&Vec::from_iter(
+            to_relays.map(|leg| leg.only_from(move |other| self.is_mate(other))),
+        ))?;
+        let to_owners = self.merging(self.first_hand(&mut shares), own);
+        self.all_to_all(&[to_owners.only_from(move |site| self.is_dealt_with_by(site))])?;
+        // Merging trusts a block's level, so those that were sent are checked too.
+        shares.iter().chain([&own]).try_for_each(|share| check_sums(share))?;
+        self.deliver(
+            1,
+            |to| if self.is_dealt_with_by(to) { own.len() } else { 0 },
+            |_, block| &own[block..=block],
+            self.first_hand(&mut shares),
+            |_| (),
+        )?;
+        self.all_to_all(&self.passing_on(1, &mut shares, |owner, _| (length(owner), |block| block), |_| ()))?;
+        check_sums(blocks)
+    }
+
+    /// The leg that sends each partition its one of the `parts`, and adds what comes to `sum`.
+    fn merging<'l>(self, parts: Vec<&'l mut [Block]>, sum: &'l mut [Block]) -> Leg<'l> {
         let frame_blocks = self.workers.frame_bytes / size_of::<Block>();
-        self.all_to_all(&[Leg::new(
-            |to| shares[to.index()].len().div_ceil(frame_blocks),
-            |buffers, FrameId { partition, round }| {
-                let theirs = shares[partition.index()].chunks(frame_blocks).nth(round).unwrap_or_default();
+        let rounds_to = Vec::from_iter(parts.iter().map(|part| part.len().div_ceil(frame_blocks)));
+        Leg::new(
+            move |to| rounds_to[to.index()],
+            move |buffers, FrameId { partition, round }| {
+                let theirs = parts[partition.index()].chunks(frame_blocks).nth(round).unwrap_or_default();
                 buffers.frame_of(theirs.len()).copy_from_slice(theirs);
                 Made::sealed(theirs)
             },
-            own.chunks_mut(frame_blocks),
-            |Workspace { buffers, .. }, own, turns| {
+            sum.chunks_mut(frame_blocks),
+            |Workspace { buffers, .. }, sum, turns| {
                 for turn in turns {
-                    let theirs = buffers.frame_of(own.len());
-                    turn.receive(theirs, |theirs| binned::merge(own, theirs))?;
+                    let theirs = buffers.frame_of(sum.len());
+                    turn.receive(theirs, |theirs| binned::merge(sum, theirs))?;
                 }
                 Ok(())
             },
-        )])?;
-        // Merging trusts a block's level, so those that were sent are checked too.
-        shares.iter().chain([&own]).try_for_each(|share| check_sums(share))?;
-        self.deliver(1, |_| own.len(), |_, block| &own[block..=block], shares, |_| ())?;
-        check_sums(blocks)
+        )
     }
 }
 

@@ -4,6 +4,8 @@
 //!    they tell the partitions that sum for them which columns they want.
 //! 2. They tell them the scales, which complete their *requests*.
 //! 3. Those send integer partial sums, packed, and the owners add them up. Hubs' totals go on to their mirrors.
+//!
+//! Between racks, each step may pass through a [relay](crate::relays).
 
 use std::ops::Range;
 use std::sync::Mutex;
@@ -16,7 +18,7 @@ use stratum_kernels::packing::Wanted;
 use stratum_kernels::{checksum, scaled};
 use stratum_model::{Edges, Types};
 
-use crate::all_to_all::{FrameId, Made};
+use crate::all_to_all::{FrameId, Made, Turns};
 use crate::collective::{Replicas, split};
 use crate::formulas::Formulated;
 use crate::legs::Leg;
@@ -25,9 +27,9 @@ use crate::mirrors::Totals;
 use crate::part::Part;
 use crate::pool::Matrix;
 use crate::references::{Dealt, References};
-use crate::routes::{List, Lists, Routes};
+use crate::routes::{Awaited, List, Lists, Routes};
 use crate::seals::{Blocks, Checksum, Checksummed};
-use crate::workers::Workspace;
+use crate::workers::{FrameBuffers, Workspace};
 
 /// The rows in a round of scales, for each of up to eight partitions. They take a byte each, and for fewer it does not
 /// pay to wake a thread or to send a frame.
@@ -125,7 +127,7 @@ impl Exchange<'_> {
     pub fn sum<'o>(
         &self,
         owned: Blocks<'o>,
-        to_mirrors: Leg,
+        to_mirrors: Vec<Leg>,
         scales: &mut Scales,
         told: &mut [f32],
         then: impl Fn(&mut Workspace, usize, Blocks<'o>) -> Result<()> + Sync,
@@ -134,15 +136,23 @@ impl Exchange<'_> {
         let own = &mut scales.owned[..self.part.owned_rows() * scales_a_row];
         let told_words = self.wanted.map_or(0, |_| self.routes().remote.len() * wanted_words);
         let (told, checksums) =
-            (bytemuck::cast_slice_mut(&mut told[..told_words]), <[Checksum; 2]>::default());
+            (bytemuck::cast_slice_mut(&mut told[..told_words]), <[Checksum; 3]>::default());
+        let remote = &mut scales.remote[..self.routes().remote.len() * scales_a_row];
+        let mut columns = self.wanted.map(|wanted| (wanted, self.by_owner(told, wanted_words)));
+        let (mut told_scales, replicas) = (self.by_owner(remote, scales_a_row), self.replicas);
         // The wanted columns are many bytes and no work, and the scales the reverse.
-        let wanted = self.wanted.map(|wanted| self.telling(wanted, wanted_words, told, &checksums[1]));
-        let finding = self.finding_scales(own, &checksums[0]);
-        self.replicas.all_to_all(&Vec::from_iter(wanted.into_iter().chain([finding])))?;
-        let [of_own, of_told] = checksums.map(Checksum::total);
+        let wanted =
+            columns.iter_mut().map(|(own, told)| self.telling(own, wanted_words, told, &checksums[1]));
+        replicas.all_to_all(&Vec::from_iter(wanted.chain(self.finding_scales(own, &checksums[0]))))?;
+        let wanted =
+            columns.iter_mut().flat_map(|(_, told)| self.retelling(wanted_words, told, &checksums[1]));
+        let telling = self.telling(own, scales_a_row, &mut told_scales, &checksums[2]);
+        replicas.all_to_all(&Vec::from_iter([telling].into_iter().chain(wanted)))?;
+        replicas.all_to_all(&self.retelling(scales_a_row, &mut told_scales, &checksums[2]))?;
+        let [of_own, of_wanted, of_told] = checksums.map(Checksum::total);
         let own_scales = Checksummed { values: own, checksum: of_own };
-        let told_wanted = Checksummed { values: told, checksum: of_told };
-        let told_scales = self.tell(own_scales.values, scales_a_row, &mut scales.remote)?;
+        let told_wanted = Checksummed { values: told, checksum: of_wanted };
+        let told_scales = Checksummed { values: remote, checksum: of_told };
         let requests = &Requests {
             scales: [own_scales.values, told_scales.values],
             scales_a_row,
@@ -169,7 +179,10 @@ impl Exchange<'_> {
                 then(workspace, round, out)
             },
         );
-        self.replicas.all_to_all(&[sums.setting_pace(), to_mirrors])?;
+        let sums = self.replicas.towards_owners(sums.setting_pace(true), |workspace, due, turns, room| {
+            self.combine_frames(&mut workspace.buffers, due, (requests, long, &references), turns, room)
+        });
+        self.replicas.all_to_all(&Vec::from_iter(sums.into_iter().chain(to_mirrors)))?;
         told_wanted.verify("the columns that neighbours want")?;
         [own_scales, told_scales]
             .iter()
@@ -181,12 +194,12 @@ impl Exchange<'_> {
     }
 
     /// Each owner learns the coarsest scale that any partition needs for each of its vertices.
-    fn finding_scales<'l>(&'l self, scales: &'l mut [Scale], checksum: &'l Checksum) -> Leg<'l> {
+    fn finding_scales<'l>(&'l self, scales: &'l mut [Scale], checksum: &'l Checksum) -> Vec<Leg<'l>> {
         let (routes, each) = (self.routes(), self.scales_a_row());
         let rows = SCALE_ROUND_ROWS * self.replicas.partitions().len().clamp(2, 8);
         let tiles = if each == 1 { rows.div_ceil(self.part.tile_rows) } else { self.round_tiles };
         let round_rows = tiles * self.part.tile_rows;
-        Leg::new(
+        let direct = Leg::new(
             move |to| self.part.ranks_of(to).len().div_ceil(tiles),
             move |buffers, due| {
                 let lists = self.lists_for(due, tiles);
@@ -200,16 +213,8 @@ impl Exchange<'_> {
                 let rows = round * round_rows..round * round_rows + scales.len() / each;
                 let mut check =
                     self.fit_scales(scales, &routes.local, rows.clone().map(|row| self.local_terms(row)));
-                for turn in turns {
-                    let awaited = routes.awaited(turn.partition, rows.clone());
-                    turn.receive(buffers.frame_of(awaited.len() * each), |theirs| {
-                        for (sum, theirs) in awaited.iter().zip(theirs.chunks_exact(each)) {
-                            let own = scales[(sum.row() - rows.start) * each..].iter_mut().zip(theirs);
-                            check = own
-                                .fold(check, |check, (own, &theirs)| check.wrapping_add(own.raise(theirs)));
-                        }
-                    })?;
-                }
+                let awaited = |from| routes.awaited(from, rows.clone());
+                check = check.wrapping_add(self.raise_scales(buffers, scales, rows.start, awaited, turns)?);
                 if let Some(bits) = self.types.operand.bits() {
                     for (scale, vertex) in scales.iter_mut().zip(&self.part.vertices[rows]) {
                         let degree = self.edges.degree(vertex);
@@ -220,7 +225,38 @@ impl Exchange<'_> {
                 checksum.add(check);
                 Ok(())
             },
-        )
+        );
+        self.replicas.towards_owners(direct, move |Workspace { buffers, .. }, due, turns, room| {
+            let lists = self.lists_for(due, tiles);
+            let scales = &mut bytemuck::cast_slice_mut(room)[..lists.len() * each];
+            let own =
+                self.fit_scales(scales, &routes.remote, lists.clone().map(|list| routes.remote.terms(list)));
+            let awaited = |from| routes.relayed(from, lists.clone());
+            let more = self.raise_scales(buffers, scales, lists.start, awaited, turns)?;
+            Ok(Made::plain(scales, own.wrapping_add(more)))
+        })
+    }
+
+    /// Raises the `scales` of the rows from `first` on to those that others send. Returns what that adds to their checksum.
+    fn raise_scales<'r>(
+        &self,
+        buffers: &mut FrameBuffers,
+        scales: &mut [Scale],
+        first: usize,
+        awaited: impl Fn(Partition) -> &'r [Awaited],
+        turns: Turns,
+    ) -> Result<u32> {
+        let (each, mut check) = (self.scales_a_row(), 0u32);
+        for turn in turns {
+            let awaited = awaited(turn.partition);
+            turn.receive(buffers.frame_of(awaited.len() * each), |theirs| {
+                for (sum, theirs) in awaited.iter().zip(theirs.chunks_exact(each)) {
+                    let own = scales[(sum.row() - first) * each..].iter_mut().zip(theirs);
+                    check = own.fold(check, |check, (own, &theirs)| check.wrapping_add(own.raise(theirs)));
+                }
+            })?;
+        }
+        Ok(check)
     }
 
     /// Each owner tells `width` numbers of each vertex's to the partitions that sum for the vertex.
@@ -231,28 +267,53 @@ impl Exchange<'_> {
         room: &'t mut [T],
     ) -> Result<Checksummed<'t, T>> {
         let (told, checksum) = (&mut room[..self.routes().remote.len() * width], Checksum::default());
-        self.replicas.all_to_all(&[self.telling(owned, width, told, &checksum)])?;
+        let by_owner = &mut self.by_owner(told, width);
+        self.replicas.all_to_all(&[self.telling(owned, width, by_owner, &checksum)])?;
+        self.replicas.all_to_all(&self.retelling(width, by_owner, &checksum))?;
         Ok(Checksummed { values: told, checksum: checksum.total() })
     }
 
-    /// The leg that does that. It fills `told`, and adds to `checksum`.
+    /// Cuts up what has `width` numbers for each remote list.
+    fn by_owner<'t, T>(&self, told: &'t mut [T], width: usize) -> Vec<&'t mut [T]> {
+        split(told, self.replicas.partitions().map(|owner| self.lists_of(owner).len() * width))
+    }
+
+    fn lists_of(&self, owner: Partition) -> Range<usize> {
+        self.routes().lists_for(self.part.ranks_of(owner))
+    }
+
+    /// The leg in which the owners tell. It fills `told`, and adds to `checksum`.
     fn telling<'l, T: Pod + Send + Sync>(
         &'l self,
         owned: &'l [T],
         width: usize,
-        told: &'l mut [T],
+        told: &'l mut [&mut [T]],
         checksum: &'l Checksum,
     ) -> Leg<'l> {
         let (routes, partitions, rows) = (self.routes(), self.replicas.partitions(), self.part.owned_rows());
-        let awaited: Vec<_> = partitions.clone().map(|from| routes.awaited(from, 0..rows)).collect();
-        let lists = partitions.map(|owner| routes.lists_for(self.part.ranks_of(owner)).len());
+        let awaited: Vec<_> = partitions.map(|from| routes.awaited(from, 0..rows)).collect();
         self.replicas.delivery(
             width,
             |to| routes.awaited(to, 0..rows).len(),
             move |to, index| &owned[awaited[to.index()][index].row() * width..][..width],
-            split(told, lists.map(|lists| lists * width)),
+            self.replicas.first_hand(told),
             |rows| checksum.add(checksum::bytes(rows)),
         )
+    }
+
+    /// The legs in which relays pass that on.
+    fn retelling<'l, T: Pod + Send + Sync>(
+        &'l self,
+        width: usize,
+        told: &'l mut [&mut [T]],
+        checksum: &'l Checksum,
+    ) -> Vec<Leg<'l>> {
+        let rows_for = |owner, mate| {
+            let lists = self.lists_of(owner);
+            let sums = self.routes().relayed(mate, lists.clone());
+            (sums.len(), move |at: usize| sums[at].row() - lists.start)
+        };
+        self.replicas.passing_on(width, told, rows_for, |rows| checksum.add(checksum::bytes(rows)))
     }
 
     #[inline]

@@ -74,39 +74,9 @@ impl Peers<'_> {
         self.owners[self.part.dataset.meta().tile_of(vertex).index()]
     }
 
-    /// Gives each other partition one value, and returns theirs. This one's own place is zero.
-    pub fn swap<T: Pod + Send + Sync>(self, values: &[T]) -> Result<Vec<T>> {
-        let mut theirs = vec![T::zeroed(); values.len()];
-        let others = self.replicas.partitions().map(|it| usize::from(it != self.part.me));
-        let room = theirs.chunks_mut(1).zip(others).map(|(place, count)| &mut place[..count]).collect();
-        self.replicas.deliver(1, |_| 1, |to, _| &values[to.index()..=to.index()], room, |_| ())?;
-
-        Ok(theirs)
-    }
-
     /// Gives each other partition a list, and returns theirs.
     pub fn swap_lists<T: Pod + Send + Sync>(self, lists: &[&[T]]) -> Result<Vec<Vec<T>>> {
-        Ok(self.swap_lists_and_checksum(lists)?.0)
-    }
-
-    /// The same, with the checksum that theirs were sent with.
-    fn swap_lists_and_checksum<T: Pod + Send + Sync>(self, lists: &[&[T]]) -> Result<(Vec<Vec<T>>, u32)> {
-        let notes = Vec::from_iter(lists.iter().map(|list| [list.len() as u32, checksum::words(list)]));
-        let notes = self.swap(&notes)?;
-        let mut theirs = Vec::from_iter(notes.iter().map(|&[len, _]| vec![T::zeroed(); len as usize]));
-        let room = theirs.iter_mut().map(Vec::as_mut_slice).collect();
-        self.replicas.deliver(
-            1,
-            |to| lists[to.index()].len(),
-            |to, at| &lists[to.index()][at..=at],
-            room,
-            |_| (),
-        )?;
-        ensure_intact(
-            theirs.iter().zip(&notes).all(|(list, &[_, sum])| checksum::words(list) == sum),
-            "another partition's list",
-        )?;
-        Ok((theirs, notes.iter().fold(0, |total, &[_, sum]| total.wrapping_add(sum))))
+        Ok(self.replicas.swap_lists(lists)?.0)
     }
 
     /// Sends each other partition its `rows` of a matrix, and fills `room` with the `counts` rows that each sends.
@@ -181,7 +151,11 @@ impl Fetcher {
             self.round(peers, &marks.keys, matrices, |fetched| work(run.clone(), fetched))?;
             marks.truncate(0);
             let left = u32::from(run.end < tasks);
-            if peers.swap(&vec![left; replicas.partitions().len()])?.iter().all(|&theirs| theirs == 0)
+            if peers
+                .replicas
+                .swap(&vec![left; replicas.partitions().len()])?
+                .iter()
+                .all(|&theirs| theirs == 0)
                 && left == 0
             {
                 return Ok(());
@@ -201,7 +175,7 @@ impl Fetcher {
             Vec::from_iter(peers.replicas.partitions().map(|it| first(Partition(it.0 + 1)) - first(it)));
         let mut ids = Vec::from_iter(keys.iter().map(|key| key.1));
         let lists = Vec::from_iter(split(&mut ids, counts.iter().copied()).into_iter().map(|ids| &*ids));
-        let (mut asked, mut asked_checksum) = peers.swap_lists_and_checksum(&lists)?;
+        let (mut asked, mut asked_checksum) = peers.replicas.swap_lists(&lists)?;
         for id in asked.iter_mut().flatten() {
             progress::note();
             let vertex = *id;

@@ -65,6 +65,8 @@ pub(crate) fn cell_on(
         stash: vec![stash; model.layers()],
         delta_coding: false,
         uncoded_eighths: 0,
+        racks: Default::default(),
+        crossing: Vec::new(),
         cells: vec![stratum_plan::Cell { machine: 0, threads: 1 }],
         unsaved_epochs: stratum_plan::MOST_UNSAVED_EPOCHS,
     };
@@ -100,7 +102,13 @@ fn run_flipping(
     victim: usize,
     bits: impl Fn(u32) -> u32,
 ) -> Result<()> {
-    let mesh = &Mesh { me: Partition(0), replicas: vec![None], previous: None, next: None };
+    let mesh = &Mesh {
+        me: Partition(0),
+        racks: Default::default(),
+        replicas: vec![None],
+        previous: None,
+        next: None,
+    };
     let (replicas, mut stash) = (Replicas { mesh, workers: &cell.workers, generation }, Vec::new());
     let mut numbers = 0..;
     for whole in [&cell.program.forward, &cell.program.backward] {

@@ -30,9 +30,11 @@ mod part;
 mod partial_sums;
 mod pass;
 mod pool;
+mod rack_mirrors;
 #[cfg(test)]
 mod random_flows;
 mod references;
+mod relays;
 mod routes;
 mod seals;
 mod serve;

@@ -3,15 +3,15 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use stratum_base::progress;
+use stratum_base::{Partition, progress};
 use stratum_kernels::{checksum, maximum, scaled};
 
-use crate::all_to_all::Made;
+use crate::all_to_all::{Made, Turns};
 use crate::exchange::Exchange;
 use crate::legs::Leg;
 use crate::mirrors::Totals;
 use crate::pool::Matrix;
-use crate::routes::Lists;
+use crate::routes::{Awaited, Lists};
 use crate::seals::ensure_intact;
 use crate::workers::{FrameBuffers, Workspace};
 
@@ -59,24 +59,9 @@ impl Exchange<'_> {
                 out.unseal()?;
                 let rows = round * round_rows..round * round_rows + out.rows.len() / self.width;
                 let keys: &mut [u64] = bytemuck::cast_slice_mut(&mut wide[..rows.len() * columns]);
-                let mut check = 0i64;
-                for (keys, row) in keys.chunks_exact_mut(columns).zip(rows.clone()) {
-                    check = check.wrapping_add(self.fill_twice(keys, |keys| {
-                        find(keys, &routes.local, self.local_terms(row));
-                        checksum::wide(bytemuck::cast_slice(keys))
-                    }));
-                }
-                for turn in turns {
-                    let awaited = routes.awaited(turn.partition, rows.clone());
-                    let theirs: &mut [u64] =
-                        bytemuck::cast_slice_mut(&mut frame[..awaited.len() * self.width]);
-                    turn.receive(theirs, |theirs| {
-                        for (partial, theirs) in awaited.iter().zip(theirs.chunks_exact(columns)) {
-                            let keys = &mut keys[(partial.row() - rows.start) * columns..];
-                            check = check.wrapping_add(maximum::merge(keys, theirs));
-                        }
-                    })?;
-                }
+                let own = |keys: &mut [u64], row| find(keys, &routes.local, self.local_terms(row));
+                let awaited = |from| routes.awaited(from, rows.clone());
+                let check = self.merge_maxima(keys, rows.start, own, awaited, frame, turns)?;
                 out.fill_and_seal(self.width, |at, row| {
                     maximum::finish(row, &keys[at * columns..][..columns])
                 });
@@ -85,6 +70,48 @@ impl Exchange<'_> {
                 Ok(())
             },
         );
-        self.replicas.all_to_all(&[maxima, totals.to_mirrors(mirrors, |_, _, _| Ok(()))])
+        let maxima = self.replicas.towards_owners(maxima, |workspace, due, turns, room| {
+            let (lists, remote) = (self.lists_for(due, self.round_tiles), &routes.remote);
+            let keys = bytemuck::cast_slice_mut(&mut room[..lists.len() * self.width]);
+            let own = |keys: &mut [u64], list| find(keys, remote, remote.terms(list));
+            let awaited = |from| routes.relayed(from, lists.clone());
+            let check =
+                self.merge_maxima(keys, lists.start, own, awaited, &mut workspace.buffers.frame, turns)?;
+            let made = Made::plain(keys, checksum::bytes(keys));
+            ensure_intact(checksum::wide(bytemuck::cast_slice(keys)) == check, "a partial maximum")?;
+            Ok(made)
+        });
+        let to_mirrors = totals.to_mirrors(mirrors, |_, _, _| Ok(()));
+        self.replicas.all_to_all(&Vec::from_iter(maxima.into_iter().chain(to_mirrors)))
+    }
+
+    /// Sets the `keys` of the rows from `first` on to the greatest of their `own` and the others'. Returns their checksum.
+    fn merge_maxima<'r>(
+        &self,
+        keys: &mut [u64],
+        first: usize,
+        own: impl Fn(&mut [u64], usize),
+        awaited: impl Fn(Partition) -> &'r [Awaited],
+        frame: &mut [u32],
+        turns: Turns,
+    ) -> Result<i64> {
+        let (columns, mut check) = (self.width / 2, 0i64);
+        for (keys, row) in keys.chunks_exact_mut(columns).zip(first..) {
+            check = check.wrapping_add(self.fill_twice(keys, |keys| {
+                own(keys, row);
+                checksum::wide(bytemuck::cast_slice(keys))
+            }));
+        }
+        for turn in turns {
+            let awaited = awaited(turn.partition);
+            let theirs: &mut [u64] = bytemuck::cast_slice_mut(&mut frame[..awaited.len() * self.width]);
+            turn.receive(theirs, |theirs| {
+                for (partial, theirs) in awaited.iter().zip(theirs.chunks_exact(columns)) {
+                    check = check
+                        .wrapping_add(maximum::merge(&mut keys[(partial.row() - first) * columns..], theirs));
+                }
+            })?;
+        }
+        Ok(check)
     }
 }

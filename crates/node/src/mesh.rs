@@ -14,7 +14,7 @@ use std::time::Instant;
 use anyhow::Result;
 use stratum_base::timeouts::POLL;
 use stratum_base::{NodeId, Partition, Stage};
-use stratum_plan::{LINK_BYTES, STACK_BYTES, TLS_LINK_BYTES};
+use stratum_plan::{LINK_BYTES, Racks, STACK_BYTES, TLS_LINK_BYTES};
 use stratum_wire::{
     Channel, FRAME_OVERHEAD_BYTES, Incoming, Listener, Outgoing, is_this_host, keep_connected,
 };
@@ -110,6 +110,7 @@ impl Peer {
 /// All of a node's links.
 pub(crate) struct Mesh {
     pub me: Partition,
+    pub racks: Racks,
     /// By partition. There is none for this node's own.
     pub replicas: Vec<Option<Peer>>,
     pub previous: Option<Peer>,
@@ -147,6 +148,7 @@ impl Mesh {
             |stage: Option<u32>| peer(plan.node(partition, Stage(stage.filter(|&s| s < plan.stages())?)));
         let mesh = Self {
             me: partition,
+            racks: plan.racks.clone(),
             replicas: (0..plan.partitions()).map(|other| peer(plan.node(Partition(other), stage))).collect(),
             previous: beside(stage.0.checked_sub(1)),
             next: beside(Some(stage.0 + 1)),

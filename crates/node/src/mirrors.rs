@@ -1,20 +1,21 @@
 //! The end of an exchange: owners send their hubs' finished rows to the partitions that mirror them.
 //!
-//! Those follow the partial sums on each link, while the owner's last rounds are still under way.
+//! Those follow the partial sums on each link, while the owner's last rounds are still under way. A rack that
+//! [relays](crate::relays) is sent each total once.
 
 use std::ops::Range;
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use anyhow::Result;
 use stratum_base::{Partition, lock};
 use stratum_kernels::checksum;
-use stratum_kernels::packing::Unpacker;
 
-use crate::all_to_all::{FrameId, Made};
+use crate::all_to_all::{FrameId, Made, Turn};
 use crate::collective::{Replicas, split};
 use crate::exchange::Exchange;
 use crate::legs::{Leg, MOST_ROUNDS};
-use crate::part::Part;
+use crate::rack_mirrors::Lane;
+use crate::relays::Relayed;
 use crate::seals::{Blocks, ensure_intact, seal_of};
 use crate::workers::Workspace;
 
@@ -28,18 +29,77 @@ struct Arriving<'m> {
     checksum: u32,
 }
 
-impl Arriving<'_> {
-    /// Reads some of its rows from a frame, and returns their checksum.
-    fn fill(&mut self, rows: Range<usize>, width: usize, frame: &mut Unpacker) -> Result<u32> {
-        self.block.unseal()?;
-        self.rows_lacking -= rows.len();
-        let each = self.block.rows[rows.start * width..rows.end * width].chunks_exact_mut(width).rev();
-        let found = each.fold(0, |found: u32, row| {
-            frame.take_floats(row);
-            found.wrapping_add(checksum::words(row))
-        });
-        self.checksum = self.checksum.wrapping_add(found);
-        Ok(found)
+/// All the blocks of mirrors. As each is complete, `then` gets it with its number.
+struct Arrivals<'m, F> {
+    blocks: Vec<Mutex<Option<Arriving<'m>>>>,
+    tile_rows: usize,
+    width: usize,
+    then: F,
+}
+
+impl<'m, F: Fn(&mut Workspace, usize, Blocks<'m>) -> Result<()>> Arrivals<'m, F> {
+    /// Has `read` fill some rows, from the last to the first, which must then have this `checksum`. Returns the blocks
+    /// that they complete.
+    fn fill(
+        &self,
+        rows: Range<usize>,
+        checksum: i64,
+        mut read: impl FnMut(&mut [f32]),
+    ) -> Result<Vec<(usize, Arriving<'m>)>> {
+        let (&Self { tile_rows, width, .. }, mut complete, mut found) = (self, Vec::new(), 0u32);
+        for index in (rows.start / tile_rows..rows.end.div_ceil(tile_rows)).rev().filter(|_| !rows.is_empty())
+        {
+            let (first, mut slot) = (index * tile_rows, lock(&self.blocks[index]));
+            let within = rows.start.saturating_sub(first)..(rows.end - first).min(tile_rows);
+            let arriving = slot.as_mut().expect("it lacks these rows");
+            arriving.block.unseal()?;
+            arriving.rows_lacking -= within.len();
+            for row in
+                arriving.block.rows[within.start * width..within.end * width].chunks_exact_mut(width).rev()
+            {
+                read(row);
+                let more = checksum::words(row);
+                (arriving.checksum, found) = (arriving.checksum.wrapping_add(more), found.wrapping_add(more));
+            }
+            complete.extend(slot.take_if(|it| it.rows_lacking == 0).map(|it| (index, it)));
+        }
+        ensure_intact(i64::from(found) == checksum, "a hub's sum").map(|()| complete)
+    }
+
+    fn finish(&self, workspace: &mut Workspace, complete: Vec<(usize, Arriving<'m>)>) -> Result<()> {
+        complete.into_iter().try_for_each(|(index, Arriving { block, checksum, .. })| {
+            block.seals[0] = seal_of(checksum);
+            (self.then)(workspace, index, block)
+        })
+    }
+
+    /// Takes a turn whose frame has just these rows.
+    fn receive(&self, workspace: &mut Workspace, turn: Turn, rows: Range<usize>) -> Result<()> {
+        let Some((mut frame, checksum)) = turn.receive_packed(&mut workspace.buffers.frame, rows.len())?
+        else {
+            return Ok(());
+        };
+        let complete = self.fill(rows, checksum, |row| frame.take_floats(row))?;
+        self.finish(workspace, complete)
+    }
+}
+
+/// A frame's totals as a relay holds them: from the last to the first, and each with its checksum after it.
+#[derive(Clone, Copy)]
+struct Unpacked<'a> {
+    words: &'a [f32],
+    width: usize,
+    frame_rows: usize,
+}
+
+impl<'a> Unpacked<'a> {
+    fn row(self, place: u32) -> (&'a [f32], u32) {
+        let words = &self.words[place as usize % self.frame_rows * (self.width + 1)..];
+        (&words[..self.width], words[self.width].to_bits())
+    }
+
+    fn checksum(self, places: impl Iterator<Item = u32>) -> i64 {
+        places.map(|place| self.row(place).1).fold(0, u32::wrapping_add).into()
     }
 }
 
@@ -114,33 +174,63 @@ impl<'a> Totals<'a> {
         &self.finished[round].get().expect("its frame was ready")[at * self.width..][..self.width]
     }
 
-    /// The leg that sends them, and fills and seals `mirrors` with other partitions'. As each block is complete,
+    fn frame_rows(&self) -> usize {
+        self.exchange.round_tiles.div_ceil(SMALLER_ROUNDS) * self.exchange.part.tile_rows
+    }
+
+    /// The part of a list that is in one frame. Frames are counted from the last, whose round is the same on every link.
+    fn piece(&self, Range { start, end }: Range<usize>, rounds_left: usize) -> Range<usize> {
+        let back = |rounds: usize| start.max(end.saturating_sub(rounds * self.frame_rows()));
+        back(rounds_left)..back(rounds_left - 1)
+    }
+
+    /// Which of some `places` in a rack's list are in one frame.
+    fn placed(&self, places: &[u32], rounds_left: usize) -> Range<usize> {
+        let back =
+            |rounds: usize| places.partition_point(|&place| place as usize >= rounds * self.frame_rows());
+        back(rounds_left)..back(rounds_left - 1)
+    }
+
+    /// The mirrors here whose totals are in one frame from an outsider to its relay.
+    fn mirrors_in(&self, owner: Partition, rounds_left: usize) -> Range<usize> {
+        let part = self.exchange.part;
+        let (first, within) = (part.mirrors_of(owner).start, self.placed(part.places_of(owner), rounds_left));
+        first + within.start..first + within.end
+    }
+
+    /// Where this relay holds a lane's frame, if the lane has one in that round. They follow those of the partial sums.
+    fn relayed(&self, lane: usize, rounds_left: usize) -> Option<Relayed<'a>> {
+        let Lane { owner, rows, .. } = self.exchange.part.rack_mirrors.lanes[lane];
+        let number = rows.div_ceil(self.frame_rows()).checked_sub(rounds_left)?;
+        Some(self.exchange.replicas.workers.relayed.frame(lane, self.exchange.rounds_to(owner) + number))
+    }
+
+    fn unpacked<'w>(&self, words: &'w [f32]) -> Unpacked<'w> {
+        Unpacked { words, width: self.width, frame_rows: self.frame_rows() }
+    }
+
+    /// The legs that send them, and fill and seal `mirrors` with other partitions'. As each block is complete,
     /// `then` gets it with its number among the mirrors' blocks.
-    pub fn to_mirrors<'l, 'm: 'l>(
-        &'l self,
-        mirrors: Blocks<'m>,
-        then: impl Fn(&mut Workspace, usize, Blocks<'m>) -> Result<()> + Sync + 'l,
-    ) -> Leg<'l> {
-        let (Part { mirrored, first_mirrors, tile_rows, .. }, width) = (self.exchange.part, self.width);
-        let frame_rows = self.exchange.round_tiles.div_ceil(SMALLER_ROUNDS) * tile_rows;
-        let arriving = Vec::from_iter(mirrors.runs(1).map(|block| {
+    pub fn to_mirrors<'l, 'm: 'l, F>(&'l self, mirrors: Blocks<'m>, then: F) -> Vec<Leg<'l>>
+    where
+        F: Fn(&mut Workspace, usize, Blocks<'m>) -> Result<()> + Send + Sync + 'l,
+    {
+        let (&Exchange { part, replicas, .. }, width) = (self.exchange, self.width);
+        let blocks = Vec::from_iter(mirrors.runs(1).map(|block| {
             Mutex::new(Some(Arriving { rows_lacking: block.rows.len() / width, block, checksum: 0 }))
         }));
-        // Frames are counted from the last, whose round is the same on every link.
-        let piece = move |Range { start, end }: Range<usize>, rounds_left: usize| {
-            let back = |rounds: usize| start.max(end.saturating_sub(rounds * frame_rows));
-            back(rounds_left)..back(rounds_left - 1)
-        };
+        let arrivals = Arc::new(Arrivals { blocks, tile_rows: part.tile_rows, width, then });
+        let mut legs = Vec::from_iter(replicas.lanes().map(|lane| self.to_mates(lane, arrivals.clone())));
         let hubs_of = move |FrameId { partition, round }| {
-            let hubs = &mirrored[partition.index()];
-            &hubs[piece(0..hubs.len(), MOST_ROUNDS - round)]
+            let hubs = part.totals_for(partition);
+            &hubs[self.piece(0..hubs.len(), MOST_ROUNDS - round)]
         };
-        let rows_of = move |from: Partition, rounds_left| {
-            piece(first_mirrors[from.index()]..first_mirrors[from.index() + 1], rounds_left)
-        };
-        let most_rows = first_mirrors.windows(2).map(|ends| ends[1] - ends[0]).max().unwrap_or(0);
-        let leg = Leg::new(
-            move |to| mirrored[to.index()].len().div_ceil(frame_rows),
+        let lanes = &part.rack_mirrors.lanes;
+        let owners = replicas.partitions().filter(|&owner| replicas.deals_with(owner));
+        let lengths =
+            owners.map(|owner| part.mirrors_of(owner).len()).chain(lanes.iter().map(|lane| lane.rows));
+        let from_owners = Leg::new(
+            move |to| part.totals_for(to).len().div_ceil(self.frame_rows()),
             move |buffers, due| {
                 let (mut packer, mut check) = (self.exchange.packer(&mut buffers.frame, due.partition), 0u32);
                 for row in hubs_of(due).iter().map(|&hub| self.row(hub)) {
@@ -149,37 +239,107 @@ impl<'a> Totals<'a> {
                 }
                 Made::sealed(packer.finish(check.into()))
             },
-            (1..=most_rows.div_ceil(frame_rows)).rev(),
+            (1..=lengths.max().unwrap_or(0).div_ceil(self.frame_rows())).rev(),
             move |workspace, rounds_left, turns| {
                 for turn in turns {
-                    let (rows, mut complete, mut found) =
-                        (rows_of(turn.partition, rounds_left), Vec::new(), 0u32);
-                    let Some((mut frame, theirs)) =
-                        turn.receive_packed(&mut workspace.buffers.frame, rows.len())?
-                    else {
-                        continue;
-                    };
-                    for index in (rows.start / tile_rows..rows.end.div_ceil(*tile_rows)).rev() {
-                        let (first, mut slot) = (index * tile_rows, lock(&arriving[index]));
-                        let within = rows.start.saturating_sub(first)..(rows.end - first).min(*tile_rows);
-                        let block = slot.as_mut().expect("it lacks these rows");
-                        found = found.wrapping_add(block.fill(within, width, &mut frame)?);
-                        complete.extend(slot.take_if(|it| it.rows_lacking == 0).map(|it| (index, it)));
-                    }
-                    ensure_intact(i64::from(found) == theirs, "a hub's sum")?;
-                    for (index, Arriving { block, checksum, .. }) in complete {
-                        block.seals[0] = seal_of(checksum);
-                        then(workspace, index, block)?;
+                    let rows = self.piece(part.mirrors_of(turn.partition), rounds_left);
+                    match lanes.iter().position(|lane| lane.owner == turn.partition) {
+                        None => arrivals.receive(workspace, turn, rows)?,
+                        Some(lane) => self.hold(&arrivals, workspace, turn, lane, rounds_left)?,
                     }
                 }
                 Ok(())
             },
-        );
-        leg.following(move |due| {
+        )
+        .following(move |due| {
             let (hubs, round_of) = (hubs_of(due), |hub: u32| hub as usize / self.round_rows);
             self.finished[round_of(hubs[0])..=round_of(hubs[hubs.len() - 1])]
                 .iter()
                 .all(|it| it.get().is_some())
         })
+        .only_from(move |owner| replicas.deals_with(owner))
+        .receiving_once(move |round| {
+            (0..lanes.len()).filter_map(|lane| self.relayed(lane, MOST_ROUNDS - round)).all(Relayed::has_room)
+        });
+        legs.push(from_owners);
+        legs
+    }
+
+    /// Takes a turn whose frame is for the whole rack. It is held for the mates, and the mirrors here get their part.
+    fn hold<'m>(
+        &self,
+        arrivals: &Arrivals<'m, impl Fn(&mut Workspace, usize, Blocks<'m>) -> Result<()>>,
+        workspace: &mut Workspace,
+        turn: Turn,
+        lane: usize,
+        rounds_left: usize,
+    ) -> Result<()> {
+        let (part, width, mut complete) = (self.exchange.part, self.width, Vec::new());
+        let Lane { owner, rows, ref places } = part.rack_mirrors.lanes[lane];
+        let rows = self.piece(0..rows, rounds_left).len();
+        let Some((mut frame, theirs)) = turn.receive_packed(&mut workspace.buffers.frame, rows)? else {
+            return Ok(());
+        };
+        let readers = places.iter().filter(|places| !self.placed(places, rounds_left).is_empty()).count();
+        self.relayed(lane, rounds_left).expect("it has rows").write(readers, |room| {
+            let words: &mut [f32] = bytemuck::cast_slice_mut(&mut room[..rows * (width + 1)]);
+            for (checksum, row) in words.chunks_exact_mut(width + 1).filter_map(<[f32]>::split_last_mut) {
+                frame.take_floats(row);
+                *checksum = f32::from_bits(checksum::words(row));
+            }
+            let (held, own) = (self.unpacked(words), part.places_of(owner));
+            ensure_intact(held.checksum(0..rows as u32) == theirs, "a hub's sum")?;
+            let mut own = own[self.placed(own, rounds_left)].iter().copied();
+            complete =
+                arrivals.fill(self.mirrors_in(owner, rounds_left), held.checksum(own.clone()), |row| {
+                    row.copy_from_slice(held.row(own.next_back().expect("each mirror has a place")).0)
+                })?;
+            Ok(Made::sealed(words))
+        })?;
+        arrivals.finish(workspace, complete)
+    }
+
+    /// The leg in which relays pass on the totals of the outsiders in one of their lanes.
+    fn to_mates<'l, 'm: 'l, F>(&'l self, lane: usize, arrivals: Arc<Arrivals<'m, F>>) -> Leg<'l>
+    where
+        F: Fn(&mut Workspace, usize, Blocks<'m>) -> Result<()> + Send + Sync + 'l,
+    {
+        let &Exchange { part, replicas, .. } = self.exchange;
+        let rounds =
+            move |places: &[u32]| places.first().map_or(0, |&it| it as usize / self.frame_rows() + 1);
+        let places_of = move |mate: Partition| {
+            let at = mate.0.wrapping_sub(replicas.mesh.racks.mates(part.me).start) as usize;
+            part.rack_mirrors.lanes.get(lane).and_then(|it| it.places.get(at)).map_or(&[][..], Vec::as_slice)
+        };
+        let held_for = move |FrameId { partition, round }| {
+            let (all, rounds_left) = (places_of(partition), MOST_ROUNDS - round);
+            let places = Some(&all[self.placed(all, rounds_left)]).filter(|it| !it.is_empty());
+            places.zip(self.relayed(lane, rounds_left))
+        };
+        let owner_at = move |relay| replicas.in_lane(relay, lane).filter(|_| relay != part.me);
+        let owners = replicas.partitions().filter_map(owner_at);
+        Leg::new(
+            move |to| rounds(places_of(to)),
+            move |buffers, due| {
+                let Some((places, frame)) = held_for(due) else { return Made::default() };
+                frame.read(|bytes, _| {
+                    let held = self.unpacked(bytemuck::cast_slice(bytes));
+                    let mut packer = self.exchange.packer(&mut buffers.frame, due.partition);
+                    places.iter().for_each(|&place| packer.put_floats(held.row(place).0));
+                    Made::sealed(packer.finish(held.checksum(places.iter().copied())))
+                })
+            },
+            (1..=owners.map(|owner| rounds(part.places_of(owner))).max().unwrap_or(0)).rev(),
+            move |workspace, rounds_left, turns| {
+                for turn in turns {
+                    let rows = self.mirrors_in(owner_at(turn.partition).expect("it sends"), rounds_left);
+                    arrivals.receive(workspace, turn, rows)?;
+                }
+                Ok(())
+            },
+        )
+        .following(move |due| held_for(due).is_none_or(|(_, frame)| frame.is_there()))
+        .lagging(1)
+        .only_from(move |relay| owner_at(relay).is_some())
     }
 }

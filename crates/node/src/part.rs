@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::collective::Replicas;
 use crate::delegation::Delegation;
+use crate::rack_mirrors::RackMirrors;
 use crate::routes::Routes;
 use crate::sites::Sites;
 
@@ -35,6 +36,7 @@ pub(crate) struct Part {
     pub mirrored: Vec<Vec<u32>>,
     /// The rows here that any partition mirrors, in order.
     pub mirrored_rows: Vec<u32>,
+    pub rack_mirrors: RackMirrors,
     /// By local row.
     pub vertices: Vec<Vertex>,
     /// The mirrors' rows of the dataset, if the stage reads them. On disk they lie far apart.
@@ -60,6 +62,7 @@ impl Part {
             first_mirrors: Vec::new(),
             mirrored: vec![Vec::new(); sites.partitions()],
             mirrored_rows: Vec::new(),
+            rack_mirrors: RackMirrors::default(),
             vertices: Vec::new(),
             mirror_features: Vec::new(),
             mirror_labels: Vec::new(),
@@ -104,13 +107,39 @@ impl Part {
                     let owner = plan.owners[meta.tile_of(id).index()];
                     self.owned_row(id).map_or_else(|| self.mirror_row(owner, id), |row| row as u32)
                 });
-                // The next checksum would hide a bit that flipped while the edges were awaited.
-                self.verify()?;
-                progress::bounded(|| self.routes[way].adopt(meta, &adopted))?;
-                self.checksum = self.measure();
+                self.change(|part| {
+                    progress::bounded(|| part.routes[way].adopt(part.dataset.meta(), &adopted))
+                })?;
             }
         }
         Ok(())
+    }
+
+    /// Agrees with the rack's other partitions on what passes through their relays.
+    pub fn meet_relays(&mut self, replicas: Replicas, plan: &Plan) -> Result<()> {
+        for way in 0..self.routes.len() {
+            let told = self.routes[way].tell_relays(self, replicas)?;
+            if self.routes[way].lacks_relayed() {
+                self.change(|part| progress::bounded(|| part.routes[way].relay(&told)))?;
+            }
+        }
+        let agreed =
+            RackMirrors::agree(self, replicas, |id| plan.owners[self.dataset.meta().tile_of(id).index()])?;
+        self.change(|part| {
+            part.rack_mirrors = agreed;
+            Ok(())
+        })
+    }
+
+    /// Verifies it first, since the next checksum would hide a bit that has flipped.
+    fn change(&mut self, change: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        self.verify()?;
+        change(self).map(|()| self.checksum = self.measure())
+    }
+
+    /// Where the mirrors of one partition's vertices are in `mirrors`.
+    pub fn mirrors_of(&self, owner: Partition) -> Range<usize> {
+        self.first_mirrors[owner.index()]..self.first_mirrors[owner.index() + 1]
     }
 
     /// Fills `into`, which is empty or has a row for each mirror.
@@ -138,7 +167,7 @@ impl Part {
         };
         self.vertices.iter().flat_map(records).fold(0u32, u32::wrapping_add).hash(&mut hasher);
         (&self.tiles, &self.first_ranks, &self.mirrors, &self.first_mirrors).hash(&mut hasher);
-        (&self.mirrored, &self.mirrored_rows).hash(&mut hasher);
+        (&self.mirrored, &self.mirrored_rows, &self.rack_mirrors).hash(&mut hasher);
         for rows in [&self.mirror_features, &self.mirror_labels] {
             hasher.update(bytemuck::cast_slice(rows));
         }
@@ -200,7 +229,7 @@ impl Part {
     }
 
     fn mirror_row(&self, owner: Partition, vertex: u32) -> u32 {
-        let (first, end) = (self.first_mirrors[owner.index()], self.first_mirrors[owner.index() + 1]);
+        let Range { start: first, end } = self.mirrors_of(owner);
         (self.first_mirror_row() + first + self.mirrors[first..end].partition_point(|&hub| hub < vertex))
             as u32
     }

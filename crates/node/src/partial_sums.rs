@@ -21,6 +21,12 @@ use crate::workers::{FrameBuffers, Workspace};
 /// How many sums ahead the total that one goes to is asked for.
 const ROWS_AHEAD: usize = 3;
 
+/// A rack's partial sum, as it builds up.
+enum Sum<'a> {
+    Narrow(&'a mut [i32]),
+    Wide(&'a mut [i64]),
+}
+
 impl Exchange<'_> {
     pub fn make_frame(
         &self,
@@ -49,6 +55,63 @@ impl Exchange<'_> {
             }
         }
         Made::sealed(packer.finish(check))
+    }
+
+    /// Makes a whole rack's frame in `room`, from the terms here and the mates' frames. Its checksum is the sum of
+    /// theirs, so the owner finds any bit that flips here.
+    pub fn combine_frames(
+        &self,
+        FrameBuffers { frame, narrow: spare, wide }: &mut FrameBuffers,
+        due: FrameId,
+        (requests, long, references): (&Requests, &[LongSum], &Dealt),
+        turns: Turns,
+        room: &mut [u32],
+    ) -> Result<Made> {
+        let (routes, width, lists) = (self.routes(), self.width, self.lists_for(due, self.round_tiles));
+        let (mut free, mut check) = (&mut wide[..], 0i64);
+        let request = |list| requests.of(List::Remote(list));
+        let mut sums = Vec::from_iter(lists.clone().map(|list| {
+            let mut take = |words| free.split_off_mut(..words).expect("a round has room for wide sums");
+            if routes.is_wide(list) {
+                let sum = take(width);
+                let own = self.wide_sum(sum, &mut spare[..width], List::Remote(list), request(list), long);
+                check = check.wrapping_add(own);
+                return Sum::Wide(sum);
+            }
+            let sum = &mut bytemuck::cast_slice_mut(take(width.div_ceil(2)))[..width];
+            match routes.remote.terms(list) {
+                terms if terms.is_empty() => sum.fill(0),
+                terms => {
+                    check = check.wrapping_add(self.narrow_sum(sum, &routes.remote, terms, request(list)))
+                }
+            }
+            Sum::Narrow(sum)
+        }));
+        for turn in turns {
+            let awaited = routes.relayed(turn.partition, lists.clone());
+            let Some((mut frame, theirs)) = turn.receive_packed(frame, awaited.len())? else { continue };
+            for part in awaited.iter().rev() {
+                let wanted = request(part.row()).wanted;
+                match &mut sums[part.row() - lists.start] {
+                    Sum::Wide(sum) => frame.add_to_wide(sum, part.is_wide(), wanted, None),
+                    Sum::Narrow(sum) => frame.add_to(sum, wanted, None),
+                }
+            }
+            ensure_intact(frame.is_empty(), "a frame of partial sums")?;
+            check = check.wrapping_add(theirs);
+        }
+        if lists.is_empty() {
+            return Ok(Made::default());
+        }
+        let mut references = references.sent(due);
+        let mut packer = self.packer(room, due.partition).expecting(references.count());
+        for (at, (sum, list)) in sums.iter().zip(lists).enumerate() {
+            match sum {
+                Sum::Wide(sum) => packer.put_wide(sum, request(list).wanted),
+                Sum::Narrow(sum) => packer.put(sum, request(list).wanted, references.of(at)),
+            }
+        }
+        Ok(Made::sealed(packer.finish(check)))
     }
 
     /// Narrow totals build up in place in `out` if it is float32, and all others aside. Integer sums are exact, so

@@ -1,5 +1,7 @@
 //! What both ends of a link keep of each partial sum, so that the next layer's can travel as a difference from it.
 //!
+//! Sums that stay in a rack which relays have none.
+//!
 //! References carry no seals. If the two ends ever differ, a sum disagrees with the checksum that it came with.
 
 use std::io;
@@ -58,6 +60,8 @@ impl References {
         };
         let sent = Vec::from_iter(replicas.partitions().map(|partition| {
             let lists = |round| exchange.lists_for(FrameId { partition, round }, round_tiles).len();
+            let is_coded = replicas.deals_with(partition) && !replicas.is_mate(partition);
+            let lists = |round| if is_coded { lists(round) } else { 0 };
             Vec::from_iter((0..exchange.rounds_to(partition)).map(|round| rest.take(lists(round)).into()))
         }));
         let round_rows = round_tiles * part.tile_rows;
@@ -65,6 +69,7 @@ impl References {
             let awaited = |first| {
                 exchange.routes().awaited(from, first..part.owned_rows().min(first + round_rows)).len()
             };
+            let awaited = |first| if replicas.is_mate(from) { 0 } else { awaited(first) };
             (0..part.owned_rows()).step_by(round_rows).map(|first| rest.take(awaited(first)).into()).collect()
         });
         Dealt { sent, received: received.collect() }

@@ -133,12 +133,16 @@ impl Lists {
     }
 }
 
-/// A partial sum that another partition sends: an owned row, and whether the sum is wide.
-#[derive(Clone, Copy, bytemuck::NoUninit)]
+/// A partial sum that another partition sends: an owned row or a relay's remote list, and whether the sum is wide.
+#[derive(Clone, Copy, Hash, bytemuck::NoUninit)]
 #[repr(transparent)]
 pub(crate) struct Awaited(u32);
 
 impl Awaited {
+    fn new(row: u32, terms: usize) -> Self {
+        Self(row << 1 | u32::from(terms > NARROW_TERMS))
+    }
+
     pub fn row(self) -> usize {
         (self.0 >> 1) as usize
     }
@@ -175,7 +179,19 @@ pub(crate) struct Routes {
     delegation: Delegation,
     /// Until other partitions' edges have been adopted, the position of each remote list's destination.
     positions: Option<Vec<u32>>,
+    relaying: Relaying,
     planned: Flow,
+}
+
+/// What passes through [relays](crate::relays). A relay has a remote list for each of its rack's sums, be it empty.
+#[derive(Default, Hash)]
+struct Relaying {
+    /// The position of each remote list's destination. Every generation tells them to the relays, which may be new.
+    positions: Vec<u32>,
+    /// What each mate sends here to be added up.
+    awaited: Vec<Vec<Awaited>>,
+    /// For each remote list, the terms in those, as far as a byte counts.
+    terms: Vec<u8>,
 }
 
 impl Routes {
@@ -188,7 +204,12 @@ impl Routes {
         let rows_in = awaited.iter().map(Vec::len).sum();
         let found = [local.sources.len() - local.len(), remote.sources.len(), delegation.close(), rows_in];
         let own_remote_edges = planned.remote_edges - planned.adopted_edges;
-        let due = [planned.local_edges, own_remote_edges, planned.delegated_edges, planned.rows_in];
+        let due = [
+            planned.local_edges,
+            own_remote_edges,
+            planned.delegated_edges,
+            planned.rows_in - planned.relayed_rows,
+        ];
         ensure!(
             found.map(|count| count as u64) == due,
             "partition {} has {found:?} local, remote and delegated edges and rows in, not {due:?}",
@@ -212,6 +233,7 @@ impl Routes {
             tile_rows,
             delegation,
             positions,
+            relaying: Relaying::default(),
             planned: *planned,
         };
         if planned.adopted_edges == 0 {
@@ -244,7 +266,8 @@ impl Routes {
         };
         let (lists, planned) =
             (own.len() + Delegation::read(meta, words).filter(is_new).count(), self.rows_out());
-        ensure!(lists == planned, "a partition has {lists} rows out, not {planned}");
+        let fewest = planned.saturating_sub(self.planned.relayed_rows as usize);
+        ensure!((fewest..=planned).contains(&lists), "a partition has {lists} rows out, not {planned}");
 
         let (remote, features) = (&mut self.remote, meta.edge_features);
         let (mut own, mut adopted) =
@@ -253,10 +276,12 @@ impl Routes {
         remote.resize_terms(end, features);
         remote.offsets.resize(lists + 1, 0);
         self.first_lists = vec![0; meta.tiles() as usize + 1];
+        self.relaying.positions = vec![0; if self.planned.near_rows == [0; 2] { 0 } else { lists }];
         for list in (0..lists).rev() {
             remote.offsets[list + 1] = end as u64;
             let next = [own.peek().map(|it| *it.1), adopted.peek().map(|it| it.position)];
             let position = next.into_iter().flatten().max().expect("the lists were counted");
+            self.relaying.positions.get_mut(list).into_iter().for_each(|kept| *kept = position);
             self.first_lists[position as usize / meta.tile_rows + 1] += 1;
             while let Some(edge) = adopted.next_if(|it| it.position == position) {
                 end -= 1;
@@ -271,6 +296,64 @@ impl Routes {
         (1..self.first_lists.len()).for_each(|rank| self.first_lists[rank] += self.first_lists[rank - 1]);
         (self.longest, self.positions) = (longest(&self.local, &self.remote), None);
         Ok(())
+    }
+
+    /// Tells the relays which sums they get from here, and how many terms each has. Returns what the mates tell.
+    pub fn tell_relays(&self, part: &Part, replicas: Replicas) -> Result<Vec<Vec<[u32; 2]>>> {
+        let sum =
+            |list| [self.relaying.positions[list], self.remote.terms(list).len().min(u8::MAX.into()) as u32];
+        replicas.tell_relays(|owner| self.lists_for(part.ranks_of(owner)).map(sum))
+    }
+
+    /// Whether it has yet to [learn](Self::relay) what its mates send.
+    pub fn lacks_relayed(&self) -> bool {
+        self.relaying.awaited.is_empty() && self.planned.relayed_rows > 0
+    }
+
+    /// Takes that in, and adds an empty list for each of those sums that has no terms here.
+    pub fn relay(&mut self, told: &[Vec<[u32; 2]>]) -> Result<()> {
+        let (own, relayed) = (std::mem::take(&mut self.relaying.positions), told.iter().map(Vec::len).sum());
+        let mut positions = Vec::with_capacity(own.len() + relayed);
+        positions.extend(own.iter().copied().chain(told.iter().flatten().map(|&[position, _]| position)));
+        positions.sort_unstable();
+        positions.dedup();
+        positions.shrink_to_fit();
+        let (found, due) =
+            ([positions.len(), relayed], [self.rows_out(), self.planned.relayed_rows as usize]);
+        ensure!(found == due, "a relay has {found:?} rows out and rows to add up, not {due:?}");
+
+        let (offsets, mut before) = (&mut self.remote.offsets, own.len());
+        offsets.resize(positions.len() + 1, 0);
+        for (list, position) in positions.iter().enumerate().rev() {
+            offsets[list + 1] = offsets[before];
+            before -= usize::from(own[..before].last() == Some(position));
+        }
+        for (rank, first) in self.first_lists.iter_mut().enumerate() {
+            *first = positions.partition_point(|&position| (position as usize) < rank * self.tile_rows);
+        }
+        let mut terms = vec![0u8; positions.len()];
+        let mut awaited = |&[position, more]: &[u32; 2]| {
+            let list = positions.partition_point(|&other| other < position);
+            terms[list] = terms[list].saturating_add(more as u8);
+            Awaited::new(list as u32, more as usize)
+        };
+        let awaited = told.iter().map(|sums| sums.iter().map(&mut awaited).collect()).collect();
+        (self.relaying, self.longest) =
+            (Relaying { positions, awaited, terms }, longest(&self.local, &self.remote));
+        Ok(())
+    }
+
+    /// The partial sums that a mate sends for some of the remote lists here.
+    pub fn relayed(&self, from: Partition, lists: Range<usize>) -> &[Awaited] {
+        let all = self.relaying.awaited.get(from.index()).map_or(&[][..], Vec::as_slice);
+        let [start, end] = [lists.start, lists.end].map(|list| all.partition_point(|sum| sum.row() < list));
+        &all[start..end]
+    }
+
+    /// Whether the sum of a remote list, with those, may not fit 32 bits.
+    pub fn is_wide(&self, list: usize) -> bool {
+        self.remote.terms(list).len() + self.relaying.terms.get(list).map_or(0, |&more| usize::from(more))
+            > NARROW_TERMS
     }
 
     /// The terms of an owned row that has `own_loops` self loops.
@@ -310,7 +393,14 @@ impl Hash for Routes {
             hasher.write(bytemuck::cast_slice(attrs));
             (offsets, sources, types, weights.as_deref().map(bytemuck::cast_slice::<_, u32>)).hash(hasher);
         }
-        (&self.longest, &self.first_lists, &self.first_awaited, &self.delegation, &self.positions)
+        (
+            &self.longest,
+            &self.first_lists,
+            &self.first_awaited,
+            &self.delegation,
+            &self.positions,
+            &self.relaying,
+        )
             .hash(hasher);
         self.awaited.iter().for_each(|sums| hasher.write(bytemuck::cast_slice(sums)));
     }
@@ -332,12 +422,16 @@ fn gathered(
     planned: &Flow,
 ) -> Result<(Lists, Vec<Vec<Awaited>>, Delegation)> {
     let rows = part.owned_rows();
+    ensure!(planned.relayed_rows == 0 || planned.rows_out <= MOST_ROWS, "a relay can send {MOST_ROWS} sums");
     ensure!(rows as u64 <= MOST_ROWS, "a partition has {rows} vertices, and can have {MOST_ROWS}");
     let mut local = Lists::with_capacity(part.dataset.meta(), rows, rows + planned.local_edges as usize);
     let mut awaited = vec![Vec::<Awaited>::new(); sites.partitions()];
+    let senders = Vec::from_iter(
+        (0..sites.partitions() as u32).map(|site| sites.racks.relay(Partition(site), part.me).index()),
+    );
     let mut terms_from = vec![0; sites.partitions()];
     let mut delegation = Delegation::new(part.dataset.meta(), sites.partitions());
-    let mut cover = Cover::new(sites.partitions());
+    let mut cover = Cover::new(sites.partitions(), sites.racks);
     let held = Held::new(sites, part.me, &part.mirrors, part.first_mirror_row() as u32);
     // Where in a vertex's list the edges are that other partitions sum.
     let mut far = Vec::<u32>::new();
@@ -364,9 +458,10 @@ fn gathered(
                 let (position, term) = (sites.position(vertex), Term::of(edges, edge, source));
                 delegation.push(site, Delegated { position, term, attr: edges.attr(edge) });
             }
-            let (sums, terms) = (&mut awaited[site.index()], &mut terms_from[site.index()]);
+            let sender = senders[site.index()];
+            let (sums, terms) = (&mut awaited[sender], &mut terms_from[sender]);
             *terms = if sums.pop_if(|sum| sum.row() == row as usize).is_some() { *terms + 1 } else { 1 };
-            sums.push(Awaited(row << 1 | u32::from(*terms > NARROW_TERMS)));
+            sums.push(Awaited::new(row, *terms));
         }
         local.push(Term { source: row, weight: 1.0, edge_type: EVERY_TYPE });
         local.attrs.resize(local.sources.len() * part.dataset.meta().edge_features, 0.0);

@@ -7,11 +7,12 @@
 use anyhow::Result;
 use stratum_base::{Partition, TileId, progress};
 use stratum_graph::Dataset;
-use stratum_plan::{Choices, MirrorIndex, Plan, VertexSet};
+use stratum_plan::{Choices, MirrorIndex, Plan, Racks, VertexSet};
 
 /// Every vertex's owner and place.
 pub(crate) struct Sites<'a> {
     owners: &'a [Partition],
+    pub racks: &'a Racks,
     tile_shift: u32,
     /// Each tile's position when tiles are sorted by owner.
     ranks: Vec<u32>,
@@ -38,6 +39,7 @@ impl<'a> Sites<'a> {
         hubs.iter().for_each(|&(hub, _)| is_hub[hub as usize / 64] |= 1 << (hub % 64));
         Ok(Self {
             owners: &plan.owners,
+            racks: &plan.racks,
             tile_shift: meta.tile_rows.ilog2(),
             ranks,
             first_ranks,

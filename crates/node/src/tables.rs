@@ -50,7 +50,7 @@ impl Peers<'_> {
         }
         let (Part { mirrored, first_mirrors, .. }, [own, others]) = (self.part, self.part.vertices_by_side());
         let ours = mirrored.iter().map(|rows| checksum(owned, rows.iter().map(|&row| &own[row as usize])));
-        let theirs = self.swap(&ours.collect::<Result<Vec<_>>>()?)?;
+        let theirs = self.replicas.swap(&ours.collect::<Result<Vec<_>>>()?)?;
         for (ends, theirs) in first_mirrors.windows(2).zip(theirs) {
             ensure_intact(
                 checksum(mirrors, others[ends[0]..ends[1]].iter())? == theirs,

@@ -14,6 +14,7 @@ use stratum_wire::Waker;
 
 use crate::arithmetic;
 use crate::generation::Generation;
+use crate::relays::RelayBuffers;
 
 /// How long the calling thread waits for the others before it sleeps. On a small graph, being woken would take
 /// as long as the work.
@@ -68,6 +69,7 @@ pub(crate) struct Workers {
     /// What wakes each thread from waiting on its links.
     pub wakers: Vec<Waker>,
     pub frame_bytes: usize,
+    pub relayed: RelayBuffers,
     /// What the mean thread has lost to links, and no timeline has yet been told.
     link_wait: Mutex<Duration>,
 }
@@ -97,6 +99,7 @@ impl Workers {
             all: (0..threads).map(worker).collect::<Result<_>>()?,
             wakers: (0..threads).map(|_| Waker::new()).collect::<Result<_, _>>()?,
             frame_bytes: 4 * layout.frame_words,
+            relayed: RelayBuffers::new(layout)?,
             link_wait: Mutex::default(),
         })
     }

@@ -15,7 +15,7 @@ use stratum_job::{DecoderKind, Embeddings, Job, Metric, Precision};
 use stratum_kernels::random::Stream;
 use stratum_model::{Init, Model, Reference, shard};
 use stratum_node::control::{EpochDone, Order, Report, Setup, Start, Task};
-use stratum_plan::{Cell, Choices, Counts, Cover, ListedMirrors, Plan, Stash};
+use stratum_plan::{Cell, Choices, Counts, Cover, ListedMirrors, Plan, Racks, Stash};
 use stratum_wire::Credentials;
 
 struct Dice(Stream, u32);
@@ -49,8 +49,14 @@ fn random_job(dice: &mut Dice) -> Result<Job> {
     Ok(Job::parse(&text, "job")?)
 }
 
-fn random_plan(dice: &mut Dice, dataset: &Dataset, layers: usize, hub_degrees: &[u64]) -> Result<Plan> {
-    let partitions = 1 + dice.below(5);
+fn random_plan(
+    dice: &mut Dice,
+    dataset: &Dataset,
+    layers: usize,
+    hub_degrees: &[u64],
+    racks: Racks,
+) -> Result<Plan> {
+    let partitions = racks.each().last().map_or(1 + dice.below(5), |rack| rack.end as usize);
     let owners = (0..dataset.meta().tiles()).map(|_| Partition(dice.below(partitions) as u32)).collect();
     let cuts: Vec<usize> = (0..=layers).filter(|&cut| cut % layers == 0 || dice.below(2) == 0).collect();
     let hub_degree = dice.pick(hub_degrees);
@@ -61,6 +67,8 @@ fn random_plan(dice: &mut Dice, dataset: &Dataset, layers: usize, hub_degrees: &
         listed: ListedMirrors::default(),
         largest_tile_edges: dataset.meta().edges,
         counts: vec![Counts::default(); partitions],
+        crossing: vec![Counts::default(); racks.each().len()],
+        racks: racks.clone(),
         stash: (0..layers).map(|_| dice.pick(&[Stash::Keep, Stash::Recompute, Stash::Spill])).collect(),
         cells: (0..partitions * (cuts.len() - 1))
             .map(|_| Cell { machine: dice.below(2) as u32, threads: 1 + dice.below(3) })
@@ -91,7 +99,7 @@ fn count(plan: &mut Plan, dataset: &Dataset) -> Result<()> {
         plan.listed.0.iter().enumerate().flat_map(|(site, ids)| ids.iter().map(move |&id| (site, id)));
     let (mut mirrors, mut sums, mut edges) =
         (BTreeSet::from_iter(listed), BTreeSet::new(), TileEdges::default());
-    let (index, mut cover) = (plan.listed.by_vertex(), Cover::new(plan.counts.len()));
+    let (index, mut cover) = (plan.listed.by_vertex(), Cover::new(plan.counts.len(), &plan.racks));
     let mut flows = vec![[stratum_plan::Flow::default(); 2]; plan.counts.len()];
     for (way, direction) in [Direction::In, Direction::Out].into_iter().enumerate() {
         for to in 0..meta.vertices as u32 {
@@ -109,13 +117,21 @@ fn count(plan: &mut Plan, dataset: &Dataset) -> Result<()> {
                     flows[site][way].local_edges += 1;
                     continue;
                 }
-                let is_new = u64::from(sums.insert((way, site, to)));
                 let is_delegated = u64::from(!index.of(from).is_empty());
                 flows[site][way].remote_edges += 1;
                 flows[site][way].adopted_edges += is_delegated;
                 flows[owner(to)][way].delegated_edges += is_delegated;
-                flows[site][way].rows_out += is_new;
-                flows[owner(to)][way].rows_in += is_new;
+                let relay = plan.racks.relay(Partition(site as u32), Partition(owner(to) as u32)).index();
+                for (sender, receiver) in [(site, relay), (relay, owner(to))] {
+                    let is_new = u64::from(sender != receiver && sums.insert((way, sender, to)));
+                    let is_near =
+                        u64::from(plan.racks.are_mates(Partition(sender as u32), Partition(receiver as u32)));
+                    flows[sender][way].rows_out += is_new;
+                    flows[sender][way].near_rows[0] += is_new * is_near;
+                    flows[receiver][way].rows_in += is_new;
+                    flows[receiver][way].near_rows[1] += is_new * is_near;
+                    flows[receiver][way].relayed_rows += is_new * u64::from(receiver != owner(to));
+                }
             }
         }
     }
@@ -125,7 +141,7 @@ fn count(plan: &mut Plan, dataset: &Dataset) -> Result<()> {
         let mirrors = mirrors.iter().filter(|&&(site, _)| site == p).count() as u64;
         let listed =
             (0..meta.vertices as u32).filter(|&id| owner(id) == p && !index.of(id).is_empty()).count() as u64;
-        *counts = Counts { tiles, mirrors, mirrored, listed, forward, backward };
+        *counts = Counts { tiles, mirrors, mirrored, listed, forward, backward, ..*counts };
     }
     Ok(())
 }
@@ -250,7 +266,13 @@ fn call_the_roll(nodes: &mut [Node], generation: u64) -> Result<()> {
 }
 
 /// Trains, and starts a new generation from a saved epoch while later ones are under way.
-fn check(seed: u64, (case, input): (Case, Input), precision: Precision, folder: &Path) -> Result<()> {
+fn check(
+    seed: u64,
+    (case, input): (Case, Input),
+    racks: Racks,
+    precision: Precision,
+    folder: &Path,
+) -> Result<()> {
     let dice = &mut Dice(Stream::new(seed), 0);
     let is_custom = matches!((case, seed % 2), (Case::Custom | Case::CustomStrips, _) | (Case::LongLists, 1));
     let has_strips = matches!(case, Case::Strips | Case::CustomStrips);
@@ -312,7 +334,7 @@ fn check(seed: u64, (case, input): (Case, Input), precision: Precision, folder: 
         job.training.layer_precision = Some(model.layer_names.iter().cloned().zip(each).collect());
     }
     let hub_degrees: &[u64] = if has_strips { &[8, 12] } else { &[0, 6, 100, u64::MAX] };
-    let plan = random_plan(dice, &dataset, model.layers(), hub_degrees)?;
+    let plan = random_plan(dice, &dataset, model.layers(), hub_degrees, racks)?;
     Credentials::create(&folder.join("credentials"))?;
     let setup = |node| Setup {
         node: NodeId(node as u32),
@@ -396,12 +418,16 @@ fn check_many(case: Case, usual: u64) {
 }
 
 fn check_many_with(case: Case, input: Input, usual: u64) {
+    check_many_in(case, input, usual, |_| Racks::default());
+}
+
+fn check_many_in(case: Case, input: Input, usual: u64, racks: impl Fn(u64) -> Racks) {
     let cases = std::env::var("STRATUM_RANDOM_GRIDS").map_or(usual, |cases| cases.parse().unwrap());
     for (seed, precision) in (0..cases)
         .flat_map(|seed| [Precision::Float32, Precision::Int16, Precision::Int8].map(|it| (seed, it)))
     {
         let folder = tempfile::tempdir().unwrap();
-        check(seed, (case, input), precision, folder.path())
+        check(seed, (case, input), racks(seed), precision, folder.path())
             .unwrap_or_else(|error| panic!("seed {seed}, {precision:?}: {error:#}"));
     }
 }
@@ -424,6 +450,24 @@ fn so_it_does_for_tiles_of_several_strips_and_predictions_miss_no_row() {
 #[test]
 fn so_it_does_for_maxima_and_attention_on_tiles_of_several_strips() {
     check_many(Case::CustomStrips, 4);
+}
+
+#[test]
+fn so_it_does_for_racks_that_relay() {
+    const SIZES: [&[u32]; 7] = [&[2, 2], &[2, 1], &[3, 2, 1], &[1, 4], &[2, 2, 2], &[2, 5], &[1, 1, 2, 1]];
+    let cases = [
+        (Case::BuiltIn, 3),
+        (Case::Custom, 3),
+        (Case::Strips, 1),
+        (Case::LongLists, 1),
+        (Case::Links, 1),
+        (Case::Formulas, 1),
+        (Case::NotFinite, 1),
+    ];
+    for (first, (case, usual)) in cases.into_iter().enumerate() {
+        let sizes = |seed| SIZES[(4 * first + seed as usize) % SIZES.len()].iter().copied();
+        check_many_in(case, Input::Features, usual, |seed| Racks::new(sizes(seed)).relaying().unwrap());
+    }
 }
 
 #[test]

@@ -16,6 +16,7 @@ use stratum_model::{Model, Objective, Op, OpNode, Optimizer, Packed, State};
 use crate::fetching::Fetching;
 use crate::grid::{Counts, Plan};
 use crate::program::{Matrices, Program, Routine, Shape, Step, held_bytes};
+use crate::racks::{LANE_FRAMES, Racks};
 use crate::room::Room;
 use crate::schedule::in_flight;
 
@@ -110,6 +111,8 @@ pub struct Demand<'a> {
     pub partitions: u32,
     /// The partition's size.
     pub counts: &'a Counts,
+    /// [`Plan::racks`](crate::Plan::racks).
+    pub racks: &'a Racks,
     /// [`Plan::hubs`](crate::Plan::hubs).
     pub hubs: u64,
     /// How many mirrors the plan lists.
@@ -156,6 +159,7 @@ impl<'a> Workload<'a> {
             stages: plan.stages(),
             partitions: plan.partitions(),
             counts: &plan.counts[partition.index()],
+            racks: &plan.racks,
             hubs: plan.hubs,
             listed_mirrors: plan.listed.count(),
             largest_tile_edges: plan.largest_tile_edges,
@@ -182,6 +186,8 @@ pub struct Layout {
     pub round_tiles: usize,
     /// Words in a frame's buffer. Each thread has one to send from and one to receive into.
     pub frame_words: usize,
+    /// How many more such buffers the node has as a relay.
+    pub relay_frames: usize,
     /// The most that each link may have sent and not had acknowledged. It keeps a copy, to go on from after a cut.
     /// Together the links get at most half of a matrix, as a node with few rows has little to send.
     pub window_bytes: usize,
@@ -330,7 +336,8 @@ impl Demand<'_> {
         let delta_width = program.routines().into_iter().filter_map(Routine::delta_width).max();
         let delta_width = delta_width.filter(|_| self.delta_coding);
         let coded_eighths = 8usize.saturating_sub(self.uncoded_eighths.into());
-        let [forward, backward] = [counts.forward, counts.backward].map(|it| it.rows_out + it.rows_in);
+        let [forward, backward] =
+            [counts.forward, counts.backward].map(|it| it.far_rows().iter().sum::<u64>());
         Layout {
             rows,
             owned_rows: counts.tiles as usize * tile_rows,
@@ -339,6 +346,7 @@ impl Demand<'_> {
             hub_words: width * (hubs + counts.listed) as usize,
             round_tiles,
             frame_words: packing::room_for(2 * round_rows, width).max(packing::room_for(1, HANDOFF_WORDS)),
+            relay_frames: LANE_FRAMES * self.racks.most_lanes(),
             scales_a_row: exchanges().map(OpNode::scales_a_row).max().unwrap_or(1),
             window_bytes: share_of(ALL_WINDOWS_BYTES),
             unread_bytes: share_of(if self.tls { ALL_UNREAD_BYTES } else { ALL_WINDOWS_BYTES }),
@@ -388,6 +396,7 @@ impl Demand<'_> {
             ("activations", matrices.sum::<u64>() + checksums + 4 * layout.hub_words as u64),
             ("neighbours' requests", 4 * layout.told_words as u64),
             ("delta coding", self.reference_bytes(&layout)),
+            ("relaying", self.relay_bytes(&layout)),
             ("fetched rows", self.fetching_bytes()),
             ("decoder", self.decoder_bytes()),
             ("held-out scores", self.curve_bytes()),
@@ -479,6 +488,24 @@ impl Demand<'_> {
         layout.delta_width.map_or(0, |_| Pages::<i8>::bytes_for(layout.reference_bytes as u64) + 64 * frames)
     }
 
+    /// A relay's frames, and the lists of what passes through relays: as they are kept, and as they are agreed on.
+    fn relay_bytes(&self, layout: &Layout) -> u64 {
+        if !self.racks.relays() {
+            return 0;
+        }
+        let Counts { forward, backward, mirrors, mirrored, relayed_totals: [passed_on, _], .. } =
+            *self.counts;
+        let flows = &[forward, backward][..if self.meta.symmetric { 1 } else { 2 }];
+        let kept = flows.iter().map(|it| 5 * it.rows_out + 4 * it.relayed_rows).sum::<u64>();
+        let agreeing = flows.iter().map(|it| 8 * it.rows_out + 12 * it.relayed_rows);
+        let totals = mirrors + mirrored + passed_on;
+        let legs = 512 * u64::from(self.partitions);
+        layout.relay_frames as u64 * (Pages::<u32>::bytes_for(layout.frame_words as u64) + legs)
+            + kept
+            + 4 * totals
+            + agreeing.fold(20 * totals, u64::max)
+    }
+
     /// A thread has a frame and a row of sums for each way.
     fn thread_bytes(&self, layout: &Layout) -> u64 {
         let words = [
@@ -552,7 +579,7 @@ impl Demand<'_> {
         let each = self.model.nodes.iter().chain(&self.model.evaluation).map(|it| 4096 + 12 * held_bytes(it));
         each.sum::<u64>()
             + PROGRAM_COPIES * self.program.bytes()
-            + 1024 * nodes
+            + 1024 * (nodes + self.racks.each().len() as u64)
             + 32 * u64::from(self.meta.tiles())
             + 8 * self.listed_mirrors
     }

@@ -8,6 +8,7 @@ use stratum_graph::Meta;
 use stratum_job::Stash;
 
 use crate::mirrors::ListedMirrors;
+use crate::racks::Racks;
 
 /// One partition's share of an aggregation in one direction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +34,19 @@ pub struct Flow {
     /// Such edges of other partitions that are summed here. They are among the remote edges.
     #[serde(default)]
     pub adopted_edges: u64,
+    /// Those of the sums sent, and of those received, that stay in a rack which relays.
+    #[serde(default)]
+    pub near_rows: [u64; 2],
+    /// Those of the latter that are for another rack's vertices, and are added up here.
+    #[serde(default)]
+    pub relayed_rows: u64,
+}
+
+impl Flow {
+    /// The sums sent, and received, that are not [near](Self::near_rows). Only they are delta-coded.
+    pub fn far_rows(&self) -> [u64; 2] {
+        [self.rows_out.saturating_sub(self.near_rows[0]), self.rows_in.saturating_sub(self.near_rows[1])]
+    }
 }
 
 /// The size of one partition. A node refuses to load more than its plan counted.
@@ -47,10 +61,24 @@ pub struct Counts {
     /// How many of its vertices have listed mirrors.
     #[serde(default)]
     pub listed: u64,
+    /// Totals that it need not send, since a relay passes on one for several mirrors.
+    #[serde(default)]
+    pub spared_totals: u64,
+    /// Totals that it passes on as a relay, and those that it receives only for that.
+    #[serde(default)]
+    pub relayed_totals: [u64; 2],
     /// Sums along the edges.
     pub forward: Flow,
     /// Sums against the edges.
     pub backward: Flow,
+}
+
+impl Counts {
+    /// The totals that it sends in an exchange, and receives.
+    pub fn totals(&self) -> [u64; 2] {
+        let [sent, received] = self.relayed_totals;
+        [self.mirrored.saturating_sub(self.spared_totals) + sent, self.mirrors + received]
+    }
 }
 
 /// Where a node runs.
@@ -78,6 +106,12 @@ pub struct Plan {
     pub largest_tile_edges: u64,
     /// Each partition's size.
     pub counts: Vec<Counts>,
+    /// The racks that the partitions were counted in. A spare in another rack changes only the speed.
+    #[serde(default)]
+    pub racks: Racks,
+    /// For each of those, the part of its mean partition's traffic that crosses the uplink.
+    #[serde(default)]
+    pub crossing: Vec<Counts>,
     /// Each stage's layers. Together they run from the encoder, 0, to the head.
     pub layers: Vec<Range<usize>>,
     /// Each layer's way of stashing.
@@ -125,6 +159,7 @@ impl Plan {
             [flow.local_edges, flow.remote_edges, flow.delegated_edges, flow.rows_out, flow.rows_in]
                 .iter()
                 .all(|&count| count <= most)
+                && flow.relayed_rows <= flow.rows_in
                 && flow.adopted_edges <= flow.remote_edges
                 && [flow.bits_out, flow.bits_in]
                     .iter()
@@ -135,6 +170,8 @@ impl Plan {
             |end, stage: &Range<usize>| (stage.start == end && end < stage.end).then_some(stage.end);
         self.layers.iter().try_fold(0, follows) == Some(layers)
             && self.stash.len() == layers
+            && self.racks.is_well_formed(self.partitions())
+            && self.crossing.len() == self.racks.each().len()
             && self.cells.len() == self.counts.len() * self.layers.len()
             && self.owners.len() == tiles as usize
             && self.owners.iter().all(|owner| owner.0 < self.partitions())

@@ -9,6 +9,8 @@ use std::cmp::Reverse;
 use serde::{Deserialize, Serialize};
 use stratum_base::{Partition, progress};
 
+use crate::racks::Racks;
+
 /// For each partition, the ids of the vertices that it mirrors, in order. It may be empty for none at all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListedMirrors(pub Vec<Vec<u32>>);
@@ -106,8 +108,12 @@ impl Choices<'_> {
     }
 }
 
-/// The partitions that sum one vertex's edges: a greedy set cover.
+/// The partitions that sum one vertex's edges: a greedy set cover. Where racks relay, as few of those as can be come first.
 pub struct Cover<'a> {
+    /// By partition, its rack. It is empty without relays.
+    racks: Vec<u32>,
+    /// By rack, whether it sends a sum, and how many of the edges that no such rack can sum it could.
+    sending: Vec<(bool, u32)>,
     /// In the order in which they were picked. The first is the vertex's own.
     picked: Vec<Partition>,
     /// By partition, its place in `picked`, or [`UNPICKED`].
@@ -122,9 +128,12 @@ const UNPICKED: u32 = u32::MAX;
 
 impl<'a> Cover<'a> {
     /// Room for a plan with so many partitions.
-    pub fn new(partitions: usize) -> Self {
+    pub fn new(partitions: usize, racks: &Racks) -> Self {
         let (places, votes) = (vec![UNPICKED; partitions], vec![[0; 2]; partitions]);
-        Self { picked: Vec::new(), places, open: Vec::new(), votes }
+        let sending = vec![(false, 0); racks.each().len()];
+        let relaying = (0..partitions as u32).filter(|_| racks.relays());
+        let racks = relaying.map(|partition| racks.of(Partition(partition)) as u32).collect();
+        Self { racks, sending, picked: Vec::new(), places, open: Vec::new(), votes }
     }
 
     /// Picks partitions for the `edges` of a vertex that `home` owns.
@@ -139,18 +148,52 @@ impl<'a> Cover<'a> {
                 open.push(edge);
             }
         }
+        if !self.racks.is_empty() && !open.is_empty() {
+            self.pick_racks(&mut open);
+        }
         loop {
             open.retain(|edge| !edge.all().any(|partition| self.has(partition)));
             let all = || open.iter().flat_map(|edge| edge.all());
             all().for_each(|partition| self.votes[partition.index()][0] += 1);
             open.iter().for_each(|edge| self.votes[edge.usual.index()][1] += 1);
+            let is_allowed =
+                |it: &Partition| self.racks.get(it.index()).is_none_or(|&rack| self.sending[rack as usize].0);
             // Ties go round from `home`, so that no partition is everybody's favourite.
             let merit = |it: &Partition| (self.votes[it.index()], Reverse(it.0.wrapping_sub(home.0)));
-            let Some(best) = all().max_by_key(merit) else { break };
+            let Some(best) = all().filter(is_allowed).max_by_key(merit) else { break };
             all().for_each(|partition| self.votes[partition.index()] = [0; 2]);
             self.pick(best);
         }
         self.open = open;
+    }
+
+    /// Adds racks to those of the picked partitions, until one can sum each of the `open` edges.
+    fn pick_racks(&mut self, mut open: &mut [Choices]) {
+        let Self { racks, sending, picked, .. } = self;
+        let (rack, count) = (|partition: Partition| racks[partition.index()] as usize, sending.len());
+        sending.fill((false, 0));
+        picked.iter().for_each(|&partition| sending[rack(partition)].0 = true);
+        loop {
+            let mut left = 0;
+            for at in 0..open.len() {
+                let (edge, mut last) = (open[at], None);
+                if edge.all().any(|partition| sending[rack(partition)].0) {
+                    continue;
+                }
+                let others =
+                    edge.mirrors.iter().map(|&it| rack(it)).filter(|&it| last.replace(it) != Some(it));
+                let usual = rack(edge.usual);
+                others.filter(|&it| it != usual).chain([usual]).for_each(|it| sending[it].1 += 1);
+                open.swap(left, at);
+                left += 1;
+            }
+            let round_from_home = (0..count).rev().map(|step| (rack(picked[0]) + step) % count);
+            let Some(best) = round_from_home.max_by_key(|&it| sending[it].1).filter(|_| left > 0) else {
+                return;
+            };
+            sending.iter_mut().for_each(|(_, votes)| *votes = 0);
+            (sending[best].0, open) = (true, &mut open[..left]);
+        }
     }
 
     #[inline]
@@ -193,7 +236,8 @@ mod tests {
         let index = ListedMirrors(listed.iter().map(|ids| ids.to_vec()).collect()).by_vertex();
         let edge =
             |(at, &owner): (u32, &u32)| Choices { usual: Partition(owner), mirrors: index.of(40 * at) };
-        let (edges, mut cover) = (Vec::from_iter((0..).zip(owners).map(edge)), Cover::new(4));
+        let (edges, mut cover) =
+            (Vec::from_iter((0..).zip(owners).map(edge)), Cover::new(4, &Racks::default()));
         cover.find(Partition(0), edges.iter().copied());
         edges.iter().map(|&edge| cover.site(edge).0).collect()
     }
@@ -202,6 +246,19 @@ mod tests {
     fn an_edge_joins_a_sum_that_is_sent_anyway() {
         assert_eq!(sites(&[1, 2, 3], &[]), [1, 2, 3]);
         assert_eq!(sites(&[1, 2, 3], &[&[80], &[40, 80]]), [1, 1, 0]);
+    }
+
+    #[test]
+    fn an_edge_joins_a_rack_that_sends_a_sum_anyway() {
+        let mirrors = [Partition(2)];
+        let edges = [(1, &[][..]), (3, &mirrors)]
+            .map(|(usual, mirrors)| Choices { usual: Partition(usual), mirrors });
+        let racks = Racks::new([1, 2, 1]);
+        for (racks, site) in [(racks.relaying().unwrap(), 2), (racks, 3)] {
+            let mut cover = Cover::new(4, &racks);
+            cover.find(Partition(0), edges.into_iter());
+            assert_eq!(cover.site(edges[1]), Partition(site));
+        }
     }
 
     #[test]

@@ -103,25 +103,49 @@ pub(crate) struct StageTime {
 impl Layout<'_> {
     /// The bytes that a node sends, and as many that it receives, to add up its stage's gradients.
     pub fn gradient_bytes(&self, work: &Work) -> f64 {
+        self.summed_bytes(work) + self.sorted_bytes(work)
+    }
+
+    /// The part of them that is sums over vertices.
+    pub fn summed_bytes(&self, work: &Work) -> f64 {
         let partitions = f64::from(self.split.partitions());
-        // A sort of the held-out scores moves each key once, and takes seven all-to-alls.
+        2.0 * (partitions - 1.0) * (work.summed_bytes / partitions + FRAME_OVERHEAD_BYTES as f64)
+    }
+
+    /// The rest. A sort of the held-out scores moves each key once, and takes seven all-to-alls.
+    pub fn sorted_bytes(&self, work: &Work) -> f64 {
+        let partitions = f64::from(self.split.partitions());
         let sorted = 8.0 * work.curves.most_keys(u32::MAX.into()) as f64 / partitions
             + work.curves.most_note_bytes(partitions as u64) as f64;
         let sort = 1.001 * sorted + 7.0 * partitions * (FRAME_OVERHEAD_BYTES + 16) as f64;
-        2.0 * (partitions - 1.0) * (work.summed_bytes / partitions + FRAME_OVERHEAD_BYTES as f64)
-            + work.sorts * sort * f64::from(partitions > 1.0)
+        work.sorts * sort * f64::from(partitions > 1.0)
     }
 
     /// The most bytes that a node can send to its stage's other nodes, and receives from them.
     pub fn exchanged_bytes(&self, work: &Work, counts: &Counts) -> [f64; 2] {
-        let peers = u64::from(self.split.partitions() - 1);
-        let most_rounds = self.split.counts.iter().map(|counts| self.rounds(work, counts)).max().unwrap_or(0);
-        let most_tiles = self.split.counts.iter().map(|counts| counts.tiles).max().unwrap_or(0);
-        let fetched = work.fetches.bytes(counts, self.split.partitions(), most_tiles);
-        let mut bytes = fetched.map(|bytes| bytes + self.gradient_bytes(work));
+        let (fetched, rows) = (self.fetched_bytes(work, counts), self.row_bytes(work, counts));
+        [0, 1].map(|end| fetched[end] + self.gradient_bytes(work) + rows[end])
+    }
+
+    fn largest_partition(&self) -> &Counts {
+        self.split.counts.iter().max_by_key(|counts| counts.tiles).expect("there is a partition")
+    }
+
+    /// The part of them that is rows fetched by id.
+    pub fn fetched_bytes(&self, work: &Work, counts: &Counts) -> [f64; 2] {
+        work.fetches.bytes(counts, self.split.partitions(), self.largest_partition().tiles)
+    }
+
+    /// The part that is partial sums, their requests, and totals.
+    pub fn row_bytes(&self, work: &Work, counts: &Counts) -> [f64; 2] {
+        let (peers, largest) = (u64::from(self.split.partitions() - 1), self.largest_partition());
+        let (most_rounds, [totals_out, totals_in], mut bytes) =
+            (self.rounds(work, largest), counts.totals(), [0.0; 2]);
+        // A relay passes on a part of each frame of totals.
+        let short_frames = peers * if self.split.sizes.racks.relays() { largest.tiles } else { 1 };
         for (way, flow) in [counts.forward, counts.backward].into_iter().enumerate() {
-            let sent = (flow.rows_out, [flow.bits_out, flow.byte_bits[0]], counts.mirrored, flow.rows_in);
-            let received = (flow.rows_in, [flow.bits_in, flow.byte_bits[1]], counts.mirrors, flow.rows_out);
+            let sent = (flow.rows_out, [flow.bits_out, flow.byte_bits[0]], totals_out, flow.rows_in);
+            let received = (flow.rows_in, [flow.bits_in, flow.byte_bits[1]], totals_in, flow.rows_out);
             for (bytes, (partial, bits, finished, answers)) in bytes.iter_mut().zip([sent, received]) {
                 *bytes += 4.0
                     * (work.maximum_words[way] * partial as f64 + work.finished_words[way] * finished as f64);
@@ -133,7 +157,7 @@ impl Layout<'_> {
                 *bytes += work.packed_pieces[way] * header_bits as f64 / 8.0;
                 // Nothing takes more than a frame a round for each peer, and an empty one is not sent.
                 let [sums, requests] = [partial, answers].map(|rows| rows.min(peers * most_rounds));
-                let totals = finished.min(finished / self.graph.meta.tile_rows as u64 + peers);
+                let totals = finished.min(finished / self.graph.meta.tile_rows as u64 + short_frames);
                 let overhead = FRAME_OVERHEAD_BYTES * (2 * sums + 2 * requests + totals)
                     + 4 * TRAILER_WORDS as u64 * (sums + totals);
                 *bytes += work.exchanges[way] * overhead as f64;
@@ -145,7 +169,7 @@ impl Layout<'_> {
     /// What [`Self::exchanged_bytes`] should come to once rows are packed.
     fn expected_bytes(&self, work: &Work, counts: &Counts) -> [f64; 2] {
         let (gradient, most) = (self.gradient_bytes(work), self.exchanged_bytes(work, counts));
-        let rows = [counts.forward, counts.backward].map(|flow| [flow.rows_out, flow.rows_in]);
+        let rows = [counts.forward, counts.backward].map(|flow| flow.far_rows());
         [0, 1].map(|end| {
             let packed = self.programs.packed_share * (most[end] - gradient);
             let columns: f64 = (0..2).map(|way| work.following_words[way] * rows[way][end] as f64).sum();
@@ -191,10 +215,11 @@ impl Layout<'_> {
             let partial = Bill::of([
                 (Unit::PartialRow, work.exchanges[way]),
                 (Unit::PartialColumn, work.summed_words[way]),
-                (Unit::DeltaColumn, work.delta_words[way] * self.delta_coding.share()),
             ]);
+            let delta = Bill::of([(Unit::DeltaColumn, work.delta_words[way] * self.delta_coding.share())]);
             (work.edge[way] + far) * (flow.local_edges + flow.remote_edges) as f64
                 + partial * (flow.rows_out + flow.rows_in) as f64
+                + delta * flow.far_rows().iter().sum::<u64>() as f64
         });
         let [handed_bytes, _] = self.handed_bytes(work, counts);
         let beside = [

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use stratum_base::{Partition, TileId, progress};
 use stratum_graph::summary::End;
 use stratum_graph::{Dataset, Meta, TileEdges};
-use stratum_plan::{Counts, ListedMirrors, MirrorIndex, VertexSet};
+use stratum_plan::{Counts, ListedMirrors, MirrorIndex, Racks, VertexSet};
 
 use crate::survey::{Lists, TILES_A_TASK};
 use crate::tally::{self, Tally};
@@ -31,6 +31,7 @@ pub trait Graph: Sync {
 pub struct Partitioning {
     pub(crate) owners: Vec<Partition>,
     pub(crate) partitions: u32,
+    pub(crate) racks: Racks,
     /// Vertices with more edges than this are mirrored.
     pub hub_degree: u64,
     pub(crate) listed: ListedMirrors,
@@ -40,6 +41,8 @@ pub struct Partitioning {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counted {
     pub(crate) counts: Vec<Counts>,
+    /// By rack.
+    pub(crate) crossing: Vec<Counts>,
     pub(crate) hubs: u64,
 }
 
@@ -48,9 +51,11 @@ impl Counted {
     #[must_use]
     pub fn merged(mut self, other: Self) -> Self {
         self.hubs += other.hubs;
-        self.counts.resize(self.counts.len().max(other.counts.len()), Counts::default());
-        for (mine, theirs) in self.counts.iter_mut().zip(other.counts) {
-            *mine = tally::combine(*mine, theirs, u64::saturating_add);
+        for (mine, theirs) in [(&mut self.counts, other.counts), (&mut self.crossing, other.crossing)] {
+            mine.resize(mine.len().max(theirs.len()), Counts::default());
+            for (mine, theirs) in mine.iter_mut().zip(theirs) {
+                *mine = tally::combine(*mine, theirs, u64::saturating_add);
+            }
         }
         self
     }
@@ -84,8 +89,8 @@ impl<'a> Counter<'a> {
         &self,
         each_tile: impl FnOnce(&mut dyn FnMut(TileId, &[TileEdges])) -> Result<()>,
     ) -> Result<Counted> {
-        let Partitioning { ref owners, partitions, hub_degree, .. } = *self.split;
-        let mut tally = Tally::new(partitions, hub_degree, &self.listed);
+        let Partitioning { ref owners, partitions, ref racks, hub_degree, .. } = *self.split;
+        let mut tally = Tally::new(partitions, racks, hub_degree, &self.listed);
         let owner = |id: u32| owners[self.meta.tile_of(id).index()].index();
         let end = |id: u32| End { degree: self.hubs.number(id).map_or(0, |at| self.degrees[at]), id };
         each_tile(&mut |tile, stored| {
@@ -97,7 +102,7 @@ impl<'a> Counter<'a> {
                 }
             })
         })?;
-        Ok(Counted { counts: tally.counts, hubs: tally.hubs })
+        Ok(Counted { counts: tally.counts, crossing: tally.crossing, hubs: tally.hubs })
     }
 }
 

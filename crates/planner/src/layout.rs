@@ -63,10 +63,12 @@ impl<'a> Layout<'a> {
         threads: &[u32],
     ) -> Self {
         let Search { job, programs, graph, .. } = *search;
+        let crossing =
+            if split.sizes.racks.has_members_of(&placement.racks) { split.crossing.share } else { 1.0 };
         let classes = placement.classes.iter().zip(threads).map(|(class, &threads)| {
             let [mean, worst] = split.mean_and_worst(&class.partitions);
             Class {
-                allotment: class.allotment,
+                allotment: class.allotment.behind_uplink(crossing),
                 partitions: class.partitions.len() as u32,
                 mean,
                 worst,
@@ -170,6 +172,7 @@ impl<'a> Layout<'a> {
             stages: self.stages,
             partitions: self.split.partitions(),
             counts: &class.worst,
+            racks: &self.split.sizes.racks,
             hubs: self.split.hubs,
             listed_mirrors: self.split.listed_mirrors(),
             largest_tile_edges: self.graph.largest_tile_edges,

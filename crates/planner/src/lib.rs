@@ -34,6 +34,7 @@ mod pool;
 mod prediction;
 mod prices;
 mod probe;
+mod rack_listing;
 mod refusal;
 mod replan;
 mod resources;
@@ -47,6 +48,7 @@ mod stashing;
 mod survey;
 mod tally;
 mod tolls;
+mod uplinks;
 
 use anyhow::Result;
 use stratum_graph::Dataset;

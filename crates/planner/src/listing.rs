@@ -37,17 +37,17 @@ const WORDS: [usize; 4] = [1, 2, 4, 16];
 
 /// One mirror, with what it saved over the toll of its total when it was chosen.
 #[derive(Clone, Copy)]
-struct Mirror {
-    vertex: u32,
-    site: u32,
-    gain: f32,
+pub(crate) struct Mirror {
+    pub vertex: u32,
+    pub site: u32,
+    pub gain: f32,
 }
 
 /// The mirrors that pay.
 #[derive(Clone)]
 pub(crate) struct Listing {
     /// By their vertex's tile.
-    mirrors: Vec<Vec<Mirror>>,
+    pub mirrors: Vec<Vec<Mirror>>,
     /// Each tile's owner, which the search may have changed.
     pub owners: Vec<Partition>,
 }

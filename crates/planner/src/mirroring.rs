@@ -105,7 +105,10 @@ impl<'a> Search<'a> {
             );
             return Ok(winner);
         }
-        let listing = Listing::search(survey, &split.owners, &terms)?;
+        let listing = match &split.sizes.racks {
+            racks if racks.relays() => Listing::for_racks(survey, &split.owners, racks, &terms)?,
+            _ => Listing::search(survey, &split.owners, &terms)?,
+        };
         let (counted, mut best) = (Memo::default(), winner.clone());
         // A plan that gives up most of the mirrors is not worth counting.
         let is_roomy = |room: &[u64]| 2 * room.iter().sum::<u64>() >= listing.count();
@@ -159,7 +162,7 @@ impl<'a> Search<'a> {
                 };
                 let [forward, backward] = [counts.forward, counts.backward].map(delegating);
                 let listed = (mirrors as f64 / MIRRORS_PER_VERTEX) as u64;
-                Counts { tiles: counts.tiles, mirrors, mirrored: mirrors, listed, forward, backward }
+                Counts { mirrors, mirrored: mirrors, listed, forward, backward, ..*counts }
             };
             let counts = Vec::from_iter(layout.split.counts.iter().zip(room(more)).map(listing));
             self.on_split(winner, self.graph.with_counts(&layout.split, 0, counts)).fits()
@@ -187,6 +190,7 @@ impl<'a> Search<'a> {
             rows_in: 2 * flow.rows_in,
             bits_in: 2 * flow.bits_in,
             byte_bits: flow.byte_bits.map(|bits| 2 * bits),
+            near_rows: flow.near_rows.map(|rows| 2 * rows),
             ..flow
         };
         let for_sums = added_seconds(&|it| Counts {

@@ -95,6 +95,14 @@ impl Prediction {
                 self.busiest_machine_ratio
             )?;
         }
+        if self.bytes_between_racks > 0 {
+            let how = if self.relays { "; each adds up its partial sums first" } else { "" };
+            writeln!(
+                f,
+                "  racks    at most {} an epoch between them{how}",
+                ByteSize(self.bytes_between_racks)
+            )?;
+        }
         if self.delta_coding {
             let share = self.delta_coded_share;
             let some = if share < 1.0 { format!("{:.0}% of the ", 100.0 * share) } else { String::new() };

@@ -1,6 +1,9 @@
 //! Puts the cells of a grid on machines, and sums up what they then have to share.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use stratum_plan::Racks;
 
 use crate::median;
 use crate::resources::{Hardware, Resources};
@@ -30,6 +33,8 @@ pub(crate) struct Slowness {
     pub disk_byte: f64,
     /// For each byte sent to the stage's other partitions.
     pub exchanged_byte: f64,
+    /// What its rack's uplink takes for such a byte, if they go to all those partitions alike.
+    pub uplink_byte: f64,
     /// What its cores take for such a byte, outside the nodes.
     pub carried_byte: f64,
     /// For each byte handed to another stage.
@@ -56,16 +61,18 @@ pub(crate) struct Allotment {
 }
 
 impl Allotment {
-    fn of(hardware: &Hardware, cap_bytes: u64, [alone, at_once]: [Claim; 2]) -> Self {
+    fn of(hardware: &Hardware, cap_bytes: u64, [alone, at_once]: [Claim; 2], rack: [Claim; 2]) -> Self {
         let (cores, link) = (f64::from(hardware.cores), LINK_SHARE * hardware.link_bytes_per_second);
         // Emulated machines' links have the greatest rate that can be stored, and take no time.
         let link = if hardware.link_bytes_per_second == f64::MAX { f64::INFINITY } else { link };
-        let slowness = |claim: Claim| Slowness {
+        let uplink = LINK_SHARE * hardware.uplink_bytes_per_second.unwrap_or(f64::INFINITY);
+        let slowness = |claim: Claim, rack: Claim| Slowness {
             flop: claim.nodes / cores / hardware.core_flops,
             disk_byte: claim.nodes / hardware.disk_bytes_per_second,
             exchanged_byte: claim.exchanging / link,
+            uplink_byte: rack.exchanging / uplink,
             carried_byte: claim.exchanging * hardware.link_core_seconds_per_byte / cores,
-            handed_byte: claim.handing / link,
+            handed_byte: (claim.handing / link).max(rack.handing / uplink),
         };
         Self {
             memory_bytes: cap_bytes.min(hardware.memory_bytes / at_once.nodes as u64),
@@ -75,8 +82,8 @@ impl Allotment {
             cores_at_once: cores / at_once.nodes,
             sharers_alone: alone.nodes,
             sharers_at_once: at_once.nodes,
-            alone: slowness(alone),
-            at_once: slowness(at_once),
+            alone: slowness(alone, rack[0]),
+            at_once: slowness(at_once, rack[1]),
         }
     }
 
@@ -86,6 +93,7 @@ impl Allotment {
             flop: a.flop.max(b.flop),
             disk_byte: a.disk_byte.max(b.disk_byte),
             exchanged_byte: a.exchanged_byte.max(b.exchanged_byte),
+            uplink_byte: a.uplink_byte.max(b.uplink_byte),
             carried_byte: a.carried_byte.max(b.carried_byte),
             handed_byte: a.handed_byte.max(b.handed_byte),
         };
@@ -100,6 +108,14 @@ impl Allotment {
             alone: slower(self.alone, other.alone),
             at_once: slower(self.at_once, other.at_once),
         }
+    }
+
+    /// Has an exchange wait for the uplink too, which carries this `share` of what [`Slowness::uplink_byte`] counts on.
+    pub fn behind_uplink(mut self, share: f64) -> Self {
+        for it in [&mut self.alone, &mut self.at_once] {
+            it.exchanged_byte = it.exchanged_byte.max(share * it.uplink_byte);
+        }
+        self
     }
 
     /// Figures of which less is better.
@@ -131,6 +147,10 @@ pub(crate) struct Placement {
     pub together: Together,
     /// The position of each node's machine.
     pub machine_of: Vec<u32>,
+    /// A number for each node's rack.
+    pub rack_of: Vec<u32>,
+    /// The runs of partitions that share a rack in every stage.
+    pub racks: Racks,
     pub classes: Vec<Alike>,
     /// What every node can count on.
     pub least: Allotment,
@@ -142,7 +162,7 @@ pub(crate) struct Placement {
     most_cached: u32,
 }
 
-/// How much of a machine, or of the host of emulated ones, a set of nodes claims.
+/// How much of a machine, of a rack, or of the host of emulated ones, a set of nodes claims.
 #[derive(Clone, Copy, Default)]
 struct Claim {
     nodes: f64,
@@ -190,17 +210,31 @@ impl Placement {
             [f64::max, add]
                 .map(|each| by_stage.iter().fold(Claim::default(), |all, &one| all.join(one, each)))
         };
-        let claims = Vec::from_iter(
-            claims(resources.machines.len(), stages, &machine_of).into_iter().map(over_stages),
-        );
+        let racks =
+            Vec::from_iter(BTreeSet::from_iter(resources.machines.iter().map(|it| &it.hardware.rack)));
+        let rack = |machine: u32| {
+            racks.partition_point(|&it| *it < resources.machines[machine as usize].hardware.rack)
+        };
+        let rack_of = Vec::from_iter(machine_of.iter().map(|&machine| rack(machine) as u32));
+        let [claims, of_racks] =
+            [(resources.machines.len(), &machine_of), (racks.len(), &rack_of)].map(|(count, places)| {
+                Vec::from_iter(claims(count, stages, places).into_iter().map(over_stages))
+            });
         let cells = machine_of.len();
         let allot = |&machine: &u32| {
             let hardware = &resources.machines[machine as usize].hardware;
-            let own = Allotment::of(hardware, resources.cap_bytes, claims[machine as usize]);
+            let own = Allotment::of(
+                hardware,
+                resources.cap_bytes,
+                claims[machine as usize],
+                of_racks[rack(machine)],
+            );
             let everyone =
                 [cells / stages, cells].map(|nodes| Claim { nodes: nodes as f64, ..Claim::default() });
             let host = resources.host.map(|host| Hardware { core_flops: hardware.core_flops, ..host });
-            host.map_or(own, |host| own.worse(Allotment::of(&host, resources.cap_bytes, everyone)))
+            host.map_or(own, |host| {
+                own.worse(Allotment::of(&host, resources.cap_bytes, everyone, Default::default()))
+            })
         };
         let (mut classes, mut founders) = (Vec::<Alike>::new(), Vec::<Allotment>::new());
         let mut cached = vec![0; claims.len()];
@@ -225,12 +259,27 @@ impl Placement {
             crowding: fullest * f64::from(machines) / cells as f64,
             most_cached: cached.into_iter().max().unwrap_or(0),
             machine_of,
+            racks: Racks::new(
+                Vec::from_iter(rack_of.chunks(stages)).chunk_by(|a, b| a == b).map(|run| run.len() as u32),
+            ),
+            rack_of,
+        }
+    }
+
+    /// Its racks with relays and without, or as that is `pinned`. Relays can pay only if an uplink is slower than the links.
+    pub fn racks_worth_trying(&self, pinned: Option<bool>) -> Vec<Racks> {
+        let is_narrow =
+            [self.least.alone, self.least.at_once].iter().any(|it| it.uplink_byte > it.exchanged_byte);
+        match self.racks.relaying().filter(|_| pinned.unwrap_or(is_narrow)) {
+            Some(relaying) if pinned.is_some() => vec![relaying],
+            relaying => [self.racks.clone()].into_iter().chain(relaying).collect(),
         }
     }
 
     fn is_as_good_as(&self, other: &Self) -> bool {
         let costs = |it: &Self| {
             Vec::from_iter(it.least.costs().chain([
+                it.least.alone.uplink_byte,
                 it.crowding,
                 it.most_cached.into(),
                 -f64::from(it.machines),
@@ -241,7 +290,7 @@ impl Placement {
 }
 
 /// Gives up to `most` nodes to each of the fastest machines. They take their cells in the order of their
-/// positions, so that a machine keeps its partition when its speed changes.
+/// racks and positions, so that a machine keeps its partition when its speed changes.
 fn fill(resources: &Resources, partitions: u32, stages: u32, together: Together, most: u32) -> Vec<u32> {
     let all = || resources.machines.iter().map(|machine| &machine.hardware);
     let (flops, link) =
@@ -256,11 +305,12 @@ fn fill(resources: &Resources, partitions: u32, stages: u32, together: Together,
     let mut taken = Vec::from_iter(machines.into_iter().map(|(index, machine)| {
         let nodes = machine.nodes.min(most).min(left);
         left -= nodes;
-        (Reverse(nodes), index)
+        // A rack's machines are side by side, but for those that would shift the partitions of all after them.
+        (machine.hardware.rack.map(|rack| (nodes % stages != 0, rack)), Reverse(nodes), index)
     }));
     taken.sort_unstable();
     let seats = Vec::from_iter(
-        taken.into_iter().flat_map(|(Reverse(nodes), index)| std::iter::repeat_n(index, nodes as usize)),
+        taken.into_iter().flat_map(|(_, Reverse(nodes), index)| std::iter::repeat_n(index, nodes as usize)),
     );
     let seat = |node: u32| match together {
         Together::Partition => node,

@@ -94,7 +94,13 @@ pub struct Prediction {
     pub bytes_between_nodes: u64,
     /// The same for a usual epoch.
     pub usual_bytes: u64,
-    /// What they are expected to send in one, on average over the run.
+    /// The most of `bytes_between_nodes` that can go from one rack to another.
+    pub bytes_between_racks: u64,
+    /// Whether each rack adds up its partial sums before they leave it, and passes totals on inside it.
+    pub relays: bool,
+    /// The slowest rack's uplink, as measured or stated.
+    pub uplink_bytes_per_second: Option<f64>,
+    /// What all nodes are expected to send in a usual epoch, on average over the run.
     pub expected_bytes: u64,
     /// The part of them that adds up the parameters' gradients, which `naive_bytes` leaves out.
     pub gradient_bytes: u64,
@@ -251,6 +257,13 @@ impl Prediction {
             link_round_trip_ms: 1e3 * first.round_trip_seconds,
             link_core_seconds_per_gb: 1e9 * first.link_core_seconds_per_byte,
             bytes_between_nodes: (heaviest / 2.0 * batches) as u64,
+            bytes_between_racks: (winner.bytes_between_racks().min(heaviest / 2.0) * batches) as u64,
+            relays: split.sizes.racks.relays(),
+            uplink_bytes_per_second: resources
+                .machines
+                .iter()
+                .filter_map(|it| it.hardware.uplink_bytes_per_second)
+                .reduce(f64::min),
             usual_bytes: (total / 2.0 * batches) as u64,
             expected_bytes: (winner.batch_bytes().min(total / 2.0) * batches) as u64,
             gradient_bytes: (winner.gradient_bytes() * batches) as u64,
@@ -320,6 +333,8 @@ impl Candidate<'_> {
             listed: (*split.listed).clone(),
             largest_tile_edges: layout.graph.largest_tile_edges,
             counts: split.counts.clone(),
+            racks: split.sizes.racks.clone(),
+            crossing: split.crossing.counts.clone(),
             layers: self.cut.stages.iter().map(|stage| stage.layers.clone()).collect(),
             stash: self.cut.stages.iter().flat_map(|stage| stage.stash.iter().copied()).collect(),
             delta_coding: layout.delta_coding.is_on,
@@ -362,6 +377,22 @@ impl Candidate<'_> {
             }
         }
         moved
+    }
+
+    /// The most bytes that go from one rack to another in a batch.
+    fn bytes_between_racks(&self) -> f64 {
+        let (layout, stages) = (&self.layout, self.layout.stages as usize);
+        let rows = || layout.placement.rack_of.chunks(stages);
+        let each = self.cut.stages.iter().enumerate().map(|(stage, it)| {
+            let work = layout.programs.heaviest_work(&it.layers, &it.stash);
+            let is_spread = rows().any(|row| row[stage] != layout.placement.rack_of[stage]);
+            let hands_out =
+                |row: &[u32]| row[stage.max(1) - 1..stages.min(stage + 2)].iter().any(|&it| it != row[stage]);
+            let handing = rows().zip(&layout.split.counts).filter(|(row, _)| hands_out(row));
+            let handed: f64 = handing.map(|(_, counts)| layout.handed_bytes(&work, counts)[0]).sum();
+            handed + if is_spread { layout.crossing_bytes(&work) } else { 0.0 }
+        });
+        each.sum()
     }
 
     /// Computing overlaps sending, so links that are waited for this long are busy for most of an epoch.

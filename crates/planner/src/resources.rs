@@ -59,7 +59,8 @@ impl Hardware {
         Self { disk_bytes: disk.offered_bytes(), disk: Some(disk), ..self }
     }
 
-    pub(crate) fn overruled_by(self, stated: &ClusterSpec) -> Self {
+    /// The same with what the job file states.
+    pub fn overruled_by(self, stated: &ClusterSpec) -> Self {
         Self {
             cores: stated.cores.unwrap_or(self.cores),
             memory_bytes: stated.machine_memory.map_or(self.memory_bytes, |size| size.0),

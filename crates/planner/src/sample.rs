@@ -2,9 +2,10 @@
 
 use stratum_graph::Meta;
 use stratum_graph::summary::{End, Sampled};
-use stratum_plan::{Counts, MirrorIndex};
+use stratum_plan::{Counts, MirrorIndex, Racks};
 
 use crate::tally::{self, Tally};
+use crate::uplinks::Crossing;
 
 /// About how many rows stay in cache while a core sums.
 const CACHED_ROWS: u32 = 8192;
@@ -33,10 +34,16 @@ impl Sample {
         }
     }
 
-    /// The mean partition, without its tiles, and the number of hubs.
-    pub fn estimate(&self, partitions: u32, hub_degree: u64, owner: impl Fn(u32) -> usize) -> (Counts, u64) {
+    /// The mean partition, without its tiles, the number of hubs, and what crosses each rack's uplink.
+    pub fn estimate(
+        &self,
+        partitions: u32,
+        racks: &Racks,
+        hub_degree: u64,
+        owner: impl Fn(u32) -> usize,
+    ) -> (Counts, u64, Vec<Counts>) {
         let unlisted = MirrorIndex::default();
-        let mut tally = Tally::new(partitions, hub_degree, &unlisted);
+        let mut tally = Tally::new(partitions, racks, hub_degree, &unlisted);
         for Sampled { vertex, weight, neighbours } in &self.vertices {
             let times = (weight * WEIGHT_PARTS as f64).round() as u64;
             let lists = neighbours.iter().map(|list| list.iter().copied());
@@ -47,7 +54,7 @@ impl Sample {
             // Thinning hides edges, but their total is known.
             flow.local_edges = (self.graph_edges / u64::from(partitions)).saturating_sub(flow.remote_edges);
         }
-        (mean, tally.hubs.div_ceil(WEIGHT_PARTS))
+        (mean, tally.hubs.div_ceil(WEIGHT_PARTS), Crossing::means(racks, &tally.crossing, WEIGHT_PARTS))
     }
 
     /// The share of edges whose source is far from their destination, and too minor to stay in cache.

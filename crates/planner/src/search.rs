@@ -189,8 +189,12 @@ impl<'a> Search<'a> {
             let even = self.graph.split(&Sizes::even(grid.partitions), hub_degree, Care::Rough)?;
             for placement in &placements {
                 let fastest = self.layouts_on(placement, &even).pop().expect("a node has a thread");
-                let sizes = Sizes::worth_trying(&fastest).into_iter();
-                choices.extend(sizes.map(|sizes| (placement.clone(), sizes, hub_degree)));
+                let sizes = Sizes::worth_trying(&fastest);
+                for racks in placement.racks_worth_trying(self.job.plan.relays) {
+                    choices.extend(
+                        sizes.iter().map(|sizes| (placement.clone(), sizes.in_racks(&racks), hub_degree)),
+                    );
+                }
             }
         }
         Ok(choices)

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use stratum_plan::{Counts, Stash};
+use stratum_plan::{Counts, Racks, Stash};
 
 use crate::layout::{Class, Layout};
 
@@ -27,13 +27,20 @@ const LEAST_SHARE: f64 = 0.05;
 /// The share of a node's memory that is counted on, since no partition comes out exactly at its size.
 const USABLE_MEMORY: f64 = 0.95;
 
-/// Each partition's size.
+/// Each partition's size, and its rack.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Sizes(Arc<[u32]>);
+pub(crate) struct Sizes {
+    parts: Arc<[u32]>,
+    pub racks: Racks,
+}
 
 impl Sizes {
     pub fn even(partitions: u32) -> Self {
-        Self(vec![PARTS as u32; partitions as usize].into())
+        Self { parts: vec![PARTS as u32; partitions as usize].into(), racks: Racks::default() }
+    }
+
+    pub fn in_racks(&self, racks: &Racks) -> Self {
+        Self { parts: self.parts.clone(), racks: racks.clone() }
     }
 
     /// In proportion to `weights`.
@@ -44,17 +51,18 @@ impl Sizes {
             return Self::even(weights.len() as u32);
         }
         let mean = weights.iter().sum::<f64>() / weights.len() as f64;
-        Self(weights.iter().map(|weight| ((PARTS * weight / mean).round() as u32).max(1)).collect())
+        let parts = weights.iter().map(|weight| ((PARTS * weight / mean).round() as u32).max(1)).collect();
+        Self { parts, racks: Racks::default() }
     }
 
     pub fn partitions(&self) -> u32 {
-        self.0.len() as u32
+        self.parts.len() as u32
     }
 
     /// Each partition's size over the mean.
     pub fn shares(&self) -> Vec<f64> {
-        let mean = self.0.iter().copied().map(f64::from).sum::<f64>() / self.0.len() as f64;
-        self.0.iter().map(|&size| f64::from(size) / mean).collect()
+        let mean = self.parts.iter().copied().map(f64::from).sum::<f64>() / self.parts.len() as f64;
+        self.parts.iter().map(|&size| f64::from(size) / mean).collect()
     }
 
     /// The sizes worth trying on the machines of `even`, a layout whose partitions are equal.

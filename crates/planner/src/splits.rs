@@ -16,6 +16,7 @@ use crate::sample::Sample;
 use crate::sizes::Sizes;
 use crate::survey::Survey;
 use crate::tally;
+use crate::uplinks::Crossing;
 
 /// The thresholds tried, as multiples of the mean degree, besides splitting no vertex.
 const HUB_FACTORS: [f64; 7] = [2.0, 4.0, 8.0, 16.0, 32.0, 128.0, 1024.0];
@@ -45,6 +46,7 @@ pub(crate) struct Split {
     /// The mean partition.
     pub mean: Counts,
     pub counts: Vec<Counts>,
+    pub crossing: Crossing,
     /// For an estimate, the thousandths by which the busiest partition is expected to exceed its `counts`.
     excess: Counts,
     pub footprints: Vec<Footprint>,
@@ -174,8 +176,16 @@ impl<'a> Splits<'a> {
     /// The split of a plan for this graph.
     pub fn of_plan(&self, plan: &Plan) -> Split {
         let sizes = Sizes::like(&Vec::from_iter(plan.counts.iter().map(|counts| self.rows(counts) as f64)));
-        let split =
-            self.counted(&sizes, plan.hub_degree, plan.hubs, plan.counts.clone(), plan.owners.clone());
+        let (sizes, crossing) =
+            (sizes.in_racks(&plan.racks), Crossing::new(&plan.racks, plan.crossing.clone(), &plan.counts));
+        let split = self.counted(
+            &sizes,
+            plan.hub_degree,
+            plan.hubs,
+            plan.counts.clone(),
+            crossing,
+            plan.owners.clone(),
+        );
         Split { listed: plan.listed.clone().into(), ..split }
     }
 
@@ -189,7 +199,14 @@ impl<'a> Splits<'a> {
 
     /// A counted split, if its partitions had other counts and hubs.
     pub fn with_counts(&self, split: &Split, hubs: u64, counts: Vec<Counts>) -> Split {
-        self.counted(&split.sizes, split.hub_degree, hubs, counts, split.owners.clone())
+        self.counted(
+            &split.sizes,
+            split.hub_degree,
+            hubs,
+            counts,
+            split.crossing.clone(),
+            split.owners.clone(),
+        )
     }
 
     /// A counted split with listed mirrors in place of its hubs'.
@@ -206,11 +223,18 @@ impl<'a> Splits<'a> {
         listed: ListedMirrors,
     ) -> Result<Split> {
         let graph = self.survey().and_then(|it| it.graph).expect("only data can be counted");
-        let split = Partitioning { owners, partitions: sizes.partitions(), hub_degree, listed };
-        let Counted { counts, hubs } = graph.count(&split)?;
+        let split = Partitioning {
+            owners,
+            partitions: sizes.partitions(),
+            racks: sizes.racks.clone(),
+            hub_degree,
+            listed,
+        };
+        let Counted { counts, crossing, hubs } = graph.count(&split)?;
+        let crossing = Crossing::new(&sizes.racks, Crossing::means(&sizes.racks, &crossing, 1), &counts);
         Ok(Split {
             listed: split.listed.into(),
-            ..self.counted(sizes, hub_degree, hubs, counts, split.owners)
+            ..self.counted(sizes, hub_degree, hubs, counts, crossing, split.owners)
         })
     }
 
@@ -259,14 +283,14 @@ impl<'a> Splits<'a> {
     }
 
     pub fn split(&self, sizes: &Sizes, hub_degree: u64, care: Care) -> Result<Arc<Split>> {
-        let even = Sizes::even(sizes.partitions());
+        let even = Sizes::even(sizes.partitions()).in_racks(&sizes.racks);
         self.known.try_get((sizes.clone(), hub_degree, care), |_| match (&self.source, care) {
             (Source::Data(survey), Care::Counted) if survey.graph.is_some() => {
                 self.count(survey, sizes, hub_degree)
             }
             _ if *sizes != even => {
-                let Split { mean, hubs, .. } = *self.split(&even, hub_degree, care)?;
-                Ok(self.resized(sizes, hub_degree, mean, hubs))
+                let Split { mean, hubs, ref crossing, .. } = *self.split(&even, hub_degree, care)?;
+                Ok(self.resized(sizes, hub_degree, mean, hubs, crossing.clone()))
             }
             (Source::Data(survey), Care::Placed | Care::Counted)
                 if care == Care::Counted || self.random_seed.is_some() || !survey.tiles.are_many() =>
@@ -282,13 +306,15 @@ impl<'a> Splits<'a> {
     }
 
     fn estimate(&self, even: &Sizes, hub_degree: u64, owner: impl Fn(u32) -> usize) -> Split {
-        let (mean, hubs) = self.source.sample().estimate(even.partitions(), hub_degree, owner);
+        let (mean, hubs, crossing) =
+            self.source.sample().estimate(even.partitions(), &even.racks, hub_degree, owner);
         let mean = Counts { tiles: self.meta.tiles().div_ceil(even.partitions()).into(), ..mean };
-        self.resized(even, hub_degree, mean, hubs)
+        let crossing = Crossing::new(&even.racks, crossing, &vec![mean; even.partitions() as usize]);
+        self.resized(even, hub_degree, mean, hubs, crossing)
     }
 
     /// An estimate in which each partition is its share of the `mean` one.
-    fn resized(&self, sizes: &Sizes, hub_degree: u64, mean: Counts, hubs: u64) -> Split {
+    fn resized(&self, sizes: &Sizes, hub_degree: u64, mean: Counts, hubs: u64, crossing: Crossing) -> Split {
         let each = |share: f64| {
             let tiles = share * f64::from(self.meta.tiles()) / f64::from(sizes.partitions());
             let counts = Counts { tiles: tiles.ceil() as u64, ..scaled(mean, share) };
@@ -297,7 +323,18 @@ impl<'a> Splits<'a> {
         };
         let (counts, footprints) = sizes.shares().into_iter().map(each).unzip();
         let (sizes, excess, owners) = (sizes.clone(), Counts::default(), Vec::new());
-        Split { sizes, hub_degree, hubs, listed: Arc::default(), mean, counts, excess, footprints, owners }
+        Split {
+            sizes,
+            hub_degree,
+            hubs,
+            listed: Arc::default(),
+            mean,
+            counts,
+            crossing,
+            excess,
+            footprints,
+            owners,
+        }
     }
 
     fn place(&self, survey: &Survey, sizes: &Sizes) -> Arc<Vec<Partition>> {
@@ -306,7 +343,7 @@ impl<'a> Splits<'a> {
         self.placed.get(sizes.clone(), |_| match (self.random_seed, self.present) {
             (Some(seed), _) => partition::at_random(self.meta.tiles(), partitions, seed),
             (_, Some((count, owners))) if count == partitions => survey.tiles.rebalance(owners, &shares, &[]),
-            _ => survey.tiles.split(&shares),
+            _ => survey.tiles.split(&shares, &sizes.racks),
         })
     }
 
@@ -317,6 +354,7 @@ impl<'a> Splits<'a> {
         hub_degree: u64,
         hubs: u64,
         counts: Vec<Counts>,
+        crossing: Crossing,
         owners: Vec<Partition>,
     ) -> Split {
         let survey = self.survey().expect("only data can be counted");
@@ -331,6 +369,7 @@ impl<'a> Splits<'a> {
             listed: Arc::default(),
             mean,
             counts,
+            crossing,
             excess,
             footprints,
             owners,

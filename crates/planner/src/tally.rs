@@ -7,12 +7,15 @@
 use stratum_base::{Partition, progress};
 use stratum_graph::summary::End;
 use stratum_kernels::neighbours::{most_bits, most_byte_bits};
-use stratum_plan::{Choices, Counts, Cover, Flow, MirrorIndex};
+use stratum_plan::{Choices, Counts, Cover, Flow, MirrorIndex, Racks};
 
 /// Every partition's counts so far.
 pub(crate) struct Tally<'a> {
     pub counts: Vec<Counts>,
+    /// By rack, the part of them that crosses its uplink.
+    pub crossing: Vec<Counts>,
     pub hubs: u64,
+    racks: &'a Racks,
     hub_degree: u64,
     listed: &'a MirrorIndex,
     cover: Cover<'a>,
@@ -21,22 +24,27 @@ pub(crate) struct Tally<'a> {
     /// Scratch: for each partition, the current vertex's terms summed there.
     terms: Vec<u64>,
     touched: Vec<usize>,
+    /// Scratch: the partitions that mirror the current vertex.
+    mirrors: Vec<usize>,
     /// Scratch: for each partition, the last hub found to be mirrored there.
     last_mirrored: Vec<Option<End>>,
 }
 
 impl<'a> Tally<'a> {
-    pub fn new(partitions: u32, hub_degree: u64, listed: &'a MirrorIndex) -> Self {
+    pub fn new(partitions: u32, racks: &'a Racks, hub_degree: u64, listed: &'a MirrorIndex) -> Self {
         let partitions = partitions as usize;
         Self {
             counts: vec![Counts::default(); partitions],
+            crossing: vec![Counts::default(); racks.each().len()],
             hubs: 0,
+            racks,
             hub_degree,
             listed,
-            cover: Cover::new(partitions),
+            cover: Cover::new(partitions, racks),
             edges: Vec::new(),
             terms: vec![0; partitions],
             touched: Vec::new(),
+            mirrors: Vec::new(),
             last_mirrored: vec![None; partitions],
         }
     }
@@ -60,7 +68,7 @@ impl<'a> Tally<'a> {
         let ways: &[&[bool]] = if neighbours.len() == 1 { &[&[false, true]] } else { &[&[false], &[true]] };
         let (listed, hub_degree) = (self.listed, self.hub_degree);
         self.counts[home].listed += times * u64::from(!listed.of(vertex.id).is_empty());
-        listed.of(vertex.id).iter().for_each(|site| self.add_mirror(home, site.index(), times));
+        self.mirrors.extend(listed.of(vertex.id).iter().map(|site| site.index()));
         let mut edges = std::mem::take(&mut self.edges);
         for (ways, list) in ways.iter().zip(neighbours) {
             // Only the edges that have a choice wait for the cover. The others are counted at once.
@@ -69,7 +77,7 @@ impl<'a> Tally<'a> {
                 let hub = vertex.hub_end(other, hub_degree);
                 let usual = if hub == Some(other) { home } else { owner(other.id) };
                 if hub == Some(vertex) && usual != home && self.last_mirrored[usual].replace(vertex) != hub {
-                    self.add_mirror(home, usual, times);
+                    self.mirrors.push(usual);
                 }
                 match if usual == home { &[] } else { listed.of(other.id) } {
                     [] => self.add_term(usual),
@@ -95,6 +103,7 @@ impl<'a> Tally<'a> {
             self.touched.drain(..).for_each(|site| self.terms[site] = 0);
         }
         self.edges = edges;
+        self.close_mirrors(home, times);
     }
 
     fn add_term(&mut self, site: usize) {
@@ -104,31 +113,85 @@ impl<'a> Tally<'a> {
         self.terms[site] += 1;
     }
 
-    fn add_mirror(&mut self, owner: usize, site: usize, times: u64) {
-        self.counts[site].mirrors += times;
-        self.counts[owner].mirrored += times;
+    /// The partition through which `site` deals with `home`.
+    fn relay(&self, site: usize, home: usize) -> usize {
+        self.racks.relay(Partition(site as u32), Partition(home as u32)).index()
+    }
+
+    /// The racks of two partitions, if they differ.
+    fn uplinks(&self, ends: [usize; 2]) -> Option<[usize; 2]> {
+        Some(ends.map(|end| self.racks.of(Partition(end as u32)))).filter(|[from, to]| from != to)
+    }
+
+    /// Visits some `sites` in the groups that one partition each deals with `home` for.
+    fn by_relay(&mut self, sites: &mut [usize], home: usize, visit: impl Fn(&mut Self, usize, &[usize])) {
+        if !self.racks.relays() {
+            return sites.iter().for_each(|&site| visit(self, site, &[site]));
+        }
+        sites.sort_unstable();
+        let mut rest = &*sites;
+        while let Some(relay) = rest.first().map(|&site| self.relay(site, home)) {
+            let count = rest.iter().take_while(|&&site| self.relay(site, home) == relay).count();
+            visit(self, relay, rest.split_off(..count).unwrap_or_default());
+        }
+    }
+
+    fn close_mirrors(&mut self, home: usize, times: u64) {
+        let mut mirrors = std::mem::take(&mut self.mirrors);
+        self.by_relay(&mut mirrors, home, |tally, relay, sites| {
+            let (all, own) = (times * sites.len() as u64, times * u64::from(sites.contains(&relay)));
+            sites.iter().for_each(|&site| tally.counts[site].mirrors += times);
+            tally.counts[home].mirrored += all;
+            tally.counts[home].spared_totals += all - times;
+            tally.counts[relay].relayed_totals[0] += all - own;
+            tally.counts[relay].relayed_totals[1] += times - own;
+            if let Some([from, to]) = tally.uplinks([home, relay]) {
+                tally.crossing[from].mirrored += times;
+                tally.crossing[to].mirrors += times;
+            }
+        });
+        mirrors.clear();
+        self.mirrors = mirrors;
     }
 
     fn close_sums(&mut self, home: usize, backward: bool, times: u64) {
-        let degree = self.touched.iter().map(|&site| self.terms[site]).sum::<u64>() as u32;
-        for &site in &self.touched {
-            let terms = self.terms[site];
+        let mut touched = std::mem::take(&mut self.touched);
+        let degree = touched.iter().map(|&site| self.terms[site]).sum::<u64>() as u32;
+        let send = |tally: &mut Self, ends: [usize; 2], terms: u64| {
             let bits = times * u64::from(most_bits(terms as usize));
             let byte_bits = times * u64::from(most_byte_bits(terms as usize, degree));
-            let sender = flow(&mut self.counts[site], backward);
-            if site == home {
-                sender.local_edges += times * terms;
-                continue;
+            let uplinks = tally.uplinks(ends);
+            let near = times * u64::from(tally.racks.relays() && uplinks.is_none());
+            let add = |counts: &mut [Counts], [from, to]: [usize; 2]| {
+                let sender = flow(&mut counts[from], backward);
+                sender.rows_out += times;
+                sender.bits_out += bits;
+                sender.byte_bits[0] += byte_bits;
+                sender.near_rows[0] += near;
+                let receiver = flow(&mut counts[to], backward);
+                receiver.rows_in += times;
+                receiver.bits_in += bits;
+                receiver.byte_bits[1] += byte_bits;
+                receiver.near_rows[1] += near;
+            };
+            add(&mut tally.counts, ends);
+            uplinks.into_iter().for_each(|racks| add(&mut tally.crossing, racks));
+        };
+        self.by_relay(&mut touched, home, |tally, relay, sites| {
+            if relay == home {
+                flow(&mut tally.counts[home], backward).local_edges += times * tally.terms[home];
+                return;
             }
-            sender.remote_edges += times * terms;
-            sender.rows_out += times;
-            sender.bits_out += bits;
-            sender.byte_bits[0] += byte_bits;
-            let receiver = flow(&mut self.counts[home], backward);
-            receiver.rows_in += times;
-            receiver.bits_in += bits;
-            receiver.byte_bits[1] += byte_bits;
-        }
+            for &site in sites {
+                flow(&mut tally.counts[site], backward).remote_edges += times * tally.terms[site];
+                if site != relay {
+                    flow(&mut tally.counts[relay], backward).relayed_rows += times;
+                    send(tally, [site, relay], tally.terms[site]);
+                }
+            }
+            send(tally, [relay, home], sites.iter().map(|&site| tally.terms[site]).sum());
+        });
+        self.touched = touched;
     }
 }
 
@@ -148,12 +211,16 @@ pub(crate) fn combine(a: Counts, b: Counts, each: impl Fn(u64, u64) -> u64) -> C
         byte_bits: [0, 1].map(|way| each(a.byte_bits[way], b.byte_bits[way])),
         delegated_edges: each(a.delegated_edges, b.delegated_edges),
         adopted_edges: each(a.adopted_edges, b.adopted_edges),
+        near_rows: [0, 1].map(|way| each(a.near_rows[way], b.near_rows[way])),
+        relayed_rows: each(a.relayed_rows, b.relayed_rows),
     };
     Counts {
         tiles: each(a.tiles, b.tiles),
         mirrors: each(a.mirrors, b.mirrors),
         mirrored: each(a.mirrored, b.mirrored),
         listed: each(a.listed, b.listed),
+        spared_totals: each(a.spared_totals, b.spared_totals),
+        relayed_totals: [0, 1].map(|way| each(a.relayed_totals[way], b.relayed_totals[way])),
         forward: flow(a.forward, b.forward),
         backward: flow(a.backward, b.backward),
     }
@@ -177,8 +244,8 @@ mod tests {
     /// Vertex 0 on partition 0 is joined both ways to 1 and 2 on partition 1, and to 3 on partition 2.
     fn star(hub_degree: u64) -> Vec<Counts> {
         let end = |id: u32| End { id, degree: if id == 0 { 6 } else { 2 } };
-        let unlisted = MirrorIndex::default();
-        let mut tally = Tally::new(3, hub_degree, &unlisted);
+        let (racks, unlisted) = Default::default();
+        let mut tally = Tally::new(3, &racks, hub_degree, &unlisted);
         for id in 0..4 {
             let list = if id == 0 { 1..4 } else { 0..1 };
             tally.add(end(id), 1, [list.map(end)].into_iter(), |id| id.div_ceil(2) as usize);

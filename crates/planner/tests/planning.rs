@@ -93,7 +93,7 @@ fn counted_by_hand(dataset: &Dataset, plan: &Plan) -> Vec<Counts> {
             lists.entry((backward, to)).or_default().push(Choices { usual, mirrors: index.of(from) });
         }
     }
-    let mut cover = Cover::new(counts.len());
+    let mut cover = Cover::new(counts.len(), &plan.racks);
     for ((backward, to), edges) in lists {
         cover.find(Partition(owner(to) as u32), edges.iter().copied());
         for edge in edges {

@@ -59,6 +59,9 @@ pub struct Facts {
     pub seconds: f64,
     /// Bytes that nodes sent to other nodes.
     pub bytes_between_nodes: u64,
+    /// Those of them that went from one rack to another.
+    #[serde(default)]
+    pub bytes_between_racks: u64,
     /// The largest resident size of any node so far.
     pub peak_node_bytes: u64,
     /// The most steps by which the weights that a layer used were behind.
@@ -85,6 +88,7 @@ impl Facts {
             loss: self.loss.or(other.loss),
             seconds: self.seconds.max(other.seconds),
             bytes_between_nodes: self.bytes_between_nodes + other.bytes_between_nodes,
+            bytes_between_racks: self.bytes_between_racks + other.bytes_between_racks,
             peak_node_bytes: self.peak_node_bytes.max(other.peak_node_bytes),
             staleness_seen: self.staleness_seen.max(other.staleness_seen),
             scores: if self.scores == Scores::default() { other.scores } else { self.scores },

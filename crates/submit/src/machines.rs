@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use stratum_base::timeouts::{RECONNECT, SILENCE};
-use stratum_base::{Refused, Room};
+use stratum_base::{Rack, Refused, Room};
 use stratum_cluster::arithmetic::Arithmetic;
 use stratum_cluster::assignment::{Assignment, Subject};
 use stratum_cluster::events::Event;
@@ -17,7 +17,7 @@ use stratum_planner::{Prediction, Resources};
 use stratum_protocol::{Goal, Machine, Phase, listed};
 
 use crate::counting::ClusterGraph;
-use crate::probe::probe;
+use crate::probe::{probe, probe_uplinks};
 use crate::session::Session;
 use crate::split::Split;
 
@@ -55,6 +55,11 @@ pub fn emulated_machines(assignment: &mut Assignment, folder: &RunFolder) -> Vec
     spec.others.sort();
     spec.others.dedup();
     [&spec.machines[..], &spec.others].concat()
+}
+
+/// The rack of one of them, which its number decides.
+pub fn emulated_rack(job: &Job, machine: &Machine) -> Option<Rack> {
+    job.cluster.rack_of(machine.as_str().strip_prefix('m')?.parse().ok()?)
 }
 
 /// What real machines are doing when a submitter comes.
@@ -174,6 +179,11 @@ impl Session<'_> {
         if self.placed.0 == assignment.spec.id {
             assignment.readdress(&self.placed.1, |machine| self.room_of(machine));
         }
+        for machine in &mut assignment.resources.machines {
+            if let Some(status) = self.statuses.get(&Machine::from(&*machine.name)) {
+                machine.hardware.rack = status.heartbeat.rack;
+            }
+        }
     }
 
     /// What a machine had free when it last had no nodes.
@@ -273,10 +283,19 @@ impl Session<'_> {
             machines.sort_by_key(|machine| failures.get(machine).copied());
             machines.truncate(count);
             machines.sort();
-            let addresses =
-                machines.iter().map(|machine| self.address_of(machine)).collect::<Result<Vec<_>>>()?;
-            let client = self.client.clone();
-            let probed = self.meanwhile(move || Ok(probe(&client, &addresses, links)))?;
+            let site = |machine| Ok((self.address_of(machine)?, self.statuses[machine].heartbeat.rack));
+            let sites = machines.iter().map(site).collect::<Result<Vec<_>>>()?;
+            let (client, stated) = (self.client.clone(), job.cluster.clone());
+            let probed = self.meanwhile(move || {
+                let mut probed = probe(&client, &sites, links);
+                for hardware in probed.iter_mut().flatten() {
+                    *hardware = hardware.overruled_by(&stated);
+                }
+                if stated.uplink_rate.is_none() {
+                    probe_uplinks(&client, &sites, &mut probed);
+                }
+                Ok(probed)
+            })?;
             let (mut measured, mut trouble) = (Vec::new(), None);
             for (machine, hardware) in machines.into_iter().zip(probed) {
                 match hardware {

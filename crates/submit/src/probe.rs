@@ -3,24 +3,89 @@
 use std::io;
 use std::net::SocketAddr;
 
+use stratum_base::Rack;
 use stratum_cluster::net::{Client, Query};
 use stratum_planner::Hardware;
 
 /// A link is measured with this many streams, since one alone may get half of its rate.
 const LINK_STREAMS: usize = 8;
 
-/// The hardware of the agents at these addresses. If `links` are wanted, all pull from each other at once.
-pub fn probe(client: &Client, addresses: &[SocketAddr], links: bool) -> Vec<io::Result<Hardware>> {
-    let count = addresses.len();
-    let measure = |index: usize| {
-        let others = (1..count).map(|shift| addresses[(index + shift) % count]).cycle();
-        client.json(
-            addresses[index],
-            &Query::Hardware(others.take(if links { LINK_STREAMS } else { 0 }).collect()),
-        )
+/// An uplink that carries this share of what its machines' links do is not taken to limit them.
+const WIDE_ENOUGH: f64 = 0.8;
+
+/// An agent's address, and its rack.
+pub type Site = (SocketAddr, Option<Rack>);
+
+/// The hardware of these agents. If `links` are wanted, all pull from their own rack's at once, or else from any.
+pub fn probe(client: &Client, sites: &[Site], links: bool) -> Vec<io::Result<Hardware>> {
+    measure(client, sites, |index| {
+        let (inside, outside) = others(sites, index);
+        let nearest = if inside.is_empty() { outside } else { inside };
+        nearest.into_iter().cycle().take(if links { LINK_STREAMS } else { 0 }).collect()
+    })
+}
+
+/// Adds the uplinks to what has been `probed`. All pull from other racks at once, and each rack's rates are added up.
+pub fn probe_uplinks(client: &Client, sites: &[Site], probed: &mut [io::Result<Hardware>]) {
+    if sites.iter().all(|site| site.1 == sites[0].1) {
+        return;
+    }
+    let across = measure(client, sites, |index| spread_outside(sites, index));
+    let rate = |all: &[io::Result<Hardware>], rack| -> f64 {
+        all.iter().flatten().filter(|it| it.rack == rack).map(|it| it.link_bytes_per_second).sum()
     };
+    let uplinks = Vec::from_iter(sites.iter().map(|&(_, rack)| {
+        Some(rate(&across, rack)).filter(|&uplink| uplink < WIDE_ENOUGH * rate(probed, rack))
+    }));
+    for ((probed, across), uplink) in probed.iter_mut().zip(across).zip(uplinks) {
+        match across {
+            Ok(_) => probed.iter_mut().for_each(|hardware| hardware.uplink_bytes_per_second = uplink),
+            Err(error) => *probed = Err(error),
+        }
+    }
+}
+
+/// The other agents in one's rack, and those outside it, each round the ring from it.
+fn others(sites: &[Site], index: usize) -> (Vec<SocketAddr>, Vec<SocketAddr>) {
+    let ring = (1..sites.len()).map(|shift| sites[(index + shift) % sites.len()]);
+    let those =
+        |inside| ring.clone().filter(|it| (it.1 == sites[index].1) == inside).map(|it| it.0).collect();
+    (those(true), those(false))
+}
+
+/// Some of the latter, such that a rack's machines together pull evenly from all.
+fn spread_outside(sites: &[Site], index: usize) -> Vec<SocketAddr> {
+    let outside = Vec::from_iter(sites.iter().filter(|it| it.1 != sites[index].1));
+    let place = sites[..index].iter().filter(|it| it.1 == sites[index].1).count();
+    let size = sites.len() - outside.len();
+    let stream = |stream: usize| outside[(stream * size + place) * outside.len() / (LINK_STREAMS * size)].0;
+    (0..LINK_STREAMS).map(stream).collect()
+}
+
+fn measure(
+    client: &Client,
+    sites: &[Site],
+    neighbours: impl Fn(usize) -> Vec<SocketAddr>,
+) -> Vec<io::Result<Hardware>> {
     std::thread::scope(|scope| {
-        let probes = Vec::from_iter((0..count).map(|index| scope.spawn(move || measure(index))));
+        let probes = Vec::from_iter((0..sites.len()).map(|index| {
+            let query = Query::Hardware(neighbours(index));
+            scope.spawn(move || client.json(sites[index].0, &query))
+        }));
         probes.into_iter().map(|probe| probe.join().expect("a probe does not panic")).collect()
     })
+}
+
+#[test]
+fn uplinks_are_loaded_evenly_however_the_machines_are_named() {
+    let site =
+        |at: u16| (SocketAddr::from(([127, 0, 0, 1], at)), format!("r{}", at * 5 % 12 / 4).parse().ok());
+    let (sites, mut streams) = (Vec::from_iter((0..12).map(site)), [0; 12]);
+    for (index, address) in
+        (0..12).flat_map(|index| spread_outside(&sites, index).into_iter().map(move |it| (index, it)))
+    {
+        assert_ne!(sites[usize::from(address.port())].1, sites[index].1);
+        streams[usize::from(address.port())] += 1;
+    }
+    assert_eq!(streams, [LINK_STREAMS; 12]);
 }

@@ -355,9 +355,10 @@ impl Scout<'_> {
             self.alive.iter().filter(|(name, _)| planned.iter().all(|it| it.name != name.as_str()))
         {
             let probed = if is_emulated {
-                Some(planned[0].hardware)
+                let rack = crate::machines::emulated_rack(&self.running.subject.job, name);
+                Some(stratum_planner::Hardware { rack, ..planned[0].hardware })
             } else {
-                probe(self.client, &[*address], false).remove(0).ok()
+                probe(self.client, &[(*address, None)], false).remove(0).ok()
             };
             findings.joined.extend(probed.map(|hardware| (name.to_string(), hardware)));
         }
@@ -376,10 +377,11 @@ impl Witness for Scout<'_> {
 
     fn link_rates(&mut self) -> Option<Vec<f64>> {
         let resources = &self.running.resources;
-        let addresses =
-            Option::<Vec<_>>::from_iter(resources.machines.iter().map(|it| self.address_of(&it.name)));
+        let addresses = Option::<Vec<_>>::from_iter(
+            resources.machines.iter().map(|it| Some((self.address_of(&it.name)?, it.hardware.rack))),
+        );
         let addresses = addresses
-            .filter(|all| resources.host.is_none() && all.iter().any(|it| !it.ip().is_loopback()))?;
+            .filter(|all| resources.host.is_none() && all.iter().any(|it| !it.0.ip().is_loopback()))?;
         probe(self.client, &addresses, true)
             .into_iter()
             .map(|it| Some(it.ok()?.link_bytes_per_second))

@@ -40,10 +40,7 @@ impl Session<'_> {
     /// Writes `nodes.json`, unless no node has finished an epoch.
     pub fn write_usage(&self) {
         let (assignment, placement) = (self.assignment(), self.placement());
-        let slots = assignment.spec.slots.iter().zip(&placement);
-        let names: BTreeMap<u32, &Machine> = slots
-            .filter_map(|(nodes, name)| Some((assignment.plan.cells[nodes.first()?.index()].machine, name)))
-            .collect();
+        let names = assignment.machines_by_number(&placement);
         let describe = |machine: &Machine, usage: &Usage| {
             let (partition, stage) = assignment.plan.cell_of(usage.node);
             let bytes_sent: BTreeMap<_, _> =

@@ -243,7 +243,7 @@ impl<'a> Session<'a> {
         for (name, &address) in launched.filter(|(name, _)| !self.heard.contains_key(name)) {
             self.update_roster(|roster| {
                 roster.contacts().get(name).is_none_or(|known| known.address != address)
-                    && roster.meet(name, Contact { address, started: 0 })
+                    && roster.meet(name, Contact { started: 0, ..Contact::new(address) })
             });
         }
     }
@@ -697,14 +697,13 @@ impl Drop for Session<'_> {
 }
 
 fn emulate_one(launch: &mut Launch, job: &Job, folder: &RunFolder, address: SocketAddr, name: &Machine) {
-    let number = name.as_str().strip_prefix('m').and_then(|number| number.parse().ok());
     let options = Options {
         join: address.to_string(),
         credentials: folder.path(CREDENTIALS),
         dir: folder.machine(name.as_str()),
         name: Some(name.to_string()),
         ports: job.cluster.ports.clone(),
-        rack: number.and_then(|number| job.cluster.rack_of(number)),
+        rack: crate::machines::emulated_rack(job, name),
         emulated: true,
         ..Options::default()
     };

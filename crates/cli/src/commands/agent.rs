@@ -40,7 +40,8 @@ pub struct Args {
     /// The machine's name [default: the one last used with this folder, or the host's]
     #[arg(long)]
     name: Option<String>,
-    /// The rack that the machine stands in: those that share its uplink, and may be lost with it.
+    /// The rack that the machine stands in: those that share its uplink, and may be lost with it [default: its switch in
+    /// Slurm's topology]
     #[arg(long, value_name = "NAME")]
     rack: Option<Rack>,
     /// The name or address by which other machines reach this one [default: the one facing --join]
@@ -79,7 +80,7 @@ pub fn run(args: Args) -> Result<()> {
         dir,
         mirror,
         name,
-        rack,
+        rack: rack.or_else(stratum_cluster::slurm::rack),
         advertise,
         port,
         ports,

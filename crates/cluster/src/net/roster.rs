@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
+use stratum_base::Rack;
 use stratum_protocol::Machine;
 
 use crate::process::unix_time;
@@ -15,12 +16,15 @@ pub struct Contact {
     pub address: SocketAddr,
     /// When it started, in microseconds of its own clock. This tells it from others that had the address.
     pub started: u64,
+    /// An agent's rack, if it was told.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rack: Option<Rack>,
 }
 
 impl Contact {
     /// The contact of a process that starts now.
     pub fn new(address: SocketAddr) -> Self {
-        Self { address, started: unix_time().as_micros() as u64 }
+        Self { address, started: unix_time().as_micros() as u64, rack: None }
     }
 }
 

@@ -10,6 +10,7 @@ mod refine;
 use stratum_base::{Partition, progress};
 use stratum_graph::Meta;
 use stratum_graph::summary::{Group, Summary};
+use stratum_plan::Racks;
 
 use refine::Deal;
 
@@ -59,6 +60,17 @@ impl TileGraph {
         loads
     }
 
+    /// The graph of some `members`, which are in order.
+    fn within(&self, members: &[u32]) -> Self {
+        let inside =
+            |&(other, strength): &(u32, f32)| Some((members.binary_search(&other).ok()? as u32, strength));
+        let each = members
+            .iter()
+            .map(|&it| (self.loads[it as usize], self.ties[it as usize].iter().filter_map(inside).collect()));
+        let (loads, ties) = progress::bounded(|| each.unzip());
+        Self { loads, ties }
+    }
+
     pub fn total(&self) -> Load {
         self.loads.iter().fold([0.0; 3], |sum, load| plus(sum, *load))
     }
@@ -92,9 +104,9 @@ impl Tiles {
         self.tiles_a_group > 1
     }
 
-    /// As [`split`].
-    pub fn split(&self, shares: &[f64]) -> Vec<Partition> {
-        self.by_tile(&split(&self.groups, shares))
+    /// As [`split_by_rack`].
+    pub fn split(&self, shares: &[f64], racks: &Racks) -> Vec<Partition> {
+        self.by_tile(&split_by_rack(&self.groups, shares, racks))
     }
 
     /// As [`rebalance`].
@@ -131,6 +143,26 @@ fn split(tiles: &TileGraph, shares: &[f64]) -> Vec<Partition> {
         owners = level.group_of.iter().map(|&group| placed[group as usize]).collect();
     }
     Deal::new(tiles, shares, owners).finished()
+}
+
+/// The same, but the tiles are first dealt to racks. A community that no partition holds then stays in one of those.
+fn split_by_rack(tiles: &TileGraph, shares: &[f64], racks: &Racks) -> Vec<Partition> {
+    if racks.each().len() == 0 {
+        return split(tiles, shares);
+    }
+    let over_mean = |sizes: &[f64]| {
+        Vec::from_iter(sizes.iter().map(|size| size * sizes.len() as f64 / sizes.iter().sum::<f64>()))
+    };
+    let within = || racks.each().map(|rack| (rack.start, &shares[rack.start as usize..rack.end as usize]));
+    let homes = split(tiles, &over_mean(&Vec::from_iter(within().map(|(_, shares)| shares.iter().sum()))));
+    let mut owners = homes.clone();
+    for (rack, (first, shares)) in (0..).map(Partition).zip(within()) {
+        let members = Vec::from_iter((0..homes.len() as u32).filter(|&tile| homes[tile as usize] == rack));
+        for (&tile, owner) in members.iter().zip(split(&tiles.within(&members), &over_mean(shares))) {
+            owners[tile as usize] = Partition(first + owner.0);
+        }
+    }
+    rebalance(tiles, &owners, shares, &[])
 }
 
 /// Brings `owners` to their shares by moving few tiles, given each partition's load that its tiles do not
@@ -186,6 +218,18 @@ mod tests {
                 shares.map(|it| 80.0 * it)
             );
         }
+    }
+
+    #[test]
+    fn a_community_of_two_partitions_stays_in_one_rack() {
+        let tiles = TileGraph { loads: vec![[256.0, 1.0, 1.0]; 60], ..scattered_cliques(6) };
+        let racks = Racks::new([4, 2, 6]);
+        let is_whole =
+            |owners: &[Partition]| (0..60).all(|tile| racks.of(owners[tile]) == racks.of(owners[tile % 6]));
+        let owners = split_by_rack(&tiles, &[1.0; 12], &racks);
+        assert!(is_whole(&owners), "{owners:?}");
+        assert!(!is_whole(&split(&tiles, &[1.0; 12])));
+        assert!((0..12).all(|partition| owners.iter().filter(|owner| owner.0 == partition).count() == 5));
     }
 
     #[test]

@@ -93,7 +93,10 @@ impl Measured {
             return fitted;
         }
         let with_links = |mut scaled: Resources, factor: f64| {
-            scaled.machines.iter_mut().for_each(|machine| machine.hardware.link_bytes_per_second *= factor);
+            for hardware in scaled.machines.iter_mut().map(|machine| &mut machine.hardware) {
+                hardware.link_bytes_per_second *= factor;
+                hardware.uplink_bytes_per_second.iter_mut().for_each(|rate| *rate *= factor);
+            }
             scaled
         };
         let explaining = |judged: &Resources, [mut slow, mut fast]: [f64; 2]| {

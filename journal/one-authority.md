@@ -1,9 +1,9 @@
 # One authority for "saved", typed stalls, and what `train` still does
 
-**Decision.** While nodes train, an epoch is told to nobody until a fenced write has published it in etcd. One function without I/O, `Answers::saved`, tells every command
-`Exactly(n)` or `AtLeast(n)`. Readers write nothing, and the simulation runs that function from every host throughout.
+**Decision.** While nodes train, an epoch is told to nobody until a fenced write has published it in etcd, and [two machines have heard so](#answering-without-etcd). One function without I/O, `Answers::saved`, tells every command
+`Exactly(n)` or `AtLeast(n)`. The simulation runs that function from every host throughout.
 
-| | the reader weighs and writes back (075f0b3) | publish, and then tell (first try) | the same, as kept |
+| | the reader weighs and writes back (075f0b3) | publish, and then tell (first try) | the same, mended |
 |---|---|---|---|
 | kinds of epoch that a reader weighs | declared, given, declarable, committed, recorded | published, committed, recorded | the same |
 | readers write to agents | yes | no | no |
@@ -44,7 +44,24 @@ The first three were in the old reader too, by reading it. None was run on it.
 
 The check is always on. It fails only in the two known issues in which the run itself goes back.
 
-075f0b3's answer without etcd and one machine was no guess: two agents remembered it. What is left of that loss is a known issue. Curing it takes that write back, and a wait for all but one machine in every reader.
+## Answering without etcd
+
+The table's last row was a promise made weaker. 075f0b3's answer there was no guess: the reader gave the commit, and had two agents remember it.
+
+| cure | a reader that hears a coordinator, while a record is synced and not published | gives an unpublished epoch in a stall |
+|---|---|---|
+| write the commit back, as 075f0b3 did (not built) | must wait for all machines but one, so it fails when a rack is lost | yes |
+| **tell nobody until two machines know that it is published** | answers at once | no |
+
+Any two witnesses meet any set of all machines but one. The log counts them in the heartbeats that it gets anyway, so it waits for no further round trip. A reader that reaches one machine goes by the coordinator's count (`RunState::witnessed`).
+
+It was hoped that readers need then write nothing. But the coordinator can be lost when just one machine has heard it, and a reader cannot tell whether the silent machine was the second. So a reader in doubt passes the epoch on (`Query::Give`).
+Agents repeat that only to commands.
+
+`no_answer_goes_back` again makes every two calls in turn and wants an answer from all machines but one, in ten states where 075f0b3 had seven. It found that one machine may no longer give a commit alone between two generations, as
+the others would now be sure of the epoch before.
+
+[N50](bug-epoch-given-in-a-stall.md) stays. To end it, readers would have to give the published epoch between generations too. After a blackout nobody remembers that, and a folder of stores has only records, so those readers must give the commit, and a later one would go back.
 
 ## Scenarios that had passed by luck
 

@@ -193,7 +193,7 @@ Seed 920001 ran for 91 minutes with clients and 4 changes of plan. The checker f
 | fault | what |
 |---|---|
 | 64, a frozen machine, and 303, an empty disk | Commands gave epochs 1,684 and 8,341 during the stall, before the log had them. Each was the epoch after the last that was logged before the fault. That fits [N50](bug-epoch-given-in-a-stall.md), which is open. |
-| the first restart of one machine's agent | Its supervisor grew from 11.1 MB to 14.9 in one step, and not at all in the next 11 minutes. Other supervisors had 14.6 to 15.4. So it looks like no leak, but its cause was not found, it has no test, and the checker was left as it is. |
+| the first restart of one machine's agent | Its supervisor grew from 11.1 MB to 14.9 in one step, and not at all in the next 11 minutes. Other supervisors had 14.6 to 15.4. It is no leak. Before its second agent a supervisor first reads an assignment, and so maps more pages of its own program. Over eleven later restarts, `RssFile` rose by 2.0 MB at the first and not again, and `RssAnon` by 0.1 MB in all. The checker was left as it is. |
 
 Three later changes are not in this run: N101, N102 and the undoing of a fix of `status`.
 

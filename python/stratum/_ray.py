@@ -33,6 +33,7 @@ from typing import Any
 
 try:
     import ray
+    from ray._private.state import state as cluster_state
     from ray.experimental import internal_kv
     from ray.util import (
         get_placement_group,
@@ -134,11 +135,13 @@ class Machine:
         self.command: str | None = None
         self.address: str | None = None
         self.trouble: str | None = None
+        self.agent: subprocess.Popen[str] | None = None
         self.is_wanted = threading.Event()
         self.is_wanted.set()
         threading.Thread(target=self._keep_agent, daemon=True).start()
         if request.lasting:
             threading.Thread(target=self._keep_hosts, args=(group,), daemon=True).start()
+            threading.Thread(target=self._pass_on_warning, daemon=True).start()
 
     def introduce(self) -> dict[str, Any]:
         """When this machine began, and where its agent listens or why it has none."""
@@ -159,6 +162,16 @@ class Machine:
             with contextlib.suppress(Exception):  # The head or the disk may be away for a while.
                 if self.address:
                     notes.update()
+            time.sleep(1)
+
+    def _pass_on_warning(self) -> None:
+        """Gives the agent notice once Ray drains this host, as it does before a pre-emption."""
+        here, warned = ray.get_runtime_context().get_node_id(), None
+        while True:
+            with contextlib.suppress(Exception):  # The head may be away for a while.
+                agent = self.agent
+                if agent and agent != warned and here in cluster_state.get_draining_nodes():
+                    (warned := agent).terminate()
             time.sleep(1)
 
     def _keep_agent(self) -> None:
@@ -188,7 +201,7 @@ class Machine:
                 *(["--ports", request.ports] if request.ports else []),
                 *(["--rack", self.rack] if self.rack else []),
             ]
-            agent = subprocess.Popen(
+            self.agent = agent = subprocess.Popen(
                 command,
                 stderr=subprocess.PIPE,
                 text=True,

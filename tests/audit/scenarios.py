@@ -12,6 +12,8 @@ class Scenario:
     stages: int
     machines: int
     spares: int = 0
+    #: How many racks the machines are dealt round, if their agents are told of any.
+    racks: int = 0
     kind: str = "gcnii"
     staleness: int = 0
     batches_per_epoch: int = 1
@@ -91,6 +93,7 @@ SCENARIOS = {
     "threads": Scenario(3, 2, machines=3, spares=1, plan={"threads": 4}),
     "twins": Scenario(2, 2, machines=2, spares=2),
     "triplets": Scenario(3, 2, machines=3, spares=3),
+    "racks": Scenario(6, 1, machines=6, spares=3, racks=3, vertices=2_000, layers=4),
     "scattered": Scenario(3, 2, machines=6, spares=2, vertices=2_000, layers=4),
     "relay": Scenario(1, 4, machines=4, staleness=3, tls=True),
     "sealed": Scenario(2, 3, machines=3, spares=1, staleness=2, tls=True),

@@ -55,6 +55,7 @@ class Testbed:
         self.credentials = folder / "credentials"
         self.machines: list[Machine] = []
         self._bought = 0
+        self.racks: dict[str, str] = {}
         #: Epochs of which a fault destroyed every copy, which is where the promises end.
         self.destroyed_epochs: set[int] = set()
         #: What the user has been told so far, kept up by the observer.
@@ -90,6 +91,9 @@ class Testbed:
         self._bought += 1
         host = f"{self.host_prefix}{self._bought - 1}"
         self.notebook.write("bought", machine=host)
+        filled = [self.racks.get(machine.host) for machine in self.machines]
+        racks = (f"r{number}" for number in range(self.scenario.racks or 1))
+        self.racks[host] = min(racks, key=filled.count)
         self.machines.append(Machine(host, self._bought + 1, self.folder))
         return self.machines[-1]
 
@@ -101,6 +105,7 @@ class Testbed:
         else:
             arguments = ["agent", "--join", f"{self.desk.address}:{PORT}", "--name", machine.name]
             arguments += ["--credentials", self.credentials, "--dir", machine.disk.folder / "agent"]
+            arguments += ["--rack", self.racks[machine.name]] if self.scenario.racks else []
         machine.start(self.binary, *arguments, *options, environment=self.environment)
 
     def crash(self, machine: Machine) -> None:

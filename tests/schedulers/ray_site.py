@@ -48,6 +48,17 @@ class RaySite:
         )
         return int(self.lab.run(sys.executable, "-c", script).stdout.split()[-1])
 
+    def drain(self, ip: str) -> None:
+        """Tells Ray that a worker is about to be pre-empted."""
+        script = (
+            "import ray; ray.init();"
+            f"print(*(it['NodeID'] for it in ray.nodes() if it['NodeManagerAddress'] == '{ip}'))"
+        )
+        node = self.lab.run(sys.executable, "-c", script).stdout.split()[-1]
+        why = "--reason=DRAIN_NODE_REASON_PREEMPTION", "--reason-message=test"
+        command = Path(sys.executable).with_name("ray"), "drain-node", f"--address={ADDRESS}"
+        self.lab.run(*command, f"--node-id={node}", *why, "--deadline-remaining-seconds=30")
+
     def cut_power(self, ip: str) -> None:
         """Kills all that runs on a worker, and waits until it is gone."""
 

@@ -51,6 +51,20 @@ def test_ray_replaces_a_lost_machine_with_or_without_the_submitter(lab, site):
     lab.stratum("verify", underway.run, "--recompute", underway.run.latest_epoch())
 
 
+def test_a_spare_takes_over_from_a_host_that_ray_drains(lab, site):
+    for ip in [*WORKERS, "10.0.0.5"]:
+        site.add_worker(ip)
+    job = ray_job(site, machines=3, spares=1, replace_after_seconds=600)
+    underway = Underway(lab, job)
+    underway.save_more()
+    underway.wait_for("the spare", lambda: len(underway.pids("agent")) == 4)
+    node, before = job.run.events("node_started")[0], len(job.run.events())
+    site.drain(node["address"].partition(":")[0])
+    assert underway.await_recovery(before)
+    assert f"{node['machine']} has had notice" in str(job.run.events("stalled"))
+    underway.save_more()
+
+
 def test_a_stopped_run_goes_on_when_all_its_machines_are_gone(lab, site):
     underway = Underway(lab, ray_job(site, machines=2, ports="9000-9099"))
     underway.wait_for("a complaint", lambda: "waiting for Ray" in underway.train.log.read_text())

@@ -124,7 +124,8 @@ impl Loop {
                 if !std::mem::replace(&mut self.context.etcd.state().is_leaving, true) {
                     println!("machine {} has notice, and hands over what it holds", self.context.name);
                 }
-                self.agent.on_notice(now);
+                let options = &self.context.options;
+                self.agent.on_notice(now, options.hand_over(), options.mirror.is_some());
             }
             Input::Etcd => {}
             Input::Discovered(found) => {
@@ -256,6 +257,9 @@ impl Loop {
         if let Some(departure) = self.agent.departure(now) {
             if departure == Departure::Unfinished {
                 self.complain(crate::supervisor::unfinished_hand_over(&self.context.dir));
+            } else if self.coordinator.process().is_some() && self.agent.has_heirs() {
+                // If etcd does not answer, the lease runs out by itself.
+                let _ = self.context.etcd.withdraw();
             }
             return Ok(false);
         }

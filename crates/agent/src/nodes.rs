@@ -12,7 +12,7 @@ use stratum_base::progress::{Pace, watched};
 use stratum_base::timeouts::HEARTBEAT;
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::net::{Part, Started, Usage};
-use stratum_cluster::process::{Output, Process, background, be_nice, itself, outlast_slurms_signal};
+use stratum_cluster::process::{Output, Process, background, be_nice, ignore_sigterm, itself};
 use stratum_node::control::{self, EpochDone, FaultKind, Report, Setup, Start, Task};
 use stratum_protocol::agent::{NodeEvent, Work};
 use stratum_protocol::store::shard_path;
@@ -156,7 +156,9 @@ impl Nodes {
     fn spawn(&mut self, setup: &Setup, serial: u64) -> Result<()> {
         let mut command = itself();
         be_nice(command.arg("node"), self.niceness);
-        outlast_slurms_signal(&mut command);
+        if self.context.options.takes_notice() {
+            ignore_sigterm(&mut command);
+        }
         let mut listener = Listener {
             reporter: self.reporter(setup.node, serial),
             outbox_tasks: self.outbox_tasks.clone(),

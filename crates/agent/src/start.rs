@@ -3,11 +3,12 @@
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, mpsc};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use rustix::process::Resource;
 use serde::{Deserialize, Serialize};
-use stratum_base::timeouts::{LATE, RECONNECT};
+use stratum_base::timeouts::{HAND_OVER, LATE, RECONNECT, SILENCE};
 use stratum_base::{BadInput, Rack, bad_input};
 use stratum_cluster::assignment::ASSIGNMENT_FILE;
 use stratum_cluster::disk::{self, Folder};
@@ -52,6 +53,8 @@ pub struct Options {
     pub port: Option<u16>,
     /// The ports that the agent and its children may listen on. Left out: any.
     pub ports: Option<Ports>,
+    /// How long the machine stays after SIGTERM. Left out: 30 s.
+    pub notice: Option<Duration>,
     /// Whether to exit once the submitter is done, instead of staying to serve copies and later orders.
     pub exit_when_done: bool,
     /// Whether the machine is emulated by the submitter, and so lives and dies with it.
@@ -59,10 +62,14 @@ pub struct Options {
 }
 
 impl Options {
-    /// Whether SIGTERM is a notice. A machine with a mirror has nothing to hand over, as that outlasts it. An
-    /// emulated one goes only with its command.
+    /// Whether SIGTERM is a notice. An emulated machine goes only with its command.
     pub fn takes_notice(&self) -> bool {
-        self.mirror.is_none() && !self.emulated
+        !self.emulated
+    }
+
+    /// How much of a notice the agent uses.
+    pub(crate) fn hand_over(&self) -> Duration {
+        self.notice.map_or(HAND_OVER, |notice| notice.saturating_sub(SILENCE))
     }
 
     /// The run's folder, if the mirror is in one, as under Slurm.
@@ -158,6 +165,7 @@ fn settle(options: Options, input: mpsc::Sender<Input>) -> Result<(AgentContext,
     let etcd = Participant::start(me, &interface, move || drop(input.send(Input::Etcd)))?;
     let coordinator_port = interface.reserve()?;
     etcd.state().coordinator = Some(coordinator_port.address);
+    etcd.state().rack = options.rack;
     let context = AgentContext {
         etcd,
         fetcher: Client::with_timeout(credentials.clone(), RECONNECT),

@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rustix::process::{self as unix, Pid, Resource, Signal, WaitOptions};
 use stratum_base::BadInput;
-use stratum_base::timeouts::{HAND_OVER, HEARTBEAT, POLL};
+use stratum_base::timeouts::{HEARTBEAT, POLL};
 use stratum_cluster::arithmetic::{Arithmetic, due_check};
 use stratum_cluster::assignment::{ASSIGNMENT_FILE, Assignment};
 use stratum_cluster::disk::store_at;
@@ -49,6 +49,7 @@ impl Ending<'_> {
 /// Tells when to end: at once if told to, or when a notice runs out.
 struct Term<'a> {
     ending: Ending<'a>,
+    hand_over: Duration,
     clock: Clock,
     last_moment: Option<Time>,
 }
@@ -57,7 +58,7 @@ impl Term<'_> {
     fn is_over(&mut self) -> bool {
         let now = self.clock.now();
         let has_run_out = self.ending.has_notice()
-            && now >= *self.last_moment.get_or_insert(now + HAND_OVER + 2 * HEARTBEAT);
+            && now >= *self.last_moment.get_or_insert(now + self.hand_over + 2 * HEARTBEAT);
         self.ending.must_stop() || has_run_out
     }
 }
@@ -76,7 +77,8 @@ pub fn supervise(options: &Options, ending: Ending, note: &dyn Fn(String)) -> Re
         limit_self(Resource::Data, Some(CAP_BYTES))?;
     }
     let mut last_complaint = String::new();
-    let mut term = Term { ending, clock: Clock::default(), last_moment: None };
+    let mut term =
+        Term { ending, hand_over: options.hand_over(), clock: Clock::default(), last_moment: None };
     while let Some(exit) = one_life(options, &mut term, note)? {
         match exit.code {
             Some(0) => return Ok(()),
@@ -89,7 +91,7 @@ pub fn supervise(options: &Options, ending: Ending, note: &dyn Fn(String)) -> Re
         last_complaint = exit.how;
         std::thread::sleep(HEARTBEAT);
     }
-    if ending.has_notice() {
+    if ending.has_notice() && options.mirror.is_none() {
         note(format!("the agent {}", unfinished_hand_over(&options.dir)));
     }
     Ok(())
@@ -97,7 +99,9 @@ pub fn supervise(options: &Options, ending: Ending, note: &dyn Fn(String)) -> Re
 
 /// How the agent ended, or `None` if we were told to stop.
 fn one_life(options: &Options, term: &mut Term, note: &dyn Fn(String)) -> Result<Option<Exit>> {
-    if term.is_over() {
+    // With a mirror, a notice is only for the sake of nodes that run.
+    let is_pointless = |term: &Term| options.mirror.is_some() && term.ending.has_notice();
+    if term.is_over() || is_pointless(term) {
         return Ok(None);
     }
     if !options.emulated {
@@ -128,7 +132,7 @@ fn one_life(options: &Options, term: &mut Term, note: &dyn Fn(String)) -> Result
             // A signal would be the agent's second, if the first went to all of the machine's processes.
             agent.tell(&"notice");
         }
-        if term.is_over() {
+        if term.is_over() || (deadline == Time::MAX && is_pointless(term)) {
             break None;
         } else if term.clock.now() >= deadline {
             break Some(Exit { code: None, killed: true, how: "froze".into() });

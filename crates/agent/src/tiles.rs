@@ -140,6 +140,10 @@ impl Network for AgentContext {
 
     fn has_no_slot(&self, machine: &str) -> bool {
         let run = lock(&self.heartbeat).run.clone();
-        run.is_some_and(|run| run.placement.iter().all(|placed| placed.as_str() != machine))
+        let machine = Machine::from(machine);
+        run.is_some_and(|run| {
+            !run.placement.contains(&machine)
+                || (run.successors.contains_key(&machine) && !run.leaving.contains_key(&machine))
+        })
     }
 }

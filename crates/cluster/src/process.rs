@@ -240,18 +240,15 @@ impl Drop for Process {
     }
 }
 
-/// Slurm ends a job by signalling its processes one by one, children first. A child that went before its parent would
-/// be told of as a fault, so within a job's step it waits to die with that parent.
-pub fn outlast_slurms_signal(command: &mut Command) {
-    if std::env::var_os("SLURM_STEP_ID").is_some() {
-        // SAFETY: `signal` may be called between `fork` and `exec`, and this installs no handler.
-        unsafe {
-            command.pre_exec(|| {
-                libc::signal(libc::SIGTERM, libc::SIG_IGN);
-                Ok(())
-            })
-        };
-    }
+/// Slurm and systemd signal every process of a machine. This child goes on, until it dies with its parent.
+pub fn ignore_sigterm(command: &mut Command) {
+    // SAFETY: `signal` may be called between `fork` and `exec`, and this installs no handler.
+    unsafe {
+        command.pre_exec(|| {
+            libc::signal(libc::SIGTERM, libc::SIG_IGN);
+            Ok(())
+        })
+    };
 }
 
 fn confine(command: &mut Command, cap_bytes: Option<u64>) {

@@ -3,7 +3,10 @@
 //! The elected agent takes one step at a time through etcd's own API. A new member is always a learner first, so it
 //! has caught up before it votes.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
+use stratum_base::Rack;
 
 use crate::Machine;
 
@@ -15,9 +18,11 @@ const HOSTS_FOR_FIVE: usize = 9;
 pub struct Host {
     /// Its name.
     pub name: Machine,
+    /// Its rack, if it was told.
+    pub rack: Option<Rack>,
     /// Where its member would listen for other members.
     pub peer_url: String,
-    /// The submitter runs a member only where there are too few machines, since a run should outlive it.
+    /// The submitter runs a member only where there are too few machines or racks, since a run should outlive it.
     pub is_submitter: bool,
     /// Whether it holds its lease now. One that has only just lost it gives its member up to a machine, and not
     /// yet to the submitter.
@@ -51,17 +56,39 @@ pub enum Change {
 }
 
 /// The hosts that should run a member, given the members that there are.
+///
+/// No rack gets most of them if that can be helped, for which the submitter counts as the third beside two. Machines
+/// with neighbouring names tend to be lost together too, so a new member goes far from the others.
 pub fn choose<'a>(hosts: &'a [Host], members: &[Member]) -> Vec<&'a Host> {
     let has_member = |host: &Host| members.iter().any(|member| member.peer_url == host.peer_url);
     let mut hosts: Vec<_> = hosts.iter().filter(|host| host.is_live || has_member(host)).collect();
-    hosts.sort_by_key(|host| (host.is_submitter, !host.is_live, !has_member(host), &host.name));
+    hosts.sort_by_key(|host| (host.is_submitter, host.name.as_str().len(), &host.name));
+    let machines = || hosts.iter().filter(|host| host.is_live && !host.is_submitter);
+    let racks = BTreeSet::from_iter(machines().map(|host| host.rack)).len();
+    let place = |host: &Host| (host.is_submitter, host.rack);
     // Two members would be no safer than one.
-    hosts.truncate(match hosts.len() {
+    let count = match hosts.len() {
         HOSTS_FOR_FIVE.. => 5,
         3.. => 3,
         _ => members.len().max(1),
-    });
-    hosts
+    };
+    let mut chosen = Vec::<usize>::new();
+    let beside = |at: usize, chosen: &[usize]| {
+        chosen.iter().filter(|&&it| place(hosts[it]) == place(hosts[at])).count()
+    };
+    for _ in 0..count {
+        let rank = |&at: &usize| {
+            let host = hosts[at];
+            let nearness: usize = chosen.iter().map(|it| u32::MAX as usize / it.abs_diff(at).pow(2)).sum();
+            (host.is_submitter && racks != 2, !host.is_live, beside(at, &chosen), !has_member(host), nearness)
+        };
+        chosen.extend((0..hosts.len()).filter(|at| !chosen.contains(at)).min_by_key(rank));
+    }
+    // Three members on three racks outlive any rack, and five of which three share one do not.
+    if chosen.len() == 5 && beside(chosen[2], &chosen[..3]) == 1 && beside(chosen[4], &chosen) == 3 {
+        chosen.truncate(3);
+    }
+    chosen.into_iter().map(|at| hosts[at]).collect()
 }
 
 /// The next step, if the members are not those that [`choose`] wants.
@@ -97,6 +124,7 @@ mod tests {
     fn changes(hosts: &[&str], members: &[&str]) -> Vec<String> {
         let host = |&name: &&str| Host {
             name: name.into(),
+            rack: name.split_once('.').and_then(|(rack, _)| rack.parse().ok()),
             peer_url: name.into(),
             is_submitter: name == "submitter",
             is_live: true,
@@ -127,6 +155,34 @@ mod tests {
         let steps = changes(&["a", "b", "d", "submitter"], &["a", "b", "c"]);
         assert_eq!(steps, ["Remove(c)", "AddLearner(d)", "Promote(d)"]);
         assert!(changes(&["a", "b"], &["a", "b", "c"]).is_empty());
+    }
+
+    /// The founders among `hosts`, each of which is a name or `rack.name`.
+    fn founders(hosts: &str) -> String {
+        let steps = changes(&Vec::from_iter(hosts.split(' ')), &[]);
+        let names = steps.iter().filter_map(|it| it.strip_prefix("Promote(")?.strip_suffix(')'));
+        Vec::from_iter(BTreeSet::from_iter(names)).join(" ")
+    }
+
+    #[test]
+    fn no_rack_has_most_members() {
+        assert_eq!(founders("a.1 a.2 a.3 a.4 b.1 c.1 submitter"), "a.1 b.1 c.1");
+        assert_eq!(founders("a.1 a.2 a.3 a.4 a.5 a.6 b.1 b.2 c.1"), "a.1 a.4 b.1 b.2 c.1");
+        assert_eq!(founders("a.1 a.2 a.3 a.4 a.5 a.6 a.7 b.1 c.1"), "a.1 b.1 c.1");
+        assert_eq!(founders("a.1 a.2 b.1 b.2 submitter"), "a.1 b.1 submitter");
+        assert_eq!(founders("a.1 a.2 a.3 a.4 a.5 submitter"), "a.1 a.3 a.5");
+    }
+
+    #[test]
+    fn with_no_racks_the_members_have_distant_names_and_then_stay() {
+        assert_eq!(founders("m10 m11 m12 m8 m9"), "m10 m12 m8");
+        assert!(changes(&["a", "b", "c", "d", "e"], &["a", "b", "c"]).is_empty());
+    }
+
+    #[test]
+    fn a_member_moves_to_a_new_rack_before_it_leaves_a_crowded_one() {
+        let steps = changes(&["a.1", "a.2", "b.1", "c.1"], &["a.1", "a.2", "b.1"]);
+        assert_eq!(steps, ["AddLearner(c.1)", "Promote(c.1)", "Remove(a.2)"]);
     }
 
     #[test]

@@ -13,6 +13,7 @@
 //! | which epoch a run resumes from | `coordinator/base.rs` |
 //! | when a checkpoint is removed | `coordinator/removal.rs` |
 //! | when nodes start again, and when a machine is replaced | `coordinator/generation.rs` |
+//! | which spare takes over, and how it gets ready | `coordinator/spares.rs` |
 //! | when a machine that has had notice may go | `coordinator/notices.rs` |
 //! | what a backup copies and removes | `backup.rs` |
 //! | what the user is told | `monitor.rs` |

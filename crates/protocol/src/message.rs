@@ -179,6 +179,8 @@ pub struct Heartbeat {
     pub is_just_back: bool,
     /// Whether it has had notice.
     pub is_leaving: bool,
+    /// If so, the last epoch that it has the time to finish, or zero.
+    pub stays_for: Epoch,
     /// Whether its member of etcd is running, if it has one.
     pub etcd_member: Option<bool>,
     /// Whether, as far as it knows, a member of etcd has yet to be replaced or to catch up.
@@ -323,6 +325,9 @@ pub struct RunState {
     /// The machines that have had notice, each with its agent.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub leaving: BTreeMap<Machine, u64>,
+    /// For machines that may soon give their slot up, the spare that gets ready to take it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub successors: BTreeMap<Machine, Machine>,
     /// Set if this coordinator has gone back.
     pub rollback: Option<Rollback>,
     /// The latest saved epoch.
@@ -336,6 +341,11 @@ pub struct RunState {
 }
 
 impl RunState {
+    /// Whether `spare` gets ready to take a slot.
+    pub fn is_successor(&self, spare: &Machine) -> bool {
+        self.successors.values().any(|it| it == spare)
+    }
+
     /// Orders states from old to new.
     pub fn version(&self) -> (GenerationId, u64, u64) {
         (self.generation, self.term, self.sequence)

@@ -235,7 +235,9 @@ impl Monitor {
         let known = before.unwrap_or(&heartbeat);
         let (failures, repairs) =
             if is_same_agent { (known.incarnation.failures, repairs_of(known)) } else { (0, 0) };
-        let failures = heartbeat.failures.iter().filter(|failure| failure.serial > failures);
+        // The nodes of a spare hold nothing up.
+        let is_spare = heartbeat.run.as_ref().is_some_and(|run| run.is_successor(machine));
+        let failures = heartbeat.failures.iter().filter(|failure| failure.serial > failures && !is_spare);
         // A damaged frame may be the fault of either end.
         let with_both_ends = |Failure { stall, .. }: &Failure| {
             let hosts = stall.unreachable.iter().filter_map(|&node| self.spec.host_of(&self.placement, node));
@@ -307,7 +309,9 @@ impl Monitor {
         if let Some(before) = self.run.replace(run.clone()) {
             let lost = before.coordinator.as_ref().filter(|_| before.coordinator != run.coordinator);
             // A machine that is silent takes its coordinator with it, and is told of by itself.
-            let lost = lost.filter(|(host, _)| self.detector.unheard_for(host) < LATE);
+            let lost = lost.filter(|(host, _)| {
+                self.detector.unheard_for(host) < LATE && !before.leaving.contains_key(host)
+            });
             if let Some((host, _)) = lost.filter(|_| !self.told.stalled) {
                 let reason = format!("the coordinator on {host} was lost, and another has taken over");
                 self.failures.push(Stall::new(Cause::Process, reason).blaming([host]));
@@ -315,8 +319,12 @@ impl Monitor {
             // A machine may be replaced before its silence has lasted for long enough to be told.
             for (gone, spare) in before.placement.iter().zip(&run.placement).filter(|(old, new)| old != new) {
                 let nodes = self.spec.nodes_on(&before.placement, gone).iter().copied();
-                let stall = Stall::new(Cause::Machine, format!("machine {gone} is replaced by {spare}"))
-                    .naming(nodes);
+                let has_notice = self.detector.last_heartbeat(gone).is_some_and(|it| it.is_leaving)
+                    || run.leaving.contains_key(gone);
+                let why = if has_notice { " has had notice, and" } else { "" };
+                let stall = Stall::new(Cause::Machine, format!("machine {gone}{why} is replaced by {spare}"))
+                    .naming(nodes)
+                    .blaming(has_notice.then_some(gone));
                 let is_told = |last: &Report| !self.translate(stall.clone()).names_more_than(&last.stall);
                 if !self.last_report.as_ref().is_some_and(is_told) {
                     self.failures.push(stall);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stratum_base::timeouts::REPLACE_AFTER;
+use stratum_base::timeouts::{REPLACE_AFTER, SILENCE};
 use stratum_base::{Cadence, NodeId, Room};
 
 use crate::{CommitLog, Leeway, Phase, Record, RunState};
@@ -184,13 +184,18 @@ impl RunSpec {
 
     /// How long a stall is waited out before what causes it is replaced.
     ///
-    /// Giving up costs about an epoch, so by default a run waits for as long as its last one took. Whatever happens
-    /// then, it loses at most twice what it would have with hindsight.
+    /// Giving up costs about an epoch, so by default a run waits for as long as its last one took, which includes the
+    /// silence before the stall was told. Whatever happens then, it loses at most twice what it would have with hindsight.
     pub fn patience(&self, commit_log: &CommitLog) -> Duration {
-        let at_stake = |latest: &Record| latest.facts.seconds * (latest.skipped + 1) as f64;
+        self.replace_after
+            .unwrap_or(REPLACE_AFTER.max(self.between_saves(commit_log).saturating_sub(SILENCE)))
+    }
+
+    /// How long the nodes take from one saved epoch to the next.
+    pub fn between_saves(&self, commit_log: &CommitLog) -> Duration {
+        let took = |latest: &Record| latest.facts.seconds * (latest.skipped + 1) as f64;
         let trained = commit_log.latest().filter(|latest| latest.epoch > 0);
-        let epoch = Duration::try_from_secs_f64(trained.map_or(self.planned_epoch_seconds, at_stake));
-        self.replace_after.unwrap_or(REPLACE_AFTER.max(epoch.unwrap_or_default()))
+        Duration::try_from_secs_f64(trained.map_or(self.planned_epoch_seconds, took)).unwrap_or_default()
     }
 
     /// Those of its machines, and of the `others`, that do not answer.

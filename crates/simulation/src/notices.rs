@@ -27,7 +27,7 @@ impl World {
         self.trace(format_args!("host {host} has notice"));
         self.checker.is_troubled = true;
         let up = self.hosts[host].up.as_mut().expect("only a host that is up can have notice");
-        up.agent.on_notice(up.clock.read(self.now));
+        up.agent.on_notice(up.clock.read(self.now), HAND_OVER, false);
     }
 
     /// From now on, `host` says that a member of etcd has yet to be replaced.
@@ -55,6 +55,9 @@ impl World {
         };
         let heir = (0..self.hosts.len()).filter(stays).find(|it| !self.etcd.members.contains(it));
         self.etcd.members = self.etcd.members.map(|it| heir.filter(|_| it == host).unwrap_or(it));
+        if self.reaches_etcd(host) && self.hosts[host].up.as_ref().is_some_and(|up| up.agent.has_heirs()) {
+            self.etcd.leader.take_if(|((leader, _), _)| *leader == host);
+        }
         self.power_off(host);
     }
 

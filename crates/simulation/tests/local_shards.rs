@@ -131,7 +131,7 @@ fn an_epoch_is_lost_once_all_of_one_stage_is() -> Outcome {
     let (mut world, holders) = until_held_apart_from_etcd(six(true, 0))?;
     let epoch = world.saved();
     holders.iter().for_each(|&host| world.spoil(host, epoch));
-    [1, 3, 5].into_iter().for_each(|host| world.spoil_local(host, epoch));
+    [0, 2, 4].into_iter().for_each(|host| world.spoil_local(host, epoch));
     world.excuse_lost_epochs();
     world.strike(KillNode(0));
     let end = world.run(seconds(60)).unwrap_err();

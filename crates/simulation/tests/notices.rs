@@ -104,3 +104,79 @@ fn a_leaver_does_not_wait_for_a_lost_machine_to_fetch_the_base() -> Outcome {
     assert!(leave(&mut world, &[3])? < LATE);
     Ok(())
 }
+
+const EPOCH: Duration = Duration::from_secs(25);
+
+/// How many epochs' time `deal` costs, if it begins at this `share` of an epoch.
+fn cost(spares: usize, share: f64, deal: impl Fn(&mut World) -> Outcome) -> Result<f64, String> {
+    let setup = Setup { machines: 4, spares, epoch: EPOCH, ..Setup::default() };
+    let (undisturbed, mut world) = (training(setup.clone())?.run_to_epoch(16)?, training(setup)?);
+    world.run(EPOCH.mul_f64(share))?;
+    deal(&mut world)?;
+    Ok(world.run_to_epoch(16)?.saturating_sub(undisturbed).div_duration_f64(EPOCH))
+}
+
+#[test]
+fn nodes_move_at_the_end_of_the_epoch_to_a_spare_that_has_loaded_meanwhile() -> Outcome {
+    // The first runs the coordinator.
+    for host in [0, 3] {
+        let lost = cost(1, 0.5, |world| {
+            world.give_notice(host);
+            world.suffer(Fault::HungTiles(4), EPOCH / 3)?;
+            world.run_until_gone(&[host]).map(drop)
+        })?;
+        assert!(lost < 0.2, "the notice of m{host} cost {lost} epochs");
+    }
+    Ok(())
+}
+
+#[test]
+fn they_move_at_once_if_the_epoch_would_outlast_the_notice() -> Outcome {
+    let mut world = training(Setup { spares: 1, epoch: 4 * EPOCH, ..Setup::default() })?;
+    assert!(leave(&mut world, &[2])? < LATE);
+    world.run(LATE)?;
+    assert_eq!(world.transcript(), ["stalled: machine m2 has had notice, and is replaced by m3", "resumed"]);
+    Ok(())
+}
+
+#[test]
+fn agents_that_are_restarted_in_turn_lose_no_epoch() -> Outcome {
+    for spares in [0, 1] {
+        let lost = cost(spares, 0.5, |world| {
+            (0..4 + spares).try_for_each(|host| {
+                leave(world, &[host])?;
+                world.heal(Fault::PowerLoss(host));
+                world.run(4 * LATE)
+            })
+        })?;
+        assert!(lost < 0.8, "with {spares} spares that cost {lost} epochs");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_spare_loads_while_a_lost_machine_is_waited_for() -> Outcome {
+    let lost = cost(1, 0.5, |world| {
+        world.strike(Fault::PowerLoss(3));
+        world.run(3 * LATE)?;
+        // Only nodes that have yet to load wait for their tiles.
+        world.suffer(Fault::HungTiles(4), 4 * EPOCH)
+    })?;
+    assert!(lost < 0.5 + 1.0 + 0.2, "{lost} is more than the work, the wait and a start");
+    Ok(())
+}
+
+#[test]
+fn a_machine_is_not_waited_for_if_it_has_left_or_no_work_is_at_stake() -> Outcome {
+    for host in [0, 2] {
+        let mut world = training(Setup { machines: 4, ..Setup::default() })?;
+        leave(&mut world, &[host])?;
+        world.run(3 * LATE)?;
+        assert_eq!(world.overdue(), [format!("m{host}")]);
+    }
+    let mut world = training(Setup { spares: 1, ..Setup::default() })?;
+    world.strike(Fault::PowerLoss(1));
+    world.suffer(Fault::KillNode(2), 4 * LATE)?;
+    assert_eq!(world.starts(), 2);
+    Ok(())
+}

@@ -351,6 +351,7 @@ impl<'a> Session<'a> {
         let mut founders: Vec<_> = machines.chain([own]).collect();
         let host = |(name, _, at): &(Machine, _, MemberAddresses)| Host {
             name: name.clone(),
+            rack: self.statuses.get(name).and_then(|it| it.heartbeat.rack),
             peer_url: etcd::url(at.peer),
             is_submitter: name.as_str() == SUBMITTER,
             is_live: true,

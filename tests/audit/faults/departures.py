@@ -32,10 +32,9 @@ def _give_notice(strike: Strike, leavers: list[Machine]) -> dict[Machine, dict]:
     return given
 
 
-@contextlib.contextmanager
-def _taken_away(strike: Strike, given: dict[Machine, dict]) -> Iterator[None]:
-    """Waits for their agents to exit, notes what is on all disks, and destroys theirs."""
-    bed, ended = strike.bed, {}
+def _await_exits(bed: Testbed, given: dict[Machine, dict]) -> None:
+    """Waits for their agents to exit, and notes what is then on all disks."""
+    ended = {}
 
     def have_left() -> bool:
         ended.update(
@@ -50,6 +49,12 @@ def _taken_away(strike: Strike, given: dict[Machine, dict]) -> Iterator[None]:
     }
     held = {machine.name: sorted(copies.whole_epochs(machine)) for machine in bed.machines}
     bed.notebook.write("notice", leavers=leavers, held=held)
+
+
+@contextlib.contextmanager
+def _taken_away(strike: Strike, given: dict[Machine, dict]) -> Iterator[None]:
+    """Destroys them once they have left."""
+    _await_exits(strike.bed, given)
     with destroyed(strike, *given):
         yield
 
@@ -146,3 +151,30 @@ def lose_machines_that_hold(strike):
     if not keeps_quorum:
         advice.found_new_etcd(bed)
     yield
+
+
+@fault(alone=True, aimed=True, kills_elders=True)
+def restart_agents_in_turn(strike):
+    """As for an upgrade: each has notice, and is started again as soon as it has exited."""
+    bed = strike.bed
+    strike.announce("may", *bed.machines)
+    for machine in bed.machines:
+        _await_exits(bed, _give_notice(strike, [machine]))
+        bed.crash(machine)
+        bed.start(machine)
+        await_epochs(strike)
+    yield
+
+
+@fault(alone=True, aimed=True, kills_elders=True)
+def lose_rack(strike):
+    """With no notice. Nobody may have to type anything, and no kept epoch may be lost."""
+    bed = strike.bed
+    if bed.scenario.racks < 3:
+        raise NoTarget
+    rack = bed.racks[strike.worker().host]
+    lost = [machine for machine in bed.machines if bed.racks[machine.host] == rack]
+    strike.announce("must", *filter(bed.nodes, lost))
+    with destroyed(strike, *lost):
+        await_epochs(strike)
+        yield

@@ -11,12 +11,12 @@ use stratum_base::{Rack, say};
 use stratum_job::Ports;
 
 use crate::arguments::folder;
-use crate::signals::{interruption, notice_and_stop};
+use crate::signals::notice_and_stop;
 
 /// Joins this machine to a run, and keeps its processes alive until it is stopped.
 ///
-/// SIGTERM is a notice: the agent first hands its saved epochs to machines that stay, for up to 25 s. A second one,
-/// or Ctrl-C, ends it at once.
+/// SIGTERM is a notice: the agent first hands its saved epochs to machines that stay, and its nodes to a spare at the
+/// epoch's end. A second one, or Ctrl-C, ends it at once.
 #[derive(clap::Args)]
 pub struct Args {
     /// Where `stratum train` listens, or any agent of the run.
@@ -53,6 +53,9 @@ pub struct Args {
     /// The ports to listen on: one for each node, and a dozen more [default: any]
     #[arg(long, value_name = "FIRST-LAST")]
     ports: Option<Ports>,
+    /// How long the machine stays after SIGTERM. The agent exits 5 s sooner at the latest [default: 30]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(10..=86_400))]
+    notice: Option<u64>,
     /// Exit once `stratum train` has finished or is stopped, instead of staying to serve the saved epochs.
     #[arg(long)]
     exit_when_done: bool,
@@ -84,11 +87,11 @@ pub fn run(args: Args) -> Result<()> {
         advertise,
         port,
         ports,
+        notice: args.notice.map(Duration::from_secs),
         exit_when_done,
         emulated: false,
     };
-    let [notice, stop] =
-        if options.takes_notice() { notice_and_stop()? } else { [Default::default(), interruption()?] };
+    let [notice, stop] = notice_and_stop()?;
     if let Some((host, seconds)) = args.batch_host.zip(args.watch_every) {
         watch(host, Duration::from_secs(seconds));
     }

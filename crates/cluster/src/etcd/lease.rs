@@ -24,8 +24,6 @@ const MACHINES_PER_HEARTBEAT: usize = 8;
 
 struct Lease<'a> {
     shared: &'a Shared,
-    /// It is chosen here, so that a grant whose answer was lost is found again.
-    id: i64,
     /// What etcd has under the lease, and in which cluster.
     registered: Option<(AssignmentId, Registration)>,
     survey_at: Instant,
@@ -60,12 +58,11 @@ impl Steady {
 
 /// Keeps the lease until the participant is closed.
 pub(super) fn keep(shared: &Shared, wake: impl Fn()) {
-    let (id, survey_at) = (fastrand::i64(1..), Instant::now());
+    let survey_at = Instant::now();
     let (registered, leader_at, registrations_at, leads, hosts, mut client) = Default::default();
     let (tenure, began) = (Tenure::default(), Instant::now());
     let mut lease = Lease {
         shared,
-        id,
         registered,
         survey_at,
         leader_at,
@@ -92,16 +89,19 @@ impl Lease<'_> {
             let state = lock(state);
             let member = (state.has_sound_disk && !state.is_leaving).then_some(self.shared.addresses);
             let (assignment, is_unled) = (state.assignment, state.is_unled);
-            (state.cluster.id, Registration { contact: me.contact, assignment, member, is_unled })
+            (
+                state.cluster.id,
+                Registration { contact: me.contact, assignment, member, rack: state.rack, is_unled },
+            )
         };
-        let revision = etcd.renew(self.id)?;
+        let revision = etcd.renew(self.shared.lease)?;
         if revision.is_none() {
             self.registered = None;
             if etcd.is_bundled() {
                 // In a later etcd this host would be given a vote, and would lose it with its data at the next assignment.
                 etcd.members()?;
             }
-            etcd.grant(self.id, SILENCE)?;
+            etcd.grant(self.shared.lease, SILENCE)?;
         }
         if self.registered.as_ref() != Some(&wanted) {
             if !self.register(etcd, &wanted.1)? {
@@ -131,7 +131,7 @@ impl Lease<'_> {
         let (me, key) = (&self.shared.me, format!("{MEMBERS_PREFIX}{}", self.shared.me.name));
         let holder = read::<Registration>(etcd, &key)?.map(|holder| holder.contact);
         let Some(successor) = holder.filter(|holder| holder.started > me.contact.started) else {
-            etcd.put_if(&[], &[(&key, text(registration))], self.id)?;
+            etcd.put_if(&[], &[(&key, text(registration))], self.shared.lease)?;
             lock(&self.shared.state).has_lost_its_name = false;
             return Ok(true);
         };
@@ -177,7 +177,7 @@ impl Lease<'_> {
             return Ok((leader, leads));
         }
         let guard = Guard::Is(LEADER_KEY, leader.as_ref().map(text));
-        let has_won = etcd.put_if(&[guard], &[(LEADER_KEY, text(&candidate))], self.id)?;
+        let has_won = etcd.put_if(&[guard], &[(LEADER_KEY, text(&candidate))], self.shared.lease)?;
         Ok((has_won.then_some(candidate), has_won))
     }
 
@@ -240,6 +240,7 @@ impl Lease<'_> {
         let recent = self.hosts.iter().filter(|(_, (seen, _))| now - *seen <= patience);
         let host = |(name, (_, peer_url)): (&Machine, &(Instant, String))| Host {
             name: name.clone(),
+            rack: registrations.get(name).and_then(|it| it.rack),
             peer_url: peer_url.clone(),
             is_submitter: name.as_str() == SUBMITTER,
             is_live: registrations.get(name).is_some_and(|it| it.member.is_some()),

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use stratum_base::lock;
+use stratum_base::{Rack, lock};
 use stratum_job::EtcdSpec;
 use stratum_protocol::etcd_members::Member;
 use stratum_protocol::{AssignmentId, Machine};
@@ -57,6 +57,8 @@ pub struct Registration {
     pub assignment: AssignmentId,
     /// Where its member would listen, unless its disk could not hold one or it is leaving.
     pub member: Option<MemberAddresses>,
+    /// Its rack, if it was told.
+    pub rack: Option<Rack>,
     /// Whether it hears no coordinator. If most do not, the elected one gives way.
     pub is_unled: bool,
 }
@@ -91,6 +93,8 @@ pub struct State {
     is_closed: bool,
     /// Where it would run the coordinator, if it stands for election.
     pub coordinator: Option<SocketAddr>,
+    /// This host's rack, if it was told.
+    pub rack: Option<Rack>,
     /// Whether this host could run a member.
     pub has_sound_disk: bool,
     /// Whether it has had notice, so that another should run its member.
@@ -151,6 +155,8 @@ struct Shared {
     me: Identity,
     addresses: MemberAddresses,
     folder_id: u64,
+    /// It is chosen here, so that a grant whose answer was lost is found again.
+    lease: i64,
     state: Mutex<State>,
 }
 
@@ -183,7 +189,13 @@ impl Participant {
         let addresses = MemberAddresses { peer: ports[0].address, client: ports[1].address };
         let (cluster, members) = member::remembered(&me.dir);
         let state = Mutex::new(State { cluster, members, has_sound_disk: true, ..State::default() });
-        let shared = Arc::new(Shared { folder_id: member::folder_id(&me.dir), me, addresses, state });
+        let shared = Arc::new(Shared {
+            folder_id: member::folder_id(&me.dir),
+            lease: fastrand::i64(1..),
+            me,
+            addresses,
+            state,
+        });
         let (for_lease, for_member) = (shared.clone(), shared.clone());
         let threads = vec![
             background("lease", move || lease::keep(&for_lease, wake)),
@@ -210,6 +222,13 @@ impl Participant {
                 (cluster, Vec::new(), None, [].into());
         }
         self.threads.iter().for_each(|thread| thread.thread().unpark());
+    }
+
+    /// Gives the lease up for good, so that if this machine was elected, another need not wait for that to run out.
+    pub fn withdraw(&self) -> Result<()> {
+        self.state().coordinator = None;
+        let Some(mut etcd) = self.target().map(Etcd::new).transpose()? else { return Ok(()) };
+        etcd.call("lease/revoke", &serde_json::json!({ "ID": self.shared.lease.to_string() })).map(drop)
     }
 
     /// What its threads have found.

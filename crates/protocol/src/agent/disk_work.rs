@@ -171,6 +171,13 @@ fn fetch<D: Disk>(
         let Manifest { job, shards, .. } = manifest.map_err(Failure::Data)?;
         let job = if holder.is_some() { job } else { job.or_else(|| supply.job()) };
         assemble(store, supply, epoch, job, shards, |stage, checksum| {
+            // At a start all machines want the same epoch, and most have their own stages of it already.
+            let own = |at| Wanted::LocalShard(epoch, stage, at).read(store);
+            if own(0).is_ok()
+                && let Ok(path) = receive(store, epoch, stage, checksum, own)
+            {
+                return Ok(path);
+            }
             receive(store, epoch, stage, checksum, |at| {
                 supply.ask(holder, Wanted::StoredShard(epoch, stage, at))
             })

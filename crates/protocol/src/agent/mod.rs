@@ -477,7 +477,8 @@ impl Agent {
         let (Some(spec), Some(Directive { run, start, roll, .. })) = (&self.spec, &self.directive) else {
             return;
         };
-        let own = spec.nodes_on(&run.placement, &self.name);
+        let predecessor = run.successors.iter().find(|(_, spare)| **spare == self.name).map(|(it, _)| it);
+        let own = spec.nodes_on(&run.placement, predecessor.unwrap_or(&self.name));
         let is_over = match spec.goal {
             Goal::Train(_) => matches!(run.phase, Phase::Finished | Phase::Failed),
             // The nodes of a pass stay, since only they can tell the next coordinator that it is done.
@@ -605,6 +606,7 @@ impl Agent {
                 .collect(),
             is_just_back: self.returned_at.is_some_and(|at| now < at + SILENCE),
             is_leaving: self.notice.is_some(),
+            stays_for: self.stays_for(now),
             etcd_member: self.etcd_member,
             etcd_is_changing: self.etcd_is_changing,
             nodes: self.nodes_state(),

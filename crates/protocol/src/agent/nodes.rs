@@ -143,6 +143,8 @@ struct Running {
     released: Epoch,
     peers: Vec<SocketAddr>,
     acks: Vec<EpochAck>,
+    /// The last epoch that any node has finished, and when the next began, once one has.
+    reached: (Epoch, Option<Time>),
 }
 
 #[derive(Debug)]
@@ -211,14 +213,19 @@ impl Nodes {
             NodeEvent::Alive(_) => process.stuck_since = None,
             NodeEvent::Ready(address) => (process.address, node.wanted_since) = (Some(address), None),
             NodeEvent::Present(roll) => process.answered = roll,
-            NodeEvent::Connected(of) if is_current(of) => process.state = NodesState::Running,
+            NodeEvent::Connected(of) if is_current(of) => {
+                process.state = NodesState::Running;
+                self.running.iter_mut().for_each(|running| running.reached.1 = Some(now));
+            }
             NodeEvent::Predicted(of) if is_current(of) => process.state = NodesState::Done,
             NodeEvent::Unheard(of, peers) if is_current(of) => {
                 let since = |peer| process.unheard.get(&peer).copied().unwrap_or(now.saturating_sub(LATE));
                 process.unheard = peers.into_iter().map(|peer| (peer, since(peer))).collect();
             }
             NodeEvent::Acked(of, ack) if is_current(of) => {
-                self.running.iter_mut().for_each(|running| running.acks.push((*ack).clone()));
+                let Some(running) = &mut self.running else { return };
+                running.reached = running.reached.max((ack.epoch, Some(now)));
+                running.acks.push(*ack);
             }
             NodeEvent::PeerLeft(of) if is_current(of) => self.note_failure(id, None),
             NodeEvent::Exited { killed, how } => self.restart(id, Cause::Process, &how, !killed, work),
@@ -297,7 +304,8 @@ impl Nodes {
     }
 
     pub fn start(&mut self, generation: GenerationId, base: Epoch, peers: Vec<SocketAddr>) {
-        self.running = Some(Running { generation, released: base, peers, acks: Vec::new() });
+        self.running =
+            Some(Running { generation, released: base, peers, acks: Vec::new(), reached: (base, None) });
         // The nodes of machines that started sooner may be waiting for these to answer it.
         self.called = Roll::default();
         self.processes_mut().for_each(|process| process.state = NodesState::Connecting);
@@ -378,6 +386,12 @@ impl Nodes {
 
     pub fn released(&self) -> Epoch {
         self.running.as_ref().map_or(0, |running| running.released)
+    }
+
+    /// The last epoch that they have finished, and when they began the next.
+    pub fn reached(&self) -> Option<(Epoch, Time)> {
+        let (epoch, began) = self.running.as_ref()?.reached;
+        Some((epoch, began?))
     }
 
     pub fn acks(&self) -> Vec<EpochAck> {

@@ -1,14 +1,19 @@
 //! When an agent that has had notice exits. The coordinator does the handing over, and says when it is done.
 
-use stratum_base::timeouts::{HAND_OVER, HEARTBEAT, SILENCE};
+use std::time::Duration;
+
+use stratum_base::timeouts::{HAND_OVER, HEARTBEAT, LATE, SILENCE};
 
 use super::Agent;
-use crate::{Goal, Phase, Time};
+use crate::{Epoch, Goal, Phase, Time};
 
 /// A machine's notice.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Notice {
     given_at: Time,
+    deadline: Time,
+    /// Whether its store has a mirror that outlasts it, so that it has only its nodes to hand over.
+    is_mirrored: bool,
     /// When the coordinator's latest word was last that it should stay.
     needed_at: Time,
 }
@@ -23,13 +28,56 @@ pub enum Departure {
 }
 
 impl Agent {
-    /// The machine is about to be taken away.
-    pub fn on_notice(&mut self, now: Time) {
-        self.notice.get_or_insert(Notice { given_at: now, needed_at: now });
+    /// The machine is about to be taken away, and its agent has this `span` left.
+    pub fn on_notice(&mut self, now: Time, span: Duration, is_mirrored: bool) {
+        self.notice.get_or_insert(Notice {
+            given_at: now,
+            deadline: now + span,
+            is_mirrored,
+            needed_at: now,
+        });
+    }
+
+    /// See [`Heartbeat::stays_for`](crate::Heartbeat::stays_for).
+    ///
+    /// It stays for the epoch in which the notice came, and for later ones while it has a successor, who may still be
+    /// loading. One that takes less than a start of the nodes is not worth it.
+    pub(super) fn stays_for(&self, now: Time) -> Epoch {
+        let (Some(notice), Some(spec), Some(directive), Some((finished, began))) =
+            (self.notice, &self.spec, &self.directive, self.nodes.reached())
+        else {
+            return 0;
+        };
+        let length = spec.between_saves(self.commit_log());
+        let (Goal::Train(training), true) =
+            (spec.goal, length >= LATE && now + 3 * HEARTBEAT < notice.deadline)
+        else {
+            return 0;
+        };
+        let is_wanted = began <= notice.given_at || directive.run.successors.contains_key(&self.name);
+        if is_wanted && began + length + LATE <= notice.deadline {
+            training.cadence.next_saved(finished)
+        } else {
+            finished
+        }
+    }
+
+    /// Whether the run is known to go on without this machine.
+    pub fn has_heirs(&self) -> bool {
+        self.directive.as_ref().is_some_and(|it| {
+            it.run.leaving.contains_key(&self.name)
+                && it.run.placement.iter().any(|machine| !it.run.leaving.contains_key(machine))
+        })
     }
 
     /// Whether the agent is to exit now. Call it after each decision.
     pub fn departure(&mut self, now: Time) -> Option<Departure> {
+        // Slurm's signal is a warning only if `stratum train` outlives it.
+        let has_no_work =
+            self.stays_for(now) <= self.saved.unwrap_or(0) || now >= self.issuer_heard + LATE / 2;
+        if self.notice?.is_mirrored && has_no_work {
+            return Some(Departure::Done);
+        }
         let is_dismissed = match &self.directive {
             Some(directive) => directive.may_leave,
             None => {
@@ -49,7 +97,7 @@ impl Agent {
             Some(Departure::Done)
         } else {
             let is_in_vain = now >= last_led + if is_over { SILENCE } else { HAND_OVER };
-            (is_in_vain || now >= notice.given_at + HAND_OVER).then_some(Departure::Unfinished)
+            (is_in_vain || now >= notice.deadline).then_some(Departure::Unfinished)
         }
     }
 }

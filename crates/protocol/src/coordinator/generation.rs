@@ -11,9 +11,8 @@ use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, LATE, REPLACE_AFTER, SIL
 
 use super::roll_call::Ripe;
 use super::{Coordinator, Generation, Request, Start};
-use crate::{
-    Cause, Epoch, Failure, Goal, Heartbeat, Machine, NodesState, Phase, Remedy, Stall, Time, listed,
-};
+use crate::failure_detector::unreachable;
+use crate::{Cause, Epoch, Failure, Goal, Machine, NodesState, Phase, Remedy, Stall, Time, listed};
 
 /// A node that fails by itself this often, with no epoch committed in between, will not do better next time.
 const MOST_STRIKES: u32 = 5;
@@ -54,6 +53,7 @@ impl Coordinator {
             return None;
         }
         (self.run.obstacle, self.run.overdue) = Default::default();
+        self.name_successors();
         let request = match stored.filter(|it| it.assignment == self.spec.id && it.id >= self.highest_heard())
         {
             None => Some(self.swap(self.newest_placement(), None)),
@@ -180,7 +180,12 @@ impl Coordinator {
         if self.run.phase == Phase::Finishing || self.spec.goal == Goal::Rest {
             return None;
         }
+        if let Some(placement) = self.succession() {
+            return Some(self.swap(placement, None));
+        }
         let mut stalls = self.detector.diagnose(&self.spec, &self.run.placement, patience);
+        let missed = Vec::from_iter(self.run.placement.iter().filter(|it| self.missed_for(it) >= patience));
+        stalls.extend(unreachable(&self.spec, &self.run.placement, &missed));
         stalls.retain(|_| self.detector.is_calm_for(SILENCE));
         // An agent replaces a frozen process by itself.
         stalls.retain(|stall| matches!(stall.cause, Cause::Machine | Cause::Disk));
@@ -224,7 +229,11 @@ impl Coordinator {
         // New connections may do better. For a machine or a disk, the work in hand is kept in case it comes back.
         let (cuts, lost): (Vec<_>, Vec<_>) =
             stalls.into_iter().partition(|stall| stall.cause == Cause::Network);
-        self.run.overdue = Vec::from_iter(BTreeSet::from_iter(lost.into_iter().flat_map(|it| it.machines)));
+        // One that was only restarted is back by now.
+        let is_gone = |it: &&Machine| self.has_left(it) && self.detector.unheard_for(it) >= SILENCE;
+        let gone = self.run.placement.iter().filter(is_gone).cloned();
+        self.run.overdue =
+            Vec::from_iter(BTreeSet::from_iter(lost.into_iter().flat_map(|it| it.machines).chain(gone)));
         self.end().filter(|_| is_running && (!cuts.is_empty() || self.setbacks.fatal.is_some()))
     }
 
@@ -294,21 +303,6 @@ impl Coordinator {
         let failures =
             self.run.placement.iter().filter_map(|machine| self.current(machine)).flat_map(|it| &it.failures);
         failures.filter(|Failure { strikes, .. }| *strikes >= MOST_STRIKES).map(|it| it.stall.clone()).next()
-    }
-
-    /// A machine with no slot, of which nothing is late, and which has room for the slot of `culprit`.
-    fn spare_for(&self, culprit: &Machine) -> Option<&Machine> {
-        let needs = self.spec.needs.get(self.run.placement.iter().position(|it| it == culprit)?);
-        let is_fit = |(machine, heartbeat): &(&Machine, &Heartbeat)| {
-            !self.run.placement.contains(machine)
-                && self.is_dependable(machine, heartbeat)
-                && heartbeat.room.zip(needs).is_none_or(|(room, &needs)| room.holds(needs))
-        };
-        let mut spares: Vec<_> = self.detector.present().filter(is_fit).collect();
-        let least = spares.iter().map(|(machine, _)| self.setbacks.suspicion(machine)).min();
-        spares.retain(|(machine, _)| Some(self.setbacks.suspicion(machine)) == least);
-        // They take turns, since one may only just have been replaced itself.
-        spares.get(self.run.generation as usize / 2 % spares.len().max(1)).map(|&(machine, _)| machine)
     }
 
     /// Between two starts: finds the newest epoch, and starts the nodes from it or finishes the run.
@@ -438,7 +432,7 @@ impl Coordinator {
 }
 
 impl Setbacks {
-    fn suspicion(&self, machine: &Machine) -> usize {
+    pub(super) fn suspicion(&self, machine: &Machine) -> usize {
         self.suspects.iter().filter(|(suspect, _)| suspect == machine).count()
     }
 

@@ -13,8 +13,9 @@ mod removal;
 mod replication;
 mod resizing;
 mod roll_call;
+mod spares;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -148,6 +149,10 @@ pub struct Coordinator {
     hosts: Hosts,
     /// The spares that are not asked for copies while others can take them, and until when.
     passed_over: BTreeMap<Machine, Time>,
+    /// The machines that have told an earlier coordinator of their notice.
+    noticed: BTreeSet<Machine>,
+    /// The latest saved epoch when the successors of all machines that must move had become ready.
+    ready_after: Option<Epoch>,
     setbacks: Setbacks,
     tasks: BTreeMap<Machine, Tasks>,
     /// The state as it is being worked out, and as it was last told.
@@ -189,6 +194,8 @@ impl Coordinator {
             rolls_called: 0,
             hosts: Hosts::default(),
             passed_over: BTreeMap::new(),
+            noticed: BTreeSet::new(),
+            ready_after: None,
             setbacks: Setbacks::default(),
             tasks: BTreeMap::new(),
         }
@@ -207,6 +214,7 @@ impl Coordinator {
         let earlier = heartbeat.run.as_ref().filter(|run| run.coordinator != self.run.coordinator);
         self.run.rollback = self.run.rollback.take().or_else(|| earlier?.rollback.clone());
         self.run.term = self.run.term.max(earlier.map_or(0, |run| run.term + 1));
+        self.noticed.extend(earlier.iter().flat_map(|run| run.leaving.keys().cloned()));
         self.detector.hear(now, machine, heartbeat);
     }
 
@@ -251,6 +259,8 @@ impl Coordinator {
             (self.roll_call, self.confirmed.0) = Default::default();
             self.setbacks.note_swap(generation.start.is_some());
             (self.run.generation, self.run.placement) = (generation.id, generation.placement.clone());
+            let is_placed = |machine: &Machine| generation.placement.contains(machine);
+            self.run.successors.retain(|machine, spare| is_placed(machine) && !is_placed(spare));
             (self.since, self.reached) = (now, generation.start.as_ref().map_or(0, |start| start.base));
             self.run.phase = match &generation.start {
                 Some(Start { base, .. }) => Phase::Running { base: *base, released: self.released() },

@@ -2,6 +2,9 @@
 //!
 //! A copy on such a machine does not count, so [replication](super::replication) makes others on those that stay. All
 //! that leave are let go together, as one may run this coordinator or a member of etcd that the others still need.
+//! One that has a slot first finishes the epoch under way, if it has the time, while its [successor](super::spares) gets ready.
+
+use stratum_base::timeouts::{LATE, SILENCE};
 
 use super::{Coordinator, Request};
 use crate::{Epoch, Heartbeat, Machine, Phase};
@@ -10,6 +13,27 @@ impl Coordinator {
     /// Whether a machine has had notice.
     pub(super) fn is_leaving(&self, machine: &Machine) -> bool {
         self.detector.get(machine).is_some_and(|it| it.is_leaving)
+    }
+
+    /// Whether it has fallen silent since.
+    pub(super) fn has_left(&self, machine: &Machine) -> bool {
+        self.detector.last_heartbeat(machine).map_or(self.noticed.contains(machine), |it| it.is_leaving)
+            && self.detector.unheard_for(machine) >= LATE
+    }
+
+    /// Whether another epoch can be saved before a machine's notice runs out.
+    pub(super) fn has_time_for_an_epoch(&self, machine: &Machine) -> bool {
+        matches!(self.run.phase, Phase::Running { .. })
+            && self.current(machine).is_some_and(|it| it.stays_for > self.released())
+            && self.detector.longest_silence(&self.run.placement) < SILENCE
+    }
+
+    /// Whether the nodes are to finish an epoch before any leaver goes, or to move to a spare.
+    fn awaits_nodes(&self) -> bool {
+        let leavers = || self.run.placement.iter().filter(|it| self.is_leaving(it));
+        let is_to_move = |it| self.run.successors.contains_key(it) && self.refused.is_none();
+        leavers().any(is_to_move)
+            || (leavers().next().is_some() && leavers().all(|it| self.has_time_for_an_epoch(it)))
     }
 
     /// Tells all machines who is leaving, in the same directives as the tasks that follow from that.
@@ -32,10 +56,11 @@ impl Coordinator {
         let present = self.detector.present().map(|(machine, _)| machine);
         let heirs = Vec::from_iter(present.chain(self.absent()).filter(stays));
         let is_done = self.run.phase == Phase::Failed || self.is_handed_over(heirs.len());
+        let awaits_nodes = self.awaits_nodes();
         move |machine| {
             let has_no_heir = heirs.iter().all(|&heir| heir == machine);
             if self.run.leaving.contains_key(machine) {
-                return has_no_heir || is_done;
+                return (has_no_heir || is_done) && !awaits_nodes;
             }
             // The last heir must not go unheard while others count on it, or they would wait for it in vain.
             has_no_heir && (is_done || self.run.leaving.is_empty())

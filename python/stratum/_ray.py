@@ -33,7 +33,7 @@ from typing import Any
 
 try:
     import ray
-    from ray._private.state import state as cluster_state
+    from ray._private import state as ray_state
     from ray.experimental import internal_kv
     from ray.util import (
         get_placement_group,
@@ -170,7 +170,7 @@ class Machine:
         while True:
             with contextlib.suppress(Exception):  # The head may be away for a while.
                 agent = self.agent
-                if agent and agent != warned and here in cluster_state.get_draining_nodes():
+                if agent and agent != warned and here in ray_state.state.get_draining_nodes():
                     (warned := agent).terminate()
             time.sleep(1)
 

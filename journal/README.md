@@ -98,6 +98,7 @@ things were when they were written. For how they are now, read the [architecture
 - [packets](packets.md): why 1,000 nodes had become twice as slow: small frames, etcd's readers, and a storm of handshakes.
 - [new-etcd](new-etcd.md): when a new etcd may be founded.
 - [saving](saving.md): where a checkpoint's copies go.
+- [spread-epochs](spread-epochs.md): learned embeddings are saved by their owners and a partner, and copies lie in two racks.
 - [copies-on-every-machine](copies-on-every-machine.md): every machine keeps its own nodes' shards, so an epoch outlives its two holders.
 - [checkpoints](checkpoints.md): streaming checkpoints in pieces, and their mirror under Slurm.
 - [notices](notices.md): handing checkpoints and votes over before a machine is taken away.

@@ -43,7 +43,5 @@ taken a sort or a seek for each row, and the dataset's vertices on every machine
 
 ## What is weak
 
-- The protocol still copies a checkpoint whole: to two machines when it is saved, and to every machine that starts from it.
-  Halvard's table and moments would be 1.2 TB. Placing shards one by one would mean a manifest and repairs for each.
-- After a change of plan, a node reads through every shard that has any of its rows, twice.
+- Checkpoints were at first copied whole, which [spread epochs](spread-epochs.md) have replaced.
 - The planner does not count the time that saving takes, and a node steps its rows on one thread.

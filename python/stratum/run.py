@@ -150,13 +150,6 @@ class Run:
     def export(self, out: PathLike, epoch: Which = "latest") -> None:
         """Writes an epoch's `state_dict` as safetensors. Epoch 0 is the initial weights."""
         execute("export", self.path, out, *self._choose(epoch))
-        # The engine gives a kind's embeddings a row for every vertex.
-        if (kinds := self._trained_operations().get("kinds", {})).get("tables"):
-            state = safetensors.numpy.load_file(out)
-            for name, kind in kinds["tables"].items():
-                _, first, last = kinds["spans"][kind]
-                state[name] = state[name][first : last + 1]
-            safetensors.numpy.save_file(state, out)
         for listener in list(export_listeners):
             listener(self, out)
 

@@ -13,9 +13,9 @@ use stratum_base::lock;
 use stratum_cluster::assignment::{ASSIGNMENT_FILE, Assignment};
 use stratum_cluster::disk::Folder;
 use stratum_cluster::etcd::{Participant, SUBMITTER};
-use stratum_cluster::net::{Client, Contact, Interface, Query, Roster};
+use stratum_cluster::net::{Client, Contact, Interface, Query, Roster, ShardFile};
 use stratum_cluster::process::background;
-use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
+use stratum_protocol::agent::{DiskEvent, DiskWork, Wanted};
 use stratum_protocol::store::Store;
 use stratum_protocol::{Heartbeat, Machine, listed};
 use stratum_supply::TileCache;
@@ -23,6 +23,7 @@ use stratum_wire::Credentials;
 
 use crate::Options;
 use crate::outbox::Outbox;
+use crate::shards::Supplier;
 use crate::turns::Turns;
 
 /// With this and the assignment, real machines carry on after a loss of power without the submitter.
@@ -96,13 +97,13 @@ impl AgentContext {
     }
 
     /// Does disk work. With each sign of life it also looks whether an agent of another host has taken the folder.
-    pub fn carry_out(&self, task: DiskWork) -> DiskEvent {
+    pub fn carry_out(self: &Arc<Self>, task: DiskWork) -> DiskEvent {
         if task == DiskWork::Pulse {
             let is_stranger = |owner: Machine| owner != self.name && Some(owner) != self.stale_name;
             let is_ousted = !self.options.emulated && self.store.load(NAME_FILE).is_ok_and(is_stranger);
             self.is_ousted.store(is_ousted, Ordering::Relaxed);
         }
-        task.run(&self.store, self)
+        task.run(&self.store, &Supplier(self.clone()))
     }
 
     /// Fails if the folder was wiped or swapped. The next agent then starts from what is really there.
@@ -135,18 +136,14 @@ impl AgentContext {
         };
         address.ok_or(ErrorKind::HostUnreachable.into())
     }
-}
 
-impl Supply for AgentContext {
-    fn ask(&self, holder: Option<&Machine>, wanted: Wanted) -> io::Result<Vec<u8>> {
+    /// Asks a machine, or else the submitter, for a part of an epoch.
+    pub fn ask_for(&self, holder: Option<&Machine>, query: Query) -> io::Result<Vec<u8>> {
         let holder = holder.filter(|name| name.as_str() != SUBMITTER);
-        if let (Wanted::FreshShard(generation, epoch, node, offset), true) =
-            (wanted, holder == Some(&self.name))
-        {
-            return self.outbox.piece_of_shard(generation, epoch, node, offset);
-        }
-        let client = if matches!(wanted, Wanted::FreshShard(..)) { &self.fetcher } else { &self.client };
-        let query = holder.into_iter().fold(Query::Epoch(wanted), Query::to);
+        let is_fresh =
+            matches!(query, Query::Epoch(Wanted::FreshShard(..)) | Query::Ranges(ShardFile::Fresh(..), _));
+        let client = if is_fresh { &self.fetcher } else { &self.client };
+        let query = holder.into_iter().fold(query, Query::to);
         let ask = || client.bytes(self.address_of(holder)?, &query);
         // One more try for a piece costs less than fetching the whole checkpoint again.
         let answer =
@@ -154,13 +151,5 @@ impl Supply for AgentContext {
         answer.map_err(|error| {
             io::Error::other(format!("{} asked {} in vain: {error}", self.name, listed(holder)))
         })
-    }
-
-    fn weights_sha256(&self, paths: &[String]) -> io::Result<String> {
-        self.store.0.weights_sha256(paths)
-    }
-
-    fn job(&self) -> Option<String> {
-        self.assignment().map(|assignment| assignment.subject.job_id())
     }
 }

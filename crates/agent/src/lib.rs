@@ -14,6 +14,7 @@ mod outbox;
 mod probe;
 mod run_log;
 mod serve;
+mod shards;
 mod start;
 pub mod supervisor;
 mod tiles;

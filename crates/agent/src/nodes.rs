@@ -14,7 +14,7 @@ use stratum_cluster::assignment::Assignment;
 use stratum_cluster::net::{Part, Started, Usage};
 use stratum_cluster::process::{Output, Process, background, be_nice, ignore_sigterm, itself};
 use stratum_node::control::{self, EpochDone, FaultKind, Report, Setup, Start, Task};
-use stratum_protocol::agent::{NodeEvent, Work};
+use stratum_protocol::agent::{NodeEvent, Shards, Work};
 use stratum_protocol::store::shard_path;
 use stratum_protocol::{Cause, Epoch, EpochAck, Facts, GenerationId, Goal, Scores, Time};
 
@@ -67,8 +67,6 @@ impl Nodes {
             Work::Spawn(node) => self.prepare(node, assignment),
             Work::Kill(node) => drop(self.nodes.remove(&node)),
             Work::Start { generation, base, shards, peers } => {
-                let shards =
-                    (0..shards).map(|stage| self.context.store.0.path(shard_path(base, stage))).collect();
                 let task = match assignment.spec.goal {
                     Goal::Predict(_) => assignment.task.unwrap_or(Task::Predict { embeddings: false }),
                     _ => Task::Train,
@@ -83,16 +81,33 @@ impl Nodes {
                 self.running = generation;
                 self.usage.clear();
                 self.context.fetcher.forget_silences();
-                self.tell_all(
-                    &control::Order::Start(Start { generation, peers, epoch: base, shards, task }),
-                    base,
-                );
+                let start = |node| {
+                    let stored = |shard| self.context.store.0.path(shard_path(base, shard));
+                    let shards = match shards {
+                        Shards::Copy(count) => (0..count).map(stored).collect(),
+                        Shards::Gathered => self.context.outbox.excerpts_for(node),
+                    };
+                    control::Order::Start(Start {
+                        generation,
+                        peers: peers.clone(),
+                        epoch: base,
+                        shards,
+                        task,
+                    })
+                };
+                self.tell_all(start, base);
             }
             Work::Halt => {
                 self.running = 0;
-                self.tell_all(&control::Order::Halt, Epoch::MAX);
+                self.tell_all(|_| control::Order::Halt, Epoch::MAX);
             }
-            Work::Release(epoch) => self.tell_all(&control::Order::Saved(epoch), epoch),
+            Work::Release(epoch) => {
+                let running = self.running;
+                let _ = self
+                    .outbox_tasks
+                    .send(Box::new(move |context| drop(context.outbox.drop_excerpts(running))));
+                self.tell_all(|_| control::Order::Saved(epoch), epoch);
+            }
             Work::CallRoll((caller, count)) => {
                 let processes = self.nodes.values().flat_map(|node| &node.process);
                 processes.for_each(|process| process.tell(&control::Order::Roll(caller, count)));
@@ -101,12 +116,14 @@ impl Nodes {
         }
     }
 
-    /// Gives an order, after which no shard up to `released` is wanted.
-    fn tell_all(&self, order: &control::Order, released: Epoch) {
+    /// Gives each node an order, after which no shard up to `released` is wanted.
+    fn tell_all(&self, order: impl Fn(NodeId) -> control::Order, released: Epoch) {
         let running = self.running;
         let _ =
             self.outbox_tasks.send(Box::new(move |context| drop(context.outbox.release(running, released))));
-        self.nodes.values().flat_map(|node| &node.process).for_each(|process| process.tell(order));
+        for (&id, node) in &self.nodes {
+            node.process.iter().for_each(|process| process.tell(&order(id)));
+        }
     }
 
     fn prepare(&mut self, node: NodeId, assignment: Arc<Assignment>) {

@@ -1,8 +1,10 @@
-//! Where nodes leave shards, predictions and spans until others have fetched them. Nothing here is synced.
+//! Where nodes leave shards, predictions and spans until others have fetched them, and find what they start from.
+//! Nothing here is synced.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
@@ -11,12 +13,15 @@ use serde_json::{Value, json};
 use stratum_base::{Corrupt, NodeId, Stage, lock};
 use stratum_cluster::disk;
 use stratum_model::shard;
-use stratum_node::control::{EpochDone, Shard, Span};
+use stratum_node::control::{EpochDone, SELECTION_FILE, Shard, Span};
 use stratum_protocol::store::Checksum;
 use stratum_protocol::{Epoch, GenerationId};
 
 /// A timeline stops growing here. Perfetto could not open more from every machine anyway.
 const MOST_TRACE_BYTES: u64 = 64 << 20;
+
+/// The name of a folder of excerpts, before the generation that gathered them.
+const EXCERPTS: &str = "excerpts-";
 
 #[derive(Debug)]
 pub struct Outbox {
@@ -24,13 +29,15 @@ pub struct Outbox {
     made: bool,
     /// The latest start of each node that has had its folder cleared.
     cleared_for: Mutex<BTreeMap<NodeId, u64>>,
+    /// The excerpts that were last gathered, each with the node that it is for, unless it is for all.
+    excerpts: Mutex<Vec<(Option<NodeId>, PathBuf)>>,
 }
 
 impl Outbox {
     /// An empty outbox. If the disk refuses it, that is reported when a node is to start.
     pub fn new(dir: PathBuf) -> Self {
         let made = disk::remove(&dir).and_then(|()| fs::create_dir(&dir)).is_ok();
-        Self { dir, made, cleared_for: Mutex::default() }
+        Self { dir, made, cleared_for: Mutex::default(), excerpts: Mutex::default() }
     }
 
     /// False once something else has removed it.
@@ -41,7 +48,7 @@ impl Outbox {
     /// An empty folder for a node that is about to start. Starts have rising `serial` numbers, and one that was given
     /// up may still come here late. It must leave its successor's folder alone.
     pub fn clear_for(&self, node: NodeId, serial: u64) -> io::Result<PathBuf> {
-        let (dir, mut cleared_for) = (self.dir.join(format!("node-{node}")), lock(&self.cleared_for));
+        let (dir, mut cleared_for) = (self.folder_of(node), lock(&self.cleared_for));
         if cleared_for.get(&node) < Some(&serial) {
             cleared_for.insert(node, serial);
             disk::remove(&dir).and_then(|()| fs::create_dir_all(&dir))?;
@@ -58,6 +65,57 @@ impl Outbox {
         offset: u64,
     ) -> io::Result<Vec<u8>> {
         disk::piece_at(&File::open(self.shard_path(generation, epoch, node))?, offset)
+    }
+
+    /// Some ranges of one.
+    pub fn ranges_of_shard(
+        &self,
+        generation: GenerationId,
+        epoch: Epoch,
+        node: NodeId,
+        ranges: &[Range<u64>],
+    ) -> io::Result<Vec<u8>> {
+        disk::ranges_of(&File::open(self.shard_path(generation, epoch, node))?, ranges)
+    }
+
+    /// Where a node that has loaded says what it needs of an epoch.
+    pub fn selection_path(&self, node: NodeId) -> PathBuf {
+        self.folder_of(node).join(SELECTION_FILE)
+    }
+
+    fn folder_of(&self, node: NodeId) -> PathBuf {
+        self.dir.join(format!("node-{node}"))
+    }
+
+    /// An empty folder for the excerpts that `generation` gathers.
+    pub fn begin_excerpts(&self, generation: GenerationId) -> io::Result<PathBuf> {
+        let folder = self.dir.join(format!("{EXCERPTS}{generation}"));
+        self.drop_excerpts(generation).and_then(|()| fs::create_dir(&folder)).map(|()| folder)
+    }
+
+    /// Notes which they are, so that a start need not wait for the disk.
+    pub fn offer_excerpts(&self, excerpts: Vec<(Option<NodeId>, PathBuf)>) {
+        *lock(&self.excerpts) = excerpts;
+    }
+
+    /// Those that `node` starts from.
+    pub fn excerpts_for(&self, node: NodeId) -> Vec<PathBuf> {
+        let excerpts = lock(&self.excerpts);
+        excerpts
+            .iter()
+            .filter(|(of, _)| of.is_none_or(|of| of == node))
+            .map(|(_, path)| path.clone())
+            .collect()
+    }
+
+    /// Removes the excerpts of `generation` and of earlier ones.
+    pub fn drop_excerpts(&self, generation: GenerationId) -> io::Result<()> {
+        let is_old = |entry: &fs::DirEntry| {
+            let of =
+                entry.file_name().to_string_lossy().strip_prefix(EXCERPTS).map(str::parse::<GenerationId>);
+            matches!(of, Some(Ok(of)) if of <= generation)
+        };
+        fs::read_dir(&self.dir)?.flatten().filter(is_old).try_for_each(|entry| disk::remove(&entry.path()))
     }
 
     fn shard_path(&self, generation: GenerationId, epoch: Epoch, node: NodeId) -> PathBuf {

@@ -10,7 +10,9 @@ use stratum_base::lock;
 use stratum_base::progress::watched;
 use stratum_base::timeouts::{LATE, ONE_READ, SILENCE};
 use stratum_cluster::disk::store_at;
-use stratum_cluster::net::{Answer, Directory, Query, answer_from_store, bytes_answer, json_answer};
+use stratum_cluster::net::{
+    Answer, Directory, Query, ShardFile, answer_from_store, bytes_answer, json_answer,
+};
 use stratum_cluster::process::background;
 use stratum_protocol::Part;
 use stratum_protocol::agent::Wanted;
@@ -42,6 +44,9 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
         Query::Epoch(Wanted::FreshShard(generation, epoch, node, offset)) => {
             Ok(Box::new(Cursor::new(context.outbox.piece_of_shard(generation, epoch, node, offset)?)))
         }
+        Query::Ranges(file @ ShardFile::Fresh(..), ranges) => {
+            Ok(Box::new(Cursor::new(context.ranges_of(file, &ranges)?)))
+        }
         Query::Predictions(node) => file(&context.outbox.predictions_path(node)),
         Query::Tiles(request) => bytes_answer(super::tiles::answer(context, &request)),
         Query::Count(task) => {
@@ -54,7 +59,7 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
         Query::Disk => unless_the_disk_hangs(context, |context| {
             json_answer(&stratum_cluster::disk::measure(&context.dir, &[])?)
         }),
-        query @ Query::Epoch(_) => {
+        query @ (Query::Epoch(_) | Query::Ranges(..)) => {
             unless_the_disk_hangs(context, |context| answer_from_store(&context.store, query))
         }
         Query::Mirror(machine, query) => unless_the_disk_hangs(context, move |context| {

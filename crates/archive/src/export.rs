@@ -20,9 +20,9 @@ use stratum_launcher::search_ray_hosts;
 use stratum_model::shard::Snapshot;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
 use stratum_protocol::store::{Contents, Manifest, Store, shard_path};
-use stratum_protocol::{CommitLog, Epoch, Machine, Record, Source, listed};
+use stratum_protocol::{CommitLog, Epoch, Machine, Pieces, Record, Share, Source, listed};
 
-use crate::{Archive, Holder, PROMPT, Place};
+use crate::{Archive, Holder, PROMPT, Place, ask_at_once};
 
 /// A run with short epochs may remove the latest one while it is being read.
 pub(super) const ATTEMPTS: usize = 20;
@@ -54,14 +54,28 @@ pub(super) fn fetch_latest(place: &Place, archive: &Archive, store: &Store<Folde
     fetch(place, archive, latest, store).or_else(|error| {
         let newest_copy = |_| {
             let stored = archive.ask_all::<BTreeSet<Epoch>>(Query::Epochs, PROMPT);
-            let newest =
-                stored.into_iter().filter_map(|(holder, epochs)| Some((*epochs.last()?, holder))).max();
-            newest.filter(|(newest, _)| *newest > latest)
+            let newest = stored.values().flatten().copied().filter(|&epoch| epoch > latest);
+            let source = |epoch| {
+                let holders = archive
+                    .holders
+                    .clone()
+                    .into_iter()
+                    .filter(|(it, _)| stored.get(it).is_some_and(|it| it.contains(&epoch)));
+                let copies = Vec::from_iter(ask_at_once::<_, Manifest>(
+                    holders,
+                    Query::Epoch(Wanted::Manifest(epoch)),
+                    PROMPT,
+                ));
+                Some((epoch, source_among(&copies)?))
+            };
+            let newest = BTreeSet::from_iter(newest);
+            (!newest.is_empty()).then(|| newest.into_iter().rev().find_map(source))
         };
-        let if_saved = |(epoch, holder)| {
-            let fetch = DiskWork::Fetch(epoch, Source::Copies(vec![holder]), 0);
+        let if_saved = |found: Option<_>| {
+            let (epoch, source) = found?;
+            let fetch = DiskWork::Fetch(epoch, source, 0);
             let supply = Download::new(&archive.holders, store, STALL_DEADLINE);
-            let DiskEvent::Fetched(_, sum) = fetch.run(store, &supply) else { return None };
+            let DiskEvent::Fetched(_, sum, _) = fetch.run(store, &supply) else { return None };
             std::thread::sleep(2 * POLL);
             let later = Archive::open_until(place, |_| true).ok()?;
             let is_saved =
@@ -77,7 +91,12 @@ pub(super) fn fetch_latest(place: &Place, archive: &Archive, store: &Store<Folde
     })
 }
 
-/// Copies `epoch` into `store`, from the first holder that has it whole.
+/// Where to get all of an epoch, if these `copies` of it have that between them.
+fn source_among(copies: &[(Machine, Manifest)]) -> Option<Source> {
+    Pieces::best(copies.iter().map(|(holder, it)| (holder.clone(), it.share.as_ref()))).source()
+}
+
+/// Makes a whole copy of `epoch` in `store`, from the first holders that have one between them.
 pub(super) fn fetch(
     place: &Place,
     archive: &Archive,
@@ -87,25 +106,40 @@ pub(super) fn fetch(
     let record = saved_record(archive, epoch)?;
     let mut unread = BTreeSet::from_iter(archive.silent.iter().chain(archive.holders.keys()).cloned());
     let (mut has_bad_copy, mut hung) = (false, VecDeque::<(Machine, Duration)>::new());
+    let mut shares = Vec::new();
     // Gives the outcome, unless another holder may do better.
-    let mut try_holder = |holder, patience, unread: &mut BTreeSet<Machine>, hung: &mut VecDeque<_>| {
-        match download(
-            &archive.holders,
-            &record,
-            Source::Copies(vec![Machine::clone(&holder)]),
-            store,
-            patience,
-        ) {
-            Err(error) if error.is::<Hung>() => hung.push_back((holder, patience)),
-            Err(error) if error.is::<Unread>() => {}
-            Err(error) if error.is::<Corrupt>() => {
-                has_bad_copy = true;
-                unread.remove(&holder);
+    let mut try_holder =
+        |holder: Machine, patience, unread: &mut BTreeSet<Machine>, hung: &mut VecDeque<_>| {
+            let supply = Download::new(&archive.holders, store, patience);
+            let outcome = match supply.manifest(&holder, &record) {
+                Ok(manifest) if manifest.is_whole() => {
+                    supply.fetch(&record, Source::Copies(vec![holder.clone()]))
+                }
+                // Shares are tried as soon as they are enough, and after that only when all have been heard of.
+                Ok(manifest) => {
+                    let were_enough = source_among(&shares).is_some();
+                    shares.push((holder.clone(), manifest));
+                    let Some(source) =
+                        source_among(&shares).filter(|_| !were_enough || patience > STALL_DEADLINE)
+                    else {
+                        unread.remove(&holder);
+                        return None;
+                    };
+                    download(&archive.holders, &record, source, store, patience.min(2 * STALL_DEADLINE))
+                }
+                failure => failure,
+            };
+            match outcome {
+                Err(error) if error.is::<Hung>() => hung.push_back((holder, patience)),
+                Err(error) if error.is::<Unread>() => {}
+                Err(error) if error.is::<Corrupt>() => {
+                    has_bad_copy = true;
+                    unread.remove(&holder);
+                }
+                outcome => return Some(outcome),
             }
-            outcome => return Some(outcome),
-        }
-        None
-    };
+            None
+        };
     for (holder, epochs) in archive.ask_patiently::<BTreeSet<Epoch>>(Query::Epochs, STORE_SCAN) {
         if !epochs.contains(&epoch) {
             unread.remove(&holder);
@@ -142,19 +176,23 @@ pub(super) fn fetch(
     bail!(Corrupt(lack))
 }
 
-/// Puts an epoch together in `store` from the local shards that were `found`, if they make a good copy.
+/// Puts an epoch together in `store` from the shares or the local shards that were `found`, if they make a good copy.
 pub(super) fn rebuild<'a>(
     record: &Record,
     found: impl Iterator<Item = (&'a Machine, &'a Holder, &'a Contents)>,
     store: &Store<Folder>,
 ) -> Result<Option<Manifest>> {
+    // A machine and a store in the run's folder may have the same name.
     let found = Vec::from_iter(
-        found.filter_map(|(name, holder, it)| Some((name, holder, it.local.get(&record.epoch)?))),
+        found
+            .enumerate()
+            .map(|(at, (name, holder, it))| (Machine::from(&*format!("{name} {at}")), holder, it)),
     );
-    let Some(source) = Source::from_local(found.iter().map(|&(name, _, state)| (name, state))) else {
-        return Ok(None);
-    };
-    let holders = found.iter().map(|&(name, holder, _)| (name.clone(), holder.clone())).collect();
+    let shares = found.iter().filter_map(|(name, _, it)| Some((name.clone(), it.copy_of(record)?)));
+    let shares = Pieces::best(shares.filter(|(_, share)| !share.is_none_or(Share::is_whole)));
+    let local = found.iter().filter_map(|(name, _, it)| Some((name, it.local.get(&record.epoch)?)));
+    let Some(source) = shares.source().or_else(|| Source::from_local(local)) else { return Ok(None) };
+    let holders = found.into_iter().map(|(name, holder, _)| (name, holder.clone())).collect();
     match download(&holders, record, source, store, STALL_DEADLINE) {
         Err(error) if error.is::<Corrupt>() || error.is::<Unread>() || error.is::<Hung>() => Ok(None),
         outcome => outcome.map(Some),
@@ -289,22 +327,7 @@ fn download(
     store: &Store<Folder>,
     patience: Duration,
 ) -> Result<Manifest> {
-    let fetch = DiskWork::Fetch(record.epoch, source, 0);
-    let supply = Download::new(sources, store, patience);
-    match fetch.run(store, &supply) {
-        DiskEvent::Fetched(epoch, sum) if sum == record.weights_sha256 => Ok(store.manifest(epoch)?),
-        DiskEvent::Refused(_, why) => {
-            Err(io::Error::other(why)).context(format!("cannot write to {}", store.0.root.display()))
-        }
-        _ if supply.has_hung.get() => bail!(Hung),
-        _ => match supply.unread.take() {
-            Some(why) => bail!(Unread(format!("epoch {} could not be read: {why}", record.epoch))),
-            None => bail!(Corrupt(format!(
-                "no machine that answers has a good copy of epoch {}; see `stratum verify`",
-                record.epoch
-            ))),
-        },
-    }
+    Download::new(sources, store, patience).fetch(record, source)
 }
 
 /// A copy could not be had, which says nothing of its bytes.
@@ -318,7 +341,7 @@ struct Hung;
 
 struct Download<'a> {
     sources: &'a BTreeMap<Machine, Holder>,
-    into: &'a Folder,
+    into: &'a Store<Folder>,
     /// The last failure that was no verdict on a copy.
     unread: Cell<Option<io::Error>>,
     /// For each read of a folder. An agent gives its own disk up.
@@ -328,7 +351,40 @@ struct Download<'a> {
 
 impl<'a> Download<'a> {
     fn new(sources: &'a BTreeMap<Machine, Holder>, store: &'a Store<Folder>, patience: Duration) -> Self {
-        Self { sources, into: &store.0, unread: Cell::new(None), patience, has_hung: Cell::new(false) }
+        Self { sources, into: store, unread: Cell::new(None), patience, has_hung: Cell::new(false) }
+    }
+
+    /// What `holder` has of the recorded weights.
+    fn manifest(&self, holder: &Machine, record: &Record) -> Result<Manifest> {
+        let json = self.ask(Some(holder), Wanted::Manifest(record.epoch)).unwrap_or_default();
+        let manifest = serde_json::from_slice::<Manifest>(&json).ok();
+        manifest
+            .filter(|it| it.weights_sha256 == record.weights_sha256)
+            .ok_or_else(|| self.failure(record.epoch))
+    }
+
+    fn fetch(&self, record: &Record, source: Source) -> Result<Manifest> {
+        match DiskWork::Fetch(record.epoch, source, 0).run(self.into, self) {
+            DiskEvent::Fetched(epoch, sum, _) if sum == record.weights_sha256 => {
+                Ok(self.into.manifest(epoch)?)
+            }
+            DiskEvent::Refused(_, why) => {
+                Err(io::Error::other(why)).context(format!("cannot write to {}", self.into.0.root.display()))
+            }
+            _ => Err(self.failure(record.epoch)),
+        }
+    }
+
+    /// Why `epoch` has not come.
+    fn failure(&self, epoch: Epoch) -> anyhow::Error {
+        match self.unread.take() {
+            _ if self.has_hung.get() => Hung.into(),
+            Some(why) => Unread(format!("epoch {epoch} could not be read: {why}")).into(),
+            None => Corrupt(format!(
+                "no machine that answers has a good copy of epoch {epoch}; see `stratum verify`"
+            ))
+            .into(),
+        }
     }
 
     fn read(&self, holder: &Holder, query: Query) -> io::Result<Vec<u8>> {
@@ -357,6 +413,6 @@ impl Supply for Download<'_> {
     }
 
     fn weights_sha256(&self, paths: &[String]) -> io::Result<String> {
-        self.into.weights_sha256(paths)
+        self.into.0.weights_sha256(paths)
     }
 }

@@ -17,7 +17,7 @@ use stratum_cluster::process::{background, within};
 use stratum_cluster::run_folder::RunFolder;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
 use stratum_protocol::store::{Contents, Store};
-use stratum_protocol::{CommitLog, Epoch, Machine, Record, Source};
+use stratum_protocol::{CommitLog, Epoch, Machine, Pieces, Record, Share, Source};
 
 use crate::Holder;
 use crate::export::rebuild;
@@ -141,12 +141,16 @@ impl Collection {
     }
 
     fn awaited(&self, answers: &Answers, missing: &[Epoch]) -> Vec<Machine> {
-        let may_have = |machine: &&Machine, epoch| {
+        let is_at_hand = |epoch| {
+            let copies = answers.iter().filter(|(.., it)| it.copies.contains_key(&epoch));
+            Pieces::best(copies.map(|(.., it)| ((), it.shares.get(&epoch)))).copies() > 0
+        };
+        let may_have = |machine: &&Machine, epoch: &Epoch| {
             let own =
                 answers.iter().find(|(name, it, _)| name == *machine && matches!(it, Holder::Agent(..)));
             own.is_none_or(|(.., it)| {
                 it.is_partial
-                    || it.copies.contains_key(epoch)
+                    || (it.copies.contains_key(epoch) && is_at_hand(*epoch))
                     || it.damaged.contains(epoch)
                     || it.unreadable.contains(epoch)
             })
@@ -180,7 +184,8 @@ fn copy_twice(
     stores: &[Store<Folder>; 2],
     failed: &mut BTreeSet<usize>,
 ) -> Result<bool> {
-    let has = |at: &usize| answers[*at].2.copies.get(&record.epoch) == Some(&record.weights_sha256);
+    let has =
+        |at: &usize| answers[*at].2.copy_of(record).is_some_and(|share| share.is_none_or(Share::is_whole));
     let mut holders = Vec::from_iter((0..answers.len()).filter(has));
     holders.sort_by_key(|at| failed.contains(at));
     let [first, second] = stores;
@@ -205,7 +210,7 @@ fn fetch(record: &Record, holder: &Holder, store: &Store<Folder>) -> Result<bool
     let root = store.0.root.display();
     let work = DiskWork::Fetch(record.epoch, Source::Submitter, 0);
     match work.run(store, &OneHolder { holder, into: &store.0 }) {
-        DiskEvent::Fetched(epoch, sum) if sum == record.weights_sha256 => {
+        DiskEvent::Fetched(epoch, sum, _) if sum == record.weights_sha256 => {
             ensure!(is_good(store, record), "epoch {epoch} does not read back from {root} as it was written");
             Ok(true)
         }

@@ -10,7 +10,7 @@ use stratum_cluster::net::Query;
 use stratum_cluster::run_folder::{DISMISSED, JOB};
 use stratum_job::Job;
 use stratum_protocol::store::{Contents, LocalState};
-use stratum_protocol::{AssignmentId, Epoch, Machine, Record, Source, listed};
+use stratum_protocol::{AssignmentId, Epoch, Machine, Pieces, Record, Source, listed};
 
 use crate::export::{ATTEMPTS, longest};
 use crate::{Archive, Place};
@@ -25,10 +25,12 @@ const IN_PIECES: &str = " (`export` and `train` put one together from the machin
 pub struct Finding {
     /// The epoch.
     pub epoch: Epoch,
-    /// Who has a good copy.
+    /// Who has a good copy, or a good share of an epoch that is spread.
     pub good: Vec<Machine>,
     /// Who has a bad one.
     pub bad: Vec<Machine>,
+    /// How many good copies there are of its rarest piece, on the holders that count for the promise.
+    pub copies: usize,
 }
 
 /// What `stratum verify` found.
@@ -76,7 +78,10 @@ fn read_through(archive: &Archive) -> Result<Option<Verification>> {
     let (promise, saved) = (Promise::of(archive), archive.saved.epoch());
     let latest = commit_log.latest().map(|latest| latest.clone().checked_up_to(archive.state.cleared()));
     let keeps = |epoch| latest.as_ref().is_none_or(|latest| latest.keeps(epoch));
-    let examined = commit_log.since(0).iter().map(|record| examine(record, &contents));
+    let examined = commit_log
+        .since(0)
+        .iter()
+        .map(|record| examine(record, &contents, |it| promise.holders.contains(it)));
     let is_due = |it: &Finding| it.epoch <= saved && keeps(it.epoch);
     let stands_in = |it: &Finding| it.epoch >= saved && !keeps(saved) && promise.lacking(it) == 0;
     let findings = Vec::from_iter(examined.filter(|it| is_due(it) || stands_in(it)));
@@ -114,7 +119,7 @@ fn read_through(archive: &Archive) -> Result<Option<Verification>> {
         ));
     }
     let merely_missing = problems.len();
-    for Finding { epoch, good, bad } in findings.iter().filter(|it| !it.bad.is_empty()) {
+    for Finding { epoch, good, bad, .. } in findings.iter().filter(|it| !it.bad.is_empty()) {
         problems.push(format!("epoch {epoch} is corrupt on {}, and good on {}", listed(bad), listed(good)));
     }
     for Finding { epoch, .. } in &findings {
@@ -144,7 +149,7 @@ fn read_through(archive: &Archive) -> Result<Option<Verification>> {
 /// A backup may lag and skip epochs, so only what it has is held to its records.
 fn of_backup(archive: &Archive, contents: &BTreeMap<Machine, Contents>) -> Verification {
     let records = contents.values().flat_map(|it| it.commit_log.since(0));
-    let findings = Vec::from_iter(records.map(|record| examine(record, contents)));
+    let findings = Vec::from_iter(records.map(|record| examine(record, contents, |_| true)));
     let (bad, unread): (Vec<_>, Vec<_>) =
         findings.iter().filter(|it| it.good.is_empty()).partition(|it| !it.bad.is_empty());
     let mut problems =
@@ -186,7 +191,7 @@ impl Promise {
     }
 
     fn lacking(&self, finding: &Finding) -> usize {
-        self.copies.saturating_sub(finding.good.iter().filter(|it| self.holders.contains(it)).count())
+        self.copies.saturating_sub(finding.copies)
     }
 }
 
@@ -198,12 +203,19 @@ fn is_given_back(archive: &Archive) -> bool {
     archive.is_whole && (was_dismissed || (!archive.is_remote() && archive.silent.is_empty()))
 }
 
-fn examine(record: &Record, contents: &BTreeMap<Machine, Contents>) -> Finding {
-    let mut finding = Finding { epoch: record.epoch, good: Vec::new(), bad: Vec::new() };
+fn examine(
+    record: &Record,
+    contents: &BTreeMap<Machine, Contents>,
+    counts: impl Fn(&Machine) -> bool,
+) -> Finding {
+    let counted = contents.iter().filter(|(machine, _)| counts(machine));
+    let copies = Pieces::best(counted.filter_map(|(_, it)| Some(((), it.copy_of(record)?)))).copies();
+    let mut finding = Finding { epoch: record.epoch, good: Vec::new(), bad: Vec::new(), copies };
     for (machine, contents) in contents {
         match contents.copies.get(&record.epoch) {
+            _ if contents.damaged.contains(&record.epoch) => finding.bad.push(machine.clone()),
             Some(sum) if *sum == record.weights_sha256 => finding.good.push(machine.clone()),
-            None if !contents.damaged.contains(&record.epoch) => {}
+            None => {}
             _ => finding.bad.push(machine.clone()),
         }
     }

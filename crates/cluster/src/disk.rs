@@ -6,6 +6,7 @@ mod remote;
 use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::num::NonZero;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use rustix::fs::Advice;
 use stratum_base::input::is_special;
 use stratum_base::{BadInput, private};
 use stratum_model::shard::Snapshot;
-use stratum_protocol::store::{Disk, LOCAL_FOLDER, PIECE_BYTES, PULSE_FILE, Store};
+use stratum_protocol::store::{Disk, LOCAL_FOLDER, PIECE_BYTES, PULSE_FILE, Store, shard_path};
 use stratum_protocol::{Location, Record};
 
 use self::mirror::Mirror;
@@ -95,6 +96,17 @@ impl Folder {
         mirror.map_or(Ok(()), |mirror| mirror.change(&change))
     }
 
+    /// Some ranges of a stored shard.
+    pub fn ranges_of_shard(
+        &self,
+        epoch: stratum_protocol::Epoch,
+        shard: usize,
+        ranges: &[Range<u64>],
+    ) -> io::Result<Vec<u8>> {
+        let path = Some(self.path(shard_path(epoch, shard))).filter(|path| !is_special(path));
+        ranges_of(&File::open(path.ok_or(ErrorKind::InvalidData)?)?, ranges)
+    }
+
     /// Hashes the weights in the shards at these paths of the folder.
     pub fn weights_sha256(&self, paths: &[String]) -> io::Result<String> {
         let paths: Vec<_> = paths.iter().map(|path| self.path(path)).collect();
@@ -168,6 +180,14 @@ impl Disk for Folder {
 pub fn piece_at(file: &File, offset: u64) -> io::Result<Vec<u8>> {
     let mut piece = vec![0; file.metadata()?.len().saturating_sub(offset).min(PIECE_BYTES as u64) as usize];
     file.read_exact_at(&mut piece, offset).map(|()| piece)
+}
+
+/// Some ranges of a file, one after another. Together they may be no longer than a piece.
+pub fn ranges_of(file: &File, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
+    let length = ranges.iter().map(|it| it.end.saturating_sub(it.start)).fold(0, u64::saturating_add);
+    let mut bytes =
+        vec![0; Some(length as usize).filter(|&it| it <= PIECE_BYTES).ok_or(ErrorKind::InvalidInput)?];
+    stratum_model::shard::ShardBytes::read(file, ranges, &mut bytes).map(|()| bytes)
 }
 
 /// Removes a file or a folder, if it is there.

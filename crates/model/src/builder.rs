@@ -67,6 +67,7 @@ impl Builder {
     pub fn parameter_named(&mut self, name: String, shape: &[usize], init: Init) -> Param {
         let layer = self.layer;
         self.parameters.push(Parameter {
+            rows: None,
             name,
             shape: shape.to_vec(),
             init,

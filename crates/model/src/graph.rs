@@ -52,6 +52,10 @@ pub struct Parameter {
     pub name: String,
     /// Its shape there.
     pub shape: Vec<usize>,
+    /// Set for a table of which the module has only these rows, those of one kind of vertex. The others are padding, and
+    /// are neither given, exported nor hashed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rows: Option<std::ops::Range<usize>>,
     /// Its first values.
     pub init: Init,
     /// The one layer that uses it, as often as it likes.

@@ -51,7 +51,19 @@ pub(crate) const MOMENT: &str = "moment.";
 
 /// A tensor's name in a shard, given one of [`State::prefixes`].
 pub(crate) fn tensor_name(prefix: &str, model: &Model, param: Param, tables: &[Param]) -> String {
-    format!("{}{prefix}{}", if tables.contains(&param) { ROWS } else { "" }, model.parameters[param.0].name)
+    let parameter = &model.parameters[param.0];
+    let kept = parameter.rows.as_ref().map_or(String::new(), |rows| format!("{rows:?}:"));
+    format!("{}{kept}{prefix}{}", if tables.contains(&param) { ROWS } else { "" }, parameter.name)
+}
+
+/// If a tensor of this name is among the newest weights: its parameter's name, and its [`rows`](crate::Parameter::rows).
+pub(crate) fn exported_as(name: &str) -> Option<(&str, Option<Range<usize>>)> {
+    let (kept, parameter) = name.strip_prefix(ROWS).unwrap_or(name).split_once(NEWEST)?;
+    if kept.is_empty() {
+        return Some((parameter, None));
+    }
+    let (start, end) = kept.strip_suffix(':')?.split_once("..")?;
+    Some((parameter, Some(start.parse().ok()?..end.parse().ok()?)))
 }
 
 /// One tensor's term in a digest. Terms add, so stages' digests add up to the whole model's.
@@ -103,6 +115,7 @@ impl State {
     }
 
     /// The whole model's state at version 0.
+    #[cfg(test)]
     pub(crate) fn initial(
         model: &Model,
         weights: &Weights,

@@ -37,6 +37,11 @@ impl Model {
         self.parameters_of(layers).filter(move |(param, _)| !tables.contains(param))
     }
 
+    /// How many rows each of its tables has.
+    pub fn table_rows(&self) -> usize {
+        self.tables().first().map_or(0, |table| self.parameters[table.0].shape[0])
+    }
+
     /// The columns of a table.
     pub fn table_width(&self, table: Param) -> usize {
         self.parameters[table.0].as_matrix()[1]
@@ -44,7 +49,14 @@ impl Model {
 
     /// Refuses a table that does not have a row for each vertex, or that something needs whole.
     pub(crate) fn check_tables(&self, meta: &Meta) -> Result<()> {
-        for table in self.tables() {
+        let tables = self.tables();
+        for (at, Parameter { name, rows, .. }) in self.parameters.iter().enumerate() {
+            let fits = |rows: &Range<usize>| !rows.is_empty() && rows.end as u64 <= meta.vertices;
+            if rows.as_ref().is_some_and(|rows| !fits(rows) || !tables.contains(&Param(at))) {
+                bad_input!("the `rows` of {name} must be some vertices of a table of embeddings");
+            }
+        }
+        for table in tables {
             let Parameter { name, shape, .. } = &self.parameters[table.0];
             if shape.len() != 2 || shape[0] as u64 != meta.vertices {
                 let (rows, vertices) = (shape[0], meta.vertices);
@@ -76,10 +88,12 @@ impl HeldRows {
 
     /// Every row of the model's tables.
     pub fn all(model: &Model) -> Self {
-        Self(
-            (0..model.tables().first().map_or(0, |table| model.parameters[table.0].shape[0] as u32))
-                .collect(),
-        )
+        Self::between(0..model.table_rows())
+    }
+
+    /// The rows of a range of ids.
+    pub fn between(ids: Range<usize>) -> Self {
+        Self(ids.map(|id| id as u32).collect())
     }
 
     /// Their ids.

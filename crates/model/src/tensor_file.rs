@@ -5,12 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{BufReader, BufWriter, Read, Seek, Write};
+use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use safetensors::Dtype;
 use safetensors::tensor::TensorInfo;
 use serde::de::{Deserializer, MapAccess, Visitor};
@@ -18,11 +18,18 @@ use serde::de::{Deserializer, MapAccess, Visitor};
 /// The most numbers in a piece.
 pub(crate) const PIECE_ENTRIES: usize = 16 << 10;
 
-/// The name of the one tensor that holds `u32`s. They are passed around as the bits of floats.
+/// The same from another machine, where each piece costs a round trip.
+pub(crate) const FAR_PIECE_ENTRIES: usize = 256 << 10;
+
+/// The most ranges that are read at once.
+const MOST_RANGES: usize = 4096;
+
+/// The name of the tensor that lists whose rows a file has.
 pub(crate) const IDS: &str = "__ids__";
 
+/// Tensors with names like that hold `u32`s. They are passed around as the bits of floats.
 fn dtype_of(name: &str) -> Dtype {
-    if name == IDS { Dtype::U32 } else { Dtype::F32 }
+    if name.starts_with("__") && name.ends_with("__") { Dtype::U32 } else { Dtype::F32 }
 }
 
 const METADATA: &str = "__metadata__";
@@ -36,14 +43,52 @@ pub(crate) type Sink<'a> = &'a mut dyn FnMut(&[f32]) -> Result<()>;
 /// Has `fill` make each piece of a tensor of `entries` numbers, given the piece's place in it.
 pub(crate) fn in_pieces(
     entries: usize,
+    fill: impl FnMut(usize, &mut [f32]) -> Result<()>,
+    sink: Sink,
+) -> Result<()> {
+    in_pieces_of(PIECE_ENTRIES, entries, fill, sink)
+}
+
+fn in_pieces_of(
+    most: usize,
+    entries: usize,
     mut fill: impl FnMut(usize, &mut [f32]) -> Result<()>,
     sink: Sink,
 ) -> Result<()> {
-    let mut buffer = vec![0.0; entries.min(PIECE_ENTRIES)];
-    (0..entries).step_by(PIECE_ENTRIES).try_for_each(|first| {
-        let piece = &mut buffer[..PIECE_ENTRIES.min(entries - first)];
+    let mut buffer = vec![0.0; entries.min(most)];
+    (0..entries).step_by(most).try_for_each(|first| {
+        let piece = &mut buffer[..most.min(entries - first)];
         fill(first, piece).and_then(|()| sink(piece))
     })
+}
+
+/// A file's bytes, which may be on another machine.
+pub trait ShardBytes: Send + Sync {
+    /// Fills `into` with those in `ranges`, one range after another.
+    fn read(&self, ranges: &[Range<u64>], into: &mut [u8]) -> io::Result<()>;
+}
+
+impl ShardBytes for File {
+    fn read(&self, ranges: &[Range<u64>], mut into: &mut [u8]) -> io::Result<()> {
+        ranges.iter().try_for_each(|&Range { start, end }| {
+            let part = into
+                .split_off_mut(..end.saturating_sub(start) as usize)
+                .ok_or(io::ErrorKind::InvalidInput)?;
+            self.read_exact_at(part, start)
+        })
+    }
+}
+
+/// Reads what is left of a range.
+struct Within<'a>(&'a dyn ShardBytes, Range<u64>);
+
+impl Read for Within<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let Self(bytes, left) = self;
+        let (start, count) = (left.start, into.len().min((left.end - left.start) as usize));
+        left.start += count as u64;
+        bytes.read(std::slice::from_ref(&(start..left.start)), &mut into[..count]).map(|()| count)
+    }
 }
 
 /// What the header says of one tensor.
@@ -60,18 +105,31 @@ pub(crate) struct TensorFile {
     /// In the order of their names.
     pub tensors: Vec<Tensor>,
     pub note: Option<String>,
-    file: File,
+    /// The most numbers that are read at once.
+    pub piece_entries: usize,
+    bytes: Box<dyn ShardBytes>,
     data_start: u64,
 }
 
 impl TensorFile {
     pub fn open(path: &Path) -> Result<Self> {
-        let (mut file, mut length) = (File::open(path)?, [0; 8]);
-        file.read_exact(&mut length)?;
-        let (header_bytes, rest_bytes) = (u64::from_le_bytes(length), file.metadata()?.len() - 8);
-        ensure!(header_bytes <= rest_bytes, "it is not a safetensors file");
+        let file = File::open(path)?;
+        Self::parse(Some(file.metadata()?.len()), Box::new(file))
+    }
+
+    /// One on another machine, whose size is not known.
+    pub fn over(bytes: Box<dyn ShardBytes>) -> Result<Self> {
+        Ok(Self { piece_entries: FAR_PIECE_ENTRIES, ..Self::parse(None, bytes)? })
+    }
+
+    fn parse(size: Option<u64>, bytes: Box<dyn ShardBytes>) -> Result<Self> {
+        let mut length = [0; 8];
+        Within(&*bytes, 0..8).read_exact(&mut length)?;
+        let data_start = u64::from_le_bytes(length).saturating_add(8);
+        ensure!(size.is_none_or(|size| data_start <= size), "it is not a safetensors file");
         // The header is parsed as it is read, so a damaged length allocates nothing.
-        let mut header = serde_json::Deserializer::from_reader(BufReader::new((&file).take(header_bytes)));
+        let mut header =
+            serde_json::Deserializer::from_reader(BufReader::new(Within(&*bytes, 8..data_start)));
         let (mut tensors, note) = header.deserialize_map(Header)?;
         header.end()?;
 
@@ -80,9 +138,10 @@ impl TensorFile {
             let bits = shape.iter().try_fold(dtype.bitsize(), |bits, &side| bits.checked_mul(side))?;
             (*span == (end..end.checked_add(bits / 8)?)).then_some(span.end)
         });
-        ensure!(end == Some((rest_bytes - header_bytes) as usize), "its size disagrees with its header");
+        let fills = |end: usize| size.is_none_or(|size| end as u64 == size - data_start);
+        ensure!(end.is_some_and(fills), "its size disagrees with its header");
         tensors.sort_unstable_by(|a, b| a.name.cmp(&b.name));
-        Ok(Self { tensors, note, file, data_start: 8 + header_bytes })
+        Ok(Self { tensors, note, piece_entries: PIECE_ENTRIES, bytes, data_start })
     }
 
     /// The place of a tensor in `tensors`.
@@ -98,7 +157,8 @@ impl TensorFile {
 
     /// Reads a tensor a piece at a time.
     pub fn stream(&self, index: usize, sink: Sink) -> Result<()> {
-        in_pieces(
+        in_pieces_of(
+            self.piece_entries,
             self.tensors[index].span.len() / 4,
             |first, piece| self.read_from(index, first, piece),
             sink,
@@ -107,10 +167,33 @@ impl TensorFile {
 
     /// Reads the entries of a tensor from number `first` on.
     pub fn read_from(&self, index: usize, first: usize, into: &mut [f32]) -> Result<()> {
+        let range = self.place_of(index, first..first + into.len())?;
+        Ok(self.bytes.read(&[range], bytemuck::cast_slice_mut(into))?)
+    }
+
+    /// Reads some `rows` of a matrix, which ascend, a piece at a time.
+    pub fn stream_rows(&self, index: usize, rows: &[u32], sink: Sink) -> Result<()> {
+        let (&[_, width @ (1..)], mut piece) = (&self.tensors[index].shape[..], Vec::new()) else {
+            bail!("{} is no matrix", self.tensors[index].name)
+        };
+        rows.chunks((self.piece_entries / width).clamp(1, MOST_RANGES)).try_for_each(|rows| {
+            let place = |run: &[u32]| {
+                self.place_of(index, run[0] as usize * width..(run[0] as usize + run.len()) * width)
+            };
+            let ranges =
+                rows.chunk_by(|row, next| row + 1 == *next).map(place).collect::<Result<Vec<_>>>()?;
+            piece.resize(rows.len() * width, 0.0);
+            self.bytes.read(&ranges, bytemuck::cast_slice_mut(&mut piece))?;
+            sink(&piece)
+        })
+    }
+
+    /// Where some `entries` of a tensor are in the file.
+    fn place_of(&self, index: usize, entries: Range<usize>) -> Result<Range<u64>> {
         let Tensor { name, dtype, span, .. } = &self.tensors[index];
         ensure!(*dtype == dtype_of(name), "a tensor has the wrong type");
-        let offset = self.data_start + (span.start + 4 * first) as u64;
-        Ok(self.file.read_exact_at(bytemuck::cast_slice_mut(into), offset)?)
+        let offset = |entry: usize| self.data_start + (span.start + 4 * entry) as u64;
+        Ok(offset(entries.start)..offset(entries.end))
     }
 }
 
@@ -140,7 +223,7 @@ impl<'de> Visitor<'de> for Header {
     }
 }
 
-/// Writes tensors to an empty `file`, without syncing it. Each has a name, a shape, and what `stream` makes it from.
+/// Writes tensors at the end of `file`, without syncing it. Each has a name, a shape, and what `stream` makes it from.
 pub(crate) fn write<T>(
     file: &File,
     note: Option<&str>,
@@ -148,6 +231,7 @@ pub(crate) fn write<T>(
     stream: impl Fn(&T, Sink) -> Result<()>,
 ) -> Result<()> {
     let (mut out, mut end) = (BufWriter::with_capacity(4 * PIECE_ENTRIES, file), 0);
+    let start = out.stream_position()?;
     out.write_all(&[0; 8])?;
     let metadata = BTreeMap::from_iter(note.map(|note| (NOTE, note)));
     write!(out, "{{\"{METADATA}\":{}", serde_json::to_string(&metadata)?)?;
@@ -159,9 +243,9 @@ pub(crate) fn write<T>(
     }
     out.write_all(b"}")?;
     let unpadded = out.stream_position()?;
-    let data_start = unpadded.next_multiple_of(8);
+    let data_start = start + (unpadded - start).next_multiple_of(8);
     out.write_all(&[b' '; 8][..(data_start - unpadded) as usize])?;
-    file.write_all_at(&(data_start - 8).to_le_bytes(), 0)?;
+    file.write_all_at(&(data_start - start - 8).to_le_bytes(), start)?;
     for (_, _, source) in tensors {
         stream(source, &mut |piece| Ok(out.write_all(bytemuck::cast_slice(piece))?))?;
     }

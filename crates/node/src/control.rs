@@ -104,6 +104,9 @@ pub struct Span {
     pub duration_us: u64,
 }
 
+/// The file in its outbox in which a node of a model with tables lists what it needs of an epoch, before it is ready.
+pub const SELECTION_FILE: &str = "selection";
+
 /// A shard that is written but not synced.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shard {

@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use stratum_base::timeouts::{HEARTBEAT, POLL};
 use stratum_base::{lock, progress};
+use stratum_model::shard::Selection;
 use stratum_plan::STACK_BYTES;
 use stratum_wire::{Credentials, Listener};
 
 use crate::cell::{Cell, Memory};
-use crate::control::{Order, Report, Setup, Start};
+use crate::control::{Order, Report, SELECTION_FILE, Setup, Start};
 use crate::generation::{Generation, Reporter};
 use crate::mesh::Mesh;
 use crate::stage;
@@ -63,6 +64,11 @@ pub fn serve(
     })?;
 
     let (listener, (mut cell, mut memory)) = load(setup).inspect_err(|error| reporter.fault(None, error))?;
+    if !cell.setup.model.tables().is_empty() {
+        let states = [&memory.state, &memory.mirror_rows.state];
+        Selection::write(&cell.setup.outbox.join(SELECTION_FILE), &cell.setup.model, states)
+            .inspect_err(|error| reporter.fault(None, error))?;
+    }
     reporter.send(&Report::Ready(listener.local_addr()));
     for (start, generation) in started {
         let outcome = Mesh::open(&cell, &listener, &start, &generation).map(|(mesh, links)| {

@@ -8,6 +8,9 @@ use stratum_plan::epochs_in_flight;
 const HEADER_BYTES: u64 = 128;
 const FILE_BYTES: u64 = 4096;
 
+/// A vertex's id and its term in the index of a shard.
+const ROW_BYTES: u64 = 12;
+
 /// A job with this many epochs may be meant to be stopped by hand, long before its last.
 const OPEN_ENDED_EPOCHS: u64 = 1000;
 
@@ -21,8 +24,10 @@ const DEVIATIONS: f64 = 4.0;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct SetBytes {
     replicated: u64,
-    /// The tables, of which each partition writes its own rows with their ids.
+    /// The tables, of which each partition writes its own rows.
     tables: u64,
+    /// How many rows each has.
+    rows: u64,
     /// The names of the tables, which each of them writes.
     table_names: u64,
 }
@@ -34,7 +39,8 @@ impl SetBytes {
         let replicated = model.replicated_of(0..model.layers());
         Self {
             replicated: replicated.map(|(_, it)| 4 * it.entries() as u64 + name(it)).sum(),
-            tables: tables.iter().map(|it| 4 * (it.entries() + it.shape[0]) as u64).sum(),
+            tables: tables.iter().map(|it| 4 * it.entries() as u64).sum(),
+            rows: model.table_rows() as u64,
             table_names: tables.into_iter().map(name).sum(),
         }
     }
@@ -45,8 +51,9 @@ impl SetBytes {
 pub(crate) struct Checkpoints {
     replicated_bytes: u64,
     table_bytes: u64,
-    /// Whether machines keep local shards, as they do unless several partitions have rows of tables.
-    has_local_shards: bool,
+    table_rows: u64,
+    /// Whether several partitions have rows of tables. A machine then has a share of every epoch, and no local shards.
+    pub is_spread: bool,
     partitions: u64,
     pub copies: u64,
     /// How many are saved in all, without epoch 0.
@@ -89,8 +96,11 @@ impl Checkpoints {
         Self {
             // The shards, their folder, the manifest and the record.
             replicated_bytes: sets * set.replicated + FILE_BYTES * (u64::from(stages) + 3),
-            table_bytes: sets * set.tables + table_files * (FILE_BYTES + sets * set.table_names),
-            has_local_shards: set.tables == 0 || partitions == 1,
+            table_bytes: sets * set.tables
+                + set.rows * ROW_BYTES
+                + table_files * (FILE_BYTES + sets * set.table_names),
+            table_rows: set.rows,
+            is_spread: set.tables > 0 && partitions > 1,
             partitions: partitions.into(),
             copies: job.cluster.copies().into(),
             saved,
@@ -126,9 +136,14 @@ impl Checkpoints {
         (self.saved + 1).min(self.kept.saturating_add(self.lasting + self.unsaved + self.in_flight))
     }
 
-    /// The stores of so many `machines` together, if each has this `chance` of a copy of any epoch.
+    /// The stores of so many `machines` together, if each has this `chance` of a copy of any piece.
     pub fn store_bytes(&self, machines: u64, chance: f64) -> u64 {
         let (epochs, machines_each) = (self.epochs(), machines.min(self.copies));
+        if self.is_spread {
+            // The other parameters are in the same few shards of every epoch.
+            let tables = (machines as f64 * chance).min(machines_each as f64) * self.table_bytes as f64;
+            return epochs.saturating_mul(tables.ceil() as u64 + machines_each * self.replicated_bytes);
+        }
         let mean = epochs as f64 * machines as f64 * chance;
         let drawn = (mean + DEVIATIONS * mean.sqrt()).ceil() as u64;
         // Every machine also has the epoch that its nodes started from.
@@ -139,7 +154,7 @@ impl Checkpoints {
     /// The same with their local shards: of the latest epoch, the best, the one that is being removed, and those that
     /// are being saved. A machine needs none of an epoch of which it has a copy.
     pub fn store_and_local_bytes(&self, machines: u64, chance: f64) -> u64 {
-        let local = u64::from(self.has_local_shards) * self.saved.min(3 + self.unsaved + self.in_flight);
+        let local = u64::from(!self.is_spread) * self.saved.min(3 + self.unsaved + self.in_flight);
         let all = self.store_bytes(machines, chance).saturating_add(self.bytes(machines * local));
         all.min(self.bytes(self.epochs().saturating_mul(machines)))
     }
@@ -150,6 +165,13 @@ impl Checkpoints {
         let each = self.replicated_bytes * machines.min(self.partitions)
             + (self.table_bytes as f64 * share.min(1.0)).ceil() as u64;
         each.saturating_mul(self.saved.min(self.unsaved + 2 * self.in_flight))
+    }
+
+    /// What so many `machines` gather to start from, if their nodes own this `share` of the vertices and keep these `mirrors`.
+    pub fn excerpt_bytes(&self, machines: u64, share: f64, mirrors: u64) -> u64 {
+        let share = share + mirrors as f64 / self.table_rows.max(1) as f64;
+        u64::from(self.is_spread)
+            * (machines * self.replicated_bytes + (self.table_bytes as f64 * share) as u64)
     }
 
     /// What the submitter writes in the run's folder, with so many machines holding copies.
@@ -190,7 +212,8 @@ fn local_shards_take_a_few_checkpoints_on_a_machine_that_does_not_hold_every_epo
         "job",
     )?;
     let more = |tables, chance| {
-        let it = Checkpoints::new(&job, SetBytes { replicated: 1 << 20, tables, table_names: 0 }, 4, 1);
+        let it =
+            Checkpoints::new(&job, SetBytes { replicated: 1 << 20, tables, rows: 0, table_names: 0 }, 4, 1);
         (it.store_and_local_bytes(1, chance) - it.store_bytes(1, chance)) / it.bytes(1)
     };
     assert_eq!([more(0, 0.1), more(0, 1.0), more(1 << 20, 0.1)], [4, 0, 0]);

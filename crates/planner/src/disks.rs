@@ -64,6 +64,8 @@ pub(crate) struct Load {
     nodes: u64,
     /// The part of the vertices that those nodes write rows of.
     share: f64,
+    /// How many mirrors they keep.
+    mirrors: u64,
     pub has_run_folder: bool,
     pub cached_bytes: u64,
     pub checkpoint_bytes: u64,
@@ -80,7 +82,7 @@ pub(crate) struct Tenants<'a> {
     resources: &'a Resources,
     /// What each would put on a disk of its own, before checkpoints are counted.
     each: Vec<Load>,
-    /// The most that any one's chance of a copy of an epoch can be.
+    /// The most that any one's chance of a copy of a piece of an epoch can be.
     chance: f64,
     /// How many hold checkpoints.
     holders: u64,
@@ -105,6 +107,7 @@ impl<'a> Tenants<'a> {
                 let load = &mut each[same[0] as usize];
                 (load.machines, load.nodes) = (1, load.nodes + same.len() as u64);
                 load.share += counts.tiles as f64 / tiles;
+                load.mirrors += counts.mirrors;
             }
         }
         // Where too few machines have nodes, others hold copies alone: the first that have the room.
@@ -114,22 +117,32 @@ impl<'a> Tenants<'a> {
         idle.sort_by_key(|it| checkpoints.at_the_end().store_bytes(1, 1.0).saturating_sub(it.disk_bytes));
         idle.into_iter().take(lacking).for_each(|load| load.machines = 1);
 
-        // Each further copy goes to another host, if there is one.
-        let mut hosts = BTreeMap::<_, usize>::new();
+        // Each further copy goes to another host, and the second to another rack, if there is one.
+        let (mut hosts, mut racks) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
         for (machine, _) in resources.machines.iter().zip(&each).filter(|(_, load)| load.machines > 0) {
             *hosts.entry(machine.hardware.disk.map(|disk| disk.id.0)).or_default() += 1;
+            *racks.entry(machine.hardware.rack).or_default() += 1;
         }
         let holders = hosts.values().sum::<usize>();
         let neighbours = hosts.values().copied().max().filter(|_| hosts.len() > 1).unwrap_or(1);
+        let in_one_rack = racks.values().copied().max().filter(|_| racks.len() > 1).unwrap_or(0);
+        let passed_over = |earlier: usize| (earlier * neighbours).max(earlier.min(1) * in_one_rack);
         let chances =
-            (0..copies).map(|earlier| 1.0 / holders.saturating_sub(earlier * neighbours).max(1) as f64);
-        Self { resources, each, chance: chances.sum::<f64>().min(1.0), holders: holders as u64 }
+            (0..copies).map(|earlier| 1.0 / holders.saturating_sub(passed_over(earlier)).max(1) as f64);
+        let mut chance = chances.sum::<f64>();
+        if checkpoints.is_spread {
+            // It has its own share and its partners', and one more when a machine is lost.
+            let largest = each.iter().map(|load| load.share).fold(0.0, f64::max);
+            chance = chance.max(copies as f64 * largest) + largest;
+        }
+        Self { resources, each, chance: chance.min(1.0), holders: holders as u64 }
     }
 
     fn with_checkpoints(&self, load: Load, checkpoints: &Checkpoints) -> Load {
         let parts = [
             checkpoints.store_and_local_bytes(load.machines, self.chance),
             if load.nodes > 0 { checkpoints.outbox_bytes(load.machines, load.share) } else { 0 },
+            checkpoints.excerpt_bytes(load.machines, load.share, load.mirrors),
             if load.has_run_folder { checkpoints.run_folder_bytes(self.holders) } else { 0 },
         ];
         Load { checkpoint_bytes: parts.into_iter().fold(0, u64::saturating_add), ..load }
@@ -151,6 +164,7 @@ impl<'a> Tenants<'a> {
                     machines: all.machines + load.machines,
                     nodes: all.nodes + load.nodes,
                     share: all.share + load.share,
+                    mirrors: all.mirrors + load.mirrors,
                     has_run_folder: all.has_run_folder || load.has_run_folder,
                     cached_bytes: all.cached_bytes + load.cached_bytes,
                     checkpoint_bytes: 0,

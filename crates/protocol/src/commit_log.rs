@@ -106,7 +106,7 @@ pub struct Record {
     pub skipped: u64,
     /// Identifies its weights.
     pub weights_sha256: String,
-    /// Who held it when it was saved.
+    /// Who held it when it was saved, or a share of it. Of very many, only the first are named.
     pub machines: Vec<Machine>,
     /// What was measured.
     pub facts: Facts,

@@ -11,6 +11,7 @@
 //! | how an epoch is committed | `coordinator/commit.rs` |
 //! | which epoch a command is told is the latest | `saved.rs` |
 //! | which epoch a run resumes from | `coordinator/base.rs` |
+//! | where its copies go | `pieces.rs`, `coordinator/replication.rs` |
 //! | when a checkpoint is removed | `coordinator/removal.rs` |
 //! | when nodes start again, and when a machine is replaced | `coordinator/generation.rs` |
 //! | which spare takes over, and how it gets ready | `coordinator/spares.rs` |
@@ -31,6 +32,7 @@ mod leeway;
 mod message;
 pub mod monitor;
 mod paused;
+mod pieces;
 mod remedy;
 pub mod saved;
 mod spec;
@@ -45,6 +47,7 @@ pub use coordinator::Coordinator;
 pub use failure_detector::FailureDetector;
 pub use leeway::{Leeway, Resizing};
 pub use message::*;
+pub use pieces::{Layout, Origin, Pieces, Share, Spread};
 pub use remedy::Remedy;
 pub use spec::{AssignmentId, Epoch, Goal, Leave, Machine, REDO, RunSpec, Training};
 pub use stall::{Cause, Stall, listed};

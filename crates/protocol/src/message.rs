@@ -10,7 +10,7 @@ use stratum_base::timeouts::LATE;
 use stratum_base::{NodeId, Rack, Room};
 
 use crate::store::{Checksum, LocalShards, LocalState};
-use crate::{AssignmentId, Epoch, Facts, Machine, Record, Resizing, Stall};
+use crate::{AssignmentId, Epoch, Facts, Machine, Origin, Record, Resizing, Share, Spread, Stall};
 
 /// Counts the starts and the ends of the nodes' work. etcd holds the current one.
 pub type GenerationId = u64;
@@ -73,7 +73,7 @@ pub enum NodesState {
     /// Some are loading or have failed, or the machine is still catching up.
     #[default]
     Preparing,
-    /// All wait, and the machine has just read its copy of this epoch through.
+    /// All wait, and the machine has just read its copy of this epoch through, or gathered what they need of it.
     Ready(Epoch),
     /// All were started, and some have yet to reach their peers.
     Connecting,
@@ -109,9 +109,12 @@ pub struct Stored {
     pub error: Option<String>,
     /// Epochs of which it has an intact, synced copy.
     pub copies: BTreeSet<Epoch>,
+    /// Which shards those have that are of spread epochs.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub shares: BTreeMap<Epoch, Share>,
     /// The `weights_sha256` of those copies that it has no record of.
     pub uncommitted: BTreeMap<Epoch, String>,
-    /// Epochs of which it has a bad copy.
+    /// Epochs of which it has a bad copy, or bad shards beside its share.
     pub damaged: BTreeSet<Epoch>,
     /// Epochs of which it has a copy that gives errors of reading. That is no verdict, and it keeps trying.
     pub unreadable: BTreeSet<Epoch>,
@@ -133,6 +136,11 @@ impl Stored {
     /// The epochs of which it has a copy of any kind.
     pub fn epochs(&self) -> impl Iterator<Item = Epoch> {
         self.copies.iter().chain(&self.damaged).chain(&self.unreadable).copied()
+    }
+
+    /// Set if it has a good copy of `epoch`, to its share if that is spread.
+    pub fn copy_of(&self, epoch: Epoch) -> Option<Option<&Share>> {
+        self.copies.contains(&epoch).then(|| self.shares.get(&epoch))
     }
 
     /// The epochs of which it has good local shards.
@@ -363,6 +371,27 @@ pub enum Source {
     Outboxes(Vec<(Machine, NodeId, Checksum)>),
     /// Stage by stage, from the local shards of any one of the machines that have that stage.
     Local(Vec<(Checksum, Vec<Machine>)>),
+    /// Some or all of a spread epoch's shards, each from where it is.
+    Spread(Spread),
+}
+
+impl Source {
+    /// The machines whose outboxes it reads.
+    pub fn outboxes(&self) -> Vec<&Machine> {
+        match self {
+            Self::Outboxes(shards) => shards.iter().map(|(machine, ..)| machine).collect(),
+            Self::Spread(Spread { origins, .. }) => origins
+                .iter()
+                .filter_map(|(_, it)| if let Origin::Outbox(machine, ..) = it { Some(machine) } else { None })
+                .collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// The shards that it brings, if the epoch is spread.
+    pub fn share(&self) -> Option<&Share> {
+        if let Self::Spread(spread) = self { Some(&spread.share) } else { None }
+    }
 }
 
 /// What a machine should do about copies and old records.
@@ -372,6 +401,12 @@ pub struct Tasks {
     pub fetch: Vec<(Epoch, Source)>,
     /// Epochs to remove.
     pub discard: Vec<Epoch>,
+    /// Shards of spread epochs to remove, together with any bad ones.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub discard_shards: Vec<(Epoch, Share)>,
+    /// The spread epoch that its nodes are to start from, and whom to ask for what they need of each shard.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gather: Option<(Epoch, Vec<Vec<Machine>>)>,
     /// Local shards to sync, and the machine's nodes that have written them, in the same order.
     pub keep_local: Vec<(LocalShards, Vec<NodeId>)>,
     /// Epochs whose local shards are to be removed.

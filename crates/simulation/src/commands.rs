@@ -8,9 +8,12 @@ const ROUNDS: u64 = 4;
 
 /// Runs the schedule of `seed`. Returns how many faults there were, or the first promise that was broken.
 pub fn simulate_commands(seed: u64, bug: Option<Bug>, trace: bool) -> Result<u64, String> {
+    deal(Setup { seed, bug, trace, ..Setup::default() })
+}
+
+pub(crate) fn deal(base @ Setup { seed, .. }: Setup) -> Result<u64, String> {
     let (machines, spares) = (2 + seed as usize % 4, 1 + seed as usize / 4 % 2);
-    let mut world =
-        World::new(Setup { machines, spares, has_late_requests: true, seed, bug, trace, ..Setup::default() });
+    let mut world = World::new(Setup { machines, spares, has_late_requests: true, ..base });
     world.run_to_epoch(2)?;
     (0..ROUNDS).try_for_each(|_| world.command_under_fault()).map(|()| ROUNDS)
 }

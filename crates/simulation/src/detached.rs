@@ -9,16 +9,12 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// Runs the schedule of `seed`. Returns how many faults there were, or the first promise that was broken.
 pub fn simulate_detached(seed: u64, bug: Option<Bug>, trace: bool) -> Result<u64, String> {
+    deal(Setup { seed, bug, trace, ..Setup::default() })
+}
+
+pub(crate) fn deal(base @ Setup { seed, .. }: Setup) -> Result<u64, String> {
     let (machines, vacancies) = ([4, 4, 5, 8][seed as usize % 4], 1 + seed / 4 % 2);
-    let mut world = World::new(Setup {
-        machines,
-        vacancies,
-        has_late_requests: true,
-        seed,
-        bug,
-        trace,
-        ..Setup::default()
-    });
+    let mut world = World::new(Setup { machines, vacancies, has_late_requests: true, ..base });
     world.run_to_epoch(2)?;
     world.shrink_unattended()
 }

@@ -264,18 +264,13 @@ pub fn simulate_saving_every(
     bug: Option<Bug>,
     trace: bool,
 ) -> Result<u64, String> {
+    deal(Setup { save_every, seed, bug, trace, ..Setup::default() })
+}
+
+pub(crate) fn deal(base @ Setup { seed, save_every, .. }: Setup) -> Result<u64, String> {
     const ROUNDS: usize = 4;
     let (machines, spares) = (2 + seed as usize % 4, seed as usize / 4 % 3);
-    let mut world = World::new(Setup {
-        machines,
-        spares,
-        save_every,
-        has_late_requests: true,
-        seed,
-        bug,
-        trace,
-        ..Setup::default()
-    });
+    let mut world = World::new(Setup { machines, spares, has_late_requests: true, ..base });
     let mut dealt = 0;
     world.run_to_epoch(2 * save_every)?;
     for _ in 0..ROUNDS {

@@ -1,21 +1,23 @@
 //! One machine: its disk, and while it has power, its agent, its nodes and perhaps the coordinator.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 
 use stratum_base::NodeId;
 use stratum_base::timeouts::{ETCD_REQUEST, HEARTBEAT, LATE, SILENCE};
-use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted, Work};
+use stratum_protocol::agent::{DiskEvent, DiskWork, Gathering, Shards, Supply, Wanted, Work};
 use stratum_protocol::coordinator::Answer;
 use stratum_protocol::store::{Checksum, Disk, Store, shard_path};
 use stratum_protocol::tenure::Tenure;
 use stratum_protocol::{
-    Agent, Clock, Coordinator, Epoch, GenerationId, Goal, Location, Machine, Source, Time,
+    Agent, Clock, Coordinator, Epoch, GenerationId, Goal, Location, Machine, Origin, Source, Time,
 };
 
 use crate::disk::SimulatedDisk;
 use crate::etcd::Leader;
 use crate::nodes::{Node, Run, weights_at};
+use crate::shards::{INITIAL_SHARDS, decode, encode, weights_in};
 use crate::world::{Message, World};
 
 #[derive(Debug)]
@@ -38,7 +40,9 @@ pub struct Up {
     pub agent: Agent,
     pub clock: Clock,
     pub nodes: BTreeMap<NodeId, Node>,
-    pub outbox: BTreeMap<(GenerationId, Epoch, usize), [u8; 8]>,
+    pub outbox: BTreeMap<(GenerationId, Epoch, usize), Vec<u8>>,
+    /// The weights that it has last gathered from a spread epoch.
+    pub gathered: Cell<u64>,
     pub disk_work: Vec<DiskWork>,
     pub leader: Option<Leader>,
     pub tenure: Tenure,
@@ -77,12 +81,14 @@ impl Host {
 impl World {
     /// Starts an agent from what is on the disk.
     pub(crate) fn boot(&mut self, index: usize) {
+        let rack = self.rack_of(index).and_then(|rack| format!("r{rack}").parse().ok());
         let (id, host) = (self.next_id(), &mut self.hosts[index]);
         let server = (index < self.setup.on_file_server).then_some(u64::MAX);
         let location =
             Location { kernel: (index / self.setup.machines_per_kernel) as u64, network: 0, server };
-        let mut agent =
-            Agent::new(Time::ZERO, host.name.clone(), id, host.store.recover()).at(Some(location));
+        let mut agent = Agent::new(Time::ZERO, host.name.clone(), id, host.store.recover())
+            .at(Some(location))
+            .in_rack(rack);
         agent.follow(Time::ZERO, self.submitter.spec_of(index).clone());
         let (nodes, outbox, disk_work, leader, tenure, coordinator) = Default::default();
         let (clock, renew_at, ran_at) = (Clock::new(self.now), self.now, self.now);
@@ -92,6 +98,7 @@ impl World {
             clock,
             nodes,
             outbox,
+            gathered: Cell::default(),
             disk_work,
             leader,
             tenure,
@@ -136,12 +143,15 @@ impl World {
             match work {
                 Work::Spawn(id) => drop(up.nodes.insert(id, Node::default())),
                 Work::Kill(id) => drop(up.nodes.remove(&id)),
-                Work::Start { generation, base, peers, .. } => {
+                Work::Start { generation, base, peers, shards } => {
                     if self.submitter.spec_of(index).goal != Goal::Predict(base) {
                         self.checker.check_start(generation, base)?;
                     }
-                    let shard = store.0.read(&shard_path(base, 0)).unwrap_or_default();
-                    let weights = shard.try_into().map_or(0, u64::from_le_bytes);
+                    let stored = |shard| store.0.read(&shard_path(base, shard)).unwrap_or_default();
+                    let weights = match shards {
+                        Shards::Copy(count) => weights_in(&Vec::from_iter((0..count).map(stored))),
+                        Shards::Gathered => up.gathered.get(),
+                    };
                     let heard = || (0..peers.len() as u32).map(|peer| (NodeId(peer), now)).collect();
                     let run = || Run {
                         generation,
@@ -257,8 +267,10 @@ impl Supply for Neighbours<'_> {
         match (self.world.hosts.get(other), wanted) {
             _ if !self.world.connects(self.index, other) => Err(ErrorKind::TimedOut.into()),
             (None, _) => {
-                let shard = weights_at(0).to_le_bytes();
-                wanted.read_initial(Checksum::of(&shard), |_| Ok(shard.to_vec()))
+                let count = if self.world.setup.has_embeddings { INITIAL_SHARDS } else { 1 };
+                let shard = |at| encode(weights_at(0), (count, at));
+                let checksums = Vec::from_iter((0..count).map(|at| Checksum::of(&shard(at))));
+                wanted.read_initial(&checksums, |at, _| Ok(shard(at as u8)))
             }
             (Some(host), Wanted::FreshShard(generation, epoch, node, _)) => {
                 let shard = host.up.as_ref().and_then(|up| up.outbox.get(&(generation, epoch, node.index())));
@@ -270,7 +282,40 @@ impl Supply for Neighbours<'_> {
     }
 
     fn weights_sha256(&self, paths: &[String]) -> io::Result<String> {
-        let shard = self.world.hosts[self.index].store.0.read(&paths[0])?;
-        Ok(shard.try_into().map_or(0, u64::from_le_bytes).to_string())
+        let shards = paths.iter().map(|path| self.world.hosts[self.index].store.0.read(path));
+        Ok(weights_in(&shards.collect::<io::Result<Vec<_>>>()?).to_string())
+    }
+
+    fn weights_sha256_at(
+        &self,
+        epoch: Epoch,
+        generation: GenerationId,
+        origins: &[(usize, Origin)],
+    ) -> io::Result<String> {
+        let shards = origins.iter().map(|&(shard, ref origin)| match origin {
+            Origin::Submitter => self.ask(None, Wanted::StoredShard(epoch, shard, 0)),
+            Origin::Copies(holders) => self.sound_shard(epoch, shard, holders),
+            Origin::Outbox(machine, node, _) => {
+                self.ask(Some(machine), Wanted::FreshShard(generation, epoch, *node, 0))
+            }
+        });
+        Ok(weights_in(&shards.collect::<io::Result<Vec<_>>>()?).to_string())
+    }
+
+    fn gather(&self, Gathering { epoch, holders, .. }: &Gathering) -> io::Result<()> {
+        let shards =
+            holders.iter().enumerate().map(|(shard, holders)| self.sound_shard(*epoch, shard, holders));
+        let weights = weights_in(&shards.collect::<io::Result<Vec<_>>>()?);
+        self.world.hosts[self.index].up.iter().for_each(|up| up.gathered.set(weights));
+        Ok(())
+    }
+}
+
+impl Neighbours<'_> {
+    /// A shard that passes its own check, from any of its `holders`.
+    fn sound_shard(&self, epoch: Epoch, shard: usize, holders: &[Machine]) -> io::Result<Vec<u8>> {
+        let mut found =
+            holders.iter().filter_map(|it| self.ask(Some(it), Wanted::StoredShard(epoch, shard, 0)).ok());
+        found.find(|bytes| decode(bytes).is_some()).ok_or(ErrorKind::NotFound.into())
     }
 }

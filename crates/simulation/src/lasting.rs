@@ -9,9 +9,12 @@ const SEARCH: Duration = Duration::from_secs(600);
 
 /// Runs the schedule of `seed`. Returns how many faults there were, or the first promise that was broken.
 pub fn simulate_lasting(seed: u64, bug: Option<Bug>, trace: bool) -> Result<u64, String> {
+    deal(Setup { seed, bug, trace, ..Setup::default() })
+}
+
+pub(crate) fn deal(base @ Setup { seed, .. }: Setup) -> Result<u64, String> {
     let (machines, spares) = (2 + seed as usize / 4 % 4, 1 + seed as usize / 16 % 3);
-    let mut world =
-        World::new(Setup { machines, spares, has_late_requests: true, seed, bug, trace, ..Setup::default() });
+    let mut world = World::new(Setup { machines, spares, has_late_requests: true, ..base });
     world.run_to_epoch(2)?;
     if seed.is_multiple_of(4) { world.split_for_good() } else { world.lose_hosts_for_good() }
 }
@@ -83,7 +86,7 @@ impl World {
         let (near, span) = (Vec::from_iter(first..hosts), self.choose_span());
         self.strike(Split(first));
         self.run(span + Duration::from_secs(10))?;
-        let is_near = |epoch| self.holders(epoch).iter().any(|host| near.contains(host));
+        let is_near = |epoch| self.copies_on(epoch, &near) > 0;
         let has_latest = (self.saved()..=self.committed()).all(is_near);
         let slots = self.rng.usize(2..=near.len());
         let is_founded = self.found_new_etcd(&near[near.len() - slots..], &[]);

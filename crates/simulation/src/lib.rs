@@ -18,6 +18,8 @@ mod lasting;
 mod nodes;
 mod notices;
 mod reader;
+mod shards;
+mod spread;
 mod storage;
 mod submitter;
 mod world;
@@ -27,6 +29,7 @@ pub use detached::simulate_detached;
 pub use faults::{Fault, simulate, simulate_saving_every};
 pub use lasting::simulate_lasting;
 pub use notices::simulate_notices;
+pub use spread::simulate_spread;
 pub use world::{Setup, World};
 
 /// A mistake to plant, to show that the checks can fail.

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use rayon::prelude::*;
 use stratum_simulation::{
-    Bug, simulate, simulate_commands, simulate_detached, simulate_lasting, simulate_notices,
+    Bug, simulate, simulate_commands, simulate_detached, simulate_lasting, simulate_notices, simulate_spread,
 };
 
 /// Runs Stratum's saving and recovery through seeded schedules of faults.
@@ -32,6 +32,9 @@ struct Args {
     /// Give machines notice, and then take them with their disks.
     #[arg(long, conflicts_with_all = ["lasting", "commands", "detached"])]
     notices: bool,
+    /// Deal each of those kinds in turn to a job with learned embeddings, on one rack or several.
+    #[arg(long, conflicts_with_all = ["lasting", "commands", "detached", "notices"])]
+    spread: bool,
     /// Plant a bug.
     #[arg(long)]
     bug: Option<Bug>,
@@ -45,6 +48,7 @@ fn main() -> ExitCode {
         (_, true) => simulate_commands,
         _ if args.detached => simulate_detached,
         _ if args.notices => simulate_notices,
+        _ if args.spread => simulate_spread,
         _ => simulate,
     };
     let outcomes: Vec<_> =

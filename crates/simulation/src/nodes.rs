@@ -12,6 +12,7 @@ use stratum_protocol::store::Checksum;
 use stratum_protocol::{Epoch, EpochAck, Facts, GenerationId, Goal, Roll, Time};
 
 use crate::host::Host;
+use crate::shards::{WHOLE, encode};
 use crate::world::{STAGES, STEP, World};
 
 /// How many finished epochs the nodes may be ahead of the last released one.
@@ -116,12 +117,19 @@ impl World {
         } else if run.worked >= epoch_length {
             let weights = (0..save_every).fold(run.weights, |weights, _| step(weights));
             (run.epoch, run.weights, run.worked) = (run.epoch + save_every, weights, Duration::ZERO);
-            let shard = run.weights.to_le_bytes();
-            up.outbox.insert((generation, run.epoch, id.index()), shard);
+            let partitions = (node_count / STAGES as usize) as u8;
+            let piece = match ((id.0 / STAGES) as u8, id.0 % STAGES) {
+                _ if !self.setup.has_embeddings => Some(WHOLE),
+                (partition, 0) => Some((partitions + 1, partition)),
+                (partition, _) => (partition == 0).then_some((partitions + 1, partitions)),
+            };
+            let shard = piece.map(|piece| encode(run.weights, piece));
+            up.outbox.extend(shard.clone().map(|shard| ((generation, run.epoch, id.index()), shard)));
             let mut facts =
                 Facts { seconds: epoch_length.as_secs_f64() / save_every as f64, ..Facts::default() };
             facts.scores.val_loss = (self.setup.best == Some(run.epoch)).then_some(0.0);
-            let (shard, is_replica) = (Some(Checksum::of(&shard)), id.0 >= STAGES);
+            let (shard, is_replica) =
+                (shard.as_deref().map(Checksum::of), id.0 >= STAGES && piece == Some(WHOLE));
             let ack = EpochAck { node: id, epoch: run.epoch, digest: run.weights, shard, is_replica, facts };
             self.checker.note_finished(generation, run.epoch, id);
             events.push(NodeEvent::Acked(generation, ack.into()));

@@ -13,9 +13,13 @@ const ROUNDS: usize = 3;
 
 /// Runs the schedule of `seed`. Returns how many notices there were, or the first promise that was broken.
 pub fn simulate_notices(seed: u64, bug: Option<Bug>, trace: bool) -> Result<u64, String> {
+    deal(Setup { seed, bug, trace, ..Setup::default() })
+}
+
+pub(crate) fn deal(base @ Setup { seed, .. }: Setup) -> Result<u64, String> {
     let (machines, spares) = (2 + seed as usize % 4, 1 + seed as usize / 4 % 3);
     let epoch = Duration::from_millis([500, 4000][seed as usize / 12 % 2]);
-    let setup = Setup { machines, spares, epoch, seed, bug, trace, ..Setup::default() };
+    let setup = Setup { machines, spares, epoch, ..base };
     let mut world = World::new(Setup { best: Some(2), has_late_requests: true, ..setup });
     world.run_to_epoch(6)?;
     (0..ROUNDS).map(|_| world.preempt_some()).sum()
@@ -88,7 +92,7 @@ impl World {
         leavers.iter().for_each(|&host| self.strike(EmptyDisk(host)));
         let latest = self.committed();
         for epoch in [0, 2, latest - 1, latest] {
-            let copies = self.holders(epoch).into_iter().filter(|host| stayers.contains(host)).count();
+            let copies = self.copies_on(epoch, stayers);
             if copies < 2 && (epoch <= 2 || epoch >= self.oldest_kept()) {
                 return Err(format!(
                     "at {:.1?}, a notice has left epoch {epoch} on {copies} machines",

@@ -19,6 +19,11 @@ impl World {
         (0..self.hosts.len()).filter(|&host| has_any(&self.hosts[host])).collect()
     }
 
+    /// How many pieces of `epoch` each host has.
+    pub fn shares(&self, epoch: Epoch) -> Vec<usize> {
+        self.hosts.iter().map(|host| host.pieces(epoch).len()).collect()
+    }
+
     /// The hosts that have a folder of local shards of `epoch`, good or bad.
     pub fn local_folders(&self, epoch: Epoch) -> Vec<usize> {
         let has_one = |host: &Host| host.store.list_local().is_ok_and(|epochs| epochs.contains(&epoch));
@@ -60,7 +65,8 @@ impl World {
 
     /// Overwrites a shard of the copy of `epoch` on `host`.
     pub fn spoil(&mut self, host: usize, epoch: Epoch) {
-        let (disk, path) = (&self.hosts[host].store.0, shard_path(epoch, 0));
+        let first = self.hosts[host].pieces(epoch).first().map_or(0, |&(_, at)| at.into());
+        let (disk, path) = (&self.hosts[host].store.0, shard_path(epoch, first));
         disk.write(&path, b"rot").and_then(|()| disk.sync(&path)).expect("the copy is there");
         self.checker.lacks_a_copy = true;
     }

@@ -37,10 +37,14 @@ pub struct Setup {
     pub newcomers: usize,
     /// How many machines in a row share a kernel.
     pub machines_per_kernel: usize,
+    /// In how many equal racks those with slots stand, in order, or zero. The spares are dealt round them.
+    pub racks: usize,
     /// How many machines, from the first on, have their folders on one file server.
     pub on_file_server: usize,
     /// Whether each machine has one stage of two partitions instead, the even ones the first. They must be pairs.
     pub splits_stages: bool,
+    /// Whether the nodes of the first stage have rows of learned embeddings, so that epochs are spread.
+    pub has_embeddings: bool,
     /// Whether the machines can read the run's log themselves.
     pub sees_log: bool,
     /// How many more nodes than its own each machine has room for.
@@ -70,8 +74,10 @@ impl Default for Setup {
             spares: 0,
             newcomers: 0,
             machines_per_kernel: 1,
+            racks: 0,
             on_file_server: 0,
             splits_stages: false,
+            has_embeddings: false,
             sees_log: false,
             vacancies: 0,
             best: None,
@@ -366,6 +372,7 @@ impl World {
                 (Request::Commit(generation, Commit { records, .. }), Answer::Done) => {
                     let generations = (generation, current.as_ref());
                     let nodes = self.submitter.spec(generation.assignment).node_count();
+                    self.check_racks(generation, records)?;
                     self.checker.check_commit(self.now, generations, records, nodes)?;
                 }
                 (Request::Swap { from, to }, Answer::Done) => {
@@ -392,6 +399,12 @@ impl World {
     /// The index that stands for the submitter's host.
     pub(crate) fn submitter(&self) -> usize {
         self.hosts.len()
+    }
+
+    /// The rack of `host`, if there are any.
+    pub fn rack_of(&self, host: usize) -> Option<usize> {
+        let Setup { machines, racks, .. } = self.setup;
+        (racks > 0).then(|| if host < machines { host * racks / machines } else { (host - machines) % racks })
     }
 
     pub(crate) fn index_of(&self, machine: &Machine) -> usize {

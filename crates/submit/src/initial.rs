@@ -1,9 +1,10 @@
 //! Epoch 0, which the submitter makes and the machines fetch.
 
 use std::fs::File;
-use std::io::{self, Seek};
+use std::io::{self, Read, Seek};
+use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use stratum_base::lock;
@@ -11,17 +12,24 @@ use stratum_cluster::assignment::{Subject, checksum_of_initial_weights};
 use stratum_cluster::disk;
 use stratum_model::shard::Initial;
 use stratum_protocol::agent::Wanted;
-use stratum_protocol::store::Checksum;
+use stratum_protocol::store::{Checksum, PIECE_BYTES};
 
-/// The one shard of epoch 0. It may be larger than memory, so it is a file, and one without a name, so that no crash
+/// The shards of epoch 0. They may be larger than memory, so they are in a file, and one without a name, so that no crash
 /// leaves it behind. It is written when it is first asked for, which in a resumed run is usually never.
-pub struct InitialShard {
+pub struct InitialShards {
     subject: Subject,
     folder: PathBuf,
-    written: Mutex<Option<(File, Checksum)>>,
+    written: Mutex<Option<Arc<Written>>>,
 }
 
-impl InitialShard {
+/// The file, and where each shard is in it.
+struct Written {
+    file: File,
+    places: Vec<Range<u64>>,
+    checksums: Vec<Checksum>,
+}
+
+impl InitialShards {
     /// The file will be on the disk of `folder`.
     pub fn new(subject: Subject, folder: PathBuf) -> Self {
         Self { subject, folder, written: Mutex::default() }
@@ -34,25 +42,42 @@ impl InitialShard {
 
     /// Answers a machine that fetches epoch 0.
     pub fn answer(&self, wanted: Wanted) -> io::Result<Vec<u8>> {
-        let mut written = lock(&self.written);
-        let (file, checksum) = match &mut *written {
-            Some(written) => written,
-            none => none.insert(self.write().map_err(|error| io::Error::other(format!("{error:#}")))?),
-        };
-        wanted.read_initial(*checksum, |offset| disk::piece_at(file, offset))
+        let Written { file, places, checksums } = &*self.written()?;
+        wanted.read_initial(checksums, |shard, offset| {
+            let Range { start, end } = places[shard];
+            let start = start.saturating_add(offset).min(end);
+            disk::ranges_of(file, std::slice::from_ref(&(start..end.min(start + PIECE_BYTES as u64))))
+        })
     }
 
-    fn write(&self) -> Result<(File, Checksum)> {
+    /// Answers one that hashes it.
+    pub fn ranges(&self, shard: usize, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
+        let Written { file, places, .. } = &*self.written()?;
+        let first = places.get(shard).ok_or(io::ErrorKind::NotFound)?.start;
+        let in_file = |range: &Range<u64>| first.saturating_add(range.start)..first.saturating_add(range.end);
+        disk::ranges_of(file, &Vec::from_iter(ranges.iter().map(in_file)))
+    }
+
+    fn written(&self) -> io::Result<Arc<Written>> {
+        match &mut *lock(&self.written) {
+            Some(written) => Ok(written.clone()),
+            none => Ok(none
+                .insert(self.write().map_err(|error| io::Error::other(format!("{error:#}")))?.into())
+                .clone()),
+        }
+    }
+
+    fn write(&self) -> Result<Written> {
         let Subject { model, job, initial, .. } = &self.subject;
         let failed = || format!("cannot write the initial weights in {}", self.folder.display());
         let mut file = tempfile::tempfile_in(&self.folder).with_context(failed)?;
-        Initial::open(model, job)?.write(&file).with_context(failed)?;
+        let places = Initial::open(model, job)?.write(&file).with_context(failed)?;
         ensure!(
             checksum_of_initial_weights(job) == *initial,
             "`model.initial_weights` has changed since `stratum train` started; put it back"
         );
         file.rewind()?;
-        let checksum = Checksum::of_stream(&file)?;
-        Ok((file, checksum))
+        let checksums = places.iter().map(|it| Checksum::of_stream((&file).take(it.end - it.start)));
+        Ok(Written { checksums: checksums.collect::<io::Result<_>>()?, places, file })
     }
 }

@@ -4,6 +4,7 @@
 //! nothing about saving, so a run on real machines goes on without it.
 
 mod backup;
+mod bequest;
 mod checks;
 mod counting;
 mod give_back;

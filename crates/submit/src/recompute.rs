@@ -122,10 +122,8 @@ impl Session<'_> {
         let folder = self.folder.clone();
         let collected = move || Ok(folder.kept().map(|(_, path)| disk::store_at(path).epochs()));
         let collected = self.meanwhile(collected)?;
-        let is_held = |epoch| {
-            self.statuses.values().any(|status| status.heartbeat.stored.copies.contains(&epoch))
-                || collected.iter().any(|epochs| epochs.contains(&epoch))
-        };
+        let (held, _) = crate::restore::holdings(&self.statuses);
+        let is_held = |epoch| collected.iter().chain([&held]).any(|epochs| epochs.contains(&epoch));
         let monitor = self.monitor.as_ref().context("nothing is followed")?;
         let Agenda { records, mut missed } = checks.agenda(monitor.commit_log(), is_held);
         ensure!(!records.is_empty(), "the machines have not told of their epochs");

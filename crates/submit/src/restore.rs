@@ -2,7 +2,8 @@
 //!
 //! A resumed run may have none of its earlier machines, fewer of them, or those of another launcher. So before its first
 //! assignment, and in every stall, the submitter looks through the stores in the run's folder for kept epochs that no
-//! machine has, and has one machine fetch each. The coordinator makes the second copy, as after any loss.
+//! machine has, and has one machine fetch each, or each machine a share of one that is spread.
+//! The coordinator makes the second copy, as after any loss.
 //!
 //! It goes in rounds. Each reads the copies afresh and chooses other machines, so no passing error is final.
 
@@ -15,7 +16,7 @@ use stratum_archive::{Holder, records_from};
 use stratum_base::timeouts::{SILENCE, STORE_SCAN};
 use stratum_cluster::disk::store_at;
 use stratum_cluster::etcd::SUBMITTER;
-use stratum_cluster::net::{Query, Status};
+use stratum_cluster::net::Status;
 use stratum_cluster::process::background;
 use stratum_cluster::run_folder::{MACHINES, RAY, RunFolder};
 use stratum_job::Launcher;
@@ -23,9 +24,11 @@ use stratum_launcher::{Absent, FormerHosts, Search};
 use stratum_protocol::agent::{Inheritance, Wanted};
 use stratum_protocol::store::is_verdict;
 use stratum_protocol::{
-    AssignmentId, Cause, Epoch, Goal, Machine, Record, Remedy, RunSpec, Source, Stall, Time, listed,
+    AssignmentId, Cause, Epoch, Goal, Machine, Pieces, Record, Remedy, RunSpec, Share, Source, Stall, Time,
+    listed,
 };
 
+use crate::bequest::Bequest;
 use crate::session::Session;
 
 /// For so many rounds a start also waits for the epochs that it does not need.
@@ -40,8 +43,8 @@ pub struct Estate {
     stores: Vec<Holder>,
     /// The epoch after the folder's last record.
     known: Epoch,
-    /// The epochs that no machine has, each with a store in which it has been read through.
-    copies: BTreeMap<Epoch, Holder>,
+    /// The epochs that no machine has, or that they have only in part.
+    copies: BTreeMap<Epoch, Bequest>,
     /// The epoch that the machines are to start from, if any is saved.
     needed: Option<Epoch>,
     latest: Option<Record>,
@@ -62,7 +65,7 @@ impl Estate {
                 Some(Ok(serde_json::to_vec(&records_from(&self.stores, epoch).or_else(last)?).ok()?))
             }
             Wanted::Manifest(epoch) | Wanted::StoredShard(epoch, ..) => {
-                Some(self.copies.get(&epoch)?.bytes(&Query::Epoch(wanted)))
+                self.copies.get(&epoch)?.answer(wanted)
             }
             _ => None,
         }
@@ -184,6 +187,7 @@ impl Session<'_> {
         let knows =
             |it: &Status| it.heartbeat.is_well_led() && it.heartbeat.assignment >= self.restorer.filed;
         let knows_latest = synced > 0 && self.statuses.values().any(knows);
+        let shares = self.statuses.values().flat_map(|it| &it.heartbeat.stored.shares);
         Inquiry {
             folder: self.folder.clone(),
             has_emulated_machines: self.restorer.has_emulated_machines,
@@ -203,6 +207,10 @@ impl Session<'_> {
             ahead: ahead.map(|address| Holder::Agent(self.client.clone(), address)).collect(),
             base: if let Some(Goal::Predict(epoch)) = goal { Some(epoch) } else { None },
             told: self.log.is_some().then(|| self.told().epoch),
+            in_part: shares
+                .filter(|(it, _)| !held.contains(it))
+                .map(|(&it, share)| (it, share.clone()))
+                .collect(),
             held,
             synced,
         }
@@ -223,10 +231,17 @@ impl Session<'_> {
         restorer.orders.clear();
         let mut turns = heirs.iter().cycle().skip(restorer.rounds as usize - 1);
         // The first turn is for the records alone, which may be all that is lacking.
-        for epoch in [None].into_iter().chain(estate.copies.keys().rev().copied().map(Some)) {
+        let lots =
+            estate.copies.iter().rev().flat_map(|(&epoch, it)| {
+                it.lots(heirs.len()).into_iter().map(move |share| (Some(epoch), share))
+            });
+        for (epoch, share) in [(None, None)].into_iter().chain(lots) {
             let Some(heir) = turns.next() else { break };
-            let new = Inheritance { from: SUBMITTER.into(), known, epochs: Vec::new() };
-            restorer.orders.entry(heir.clone()).or_insert(new).epochs.extend(epoch);
+            let new =
+                Inheritance { from: SUBMITTER.into(), known, epochs: Vec::new(), shares: BTreeMap::new() };
+            let order = restorer.orders.entry(heir.clone()).or_insert(new);
+            order.epochs.extend(epoch);
+            order.shares.extend(epoch.zip(share));
         }
         restorer.has_offered_needed |= estate.needed.is_some_and(|it| {
             estate.copies.contains_key(&it) || (held.contains(&it) && (synced..known).contains(&it))
@@ -271,16 +286,21 @@ impl Session<'_> {
     }
 }
 
-/// The epochs that the machines have, as a copy or in local shards, and the epoch after the last record that one has synced.
-fn holdings(statuses: &BTreeMap<Machine, Status>) -> (BTreeSet<Epoch>, Epoch) {
+/// The epochs that the machines have, in copies or in local shards, and the epoch after the last record that one has synced.
+pub(crate) fn holdings(statuses: &BTreeMap<Machine, Status>) -> (BTreeSet<Epoch>, Epoch) {
     let stored = || statuses.values().map(|status| &status.heartbeat.stored);
-    let mut held = BTreeSet::from_iter(stored().flat_map(|it| &it.copies).copied());
     let is_whole = |epoch: &Epoch| {
         let local =
             statuses.iter().filter_map(|(name, it)| Some((name, it.heartbeat.stored.local.get(epoch)?)));
-        Source::from_local(local).is_some()
+        Pieces::best(stored().filter_map(|it| Some(((), it.copy_of(*epoch)?)))).copies() > 0
+            || Source::from_local(local).is_some()
     };
-    let in_pieces = &BTreeSet::from_iter(stored().flat_map(|it| it.local.keys().copied())) - &held;
+    let in_one_piece =
+        stored().flat_map(|it| it.copies.iter().filter(|epoch| !it.shares.contains_key(epoch)));
+    let mut held = BTreeSet::from_iter(in_one_piece.copied());
+    let in_pieces =
+        &BTreeSet::from_iter(stored().flat_map(|it| it.local.keys().chain(it.shares.keys()).copied()))
+            - &held;
     held.extend(in_pieces.into_iter().filter(is_whole));
     (held, stored().map(|it| it.synced).max().unwrap_or(0))
 }
@@ -298,6 +318,8 @@ struct Inquiry {
     gone: Vec<String>,
     former_hosts: FormerHosts,
     held: BTreeSet<Epoch>,
+    /// What the machines have of spread epochs that are not `held` in full.
+    in_part: Vec<(Epoch, Share)>,
     synced: Epoch,
     /// The last record that the submitter has, and some machines that have the last of all.
     latest: Option<Record>,
@@ -402,14 +424,15 @@ impl Inquiry {
             }
             let page = records_from(&estate.stores, epoch).unwrap_or_default();
             let record = page.first().filter(|record| record.epoch == epoch);
-            let good = paths.iter().find(|path| match store_at(path).check(epoch) {
-                Ok(manifest) => record.is_none_or(|record| record.weights_sha256 == manifest.weights_sha256),
-                Err(error) => {
-                    note_error(path, error);
-                    false
-                }
+            let read = paths.iter().filter_map(|&path| {
+                let checked = store_at(path).check(epoch).map_err(|error| note_error(path, error));
+                let manifest = checked.ok().or_else(|| store_at(path).good_part(epoch))?;
+                Some((Holder::Folder(path.clone()), manifest))
             });
-            estate.copies.extend(good.map(|&path| (epoch, Holder::Folder(path.clone()))));
+            let good =
+                read.filter(|(_, it)| record.is_none_or(|record| record.weights_sha256 == it.weights_sha256));
+            let in_part = self.in_part.iter().filter(|(of, _)| *of == epoch).map(|(_, share)| share);
+            estate.copies.extend(Bequest::among(good, &Vec::from_iter(in_part)).map(|it| (epoch, it)));
         }
         Estate { awaited: unread.into_iter().collect(), ..estate }
     }
@@ -430,6 +453,7 @@ mod tests {
             former_hosts: FormerHosts::away("host"),
             held: held.iter().copied().collect(),
             synced,
+            in_part: Vec::new(),
             latest: None,
             ahead: Vec::new(),
             base: None,

@@ -24,7 +24,7 @@ use stratum_cluster::etcd::{self, Identity, Participant, SUBMITTER};
 use stratum_cluster::events::{self, Log};
 use stratum_cluster::net::{
     Answer, Caller, Client, Contact, Directory, Follow, Interface, MemberAddresses, Message, PortWatch,
-    Query, Received, Roster, Sender, Server, Status, bytes_answer, json_answer, resolve,
+    Query, Received, Roster, Sender, Server, ShardFile, Status, bytes_answer, json_answer, resolve,
 };
 use stratum_cluster::process::{Clock, gather, location};
 use stratum_cluster::run_folder::{ASSIGNMENT, CREDENTIALS, ETCD, EVENTS, IDS, PLACEMENT, ROSTER, RunFolder};
@@ -39,7 +39,7 @@ use stratum_supply::Source;
 use stratum_wire::{Credentials, Listener};
 
 use crate::ids::Ids;
-use crate::initial::InitialShard;
+use crate::initial::InitialShards;
 use crate::losses::Losses;
 use crate::recall::Recall;
 use crate::restore::{Estate, Restorer};
@@ -52,7 +52,7 @@ use crate::{News, User};
 #[derive(Default)]
 pub(crate) struct Offer {
     assignment: Option<Arc<Assignment>>,
-    initial: Option<Arc<InitialShard>>,
+    initial: Option<Arc<InitialShards>>,
     estate: Arc<Estate>,
     pub directory: Directory,
     /// As JSON, for as long as each is being counted.
@@ -203,7 +203,8 @@ impl<'a> Session<'a> {
 
     /// Offers the shard of epoch 0.
     pub fn offer_initial(&self, subject: &Subject) {
-        lock(&self.offer).initial = Some(Arc::new(InitialShard::new(subject.clone(), self.folder.0.clone())));
+        lock(&self.offer).initial =
+            Some(Arc::new(InitialShards::new(subject.clone(), self.folder.0.clone())));
     }
 
     /// Has the job's launcher start agents.
@@ -751,11 +752,16 @@ fn answer(offer: &Mutex<Offer>, dataset: &Source, query: Query) -> io::Result<An
             offer.splits.get(number).and_then(|it| it.upgrade()).ok_or(ErrorKind::NotFound)?,
         ))),
         Query::Epoch(wanted) => {
-            let initial = offer.initial.clone().filter(|_| InitialShard::has(wanted));
+            let initial = offer.initial.clone().filter(|_| InitialShards::has(wanted));
             let estate = offer.estate.clone();
             drop(offer);
             let bytes = estate.answer(wanted).or_else(|| Some(initial?.answer(wanted)));
             Ok(Box::new(Cursor::new(bytes.ok_or(ErrorKind::NotFound)??)))
+        }
+        Query::Ranges(ShardFile::Stored(0, shard), ranges) => {
+            let initial = offer.initial.clone().ok_or(ErrorKind::NotFound)?;
+            drop(offer);
+            Ok(Box::new(Cursor::new(initial.ranges(shard, &ranges)?)))
         }
         _ => Err(ErrorKind::Unsupported.into()),
     }

@@ -136,7 +136,8 @@ fn store_epoch(store: &Store<Folder>, epoch: u64, model: &Model, reference: &Ref
     let path = store.receive(epoch, 0, &[])?;
     shard::write(&store.0.path(&path), model, &reference.state, true)?;
     let shards = vec![Checksum::of_stream(File::open(store.0.path(&path))?)?];
-    let manifest = Manifest { epoch, job: None, weights_sha256: store.0.weights_sha256(&[path])?, shards };
+    let manifest =
+        Manifest { epoch, weights_sha256: store.0.weights_sha256(&[path])?, shards, ..Manifest::default() };
     store.keep(&manifest)?;
     Ok(manifest.weights_sha256)
 }

@@ -153,9 +153,12 @@ def _trace(
             verdict = checked(sharing)
     _heed(verdict, module, [training, evaluation])
     if graph.kinds:
-        weights |= kinds.widened(weights, owners, graph.kinds.sizes)
+        ends = [0, *itertools.accumulate(int(it) for it in graph.kinds.sizes)]
         for parameter in written["parameters"]:
             parameter["shape"] = list(weights[parameter["name"]].shape)
+            if (kind := owners.get(parameter["name"])) is not None:
+                parameter["shape"][0] = ends[-1]
+                parameter["rows"] = {"start": ends[kind], "end": ends[kind + 1]}
     return TracedModel(
         written
         | rest

@@ -62,7 +62,7 @@ pub fn run(Args { inquiry, again }: Args) -> Result<()> {
     if inquiry.json {
         print(serde_json::to_string(&found)?)?;
     } else {
-        for Finding { epoch, good, bad } in &found.findings {
+        for Finding { epoch, good, bad, .. } in &found.findings {
             let bad = if bad.is_empty() { String::new() } else { format!("; CORRUPT on {}", listed(bad)) };
             print(format_args!("epoch {epoch}: good on {}{bad}", listed(good)))?;
         }

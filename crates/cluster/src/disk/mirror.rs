@@ -73,9 +73,10 @@ pub fn mirrored(own: &Path, mirror: &Path) -> io::Result<Store<Folder>> {
             continue;
         };
         for (side, _) in sides.iter().zip(&good).filter(|(_, found)| found.as_ref() != Some(manifest)) {
-            for (stage, checksum) in manifest.shards.iter().enumerate() {
+            side.begin_copy(epoch)?;
+            for (stage, checksum) in manifest.checksums() {
                 let copy = side.0.path(side.receive(epoch, stage, &[])?);
-                copy_shard(&source.0.path(shard_path(epoch, stage)), &copy, *checksum)?;
+                copy_shard(&source.0.path(shard_path(epoch, stage)), &copy, checksum)?;
             }
             side.keep(manifest)?;
         }
@@ -127,11 +128,11 @@ fn mend(own: &Store<Folder>, mirror: &Store<Folder>, epoch: Epoch) -> io::Result
         // The copy is being replaced.
         found => return found.map(|_| true),
     }
-    for (stage, checksum) in manifest.shards.iter().enumerate() {
+    for (stage, checksum) in manifest.checksums() {
         let path = shard_path(epoch, stage);
-        if checksum.verify(&path, |offset| mirror.piece_of_shard(epoch, stage, offset)).is_err() {
+        if mirror.check_shard(epoch, stage, checksum).is_err() {
             let draft = mirror.0.path("shard.new");
-            copy_shard(&own.0.path(&path), &draft, *checksum)?;
+            copy_shard(&own.0.path(&path), &draft, checksum)?;
             File::open(&draft)?.sync_all()?;
             std::fs::rename(&draft, mirror.0.path(&path))?;
         }

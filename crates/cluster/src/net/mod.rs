@@ -15,7 +15,7 @@ mod turns;
 pub use self::messages::*;
 pub use self::port_watch::PortWatch;
 pub use self::ports::{Interface, Reserved, resolve};
-pub use self::query::{Answer, Client, CountTask, Query, bytes_answer, json_answer};
+pub use self::query::{Answer, Client, CountTask, Query, ShardFile, bytes_answer, json_answer};
 pub use self::roster::{Contact, Roster};
 pub use self::sender::Sender;
 pub use self::server::{Received, Server};

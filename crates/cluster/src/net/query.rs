@@ -50,6 +50,8 @@ pub enum Query {
     Mirror(Machine, Box<Query>),
     /// A piece of an epoch.
     Epoch(Wanted),
+    /// Some ranges of a shard's bytes, one after another. Together they are no longer than a piece.
+    Ranges(ShardFile, Vec<std::ops::Range<u64>>),
     /// A piece of the dataset.
     Tiles(stratum_supply::Request),
     /// What some tiles add to a plan's counts.
@@ -69,6 +71,15 @@ pub enum Query {
     /// A query that only this machine may answer. All agents show the same certificate, so nothing else proves
     /// whom a connection has reached.
     To(Machine, Box<Query>),
+}
+
+/// A shard that a machine has.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ShardFile {
+    /// The one with this number in its copy of an epoch.
+    Stored(stratum_protocol::Epoch, usize),
+    /// The one that a node has left in its outbox.
+    Fresh(stratum_protocol::GenerationId, stratum_protocol::Epoch, NodeId),
 }
 
 /// One machine's share of counting a plan's edges.

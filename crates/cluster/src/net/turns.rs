@@ -8,7 +8,7 @@ use stratum_base::lock;
 use stratum_base::timeouts::HEARTBEAT;
 use stratum_protocol::agent::Wanted;
 
-use super::Query;
+use super::{Query, ShardFile};
 
 /// How many answers of one kind there are at once. Each takes up to 8 MB, and they share one link.
 pub(super) const AT_ONCE: usize = 32;
@@ -54,8 +54,11 @@ impl Turns {
             // One who answers with tiles may first ask others for a header, which therefore never waits for tiles.
             Query::Tiles(request) if request.is_for_header() => &self.headers,
             Query::Tiles(_) => &self.tiles,
-            Query::Epoch(Wanted::StoredShard(..) | Wanted::LocalShard(..)) => &self.stored_shards,
-            Query::Epoch(Wanted::FreshShard(..)) => &self.fresh_shards,
+            Query::Epoch(Wanted::StoredShard(..) | Wanted::LocalShard(..))
+            | Query::Ranges(ShardFile::Stored(..), _) => &self.stored_shards,
+            Query::Epoch(Wanted::FreshShard(..)) | Query::Ranges(ShardFile::Fresh(..), _) => {
+                &self.fresh_shards
+            }
             _ => return Ok(None),
         };
         kind.waiting.fetch_add(1, SeqCst);

@@ -69,6 +69,7 @@ pub(super) fn add_decoder(model: &mut Model, spec: &ModelSpec, meta: &Meta) -> R
         let (shape, layer) =
             (vec![sides * pairs.types.max(1) as usize, model.predicted(true).width], model.layers() - 1);
         model.parameters.push(Parameter {
+            rows: None,
             uneven: false,
             name: RELATIONS.into(),
             shape,

@@ -4,25 +4,30 @@
 //! grid that wrote them, so any grid can resume from any other's. Tables are split among shards by vertex.
 //! Only a node's own state is ever in memory: checking, hashing, exporting and making epoch 0 all go a piece at a time.
 
+mod excerpt;
+mod index;
+mod initial;
 mod rows;
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use safetensors::Dtype;
 use sha2::{Digest, Sha256};
-use stratum_base::{BadInput, Corrupt, bad_input};
-use stratum_job::Job;
+use stratum_base::Corrupt;
 
+pub use self::excerpt::{Selection, excerpts};
+pub use self::initial::{Initial, initial_state, write_initial};
 use self::rows::{Parts, RowReader, is_part};
 use crate::graph::Model;
-use crate::ops::Param;
-use crate::state::{MOMENT, NEWEST, ROWS, State, row_digest, seed_of, tensor_hasher, tensor_name};
-use crate::tables::HeldRows;
-use crate::tensor_file::{self, IDS, Sink, Tensor, TensorFile, in_pieces};
-use crate::weights::{Weights, random_entry};
+use crate::state::{State, exported_as, tensor_hasher};
+pub use crate::tensor_file::ShardBytes;
+use crate::tensor_file::{self, FAR_PIECE_ENTRIES, IDS, PIECE_ENTRIES, Sink, Tensor, TensorFile};
+
+/// How many numbers are held to merge a table from shards on other machines, unless there are very many.
+const MERGED_ENTRIES: usize = 4 << 20;
 
 /// The term in a digest of the tensor that `stream` gives.
 fn term(name: &str, stream: impl FnOnce(Sink) -> Result<()>) -> Result<u64> {
@@ -43,7 +48,7 @@ struct Shard {
     file: TensorFile,
     version: u64,
     digest: u64,
-    /// Each tensor's term in `digest`.
+    /// Each tensor's term in `digest`. The ids have a hash here, though they count only in their rows' terms.
     terms: Vec<u64>,
 }
 
@@ -52,19 +57,32 @@ impl Shard {
         TensorFile::open(path).and_then(Self::check).map_err(|error| bad_shard(path, error))
     }
 
+    /// Reads it through.
     fn check(file: TensorFile) -> Result<Self> {
-        let (version, digest) =
-            file.note.as_ref().and_then(|note| note.split_once(' ')).context("it has no digest")?;
-        let (version, digest) = (version.parse()?, digest.parse()?);
-        let terms = file.tensors.iter().enumerate();
-        let terms = terms.map(|(index, Tensor { name, .. })| match name {
-            // Each id is in its rows' terms.
-            _ if name == IDS => Ok(0),
+        let terms = file.tensors.iter().enumerate().map(|(index, Tensor { name, .. })| match &**name {
+            index::TERMS | index::ROW_TERMS => Ok(0),
             _ if is_part(name) => RowReader::new(&file, index)?.finish(),
             _ => term(name, |sink| file.stream(index, sink)),
         });
         let terms = terms.collect::<Result<Vec<_>>>()?;
-        let found = terms.iter().copied().fold(0, u64::wrapping_add);
+        let shard = Self::with_terms(file, terms)?;
+        index::check(&shard.file, &shard.terms).map(|()| shard)
+    }
+
+    /// Takes the terms from its index, if it has one. A tensor is then checked only when it is read.
+    fn skim(file: TensorFile) -> Result<Self> {
+        match index::listed_terms(&file)? {
+            Some(terms) => Self::with_terms(file, terms),
+            None => Self::check(file),
+        }
+    }
+
+    fn with_terms(file: TensorFile, terms: Vec<u64>) -> Result<Self> {
+        let (version, digest) =
+            file.note.as_ref().and_then(|note| note.split_once(' ')).context("it has no digest")?;
+        let (version, digest) = (version.parse()?, digest.parse()?);
+        let counted = file.tensors.iter().zip(&terms).filter(|(tensor, _)| tensor.name != IDS);
+        let found = counted.fold(0u64, |sum, (_, &term)| sum.wrapping_add(term));
         ensure!(found == digest, "its tensors do not match its digest");
         Ok(Self { file, version, digest, terms })
     }
@@ -86,6 +104,11 @@ impl Shard {
 /// Writes the rows that `state` holds to `path`, and if it is asked to, the `replicated` parameters. It does not
 /// sync. Returns the shard's digest.
 pub fn write(path: &Path, model: &Model, state: &State, replicated: bool) -> Result<u64> {
+    let write = || write_state(&File::create(path)?, model, state, replicated);
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn write_state(file: &File, model: &Model, state: &State, replicated: bool) -> Result<u64> {
     let ids = state.held().ids();
     let mut tensors = Vec::new();
     for (name, param, data) in state.tensors(model) {
@@ -95,11 +118,13 @@ pub fn write(path: &Path, model: &Model, state: &State, replicated: bool) -> Res
             tensors.push((name, model.parameters[param.0].shape.clone(), data));
         }
     }
-    tensors.extend((!ids.is_empty()).then(|| (IDS.into(), vec![ids.len()], bytemuck::cast_slice(ids))));
     let digest = if replicated { state.digest() } else { state.digests().rows };
     let note = format!("{} {digest}", state.version());
-    let write = || tensor_file::write(&File::create(path)?, Some(&note), &tensors, |data, sink| sink(data));
-    write().with_context(|| format!("cannot write {}", path.display())).map(|()| digest)
+    match ids.is_empty() {
+        true => tensor_file::write(file, Some(&note), &tensors, |data, sink| sink(data))?,
+        false => index::write(file, &note, tensors, ids)?,
+    }
+    Ok(digest)
 }
 
 /// Overwrites `state` with `version`. Only the shards that hold some of it are read through.
@@ -154,165 +179,6 @@ pub fn read_exported(path: &Path, name: &str) -> Result<Vec<f32>> {
     file.read(index, &mut tensor).map(|()| tensor)
 }
 
-/// The weights of epoch 0: random ones, or those of the job's `initial_weights`.
-pub struct Initial<'a> {
-    model: &'a Model,
-    job: &'a Job,
-    given: Option<TensorFile>,
-}
-
-impl<'a> Initial<'a> {
-    /// Fails with [`BadInput`] if the job's `initial_weights` are not this model's.
-    pub fn open(model: &'a Model, job: &'a Job) -> Result<Self> {
-        let open = |path: &PathBuf| {
-            open_given(path, model, job)
-                .map_err(|error| BadInput(format!("[model] initial_weights {}: {error}", path.display())))
-        };
-        Ok(Self { model, job, given: job.model.initial_weights.as_ref().map(open).transpose()? })
-    }
-
-    /// Writes epoch 0 to an empty file as one shard, without syncing it.
-    pub fn write(&self, file: &File) -> Result<()> {
-        let (Self { model, job, .. }, tables) = (self, self.model.tables());
-        let (mut tensors, mut digest) = (Vec::new(), 0u64);
-        let Job { optimizer, training, .. } = job;
-        let blank =
-            State::empty(Weights::zeros, model, 0..0, HeldRows::default(), optimizer, training.staleness);
-        for prefix in blank.prefixes() {
-            for (param, parameter) in model.parameters_of(0..model.layers()) {
-                let name = tensor_name(&prefix, model, param, &tables);
-                let source = if prefix.starts_with(MOMENT) {
-                    Source::Zeros(parameter.entries())
-                } else {
-                    Source::First(param)
-                };
-                let stream = |sink: Sink| self.stream_from(source, sink);
-                let width = parameter.as_matrix()[1];
-                digest = digest.wrapping_add(if is_part(&name) {
-                    table_term(&name, width, stream)
-                } else {
-                    term(&name, stream)
-                }?);
-                tensors.push((name, parameter.shape.clone(), source));
-            }
-        }
-        let rows = tables.first().map(|table| model.parameters[table.0].shape[0]);
-        tensors.extend(rows.map(|rows| (IDS.into(), vec![rows], Source::Ids(rows))));
-        tensor_file::write(file, Some(&format!("0 {digest}")), &tensors, |&source, sink| {
-            self.stream_from(source, sink)
-        })
-    }
-
-    fn stream_from(&self, source: Source, sink: Sink) -> Result<()> {
-        match source {
-            Source::First(param) => self.stream(param, sink),
-            Source::Zeros(entries) => in_pieces(entries, |_, _| Ok(()), sink),
-            Source::Ids(rows) => each_entry(rows, |id| f32::from_bits(id as u32), sink),
-        }
-    }
-
-    fn stream(&self, param: Param, sink: Sink) -> Result<()> {
-        let parameter = &self.model.parameters[param.0];
-        if let Some((file, index)) = self
-            .given
-            .as_ref()
-            .filter(|_| parameter.is_given_by(&self.job.model))
-            .and_then(|file| Some((file, file.find(&parameter.name)?)))
-        {
-            return file.stream(index, sink);
-        }
-        each_entry(parameter.entries(), random_entry(self.model, self.job.training.seed, param), sink)
-    }
-}
-
-/// What a tensor of epoch 0 holds.
-#[derive(Clone, Copy)]
-enum Source {
-    First(Param),
-    Zeros(usize),
-    Ids(usize),
-}
-
-/// Streams a function of each entry's place.
-fn each_entry(entries: usize, entry: impl Fn(usize) -> f32, sink: Sink) -> Result<()> {
-    let fill = |first, piece: &mut [f32]| {
-        piece.iter_mut().zip(first..).for_each(|(value, index)| *value = entry(index));
-        Ok(())
-    };
-    in_pieces(entries, fill, sink)
-}
-
-/// The term in a digest of the whole table that `stream` gives, in pieces that may end within a row.
-fn table_term(name: &str, width: usize, stream: impl FnOnce(Sink) -> Result<()>) -> Result<u64> {
-    let (seed, mut ids, mut pending, mut term) = (seed_of(name), 0.., Vec::new(), 0u64);
-    stream(&mut |piece| {
-        pending.extend_from_slice(piece);
-        let rows = pending.chunks_exact(width).zip(&mut ids);
-        term = rows.map(|(row, id)| row_digest(seed, id, row)).fold(term, u64::wrapping_add);
-        pending.drain(..pending.len() / width * width);
-        Ok(())
-    })?;
-    Ok(term)
-}
-
-/// The whole model's state at epoch 0.
-pub fn initial_state(model: &Model, job: &Job) -> Result<State> {
-    let (initial, mut weights) =
-        (Initial::open(model, job)?, Weights::zeros(model, 0..model.layers(), &HeldRows::all(model)));
-    for (param, _) in model.parameters_of(0..model.layers()) {
-        let mut filled = 0;
-        initial.stream(param, &mut |piece| {
-            weights[param][filled..][..piece.len()].copy_from_slice(piece);
-            filled += piece.len();
-            Ok(())
-        })?;
-    }
-    Ok(State::initial(model, &weights, &job.optimizer, job.training.staleness))
-}
-
-/// Writes epoch 0 as one shard, without syncing it.
-pub fn write_initial(path: &Path, model: &Model, job: &Job) -> Result<()> {
-    Initial::open(model, job)?.write(&File::create(path)?)
-}
-
-fn open_given(path: &Path, model: &Model, job: &Job) -> Result<TensorFile> {
-    stratum_base::input::check_plain(path)?;
-    let (file, parts) = (TensorFile::open(path)?, &job.model.initial_weights_for);
-    if let Some(stray) = parts.iter().flatten().find(|part| !model.parameters.iter().any(|it| it.is_in(part)))
-    {
-        bad_input!("`initial_weights_for` names `{stray}`, which matches no parameter of the model");
-    }
-    for wanted in model.parameters.iter().filter(|parameter| parameter.is_given_by(&job.model)) {
-        let (name, shape) = (&wanted.name, &wanted.shape);
-        let Some(index) = file.find(name) else {
-            // A torch module gives embeddings, and the decoder is added to it.
-            if name == crate::RELATIONS && job.model.graph.is_some() {
-                continue;
-            }
-            bad_input!(
-                "it lacks {name}: give the `state_dict` of the same model, or choose parts with `initial_weights_for`"
-            );
-        };
-        let found = &file.tensors[index];
-        if found.shape != *shape || found.dtype != Dtype::F32 {
-            bad_input!(
-                "{name} is {} {:?}, and the model needs F32 {shape:?}; `initial_weights_for` can leave it out",
-                found.dtype,
-                found.shape
-            );
-        }
-        file.stream(index, &mut |piece| {
-            ensure!(piece.iter().all(|x| x.is_finite()), "{name} holds a number that is not finite");
-            Ok(())
-        })?;
-    }
-    let is_used = |tensor: &&Tensor| model.parameters.iter().any(|parameter| parameter.name == tensor.name);
-    if let Some(unused) = file.tensors.iter().find(|tensor| parts.is_none() && !is_used(tensor)) {
-        bad_input!("the model has no {}: remove it, or check `num_layers`", unused.name);
-    }
-    Ok(file)
-}
-
 /// An epoch's newest weights, under the names of the PyTorch module's `state_dict`. They stay on disk.
 pub struct Snapshot {
     shards: Vec<Shard>,
@@ -323,12 +189,24 @@ pub struct Snapshot {
 impl Snapshot {
     /// Checks all of the epoch's shards.
     pub fn open(paths: &[PathBuf]) -> Result<Self> {
-        let shards = paths.iter().map(|path| Shard::open(path)).collect::<Result<Vec<_>>>()?;
-        let exported = |Tensor { name, .. }: &Tensor| {
-            Some((name.strip_prefix(ROWS).unwrap_or(name).strip_prefix(NEWEST)?.to_owned(), name.clone()))
+        paths.iter().map(|path| Shard::open(path)).collect::<Result<_>>().map(Self::of)
+    }
+
+    /// The same of shards on other machines, of which no moments of tables are read.
+    pub fn skim(shards: Vec<Box<dyn ShardBytes>>) -> Result<Self> {
+        let piece_entries = (MERGED_ENTRIES / shards.len().max(1)).clamp(PIECE_ENTRIES, FAR_PIECE_ENTRIES);
+        let skim = |bytes| {
+            let mut file = TensorFile::over(bytes)?;
+            file.piece_entries = piece_entries;
+            Shard::skim(file)
         };
+        shards.into_iter().map(skim).collect::<Result<_>>().map(Self::of)
+    }
+
+    fn of(shards: Vec<Shard>) -> Self {
+        let exported = |Tensor { name, .. }: &Tensor| Some((exported_as(name)?.0.to_owned(), name.clone()));
         let newest = shards.iter().flat_map(|shard| &shard.file.tensors).filter_map(exported).collect();
-        Ok(Self { shards, newest })
+        Self { shards, newest }
     }
 
     /// The digest of the whole state, with the optimizer's and any older versions, wherever it was cut into shards.
@@ -354,9 +232,14 @@ impl Snapshot {
         tensor_file::write(file, None, &Vec::from_iter(tensors), |name, sink| self.stream(name, sink))
     }
 
+    /// The rows of a table that are no padding.
+    fn rows(&self, name: &str) -> Range<usize> {
+        exported_as(name).and_then(|(_, rows)| rows).unwrap_or(0..Parts::of(&self.shards, name).shape()[0])
+    }
+
     fn shape(&self, name: &str) -> Vec<usize> {
         if is_part(name) {
-            return Parts::of(&self.shards, name).shape();
+            return vec![self.rows(name).len(), Parts::of(&self.shards, name).shape()[1]];
         }
         let (shard, index) = holder(&self.shards, name).expect("the name is a shard's");
         shard.file.tensors[index].shape.clone()
@@ -364,7 +247,7 @@ impl Snapshot {
 
     fn stream(&self, name: &str, sink: Sink) -> Result<()> {
         if is_part(name) {
-            return Parts::of(&self.shards, name).merge(sink);
+            return Parts::of(&self.shards, name).merge(self.rows(name), sink);
         }
         let (shard, index) = holder(&self.shards, name).expect("the name is a shard's");
         shard.stream(index, sink)
@@ -378,11 +261,17 @@ fn holder<'a>(shards: &'a [Shard], name: &str) -> Option<(&'a Shard, usize)> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::Relaxed;
+
     use stratum_graph::Vertex;
-    use stratum_job::{ModelSpec, OptimizerSpec};
+    use stratum_job::{Job, ModelSpec, OptimizerSpec};
     use stratum_kernels::random::Stream;
 
     use super::*;
+    use crate::tables::HeldRows;
+    use crate::weights::Weights;
 
     fn written(folder: &Path) -> Result<(Model, [PathBuf; 1])> {
         let model = Model::new(&ModelSpec { hidden_channels: 3, ..ModelSpec::default() }, 3, 2)?;
@@ -450,13 +339,102 @@ mod tests {
         Ok(())
     }
 
+    /// A file on another machine, and how much of it has been read.
+    struct Counted(File, Arc<AtomicUsize>);
+
+    impl ShardBytes for Counted {
+        fn read(&self, ranges: &[Range<u64>], into: &mut [u8]) -> std::io::Result<()> {
+            self.1.fetch_add(into.len(), Relaxed);
+            self.0.read(ranges, into)
+        }
+    }
+
+    #[test]
+    fn an_excerpt_takes_little_more_than_its_rows_and_no_flipped_bit_gets_into_it() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let (model, job, [whole]) = written_with_table(folder.path())?;
+        let [listed, excerpt] = ["listed", "excerpt"].map(|name| folder.path().join(name));
+        let loaded = |path: &PathBuf, ids| {
+            let mut state = State::empty(
+                Weights::zero_rows,
+                &model,
+                0..model.layers(),
+                HeldRows::between(ids),
+                &job.optimizer,
+                0,
+            );
+            load(std::slice::from_ref(path), &model, 0, &mut state).map(|()| state)
+        };
+        let (own, mirrors) = (loaded(&whole, 500..600)?, loaded(&whole, 7..8)?);
+        Selection::write(&listed, &model, [&own, &mirrors])?;
+        let (selection, read) =
+            (Selection::read(&listed, &mut Selection::default())?, Arc::new(AtomicUsize::new(0)));
+        let digests = || {
+            excerpts(Box::new(Counted(File::open(&whole)?, read.clone())), &[(&selection, excerpt.clone())])?;
+            anyhow::Ok([loaded(&excerpt, 500..600)?.digest(), loaded(&excerpt, 7..8)?.digest()])
+        };
+        let (right, good) = ([own.digest(), mirrors.digest()], std::fs::read(&whole)?);
+        assert_eq!(digests()?, right);
+        assert!(read.load(Relaxed) < good.len() / 9);
+
+        let mut refused = 0;
+        for at in (0..1500).step_by(7).chain((0..good.len()).step_by(1999)) {
+            let mut bytes = good.clone();
+            bytes[at] ^= 1;
+            std::fs::write(&whole, bytes)?;
+            refused += usize::from(digests().inspect(|found| assert_eq!(*found, right)).is_err());
+        }
+        assert!(refused > 100);
+        Ok(())
+    }
+
+    #[test]
+    fn a_large_table_of_epoch_0_is_cut_into_shards_which_are_hashed_without_their_moments() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let (mut model, job, [path]) = written_with_table(folder.path())?;
+        let table = model.tables()[0];
+        model.parameters[table.0].shape[0] = 5000;
+        let places = Initial::open(&model, &job)?.write(&File::create(&path)?)?;
+        let (all, read, mut shards) = (std::fs::read(&path)?, Arc::new(AtomicUsize::new(0)), Vec::new());
+        for place in &places {
+            let mut file = tempfile::tempfile()?;
+            std::io::Write::write_all(&mut file, &all[place.start as usize..place.end as usize])?;
+            shards.push(Box::new(Counted(file, read.clone())) as Box<dyn ShardBytes>);
+        }
+        write_initial(&path, &model, &job)?;
+        let (spread, whole) = (Snapshot::skim(shards)?, Snapshot::open(&[path])?);
+        assert_eq!((places.len(), spread.sha256()?, spread.digest()), (5, whole.sha256()?, whole.digest()));
+        assert!(read.load(Relaxed) < all.len() * 2 / 5);
+        Ok(())
+    }
+
+    #[test]
+    fn the_padding_of_a_table_is_neither_exported_nor_hashed_nor_given() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let (mut model, mut job, [path]) = written_with_table(folder.path())?;
+        let (table, exported) = (model.tables()[0], folder.path().join("exported"));
+        model.parameters[table.0].rows = Some(300..340);
+        let snapshot = |job: &Job| {
+            write_initial(&path, &model, job).and_then(|()| Snapshot::open(std::slice::from_ref(&path)))
+        };
+        snapshot(&job)?.export(&File::create(&exported)?)?;
+        let rows = read_exported(&exported, &model.parameters[table.0].name)?;
+        assert_eq!(rows, Weights::random(&model, job.training.seed)[table][300 * 70..340 * 70]);
+
+        let bytes = std::fs::read(&exported)?;
+        let data = &bytes[8 + u64::from_le_bytes(bytes[..8].try_into()?) as usize..];
+        job.model.initial_weights = Some(exported);
+        assert_eq!(snapshot(&job)?.sha256()?, format!("{:x}", Sha256::digest(data)));
+        Ok(())
+    }
+
     #[test]
     fn epoch_0_is_the_same_whether_streamed_or_made_in_memory() -> Result<()> {
         let text = "dataset = 'data'\nrun = 'run'\nmodel = { kind = 'gcnii', num_layers = 2, hidden_channels = 150 }\n\
                     optimizer.predict_weights = true\ntraining.staleness = 2";
         let (job, file) = (Job::parse(text, "job")?, tempfile::NamedTempFile::new()?);
         let model = Model::new(&job.model, 3, 2)?;
-        write_initial(file.path(), &model, &job)?;
+        Initial::open(&model, &job)?.write(file.as_file())?;
         let state = initial_state(&model, &job)?;
         assert_eq!(digest(file.path())?, state.digest());
         assert_eq!(state.weights(0)?, &Weights::random(&model, job.training.seed));

@@ -5,13 +5,14 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use stratum_base::Corrupt;
 
 use super::Shard;
 use crate::state::{ROWS, row_digest, seed_of};
-use crate::tensor_file::{IDS, PIECE_ENTRIES, Sink, TensorFile};
+use crate::tensor_file::{IDS, Sink, TensorFile};
 
 /// Reads a shard's part of a table a row at a time.
 pub(super) struct RowReader<'a> {
@@ -43,7 +44,7 @@ impl<'a> RowReader<'a> {
     }
 
     fn piece_rows(&self) -> usize {
-        PIECE_ENTRIES.div_ceil(self.width)
+        self.file.piece_entries.div_ceil(self.width)
     }
 
     fn read_piece(&mut self) -> Result<()> {
@@ -114,8 +115,8 @@ impl<'a> Parts<'a> {
         Ok(digest)
     }
 
-    /// Streams the whole table, in the order of the ids. It fails at its end if a part is no longer what was checked.
-    pub fn merge(&self, sink: Sink) -> Result<()> {
+    /// Streams the rows of the vertices `kept`, in the order of the ids. It fails at its end if a part is no longer what was checked.
+    pub fn merge(&self, kept: Range<usize>, sink: Sink) -> Result<()> {
         let readers = self.0.iter().map(|&(shard, index)| RowReader::new(&shard.file, index));
         let mut readers = readers.collect::<Result<Vec<_>>>()?;
         let next_of = |reader: &RowReader, part: usize| Some(Reverse((reader.id()?, part)));
@@ -127,7 +128,9 @@ impl<'a> Parts<'a> {
                 id == expected,
                 Corrupt(format!("the shards do not hold one embedding of vertex {}", id.min(expected)))
             );
-            sink(readers[part].row())?;
+            if kept.contains(&(id as usize)) {
+                sink(readers[part].row())?;
+            }
             readers[part].advance()?;
             next.extend(next_of(&readers[part], part));
         }

@@ -68,6 +68,7 @@ pub fn learn_features(model: &mut Model, meta: &Meta) {
     let nodes = model.nodes.iter_mut().chain(&mut model.evaluation);
     nodes.filter(|node| node.op == Op::Features).for_each(|node| node.op = table.clone());
     model.parameters.push(Parameter {
+        rows: None,
         uneven: false,
         name: "table".into(),
         shape: vec![meta.vertices as usize, meta.features],
@@ -120,6 +121,7 @@ fn vary_roles(dice: &mut Dice, model: &mut Model) {
     }
     for (at, node) in model.nodes.iter().enumerate().filter(|(_, node)| node.op == Op::Mean) {
         model.parameters.push(Parameter {
+            rows: None,
             uneven: false,
             name: format!("running.{at}"),
             shape: vec![node.width],

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::io::ErrorKind::{QuotaExceeded, ReadOnlyFilesystem, StorageFull};
 
 use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
 
-use super::{DiskEvent, DiskWork};
+use super::fetch::Fetch;
+use super::{DiskEvent, DiskWork, Gathering};
 use crate::store::{Checksum, Disk, LocalState, Manifest, Store, is_verdict};
-use crate::{Epoch, GenerationId, Machine, Record, Source};
+use crate::{Epoch, GenerationId, Layout, Machine, Origin, Record, Share};
 
 /// A piece of an epoch, or of the commit log, that another process has.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -26,17 +28,18 @@ pub enum Wanted {
 }
 
 impl Wanted {
-    /// The submitter's answer, from the one shard of epoch 0. Whoever fetches it hashes the weights for itself.
+    /// The submitter's answer, from the `shards` of epoch 0. Whoever fetches them first hashes the weights.
     pub fn read_initial(
         self,
-        checksum: Checksum,
-        piece_at: impl FnOnce(u64) -> io::Result<Vec<u8>>,
+        shards: &[Checksum],
+        piece_at: impl FnOnce(usize, u64) -> io::Result<Vec<u8>>,
     ) -> io::Result<Vec<u8>> {
-        let manifest =
-            Manifest { epoch: 0, job: None, weights_sha256: String::new(), shards: vec![checksum] };
         match self {
-            Self::Manifest(0) => Ok(serde_json::to_vec(&manifest)?),
-            Self::StoredShard(0, 0, offset) => piece_at(offset),
+            Self::Manifest(0) => {
+                let share = (shards.len() > 1).then(|| Share::whole(Layout::of(shards)));
+                Ok(serde_json::to_vec(&Manifest { shards: shards.into(), share, ..Manifest::default() })?)
+            }
+            Self::StoredShard(0, shard, offset) if shard < shards.len() => piece_at(shard, offset),
             _ => Err(io::ErrorKind::NotFound.into()),
         }
     }
@@ -59,6 +62,14 @@ pub trait Supply {
     fn ask(&self, holder: Option<&Machine>, wanted: Wanted) -> io::Result<Vec<u8>>;
     /// Hashes the weights in the shards at these paths of the store.
     fn weights_sha256(&self, paths: &[String]) -> io::Result<String>;
+    /// Hashes the weights of a spread epoch where its shards lie.
+    fn weights_sha256_at(&self, _: Epoch, _: GenerationId, _: &[(usize, Origin)]) -> io::Result<String> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+    /// Brings what the machine's nodes need of a spread epoch to where they load it from.
+    fn gather(&self, _: &Gathering) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     /// The job whose new epochs are being fetched. A copy of a copy names the same job as that.
     fn job(&self) -> Option<String> {
         None
@@ -66,7 +77,7 @@ pub trait Supply {
 }
 
 /// Whose fault a failure is.
-enum Failure {
+pub(super) enum Failure {
     Disk(io::Error),
     Data(io::Error),
 }
@@ -76,11 +87,12 @@ impl DiskWork {
     pub fn run<D: Disk>(self, store: &Store<D>, supply: &impl Supply) -> DiskEvent {
         let outcome = match &self {
             Self::Append(records) => store.record(records).map_err(Failure::Disk),
-            Self::Fetch(epoch, source, generation) => match fetch(store, supply, *epoch, source, *generation)
-            {
-                Ok(weights_sha256) => return DiskEvent::Fetched(*epoch, weights_sha256),
-                Err(failure) => store.abandon(*epoch).map_err(Failure::Disk).and(Err(failure)),
-            },
+            Self::Fetch(epoch, source, generation) => {
+                match (Fetch { store, supply, epoch: *epoch, generation: *generation }).from(source) {
+                    Ok(copy) => return DiskEvent::Fetched(*epoch, copy.weights_sha256, copy.share),
+                    Err(failure) => store.abandon(*epoch).map_err(Failure::Disk).and(Err(failure)),
+                }
+            }
             Self::Recall(epoch, holders) => match recall(supply, *epoch, holders).next() {
                 Some(records) => return DiskEvent::Recalled(*epoch, records),
                 None => Err(Failure::Data(io::ErrorKind::NotFound.into())),
@@ -91,7 +103,9 @@ impl DiskWork {
             },
             Self::Check(epoch) => match store.check(*epoch) {
                 Ok(manifest) => return DiskEvent::Checked(manifest),
-                Err(error) if is_verdict(&error) => return DiskEvent::Rotten(*epoch),
+                Err(error) if is_verdict(&error) => {
+                    return DiskEvent::Rotten(*epoch, store.good_part(*epoch));
+                }
                 Err(error) => Err(Failure::Data(error)),
             },
             Self::List => match store.list().and_then(|epochs| Ok((epochs, store.list_local()?))) {
@@ -104,6 +118,11 @@ impl DiskWork {
                 None => Ok(()),
             },
             Self::Discard(epoch) => store.discard(*epoch).map_err(Failure::Disk),
+            Self::Trim(epoch, rest) => store.trim(*epoch, rest).map_err(Failure::Disk),
+            Self::Gather(gathering) => supply.gather(gathering).map_err(|error| match error.kind() {
+                StorageFull | QuotaExceeded | ReadOnlyFilesystem => Failure::Disk(error),
+                _ => Failure::Data(error),
+            }),
             Self::KeepLocal(local, machine, nodes, generation) => {
                 let writers = BTreeMap::from_iter(local.shards.keys().zip(nodes));
                 let kept = store.keep_local(local, |stage, offset| {
@@ -156,100 +175,4 @@ fn flaws<D: Disk>(
     };
     Some(gaps.into_iter().filter_map(fill).flatten().collect::<Vec<_>>())
         .filter(|patches| !patches.is_empty())
-}
-
-fn fetch<D: Disk>(
-    store: &Store<D>,
-    supply: &impl Supply,
-    epoch: Epoch,
-    source: &Source,
-    generation: GenerationId,
-) -> Result<String, Failure> {
-    let copy_from = |holder: Option<&Machine>| {
-        let manifest =
-            supply.ask(holder, Wanted::Manifest(epoch)).and_then(|json| Ok(serde_json::from_slice(&json)?));
-        let Manifest { job, shards, .. } = manifest.map_err(Failure::Data)?;
-        let job = if holder.is_some() { job } else { job.or_else(|| supply.job()) };
-        assemble(store, supply, epoch, job, shards, |stage, checksum| {
-            // At a start all machines want the same epoch, and most have their own stages of it already.
-            let own = |at| Wanted::LocalShard(epoch, stage, at).read(store);
-            if own(0).is_ok()
-                && let Ok(path) = receive(store, epoch, stage, checksum, own)
-            {
-                return Ok(path);
-            }
-            receive(store, epoch, stage, checksum, |at| {
-                supply.ask(holder, Wanted::StoredShard(epoch, stage, at))
-            })
-        })
-    };
-    match source {
-        Source::Submitter => copy_from(None),
-        Source::Copies(holders) => from_any(holders, |holder| copy_from(Some(holder))),
-        Source::Outboxes(writers) => {
-            let shards = writers.iter().map(|&(.., checksum)| checksum).collect();
-            assemble(store, supply, epoch, supply.job(), shards, |shard, checksum| {
-                let (machine, node, _) = &writers[shard];
-                receive(store, epoch, shard, checksum, |offset| {
-                    supply.ask(Some(machine), Wanted::FreshShard(generation, epoch, *node, offset))
-                })
-            })
-        }
-        Source::Local(stages) => {
-            let shards = stages.iter().map(|&(checksum, _)| checksum).collect();
-            assemble(store, supply, epoch, supply.job(), shards, |stage, checksum| {
-                from_any(&stages[stage].1, |holder| {
-                    receive(store, epoch, stage, checksum, |offset| {
-                        supply.ask(Some(holder), Wanted::LocalShard(epoch, stage, offset))
-                    })
-                })
-            })
-        }
-    }
-}
-
-/// Tries one holder after another, for as long as the fault is theirs.
-fn from_any<T>(holders: &[Machine], get: impl Fn(&Machine) -> Result<T, Failure>) -> Result<T, Failure> {
-    let mut outcome = Err(Failure::Data(io::ErrorKind::NotFound.into()));
-    for holder in holders {
-        outcome = get(holder);
-        if !matches!(outcome, Err(Failure::Data(_))) {
-            break;
-        }
-    }
-    outcome
-}
-
-/// Writes one shard of an incoming copy, a piece at a time, and returns its path.
-fn receive<D: Disk>(
-    store: &Store<D>,
-    epoch: Epoch,
-    stage: usize,
-    checksum: Checksum,
-    piece_at: impl Fn(u64) -> io::Result<Vec<u8>>,
-) -> Result<String, Failure> {
-    let (path, mut blame) =
-        (store.receive(epoch, stage, &[]).map_err(Failure::Disk)?, Failure::Data as fn(_) -> _);
-    let copied = checksum.verify(&format!("shard {stage}"), |offset| {
-        let piece = piece_at(offset)?;
-        store.0.append(&path, &piece).inspect_err(|_| blame = Failure::Disk).map(|()| piece)
-    });
-    copied.map(|()| path).map_err(blame)
-}
-
-/// Makes a durable copy of the shards that `get` receives, and hashes the weights from what was written.
-fn assemble<D: Disk>(
-    store: &Store<D>,
-    supply: &impl Supply,
-    epoch: Epoch,
-    job: Option<String>,
-    shards: Vec<Checksum>,
-    get: impl Fn(usize, Checksum) -> Result<String, Failure>,
-) -> Result<String, Failure> {
-    let paths = shards.iter().enumerate().map(|(stage, &checksum)| get(stage, checksum));
-    let paths = paths.collect::<Result<Vec<_>, _>>()?;
-    let weights_sha256 = supply.weights_sha256(&paths).map_err(Failure::Data)?;
-    let manifest = Manifest { epoch, job, weights_sha256, shards };
-    store.keep(&manifest).map_err(Failure::Disk)?;
-    Ok(manifest.weights_sha256)
 }

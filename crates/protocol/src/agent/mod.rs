@@ -3,6 +3,8 @@
 //! An agent never ends a generation, and halts no node for want of a coordinator. So whatever it waits out costs no work.
 
 mod disk_work;
+mod fetch;
+mod gather;
 mod local;
 mod log_writer;
 mod nodes;
@@ -19,16 +21,17 @@ use stratum_base::progress::Pace;
 use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE, STALL_DEADLINE};
 
 pub use self::disk_work::{Supply, Wanted};
+pub use self::gather::Gathering;
 pub use self::nodes::NodeEvent;
 use self::nodes::Nodes;
 pub use self::notice::Departure;
 use self::notice::Notice;
 use self::storage::Storage;
-pub use self::storage::{DiskEvent, DiskWork};
+pub use self::storage::{DiskEvent, DiskWork, Shards};
 use crate::store::Contents;
 use crate::{
     AssignmentId, Cause, CommitLog, Directive, Epoch, GenerationId, Goal, Heartbeat, Incarnation, Location,
-    Machine, NodesState, Part, Phase, Roll, RunSpec, RunState, Source, Stall, Time,
+    Machine, NodesState, Part, Phase, Roll, RunSpec, RunState, Share, Spread, Stall, Time,
 };
 
 /// Something for the agent's process to do.
@@ -44,8 +47,8 @@ pub enum Work {
         generation: GenerationId,
         /// The epoch to start from.
         base: Epoch,
-        /// How many shards the machine's copy of it has.
-        shards: usize,
+        /// Where they find it.
+        shards: Shards,
         /// Every node's address.
         peers: Vec<SocketAddr>,
     },
@@ -68,6 +71,9 @@ pub struct Inheritance {
     pub known: Epoch,
     /// These checkpoints, the most wanted first.
     pub epochs: Vec<Epoch>,
+    /// Of those that are spread, only these shards.
+    #[serde(default)]
+    pub shares: BTreeMap<Epoch, Spread>,
 }
 
 /// The decisions of one machine.
@@ -105,8 +111,8 @@ pub struct Agent {
     returned_at: Option<Time>,
     /// When the agent itself last worked on tiles or checkpoints, which is all that the run waits for of a spare.
     served_at: Option<Time>,
-    /// The epochs that it has fetched since the run last got anywhere. To fetch one again is no progress.
-    fetched: BTreeSet<Epoch>,
+    /// The pieces of epochs that it has fetched since the run last got anywhere. To fetch one again is no progress.
+    fetched: BTreeSet<(Epoch, usize)>,
     etcd_member: Option<bool>,
     etcd_is_changing: bool,
     /// The machines that it waits for an answer from, and since when.
@@ -357,7 +363,10 @@ impl Agent {
     /// Takes in the outcome of disk work.
     pub fn on_disk(&mut self, now: Time, event: DiskEvent) {
         let has_moved = match &event {
-            DiskEvent::Fetched(epoch, _) => self.is_wanted(*epoch) && self.fetched.insert(*epoch),
+            DiskEvent::Fetched(epoch, _, share) if self.is_wanted(*epoch, share.as_ref()) => {
+                self.fetched.extend(Share::pieces(share.as_ref()).map(|piece| (*epoch, piece)));
+                true
+            }
             DiskEvent::Recalled(..) => true,
             DiskEvent::Checked(manifest) => self.is_awaited(&DiskWork::Check(manifest.epoch)),
             DiskEvent::Done(task) => self.is_awaited(task),
@@ -377,10 +386,11 @@ impl Agent {
                 self.directive.as_ref().is_some_and(|it| it.run.phase == Phase::Preparing { base: epoch })
                     && self.storage.shards_to_start_from(epoch).is_none()
             }
-            DiskWork::Fetch(epoch, ..) | DiskWork::Discard(epoch) | DiskWork::DiscardLocal(epoch) => {
-                self.is_wanted(epoch)
+            DiskWork::Fetch(epoch, ref source, _) => self.is_wanted(epoch, source.share()),
+            DiskWork::Discard(epoch) | DiskWork::Trim(epoch, _) | DiskWork::DiscardLocal(epoch) => {
+                self.is_wanted(epoch, None)
             }
-            DiskWork::Label(ref record) => self.is_wanted(record.epoch),
+            DiskWork::Label(ref record) => self.is_wanted(record.epoch, None),
             // Nodes that run wait for no machine that is late with the records of epochs which they have saved.
             DiskWork::Append(_) => !matches!(
                 self.directive.as_ref().map(|it| it.run.phase),
@@ -392,11 +402,14 @@ impl Agent {
         }
     }
 
-    /// Whether work on a copy of `epoch` brings the run on. Nodes that run wait for no repair of a saved one.
-    fn is_wanted(&self, epoch: Epoch) -> bool {
+    /// Whether work on a copy of `epoch`, or on a `share` of it, brings the run on. Nodes that run wait for no repair of a saved one.
+    fn is_wanted(&self, epoch: Epoch, share: Option<&Share>) -> bool {
         let phase = self.directive.as_ref().map(|directive| directive.run.phase);
-        !self.fetched.contains(&epoch)
-            && !matches!(phase, Some(Phase::Running { released, .. }) if epoch <= released)
+        let is_new = match share {
+            Some(share) => share.shards.iter().any(|&shard| !self.fetched.contains(&(epoch, shard))),
+            None => self.fetched.range((epoch, 0)..=(epoch, usize::MAX)).next().is_none(),
+        };
+        is_new && !matches!(phase, Some(Phase::Running { released, .. }) if epoch <= released)
     }
 
     /// The agent's own work has moved: on tiles, on checkpoints, or on founding etcd.
@@ -450,12 +463,9 @@ impl Agent {
     /// Asks how long each machine from which a new epoch is being fetched has left a query unanswered.
     pub fn watch_sources(&mut self, now: Time, silence_of: impl Fn(&Machine) -> Duration) {
         let writers = self.current_directive(now).into_iter().flat_map(|it| &it.tasks.fetch);
-        let writers = writers.flat_map(|(_, source)| match source {
-            Source::Outboxes(writers) => writers.as_slice(),
-            _ => &[],
-        });
+        let writers = writers.flat_map(|(_, source)| source.outboxes());
         let mut awaited: Vec<_> =
-            writers.map(|(machine, ..)| (machine.clone(), now.saturating_sub(silence_of(machine)))).collect();
+            writers.map(|machine| (machine.clone(), now.saturating_sub(silence_of(machine)))).collect();
         awaited.sort();
         awaited.dedup_by(|later, earlier| later.0 == earlier.0);
         if awaited.iter().any(|(_, since)| now >= *since + HEARTBEAT) {
@@ -474,7 +484,9 @@ impl Agent {
     }
 
     fn direct_nodes(&mut self, now: Time) {
-        let (Some(spec), Some(Directive { run, start, roll, .. })) = (&self.spec, &self.directive) else {
+        let (Some(spec), Some(directive @ Directive { run, start, roll, .. })) =
+            (&self.spec, &self.directive)
+        else {
             return;
         };
         let predecessor = run.successors.iter().find(|(_, spare)| **spare == self.name).map(|(it, _)| it);
@@ -489,6 +501,9 @@ impl Agent {
             self.nodes.keep(now, if is_over { &[] } else { own }, self.patience(), &mut self.work);
         }
         self.nodes.call_roll(*roll, &mut self.work);
+        if self.nodes.addresses().len() == own.len() && now < self.coordinator_heard + SILENCE {
+            self.storage.gather(now, directive, own, &mut self.work);
+        }
         let Phase::Running { base, released } = run.phase else { return };
         if let Some((incarnation, peers)) = start
             && *incarnation == self.incarnation()

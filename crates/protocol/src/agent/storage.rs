@@ -7,11 +7,12 @@ use std::time::Duration;
 use stratum_base::NodeId;
 use stratum_base::timeouts::{HEARTBEAT, LATE, SCRUB_REST, SILENCE, STANDSTILL};
 
+use super::gather::{Gatherer, Gathering};
 use super::local::Local;
 use super::log_writer::LogWriter;
 use super::{Inheritance, Work};
 use crate::store::{Contents, LocalShards, LocalState, Manifest};
-use crate::{CommitLog, Directive, Epoch, GenerationId, Machine, Phase, Record, Source, Stored, Time};
+use crate::{CommitLog, Directive, Epoch, GenerationId, Machine, Phase, Record, Share, Source, Stored, Time};
 
 /// After each copy the scrubber rests this many times as long as it read, up to [`SCRUB_REST`].
 const REST_PER_READ: u32 = 50;
@@ -47,6 +48,10 @@ pub enum DiskWork {
     Label(Box<Record>),
     /// Removes a copy.
     Discard(Epoch),
+    /// Removes all its shards but these.
+    Trim(Epoch, Share),
+    /// Gets what the nodes need of a spread epoch.
+    Gather(Gathering),
     /// Syncs local shards, which these nodes of this machine have left in its outbox in that generation.
     KeepLocal(LocalShards, Machine, Vec<NodeId>, GenerationId),
     /// Reads an epoch's local shards through.
@@ -66,12 +71,12 @@ pub enum DiskWork {
 pub enum DiskEvent {
     /// The work is done.
     Done(DiskWork),
-    /// A fetch is done, and the copy has this `weights_sha256`.
-    Fetched(Epoch, String),
+    /// A fetch is done, and the copy has this `weights_sha256`, and this share if the epoch is spread.
+    Fetched(Epoch, String, Option<Share>),
     /// A copy was read through, and is good.
     Checked(Manifest),
-    /// A copy fails its checksums, or a part of it is missing.
-    Rotten(Epoch),
+    /// A copy fails its checksums, or a part of it is missing. This is what is still good of a share.
+    Rotten(Epoch, Option<Manifest>),
     /// Work on an epoch's local shards has ended, and left them so, or removed.
     Local(Epoch, Option<LocalState>),
     /// These epochs have a copy's folder, and those one of local shards.
@@ -88,6 +93,15 @@ pub enum DiskEvent {
     Unavailable(DiskWork, String),
 }
 
+/// What a machine's nodes load their state from.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Shards {
+    /// Its own whole copy, which has so many.
+    Copy(usize),
+    /// What it has last [gathered](DiskWork::Gather).
+    Gathered,
+}
+
 #[derive(Debug)]
 pub(super) struct Storage {
     machine: Machine,
@@ -97,6 +111,9 @@ pub(super) struct Storage {
     copies: BTreeMap<Epoch, String>,
     damaged: BTreeSet<Epoch>,
     unreadable: BTreeSet<Epoch>,
+    /// The shards of those copies that are of spread epochs. Only a good copy's count.
+    shares: BTreeMap<Epoch, Share>,
+    gatherer: Gatherer,
     /// Good copies that may not have their record beside them yet.
     unlabelled: BTreeSet<Epoch>,
     /// Whether there may be copies that it does not know of, and whether they are being looked for.
@@ -128,7 +145,15 @@ pub(super) struct Storage {
 impl Storage {
     pub fn new(now: Time, machine: Machine, contents: Contents) -> Self {
         let Contents {
-            commit_log, commit_log_intact, copies, damaged, unreadable, is_partial, local, ..
+            commit_log,
+            commit_log_intact,
+            copies,
+            shares,
+            damaged,
+            unreadable,
+            is_partial,
+            local,
+            ..
         } = contents;
         let (repaired, busy, retry_at, unfetched, checked, error) = Default::default();
         let mut storage = Self {
@@ -137,6 +162,8 @@ impl Storage {
             local: Local::new(local),
             unlabelled: copies.keys().copied().collect(),
             copies,
+            shares,
+            gatherer: Gatherer::default(),
             rotten: damaged.clone(),
             damaged,
             unreadable,
@@ -196,12 +223,33 @@ impl Storage {
     /// The nodes have halted. Before they start again, their epoch must be read through.
     pub fn require_checks(&mut self) {
         (self.checked, self.unfetched, self.retry_at) = Default::default();
+        self.gatherer.forget();
     }
 
-    /// How many shards `base` has, if the machine has caught up: its commit log is synced, and `base` was read through.
-    pub fn shards_to_start_from(&self, base: Epoch) -> Option<usize> {
-        let is_ready = self.log.synced() > base && self.copies.contains_key(&base) && self.error.is_none();
-        self.checked.get(&base).copied().filter(|_| is_ready)
+    /// Set if the machine has caught up: its commit log is synced, and what it has of `base` was read through.
+    pub fn shards_to_start_from(&self, base: Epoch) -> Option<Shards> {
+        let shards = match self.checked.get(&base) {
+            Some(&shards) if self.has_whole(base) => Some(Shards::Copy(shards)),
+            None if self.copies.contains_key(&base) => None,
+            _ => (self.gatherer.gathered == Some(base)).then_some(Shards::Gathered),
+        };
+        shards.filter(|_| self.log.synced() > base && self.error.is_none())
+    }
+
+    fn has_whole(&self, epoch: Epoch) -> bool {
+        self.copies.contains_key(&epoch) && self.shares.get(&epoch).is_none_or(Share::is_whole)
+    }
+
+    /// Gathers for these `nodes`, which have all loaded, if they are to start from an epoch that is not all here.
+    pub fn gather(&mut self, now: Time, directive: &Directive, nodes: &[NodeId], work: &mut Vec<Work>) {
+        if let Some((epoch, ref holders)) = directive.tasks.gather
+            && !self.has_whole(epoch)
+            && self.error.is_none()
+        {
+            let generation = directive.run.generation;
+            let order = || Gathering { epoch, generation, nodes: nodes.into(), holders: holders.clone() };
+            self.gatherer.decide(now, epoch, order, work);
+        }
     }
 
     pub fn decide(&mut self, now: Time, directive: Option<&Directive>, work: &mut Vec<Work>) {
@@ -230,22 +278,18 @@ impl Storage {
     fn carry_out(&mut self, now: Time, directive: &Directive, work: &mut Vec<Work>) {
         let Directive { tasks, run, .. } = directive;
         work.extend(self.log.recall(now, directive.known, &tasks.recall).map(Work::Disk));
-        for &epoch in &tasks.discard {
-            if self.has_folder(epoch) && self.begin(now, epoch, DiskWork::Discard(epoch), work) {
-                self.copies.remove(&epoch);
-                self.unreadable.remove(&epoch);
-                self.damaged.insert(epoch);
-            }
+        tasks.discard.iter().for_each(|&epoch| self.discard(now, epoch, work));
+        for (epoch, surplus) in &tasks.discard_shards {
+            self.discard_shards(now, *epoch, surplus, work);
         }
         self.unfetched.retain(|epoch, _| tasks.fetch.iter().any(|(wanted, _)| wanted == epoch));
         for (epoch, source) in &tasks.fetch {
-            if !self.copies.contains_key(epoch) && self.error.is_none() {
-                self.begin(now, *epoch, DiskWork::Fetch(*epoch, source.clone(), run.generation), work);
+            if self.lacks(*epoch, source) && self.error.is_none() {
+                self.fetch(now, *epoch, source, run.generation, work);
                 let was_holder =
                     self.commit_log().get(*epoch).is_some_and(|it| it.machines.contains(&self.machine));
-                self.rotten.extend(
-                    (was_holder && matches!(source, Source::Copies(_) | Source::Local(_))).then_some(epoch),
-                );
+                let is_repair = *source != Source::Submitter && source.outboxes().is_empty();
+                self.rotten.extend((was_holder && is_repair).then_some(epoch));
             }
         }
         if let Phase::Preparing { base } | Phase::Running { base, .. } = run.phase
@@ -254,6 +298,60 @@ impl Storage {
             && !self.checked.contains_key(&base)
         {
             self.begin(now, base, DiskWork::Check(base), work);
+        }
+    }
+
+    /// Whether `source` would bring anything that is not here.
+    fn lacks(&self, epoch: Epoch, source: &Source) -> bool {
+        !self.copies.contains_key(&epoch)
+            || match (self.shares.get(&epoch), source.share()) {
+                (Some(own), Some(more)) => own.layout != more.layout || !own.shards.is_superset(&more.shards),
+                (own, more) => own != more && *source != Source::Submitter,
+            }
+    }
+
+    /// A copy of another layout is replaced, and no longer counts from here on.
+    fn fetch(
+        &mut self,
+        now: Time,
+        epoch: Epoch,
+        source: &Source,
+        generation: GenerationId,
+        work: &mut Vec<Work>,
+    ) {
+        let layouts = [self.shares.get(&epoch), source.share()].map(|share| share.map(|it| it.layout));
+        if !self.busy.contains(&epoch)
+            && self.begin(now, epoch, DiskWork::Fetch(epoch, source.clone(), generation), work)
+            && layouts[0] != layouts[1]
+        {
+            self.damaged.extend(self.copies.remove(&epoch).map(|_| epoch));
+        }
+    }
+
+    fn discard_shards(&mut self, now: Time, epoch: Epoch, surplus: &Share, work: &mut Vec<Work>) {
+        let Some(own) = self
+            .shares
+            .get(&epoch)
+            .filter(|own| own.layout == surplus.layout && self.copies.contains_key(&epoch))
+        else {
+            return;
+        };
+        let rest = Share { layout: own.layout, shards: &own.shards - &surplus.shards };
+        if rest.shards.is_empty() {
+            self.discard(now, epoch, work);
+        } else if (rest != *own || self.damaged.contains(&epoch))
+            && self.begin(now, epoch, DiskWork::Trim(epoch, rest.clone()), work)
+        {
+            self.damaged.remove(&epoch);
+            self.shares.insert(epoch, rest);
+        }
+    }
+
+    fn discard(&mut self, now: Time, epoch: Epoch, work: &mut Vec<Work>) {
+        if self.has_folder(epoch) && self.begin(now, epoch, DiskWork::Discard(epoch), work) {
+            self.copies.remove(&epoch);
+            self.unreadable.remove(&epoch);
+            self.damaged.insert(epoch);
         }
     }
 
@@ -276,7 +374,7 @@ impl Storage {
     pub fn inherit(
         &mut self,
         now: Time,
-        Inheritance { from, known, epochs }: &Inheritance,
+        Inheritance { from, known, epochs, shares }: &Inheritance,
         work: &mut Vec<Work>,
     ) {
         if self.error.is_some() {
@@ -284,9 +382,12 @@ impl Storage {
         }
         self.forget(*known);
         work.extend(self.log.recall(now, *known, std::slice::from_ref(from)).map(Work::Disk));
-        let lacking = epochs.iter().filter(|epoch| !self.copies.contains_key(epoch));
-        for &epoch in Vec::from_iter(lacking.take(INHERITED_AT_ONCE)) {
-            self.begin(now, epoch, DiskWork::Fetch(epoch, Source::Copies(vec![from.clone()]), 0), work);
+        let source =
+            |epoch| shares.get(epoch).cloned().map_or(Source::Copies(vec![from.clone()]), Source::Spread);
+        let lacking =
+            epochs.iter().map(|it| (*it, source(it))).filter(|(it, source)| self.lacks(*it, source));
+        for (epoch, source) in Vec::from_iter(lacking.take(INHERITED_AT_ONCE)) {
+            self.fetch(now, epoch, &source, 0, work);
         }
     }
 
@@ -351,6 +452,8 @@ impl Storage {
                 (self.pulse_at, self.is_pulsing) = (now + HEARTBEAT, false);
             }
             DiskEvent::Done(DiskWork::Label(record)) => drop(self.busy.remove(&record.epoch)),
+            DiskEvent::Done(DiskWork::Trim(epoch, _)) => drop(self.busy.remove(&epoch)),
+            DiskEvent::Done(DiskWork::Gather(it)) => self.gatherer.settle(now, Some(it.epoch)),
             DiskEvent::Local(epoch, state) => self.local.settle(now, epoch, state),
             DiskEvent::Listed(epochs, local) => {
                 self.local.note_listed(local);
@@ -359,8 +462,9 @@ impl Storage {
                 self.is_unlisted = false;
             }
             DiskEvent::Done(_) | DiskEvent::Mended(_) | DiskEvent::Flawed(_) | DiskEvent::Recalled(..) => {}
-            DiskEvent::Fetched(epoch, weights_sha256) => {
+            DiskEvent::Fetched(epoch, weights_sha256, share) => {
                 self.settle(epoch);
+                self.shares.extend(share.map(|share| (epoch, share)));
                 self.copies.insert(epoch, weights_sha256);
                 self.unlabelled.insert(epoch);
                 self.hold_copies_to_records(epoch);
@@ -369,18 +473,17 @@ impl Storage {
                     self.repaired.drain(..self.repaired.len().saturating_sub(REPAIRS_LISTED));
                 }
             }
-            DiskEvent::Checked(Manifest { epoch, weights_sha256, shards, .. }) => {
-                self.settle(epoch);
-                self.rotten.remove(&epoch);
-                self.checked.insert(epoch, shards.len());
-                if self.copies.insert(epoch, weights_sha256).is_none() {
-                    self.unlabelled.insert(epoch);
-                    self.hold_copies_to_records(epoch);
-                }
+            DiskEvent::Checked(manifest) => {
+                self.rotten.remove(&manifest.epoch);
+                self.note_good(manifest);
             }
-            DiskEvent::Rotten(epoch) => {
+            DiskEvent::Rotten(epoch, good) => {
                 self.busy.remove(&epoch);
                 self.condemn(epoch);
+                if let Some(good) = good {
+                    self.note_good(good);
+                    self.damaged.insert(epoch);
+                }
             }
             DiskEvent::Refused(task, why) => {
                 self.error = Some((self.error.take().map_or(now, |(since, _)| since), why));
@@ -392,7 +495,7 @@ impl Storage {
                     DiskWork::Check(epoch) => {
                         self.unreadable.extend(self.copies.remove(&epoch).map(|_| epoch));
                     }
-                    DiskWork::Fetch(epoch, Source::Outboxes(_), _) => {
+                    DiskWork::Fetch(epoch, source, _) if !source.outboxes().is_empty() => {
                         self.unfetched.entry(epoch).or_insert((now, why));
                     }
                     _ => {}
@@ -401,22 +504,38 @@ impl Storage {
         }
     }
 
+    /// A copy has been read through.
+    fn note_good(&mut self, Manifest { epoch, weights_sha256, shards, share, .. }: Manifest) {
+        self.settle(epoch);
+        self.shares.extend(share.map(|share| (epoch, share)));
+        self.checked.insert(epoch, shards.len());
+        if self.copies.insert(epoch, weights_sha256).is_none() {
+            self.unlabelled.insert(epoch);
+            self.hold_copies_to_records(epoch);
+        }
+    }
+
     /// A copy has been replaced, removed or read through, so what was known of it no longer holds.
     fn settle(&mut self, epoch: Epoch) {
         self.busy.remove(&epoch);
         self.damaged.remove(&epoch);
         self.unreadable.remove(&epoch);
+        self.shares.remove(&epoch);
         self.checked.remove(&epoch);
         self.unfetched.remove(&epoch);
     }
 
     fn abandon(&mut self, now: Time, task: &DiskWork) {
         match *task {
-            DiskWork::Fetch(epoch, ..) | DiskWork::Check(epoch) | DiskWork::Discard(epoch) => {
+            DiskWork::Fetch(epoch, ..)
+            | DiskWork::Check(epoch)
+            | DiskWork::Discard(epoch)
+            | DiskWork::Trim(epoch, _) => {
                 self.busy.remove(&epoch);
                 self.retry_at.insert((epoch, discriminant(task)), now + HEARTBEAT);
             }
             DiskWork::Label(ref record) => drop(self.busy.remove(&record.epoch)),
+            DiskWork::Gather(_) => self.gatherer.settle(now, None),
             DiskWork::List => self.is_listing = false,
             DiskWork::Probe => (self.pulse_at, self.is_pulsing) = (now + HEARTBEAT, false),
             _ => {}
@@ -438,9 +557,11 @@ impl Storage {
 
     pub fn stored(&self, now: Time) -> Stored {
         let known = self.commit_log().next_epoch();
+        let shares = self.shares.iter().filter(|(epoch, _)| self.copies.contains_key(epoch));
         Stored {
             error: self.error.as_ref().map(|(_, why)| why.clone()),
             copies: self.copies.keys().copied().collect(),
+            shares: shares.map(|(&epoch, share)| (epoch, share.clone())).collect(),
             uncommitted: self.copies.range(known..).map(|(&epoch, sum)| (epoch, sum.clone())).collect(),
             damaged: self.damaged.clone(),
             unreadable: self.unreadable.clone(),

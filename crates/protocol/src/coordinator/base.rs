@@ -118,12 +118,9 @@ impl Coordinator {
 
     /// The `wanted` epoch. Only with the user's leave is it an older one.
     pub(super) fn choose_base(&mut self, wanted: Epoch) -> Option<Epoch> {
-        let held =
-            self.detector.present().filter_map(|(_, it)| it.stored.copies.range(..=wanted).next_back()).max();
-        let in_pieces =
-            self.local_epochs().into_iter().rfind(|&it| it <= wanted && self.source_of(it).is_some());
+        let held = self.stored_epochs().into_iter().rfind(|&it| it <= wanted && self.is_at_hand(it));
         let inherited = if let Goal::Train(training) = self.spec.goal { training.inherited } else { 0 };
-        match held.copied().max(in_pieces) {
+        match held {
             base if base.unwrap_or(0) < inherited && (wanted < inherited || self.may_go_back(wanted)) => {
                 let reason = format!(
                     "no copy is left of epoch {inherited} or a later one, and the run cannot redo the epochs that it \
@@ -141,7 +138,7 @@ impl Coordinator {
             }
             // With no checkpoint left at all, the submitter still has the initial weights.
             None => {
-                self.assign_copies(0, &Source::Submitter);
+                self.assign_copies(0, Some(&Source::Submitter));
                 None
             }
         }
@@ -151,7 +148,7 @@ impl Coordinator {
     pub(super) fn must_remake_initial(&self) -> bool {
         matches!(self.spec.goal, Goal::Train(training) if training.inherited == 0)
             && matches!(self.run.phase, Phase::Running { .. } | Phase::Finishing)
-            && self.holders(0).next().is_none()
+            && self.copies_of(0) == 0
             && self.has_log()
             && self.may_hold(0).iter().all(|machine| self.departed().contains(machine))
     }

@@ -2,7 +2,8 @@
 //!
 //! 1. Every node **acks** it, with a digest of its stage's state. The replicas of each stage must agree.
 //! 2. Enough machines **fetch** all its shards, sync them beside a manifest, and hash the weights. They must agree too.
-//!    Meanwhile every other machine syncs its own nodes' shards, as [local shards](super::local).
+//!    Meanwhile every other machine syncs its own nodes' shards, as [local shards](super::local). Of a
+//!    [spread](super::spread) epoch, each machine fetches only its share.
 //! 3. Every machine answers a [roll call](super::roll_call), and one etcd transaction **commits** the record. That is
 //!    guarded by the generation and by every machine's lease.
 //! 4. The machines that hold it sync the record, and all answer another roll call. The nodes are released to run
@@ -13,23 +14,35 @@ use std::collections::{BTreeMap, BTreeSet};
 use stratum_base::NodeId;
 
 use super::local::Fresh;
+use super::replication::those_of;
 use super::roll_call::Ripe;
 use super::{Commit, Coordinator, Generation, Request};
 use crate::{
-    Cause, Epoch, EpochAck, Facts, Machine, NodesState, Phase, Record, Source, Stall, Training, listed,
+    Cause, Epoch, EpochAck, Facts, Layout, Machine, NodesState, Phase, Record, Source, Stall, Training,
+    listed,
 };
+
+/// A record goes to every machine, so it names no more holders than this.
+const MOST_NAMED: usize = 128;
 
 impl Coordinator {
     /// Takes every epoch of the running generation as far as it can go.
     pub(super) fn commit_epochs(&mut self, generation: &Generation, training: &Training) -> Option<Request> {
         self.advance();
+        self.fresh = self.fresh.split_off(&(self.released() + 1));
         let (mut records, mut has_gap) = (Vec::<Record>::new(), false);
         // Older copies go only once the confirmed epoch is published, so what the nodes make meanwhile stays in the outboxes.
         let has_room_to = if self.awaits_publication() { self.acked_when_confirmed } else { Epoch::MAX };
         for &epoch in self.acked_epochs().range(..=has_room_to) {
             let Some((shards, facts)) = self.shards_of(epoch) else { break };
-            self.assign_copies(epoch, &Source::Outboxes(shards.clone()));
-            self.order_local_shards(epoch, &shards);
+            // Any more than one for each stage are rows of learned embeddings.
+            let is_spread = shards.len() > self.spec.stages as usize;
+            let layout = || Layout::of(&Vec::from_iter(shards.iter().map(|&(.., checksum)| checksum)));
+            self.fresh.entry(epoch).or_insert_with(|| is_spread.then(layout));
+            self.assign_copies(epoch, Some(&Source::Outboxes(shards.clone())));
+            if !is_spread {
+                self.order_local_shards(epoch, &shards);
+            }
             let previous = records.last().or(self.commit_log.latest()).filter(|it| !it.ends(training));
             match (previous, self.agreed_copies(epoch)) {
                 _ if epoch < self.commit_log.next_epoch() => {}
@@ -79,8 +92,8 @@ impl Coordinator {
 
     /// Saves the initial weights like any other epoch.
     pub(super) fn commit_initial(&mut self, generation: &Generation) -> Option<Request> {
-        if self.holders(0).next().is_none() {
-            self.assign_copies(0, &Source::Submitter);
+        if self.copies_of(0) == 0 {
+            self.assign_copies(0, Some(&Source::Submitter));
         }
         let (sum, holders) = self.agreed_copies(0)?;
         self.commit(
@@ -108,7 +121,7 @@ impl Coordinator {
         let heartbeats = self.run.placement.iter().filter_map(|machine| self.current(machine));
         self.reached = heartbeats.map(|heartbeat| heartbeat.released).fold(self.reached, Epoch::max);
         let is_through = |&epoch: &Epoch| {
-            epoch < self.commit_log.next_epoch() && self.holders(epoch).count() >= self.spec.copies
+            epoch < self.commit_log.next_epoch() && self.copies_of(epoch) >= self.spec.copies
         };
         let ahead = self.acked_epochs().into_iter().filter(|&epoch| epoch > self.reached);
         self.reached = ahead.take_while(is_through).last().unwrap_or(self.reached);
@@ -123,19 +136,24 @@ impl Coordinator {
     fn last_recorded(&self, base: Epoch) -> Epoch {
         let saved = self.run.saved.unwrap_or(0);
         let undeclared = self.commit_log.since(saved.max(base) + 1).iter().map(|it| it.epoch);
-        let is_recorded = |&epoch: &Epoch| epoch <= self.reached && self.are_enough(self.recorders(epoch));
-        let base = (base > saved && self.is_durable(base)).then_some(base);
+        let is_recorded =
+            |&epoch: &Epoch| epoch <= self.reached && self.recorders(epoch).all(|it| self.are_enough(&it));
+        let base = (base > saved
+            && self.is_durable(base)
+            && self.recorders(base).all(|it| self.domains.are_apart(&it)))
+        .then_some(base);
         undeclared.take_while(is_recorded).last().or(base).unwrap_or(0)
     }
 
-    /// The machines that have synced both `epoch` and its record.
-    fn recorders(&self, epoch: Epoch) -> impl Iterator<Item = &Machine> {
-        self.holders(epoch).filter(move |(_, it)| it.stored.synced > epoch).map(|(machine, _)| machine)
+    /// For each piece of `epoch`, the machines that have synced both it and the record.
+    fn recorders(&self, epoch: Epoch) -> impl Iterator<Item = Vec<&Machine>> {
+        let holders = self.pieces(epoch).holders.into_iter();
+        holders.map(move |holders| those_of(&holders, |_, it| it.stored.synced > epoch))
     }
 
     /// Whether there are enough of those, on whichever hosts.
     pub(super) fn is_durable(&self, epoch: Epoch) -> bool {
-        self.recorders(epoch).count() >= self.spec.copies
+        self.recorders(epoch).all(|machines| machines.len() >= self.spec.copies)
     }
 
     /// The epochs that any node has finished, and that are still in the outboxes. Until it is saved, an epoch that
@@ -168,19 +186,22 @@ impl Coordinator {
 
     /// The `weights_sha256` of an uncommitted epoch and its holders, once enough have synced it and all agree.
     fn agreed_copies(&self, epoch: Epoch) -> Option<(String, Vec<Machine>)> {
-        let sums = self.uncommitted_sums(epoch);
-        let (&sum, machines) = sums.first_key_value()?;
-        (sums.len() == 1 && self.are_enough(machines)).then(|| (sum.clone(), machines.clone()))
+        let (sum, mut named) = (self.agreed_sum(epoch)?, BTreeSet::new());
+        for holders in self.pieces(epoch).holders {
+            let holders = those_of(&holders, |_, it| it.stored.uncommitted.contains_key(&epoch));
+            named.extend(self.are_enough(&holders).then_some(holders)?);
+        }
+        Some((sum.clone(), named.into_iter().take(MOST_NAMED).cloned().collect()))
     }
 
-    pub(super) fn uncommitted_sums(&self, epoch: Epoch) -> BTreeMap<&String, Vec<Machine>> {
-        let mut sums = BTreeMap::<_, Vec<_>>::new();
-        for (machine, heartbeat) in self.detector.present() {
-            if let Some(sum) = heartbeat.stored.uncommitted.get(&epoch) {
-                sums.entry(sum).or_default().push(machine.clone());
-            }
-        }
-        sums
+    /// The `weights_sha256` of an uncommitted epoch, unless its holders differ.
+    pub(super) fn agreed_sum(&self, epoch: Epoch) -> Option<&String> {
+        let mut sums = self.uncommitted_sums(epoch);
+        sums.pop_first().filter(|_| sums.is_empty())
+    }
+
+    pub(super) fn uncommitted_sums(&self, epoch: Epoch) -> BTreeSet<&String> {
+        self.detector.present().filter_map(|(_, it)| it.stored.uncommitted.get(&epoch)).collect()
     }
 
     /// A job has one history, so two replicas of a stage that differ prove that a machine computed wrongly.

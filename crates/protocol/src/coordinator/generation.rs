@@ -101,7 +101,7 @@ impl Coordinator {
     fn note_spares(&self, generation: &Generation) -> Option<Request> {
         let needs_nobody = self.now >= self.born + SILENCE
             && self.detector.is_quiet_for(LATE)
-            && self.holders(self.released()).count() >= self.spec.copies;
+            && self.copies_of(self.released()) >= self.spec.copies;
         let (departed, joined) = (self.absent().cloned().collect(), self.joined());
         (needs_nobody && (&departed, &joined) != (&generation.departed, &generation.joined)).then(|| {
             Request::Swap {
@@ -321,7 +321,7 @@ impl Coordinator {
             (Goal::Rest, Some(last)) => self.finish(last),
             (_, None) => {
                 let reason = "the initial weights have not come from `stratum train`; run it again";
-                let is_unserved = self.holders(0).next().is_none()
+                let is_unserved = self.copies_of(0) == 0
                     && self.now >= self.since + FIRST_ELECTION
                     && self.detector.still_for() >= SILENCE;
                 self.run.obstacle = is_unserved.then(|| Stall::new(Cause::Dataset, reason));

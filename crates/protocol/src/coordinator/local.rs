@@ -2,8 +2,6 @@
 //!
 //! Machines are told to keep theirs only once all replicas have agreed, so they deserve the same trust as a copy.
 
-use std::collections::BTreeSet;
-
 use stratum_base::NodeId;
 
 use super::Coordinator;
@@ -16,10 +14,6 @@ pub(super) type Fresh = (Machine, NodeId, Checksum);
 impl Coordinator {
     /// Has every machine that gets no whole copy of a new epoch keep its own nodes' shards.
     pub(super) fn order_local_shards(&mut self, epoch: Epoch, shards: &[Fresh]) {
-        // Any more are rows of learned embeddings, which have no replicas.
-        if shards.len() > self.spec.stages as usize {
-            return;
-        }
         let checksums = Vec::from_iter(shards.iter().map(|&(.., checksum)| checksum));
         let has_copy = |machine: &Machine| {
             self.current(machine).is_some_and(|it| it.stored.copies.contains(&epoch))
@@ -50,11 +44,6 @@ impl Coordinator {
                     || (ack.is_replica && self.stage_of(ack.node) == self.stage_of(writer)))
         };
         self.current(machine)?.acks.iter().find(is_twin).map(|ack| ack.node)
-    }
-
-    /// The epochs of which any machine has local shards, good or bad.
-    pub(super) fn local_epochs(&self) -> BTreeSet<Epoch> {
-        self.detector.present().flat_map(|(_, it)| it.stored.local.keys().copied()).collect()
     }
 
     /// The local shards of `epoch` on the machines that are `chosen`, if they make a whole copy.

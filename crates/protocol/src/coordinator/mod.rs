@@ -6,6 +6,7 @@
 
 mod base;
 mod commit;
+mod domains;
 mod generation;
 mod local;
 mod notices;
@@ -14,6 +15,7 @@ mod replication;
 mod resizing;
 mod roll_call;
 mod spares;
+mod spread;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -22,12 +24,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stratum_base::timeouts::{HEARTBEAT, LATE, POLL, SILENCE, STANDSTILL};
 
+use self::domains::Domains;
 use self::generation::Setbacks;
-use self::replication::Hosts;
 use self::roll_call::RollCall;
 use crate::{
     AssignmentId, Cause, CommitLog, Directive, Epoch, FailureDetector, GenerationId, Goal, Heartbeat,
-    Incarnation, Machine, NodesState, Phase, Record, RunSpec, RunState, Stall, Tasks, Time,
+    Incarnation, Layout, Machine, NodesState, Phase, Record, RunSpec, RunState, Stall, Tasks, Time,
 };
 
 /// Who runs. It is the value of one key in etcd, and changes only by compare-and-swap.
@@ -146,7 +148,9 @@ pub struct Coordinator {
     checked: Epoch,
     roll_call: RollCall,
     rolls_called: u64,
-    hosts: Hosts,
+    domains: Domains,
+    /// The layout of each epoch that is in the outboxes. No copy in another counts meanwhile.
+    fresh: BTreeMap<Epoch, Option<Layout>>,
     /// The spares that are not asked for copies while others can take them, and until when.
     passed_over: BTreeMap<Machine, Time>,
     /// The machines that have told an earlier coordinator of their notice.
@@ -192,7 +196,8 @@ impl Coordinator {
             checked: 0,
             roll_call: RollCall::default(),
             rolls_called: 0,
-            hosts: Hosts::default(),
+            domains: Domains::default(),
+            fresh: BTreeMap::new(),
             passed_over: BTreeMap::new(),
             noticed: BTreeSet::new(),
             ready_after: None,
@@ -256,7 +261,7 @@ impl Coordinator {
     fn enter(&mut self, now: Time, generation: Option<Generation>) {
         let own = generation.as_ref().filter(|generation| generation.assignment == self.spec.id);
         if let Some(generation) = own.filter(|generation| generation.id != self.run.generation) {
-            (self.roll_call, self.confirmed.0) = Default::default();
+            (self.roll_call, self.confirmed.0, self.fresh) = Default::default();
             self.setbacks.note_swap(generation.start.is_some());
             (self.run.generation, self.run.placement) = (generation.id, generation.placement.clone());
             let is_placed = |machine: &Machine| generation.placement.contains(machine);
@@ -283,7 +288,7 @@ impl Coordinator {
                 self.tasks.clear();
                 self.note_notices();
                 self.pass_over_spares();
-                self.hosts = self.find_hosts();
+                self.domains = self.find_domains();
                 self.step(stored)
             }
         };
@@ -353,10 +358,5 @@ impl Coordinator {
     /// A machine's heartbeat, if it is present and knows of this generation.
     fn current(&self, machine: &Machine) -> Option<&Heartbeat> {
         self.detector.get(machine).filter(|heartbeat| heartbeat.generation() == self.run.generation)
-    }
-
-    /// The present machines that have a good copy of `epoch`.
-    fn holders(&self, epoch: Epoch) -> impl Iterator<Item = (&Machine, &Heartbeat)> {
-        self.detector.present().filter(move |(_, heartbeat)| heartbeat.stored.copies.contains(&epoch))
     }
 }

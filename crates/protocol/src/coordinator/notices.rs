@@ -81,7 +81,7 @@ impl Coordinator {
         let is_kept = |&epoch: &Epoch| keeping.is_none_or(|it| it.keeps(epoch));
         let copies = heirs.min(self.spec.copies);
         // Local shards matter only where whole copies were lost. Each new epoch brings more, so no record is waited for.
-        let is_whole = |epoch| self.lasting_copies(epoch).count() >= copies;
+        let is_whole = |epoch| self.pieces(epoch).copies_on(|(_, it)| self.lasts(it)) >= copies;
         self.detector.present().filter(|(_, it)| it.is_leaving).all(|(_, it)| {
             let known = committed.max(it.stored.known).max(self.known_to_etcd);
             let counts = |epoch: &Epoch| *epoch < known && is_kept(epoch);
@@ -91,15 +91,18 @@ impl Coordinator {
         })
     }
 
-    /// The holders of `epoch` that stay, and have been heard since the notices.
-    fn lasting_copies(&self, epoch: Epoch) -> impl Iterator<Item = &Heartbeat> {
-        self.holders(epoch).map(|(_, it)| it).filter(|it| !it.is_leaving && self.knows_of_notices(it))
+    /// Whether a machine stays, and has been heard since the notices.
+    fn lasts(&self, heartbeat: &Heartbeat) -> bool {
+        !heartbeat.is_leaving && self.knows_of_notices(heartbeat)
     }
 
-    /// Whether so many machines that stay have synced `epoch` and its record, and no other is still getting it.
+    /// Whether so many of those have synced each of the leavers' pieces of `epoch` and its record, and no other is still getting one.
     fn is_inherited(&self, epoch: Epoch, copies: usize) -> bool {
         let mut staying = self.detector.present().filter(|(_, it)| !it.is_leaving);
-        self.lasting_copies(epoch).filter(|it| it.stored.synced > epoch).count() >= copies
+        let mut pieces = self.pieces(epoch);
+        pieces.holders.retain(|holders| holders.iter().any(|(_, it)| it.is_leaving));
+        (pieces.holders.is_empty()
+            || pieces.copies_on(|(_, it)| self.lasts(it) && it.stored.synced > epoch) >= copies)
             && !staying.any(|(machine, _)| self.is_fetching(machine, epoch))
     }
 }

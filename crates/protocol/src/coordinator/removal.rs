@@ -4,9 +4,12 @@
 //! own epoch has all its copies without it. So the last copy of a kept epoch stays, even a bad one. Local shards
 //! go when a newer epoch has all its copies, unless their own is the best, or is kept and lacks one.
 
+use std::collections::BTreeSet;
+
 use super::Coordinator;
+use super::replication::Holder;
 use crate::store::LocalState;
-use crate::{Epoch, Goal, Heartbeat, Machine, Phase, Unchecked};
+use crate::{Epoch, Goal, Heartbeat, Machine, Phase, Pieces, Share, Unchecked};
 
 /// Which epochs stay.
 #[derive(Clone, Copy, Debug)]
@@ -28,12 +31,26 @@ impl Keeping {
 }
 
 impl Coordinator {
-    /// The machines that may remove their copy of `epoch`, whether it is good or not.
-    pub(super) fn removable(&self, epoch: Epoch, keeping: Option<Keeping>) -> Vec<Machine> {
+    /// Tells the machines what they may remove of `epoch`.
+    pub(super) fn order_removals(&mut self, epoch: Epoch, keeping: Option<Keeping>) {
+        for (machine, surplus) in self.removable(epoch, keeping) {
+            let tasks = self.tasks.entry(machine).or_default();
+            match surplus {
+                Some(surplus) => tasks.discard_shards.push((epoch, surplus)),
+                None => tasks.discard.push(epoch),
+            }
+        }
+        for machine in self.removable_local(epoch, keeping) {
+            self.tasks.entry(machine).or_default().discard_local.push(epoch);
+        }
+    }
+
+    /// The machines that may remove their copy of `epoch`, whether it is good or not, or only these shards of it.
+    fn removable(&self, epoch: Epoch, keeping: Option<Keeping>) -> Vec<(Machine, Option<Share>)> {
         let having = |goes: &dyn Fn(&Machine, &Heartbeat) -> bool| {
             let chosen =
                 self.detector.present().filter(|(machine, it)| it.stored.has(epoch) && goes(machine, it));
-            chosen.map(|(machine, _)| machine.clone()).collect()
+            chosen.map(|(machine, _)| (machine.clone(), None)).collect()
         };
         if self.run.phase == (Phase::Preparing { base: epoch }) {
             Vec::new()
@@ -45,21 +62,36 @@ impl Coordinator {
             having(&|_, it| differ && it.stored.uncommitted.contains_key(&epoch))
         } else if keeping.is_some_and(|keeping| !keeping.keeps(epoch)) {
             having(&|_, _| true)
-        } else if let Some(keepers) = self.keepers(epoch) {
-            let is_superseded = keeping.is_some_and(|keeping| epoch < keeping.safe);
-            having(&|machine, it| {
-                !keepers.contains(machine)
-                    && !it.is_leaving
-                    && (is_superseded || !it.stored.copies.contains(&epoch))
-            })
         } else {
-            Vec::new()
+            let pieces = self.pieces(epoch);
+            let keepers = (0..pieces.holders.len()).map(|piece| self.keepers(epoch, piece, &pieces));
+            let Some(keepers) = keepers.collect::<Option<Vec<_>>>() else { return Vec::new() };
+            let is_superseded = keeping.is_some_and(|keeping| epoch < keeping.safe);
+            let surplus = |(machine, it): Holder| {
+                let goes = |&piece: &usize| {
+                    is_superseded && keepers.get(piece).is_some_and(|it| !it.contains(&machine))
+                };
+                let surplus = match (it.stored.copy_of(epoch), pieces.layout) {
+                    (None, _) => None,
+                    (Some(_), None) => goes(&0).then_some(None)?,
+                    // A copy in another layout stays. Stale heartbeats could make each of two look needless in turn.
+                    (Some(share), Some(layout)) => {
+                        let own = share.filter(|it| it.layout == layout)?.shards.iter().copied();
+                        let shards = BTreeSet::from_iter(own.filter(goes));
+                        (!shards.is_empty() || it.stored.damaged.contains(&epoch))
+                            .then_some(Some(Share { layout, shards }))?
+                    }
+                };
+                Some((machine.clone(), surplus))
+            };
+            let staying = self.detector.present().filter(|(_, it)| it.stored.has(epoch) && !it.is_leaving);
+            staying.filter_map(surplus).collect()
         }
     }
 
     /// The machines that may remove their local shards of `epoch`. Those of the latest and the best go only if they are bad.
-    pub(super) fn removable_local(&self, epoch: Epoch, keeping: Option<Keeping>) -> Vec<Machine> {
-        let is_needless = |it: &Keeping| !it.keeps(epoch) || self.holders(epoch).count() >= self.spec.copies;
+    fn removable_local(&self, epoch: Epoch, keeping: Option<Keeping>) -> Vec<Machine> {
+        let is_needless = |it: &Keeping| !it.keeps(epoch) || self.copies_of(epoch) >= self.spec.copies;
         let Some(Keeping { safe, best, .. }) = keeping.filter(is_needless) else { return Vec::new() };
         let goes = |state: &LocalState| {
             (epoch < safe && Some(epoch) != best) || (epoch <= safe && *state == LocalState::Damaged)
@@ -85,7 +117,7 @@ impl Coordinator {
             _ if lacks_room => asked.max(record.kept_from),
             _ => record.kept_from,
         };
-        (self.holders(safe).count() >= self.spec.copies).then(|| Keeping {
+        (self.copies_of(safe) >= self.spec.copies).then(|| Keeping {
             safe,
             from,
             best: record.best_epoch(),
@@ -101,22 +133,30 @@ impl Coordinator {
             && self.detector.present().all(|(_, it)| it.stored.known <= known)
     }
 
-    /// The holders that keep `epoch`, if it has enough.
+    /// The holders that keep a piece of `epoch`, if it has enough.
     ///
     /// The ranking is fixed, so however stale the heartbeats are, the best-ranked holders are never told to remove
     /// theirs. They must follow this coordinator in this generation, as the ranking may have been another before.
     /// So too they must know who is leaving, and is not ranked.
-    fn keepers(&self, epoch: Epoch) -> Option<Vec<Machine>> {
-        let (mut holders, mut keepers) =
-            (self.ranked(epoch, self.holders(epoch).map(|(machine, _)| machine)), Vec::new());
-        holders.retain(|machine| !self.is_leaving(machine));
+    fn keepers<'a>(
+        &self,
+        epoch: Epoch,
+        piece: usize,
+        pieces: &Pieces<Holder<'a>>,
+    ) -> Option<Vec<&'a Machine>> {
+        let (holders, mut keepers) = (&pieces.holders[piece], Vec::new());
+        let mut ranked = match pieces.layout {
+            Some(_) => self.ranked_for_shard(piece, pieces),
+            None => self.ranked(epoch, holders.iter().map(|&(machine, _)| machine)),
+        };
+        ranked.retain(|machine| !self.is_leaving(machine));
         while keepers.len() < self.spec.copies {
-            keepers.push(self.hosts.pick(&mut holders, &keepers)?);
+            keepers.push(self.domains.pick(ranked.iter().copied(), &keepers)?);
         }
-        let follows = |machine| self.current(machine).is_some_and(|it| self.knows_of_notices(it));
+        let follows = |machine: &&Machine| self.current(machine).is_some_and(|it| self.knows_of_notices(it));
         // A copy that stands in for one on a failing disk would only be fetched again.
-        let reliable = self.reliable_holders(epoch);
-        let are_enough = self.are_enough(keepers.iter().filter(|keeper| reliable.contains(keeper)));
-        (are_enough && keepers.iter().all(follows)).then_some(keepers)
+        let mut reliable = self.reliable(epoch, holders);
+        reliable.retain(|holder| keepers.contains(holder));
+        (self.are_enough(&reliable) && keepers.iter().all(follows)).then_some(keepers)
     }
 }

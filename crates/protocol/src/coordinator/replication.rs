@@ -1,11 +1,11 @@
-//! Who holds which epoch: placing new copies on different hosts, and restoring lost ones.
+//! Who holds which [piece](crate::Pieces) of which epoch: placing new copies far apart, and restoring lost ones.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use stratum_base::timeouts::{LATE, REPLACE_AFTER, SILENCE};
 
 use super::Coordinator;
-use crate::{Epoch, Heartbeat, Location, Machine, Part, Phase, Source};
+use crate::{Epoch, Heartbeat, Machine, Part, Phase, Pieces, Source};
 
 /// Repairs that one machine is given at a time, so that they do not crowd out new epochs.
 const MOST_FETCHES: usize = 3;
@@ -13,70 +13,83 @@ const MOST_FETCHES: usize = 3;
 /// Holders that one fetch tries.
 const MOST_SOURCES: usize = 3;
 
-/// Which machines would be lost together.
-#[derive(Debug, Default)]
-pub(super) struct Hosts {
-    /// The host of each machine that has told it, or the file server that stands for that.
-    of: BTreeMap<Machine, Location>,
-    /// On how many an epoch must be: one for each copy, or all that there are.
-    wanted: usize,
-}
-
-impl Hosts {
-    fn are_one(&self, one: &Machine, other: &Machine) -> bool {
-        self.of.get(one).is_some_and(|host| self.of.get(other) == Some(host))
-    }
-
-    fn count<'a>(&self, machines: impl IntoIterator<Item = &'a Machine>) -> usize {
-        BTreeSet::from_iter(machines.into_iter().map(|machine| self.of.get(machine).ok_or(machine))).len()
-    }
-
-    /// Takes out the first of the `candidates` whose host has the fewest of the `chosen`.
-    pub(super) fn pick(&self, candidates: &mut Vec<Machine>, chosen: &[Machine]) -> Option<Machine> {
-        let neighbours = |at: &usize| chosen.iter().filter(|it| self.are_one(it, &candidates[*at])).count();
-        (0..candidates.len()).min_by_key(neighbours).map(|at| candidates.remove(at))
-    }
-}
+/// A machine that is present, and has a good copy of some piece.
+pub(super) type Holder<'a> = (&'a Machine, &'a Heartbeat);
 
 impl Coordinator {
-    /// Hands out repairs and removals, newest epoch first.
-    pub(super) fn look_after_copies(&mut self) {
-        let mut epochs = self.local_epochs();
-        epochs.extend(self.detector.present().flat_map(|(_, it)| it.stored.epochs()));
-        let keeping = self.keeping();
-        for &epoch in epochs.iter().rev() {
-            let source = self.source_of(epoch);
-            if let Some(source) = &source
-                && self.run.phase == (Phase::Preparing { base: epoch })
-            {
-                let lacks = |machine: &&Machine| {
-                    self.detector.get(machine).is_none_or(|it| !it.stored.copies.contains(&epoch))
-                };
-                let lacking = Vec::from_iter(self.run.placement.iter().filter(lacks).cloned());
-                lacking.iter().for_each(|machine| self.order_fetch(machine, epoch, source));
-            }
-            let is_wanted =
-                epoch < self.commit_log.next_epoch().max(1) && keeping.is_none_or(|it| it.keeps(epoch));
-            if let Some(source) = source.filter(|_| is_wanted) {
-                self.assign_copies(epoch, &source);
-            }
-            for machine in self.removable(epoch, keeping) {
-                self.tasks.entry(machine).or_default().discard.push(epoch);
-            }
-            for machine in self.removable_local(epoch, keeping) {
-                self.tasks.entry(machine).or_default().discard_local.push(epoch);
-            }
-        }
-        if self.must_remake_initial() {
-            self.assign_copies(0, &Source::Submitter);
+    /// Who has each piece of `epoch`. A machine that has yet to hear of the record may not know that its copy is wrong.
+    pub(super) fn pieces(&self, epoch: Epoch) -> Pieces<Holder<'_>> {
+        let recorded = self.commit_log.get(epoch).map(|record| &record.weights_sha256);
+        let copies = self.detector.present().filter_map(|holder @ (_, Heartbeat { stored, .. })| {
+            let share = stored.copy_of(epoch)?;
+            let is_wrong =
+                stored.uncommitted.get(&epoch).zip(recorded).is_some_and(|(own, right)| own != right);
+            (!is_wrong).then_some((holder, share))
+        });
+        match self.fresh.get(&epoch) {
+            Some(&layout) => Pieces::of(layout, copies),
+            // What an earlier plan has left of the epoch must not hide local shards that make a whole copy.
+            None => Some(Pieces::best(copies))
+                .filter(|it| it.copies() > 0 || self.local_source(epoch, |_| true).is_none())
+                .unwrap_or_else(|| Pieces::of(None, [])),
         }
     }
 
-    /// The holders of `epoch`, or else local shards. A disk that may hang is asked only if the others will not do.
-    pub(super) fn source_of(&self, epoch: Epoch) -> Option<Source> {
-        let answers = |heartbeat: &Heartbeat| heartbeat.has_sound_disk() || heartbeat.stored.error.is_some();
+    /// How many good copies the machines that are present have of all of `epoch`.
+    pub(super) fn copies_of(&self, epoch: Epoch) -> usize {
+        self.pieces(epoch).copies()
+    }
+
+    /// The epochs of which any machine has anything, good or bad.
+    pub(super) fn stored_epochs(&self) -> BTreeSet<Epoch> {
+        let stored = self.detector.present().map(|(_, it)| &it.stored);
+        stored.flat_map(|it| it.epochs().chain(it.local.keys().copied())).collect()
+    }
+
+    /// Hands out repairs and removals, newest epoch first.
+    pub(super) fn look_after_copies(&mut self) {
+        let keeping = self.keeping();
+        for epoch in self.stored_epochs().into_iter().rev() {
+            if self.run.phase == (Phase::Preparing { base: epoch }) {
+                self.hand_out_base(epoch);
+            }
+            if epoch < self.commit_log.next_epoch().max(1) && keeping.is_none_or(|it| it.keeps(epoch)) {
+                self.assign_copies(epoch, None);
+            }
+            self.order_removals(epoch, keeping);
+        }
+        if self.must_remake_initial() {
+            self.assign_copies(0, Some(&Source::Submitter));
+        }
+    }
+
+    /// Every machine with a slot gets a copy of the epoch to start from, or what its nodes need of a spread one.
+    fn hand_out_base(&mut self, base: Epoch) {
+        let pieces = self.pieces(base);
+        if pieces.layout.is_some() && pieces.copies() > 0 {
+            for (machine, holders) in self.gatherings(base, &pieces) {
+                self.tasks.entry(machine).or_default().gather = Some((base, holders));
+            }
+        } else if let Some(source) = self.whole_source(base) {
+            let lacks =
+                |it: &&Machine| self.detector.get(it).is_none_or(|it| it.stored.copy_of(base) != Some(None));
+            let lacking = Vec::from_iter(self.run.placement.iter().filter(lacks).cloned());
+            lacking.iter().for_each(|machine| self.order_fetch(machine, base, &source));
+        }
+    }
+
+    /// Whether all of `epoch` can be had.
+    pub(super) fn is_at_hand(&self, epoch: Epoch) -> bool {
+        self.copies_of(epoch) > 0 || self.local_source(epoch, |_| true).is_some()
+    }
+
+    /// The holders of an epoch in one piece, or else local shards. A disk that may hang is asked only if the others will not do.
+    fn whole_source(&self, epoch: Epoch) -> Option<Source> {
         let among = |chosen: &dyn Fn(&Heartbeat) -> bool| {
-            let holders = self.holders(epoch).filter(|(_, it)| chosen(it));
+            let holders = self
+                .detector
+                .present()
+                .filter(|(_, it)| it.stored.copy_of(epoch) == Some(None) && chosen(it));
             let holders = Vec::from_iter(holders.map(|(machine, _)| machine.clone()));
             if holders.is_empty() { self.local_source(epoch, chosen) } else { Some(Source::Copies(holders)) }
         };
@@ -98,42 +111,10 @@ impl Coordinator {
         self.passed_over.retain(|machine, until| self.now < *until && !placement.contains(machine));
     }
 
-    /// Network namespaces count as hosts, unless the run has more than one kernel to choose from.
-    ///
-    /// A copy is lost with its file server, and out of reach without its host. If copies cannot differ in both, they
-    /// differ in their host, or else in their disk.
-    pub(super) fn find_hosts(&self) -> Hosts {
-        let location =
-            |machine: &Machine| Some((machine.clone(), self.detector.last_heartbeat(machine)?.location?));
-        let mut found = BTreeMap::from_iter(self.detector.known().filter_map(location));
-        if found.values().zip(found.values().skip(1)).any(|(one, next)| one.kernel != next.kernel) {
-            found.values_mut().for_each(|host| host.network = 0);
-        }
-        // A machine with a slot is waited for in any case, until it has been replaced.
-        let counts = |machine: &&Machine| {
-            (self.run.placement.contains(machine) && !self.is_leaving(machine))
-                || (!self.passed_over.contains_key(*machine)
-                    && self.detector.get(machine).is_some_and(|it| self.is_dependable(machine, it)))
-        };
-        let by = |place: &dyn Fn(Location) -> Location| {
-            let hosts =
-                Hosts { of: found.iter().map(|(name, &it)| (name.clone(), place(it))).collect(), wanted: 0 };
-            Hosts { wanted: hosts.count(self.detector.known().filter(counts)).min(self.spec.copies), ..hosts }
-        };
-        let host = |it: Location| Location { server: None, ..it };
-        let disk =
-            |it: Location| if it.server.is_some() { Location { kernel: 0, network: 0, ..it } } else { it };
-        let served = found.values().filter(|it| it.server.is_some());
-        let servers = BTreeMap::from_iter(served.map(|&it| (host(it), disk(it))));
-        let both = |it: Location| servers.get(&host(it)).copied().unwrap_or(it);
-        let apart = |place| Some(by(place)).filter(|hosts| hosts.wanted > 1);
-        apart(&both).or_else(|| apart(&host)).unwrap_or_else(|| by(&disk))
-    }
-
-    /// Whether copies on these machines are as many, and as far apart, as an epoch's must be. Those that leave do not count.
-    pub(super) fn are_enough<'a>(&self, machines: impl IntoIterator<Item = &'a Machine>) -> bool {
-        let machines = Vec::from_iter(machines.into_iter().filter(|it| !self.is_leaving(it)));
-        machines.len() >= self.spec.copies && self.hosts.count(machines) >= self.hosts.wanted
+    /// Whether copies on these machines are as many, and as far apart, as a piece's must be. Those that leave do not count.
+    pub(super) fn are_enough(&self, machines: &[&Machine]) -> bool {
+        let machines = Vec::from_iter(machines.iter().copied().filter(|it| !self.is_leaving(it)));
+        machines.len() >= self.spec.copies && self.domains.are_apart(&machines)
     }
 
     /// Whether a machine can be given work. The silences of one with no slot raise no stall, so it must have none.
@@ -144,39 +125,66 @@ impl Coordinator {
                 || self.detector.longest_silence(std::slice::from_ref(machine)) < LATE)
     }
 
-    /// The holders of `epoch`, but for those that leave, or will not take the record that must lie beside it.
-    pub(super) fn reliable_holders(&self, epoch: Epoch) -> Vec<Machine> {
-        let counts = |&(machine, it): &(_, &Heartbeat)| {
-            self.is_dependable(machine, it) || (it.stored.synced > epoch && !it.is_leaving)
-        };
-        self.holders(epoch).filter(counts).map(|(machine, _)| machine.clone()).collect()
+    /// Those that can.
+    pub(super) fn dependable(&self) -> impl Iterator<Item = Holder<'_>> {
+        self.detector.present().filter(|(machine, it)| self.is_dependable(machine, it))
     }
 
-    /// Asks enough sound machines to fetch `epoch` to bring it up to its number of copies and of hosts.
-    pub(super) fn assign_copies(&mut self, epoch: Epoch, source: &Source) {
-        let mut chosen = self.reliable_holders(epoch);
-        if self.are_enough(&chosen) {
-            return;
+    /// A piece's `holders`, but for those that leave, or will not take the record that must lie beside it.
+    pub(super) fn reliable<'a>(&self, epoch: Epoch, holders: &[Holder<'a>]) -> Vec<&'a Machine> {
+        those_of(holders, |machine, it| {
+            (it.stored.synced > epoch && !it.is_leaving) || self.is_dependable(machine, it)
+        })
+    }
+
+    /// Asks enough sound machines to fetch each piece of `epoch`. A `new` one is in the outboxes, or with the submitter.
+    pub(super) fn assign_copies(&mut self, epoch: Epoch, new: Option<&Source>) {
+        let pieces = self.pieces(epoch);
+        let orders = match pieces.layout {
+            Some(layout) => self.spread_orders(epoch, (layout, &pieces), new),
+            None => self.whole_orders(epoch, &pieces.holders[0], new).unwrap_or_default(),
+        };
+        for (machine, source) in orders {
+            let queued = self.tasks.get(&machine).map_or(0, |tasks| tasks.fetch.len());
+            if queued < MOST_FETCHES || matches!(new, Some(Source::Outboxes(_))) {
+                self.order_fetch(&machine, epoch, &source);
+            }
         }
-        let sound = self
-            .detector
-            .present()
-            .filter(|(machine, it)| self.is_dependable(machine, it) && !it.stored.copies.contains(&epoch));
-        let mut candidates = self.ranked(epoch, sound.map(|(machine, _)| machine));
-        let is_able = |machine: &Machine| !self.passed_over.contains_key(machine);
-        if chosen.len() + candidates.iter().filter(|it| is_able(it)).count() >= self.spec.copies {
+    }
+
+    /// An epoch in one piece goes to machines by their [rank](Self::ranked).
+    fn whole_orders(
+        &self,
+        epoch: Epoch,
+        holders: &[Holder],
+        new: Option<&Source>,
+    ) -> Option<Vec<(Machine, Source)>> {
+        let reliable = Some(self.reliable(epoch, holders)).filter(|it| !self.are_enough(it))?;
+        let source = new.cloned().or_else(|| self.whole_source(epoch))?;
+        let others = self.dependable().filter(|(_, it)| it.stored.copy_of(epoch) != Some(None));
+        let mut candidates = self.ranked(epoch, others.map(|(machine, _)| machine));
+        let is_able = |machine: &&Machine| !self.passed_over.contains_key(machine);
+        if reliable.len() + candidates.iter().copied().filter(is_able).count() >= self.spec.copies {
             candidates.retain(is_able);
         }
-        while !self.are_enough(&chosen)
-            && let Some(machine) = self.hosts.pick(&mut candidates, &chosen)
-            && (chosen.len() < self.spec.copies || !chosen.iter().any(|it| self.hosts.are_one(it, &machine)))
+        let takers = self.takers(reliable, candidates.iter().copied());
+        Some(takers.into_iter().map(|machine| (machine.clone(), source.clone())).collect())
+    }
+
+    /// The `candidates` that bring a piece with these `holders` up to its number of copies, of hosts and of racks.
+    pub(super) fn takers<'a>(
+        &self,
+        mut holders: Vec<&'a Machine>,
+        candidates: impl Iterator<Item = &'a Machine> + Clone,
+    ) -> Vec<&'a Machine> {
+        let before = holders.len();
+        while !self.are_enough(&holders)
+            && let Some(machine) = self.domains.pick(candidates.clone(), &holders)
+            && (holders.len() < self.spec.copies || self.domains.widens(machine, &holders))
         {
-            let queued = self.tasks.get(&machine).map_or(0, |tasks| tasks.fetch.len());
-            if queued < MOST_FETCHES || matches!(source, Source::Outboxes(_)) {
-                self.order_fetch(&machine, epoch, source);
-            }
-            chosen.push(machine);
+            holders.push(machine);
         }
+        holders.split_off(before)
     }
 
     fn order_fetch(&mut self, machine: &Machine, epoch: Epoch, source: &Source) {
@@ -189,7 +197,7 @@ impl Coordinator {
                 Source::Outboxes(shards) => {
                     Source::Outboxes(shards.iter().map(|shard| self.nearest(machine, epoch, shard)).collect())
                 }
-                Source::Submitter => Source::Submitter,
+                Source::Submitter | Source::Spread(_) => source.clone(),
             };
             self.tasks.entry(machine.clone()).or_default().fetch.push((epoch, source));
         }
@@ -218,18 +226,37 @@ impl Coordinator {
         &self,
         epoch: Epoch,
         machines: impl Iterator<Item = &'a Machine>,
-    ) -> Vec<Machine> {
+    ) -> Vec<&'a Machine> {
         let named = self.commit_log.get(epoch).map_or(&[][..], |record| &record.machines);
-        let mut machines: Vec<_> = machines.cloned().collect();
-        machines.sort_by_cached_key(|machine| {
+        let mut machines: Vec<_> = machines.collect();
+        machines.sort_by_cached_key(|&machine| {
             (!named.contains(machine), !self.run.placement.contains(machine), lot(epoch, machine))
         });
         machines
     }
 }
 
+/// The names of the `holders` that are `chosen`.
+pub(super) fn those_of<'a>(
+    holders: &[Holder<'a>],
+    chosen: impl Fn(&Machine, &Heartbeat) -> bool,
+) -> Vec<&'a Machine> {
+    holders.iter().filter(|(machine, it)| chosen(machine, it)).map(|&(machine, _)| machine).collect()
+}
+
+/// Whether a machine's disk answers, if only with an error.
+fn answers(heartbeat: &Heartbeat) -> bool {
+    heartbeat.has_sound_disk() || heartbeat.stored.error.is_some()
+}
+
+/// The `holders` whose disks do, or else all.
+pub(super) fn answering(holders: &[Holder]) -> Vec<Machine> {
+    let all_hang = !holders.iter().any(|(_, it)| answers(it));
+    those_of(holders, |_, it| all_hang || answers(it)).into_iter().cloned().collect()
+}
+
 /// A few of the holders, chosen by lot, so that machines that fetch together do not all ask the same one.
-fn a_few_for(machine: &Machine, holders: &[Machine]) -> Vec<Machine> {
+pub(super) fn a_few_for(machine: &Machine, holders: &[Machine]) -> Vec<Machine> {
     let first = (lot(0, machine) >> 32) as usize % holders.len().max(1);
     holders.iter().cycle().skip(first).take(holders.len().min(MOST_SOURCES)).cloned().collect()
 }

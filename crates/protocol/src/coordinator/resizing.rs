@@ -34,7 +34,7 @@ impl Coordinator {
         let (_, since) = *self.setbacks.short_of.get_or_insert((lost.clone(), self.now));
         self.now >= since + self.spec.patience(&self.commit_log) * SHRINK_PATIENCE
             && self.run.knows_latest
-            && self.commit_log.latest().is_some_and(|latest| self.holders(latest.epoch).next().is_some())
+            && self.commit_log.latest().is_some_and(|latest| self.copies_of(latest.epoch) > 0)
             && self
                 .run
                 .placement

@@ -8,9 +8,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Area, Checksum, Disk, PIECE_BYTES, Store, bad_checksum, is_verdict, manifest_in, seal, shard_in,
-};
+use super::{Area, Checksum, Disk, PIECE_BYTES, Store, bad_checksum, is_verdict, manifest_in, shard_in};
 use crate::{Epoch, Machine, Source};
 
 /// The folder of a store that has them.
@@ -34,7 +32,7 @@ pub struct LocalShards {
 impl LocalShards {
     /// Those of an epoch's `shards` that belong to the stages `here`.
     pub fn among(epoch: Epoch, shards: &[Checksum], here: impl IntoIterator<Item = usize>) -> Self {
-        let (stages, whole) = (shards.len(), Checksum::of(&seal(&shards)));
+        let (stages, whole) = (shards.len(), Checksum::of_all(shards));
         Self { epoch, stages, whole, shards: here.into_iter().map(|stage| (stage, shards[stage])).collect() }
     }
 }

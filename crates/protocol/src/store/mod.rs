@@ -4,7 +4,7 @@
 //! ```text
 //! ledger                               the commit log: one record a line
 //! epochs/000012/manifest               a copy of a checkpoint: the checksums of
-//! epochs/000012/stage-0.safetensors    its shards,
+//! epochs/000012/stage-0.safetensors    its shards, which are only some of all if the epoch is spread,
 //! epochs/000012/record                 and once it is committed, its line of the commit log again
 //! incoming/000013/                     a copy on its way
 //! local/epochs/, local/incoming/       the same for the shards of the machine's own nodes, where it gets no copy
@@ -15,6 +15,7 @@
 
 mod local;
 mod log_file;
+mod shares;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind, Read};
@@ -25,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use self::local::LOCAL;
 pub use self::local::{LOCAL_FOLDER, LocalShards, LocalState, local_shard_path};
 use self::log_file::Condition;
-use crate::{CommitLog, Epoch, Record};
+use crate::{CommitLog, Epoch, Record, Share};
 
 const LOG_FILE: &str = "ledger";
 const ROOT: &str = "";
@@ -97,6 +98,11 @@ impl Checksum {
         Self::default().extended(bytes)
     }
 
+    /// Identifies a list of shards.
+    pub fn of_all(shards: &[Self]) -> Self {
+        Self::of(&seal(&shards))
+    }
+
     /// The checksum of all that `source` gives.
     pub fn of_stream(mut source: impl Read) -> io::Result<Self> {
         let (mut checksum, mut piece) = (Self::default(), Vec::new());
@@ -129,7 +135,7 @@ impl Checksum {
 }
 
 /// Describes one copy of an epoch.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     /// The epoch.
     pub epoch: Epoch,
@@ -138,8 +144,11 @@ pub struct Manifest {
     pub job: Option<String>,
     /// Ties the copy to the epoch's record.
     pub weights_sha256: String,
-    /// One for each stage of the grid that wrote it, or for each of its nodes if it has learned embeddings.
+    /// Of the copy's shards. An epoch has one for each stage of the grid that wrote it, and for each node with learned embeddings.
     pub shards: Vec<Checksum>,
+    /// Which shards those are, if the epoch is spread.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub share: Option<Share>,
 }
 
 impl Manifest {
@@ -160,7 +169,10 @@ pub struct Contents {
     pub commit_log_cut_short: bool,
     /// The `weights_sha256` of each good copy.
     pub copies: BTreeMap<Epoch, String>,
-    /// The bad copies.
+    /// Which shards those have that are of spread epochs.
+    #[serde(default)]
+    pub shares: BTreeMap<Epoch, Share>,
+    /// The bad copies. What is good of a bad share is among the good ones too.
     pub damaged: BTreeSet<Epoch>,
     /// The copies that gave an error of reading, and so may be good or bad.
     pub unreadable: BTreeSet<Epoch>,
@@ -171,6 +183,19 @@ pub struct Contents {
     /// The local shards.
     #[serde(default)]
     pub local: BTreeMap<Epoch, LocalState>,
+}
+
+impl Contents {
+    fn add(&mut self, Manifest { epoch, job, weights_sha256, share, .. }: Manifest) {
+        self.copies.insert(epoch, weights_sha256);
+        self.shares.extend(share.map(|share| (epoch, share)));
+        self.jobs.extend(job);
+    }
+
+    /// Set if it has a good copy of the recorded weights, to its share if their epoch is spread.
+    pub fn copy_of(&self, Record { epoch, weights_sha256, .. }: &Record) -> Option<Option<&Share>> {
+        (self.copies.get(epoch) == Some(weights_sha256)).then(|| self.shares.get(epoch))
+    }
 }
 
 /// Whether an error from [`Store::check`] proves the copy bad. Any other may pass.
@@ -195,6 +220,8 @@ impl<D: Disk> Store<D> {
         });
         let mut contents = self.survey(BYTES_CHECKED_AT_START);
         contents.commit_log_intact &= synced;
+        // A share changes where it lies.
+        contents.commit_log_intact &= contents.shares.keys().all(|&it| self.0.sync(&COPIES.kept(it)).is_ok());
         contents
     }
 
@@ -212,12 +239,14 @@ impl<D: Disk> Store<D> {
             match if budget_bytes > 0 { self.check(epoch) } else { self.manifest(epoch) } {
                 Ok(manifest) => {
                     budget_bytes = budget_bytes.saturating_sub(manifest.bytes());
-                    contents.copies.insert(epoch, manifest.weights_sha256);
-                    contents.jobs.extend(manifest.job);
+                    contents.add(manifest);
                 }
                 Err(error) if !is_verdict(&error) => drop(contents.unreadable.insert(epoch)),
                 Err(_) if self.list().is_ok_and(|epochs| !epochs.contains(&epoch)) => {}
-                Err(_) => drop(contents.damaged.insert(epoch)),
+                Err(_) => {
+                    contents.damaged.insert(epoch);
+                    self.good_part(epoch).into_iter().for_each(|good| contents.add(good));
+                }
             }
         }
         for epoch in local.unwrap_or_default().into_iter().rev() {
@@ -270,6 +299,11 @@ impl<D: Disk> Store<D> {
         unseal(&self.0.read(name)?).ok_or_else(|| bad_checksum(name))
     }
 
+    /// Begins an incoming copy, as its shard 0 does too.
+    pub fn begin_copy(&self, epoch: Epoch) -> io::Result<()> {
+        self.begin_incoming(COPIES, epoch).map(drop)
+    }
+
     /// Begins a shard of an incoming copy with `piece`, and returns its path. Stages must come in order.
     pub fn receive(&self, epoch: Epoch, stage: usize, piece: &[u8]) -> io::Result<String> {
         let folder = if stage == 0 { self.begin_incoming(COPIES, epoch)? } else { COPIES.incoming(epoch) };
@@ -287,7 +321,7 @@ impl<D: Disk> Store<D> {
 
     /// Turns an incoming copy into a durable one. Only after this may the machine say that it holds the epoch.
     pub fn keep(&self, manifest: &Manifest) -> io::Result<()> {
-        self.install(COPIES, manifest.epoch, manifest, 0..manifest.shards.len())
+        self.install(COPIES, manifest.epoch, manifest, manifest.checksums().map(|(shard, _)| shard))
     }
 
     fn install(
@@ -315,7 +349,7 @@ impl<D: Disk> Store<D> {
     pub fn keep_shard(&self, epoch: Epoch, shard: &[u8], weights_sha256: &str) -> io::Result<()> {
         self.receive(epoch, 0, shard)?;
         let (weights_sha256, shards) = (weights_sha256.into(), vec![Checksum::of(shard)]);
-        self.keep(&Manifest { epoch, job: None, weights_sha256, shards })
+        self.keep(&Manifest { epoch, weights_sha256, shards, ..Manifest::default() })
     }
 
     /// Removes what [`Store::receive`] wrote, when the rest cannot be had.
@@ -349,10 +383,16 @@ impl<D: Disk> Store<D> {
     /// Reads a copy through.
     pub fn check(&self, epoch: Epoch) -> io::Result<Manifest> {
         let manifest = self.manifest(epoch)?;
-        for (stage, checksum) in manifest.shards.iter().enumerate() {
-            checksum.verify(&shard_path(epoch, stage), |offset| self.piece_of_shard(epoch, stage, offset))?;
-        }
-        Ok(manifest)
+        let outcome = manifest.checksums().try_for_each(|(shard, sum)| self.check_shard(epoch, shard, sum));
+        // A share may lose its surplus while a command reads it.
+        let has_changed =
+            || manifest.share.is_some() && self.manifest(epoch).is_ok_and(|now| now != manifest);
+        if outcome.is_err() && has_changed() { self.check(epoch) } else { outcome.map(|()| manifest) }
+    }
+
+    /// Reads one of its shards through.
+    pub fn check_shard(&self, epoch: Epoch, shard: usize, checksum: Checksum) -> io::Result<()> {
+        checksum.verify(&shard_path(epoch, shard), |offset| self.piece_of_shard(epoch, shard, offset))
     }
 
     /// Returns once the disk has synced a byte, or has refused to. Either shows that it does not hang.
@@ -379,7 +419,7 @@ impl<D: Disk> Store<D> {
         fill(&draft)?;
         self.0.sync(&draft)?;
         self.0.rename(&draft, name)?;
-        self.0.sync(ROOT)
+        self.0.sync(name.rsplit_once('/').map_or(ROOT, |(folder, _)| folder))
     }
 }
 

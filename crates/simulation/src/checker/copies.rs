@@ -2,22 +2,42 @@
 
 use std::collections::BTreeSet;
 
-use stratum_protocol::Epoch;
-use stratum_protocol::store::{Checksum, Disk, LocalState};
+use stratum_protocol::coordinator::Generation;
+use stratum_protocol::store::{Checksum, Disk, LocalState, shard_path};
+use stratum_protocol::{Epoch, Record, Share};
 
 use super::{COPIES, ensure};
 use crate::host::Host;
 use crate::nodes::weights_at;
+use crate::shards::{Piece, WHOLE, decode};
 use crate::world::{STAGES, World};
 
 /// Beyond these, a machine holds only epoch 0. They cover the kept epochs and those on their way.
 const RECENT_SAVES: u64 = 12;
 
+/// In how many places the rarest piece of an epoch is, however that is best cut into pieces.
+pub(super) fn fewest(found: &BTreeSet<(Piece, usize)>) -> usize {
+    let places = |piece| found.range((piece, 0)..=(piece, usize::MAX)).count();
+    let cuts = BTreeSet::from_iter(found.iter().map(|&((count, _), _)| count));
+    cuts.into_iter().filter_map(|count| (0..count).map(|at| places((count, at))).min()).max().unwrap_or(0)
+}
+
 impl Host {
-    /// Whether a right copy would outlive a loss of power now.
+    /// Whether a right copy or share would outlive a loss of power now.
     pub(crate) fn holds(&self, epoch: Epoch) -> bool {
-        let manifest = self.store.0.at_worst(|| self.store.check(epoch));
-        manifest.is_ok_and(|it| it.weights_sha256 == weights_at(epoch).to_string())
+        !self.pieces(epoch).is_empty()
+    }
+
+    /// The pieces that are in it, by what their bytes say.
+    pub(crate) fn pieces(&self, epoch: Epoch) -> Vec<Piece> {
+        self.store.0.at_worst(|| {
+            let Ok(manifest) = self.store.check(epoch) else { return Vec::new() };
+            let (right, read) =
+                (weights_at(epoch), |shard| self.store.0.read(&shard_path(epoch, shard)).ok());
+            let shards = Share::pieces(manifest.share.as_ref()).filter_map(|shard| decode(&read(shard)?));
+            let is_labelled = manifest.weights_sha256 == right.to_string();
+            shards.filter(|&(weights, _)| is_labelled && weights == right).map(|(_, piece)| piece).collect()
+        })
     }
 
     /// The stages of which right local shards would.
@@ -47,8 +67,8 @@ impl World {
         let host = &self.hosts[index];
         for epoch in host.epochs() {
             let holders = self.checker.durable.entry(epoch).or_default();
-            if !holders.contains(&index) && host.holds(epoch) {
-                holders.insert(index);
+            if self.setup.has_embeddings || !holders.contains(&(WHOLE, index)) {
+                holders.extend(host.pieces(epoch).into_iter().map(|piece| (piece, index)));
             }
         }
         let last = self.checker.last_records.entry(index).or_default();
@@ -95,6 +115,30 @@ impl World {
     }
 
     fn copies(&self, epoch: Epoch) -> usize {
-        self.hosts.iter().filter(|host| host.holds(epoch)).count()
+        self.copies_on(epoch, &Vec::from_iter(0..self.hosts.len()))
+    }
+
+    /// How many of these `hosts` have the piece of `epoch` that the fewest have.
+    pub fn copies_on(&self, epoch: Epoch, hosts: &[usize]) -> usize {
+        let found =
+            |&host: &usize| self.hosts[host].pieces(epoch).into_iter().map(move |piece| (piece, host));
+        fewest(&hosts.iter().flat_map(found).collect())
+    }
+
+    /// Every piece of a new epoch is on two racks, if the generation's machines that stay are.
+    pub(crate) fn check_racks(&self, generation: &Generation, records: &[Record]) -> Result<(), String> {
+        let stays = |&host: &usize| {
+            let up = self.hosts[host].up.as_ref().filter(|_| self.setup.racks > 0);
+            up.is_some_and(|up| !up.agent.heartbeat(self.now, Epoch::MAX).is_leaving)
+        };
+        let hosts = generation.placement.iter().map(|machine| self.index_of(machine)).filter(stays);
+        let wanted = BTreeSet::from_iter(hosts.filter_map(|host| self.rack_of(host))).len().min(COPIES);
+        for epoch in records.iter().map(|it| it.epoch).filter(|&epoch| epoch > self.checker.committed) {
+            let found = self.checker.durable.get(&epoch).into_iter().flatten();
+            let racks =
+                fewest(&found.filter_map(|&(piece, host)| Some((piece, self.rack_of(host)?))).collect());
+            ensure(racks >= wanted, || format!("epoch {epoch} was committed with a piece on {racks} racks"))?;
+        }
+        Ok(())
     }
 }

@@ -13,13 +13,14 @@ use stratum_protocol::monitor::Event;
 use stratum_protocol::{Epoch, GenerationId, Machine, Record, Time};
 
 use crate::nodes::weights_at;
+use crate::shards::Piece;
 
 const COPIES: usize = 2;
 
 #[derive(Debug, Default)]
 pub struct Checker {
-    /// The hosts on which each epoch would have outlived a loss of power, just after they said that they had it.
-    durable: BTreeMap<Epoch, BTreeSet<usize>>,
+    /// The hosts on which each piece of each epoch would have outlived a loss of power, just after they said that they had it.
+    durable: BTreeMap<Epoch, BTreeSet<(Piece, usize)>>,
     /// The latest record that has at some time been durable on each host.
     last_records: BTreeMap<usize, Option<Epoch>>,
     /// Whether a disk was harmed, and has not been seen repaired.
@@ -110,7 +111,7 @@ impl Checker {
     ) -> Result<(), String> {
         ensure(Some(from) == current, || "a generation committed after the next had begun".into())?;
         for &Record { epoch, ref weights_sha256, .. } in records {
-            let copies = self.durable.get(&epoch).map_or(0, BTreeSet::len);
+            let copies = self.durable.get(&epoch).map_or(0, copies::fewest);
             ensure(copies >= COPIES, || {
                 format!("epoch {epoch} was committed when synced on {copies} machines")
             })?;

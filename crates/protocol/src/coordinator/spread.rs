@@ -1,0 +1,130 @@
+//! Where the shards of a [spread](crate::Pieces) epoch go: to the machine that wrote each, and to its successors in a ring.
+//!
+//! The hash of the weights covers all shards. So the first `copies` machines that take a share also read the other shards'
+//! weights where they lie, and hash them. Once they agree, the rest are given their shares together with that hash.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Coordinator;
+use super::replication::{Holder, a_few_for, answering};
+use crate::{Epoch, Heartbeat, Layout, Machine, NodesState, Origin, Pieces, Share, Source, Spread};
+
+impl Coordinator {
+    /// What brings each shard that can be had up to its copies. A `new` epoch is in the outboxes, or with the submitter.
+    pub(super) fn spread_orders(
+        &self,
+        epoch: Epoch,
+        (layout, pieces): (Layout, &Pieces<Holder>),
+        new: Option<&Source>,
+    ) -> Vec<(Machine, Source)> {
+        let mut shares = self.deal_shards(epoch, pieces, new);
+        if shares.is_empty() {
+            return Vec::new();
+        }
+        let holders = BTreeSet::from_iter(pieces.holders.iter().flatten().map(|&(machine, _)| machine));
+        let weights_sha256 = match self.commit_log.get(epoch) {
+            Some(record) => (!holders.is_empty()).then_some(&record.weights_sha256),
+            None => self.agreed_sum(epoch).filter(|_| holders.len() >= self.spec.copies),
+        };
+        if weights_sha256.is_none() {
+            let mut hashers = self.ranked(epoch, shares.keys().copied().filter(|it| !holders.contains(it)));
+            let can_hash = new.is_some() || pieces.copies() > 0;
+            hashers.truncate(self.spec.copies.saturating_sub(holders.len()));
+            shares.retain(|machine, _| can_hash && hashers.contains(machine));
+        }
+        let order = |(machine, shards): (&Machine, BTreeSet<usize>)| {
+            let origin = |shard: usize| match new {
+                Some(Source::Outboxes(all)) => {
+                    Origin::Outbox(all[shard].0.clone(), all[shard].1, all[shard].2)
+                }
+                Some(_) => Origin::Submitter,
+                None => Origin::Copies(nearest_holders(machine, &pieces.holders[shard])),
+            };
+            let share = Share { layout, shards };
+            let read = if weights_sha256.is_some() { share.clone() } else { Share::whole(layout) };
+            let origins = read.shards.into_iter().map(|shard| (shard, origin(shard))).collect();
+            (
+                machine.clone(),
+                Source::Spread(Spread { share, weights_sha256: weights_sha256.cloned(), origins }),
+            )
+        };
+        shares.into_iter().map(order).collect()
+    }
+
+    /// The shards that each machine is to take.
+    fn deal_shards<'a>(
+        &'a self,
+        epoch: Epoch,
+        pieces: &Pieces<Holder<'a>>,
+        new: Option<&Source>,
+    ) -> BTreeMap<&'a Machine, BTreeSet<usize>> {
+        let at_hand = pieces.holders.iter().enumerate().filter(|(_, it)| new.is_some() || !it.is_empty());
+        let reliable = at_hand.map(|(shard, holders)| (shard, self.reliable(epoch, holders)));
+        let (lacking, mut shares) = (
+            Vec::from_iter(reliable.filter(|(_, it)| !self.are_enough(it))),
+            BTreeMap::<_, BTreeSet<_>>::new(),
+        );
+        if lacking.is_empty() {
+            return shares;
+        }
+        let (placement, sound) = (&self.run.placement, BTreeMap::from_iter(self.dependable()));
+        let ring = self.domains.ring(placement);
+        let places = BTreeMap::from_iter(ring.iter().copied().zip(0..));
+        let having = |state: &dyn Fn(&Heartbeat) -> bool| {
+            Vec::from_iter(sound.iter().filter(|(_, it)| state(it)).map(|(&machine, _)| machine))
+        };
+        // A bad shard is best replaced where it lies.
+        let damaged = having(&|it| new.is_none() && it.stored.damaged.contains(&epoch));
+        let unreadable = having(&|it| it.stored.unreadable.contains(&epoch));
+        let mut spares = Vec::from_iter(sound.keys().copied().filter(|it| !places.contains_key(it)));
+        spares.sort_by_key(|&spare| self.passed_over.contains_key(spare));
+        for (shard, reliable) in lacking {
+            // No record says who wrote a saved shard, but they are numbered much as the slots are.
+            let owner = match new {
+                Some(Source::Outboxes(all)) => Some(&all[shard].0),
+                _ => placement.get(shard * placement.len() / pieces.holders.len()),
+            };
+            let (before, from_owner) = ring.split_at(owner.and_then(|it| places.get(it)).map_or(0, |&at| at));
+            let candidates =
+                [&damaged, from_owner, before, &spares].into_iter().flatten().copied().filter(|it| {
+                    sound.contains_key(it)
+                        && !unreadable.contains(it)
+                        && pieces.holders[shard].iter().all(|(holder, _)| holder != it)
+                });
+            for taker in self.takers(reliable, candidates) {
+                shares.entry(taker).or_default().insert(shard);
+            }
+        }
+        shares
+    }
+
+    /// Whom each machine that has yet to get ready is to ask for each shard of the generation's `base`.
+    pub(super) fn gatherings(
+        &self,
+        base: Epoch,
+        pieces: &Pieces<Holder>,
+    ) -> Vec<(Machine, Vec<Vec<Machine>>)> {
+        let is_due = |it: &&Machine| self.current(it).is_none_or(|it| it.nodes != NodesState::Ready(base));
+        let holders = |machine| pieces.holders.iter().map(|it| nearest_holders(machine, it)).collect();
+        self.run.placement.iter().filter(is_due).map(|machine| (machine.clone(), holders(machine))).collect()
+    }
+
+    /// A shard's holders by their claim to keep it: by slot from the shard's own on, and then by name.
+    pub(super) fn ranked_for_shard<'a>(&self, shard: usize, pieces: &Pieces<Holder<'a>>) -> Vec<&'a Machine> {
+        let mut holders = Vec::from_iter(pieces.holders[shard].iter().map(|&(machine, _)| machine));
+        if holders.len() > self.spec.copies {
+            let placement = &self.run.placement;
+            let (before, after) = placement.split_at(shard * placement.len() / pieces.holders.len());
+            let slot = |machine| after.iter().chain(before).position(|it| it == machine);
+            holders.sort_by_cached_key(|&machine| (slot(machine).unwrap_or(usize::MAX), machine));
+        }
+        holders
+    }
+}
+
+/// A few of a shard's holders, and first of all `machine` itself if it is one.
+fn nearest_holders(machine: &Machine, holders: &[Holder]) -> Vec<Machine> {
+    let mut few = a_few_for(machine, &answering(holders));
+    few.sort_by_key(|holder| holder != machine);
+    few
+}

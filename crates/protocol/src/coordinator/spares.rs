@@ -1,0 +1,116 @@
+//! Which spare takes which slot, and how it is made ready before it does.
+//!
+//! A machine that is silent or has had notice is given a *successor* at once. That spare fetches the slot's tiles and
+//! loads its nodes while the run waits or trains on, so that to replace the machine takes only a new generation.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stratum_base::timeouts::{LATE, SILENCE};
+
+use super::Coordinator;
+use crate::{Goal, Heartbeat, Machine, Part, Phase};
+
+impl Coordinator {
+    /// Names a successor for each machine that may soon need one. One that is named stays so.
+    pub(super) fn name_successors(&mut self) {
+        let is_at_work = matches!(self.spec.goal, Goal::Train(_))
+            && matches!(self.run.phase, Phase::Waiting | Phase::Preparing { .. } | Phase::Running { .. });
+        let is_doubtful = |machine: &&Machine| {
+            self.must_move(machine)
+                || self.has_left(machine)
+                || self.detector.unheard_for(machine) >= SILENCE
+                || self.detector.get(machine).is_some_and(|it| !it.has_sound_disk())
+        };
+        let doubtful =
+            Vec::from_iter(self.run.placement.iter().filter(|_| is_at_work).filter(is_doubtful).cloned());
+        let mut named = std::mem::take(&mut self.run.successors);
+        named.retain(|machine, spare| doubtful.contains(machine) && self.could_succeed(spare, machine));
+        self.run.successors = named;
+        for machine in doubtful {
+            if !self.run.successors.contains_key(&machine)
+                && let Some(spare) = self.spare_for(&machine).filter(|it| !self.run.is_successor(it))
+            {
+                self.run.successors.insert(machine, spare.clone());
+            }
+        }
+    }
+
+    /// Whether a machine that works is to give its slot up.
+    fn must_move(&self, machine: &Machine) -> bool {
+        self.is_leaving(machine)
+    }
+
+    /// Whether `spare` has no slot, nothing of it is late, and it has room for the slot of `machine`.
+    fn could_succeed(&self, spare: &Machine, machine: &Machine) -> bool {
+        let slot = self.run.placement.iter().position(|it| it == machine);
+        let needs = slot.and_then(|slot| self.spec.needs.get(slot));
+        !self.run.placement.contains(spare)
+            && self.detector.get(spare).is_some_and(|it| {
+                self.is_dependable(spare, it)
+                    && it.room.zip(needs).is_none_or(|(room, &needs)| room.holds(needs))
+            })
+    }
+
+    /// The successor of `machine`, or else the best spare for it. One in its rack keeps the plan's traffic as it is.
+    pub(super) fn spare_for(&self, machine: &Machine) -> Option<&Machine> {
+        let rack_of = |machine| self.detector.last_heartbeat(machine).and_then(|it| it.rack);
+        let rank = |spare| {
+            let is_another = self.run.successors.get(machine) != Some(spare);
+            let is_far = rack_of(spare) != rack_of(machine);
+            (is_another, self.run.is_successor(spare), self.setbacks.suspicion(spare), is_far)
+        };
+        let mut spares = Vec::from_iter(self.detector.known().filter(|it| self.could_succeed(it, machine)));
+        let best = spares.iter().map(|it| rank(it)).min()?;
+        spares.retain(|it| rank(it) == best);
+        // They take turns, since one may only just have been replaced itself.
+        Some(spares[self.run.generation as usize / 2 % spares.len()])
+    }
+
+    /// Whether a machine's successor has loaded its nodes.
+    fn is_succeeded(&self, machine: &Machine) -> bool {
+        let nodes = self.spec.nodes_on(&self.run.placement, machine);
+        let has_them =
+            |it: &Heartbeat| nodes.iter().all(|node| it.addresses.iter().any(|(id, _)| id == node));
+        self.run.successors.get(machine).and_then(|it| self.detector.get(it)).is_some_and(has_them)
+    }
+
+    /// How long a machine has been silent. If it took the last coordinator with it, the others' nodes have missed it longest.
+    pub(super) fn missed_for(&self, machine: &Machine) -> Duration {
+        let unheard = self.detector.unheard_for(machine);
+        if unheard < SILENCE || self.detector.last_heartbeat(machine).is_some() {
+            return unheard;
+        }
+        let nodes = self.spec.nodes_on(&self.run.placement, machine);
+        let silences =
+            self.run.placement.iter().filter_map(|it| self.current(it)).flat_map(|it| &it.silences);
+        let links = silences.filter(|(part, _)| matches!(part, Part::Link(node, _) if nodes.contains(node)));
+        links.map(|&(_, length)| length).fold(unheard, Duration::max).min(unheard + SILENCE + LATE)
+    }
+
+    /// The next placement, if successors are to take over now because no wait could save any work.
+    pub(super) fn succession(&mut self) -> Option<Vec<Machine>> {
+        let is_running = matches!(self.run.phase, Phase::Running { .. });
+        let mut movers = self.run.successors.keys().filter(|it| self.must_move(it)).peekable();
+        let are_ready = movers.peek().is_some() && movers.all(|it| self.is_succeeded(it));
+        self.ready_after = are_ready.then(|| self.ready_after.unwrap_or(self.released()));
+        let is_time = !is_running
+            || self.ready_after.is_some_and(|epoch| epoch < self.released())
+            || self.run.placement.iter().any(|it| self.is_leaving(it) && !self.has_time_for_an_epoch(it));
+        // A job's own `replace_after_seconds` holds whatever is at stake, and after an outage machines return one by one.
+        let is_impatient = !is_running
+            && self.spec.replace_after.is_none()
+            && self.run.knows_latest
+            && self.run.saved > Some(0)
+            && self.detector.is_calm_for(SILENCE);
+        let goes = |(machine, _): &(&Machine, _)| {
+            let is_silent = self.detector.unheard_for(machine) >= SILENCE + LATE;
+            (self.must_move(machine) && is_time)
+                || self.has_left(machine)
+                || (is_impatient && is_silent && self.is_succeeded(machine))
+        };
+        let moves = BTreeMap::from_iter(self.run.successors.iter().filter(goes));
+        let next = |machine| moves.get(machine).copied().unwrap_or(machine).clone();
+        (!moves.is_empty()).then(|| self.run.placement.iter().map(next).collect())
+    }
+}

@@ -49,6 +49,8 @@ pub(crate) trait Lanes: Copy {
     unsafe fn add_product(self, a: Self, b: Self) -> Self;
     /// The sum of the floats, by adding the upper half to the lower until one is left.
     unsafe fn float_total(self) -> f32;
+    /// The lanes of both in turn: those of their lower halves, and then those of the upper.
+    unsafe fn interleave(self, other: Self) -> [Self; 2];
     /// All ones where the top bit is set.
     unsafe fn signs(self) -> Self;
     /// The lanes that are at least `other`'s, as unsigned numbers.
@@ -135,6 +137,7 @@ impl Lanes for Words {
             }
             floats[0]
         }
+        fn interleave(self, other: Self) -> [Self; 2] { [0, 8].map(|half| each(|i| [self, other][i % 2][half + i / 2])) }
         fn signs(self) -> Self { each(|i| (self[i] as i32 >> 31) as u32) }
         fn at_least(self, other: Self) -> u16 { (0..LANES).map(|i| u16::from(self[i] >= other[i]) << i).sum() }
         fn mask(bits: u16) -> u16 { bits }
@@ -193,6 +196,10 @@ mod x86 {
                 _mm512_castps_si512(_mm512_fmadd_ps(a, b, sum))
             }
             fn float_total(self) -> f32 { transmute::<Self, [__m256i; 2]>(self).float_total() }
+            fn interleave(self, other: Self) -> [Self; 2] {
+                let low = Self::load(&[0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23]);
+                [_mm512_permutex2var_epi32(self, low, other), _mm512_permutex2var_epi32(self, low.add(Self::splat(8)), other)]
+            }
             fn signs(self) -> Self { _mm512_srai_epi32::<31>(self) }
             fn at_least(self, other: Self) -> u16 { _mm512_cmpge_epu32_mask(self, other) }
             fn mask(bits: u16) -> u16 { bits }
@@ -288,6 +295,12 @@ mod x86 {
                 let four = _mm_add_ps(_mm256_castps256_ps128(eight), _mm256_extractf128_ps::<1>(eight));
                 let two = _mm_add_ps(four, _mm_movehl_ps(four, four));
                 _mm_cvtss_f32(_mm_add_ss(two, _mm_movehdup_ps(two)))
+            }
+            fn interleave(self, other: Self) -> [Self; 2] {
+                let (low, high) = (halves!(_mm256_unpacklo_epi32, self, other), halves!(_mm256_unpackhi_epi32, self, other));
+                let first = halves!(_mm256_permute2x128_si256::<0x20>, low, high);
+                let second = halves!(_mm256_permute2x128_si256::<0x31>, low, high);
+                [[first[0], second[0]], [first[1], second[1]]]
             }
             fn signs(self) -> Self { halves!(_mm256_srai_epi32::<31>, self) }
             fn at_least(self, other: Self) -> Self {

@@ -8,7 +8,6 @@
 pub mod binned;
 mod chains;
 pub mod checksum;
-pub mod columns;
 pub mod dense;
 pub mod entries;
 pub mod exact;
@@ -24,10 +23,12 @@ mod pages;
 pub mod quantized;
 pub mod random;
 pub mod scaled;
+pub mod scatter;
 pub mod scoring;
 mod self_test;
 pub mod signs;
 pub mod streaming;
+pub mod strips;
 mod tile_sum;
 pub mod zero_rows;
 

@@ -170,10 +170,10 @@ impl Sources<'_> {
     }
 }
 
-/// Zeroes the columns of a sum that are not `wanted`, and returns the checksum of the rest.
-pub fn keep(sum: &mut [i32], wanted: Wanted) -> i64 {
+/// Copies a sum that was `made` elsewhere, with zeros where it is not `wanted`. Returns the checksum of the copy.
+pub fn keep(sum: &mut [i32], made: &[i32], wanted: Wanted) -> i64 {
     let mut checksum = 0;
-    Isa::chosen().run(Sum { terms: Summed, sum, wanted, checksum: &mut checksum });
+    Isa::chosen().run(Sum { terms: Summed(made), sum, wanted, checksum: &mut checksum });
     checksum
 }
 
@@ -195,13 +195,13 @@ pub(crate) fn register<V: Vector, const N: usize>(words: &[f32], i: usize) -> V 
 }
 
 /// Terms that have been added up already.
-struct Summed;
+struct Summed<'a>(&'a [i32]);
 
-impl<V: Vector> Terms<V> for Summed {
+impl<V: Vector> Terms<V> for Summed<'_> {
     #[inline(always)]
-    fn columns<const N: usize>(&self, sum: &[i32], columns: Range<usize>) -> [V; N] {
+    fn columns<const N: usize>(&self, _: &[i32], columns: Range<usize>) -> [V; N] {
         // SAFETY: these are the kernel's own registers.
-        let (words, mut sums) = (bytemuck::cast_slice(&sum[columns]), [unsafe { V::splat(0.0) }; N]);
+        let (words, mut sums) = (bytemuck::cast_slice(&self.0[columns]), [unsafe { V::splat(0.0) }; N]);
         for (i, sum) in sums.iter_mut().enumerate() {
             *sum = register::<V, N>(words, i);
         }
@@ -352,7 +352,7 @@ impl<T> Sum<'_, T> {
     }
 }
 
-impl Kernel for Sum<'_, Summed> {
+impl Kernel for Sum<'_, Summed<'_>> {
     #[inline(always)]
     fn run<V: Vector>(self) {
         self.make::<V>()

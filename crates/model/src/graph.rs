@@ -315,11 +315,22 @@ impl Model {
             let is_plain = !edges.weighted && edges.edge_type.is_none();
             return !is_plain && matches!(node.op, Op::Aggregate(_)) && widths == [1] && width == 1;
         }
+        if let Some(part) = node.part {
+            let (&Op::MatMul { weight, transposed }, &[x]) = (&node.op, &widths[..]) else { return false };
+            let (parameter, entries) = (&self.parameters[weight.0], part.entries());
+            return parameter.as_matrix()[1] == if transposed { x } else { width }
+                && entries.start.is_multiple_of(stratum_kernels::binned::BLOCK_SUMS)
+                && entries.end <= parameter.entries()
+                && Some(entries.len()) == x.checked_mul(width);
+        }
         match (&node.op, &widths[..]) {
             (Op::Features, []) => width == features,
             (Op::Degree(_) | Op::Name | Op::Count | Op::Draw(_), []) | (Op::Peak, [_]) => width == 1,
             (Op::Edge(EdgeInput::Table(table)), []) => {
                 self.parameters[table.0].entries().is_multiple_of(width)
+            }
+            (Op::Edge(EdgeInput::Transformed(it)), []) => {
+                self.parameters[it.weight.0].entries().is_multiple_of(it.entries())
             }
             (Op::Constant(_) | Op::Random | Op::TypeCounts | Op::Edge(_), []) => true,
             (Op::Kind | Op::InSplit(_), []) => width == 1,

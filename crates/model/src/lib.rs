@@ -39,7 +39,7 @@ pub use layers::RELATIONS;
 pub use loss::{Given, Loss};
 pub use messages::{Attention, Side};
 pub use objective::Objective;
-pub use ops::{Degree, Edges, Loops, Op, OpNode, Param, Unary, Value};
+pub use ops::{Degree, Edges, Loops, Op, OpNode, Param, Submatrix, Unary, Value};
 pub use optimizer::{Optimizer, StepLog};
 pub use packed::Packed;
 pub use precision::{Type, Types, rounds_results, spares_frozen};

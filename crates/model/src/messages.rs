@@ -5,7 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 use stratum_kernels::random::Stream;
-use stratum_kernels::scaled;
+use stratum_kernels::strips::{Binary, MOST_EDGES, Rows, SLACK, Work};
+use stratum_kernels::{entries, scaled};
 
 use crate::ops::{Edges, Op};
 
@@ -48,6 +49,54 @@ pub enum Side {
 impl Attention {
     /// The most heads that attention may have.
     pub const MOST_HEADS: usize = 256;
+
+    /// The most weights in a strip.
+    const STRIP_WEIGHTS: usize = 1024;
+
+    /// The room that [`Self::weigh_strip`] needs.
+    pub const ROOM_WORDS: usize = 4 * (Self::STRIP_WEIGHTS + SLACK);
+
+    /// The most edges that it takes.
+    pub fn strip_edges(heads: usize) -> usize {
+        (Self::STRIP_WEIGHTS / heads).min(MOST_EDGES)
+    }
+
+    /// What [`Self::weigh`] gives, for edges to any destinations, and with all heads of all edges side by side in registers.
+    pub fn weigh_strip<'r>(&self, room: &'r mut [f32], beside: Rows, own: Rows) -> &'r [f32] {
+        let (a, target) = if own.width() > beside.width() { (beside, own) } else { (own, beside) };
+        let (heads, slope) = (target.width() - a.width(), self.slope);
+        let mut parts = room.chunks_exact_mut(Self::ROOM_WORDS / 4);
+        let [weights, sums, first, second] = [(); 4].map(|()| parts.next().expect("there is room"));
+        let weights = &mut weights[..a.count() * heads];
+        Work::Zip(Binary::Add).run(sums, heads, &[a.columns(0, heads), target.columns(0, heads)]);
+        Work::Join.run(first, heads, &[target.columns(heads, heads)]);
+        entries::zip(
+            weights,
+            sums,
+            first,
+            move |sum, shift| if sum > 0.0 { sum } else { sum * slope } - shift,
+        );
+        scaled::exp(weights);
+        if let Some(side) = self.only {
+            for (names, scalars) in [(&mut *first, a), (&mut *second, target)] {
+                Work::Join.run(names, heads, &[scalars.columns(scalars.width() - heads, heads)]);
+            }
+            let (is_named, wants_winners) = (&mut first[..weights.len()], side == Side::Winners);
+            entries::update(is_named, second, |own, winner| f32::from(own.to_bits() == winner.to_bits()));
+            entries::update(weights, is_named, move |weight, is_named| {
+                if ((weight == 1.0) & (is_named == 1.0)) == wants_winners { weight } else { 0.0 }
+            });
+        }
+        if self.derivative && slope != 1.0 {
+            entries::update(weights, sums, move |weight, sum| weight * if sum > 0.0 { 1.0 } else { slope });
+        }
+        if self.dropout > 0.0 {
+            for (edge, weights) in weights.chunks_exact_mut(heads).enumerate() {
+                drop_heads(weights, self.dropout, [a.row(edge)[heads], target.row(edge)[2 * heads]]);
+            }
+        }
+        weights
+    }
 
     /// Writes each head's weight for each of a destination's `sources` in turn. `beside` is the matrix of
     /// the scalars at their end, and `own` is the destination's.

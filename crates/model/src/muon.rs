@@ -37,7 +37,7 @@ fn unfolded(model: &Model) -> Vec<(&Op, Vec<usize>)> {
             (Vec::from_iter(node.inputs.iter().map(|input| places[input.0])), all.len());
         for inner in node.with_inner().skip(1) {
             let outer = match inner.op {
-                Op::Edge(EdgeInput::Source(_)) => inputs.first(),
+                Op::Edge(EdgeInput::Source(_) | EdgeInput::Transformed(_)) => inputs.first(),
                 Op::Edge(EdgeInput::Target(_) | EdgeInput::TargetByType(_)) => inputs.get(1),
                 _ => None,
             };
@@ -64,7 +64,7 @@ fn hidden_matrices(model: &Model) -> Vec<bool> {
         (Op::Fold(_) | Op::GroupSum, inputs) => {
             matches!(&nodes[inputs[0]], (Op::Multiply, factors) if factors.iter().any(is_table))
         }
-        (op, _) => matches!(op, Op::MatMul { .. }),
+        (op, _) => matches!(op, Op::MatMul { .. } | Op::Edge(EdgeInput::Transformed(_))),
     };
     let (mut follows, mut precedes) = (vec![false; nodes.len()], vec![false; nodes.len()]);
     for (at, (_, inputs)) in nodes.iter().enumerate() {

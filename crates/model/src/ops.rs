@@ -4,8 +4,11 @@
 //! compute a row from the same row of their inputs, so they can run on any machine, in any company, with the
 //! same result.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use stratum_graph::{Direction, Vertex};
+use stratum_kernels::binned::BLOCK_SUMS;
 
 use crate::formula::{EdgeInput, Formula};
 use crate::loss::Given;
@@ -123,6 +126,12 @@ impl Edges {
     /// The same edges, followed the other way.
     pub fn back(self) -> Self {
         Self { reversed: !self.reversed, ..self }
+    }
+
+    /// Whether every edge counts, with a weight of one, on one scale for the row.
+    #[inline]
+    pub fn are_plain(self) -> bool {
+        !self.weighted && self.edge_type.is_none() && !self.column_scales
     }
 
     /// The lists from which a vertex gathers.
@@ -300,6 +309,7 @@ impl Op {
             | Op::Gain(param)
             | Op::Embedding(param)
             | Op::Edge(EdgeInput::Table(param)) => Some(param),
+            Op::Edge(EdgeInput::Transformed(it)) => Some(it.weight),
             _ => None,
         }
     }
@@ -369,6 +379,22 @@ impl Op {
     }
 }
 
+/// Some rows of a parameter that holds several matrices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Submatrix {
+    /// The first entry, which starts a block of binned sums.
+    pub start: u32,
+    /// The one after the last.
+    pub end: std::num::NonZeroU32,
+}
+
+impl Submatrix {
+    pub(crate) fn entries(self) -> Range<usize> {
+        self.start as usize..self.end.get() as usize
+    }
+}
+
 /// An operation in its place in a graph.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -382,6 +408,9 @@ pub struct OpNode {
     pub width: usize,
     /// The layer that it belongs to. Stages are cut between layers.
     pub layer: usize,
+    /// For a product or its weight's gradient, the rows that it takes of the parameter, unless it takes all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub part: Option<Submatrix>,
     /// What it reads and writes. The tape decides this.
     #[serde(skip)]
     pub types: Types,
@@ -393,7 +422,18 @@ pub struct OpNode {
 impl OpNode {
     /// An operation on float32.
     pub fn new(op: Op, inputs: &[Value], width: usize, layer: usize) -> Self {
-        Self { op, inputs: inputs.to_vec(), width, layer, types: Types::default(), uneven: false }
+        Self { op, inputs: inputs.to_vec(), width, layer, part: None, types: Types::default(), uneven: false }
+    }
+
+    /// Which of its parameter's entries it uses, if there are so many in `all`.
+    pub fn entries(&self, all: usize) -> Range<usize> {
+        self.part.map_or(0..all, Submatrix::entries)
+    }
+
+    /// The same among the blocks of the gradient's binned sums.
+    pub fn blocks(&self, all: usize) -> Range<usize> {
+        let entries = self.entries(all * BLOCK_SUMS);
+        entries.start / BLOCK_SUMS..entries.end.div_ceil(BLOCK_SUMS)
     }
 
     /// This operation, and those of its formula.

@@ -7,13 +7,14 @@ use anyhow::{Result, ensure};
 use stratum_base::{Corrupt, progress};
 use stratum_kernels::{Pages, checksum, dense, quantized};
 
+use crate::formula::EdgeInput;
 use crate::graph::Model;
-use crate::ops::{Op, OpNode, Param};
+use crate::ops::{Op, OpNode, Param, Submatrix};
 use crate::precision::Type;
 use crate::weights::Weights;
 
-/// A weight, whether it is transposed, and what it multiplies.
-type Key = (Param, bool, Type);
+/// A weight, which of its rows, whether it is transposed, and what it multiplies.
+type Key = (Param, Option<Submatrix>, bool, Type);
 
 /// Room for the matrices that one pass multiplies by.
 pub struct Packed {
@@ -28,15 +29,21 @@ struct Place {
     checksum: u32,
 }
 
-/// The matrix that a node multiplies by, if any, with its packed size in words.
-fn matrix_of(model: &Model, node: &OpNode) -> Option<(Key, usize)> {
-    let Op::MatMul { weight, transposed } = node.op else { return None };
-    let inner = model.parameters[weight.0].entries() / node.width;
-    let words = match node.types.operand {
-        Type::Float32 => dense::packed_words(inner, node.width),
-        _ => quantized::packed_words(inner, node.width),
+/// The matrices that a node multiplies by, if any, with the rows and columns of each, and the packed words of all.
+fn matrices_of(model: &Model, node: &OpNode) -> Option<(Key, [usize; 2], usize)> {
+    let entries = |weight: Param| node.entries(model.parameters[weight.0].entries()).len();
+    let (weight, transposed, [inner, columns]) = match node.op {
+        Op::MatMul { weight, transposed } => (weight, transposed, [entries(weight) / node.width, node.width]),
+        Op::Edge(EdgeInput::Transformed(it)) => (it.weight, false, [it.shape()[1], it.shape()[2]]),
+        Op::EdgeGradient(EdgeInput::Transformed(it)) => (it.weight, true, [it.shape()[2], it.shape()[1]]),
+        _ => return None,
     };
-    Some(((weight, transposed, node.types.operand), words))
+    let words = match node.types.operand {
+        Type::Float32 => dense::packed_words(inner, columns),
+        _ => quantized::packed_words(inner, columns),
+    };
+    let key = (weight, node.part, transposed, node.types.operand);
+    Some((key, [inner, columns], entries(weight) / (inner * columns) * words))
 }
 
 impl Packed {
@@ -45,7 +52,7 @@ impl Packed {
         nodes
             .into_iter()
             .flat_map(OpNode::with_inner)
-            .filter_map(|node| Some(matrix_of(model, node)?.1))
+            .filter_map(|node| Some(matrices_of(model, node)?.2))
             .sum()
     }
 
@@ -63,12 +70,20 @@ impl Packed {
     ) {
         self.places.clear();
         for node in nodes.into_iter().flat_map(OpNode::with_inner) {
-            let Some((key @ (weight, transposed, operand), words)) = matrix_of(model, node) else { continue };
+            let Some((key @ (weight, _, transposed, operand), [inner, columns], words)) =
+                matrices_of(model, node)
+            else {
+                continue;
+            };
             let start = self.places.last().map_or(0, |place| place.words.end);
-            let (packed, matrix) = (&mut self.words[start..][..words], &weights[weight]);
+            let (packed, matrix) =
+                (&mut self.words[start..][..words], &weights[weight][node.entries(weights[weight].len())]);
             let checksum = progress::bounded(|| match operand {
                 Type::Float32 => {
-                    dense::pack(packed, matrix, node.width, transposed);
+                    let each = packed
+                        .chunks_mut(dense::packed_words(inner, columns))
+                        .zip(matrix.chunks(inner * columns));
+                    each.for_each(|(packed, matrix)| dense::pack(packed, matrix, columns, transposed));
                     checksum::words(matrix)
                 }
                 _ => {

@@ -256,6 +256,7 @@ fn is_wide_product(node: &OpNode, nodes: &[OpNode]) -> bool {
     let width = |position: usize| nodes[node.inputs[position].0].width;
     let suits = |width| (LEAST_COLUMNS..=quantized::MOST_INNER).contains(&width);
     match node.op {
+        _ if node.part.is_some() => false,
         Op::MatMul { .. } => suits(width(0)) && suits(node.width),
         Op::MatrixGradient { .. } => suits(width(0)) && suits(width(1)),
         _ => false,

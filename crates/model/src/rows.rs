@@ -276,7 +276,7 @@ fn multiply(
     packed: &Packed,
     lookahead: &mut Lookahead,
 ) -> u32 {
-    let packed = packed.get((weight, transposed, node.types.operand));
+    let packed = packed.get((weight, node.part, transposed, node.types.operand));
     match node.types.operand {
         Type::Float32 => dense::product_fetching(out, x, packed, node.width, lookahead),
         _ => quantized::product(out, x, packed, node.width),
@@ -342,12 +342,15 @@ pub(crate) fn compute_arithmetic(node: &OpNode, out: &mut [f32], inputs: &[&[f32
         Op::Concat => concat(out, inputs, count),
         &Op::Fold(run) => {
             for (out, group) in out.chunks_exact_mut(run).zip(x.chunks_exact(run * x_width / width)) {
-                out.iter_mut().zip(0..).for_each(|(out, at)| *out = group[at..].iter().step_by(run).sum());
+                out.copy_from_slice(&group[..run]);
+                for more in group[run..].chunks_exact(run) {
+                    out.iter_mut().zip(more).for_each(|(sum, x)| *sum += x);
+                }
             }
         }
         &Op::Unfold(run) => {
             for (group, x) in out.chunks_exact_mut(run * width / x_width).zip(x.chunks_exact(run)) {
-                group.iter_mut().zip(x.iter().cycle()).for_each(|(out, x)| *out = *x);
+                group.chunks_exact_mut(run).for_each(|out| out.copy_from_slice(x));
             }
         }
         Op::Positive => signs::positive(bytemuck::cast_slice_mut(out), x, x_width),

@@ -292,10 +292,12 @@ impl<'a> Writer<'a> {
         let (width, learns) = (self.width(x), self.learns(node));
         match node.op {
             Op::MatMul { weight, transposed } => {
+                let first = self.nodes.len();
                 if learns {
                     self.push(Op::MatrixGradient { weight, transposed }, &[x, dy], 0);
                 }
                 self.contribute(x, |w| w.push(Op::MatMul { weight, transposed: !transposed }, &[dy], width));
+                self.nodes[first..].iter_mut().for_each(|it| it.part = node.part);
             }
             Op::Bias(row) => {
                 if learns {
@@ -402,14 +404,26 @@ impl<'a> Writer<'a> {
         let Some(target) = target.filter(|_| !parts.is_empty()) else { return };
         self.contribute(target, |w| {
             let width = w.width(target);
-            let parts =
-                Vec::from_iter(parts.iter().map(|&(start, it)| inner.push(Op::Pad(start), &[it], width)));
-            let sum = inner.apply(Op::Combine(vec![1.0; parts.len()]), &parts);
+            let sum = inner.placed(parts, width);
             inner.nodes[seed.0].op = Op::Edge(EdgeInput::Target(width));
             let nodes = without_unused(inner.nodes, |(at, _)| at == sum.0);
             let told = w.push(Op::Concat, &[target, dy], width + node.width);
             w.push(Op::Messages(Formula { nodes, ..*formula }.into()), &[x, told], width)
         });
+    }
+
+    /// A row of `width` that is the sum of some `parts`, each from its own column on.
+    fn placed(&mut self, parts: Vec<(usize, Value)>, width: usize) -> Value {
+        let mut sorted = parts.clone();
+        sorted.sort();
+        if sorted.iter().try_fold(0, |end, &(start, it)| (start == end).then(|| end + self.width(it)))
+            == Some(width)
+        {
+            let parts = Vec::from_iter(sorted.into_iter().map(|(_, it)| it));
+            return if let [whole] = parts[..] { whole } else { self.push(Op::Concat, &parts, width) };
+        }
+        let parts = Vec::from_iter(parts.iter().map(|&(start, it)| self.push(Op::Pad(start), &[it], width)));
+        self.apply(Op::Combine(vec![1.0; parts.len()]), &parts)
     }
 
     /// The entries of `x`'s gradient that matter, if ReLU or dropout will zero some on their way back.

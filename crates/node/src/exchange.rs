@@ -9,6 +9,7 @@
 
 use std::ops::Range;
 use std::sync::Mutex;
+use std::sync::atomic::AtomicU32;
 
 use anyhow::Result;
 use bytemuck::Pod;
@@ -97,6 +98,8 @@ pub(crate) struct Exchange<'a> {
     /// What the rows of `x` are, and those of the result.
     pub types: Types,
     pub x: &'a [f32],
+    /// The words in each of its rows.
+    pub x_words: usize,
     /// The greatest magnitude in each row of `x`, or with attention in each head's part of it.
     pub peaks: &'a [f32],
     /// Whether most rows of `x` are all zero, as gradients are until a loss has reached them.
@@ -109,6 +112,8 @@ pub(crate) struct Exchange<'a> {
     pub messages: Option<Messages<'a>>,
     /// Likewise. Its sums always have a scale for each column.
     pub formula: Option<Formulated<'a>>,
+    /// Of the terms that were made in [batches](crate::batch) for the scales, and for the sums.
+    pub digests: [AtomicU32; 2],
 }
 
 impl Exchange<'_> {
@@ -183,6 +188,7 @@ impl Exchange<'_> {
             self.combine_frames(&mut workspace.buffers, due, (requests, long, &references), turns, room)
         });
         self.replicas.all_to_all(&Vec::from_iter(sums.into_iter().chain(to_mirrors)))?;
+        self.compare_digests()?;
         told_wanted.verify("the columns that neighbours want")?;
         [own_scales, told_scales]
             .iter()
@@ -204,15 +210,14 @@ impl Exchange<'_> {
             move |buffers, due| {
                 let lists = self.lists_for(due, tiles);
                 let frame = buffers.frame_of(lists.len() * each);
-                let check =
-                    self.fit_scales(frame, &routes.remote, lists.map(|list| routes.remote.terms(list)));
+                let check = self.fit_scales(frame, &routes.remote, lists, |list| routes.remote.terms(list));
                 Made::plain(frame, check)
             },
             scales.chunks_mut(round_rows * each).enumerate(),
             move |Workspace { buffers, .. }, (round, scales), turns| {
                 let rows = round * round_rows..round * round_rows + scales.len() / each;
                 let mut check =
-                    self.fit_scales(scales, &routes.local, rows.clone().map(|row| self.local_terms(row)));
+                    self.fit_scales(scales, &routes.local, rows.clone(), |row| self.local_terms(row));
                 let awaited = |from| routes.awaited(from, rows.clone());
                 check = check.wrapping_add(self.raise_scales(buffers, scales, rows.start, awaited, turns)?);
                 if let Some(bits) = self.types.operand.bits() {
@@ -230,7 +235,7 @@ impl Exchange<'_> {
             let lists = self.lists_for(due, tiles);
             let scales = &mut bytemuck::cast_slice_mut(room)[..lists.len() * each];
             let own =
-                self.fit_scales(scales, &routes.remote, lists.clone().map(|list| routes.remote.terms(list)));
+                self.fit_scales(scales, &routes.remote, lists.clone(), |list| routes.remote.terms(list));
             let awaited = |from| routes.relayed(from, lists.clone());
             let more = self.raise_scales(buffers, scales, lists.start, awaited, turns)?;
             Ok(Made::plain(scales, own.wrapping_add(more)))

@@ -8,6 +8,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use bytemuck::Pod;
 use stratum_base::{Partition, progress};
+use stratum_kernels::strips::{Rows, SECOND};
 use stratum_kernels::{Pages, checksum};
 
 use crate::collective::{Replicas, split};
@@ -48,17 +49,28 @@ impl<'a> Fetched<'a> {
 
     /// A vertex's row of each matrix.
     pub fn rows(&self, vertex: u32) -> impl Fn(usize) -> &'a [f32] {
+        let pick = self.pick(vertex);
+        move |matrix| {
+            let (Columns(owned, width), fetched) = self.matrices[matrix];
+            Columns(if pick < SECOND { owned } else { fetched }, width).row((pick % SECOND) as usize)
+        }
+    }
+
+    /// A matrix's owned rows and the fetched ones, of which none is picked yet.
+    pub fn matrix(&self, matrix: usize) -> Rows<'a> {
+        let (Columns(owned, width), fetched) = self.matrices[matrix];
+        Rows::of_either([owned, fetched], width, &[])
+    }
+
+    /// Where a vertex is among those.
+    pub fn pick(&self, vertex: u32) -> u32 {
         let (owner, part) = (self.peers.owner(vertex), self.peers.part);
         let at = if owner == part.me {
             part.owned_row(vertex)
         } else {
-            self.keys.binary_search(&(owner, vertex)).ok()
+            self.keys.binary_search(&(owner, vertex)).ok().map(|at| at + SECOND as usize)
         };
-        let at = at.expect("a vertex is owned or was fetched");
-        move |matrix| {
-            let (Columns(owned, width), fetched) = self.matrices[matrix];
-            &(if owner == part.me { owned } else { fetched })[at * width..][..width]
-        }
+        at.expect("a vertex is owned or was fetched") as u32
     }
 }
 

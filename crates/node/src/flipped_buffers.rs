@@ -275,7 +275,7 @@ fn run(cell: &Cell, memory: &mut Memory, batch: Option<u64>) -> Result<u64> {
     Ok(setup
         .model
         .replicated_of(0..setup.model.layers())
-        .fold(all, |all, (param, _)| digest(all, memory.sums.gradient(param))))
+        .fold(all, |all, (param, _)| digest(all, memory.sums.gradients(|it| it == param)[0])))
 }
 
 #[test]
@@ -359,10 +359,7 @@ fn no_bit_that_flips_in_attentions_factors_changes_the_gradient_unseen() -> Resu
     let (folder, graph) =
         (tempfile::tempdir()?, InMemoryGraph::with_edges(64, edges, 5, Labels::Classes(3), 0));
     let (cell, mut memory) = noted_cell(folder.path(), graph, "", model_that_attends_evenly)?;
-    let mut factor = [0.0];
-    ATTENTION.weigh(&mut factor, &[0], &[SCALAR], &[SCALAR; 2]);
-    let strike = |draws| Strike::FlipOnStack(draws, [factor[0].to_bits(); 2]);
-    assert_all_caught("attention", strike, || run(&cell, &mut memory, Some(0)));
+    assert_all_caught("attention", Strike::Flip, || run(&cell, &mut memory, Some(0)));
     Ok(())
 }
 

@@ -1,16 +1,21 @@
-//! Messages by formula: an ordinary exchange asks here for each list's terms, and their gradient goes back by
+//! Messages by formula: an ordinary exchange asks here for each batch's terms, and their gradient goes back by
 //! fetching the gradients of the sums.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Mutex;
 
 use anyhow::Result;
 use stratum_base::lock;
 use stratum_graph::TileEdges;
+use stratum_kernels::binned::BLOCK_SUMS;
 use stratum_kernels::checksum;
-use stratum_model::formula::{Bound, Edge, pieces};
+use stratum_kernels::strips::Rows;
+use stratum_model::Param;
+use stratum_model::formula::{Bound, EdgeRows, pieces};
 use stratum_model::twice::{digest, twice};
 
+use crate::batch::Batch;
 use crate::collective::split;
 use crate::exchange::{Exchange, Scales};
 use crate::fetch::{Fetcher, Peers};
@@ -20,10 +25,15 @@ use crate::routes::Lists;
 use crate::seals::{Checksum, ensure_intact};
 use crate::sums::Sums;
 
+/// The blocks of a parameter's gradient that share a lock.
+const LOCKED_BLOCKS: usize = 256;
+
 /// What makes an exchange's terms.
 #[derive(Clone, Copy)]
 pub(crate) struct Formulated<'a> {
     bound: Bound<'a>,
+    /// Whether it wants its edges by type and source.
+    pub is_by_type: bool,
     sources: Columns<'a>,
     /// The second input for the targets of the local lists, and of the remote ones. It may have no columns.
     targets: [Columns<'a>; 2],
@@ -42,35 +52,31 @@ impl Exchange<'_> {
         let own = inputs.get(1).copied().unwrap_or(Columns(&[], 0));
         let told = inputs.get(1).map(|own| self.tell(own.0, own.1, told)).transpose()?;
         let targets = [own, Columns(told.as_ref().map_or(&[], |told| told.values), own.1)];
-        let exchange = Exchange { formula: Some(Formulated { bound, sources: inputs[0], targets }), ..self };
+        let is_by_type = bound.formula.transform().is_some();
+        let exchange =
+            Exchange { formula: Some(Formulated { bound, is_by_type, sources: inputs[0], targets }), ..self };
         if bound.formula.greatest { exchange.maximum(out, &[]) } else { exchange.run(out, scales, &mut []) }?;
         told.iter().try_for_each(|told| told.verify("neighbours' statistics"))
     }
 
-    /// Gives `visit` the messages of all or part of a list, a few rows at a time.
+    /// Gives `visit` the messages of a batch, a strip at a time.
     pub fn each_message(
         &self,
-        Formulated { bound, sources, targets }: Formulated,
-        lists: &Lists,
-        terms: Range<usize>,
-        visit: impl FnMut(&[f32]),
+        Formulated { bound, sources, targets, .. }: &Formulated,
+        (lists, batch): (&Lists, &Batch),
+        weights: Option<Rows>,
+        visit: impl FnMut(Range<usize>, &[f32]),
     ) {
-        if terms.is_empty() {
-            return;
-        }
-        let is_remote = !std::ptr::eq(lists, &self.routes().local);
-        let target = targets[usize::from(is_remote)].row(lists.holding(terms.start));
-        let attrs = Columns(&lists.attrs, self.part.dataset.meta().edge_features);
-        let edges = terms.map(|term| Edge {
-            source: sources.row(lists.sources[term] as usize),
-            target,
-            incoming: &[],
-            attr: attrs.row(term),
-            weight: lists.weights.as_ref().map_or(1.0, |weights| weights[term]),
-            edge_type: lists.types.as_ref().map_or(0, |types| types[term]),
-        });
-        // The loops that are dropped are not among the terms.
-        bound.each_message(edges.filter(|edge| bound.formula.follows(edge, false)), visit);
+        let features = self.part.dataset.meta().edge_features;
+        let edges = EdgeRows {
+            source: sources.picked(&batch.sources),
+            target: targets[usize::from(batch.is_remote)].picked(&batch.targets),
+            incoming: Rows::default(),
+            attr: Rows::picked(&lists.attrs[batch.first_term * features..], features, &batch.terms),
+            weight: weights.unwrap_or_default(),
+            types: &batch.types,
+        };
+        bound.each_message(&edges, visit);
     }
 }
 
@@ -99,7 +105,12 @@ pub(crate) fn return_messages(
     };
 
     out.sides().iter_mut().try_for_each(|side| side.unseal())?;
-    let ([owned, _], sums, written) = (out.sides(), Mutex::new(sums), Checksum::default());
+    let params =
+        BTreeSet::from_iter(bound.formula.gradients().chain(bound.formula.transform().map(|it| it.weight)));
+    let sums = sums.gradients(|param| params.contains(&param)).into_iter();
+    let sums = sums.map(|all| Vec::from_iter(all.chunks_mut(LOCKED_BLOCKS).map(Mutex::new)));
+    let sums = BTreeMap::from_iter(params.iter().copied().zip(sums));
+    let ([owned, _], written) = (out.sides(), Checksum::default());
     owned.rows.fill(0.0);
     let blocks = Vec::from_iter(owned.rows.chunks_mut(owned.block_words).map(Mutex::new));
     let matrices = [inputs[1], inputs.get(2).copied().unwrap_or(Columns(&[], 0))];
@@ -121,15 +132,24 @@ pub(crate) fn return_messages(
             twice("the gradient of messages", |is_last| {
                 part.dataset.read_edges(part.tiles[block], direction, &mut lists)?;
                 let (out, mut made) = (if is_last { &mut *out } else { &mut trial[..] }, 0);
-                for (_, piece) in pieces {
-                    let at = |vertex| [0, 1].map(fetched.rows(vertex));
-                    bound.differentiate((first, &lists, piece.clone()), (sources, out), at, &mut own);
-                    for (param, own) in bound.formula.gradients().zip(&own) {
-                        if is_last {
-                            bound.formula.add_piece(lock(&sums).gradient(param), own);
-                        }
-                        made = digest(made, own);
+                let add_share = &mut |param: Param, first: usize, share: &[f32]| {
+                    let (mut at, mut rest) = (first / BLOCK_SUMS, share);
+                    while is_last && !rest.is_empty() {
+                        let blocks = &mut lock(&sums[&param][at / LOCKED_BLOCKS])[at % LOCKED_BLOCKS..];
+                        let (some, later) = rest.split_at(rest.len().min(blocks.len() * BLOCK_SUMS));
+                        bound.formula.add_piece(blocks, some);
+                        (at, rest) = (at + blocks.len(), later);
                     }
+                    made = digest(made ^ first as u64, share);
+                };
+                for (_, piece) in pieces {
+                    let targets = ([0, 1].map(|it| fetched.matrix(it)), |vertex| fetched.pick(vertex));
+                    bound.differentiate(
+                        (first, &lists, piece.clone()),
+                        (sources, out),
+                        targets,
+                        (&mut own, add_share),
+                    );
                 }
                 if is_last {
                     written.add(checksum::words(out).wrapping_sub(before));

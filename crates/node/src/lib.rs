@@ -4,6 +4,7 @@
 
 mod all_to_all;
 mod arithmetic;
+mod batch;
 mod block;
 mod cell;
 mod collective;

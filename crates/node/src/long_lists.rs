@@ -9,6 +9,7 @@ use anyhow::Result;
 use stratum_base::lock;
 use stratum_kernels::neighbours::NARROW_TERMS;
 
+use crate::batch::Ahead;
 use crate::collective::Replicas;
 use crate::exchange::{Exchange, Requests};
 use crate::routes::List;
@@ -52,8 +53,14 @@ impl Exchange<'_> {
                         let (lists, terms) = self.terms(list);
                         let [start, end] =
                             [slice, slice + 1].map(|cut| terms.start + terms.len() * cut / slices);
-                        let more =
-                            self.add_terms(sum, &mut narrow[..width], lists, start..end, requests.of(list));
+                        let more = self.add_terms(
+                            sum,
+                            &mut narrow[..width],
+                            lists,
+                            start..end,
+                            requests.of(list),
+                            &mut Ahead::new(requests, end),
+                        );
                         *checksum = checksum.wrapping_add(more);
                     }
                 }

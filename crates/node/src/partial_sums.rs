@@ -11,6 +11,7 @@ use stratum_kernels::{checksum, scaled};
 use stratum_model::twice::{digest, twice};
 
 use crate::all_to_all::{FrameId, Made, Turns};
+use crate::batch::Ahead;
 use crate::exchange::{Exchange, Request, Requests};
 use crate::long_lists::LongSum;
 use crate::references::{Dealt, Run};
@@ -44,13 +45,15 @@ impl Exchange<'_> {
         let (mut packer, mut check) = (self.packer(frame, to).expecting(references.count()), 0i64);
         lists.fetch(due.clone());
         requests.fetch(due.clone());
+        let ahead = &mut Ahead::new(requests, lists.span(due.clone()).end);
         for (at, list) in due.enumerate() {
             let (terms, request) = (lists.terms(list), requests.of(List::Remote(list)));
             if terms.len() > NARROW_TERMS {
-                check = check.wrapping_add(self.wide_sum(wide, narrow, List::Remote(list), request, long));
+                check =
+                    check.wrapping_add(self.wide_sum(wide, narrow, List::Remote(list), request, long, ahead));
                 packer.put_wide(wide, request.wanted);
             } else {
-                check = check.wrapping_add(self.narrow_sum(narrow, lists, terms, request));
+                check = check.wrapping_add(self.narrow_sum(narrow, lists, terms, request, ahead));
                 packer.put(narrow, request.wanted, references.of(at));
             }
         }
@@ -70,11 +73,13 @@ impl Exchange<'_> {
         let (routes, width, lists) = (self.routes(), self.width, self.lists_for(due, self.round_tiles));
         let (mut free, mut check) = (&mut wide[..], 0i64);
         let request = |list| requests.of(List::Remote(list));
+        let ahead = &mut Ahead::new(requests, routes.remote.span(lists.clone()).end);
         let mut sums = Vec::from_iter(lists.clone().map(|list| {
             let mut take = |words| free.split_off_mut(..words).expect("a round has room for wide sums");
             if routes.is_wide(list) {
                 let sum = take(width);
-                let own = self.wide_sum(sum, &mut spare[..width], List::Remote(list), request(list), long);
+                let own =
+                    self.wide_sum(sum, &mut spare[..width], List::Remote(list), request(list), long, ahead);
                 check = check.wrapping_add(own);
                 return Sum::Wide(sum);
             }
@@ -82,7 +87,8 @@ impl Exchange<'_> {
             match routes.remote.terms(list) {
                 terms if terms.is_empty() => sum.fill(0),
                 terms => {
-                    check = check.wrapping_add(self.narrow_sum(sum, &routes.remote, terms, request(list)))
+                    check =
+                        check.wrapping_add(self.narrow_sum(sum, &routes.remote, terms, request(list), ahead))
                 }
             }
             Sum::Narrow(sum)
@@ -132,6 +138,7 @@ impl Exchange<'_> {
             rows.clone().map(|row| self.is_wide(row).then(|| wide.next()).flatten()).collect();
         let mut check = 0i64;
         let (in_place, bits) = (!self.types.result.is_rounded(), self.types.result.bits());
+        let ahead = &mut Ahead::new(requests, routes.local.span(rows.clone()).end);
         out.overwrite(words, |at, row| {
             if !in_place {
                 scaled::fetch(totals, at + ROWS_AHEAD, width);
@@ -139,8 +146,10 @@ impl Exchange<'_> {
             let narrow =
                 bytemuck::cast_slice_mut(if in_place { row } else { &mut totals[at * width..][..width] });
             check = check.wrapping_add(match &mut wide[at] {
-                Some(wide) => self.wide_sum(wide, narrow, List::Local(first + at), request(at), long),
-                None => self.narrow_sum(narrow, &routes.local, self.local_terms(first + at), request(at)),
+                Some(wide) => self.wide_sum(wide, narrow, List::Local(first + at), request(at), long, ahead),
+                None => {
+                    self.narrow_sum(narrow, &routes.local, self.local_terms(first + at), request(at), ahead)
+                }
             });
         })?;
         let narrow: &mut [i32] = bytemuck::cast_slice_mut(if in_place { out.rows } else { totals });
@@ -205,36 +214,27 @@ impl Exchange<'_> {
         checksum
     }
 
-    /// Sets `sum`, and returns its checksum.
-    fn narrow_sum(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, request: Request) -> i64 {
-        // Such a sum stays in registers until it has its checksum.
-        if self.is_plain() && !self.edges.column_scales {
-            return self.narrow_sum_once(sum, lists, terms, request);
-        }
-        self.fill_twice(sum, |sum| self.narrow_sum_once(sum, lists, terms.clone(), request))
-    }
-
-    /// A term that is not finite would overflow its bits. Its scale alone makes the result NaN, so the sum is zero.
-    fn narrow_sum_once(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, request: Request) -> i64 {
-        let (rows, list, scale) = (self.x, &lists.sources[..], request.scales[0]);
-        match (self.is_plain(), self.types.operand.bits()) {
-            _ if self.edges.column_scales => {
+    /// Sets `sum`, and returns its checksum. A plain sum stays in registers until it has that.
+    fn narrow_sum(
+        &self,
+        sum: &mut [i32],
+        lists: &Lists,
+        terms: Range<usize>,
+        request: Request,
+        ahead: &mut Ahead,
+    ) -> i64 {
+        let (sources, scale) = (Sources { rows: self.x, list: &lists.sources }, request.scales[0]);
+        match self.types.operand.bits() {
+            _ if !self.is_plain() => self.sum_in_batches(sum, lists, terms, ahead),
+            // A term that is not finite would overflow its bits. Its scale alone makes the result NaN.
+            _ if !scale.is_finite() => {
                 sum.fill(0);
-                self.column_terms(lists, terms, |terms| terms.add_to(sum, request.scales));
-                let each = sum.iter_mut().zip(request.scales);
-                each.for_each(|(sum, scale)| *sum = if scale.is_finite() { *sum } else { 0 });
+                0
             }
-            _ if !scale.is_finite() => sum.fill(0),
-            (true, None) if self.is_sparse => {
-                return Sources { rows, list }.sum_sparse(sum, terms, scale, request.wanted, self.peaks);
-            }
-            (true, None) => return Sources { rows, list }.sum(sum, terms, scale, request.wanted),
-            (true, Some(bits)) => {
-                return Sources { rows, list }.sum_rounded(bits, sum, terms, scale, request.wanted);
-            }
-            (false, _) => self.scaled_sum(sum, lists, terms, scale),
+            None if self.is_sparse => sources.sum_sparse(sum, terms, scale, request.wanted, self.peaks),
+            None => sources.sum(sum, terms, scale, request.wanted),
+            Some(bits) => sources.sum_rounded(bits, sum, terms, scale, request.wanted),
         }
-        sums::keep(sum, request.wanted)
     }
 
     /// Sets `sum`, from among the `long` ones if it is there, and returns its checksum.
@@ -245,6 +245,7 @@ impl Exchange<'_> {
         list: List,
         request: Request,
         long: &[LongSum],
+        ahead: &mut Ahead,
     ) -> i64 {
         if let Some(made) = long.iter().find(|made| made.list == list) {
             sum.copy_from_slice(&made.sum);
@@ -252,7 +253,7 @@ impl Exchange<'_> {
         }
         let (lists, terms) = self.terms(list);
         sum.fill(0);
-        self.add_terms(sum, narrow, lists, terms, request)
+        self.add_terms(sum, narrow, lists, terms, request, ahead)
     }
 
     /// Adds to `sum`, a narrow sum at a time, and returns the checksum of what it added.
@@ -263,42 +264,34 @@ impl Exchange<'_> {
         lists: &Lists,
         terms: Range<usize>,
         request: Request,
+        ahead: &mut Ahead,
     ) -> i64 {
         terms.clone().step_by(NARROW_TERMS).fold(0, |check: i64, start| {
-            let more = self.narrow_sum(narrow, lists, start..terms.end.min(start + NARROW_TERMS), request);
+            let more =
+                self.narrow_sum(narrow, lists, start..terms.end.min(start + NARROW_TERMS), request, ahead);
             sums::add_to_wide(sum, narrow);
             progress::note();
             check.wrapping_add(more)
         })
     }
 
-    /// Sets the scales of some lists, given by their terms, to the finest that hold those. Returns their checksum.
+    /// Sets the scales of the lists that are `due` to the finest that hold their `terms`. Returns their checksum.
     pub fn fit_scales(
         &self,
         scales: &mut [Scale],
         lists: &Lists,
-        each: impl Iterator<Item = Range<usize>>,
+        due: Range<usize>,
+        terms: impl Fn(usize) -> Range<usize>,
     ) -> u32 {
-        if self.is_plain() && !self.edges.column_scales {
-            return Scale::fit_each(scales, self.peaks, &lists.sources, each);
+        if self.is_plain() {
+            return Scale::fit_each(scales, self.peaks, &lists.sources, due.map(terms));
         }
-        let checksums = scales.chunks_exact_mut(self.scales_a_row()).zip(each).map(|(scales, terms)| {
-            self.fill_twice(scales, |scales| {
-                if self.edges.column_scales {
-                    scales.fill(Scale::default());
-                    self.column_terms(lists, terms.clone(), |terms| terms.raise(scales));
-                } else {
-                    scales[0] = self.scale_of_messages(lists, terms.clone());
-                }
-                checksum::bytes(scales)
-            })
-        });
-        checksums.fold(0, u32::wrapping_add)
+        self.fit_in_batches(scales, lists, due)
     }
 
-    /// Whether every edge counts, with a weight of one.
+    /// Whether the terms are simply rows, on one scale.
     fn is_plain(&self) -> bool {
-        !self.edges.weighted && self.edges.edge_type.is_none() && self.messages.is_none()
+        self.edges.are_plain() && self.messages.is_none()
     }
 
     /// Whether an owned row's total, with an added self loop, may not fit 32 bits.

@@ -153,7 +153,7 @@ impl<'a> Pass<'a> {
         let Work::Compute(node) = &instruction.work else { return 0 };
         match (&node.op, node.types.operand) {
             (&(Op::MatMul { weight, .. } | Op::MatrixGradient { weight, .. }), Type::Float32) => {
-                self.context.weights[weight].len()
+                node.entries(self.context.weights[weight].len()).len()
             }
             _ => 0,
         }
@@ -304,7 +304,7 @@ impl<'a> Pass<'a> {
             Work::Compute(node) => {
                 let param = node.op.gradient_of().expect("only a gradient has no rows");
                 let tile = TileSum {
-                    words: &mut tile_buffer[..self.context.weights[param].len()],
+                    words: &mut tile_buffer[..node.entries(self.context.weights[param].len()).len()],
                     sums,
                     is_apart: node.uneven,
                     is_first: block.strip.start == 0,

@@ -126,6 +126,11 @@ impl Lists {
         );
     }
 
+    /// Where the terms of some lists are.
+    pub fn span(&self, lists: Range<usize>) -> Range<usize> {
+        self.offsets[lists.start] as usize..self.offsets[lists.end] as usize
+    }
+
     /// Where a list's terms are.
     #[inline(always)]
     pub fn terms(&self, list: usize) -> Range<usize> {

@@ -7,9 +7,9 @@
 use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
-use stratum_model::formula::Bound;
+use stratum_model::formula::{Bound, Program};
 use stratum_model::rows::Context;
-use stratum_model::{Op, OpNode, State, Weights};
+use stratum_model::{Op, OpNode, Packed, State, Weights};
 use stratum_plan::{Instruction, Room, Routine, Step, Work};
 
 use crate::arithmetic;
@@ -148,6 +148,7 @@ impl<'a> Steps<'a> {
             width: node.width,
             types: node.types,
             x: inputs[0],
+            x_words: node.types.operand.words(node.width >> usize::from(node.op.is_maximum())),
             peaks: inputs[inputs.len() - 1],
             is_sparse: stratum_kernels::neighbours::is_sparse(inputs[inputs.len() - 1]),
             wanted: match (&node.op, inputs) {
@@ -157,6 +158,7 @@ impl<'a> Steps<'a> {
             references: node.delta_width().filter(|&it| Some(it) == layout.delta_width).map(|_| references),
             messages: None,
             formula: None,
+            digests: Default::default(),
         }
     }
 
@@ -175,18 +177,9 @@ impl<'a> Steps<'a> {
         let exchange = self.exchange(node, &Vec::from_iter(inputs.iter().map(|input| input.0)));
         match (&node.op, &inputs[1..]) {
             (Op::Aggregate(_), _) => exchange.run(&mut out, scales, told)?,
-            (Op::Messages(formula), _) => {
-                let weights = self.run.weights(state)?;
-                packed.fill(&self.cell.setup.model, weights, [node]);
-                exchange.send_messages(
-                    &mut out,
-                    Bound { formula, weights, packed },
-                    &inputs[..node.inputs.len()],
-                    told,
-                    scales,
-                )?;
-                packed.verify()?;
-            }
+            (Op::Messages(_), _) => self.with_formula(node, state, packed, |bound| {
+                exchange.send_messages(&mut out, bound, &inputs[..node.inputs.len()], told, scales)
+            })?,
             (Op::Maximum(_), &[Columns(names, _)]) => exchange.maximum(&mut out, names)?,
             (op, &[beside, own, _]) => exchange.sum_messages(&mut out, op, [beside, own], told, scales)?,
             (other, _) => unreachable!("{other:?} is no exchange"),
@@ -195,24 +188,33 @@ impl<'a> Steps<'a> {
         Ok(())
     }
 
+    /// Lends `work` a node's formula, and then checks that nothing of it has changed in memory.
+    fn with_formula(
+        &self,
+        node: &OpNode,
+        state: &State,
+        packed: &mut Packed,
+        work: impl FnOnce(Bound) -> Result<()>,
+    ) -> Result<()> {
+        let (weights, formula) = (self.run.weights(state)?, node.op.formula().expect("it has one"));
+        packed.fill(&self.cell.setup.model, weights, [node]);
+        let program = &Program::new(formula);
+        work(Bound { formula, program, weights, packed })?;
+        ensure_intact(*program == Program::new(formula), "a formula's steps")?;
+        packed.verify()
+    }
+
     fn return_messages(&self, step: &Step, slots: &mut Slots, memory: &mut Memory) -> Result<()> {
         let Memory { state, sums, fetcher, packed, .. } = memory;
-        let (weights, formula) =
-            (self.run.weights(state)?, step.nodes().find_map(|node| node.op.formula()).expect("it has one"));
-        packed.fill(&self.cell.setup.model, weights, step.nodes());
         let output = step.written().next().expect("it has a result");
         let mut out = slots[output].take().expect("it was acquired");
         let inputs =
             Vec::from_iter(step.read().flat_map(|slot| &slots[slot]).map(|m| Columns(&m.rows, m.width)));
-        return_messages(
-            self.cell.peers(self.replicas),
-            Bound { formula, weights, packed },
-            &inputs,
-            (fetcher, sums),
-            &mut out,
-        )?;
+        self.with_formula(step.nodes().next().expect("it has one"), state, packed, |bound| {
+            return_messages(self.cell.peers(self.replicas), bound, &inputs, (fetcher, sums), &mut out)
+        })?;
         slots[output] = Some(out);
-        packed.verify()
+        Ok(())
     }
 
     /// Reads a table, or adds to its gradient.

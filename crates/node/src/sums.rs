@@ -76,16 +76,12 @@ impl Sums {
     fn gradient_range(&self, work: &Work) -> Option<Range<usize>> {
         let Work::Compute(node) = work else { return None };
         let found = self.ranges.iter().find(|(param, _)| Some(*param) == node.op.gradient_of());
-        found.map(|(_, range)| range.clone())
+        found
+            .map(|(_, all)| (all.start, node.blocks(all.len())))
+            .map(|(first, own)| first + own.start..first + own.end)
     }
 
-    /// The sums of one of the stage's parameters, for work that adds to them directly.
-    pub fn gradient(&mut self, param: Param) -> &mut [Block] {
-        let found = self.ranges.iter().find(|(other, _)| *other == param).expect("the stage holds it");
-        &mut self.gradients[found.1.clone()]
-    }
-
-    /// The same for all that are `wanted`, in order.
+    /// The sums of the stage's parameters that are `wanted`, in order, for work that adds to them directly.
     pub fn gradients(&mut self, wanted: impl Fn(Param) -> bool) -> Vec<&mut [Block]> {
         let mut rest = &mut self.gradients[..];
         let each = self.ranges.iter().map(|(param, range)| (*param, rest.split_off_mut(..range.len())));

@@ -304,7 +304,9 @@ impl Demand<'_> {
 
         let means = program.routines().into_iter().flat_map(Routine::mean_widths);
         let tally_blocks = means.fold(self.objective_blocks(), usize::max);
-        let entries = |node: &OpNode| node.op.gradient_of().map_or(0, |p| model.parameters[p.0].entries());
+        let entries = |node: &OpNode| {
+            node.op.gradient_of().map_or(0, |p| node.entries(model.parameters[p.0].entries()).len())
+        };
         let rooms = program.routines().into_iter().flat_map(|routine| {
             routine.steps.iter().map(move |step| Room::for_step(routine, step, model, tile_rows))
         });

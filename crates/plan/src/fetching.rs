@@ -1,11 +1,11 @@
 //! The room for rows that a tile's owner fetches from other partitions, and for the decoder and formulas that read them.
 
 use stratum_graph::Meta;
-use stratum_kernels::Pages;
 use stratum_kernels::binned::Block;
-use stratum_model::Op;
+use stratum_kernels::{Pages, scatter};
 use stratum_model::formula::PIECE_EDGES;
 use stratum_model::links::Links;
+use stratum_model::{Attention, Op, OpNode};
 
 use crate::budget::{Demand, heap_bytes};
 use crate::program::Step;
@@ -41,6 +41,33 @@ impl Fetching {
     }
 }
 
+/// How much a thread takes at once of a sum whose terms are not simply rows.
+#[derive(Clone, Copy)]
+pub struct BatchSize {
+    /// The most edges.
+    pub edges: usize,
+    /// The most sums that they go into.
+    pub runs: usize,
+}
+
+impl BatchSize {
+    /// For sums of `width`. Their rows fit the nearest cache, unless edges are sorted `by_type`, which needs many.
+    pub fn new(width: usize, by_type: bool) -> Self {
+        let (edges, words) = if by_type { (8192, 64 << 10) } else { (1024, 4 << 10) };
+        Self { edges, runs: (words / scatter::stride(width)).max(4) }
+    }
+
+    /// The room that a thread needs for the batches of an operation, if it has any.
+    pub fn bytes(node: &OpNode) -> Option<u64> {
+        let edges = node.op.edges()?;
+        let is_plain = matches!(node.op, Op::Aggregate(_)) && edges.are_plain();
+        let Self { edges, runs } =
+            Self::new(node.width, node.op.formula().is_some_and(|it| it.transform().is_some()));
+        let rows = runs * (8 * scatter::stride(node.width) + 16);
+        (!is_plain).then(|| heap_bytes((52 * edges + rows + 4 * Attention::ROOM_WORDS + 1024) as u64))
+    }
+}
+
 impl Demand<'_> {
     /// The job's decoder, if this stage has it.
     pub fn links(&self) -> Option<Links> {
@@ -59,19 +86,20 @@ impl Demand<'_> {
         all.filter(|_| self.partitions > 1).fold(Fetching::default(), Fetching::or_more)
     }
 
-    /// Each thread's scratch for formulas, its tile's edges and a copy of its tile's gradient, one more tile's, and the list of their pieces.
+    /// Each thread's batch, its scratch for formulas, its tile's edges and a copy of its tile's gradient, one more tile's, and the list of their pieces.
     pub(crate) fn formula_bytes(&self) -> u64 {
         let nodes =
             || self.program.routines().into_iter().flat_map(|routine| &routine.steps).flat_map(Step::nodes);
+        let batches = self.threads as u64 * nodes().filter_map(BatchSize::bytes).max().unwrap_or(0);
         let Some(scratch) = nodes().filter_map(|node| Some(node.op.formula()?.scratch_words())).max() else {
-            return 0;
+            return batches;
         };
         let widest =
             nodes().filter(|node| matches!(node.op, Op::MessagesGradient(_))).map(|node| node.width).max();
         let copy = heap_bytes((4 * self.meta.tile_rows * widest.unwrap_or(0)) as u64);
         let tile = self.largest_tile_edges * self.meta.edge_bytes() + (64 << 10);
         let pieces = self.counts.tiles + self.meta.edges / PIECE_EDGES as u64;
-        self.threads as u64 * (4 * scratch as u64 + tile + copy) + tile + 96 * pieces
+        batches + self.threads as u64 * (4 * scratch as u64 + tile + copy) + tile + 96 * pieces
     }
 
     /// The rows, this node's marks and lists of what it wants, and the others' lists.

@@ -36,7 +36,7 @@ impl Room {
             Work::Compute(node) => node
                 .with_inner()
                 .filter_map(|it| it.op.gradient_of())
-                .map(|p| model.parameters[p.0].entries())
+                .map(|p| node.entries(model.parameters[p.0].entries()).len())
                 .sum(),
             Work::Measure(gauge) => gauge.sums(),
             Work::Emit { .. } | Work::Mean(_) => 0,

@@ -92,6 +92,10 @@ def placed(node: dict[str, Any], layer: int, params: Mapping[str, int]) -> dict[
             op = dict.fromkeys(op, params[name])
         case {"edge": {"table": name}}:
             op = {"edge": {"table": params[name]}}
+        case {"edge": {"transformed": product}}:
+            op = {"edge": {"transformed": product | {"weight": params[product["weight"]]}}}
+        case {"mat_mul": {"part": part, **product}}:
+            return placed(node | {"op": {"mat_mul": product}, "part": part}, layer, params)
         case {"mat_mul": product}:
             op = {"mat_mul": product | {"weight": params[product["weight"]]}}
         case {"messages": {"edges": edges, "greatest": greatest, "nodes": inner}}:
@@ -224,7 +228,7 @@ class Line:
         """
         groups: dict[Any, list[Value]] = {}
         for at, value in enumerate(self.values):
-            if value.kind == "messages" and not value.argument["greatest"]:
+            if value.kind == "messages" and not any(map(value.argument.get, ("greatest", "stands_alone"))):
                 alike = np.searchsorted(cuts, at, "right"), value.inputs, value.learned
                 groups.setdefault((*alike, repr(value.argument["edges"])), []).append(value)
         return [group for group in groups.values() if len(group) > 1]

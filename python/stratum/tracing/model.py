@@ -15,7 +15,7 @@ from torch.nn import Module
 from stratum._command import PathLike, warn
 from stratum.errors import BadInputError, UnsupportedOperationError
 from stratum.models import TracedModel
-from stratum.tracing import arguments, decoders, guard, kinds, pairs
+from stratum.tracing import arguments, decoders, guard, kinds, pairs, speedups
 from stratum.tracing.bounds import bounds
 from stratum.tracing.inputs import GraphShape
 from stratum.tracing.layers import Line, needed
@@ -248,7 +248,7 @@ def signature(module: Module, graph: GraphShape) -> str:
     """Equal for modules that evaluate alike, given the same weights."""
     with _explained(module):
         materialize(module, graph)
-        (call,) = record(module, graph, set(), False)
+        (call,) = record(module, graph, set(), False, for_signature=True)
     return str(call.outline()[0].hex())
 
 
@@ -366,7 +366,7 @@ def _steady(
     if (again.outline(), afterwards.outline()) != (training.outline(), evaluation.outline()):
         raise Unsupported(EARLIER_CALLS)
     with_and_without = (
-        record(module, graph, set(), False, with_gradients=it) for it in (True, False)
+        record(module, graph, set(), False, with_gradients=it, for_signature=True) for it in (True, False)
     )
     digest, *others = {call.outline()[0] for (call,) in with_and_without}
     if others:
@@ -419,6 +419,10 @@ def _written(
     evaluation: Call,
     vertices: int,
 ) -> dict[str, Any]:
+    is_same = training.outline(without="dropout")[0] == evaluation.outline()[0]
+    shapes = {name: tuple(it.shape) for name, it in state.items()}
+    training = speedups.faster(training, shapes, learned)
+    evaluation = evaluation if is_same else speedups.faster(evaluation, shapes, learned)
     followers: dict[Value, list[str]] = defaultdict(list)
     for statistic in training.statistics:
         followers[statistic.mean].append(statistic.buffer)
@@ -429,7 +433,6 @@ def _written(
     shared = sorted(decoding & {name for it in encoding for name in it.parameters})
     followers |= {training.output: shared} if shared else {}
     params = {name: at for at, name in enumerate(state)}
-    is_same = training.outline(without="dropout")[0] == evaluation.outline()[0]
     line = Line(training.output, followers, training.head_input if is_same else None)
     second = (
         line

@@ -337,6 +337,7 @@ def record(
     with_caches: bool = True,
     shares_ties: bool = False,
     offer: Offer | None = None,
+    for_signature: bool = False,
 ) -> list[Call]:
     """Calls the module once for each of `modes`, which say whether it is training.
 
@@ -366,7 +367,7 @@ def record(
     recorder.watch(it for it in state.values() if it.requires_grad)
     results = []
     watches: dict[bool, dict[str, Any]] = {}
-    with _lent(module, recorder), without_randomness(), _plain_pyg():
+    with _lent(module, recorder, for_signature), without_randomness(), _plain_pyg():
         state, emptied = state_of(module), forget_caches(module, graph)
         for ops.call, training in enumerate(modes):
             module.train(training)
@@ -472,7 +473,7 @@ def as_left_by(call: Call) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def _lent(module: Module, recorder: Recorder) -> Iterator[None]:
+def _lent(module: Module, recorder: Recorder, for_signature: bool) -> Iterator[None]:
     """Swaps the module's tensors for stand-ins. A copy would not do: closures hold the original."""
     ops, parts = recorder.tensors.ops, dict(module.named_modules())
     saved, hooks, entered = snapshot(module), [], [""]
@@ -494,7 +495,7 @@ def _lent(module: Module, recorder: Recorder) -> Iterator[None]:
                         table[key] = recorder.twins[id(tensor)]
                     elif key == "num_batches_tracked" and tensor is not None:
                         table[key] = recorder.disposable(tensor.clone())
-            rewrites.rewrite(part)
+            rewrites.rewrite(part, for_signature)
             if hasattr(part, "propagate"):
                 label = name or type(part).__name__
                 hooks.append(part.register_forward_pre_hook(lambda *_, it=label: enter(it)))

@@ -13,10 +13,12 @@ from torch import Tensor
 from stratum.tracing.refusal import Unsupported, is_users_module
 
 # With more types than this, a full matrix for each is looked up by the edge too.
-FEW_TYPES = 16
+FEW_TYPES = 4
+# The same for a signature. Runs have recorded theirs, so this never changes.
+_FEW_IN_A_SIGNATURE = 16
 
 
-def rewrite(part: Any) -> None:
+def rewrite(part: Any, for_signature: bool) -> None:
     """Gives an R-GCN layer the `forward` below, until its attributes are put back."""
     if _is_altered(part):
         return
@@ -24,7 +26,7 @@ def rewrite(part: Any) -> None:
         return
     if type(part).forward.__qualname__ == "RGCNConv.forward":
         is_factored = part.num_bases is not None or part.num_blocks is not None
-        if not is_factored and part.num_relations <= FEW_TYPES:
+        if not is_factored and part.num_relations <= (_FEW_IN_A_SIGNATURE if for_signature else FEW_TYPES):
             return
     elif type(part).__name__ != "FastRGCNConv":
         return

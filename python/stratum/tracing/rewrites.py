@@ -20,10 +20,10 @@ from stratum.tracing.messages import EdgeSet
 from stratum.tracing.refusal import Unsupported, is_users_module
 
 
-def rewrite(part: Any) -> None:
+def rewrite(part: Any, for_signature: bool) -> None:
     """Gives a module its plain `forward`, until its attributes are put back."""
     if hasattr(part, "propagate"):
-        relational.rewrite(part)
+        relational.rewrite(part, for_signature)
     bases = {it.__name__ for it in type(part).__mro__ if not is_users_module(it.__module__)}
     # The planner decides what to recompute, and fuses by itself.
     if "InvertibleModule" in bases:

@@ -28,7 +28,9 @@ pub(super) fn complaints(job: &Job, model: &Model, meta: &Meta) -> Vec<String> {
             "the dataset has `edge_attr`, and this model ignores it; a layer such as GINEConv uses it".into(),
         );
     }
-    let reads_types = read.iter().any(|input| matches!(input, EdgeInput::Type | EdgeInput::Table(_)));
+    let reads_types = read
+        .iter()
+        .any(|input| matches!(input, EdgeInput::Type | EdgeInput::Table(_) | EdgeInput::Transformed(_)));
     if meta.weighted
         && !read.contains(&EdgeInput::Weight)
         && !by_layer.iter().flatten().any(|edges| edges.weighted)

@@ -76,7 +76,7 @@ impl Model {
                     true
                 }
                 Op::Edge(EdgeInput::Type) | Op::Dropout { .. } => true,
-                Op::MatMul { .. } | Op::Bias(_) | Op::Gain(_) => true,
+                Op::MatMul { .. } | Op::Bias(_) | Op::Gain(_) => node.part.is_none(),
                 ref op => op.is_arithmetic(),
             };
             if !fits || node.layer + 1 != self.layers() {

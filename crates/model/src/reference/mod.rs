@@ -20,7 +20,6 @@ use stratum_kernels::quantized::Bits;
 use stratum_kernels::{entries, maximum};
 
 use crate::curves::{Curves, Key};
-use crate::formula::Bound;
 use crate::links::Links;
 use crate::means::{self, Means};
 use crate::ops::{Edges, Loops, Op, OpNode, Value};
@@ -207,18 +206,19 @@ impl<'a> Reference<'a> {
             let inputs = |tile| Vec::from_iter(operands.iter().map(|operand| self.part(operand, tile)));
             let mut out = vec![0.0; self.vertices.len() * node.width];
             if let Some(param) = node.op.gradient_of() {
-                let more = self.sum_tiles(sums[param.0].len(), |tile, sums| {
+                let blocks = node.blocks(sums[param.0].len());
+                let more = self.sum_tiles(blocks.len(), |tile, sums| {
                     let (mut tile_sum, count) =
-                        (vec![0.0; weights[param].len()], self.rows(tile).vertices.len());
+                        (vec![0.0; node.entries(weights[param].len()).len()], self.rows(tile).vertices.len());
                     rows::add_gradient(node, &mut tile_sum, &inputs(tile), count);
                     rows::add_tile_sum(node, sums, &tile_sum);
                     Ok(())
                 })?;
-                binned::merge(&mut sums[param.0], &more);
+                binned::merge(&mut sums[param.0][blocks], &more);
             } else if let Some(formula) = node.op.formula() {
                 packed.fill(model, weights, [node]);
                 let (bound, whole) = (
-                    Bound { formula, weights, packed: &packed },
+                    formulas::Plain { formula, weights, packed: &packed },
                     Vec::from_iter(operands.iter().map(|it| &it[..])),
                 );
                 match node.op {

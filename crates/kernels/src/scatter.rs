@@ -2,10 +2,10 @@
 //!
 //! A term is made in registers. Each kernel returns what it added to the [checksum](crate::checksum::words) of those rows.
 
-use crate::isa::{Isa, Kernel, Vector, vectorized};
+use crate::isa::{Isa, Kernel, Prefetcher, Vector, vectorized};
 use crate::lanes::{LANES, Lanes};
 use crate::neighbours::Scale;
-use crate::strips::{Rows, SLACK, Span, load, store};
+use crate::strips::{Rows, SLACK, Span, fetch_row, load, no_starts, specialized, store};
 
 /// How many edges ahead a row is asked for.
 const EDGES_AHEAD: usize = 12;
@@ -86,14 +86,31 @@ struct Scatter<'a, const ADDS: bool> {
 impl<const ADDS: bool> Kernel for Scatter<'_, ADDS> {
     #[inline(always)]
     fn run<V: Vector>(self) {
-        let Terms { rows, factors, winners, .. } = self.terms;
-        assert!(winners.is_none_or(|[names, _]| names.width() == rows.width()));
-        // SAFETY: this is a kernel.
+        let Terms { rows, factors, winners, slots } = self.terms;
+        let (factors, [names, wanted]) = (factors.unwrap_or(rows.all(&[1.0])), winners.unwrap_or_default());
+        let (width, groups) = (rows.width(), factors.width());
+        let end = (slots.iter().fold(0, |most, &slot| slot.max(most)) as usize + 1) * stride(width) + SLACK;
+        assert!(end <= self.into.len() && (!ADDS || end <= self.multipliers.len()));
+        assert!(winners.is_none() || [names.width(), wanted.width()] == [width, 1]);
+        let rooms = (&mut no_starts(), &mut no_starts(), &mut no_starts(), &mut no_starts());
+        let starts =
+            [rows.starts(rooms.0), factors.starts(rooms.1), names.starts(rooms.2), wanted.starts(rooms.3)];
+        // SAFETY: this is a kernel, and the shapes have been checked.
         unsafe {
-            match (winners, factors) {
-                (Some(_), _) => self.each::<V::Lanes, false, true>(),
-                (_, Some(it)) if it.width() == rows.width() => self.each::<V::Lanes, true, false>(),
-                _ => self.each::<V::Lanes, false, false>(),
+            if winners.is_some() {
+                self.each::<V::Lanes, false, true>(starts, groups, width / groups)
+            } else if groups == width {
+                specialized(
+                    width,
+                    #[inline(always)]
+                    |width| self.each::<V::Lanes, true, false>(starts, 1, width),
+                )
+            } else {
+                specialized(
+                    width / groups,
+                    #[inline(always)]
+                    |channels| self.each::<V::Lanes, false, false>(starts, groups, channels),
+                )
             }
         }
     }
@@ -101,42 +118,47 @@ impl<const ADDS: bool> Kernel for Scatter<'_, ADDS> {
 
 impl<const ADDS: bool> Scatter<'_, ADDS> {
     #[inline(always)]
-    unsafe fn each<L: Lanes, const BY_ENTRY: bool, const IF_WON: bool>(self) {
-        let Terms { rows, factors, winners, slots } = self.terms;
-        let (factors, [names, wanted]) = (factors.unwrap_or(rows.all(&[1.0])), winners.unwrap_or_default());
-        let (groups, stride) = (if BY_ENTRY { 1 } else { factors.width() }, stride(rows.width()));
-        let (channels, fetches) = (rows.width() / groups, rows.whole().is_none() && rows.width() >= LANES);
-        if fetches {
-            rows.part(0..EDGES_AHEAD).fetch();
-        }
+    unsafe fn each<L: Lanes, const BY_ENTRY: bool, const IF_WON: bool>(
+        self,
+        [rows, factors, names, wanted]: [&[*const f32]; 4],
+        groups: usize,
+        channels: usize,
+    ) {
+        let (width, prefetcher) = (groups * channels, Prefetcher::chosen());
+        let far = if self.terms.rows.whole().is_none() && width >= LANES { rows } else { &[] };
+        far.iter().take(EDGES_AHEAD).for_each(|&row| fetch_row(prefetcher, row, width));
         // SAFETY: spans read no further than their rows, and what is written ends within the slack.
         unsafe {
             let (zero, mut added) = (L::splat(0), L::splat(0));
-            for (edge, &slot) in slots.iter().enumerate() {
-                if fetches {
-                    rows.part(edge + EDGES_AHEAD..edge + EDGES_AHEAD + 1).fetch();
+            for (edge, ((&row, &factors), &slot)) in
+                rows.iter().zip(factors).zip(self.terms.slots).enumerate()
+            {
+                if let Some(&later) = far.get(edge + EDGES_AHEAD) {
+                    fetch_row(prefetcher, later, width);
+                    if IF_WON {
+                        fetch_row(prefetcher, names[edge + EDGES_AHEAD], width);
+                    }
                 }
-                let place = slot as usize * stride..(slot as usize + 1) * stride + SLACK;
-                let (row, factors, into) =
-                    (rows.row(edge).as_ptr(), factors.row(edge), self.into[place.clone()].as_mut_ptr());
-                let multipliers = if ADDS { self.multipliers[place].as_ptr() } else { row };
-                let (names, name) =
-                    if IF_WON { (names.row(edge).as_ptr(), wanted.row(edge)[0]) } else { (row, 0.0) };
-                for (group, factor) in factors[..groups].iter().enumerate() {
-                    let (first, factor) = (group * channels, L::splat(factor.to_bits()));
+                let (names, name) = if IF_WON { (names[edge], wanted[edge].read()) } else { (row, 0.0) };
+                for group in 0..groups {
+                    let (first, factor) = (group * channels, L::splat(factors.add(group).read().to_bits()));
+                    let place = slot as usize * stride(width) + first;
                     Span::<L>::each(
                         channels,
                         #[inline(always)]
                         |it| {
-                            let factor = if BY_ENTRY { it.of(factors.as_ptr()) } else { it.keep(factor) };
-                            let (mut term, at) = (it.of(row.add(first)).mul_floats(factor), first + it.at);
+                            let factor = if BY_ENTRY { it.of(factors) } else { it.keep(factor) };
+                            let (mut term, into) = (
+                                it.of(row.add(first)).mul_floats(factor),
+                                self.into.as_mut_ptr().add(place + it.at),
+                            );
                             if IF_WON {
                                 let difference = it.of(names.add(first)).xor(L::splat(name.to_bits()));
                                 term = L::select(zero.at_least(difference), term, zero);
                             }
-                            let old: L = load(into.add(at));
+                            let old: L = load(into);
                             let more = if ADDS {
-                                let multiplier: L = load(multipliers.add(at));
+                                let multiplier: L = load(self.multipliers.as_ptr().add(place + it.at));
                                 L::select(
                                     multiplier.positive(),
                                     term.mul_floats(multiplier).to_integers(),
@@ -145,7 +167,7 @@ impl<const ADDS: bool> Scatter<'_, ADDS> {
                             } else {
                                 old.greater(term.and(L::splat(u32::MAX >> 1))).sub(old)
                             };
-                            store(into.add(at), old.add(more));
+                            store(into, old.add(more));
                             added = added.add(more);
                         },
                     );

@@ -3,6 +3,7 @@
 //! Each has the bits of its namesake in [`entries`](crate::entries). Results are written end to end in whole registers,
 //! so every `out` needs [`SLACK`] more words than they take.
 
+use std::mem::MaybeUninit;
 use std::ops::Range;
 
 use crate::isa::{Isa, Kernel, Prefetcher, Vector, vectorized};
@@ -109,14 +110,65 @@ impl<'a> Rows<'a> {
         is_whole.then(|| &self.matrices[0][..self.count() * self.width])
     }
 
-    /// Asks memory for them.
-    #[inline(always)]
+    /// Asks memory for a strip of them.
     pub fn fetch(&self) {
         let prefetcher = Prefetcher::chosen();
-        for row in (0..self.count()).map(|edge| self.row(edge)) {
-            let before = row.as_ptr().addr() / size_of::<f32>() % LANES;
-            prefetcher.fetch(row.as_ptr().wrapping_sub(before), before + row.len());
+        vectorized! {
+            for &row in self.starts(&mut no_starts()) {
+                fetch_row(prefetcher, row, self.width);
+            }
         }
+    }
+
+    /// Where each of a strip's starts. They are found and checked all at once, so that a kernel's loop has little to do.
+    #[inline(always)]
+    pub(crate) fn starts<'s>(&self, room: &'s mut Starts) -> &'s [*const f32] {
+        let Self { matrices: [first, second], picks, stride, start, width } = *self;
+        let (room, stride, mut fits) =
+            (&mut room[..picks.len()], u32::try_from(stride).expect("no row is so long"), true);
+        assert!(start.max(width) <= u32::MAX as usize);
+        for (place, &pick) in room.iter_mut().zip(picks) {
+            let (matrix, at) = (
+                if pick < SECOND { first } else { second },
+                (pick % SECOND) as usize * stride as usize + start,
+            );
+            fits &= at + width <= matrix.len();
+            place.write(matrix.as_ptr().wrapping_add(at));
+        }
+        assert!(fits, "a row lies beyond its matrix");
+        // SAFETY: all of them were written.
+        unsafe { std::slice::from_raw_parts(room.as_ptr().cast(), room.len()) }
+    }
+}
+
+/// Room for [`Rows::starts`].
+pub(crate) type Starts = [MaybeUninit<*const f32>; MOST_EDGES];
+
+#[inline(always)]
+pub(crate) fn no_starts() -> Starts {
+    [const { MaybeUninit::uninit() }; MOST_EDGES]
+}
+
+#[inline(always)]
+pub(crate) fn fetch_row(prefetcher: Prefetcher, row: *const f32, width: usize) {
+    prefetcher.fetch(row, width);
+    if !row.addr().is_multiple_of(LANES * size_of::<f32>()) && width > 0 {
+        prefetcher.fetch(row.wrapping_add(width - 1), 1);
+    }
+}
+
+/// Gives `work` a usual `width` as a constant, so that its loops along a row are unrolled.
+#[inline(always)]
+pub(crate) fn specialized(width: usize, work: impl FnOnce(usize)) {
+    match width {
+        1 => work(1),
+        4 => work(4),
+        8 => work(8),
+        16 => work(16),
+        32 => work(32),
+        64 => work(64),
+        128 => work(128),
+        _ => work(width),
     }
 }
 
@@ -143,6 +195,12 @@ impl<L: Lanes> Span<L> {
     #[inline(always)]
     pub unsafe fn each(width: usize, mut visit: impl FnMut(Self)) {
         let mut at = 0;
+        while at + 4 * LANES <= width {
+            for _ in 0..4 {
+                visit(Self { at, only: None });
+                at += LANES;
+            }
+        }
         while at + LANES <= width {
             visit(Self { at, only: None });
             at += LANES;
@@ -233,6 +291,7 @@ impl Kernel for Rowwise<'_> {
     #[inline(always)]
     fn run<V: Vector>(self) {
         assert!(self.out.len() >= self.operands[0].count() * self.width + SLACK);
+        assert!(self.operands.iter().all(|it| it.count() == self.operands[0].count()));
         // SAFETY: this is a kernel, `out` has room, and each method checks its operands' widths.
         unsafe {
             macro_rules! zip {
@@ -244,7 +303,7 @@ impl Kernel for Rowwise<'_> {
                 };
             }
             match self.work {
-                Work::Join => self.join::<V::Lanes>(),
+                Work::Join => self.join(),
                 Work::Zip(Binary::Add) => zip!(|a, b| a.add_floats(b)),
                 Work::Zip(Binary::Multiply) => zip!(|a, b| a.mul_floats(b)),
                 Work::Zip(Binary::Combine(p, q)) => {
@@ -264,63 +323,74 @@ impl Kernel for Rowwise<'_> {
 
 impl Rowwise<'_> {
     #[inline(always)]
-    unsafe fn join<L: Lanes>(self) {
+    unsafe fn join(self) {
         assert!(self.operands.iter().map(Rows::width).sum::<usize>() == self.width);
-        let mut out = self.out.as_mut_ptr();
-        for edge in 0..self.operands[0].count() {
-            for part in self.operands {
-                let row = part.row(edge).as_ptr();
-                unsafe {
-                    Span::<L>::each(
-                        part.width,
-                        #[inline(always)]
-                        |it| store(out.add(it.at), it.of(row)),
-                    );
-                    out = out.add(part.width);
-                }
-            }
+        let (mut out, room) = (self.out.as_mut_ptr(), &mut no_starts());
+        for part in self.operands {
+            let rows = part.starts(room);
+            specialized(
+                part.width,
+                #[inline(always)]
+                |width| unsafe {
+                    for (edge, &row) in rows.iter().enumerate() {
+                        out.add(edge * self.width).copy_from_nonoverlapping(row, width);
+                    }
+                    out = out.add(width);
+                },
+            );
         }
     }
 
     #[inline(always)]
     unsafe fn zip<L: Lanes>(self, function: impl Fn(L, L) -> L) {
         let ([mut a, mut b], mut out) = ([self.operands[0], self.operands[1]], self.out.as_mut_ptr());
-        assert!([a.width, b.width] == [self.width; 2] && a.count() == b.count());
+        assert!([a.width, b.width] == [self.width; 2]);
         if let (Some(first), Some(second)) = (a.whole(), b.whole()) {
-            [a, b] = [first, second].map(|all| Rows::in_order(all, all.len(), 1));
+            (a, b) = (Rows::in_order(first, first.len(), 1), Rows::in_order(second, first.len(), 1));
         }
-        for edge in 0..a.count() {
-            let (x, y) = (a.row(edge).as_ptr(), b.row(edge).as_ptr());
-            unsafe {
-                Span::each(
-                    a.width,
-                    #[inline(always)]
-                    |it| store(out.add(it.at), function(it.of(x), it.of(y))),
-                );
-                out = out.add(a.width);
-            }
-        }
+        let rooms = (&mut no_starts(), &mut no_starts());
+        let rows = a.starts(rooms.0).iter().zip(b.starts(rooms.1));
+        specialized(
+            a.width,
+            #[inline(always)]
+            |width| unsafe {
+                for (&x, &y) in rows {
+                    Span::each(
+                        width,
+                        #[inline(always)]
+                        |it| store(out.add(it.at), function(it.of(x), it.of(y))),
+                    );
+                    out = out.add(width);
+                }
+            },
+        );
     }
 
     #[inline(always)]
     unsafe fn scale_groups<L: Lanes>(self) {
         let ([x, factors], mut out) = ([self.operands[0], self.operands[1]], self.out.as_mut_ptr());
-        let channels = self.width / factors.width;
-        let step = step_of(&x, factors.width, channels);
-        for edge in 0..x.count() {
-            let mut group = x.row(edge).as_ptr();
-            for factor in factors.row(edge) {
-                unsafe {
-                    let factor = L::splat(factor.to_bits());
-                    Span::<L>::each(
-                        channels,
-                        #[inline(always)]
-                        |it| store(out.add(it.at), it.of(group).mul_floats(factor)),
-                    );
-                    (out, group) = (out.add(channels), group.add(step));
+        let (groups, channels, rooms) =
+            (factors.width, self.width / factors.width, (&mut no_starts(), &mut no_starts()));
+        let (step, rows) =
+            (step_of(&x, groups, channels), x.starts(rooms.0).iter().zip(factors.starts(rooms.1)));
+        specialized(
+            channels,
+            #[inline(always)]
+            |channels| unsafe {
+                for (&x, &factors) in rows {
+                    for group in 0..groups {
+                        let (x, factor) =
+                            (x.add(group * step), L::splat(factors.add(group).read().to_bits()));
+                        Span::<L>::each(
+                            channels,
+                            #[inline(always)]
+                            |it| store(out.add(it.at), it.of(x).mul_floats(factor)),
+                        );
+                        out = out.add(channels);
+                    }
                 }
-            }
-        }
+            },
+        );
     }
 
     /// A group's sixteen chains and then its last columns are added one after another. So sixteen groups are turned
@@ -328,38 +398,42 @@ impl Rowwise<'_> {
     #[inline(always)]
     unsafe fn sum_groups<L: Lanes>(self, channels: usize) {
         let (a, b, groups) = (self.operands[0], self.operands[self.operands.len() - 1], self.width);
-        let ([step_a, step_b], multiplies) =
-            ([&a, &b].map(|it| step_of(it, groups, channels)), self.operands.len() > 1);
-        let (whole, rest, all) = (channels / LANES * LANES, channels % LANES, a.count() * groups);
-        unsafe {
-            let (zero, mut made) = (L::splat(0), 0);
-            let (mut chains, mut ends) = ([zero; LANES], [zero; LANES]);
-            for edge in 0..a.count() {
-                let (mut x, mut y) = (a.row(edge).as_ptr(), b.row(edge).as_ptr());
-                for _ in 0..groups {
-                    let mut sum = zero;
-                    Span::<L>::each(
-                        channels,
-                        #[inline(always)]
-                        |it| {
-                            let term = if multiplies { it.of(x).mul_floats(it.of(y)) } else { it.of(x) };
-                            if it.only.is_none() {
-                                sum = sum.add_floats(term)
-                            } else {
-                                ends[made % LANES] = term
-                            }
-                        },
-                    );
-                    chains[made % LANES] = sum;
-                    (x, y, made) = (x.add(step_a), y.add(step_b), made + 1);
-                    if made % LANES == 0 || made == all {
-                        let total = if whole > 0 { add_across(zero, &chains, LANES) } else { zero };
-                        let total = if rest > 0 { add_across(total, &ends, rest) } else { total };
-                        store(self.out.as_mut_ptr().add((made - 1) / LANES * LANES), total);
+        let (steps, multiplies) =
+            ([step_of(&a, groups, channels), step_of(&b, groups, channels)], self.operands.len() > 1);
+        let (rooms, all) = ((&mut no_starts(), &mut no_starts()), a.count() * groups);
+        let rows = a.starts(rooms.0).iter().zip(b.starts(rooms.1));
+        specialized(
+            channels,
+            #[inline(always)]
+            |channels| unsafe {
+                let (zero, mut made, rest) = (L::splat(0), 0, channels % LANES);
+                let (mut chains, mut ends) = ([zero; LANES], [zero; LANES]);
+                for (&x, &y) in rows {
+                    for group in 0..groups {
+                        let (x, y, mut sum) = (x.add(group * steps[0]), y.add(group * steps[1]), zero);
+                        Span::<L>::each(
+                            channels,
+                            #[inline(always)]
+                            |it| {
+                                let term = if multiplies { it.of(x).mul_floats(it.of(y)) } else { it.of(x) };
+                                if it.only.is_none() {
+                                    sum = sum.add_floats(term)
+                                } else {
+                                    ends[made % LANES] = term
+                                }
+                            },
+                        );
+                        chains[made % LANES] = sum;
+                        made += 1;
+                        if made % LANES == 0 || made == all {
+                            let total = if channels > rest { add_across(zero, &chains, LANES) } else { zero };
+                            let total = if rest > 0 { add_across(total, &ends, rest) } else { total };
+                            store(self.out.as_mut_ptr().add((made - 1) / LANES * LANES), total);
+                        }
                     }
                 }
-            }
-        }
+            },
+        );
     }
 }
 
@@ -383,17 +457,42 @@ unsafe fn add_across<L: Lanes>(mut total: L, rows: &[L; LANES], count: usize) ->
 
 /// Adds each edge's row to the one of `into` that `picks` has for it, in order. Those start `stride` apart.
 pub fn add_rows(into: &mut [f32], stride: usize, picks: &[u32], rows: Rows) {
-    vectorized! {
-        for (edge, &pick) in picks.iter().enumerate() {
-            let (sums, last_sums) = into[pick as usize * stride..][..rows.width].as_chunks_mut::<LANES>();
-            let (terms, last_terms) = rows.row(edge).as_chunks::<LANES>();
-            for (sums, &terms) in sums.iter_mut().zip(terms) {
-                sums.iter_mut().zip(terms).for_each(|(sum, x)| *sum += x);
-                // Or the compiler would take sixteen of these at a time, through gathers.
-                std::hint::black_box(());
-            }
-            last_sums.iter_mut().zip(last_terms).for_each(|(sum, x)| *sum += x);
-        }
+    Isa::chosen().run(AddRows { into, stride, picks, rows });
+}
+
+struct AddRows<'a> {
+    into: &'a mut [f32],
+    stride: usize,
+    picks: &'a [u32],
+    rows: Rows<'a>,
+}
+
+impl Kernel for AddRows<'_> {
+    #[inline(always)]
+    fn run<V: Vector>(self) {
+        let room = &mut no_starts();
+        let each = self.picks.iter().zip(self.rows.starts(room));
+        specialized(
+            self.rows.width,
+            #[inline(always)]
+            |width| {
+                for (&pick, &row) in each {
+                    let (sum, whole) = (
+                        self.into[pick as usize * self.stride..][..width].as_mut_ptr(),
+                        width / LANES * LANES,
+                    );
+                    // SAFETY: this is a kernel, and both rows have that width.
+                    unsafe {
+                        Span::<V::Lanes>::each(
+                            whole,
+                            #[inline(always)]
+                            |it| store(sum.add(it.at), it.of(sum).add_floats(it.of(row))),
+                        );
+                        (whole..width).for_each(|at| *sum.add(at) += *row.add(at));
+                    }
+                }
+            },
+        );
     }
 }
 
@@ -477,6 +576,17 @@ mod tests {
                 isa.run(Rowwise { work: *work, out: &mut out, width: plain.len() / picks.len(), operands });
                 assert_eq!(&out[..plain.len()], plain, "{work:?} on {isa:?}");
             }
+        }
+    }
+
+    #[test]
+    fn every_instruction_set_adds_rows_in_order() {
+        let (x, picks) = (test_numbers(1, 3 * 37), [1, 0, 1]);
+        let plain = Vec::from_iter((0..37).map(|c| 0.1 + x[c] + x[74 + c]).chain([0.1; 3]));
+        for isa in Isa::all() {
+            let mut into = [0.1; 80];
+            isa.run(AddRows { into: &mut into, stride: 40, picks: &picks, rows: Rows::in_order(&x, 37, 3) });
+            assert_eq!(into[40..], plain, "{isa:?}");
         }
     }
 

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use stratum_kernels::random::Stream;
-use stratum_kernels::strips::{Binary, MOST_EDGES, Rows, SLACK, Work};
+use stratum_kernels::strips::{MOST_EDGES, Rows, SLACK, Work};
 use stratum_kernels::{entries, scaled};
 
 use crate::ops::{Edges, Op};
@@ -68,8 +68,12 @@ impl Attention {
         let mut parts = room.chunks_exact_mut(Self::ROOM_WORDS / 4);
         let [weights, sums, first, second] = [(); 4].map(|()| parts.next().expect("there is room"));
         let weights = &mut weights[..a.count() * heads];
-        Work::Zip(Binary::Add).run(sums, heads, &[a.columns(0, heads), target.columns(0, heads)]);
-        Work::Join.run(first, heads, &[target.columns(heads, heads)]);
+        for (copy, scalars, start) in
+            [(&mut *sums, a, 0), (&mut *second, target, 0), (&mut *first, target, heads)]
+        {
+            Work::Join.run(copy, heads, &[scalars.columns(start, heads)]);
+        }
+        entries::update(&mut sums[..weights.len()], second, |a, b| a + b);
         entries::zip(
             weights,
             sums,

@@ -5,11 +5,11 @@
 
 use stratum_kernels::strips::{Binary, MOST_EDGES, SLACK, Work};
 
-use super::{EdgeInput, Formula};
+use super::{EdgeInput, Formula, Transform};
 use crate::{Op, OpNode, Param, Value};
 
 /// A strip has about this many words of its widest value.
-const STRIP_WORDS: usize = 4096;
+const STRIP_WORDS: usize = 2560;
 
 /// With fewer edges, finding a step's operands would take longer than the step.
 const LEAST_STRIP_EDGES: usize = 8;
@@ -57,6 +57,8 @@ pub struct Program {
     pub(super) steps: Vec<Step>,
     /// The one that makes the message.
     pub(super) result: usize,
+    /// The matrices that the sources go through first, if a step reads their products.
+    pub(super) transform: Option<Transform>,
     pub(super) strip_edges: usize,
     pub(super) scratch_words: usize,
 }
@@ -78,13 +80,17 @@ impl Program {
         let Some(Origin::Step(result)) = writer.copies.last().map(|it| it.origin) else {
             unreachable!("it has nodes")
         };
-        let mut program = Self { steps: writer.steps, result, strip_edges: 0, scratch_words: 0 };
-        program.place(formula.transform().is_some());
+        let is_read = |it: &Transform| {
+            formula.nodes.iter().any(|node| node.op == Op::Edge(EdgeInput::Transformed(*it)))
+        };
+        let transform = formula.transform().filter(is_read);
+        let mut program = Self { steps: writer.steps, result, transform, strip_edges: 0, scratch_words: 0 };
+        program.place();
         program
     }
 
     /// Finds the steps that are needed, and gives each a buffer.
-    fn place(&mut self, has_typed_product: bool) {
+    fn place(&mut self) {
         let mut last_uses = vec![None; self.steps.len()];
         last_uses[self.result] = Some(usize::MAX);
         for (at, step) in self.steps.iter().enumerate().rev() {
@@ -100,7 +106,7 @@ impl Program {
             .flat_map(|(it, _)| it.operands.iter().map(|it| it.width).chain([it.width]))
             .fold(1, usize::max);
         // A type's matrix is read once a strip.
-        let words = if has_typed_product { 8 * STRIP_WORDS } else { STRIP_WORDS };
+        let words = if self.transform.is_some() { 16 * STRIP_WORDS } else { STRIP_WORDS };
         self.strip_edges =
             (words / widest).next_multiple_of(LEAST_STRIP_EDGES).clamp(LEAST_STRIP_EDGES, MOST_EDGES);
         // Each buffer's width, start and last use.
@@ -163,7 +169,12 @@ impl Writer<'_> {
 
     fn write(&mut self, at: usize) -> Operand {
         let OpNode { ref op, ref inputs, width, .. } = self.nodes[at];
-        let views = Vec::from_iter(inputs.iter().map(|input| self.views[input.0]));
+        // Narrow rows are first laid end to end, so that a register holds those of several edges.
+        let is_copied =
+            |input: &Value| self.nodes[input.0].width < SLACK && !matches!(op, Op::Slice(_) | Op::Concat);
+        let views = Vec::from_iter(
+            inputs.iter().map(|it| if is_copied(it) { self.copies[it.0] } else { self.views[it.0] }),
+        );
         let shared = |row, width| Operand { origin: Origin::Shared(row), start: 0, width };
         let before = |position: usize, op| self.before(*inputs.get(position)?, op);
         let (spread, signs) = ([before(0, Op::Spread), before(1, Op::Spread)], before(1, Op::Positive));

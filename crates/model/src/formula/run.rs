@@ -123,18 +123,15 @@ impl Bound<'_> {
         mut consume: impl FnMut(&OpNode, &EdgeRows, &[Rows]),
         mut finish: impl FnMut(Range<usize>, &[f32]),
     ) {
-        let Program { ref steps, result, strip_edges, scratch_words } = *self.program;
-        let (transform, mut picks) = (self.formula.transform(), [0; MOST_EDGES]);
-        let far = if edges.incoming.count() == 0 {
-            [edges.source, Rows::default()]
-        } else {
-            [edges.incoming, edges.target]
+        let Program { ref steps, result, transform, strip_edges, scratch_words } = *self.program;
+        let mut picks = [0; MOST_EDGES];
+        // The rows at the other end follow one another. Of a row of counts by type, only one is read.
+        let far = match (edges.incoming.count(), self.formula.transform()) {
+            (0, _) => &[edges.source][..],
+            (_, None) => &[edges.incoming, edges.target],
+            _ => &[edges.incoming],
         };
-        let fetch = |first| {
-            far.iter()
-                .take(2 - usize::from(transform.is_some()))
-                .for_each(|it| it.part(first..first + strip_edges).fetch())
-        };
+        let fetch = |first| far.iter().for_each(|it| it.part(first..first + strip_edges).fetch());
         SCRATCH.with_borrow_mut(|scratch| {
             let more = transform.map_or(0, |it| it.room_words(strip_edges));
             let (scratch, room) = strips::room(scratch, scratch_words + more).split_at_mut(scratch_words);

@@ -501,7 +501,12 @@ mod tests {
             let words = Vec::from_iter((0..width as u32).map(|at| Stream::new(1).bits(at)));
             let plain = (0..width).map(|c| words[c] as i32 * (words[c / 32] >> (c % 32) & 1) as i32);
             let (mut sum, mut checksum) = (bytemuck::cast_slice(&words).to_vec(), 0);
-            isa.run(Sum { terms: Summed, sum: &mut sum, wanted: Some(&words), checksum: &mut checksum });
+            isa.run(Sum {
+                terms: Summed(&sum.clone()),
+                sum: &mut sum,
+                wanted: Some(&words),
+                checksum: &mut checksum,
+            });
             assert_eq!((checksum, &sum), (checksum::narrow(&sum), &Vec::from_iter(plain)), "{isa:?}");
         }
     }

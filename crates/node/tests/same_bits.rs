@@ -198,6 +198,8 @@ enum Case {
     Tables,
     /// Messages that read their edges' features and types, some of them on long lists.
     Formulas,
+    /// The same with attention to both ends, a matrix for each type, and products with part of a parameter.
+    Relations,
     /// Sums whose terms are not all finite, which the model then cleans.
     NotFinite,
 }
@@ -280,7 +282,7 @@ fn check(
         Case::Strips | Case::CustomStrips => graph_of_full_tiles(dice, seed),
         Case::LongLists => graph_of_long_lists(seed),
         Case::NotFinite if seed % 4 == 3 => graph_of_long_lists(seed),
-        Case::Formulas => {
+        Case::Formulas | Case::Relations => {
             let mut graph = InMemoryGraph::awkward(seed);
             // Enough for a long list, and for a tile whose edges go back in two pieces.
             graph.edges.extend((0..4200 * u32::from(seed % 4 == 3)).flat_map(|at| [(7, at % 280), (20, 3)]));
@@ -322,6 +324,7 @@ fn check(
     let mut model = match case {
         Case::CustomStrips => custom::wide_model(dice, dataset.meta()),
         Case::Formulas => custom::formulas::random_model(dice, dataset.meta()),
+        Case::Relations => custom::formulas::relational_model(dice, dataset.meta()),
         Case::NotFinite => custom::cleaning_model(dice, dataset.meta()),
         _ if is_custom => custom::random_model(dice, dataset.meta()),
         _ => Model::for_job(&job, dataset.meta())?,
@@ -494,6 +497,11 @@ fn so_it_does_for_tables_under_formulas_and_sums_that_are_not_finite() {
 #[test]
 fn so_it_does_for_messages_by_formula() {
     check_many(Case::Formulas, 8);
+}
+
+#[test]
+fn so_it_does_for_scores_of_both_ends_and_matrices_by_type() {
+    check_many(Case::Relations, 8);
 }
 
 #[test]

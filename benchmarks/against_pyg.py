@@ -7,11 +7,11 @@ from collections.abc import Callable
 from pathlib import Path
 
 import torch
-from families import loss, outputs
-from runs import recorded
 from torch import nn
 
 import stratum
+from families import loss, outputs
+from runs import recorded
 
 CORES = len(os.sched_getaffinity(0))
 # The first is not counted.

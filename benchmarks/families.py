@@ -207,7 +207,10 @@ def loss(model: nn.Module, data: Data | HeteroData) -> Tensor:
         store = data["gene"] if isinstance(data, HeteroData) else data
         mask = store.train_mask
         return functional.cross_entropy(outputs(model, data)[mask], store.y[mask])
-    (heads, tails), drawn = data.train_edge_index, torch.randint_like(data.train_edge_index, len(data.x))
+    (heads, tails), drawn = (
+        data.train_edge_index,
+        torch.randint_like(data.train_edge_index, len(data.x)),
+    )
     pairs = torch.stack([torch.cat([heads, heads, drawn[0]]), torch.cat([tails, drawn[1], tails])])
     is_true = (torch.arange(pairs.size(1)) < len(heads)).float()
     return functional.binary_cross_entropy_with_logits(outputs(model, data, pairs), is_true)

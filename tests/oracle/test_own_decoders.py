@@ -61,9 +61,17 @@ def loss_in_torch(module, loss, logit):
         )
         if loss == "cross_entropy":
             total += F.softplus(scores.where(counts, -torch.inf).logsumexp(1) - true)
+        elif callable(loss):
+            false = (loss(scores, torch.zeros_like(scores)) * counts).sum(1) / counts.sum(1)
+            total += (loss(true, torch.ones_like(true)) + false) / 2
         else:
             total += F.softplus(-true) + (F.softplus(scores) * counts).sum(1) / counts.sum(1)
     return total.mean() / 2
+
+
+def focal(scores, labels):
+    plain = F.binary_cross_entropy_with_logits(scores, labels, reduction="none")
+    return (1 + 2 * labels) * (scores.sigmoid() - labels) ** 2 * plain
 
 
 @pytest.mark.parametrize(
@@ -73,11 +81,18 @@ def loss_in_torch(module, loss, logit):
         (partial(Net, lambda *it: by_mlp(*it).sigmoid()), None, torch.logit),
         (partial(Facts, pyg.RotatE), "cross_entropy", torch.clone),
         (partial(Facts, pyg.ComplEx), None, torch.clone),
+        (partial(Net, by_mlp), focal, torch.clone),
+        (
+            partial(Net, lambda *it: by_mlp(*it).sigmoid()),
+            nn.BCELoss(reduction="none"),
+            torch.clone,
+        ),
     ],
 )
 def test_it_trains_as_in_torch(bench, make, loss, logit):
-    training = stratum.Training(epochs=3, loss=loss, negatives=400)
-    job = replace(bench.job(make, GRAPH), training=training)
+    own, named = (loss, None) if callable(loss) else (None, loss)
+    training = stratum.Training(epochs=3, loss=named, negatives=400)
+    job = replace(bench.job(make, GRAPH, loss=own), training=training)
     run = job.reference(job.run)
     for epoch in run.history:
         job.optimizer.zero_grad()
@@ -136,3 +151,29 @@ def test_pairs_of_two_kinds_are_numbered_within_them(tmp_path):
 )
 def test_what_is_no_function_of_one_pair_is_refused(bench, reason, score):
     bench.assert_refused(reason, partial(Net, score), GRAPH)
+
+
+def test_a_loss_of_ones_own_serves_stratums_decoders_on_a_cluster(bench):
+    def job(loss, named, lr):
+        make = partial(pyg.GraphSAGE, graphs.FEATURES, WIDTH, 2)
+        job = bench.job(make, GRAPH, lambda it: torch.optim.SGD(it.parameters(), lr), loss=loss)
+        return replace(job, training=stratum.Training(epochs=3, loss=named))
+
+    # A mean over both labels is half of what Stratum's own adds up.
+    own = assert_same_bits_on_a_cluster(job(F.binary_cross_entropy_with_logits, None, 0.2))
+    usual = job(None, "binary_cross_entropy", 0.1)
+    for ours, theirs in zip(own.history, usual.reference(usual.run).history, strict=True):
+        assert [2 * ours.loss, 2 * ours.val_loss] == pytest.approx(
+            [theirs.loss, theirs.val_loss], 1e-5
+        )
+
+
+@pytest.mark.parametrize(
+    ("reason", "loss"),
+    [
+        ("scores of negatives", lambda pos, neg: (1 - pos + neg).relu().mean()),
+        ("sum over the labels", lambda s, y: ((s - y) ** 2).sum() / y.sum()),
+    ],
+)
+def test_a_loss_that_is_no_mean_over_labelled_pairs_is_refused(bench, reason, loss):
+    bench.assert_refused(reason, partial(Net, by_mlp), GRAPH, loss=loss)

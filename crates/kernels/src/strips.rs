@@ -110,6 +110,12 @@ impl<'a> Rows<'a> {
         is_whole.then(|| &self.matrices[0][..self.count() * self.width])
     }
 
+    /// Whether a `copy` has the same bits, end to end.
+    pub fn are_in(&self, copy: &[f32]) -> bool {
+        let bits = bytemuck::cast_slice::<f32, u32>;
+        (0..self.count()).all(|edge| bits(self.row(edge)) == bits(&copy[edge * self.width..][..self.width]))
+    }
+
     /// Asks memory for a strip of them.
     pub fn fetch(&self) {
         let prefetcher = Prefetcher::chosen();
@@ -456,8 +462,11 @@ unsafe fn add_across<L: Lanes>(mut total: L, rows: &[L; LANES], count: usize) ->
 }
 
 /// Adds each edge's row to the one of `into` that `picks` has for it, in order. Those start `stride` apart.
-pub fn add_rows(into: &mut [f32], stride: usize, picks: &[u32], rows: Rows) {
-    Isa::chosen().run(AddRows { into, stride, picks, rows });
+/// Returns what that adds to the checksum of `into`, by the values in registers.
+pub fn add_rows(into: &mut [f32], stride: usize, picks: &[u32], rows: Rows) -> u32 {
+    let mut added = 0;
+    Isa::chosen().run(AddRows { into, stride, picks, rows, added: &mut added });
+    added
 }
 
 struct AddRows<'a> {
@@ -465,6 +474,7 @@ struct AddRows<'a> {
     stride: usize,
     picks: &'a [u32],
     rows: Rows<'a>,
+    added: &'a mut u32,
 }
 
 impl Kernel for AddRows<'_> {
@@ -472,25 +482,29 @@ impl Kernel for AddRows<'_> {
     fn run<V: Vector>(self) {
         let room = &mut no_starts();
         let each = self.picks.iter().zip(self.rows.starts(room));
+        // SAFETY: this is a kernel, and both rows have that width.
         specialized(
             self.rows.width,
             #[inline(always)]
-            |width| {
+            |width| unsafe {
+                let mut added = V::Lanes::splat(0);
                 for (&pick, &row) in each {
-                    let (sum, whole) = (
-                        self.into[pick as usize * self.stride..][..width].as_mut_ptr(),
-                        width / LANES * LANES,
+                    let sum = self.into[pick as usize * self.stride..][..width].as_mut_ptr();
+                    Span::<V::Lanes>::each(
+                        width,
+                        #[inline(always)]
+                        |it| {
+                            let old = it.of(sum);
+                            let new = old.add_floats(it.of(row));
+                            added = added.add(new.sub(old));
+                            match it.only {
+                                None => store(sum.add(it.at), new),
+                                Some(mask) => new.store_some(sum.add(it.at).cast(), mask),
+                            }
+                        },
                     );
-                    // SAFETY: this is a kernel, and both rows have that width.
-                    unsafe {
-                        Span::<V::Lanes>::each(
-                            whole,
-                            #[inline(always)]
-                            |it| store(sum.add(it.at), it.of(sum).add_floats(it.of(row))),
-                        );
-                        (whole..width).for_each(|at| *sum.add(at) += *row.add(at));
-                    }
                 }
+                *self.added = added.words().into_iter().fold(0, u32::wrapping_add);
             },
         );
     }
@@ -584,8 +598,10 @@ mod tests {
         let (x, picks) = (test_numbers(1, 3 * 37), [1, 0, 1]);
         let plain = Vec::from_iter((0..37).map(|c| 0.1 + x[c] + x[74 + c]).chain([0.1; 3]));
         for isa in Isa::all() {
-            let mut into = [0.1; 80];
-            isa.run(AddRows { into: &mut into, stride: 40, picks: &picks, rows: Rows::in_order(&x, 37, 3) });
+            let (mut into, rows) = ([0.1; 80], Rows::in_order(&x, 37, 3));
+            let (before, mut added) = (crate::checksum::words(&into), 0);
+            isa.run(AddRows { into: &mut into, stride: 40, picks: &picks, rows, added: &mut added });
+            assert_eq!(before.wrapping_add(added), crate::checksum::words(&into));
             assert_eq!(into[40..], plain, "{isa:?}");
         }
     }

@@ -248,13 +248,16 @@ impl Model {
     }
 
     fn check_one_loss(&self, Loss { nodes, mass, .. }: &Loss, meta: &Meta) -> Result<()> {
+        let of_pairs = meta.pairs.is_some();
+        let [outputs, labels] = if of_pairs { [1; 2] } else { [meta.labels.outputs(), meta.labels.width()] };
         let suits = |(at, node): (usize, &OpNode)| match node.op {
             _ if node.width == 0 || node.inputs.iter().any(|input| input.0 >= at) => false,
-            Op::Given(Given::Output) => at == 0 && node.width == meta.labels.outputs(),
-            Op::Given(_) => at > 0 && node.width == meta.labels.width(),
+            Op::Given(Given::Output) => at == 0 && node.width == outputs,
+            Op::Given(_) => at > 0 && node.width == labels,
             _ => at > 0 && node.op.is_arithmetic() && self.shapes_agree(node, nodes, 0),
         };
-        let has_mass = mass.is_none_or(|mass| nodes.get(mass.0).is_some_and(|node| node.width == 1));
+        let has_mass =
+            mass.is_none_or(|mass| !of_pairs && nodes.get(mass.0).is_some_and(|node| node.width == 1));
         if nodes.is_empty() || !nodes.iter().enumerate().all(suits) || !has_mass {
             bad_input!("the model's loss is no function of an output and the dataset's {}", meta.labels);
         }

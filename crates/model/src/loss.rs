@@ -76,19 +76,37 @@ impl Differentiated {
             .map_or_else(|| vec![0.0; output.len()], |gradient| self.compute(gradient, output, label))
     }
 
+    /// The same two for many `scores` that share a `label`: it replaces each by its derivative, and returns their terms' sum.
+    pub fn of_scores(&self, scores: &mut [f32], label: f32) -> f64 {
+        let labels = vec![label; scores.len()];
+        let values = self.values(Value(self.nodes.len() - 1), scores, &labels);
+        match self.gradient {
+            Some(gradient) => scores.copy_from_slice(&values[gradient.0]),
+            None => scores.fill(0.0),
+        }
+        values[self.terms.0].iter().copied().map(f64::from).sum::<f64>()
+            / self.nodes[self.terms.0].width as f64
+    }
+
     fn counted(&self, label: &[f32]) -> impl Iterator<Item = bool> {
         (0..self.nodes[self.terms.0].width).map(|term| label.get(term).is_none_or(|label| !label.is_nan()))
     }
 
     fn compute(&self, wanted: Value, output: &[f32], label: &[f32]) -> Vec<f32> {
+        self.values(wanted, output, label).swap_remove(wanted.0)
+    }
+
+    /// Those up to the `wanted` one, for as many rows as `output` has.
+    fn values(&self, wanted: Value, output: &[f32], label: &[f32]) -> Vec<Vec<f32>> {
+        let count = output.len() / self.nodes[0].width;
         let mut values = Vec::<Vec<f32>>::with_capacity(wanted.0 + 1);
         for node in &self.nodes[..=wanted.0] {
             let row = match node.op {
                 Op::Given(Given::Output) => output.to_vec(),
                 Op::Given(Given::Label) => label.iter().map(|&y| if y.is_nan() { 0.0 } else { y }).collect(),
-                Op::Given(Given::Counted) => self.counted(label).map(f32::from).collect(),
+                Op::Given(Given::Counted) => Vec::from_iter(self.counted(label).map(f32::from)).repeat(count),
                 _ => {
-                    let mut row = vec![0.0; node.width];
+                    let mut row = vec![0.0; count * node.width];
                     let inputs = Vec::from_iter(node.inputs.iter().map(|input| &values[input.0][..]));
                     rows::compute_arithmetic(node, &mut row, &inputs);
                     row
@@ -96,6 +114,6 @@ impl Differentiated {
             };
             values.push(row);
         }
-        values.swap_remove(wanted.0)
+        values
     }
 }

@@ -119,6 +119,23 @@ fn without_unused(nodes: Vec<OpNode>, wanted: impl Fn((usize, &OpNode)) -> bool)
     used.map(|(node, _)| OpNode { inputs: node.inputs.iter().map(renumbered).collect(), ..node }).collect()
 }
 
+/// An empty list for each value that is cut into three or more slices, and read in no other way. Padding each one's
+/// gradient would take time with the square of their number.
+fn only_sliced(nodes: &[OpNode]) -> Vec<Option<Vec<(usize, Value)>>> {
+    let mut read = vec![Vec::new(); nodes.len()];
+    for (node, input) in nodes.iter().flat_map(|node| node.inputs.iter().map(move |input| (node, input.0))) {
+        read[input].push(match node.op {
+            Op::Slice(start) if node.layer == nodes[input].layer => [start, start + node.width],
+            _ => [0, nodes[input].width],
+        });
+    }
+    let are_apart = |mut spans: Vec<[usize; 2]>| {
+        spans.sort_unstable();
+        spans.len() > 2 && spans.is_sorted_by(|a, b| a[1] <= b[0])
+    };
+    read.into_iter().map(|spans| are_apart(spans).then(Vec::new)).collect()
+}
+
 /// What one sum of attention adds to the gradient of each head's score.
 struct Share {
     gradient: Value,
@@ -133,6 +150,8 @@ struct Writer<'a> {
     learned: Vec<bool>,
     /// Each forward value's gradient so far, as a weighted sum that is not yet computed.
     terms: Vec<Vec<(f32, Value)>>,
+    /// For a value that is only read in several slices apart, their gradients so far with their first columns.
+    slices: Vec<Option<Vec<(usize, Value)>>>,
     /// For attention's scalars, the rounding error of their gradient so far, in the same form.
     errors: Vec<Vec<(f32, Value)>>,
     /// Each forward value's finished gradient.
@@ -146,8 +165,17 @@ impl<'a> Writer<'a> {
         let (terms, layer) = (vec![Vec::new(); nodes.len()], nodes[nodes.len() - 1].layer);
         let (learned, errors) = (Vec::new(), vec![Vec::new(); nodes.len()]);
         let (softmaxes, gradients) = (Softmax::all(nodes), vec![None; nodes.len()]);
-        let mut writer =
-            Self { parameters, nodes: nodes.to_vec(), learned, terms, errors, gradients, softmaxes, layer };
+        let mut writer = Self {
+            parameters,
+            nodes: nodes.to_vec(),
+            learned,
+            terms,
+            slices: only_sliced(nodes),
+            errors,
+            gradients,
+            softmaxes,
+            layer,
+        };
         for node in nodes {
             let passes = !matches!(
                 node.op,
@@ -176,6 +204,9 @@ impl<'a> Writer<'a> {
             if node.layer != self.layer {
                 self.settle();
                 self.layer = node.layer;
+            }
+            if let Some(parts) = self.slices[index].take().filter(|parts| !parts.is_empty()) {
+                self.contribute(Value(index), |w| w.placed(parts, node.width));
             }
             gradient = self.gradient(Value(index)).map(|sum| self.unless_cancelled(Value(index), sum));
             self.gradients[index] = gradient;
@@ -330,7 +361,10 @@ impl<'a> Writer<'a> {
             Op::Spread => self.contribute(x, |w| w.push(Op::GroupSum, &[dy], width)),
             Op::Fold(run) => self.contribute(x, |w| w.push(Op::Unfold(run), &[dy], width)),
             Op::Unfold(run) => self.contribute(x, |w| w.push(Op::Fold(run), &[dy], width)),
-            Op::Slice(start) => self.contribute(x, |w| w.push(Op::Pad(start), &[dy], width)),
+            Op::Slice(start) => match &mut self.slices[x.0] {
+                Some(parts) => parts.push((start, dy)),
+                None => self.contribute(x, |w| w.push(Op::Pad(start), &[dy], width)),
+            },
             Op::Pad(start) => self.contribute(x, |w| w.push(Op::Slice(start), &[dy], width)),
             Op::Concat => {
                 let mut start = 0;
@@ -416,11 +450,19 @@ impl<'a> Writer<'a> {
     fn placed(&mut self, parts: Vec<(usize, Value)>, width: usize) -> Value {
         let mut sorted = parts.clone();
         sorted.sort();
-        if sorted.iter().try_fold(0, |end, &(start, it)| (start == end).then(|| end + self.width(it)))
-            == Some(width)
-        {
-            let parts = Vec::from_iter(sorted.into_iter().map(|(_, it)| it));
-            return if let [whole] = parts[..] { whole } else { self.push(Op::Concat, &parts, width) };
+        if let [(start, only)] = parts[..] {
+            return if self.width(only) == width { only } else { self.push(Op::Pad(start), &[only], width) };
+        }
+        if sorted.is_sorted_by(|a, b| a.0 + self.width(a.1) <= b.0) {
+            let (mut all, mut end) = (Vec::new(), 0);
+            for (start, part) in
+                sorted.into_iter().map(|(start, it)| (start, Some(it))).chain([(width, None)])
+            {
+                all.extend((start > end).then(|| self.push(Op::Constant(0.0), &[], start - end)));
+                all.extend(part);
+                end = start + part.map_or(0, |it| self.width(it));
+            }
+            return self.push(Op::Concat, &all, width);
         }
         let parts = Vec::from_iter(parts.iter().map(|&(start, it)| self.push(Op::Pad(start), &[it], width)));
         self.apply(Op::Combine(vec![1.0; parts.len()]), &parts)

@@ -262,8 +262,9 @@ fn flips_among(
         let _ = cell.verify_after_failure(&memory);
         let params =
             Vec::from_iter(cell.setup.model.replicated_of(0..cell.setup.model.layers()).map(|it| it.0));
-        let sums =
-            params.into_iter().flat_map(|param| bytemuck::cast_slice(memory.sums.gradients(|it| it == param).remove(0)).to_vec());
+        let sums = params.into_iter().flat_map(|param| {
+            bytemuck::cast_slice(memory.sums.gradients(|it| it == param).remove(0)).to_vec()
+        });
         Ok(outcome.is_ok().then(|| sums.collect()))
     };
     let (began, right) = (Instant::now(), gradient()?.expect("nothing has flipped"));

@@ -110,6 +110,15 @@ pub(crate) fn return_messages(
     let sums = sums.gradients(|param| params.contains(&param)).into_iter();
     let sums = sums.map(|all| Vec::from_iter(all.chunks_mut(LOCKED_BLOCKS).map(Mutex::new)));
     let sums = BTreeMap::from_iter(params.iter().copied().zip(sums));
+    let add_share = |param: Param, first: usize, mut share: &[f32]| {
+        let mut at = first / BLOCK_SUMS;
+        while !share.is_empty() {
+            let blocks = &mut lock(&sums[&param][at / LOCKED_BLOCKS])[at % LOCKED_BLOCKS..];
+            let (some, later) = share.split_at(share.len().min(blocks.len() * BLOCK_SUMS));
+            bound.formula.add_piece(blocks, some);
+            (at, share) = (at + blocks.len(), later);
+        }
+    };
     let ([owned, _], written) = (out.sides(), Checksum::default());
     owned.rows.fill(0.0);
     let blocks = Vec::from_iter(owned.rows.chunks_mut(owned.block_words).map(Mutex::new));
@@ -131,30 +140,22 @@ pub(crate) fn return_messages(
             let before = checksum::words(&trial);
             twice("the gradient of messages", |is_last| {
                 part.dataset.read_edges(part.tiles[block], direction, &mut lists)?;
-                let (out, mut made) = (if is_last { &mut *out } else { &mut trial[..] }, 0);
-                let add_share = &mut |param: Param, first: usize, share: &[f32]| {
-                    let (mut at, mut rest) = (first / BLOCK_SUMS, share);
-                    while is_last && !rest.is_empty() {
-                        let blocks = &mut lock(&sums[&param][at / LOCKED_BLOCKS])[at % LOCKED_BLOCKS..];
-                        let (some, later) = rest.split_at(rest.len().min(blocks.len() * BLOCK_SUMS));
-                        bound.formula.add_piece(blocks, some);
-                        (at, rest) = (at + blocks.len(), later);
-                    }
-                    made = digest(made ^ first as u64, share);
-                };
+                let (out, mut made, mut added) = (if is_last { &mut *out } else { &mut trial[..] }, 0, 0u32);
                 for (_, piece) in pieces {
+                    let (piece, shares) =
+                        ((first, &lists, piece.clone()), (&mut own[..], &mut &add_share as _));
                     let targets = ([0, 1].map(|it| fetched.matrix(it)), |vertex| fetched.pick(vertex));
-                    bound.differentiate(
-                        (first, &lists, piece.clone()),
-                        (sources, out),
-                        targets,
-                        (&mut own, add_share),
-                    );
+                    let receipt = bound.differentiate(piece, (sources, out), targets, shares, is_last);
+                    (made, added) = (digest(made, &[receipt.digest]), added.wrapping_add(receipt.added));
+                }
+                if bound.formula.transform().is_none() {
+                    added = checksum::words(out).wrapping_sub(before);
+                    made = digest(made, out);
                 }
                 if is_last {
-                    written.add(checksum::words(out).wrapping_sub(before));
+                    written.add(added);
                 }
-                Ok(digest(made, out))
+                Ok(made)
             })
         })
     })?;

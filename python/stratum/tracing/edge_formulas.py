@@ -6,6 +6,7 @@ that it reads is computed once a vertex, and given to the formula as its inputs.
 """
 
 import functools
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -13,6 +14,8 @@ import numpy as np
 from stratum.tracing.layers import needed, written
 from stratum.tracing.operations import Columns, Operations, Value
 from stratum.tracing.refusal import Unsupported
+
+Node = dict[str, Any]
 
 _SHARED = ("constant", "constants", "parameter")
 _AT_TARGET = ("target", "target_by_type")
@@ -121,3 +124,12 @@ def send(ops: Operations, message: Value, edges: dict[str, Any], greatest: bool 
     }
     result = ops.record("messages", formula, joined, message.width * (1 + greatest))
     return ops.record("slice", 0, [result], message.width) if greatest else result
+
+
+def leading_to(nodes: Sequence[Node], last: int) -> list[Node]:
+    """The formula that ends in one of its nodes."""
+    used = {last}
+    for at in range(last, -1, -1):
+        used.update(nodes[at]["inputs"] if at in used else ())
+    order = sorted(used)
+    return [nodes[at] | {"inputs": [*map(order.index, nodes[at]["inputs"])]} for at in order]

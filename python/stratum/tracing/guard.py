@@ -162,7 +162,9 @@ class _Twin:
             # `checkpoint` updates statistics again on the way back, and is ignored.
             results |= {f"`{k}`": _array(it) for k, it in self.state.items() if k not in learned}
             if self.last_step_of_scores:
-                value = self.loss_of_pairs(outputs.flatten())
+                value = self.loss_of_pairs(outputs.flatten(), loss)
+            elif self.graph.task == "links":
+                value = self.usual_loss(outputs[self.mask], self.y[self.mask])
             else:
                 value = (loss or self.usual_loss)(outputs[self.mask], self.y[self.mask]).mean()
             value.backward()
@@ -174,7 +176,14 @@ class _Twin:
         self.reached = {name for name in learned if self.state[name].grad is not None}
         return results | {"the loss": _array(value)} | self.predict(weights, seed) | gradients
 
-    def loss_of_pairs(self, scores: torch.Tensor) -> torch.Tensor:
+    def loss_of_pairs(self, scores: torch.Tensor, loss: Any) -> torch.Tensor:
+        if loss:
+            true, false = scores[: piece.PAIRS], scores[piece.PAIRS :]
+            total: torch.Tensor = loss(true, torch.ones_like(true)).mean()
+            for share in self.negative_shares.unique():
+                some = false[self.negative_shares == share]
+                total = total + loss(some, torch.zeros_like(some)).mean() * share * len(some)
+            return total / 2
         logits = scores.logit() if self.last_step_of_scores == {"map": "sigmoid"} else scores
         true, false = -logits[: piece.PAIRS], logits[piece.PAIRS :]
         return functional.softplus(true).mean() + functional.softplus(false) @ self.negative_shares
@@ -220,7 +229,9 @@ def _alike(shake: Callable[[Any], Any], x: torch.Tensor) -> Any:
 
 
 def _size(x: Any) -> float:
-    return float(np.linalg.norm(np.ravel(x)))
+    # The threads of BLAS would spin for each other.
+    flat = np.ravel(x)
+    return float(np.sqrt(np.einsum("i,i", flat, flat, dtype="f8")))
 
 
 def _differences(ours: Arrays, in_torch: Callable[[int], Arrays]) -> dict[str, float]:
@@ -349,6 +360,8 @@ def check_training(
             arrays = piece.coarse(arrays) if provokes_ties else arrays
             arrays = piece.finished(arrays, meta, task, width, simple)
             options, program = {"task": task.replace("_", "-")}, program_for(vertices)
+            if graph.task == "links" and not training.score:
+                program = {**program, "loss": None}
             twin = _Twin(module, arrays, graph, program, training.is_flat)
             twin.keeps_ties = provokes_ties
             if learning.ignore_state:

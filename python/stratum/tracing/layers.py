@@ -228,7 +228,9 @@ class Line:
         """
         groups: dict[Any, list[Value]] = {}
         for at, value in enumerate(self.values):
-            if value.kind == "messages" and not any(map(value.argument.get, ("greatest", "stands_alone"))):
+            if value.kind == "messages" and not any(
+                map(value.argument.get, ("greatest", "stands_alone"))
+            ):
                 alike = np.searchsorted(cuts, at, "right"), value.inputs, value.learned
                 groups.setdefault((*alike, repr(value.argument["edges"])), []).append(value)
         return [group for group in groups.values() if len(group) > 1]

@@ -5,6 +5,7 @@ share. So the means over vertices that it ends in are taken off again.
 """
 
 import contextlib
+import inspect
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
@@ -31,6 +32,10 @@ LOGITS_WANTED = (
 _UNLEARNED = "unlearned"
 _MOST_SAMPLED = 2**24
 _COUNTS = "it computes with the number of vertices. Use `mean()`"
+_OF_PAIRS = (
+    "Write the mean of a function of each pair's score and its label of 1 or 0, or to rank pairs "
+    'use `Training(loss="cross_entropy")`'
+)
 _NO_MEAN = (
     "it is no mean of each vertex's own loss. Return a loss for each vertex or label, as with "
     "`reduction='none'`, or their `mean()`, or their `sum()` over a sum of the labels' weights"
@@ -50,13 +55,30 @@ def trace(
     loss: Loss, graph: GraphShape, is_flat: bool, ignore_state: Sequence[str]
 ) -> dict[str, Any]:
     """`is_flat` says that the model's one output has no dimension of its own."""
+    graph, is_flat = _as_seen(graph, is_flat)
     with explained("`loss`", loss, {}), without_randomness(), kept(loss):
+        if graph.task == "links" and _takes_negatives(loss):
+            raise Unsupported(f"it seems to take the scores of negatives. {_OF_PAIRS}")
         first, before = _record(loss, graph, is_flat), readings(loss, "loss")
         second = _record(loss, graph.larger(), is_flat)
         check_listed(changed := changes(before, readings(loss, "loss")), ignore_state)
         if _outline(first) != _outline(second):
             raise Unsupported(EARLIER_CALLS if changed else _COUNTS)
+        if graph.task == "links" and first[2].kind != "constant":
+            raise Unsupported(f"it divides by a sum over the labels. {_OF_PAIRS}")
     return _written(*first)
+
+
+def _as_seen(graph: GraphShape, is_flat: bool) -> tuple[GraphShape, bool]:
+    """A loss of pairs gets one score for each."""
+    return (replace(graph, outputs=1), True) if graph.task == "links" else (graph, is_flat)
+
+
+def _takes_negatives(loss: Loss) -> bool:
+    with contextlib.suppress(ValueError, TypeError):
+        names = list(inspect.signature(getattr(loss, "forward", loss)).parameters)
+        return any("neg" in it.lower() for it in names[:2])
+    return False
 
 
 def _written(output: Value, terms: Value, mass: Value) -> dict[str, Any]:
@@ -79,6 +101,7 @@ def in_evaluation(
     It was traced with a row for each vertex. In torch it gets a `batch`, or those `held_out`.
     The flag says that for a batch it could only be compared on samples.
     """
+    graph, is_flat = _as_seen(graph, is_flat)
 
     def outline(rows: int, training: bool = True) -> Any:
         with contextlib.suppress(Unsupported, Exception), kept([module, loss]):

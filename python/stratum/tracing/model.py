@@ -13,7 +13,7 @@ import torch
 from torch.nn import Module
 
 from stratum._command import PathLike, warn
-from stratum.errors import BadInputError, UnsupportedOperationError
+from stratum.errors import UnsupportedOperationError
 from stratum.models import TracedModel
 from stratum.tracing import arguments, decoders, guard, kinds, pairs, speedups
 from stratum.tracing.bounds import bounds
@@ -95,10 +95,6 @@ def _trace(
             f"`clip_grad_norm` would count the gradient of `{min(left_out)}`, which `optimizer` "
             "neither steps nor clears: give it to `optimizer`, or call `requires_grad_(False)` "
             f"on it{caller()}"
-        )
-    if loss is not None and graph.task == "links":
-        raise BadInputError(
-            "a `loss` of your own takes labels: for pairs, choose `Training(loss=)`"
         )
     with as_left_by(training):
         traced_loss = (
@@ -366,7 +362,8 @@ def _steady(
     if (again.outline(), afterwards.outline()) != (training.outline(), evaluation.outline()):
         raise Unsupported(EARLIER_CALLS)
     with_and_without = (
-        record(module, graph, set(), False, with_gradients=it, for_signature=True) for it in (True, False)
+        record(module, graph, set(), False, with_gradients=it, for_signature=True)
+        for it in (True, False)
     )
     digest, *others = {call.outline()[0] for (call,) in with_and_without}
     if others:

@@ -11,7 +11,7 @@ import re
 import sys
 import types
 from collections.abc import Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -82,6 +82,8 @@ class Call:
     changed: tuple[str, ...] = ()
     # If it scores pairs itself. The `output` is then what that reads at their ends.
     score: Value | None = None
+    # See `Operations.kinds`.
+    kinds: dict[Value, int | None] = field(default_factory=dict)
 
     @property
     def result(self) -> Value:
@@ -391,6 +393,7 @@ def record(
                     head_input=head_input(ops, value),
                     shares_ties=shares_ties,
                     score=score,
+                    kinds=ops.kinds,
                 )
             )
             for name, it in state_of(module).items():

@@ -7,6 +7,7 @@ and record nothing. Columns are copied only when an operation needs them side by
 """
 
 import bisect
+import functools
 import json
 import math
 from collections.abc import Callable, Sequence
@@ -89,6 +90,21 @@ def _parameters(kind: str, argument: Any) -> list[str]:
     )
 
 
+_broadcast_shapes = functools.lru_cache(4096)(np.broadcast_shapes)
+
+
+def common_shape(tensors: Sequence[Any]) -> tuple[int, ...]:
+    """What they broadcast to."""
+    return _broadcast_shapes(*[it.shape for it in tensors])
+
+
+def broadcast(columns: Columns, shape: tuple[int, ...]) -> Columns:
+    """Most have the shape already, and numpy is slow to see that. A dimension of 1 gets no step."""
+    if columns.shape != shape or not shape:
+        return np.broadcast_to(columns, shape)
+    return columns.squeeze()[(*[None if size == 1 else slice(None) for size in shape], ...)]
+
+
 def _unbroadcast(columns: Columns) -> Columns:
     return columns[tuple(slice(None) if step else slice(1) for step in columns.strides) or ...]
 
@@ -105,6 +121,8 @@ def compact(columns: Columns) -> Columns:
 
 def repeats(flat: Columns) -> int:
     """The longest groups that `flat` can be cut into, each of one column over and over."""
+    if len(flat) == 1 or flat[0] != flat[1]:
+        return 1
     return int(np.gcd.reduce(np.flatnonzero(np.diff(flat)) + 1, initial=len(flat)))
 
 
@@ -112,22 +130,25 @@ class Flattening:
     """Lays some tensors out alike as rows, in the order that copies least, and back again."""
 
     def __init__(self, *tensors: Columns) -> None:
-        self.shape = np.broadcast_shapes(*(tensor.shape for tensor in tensors))
-        small = [compact(np.broadcast_to(tensor, self.shape)) for tensor in tensors]
-        self.small = np.broadcast_shapes(*(tensor.shape for tensor in small))
+        self.shape = common_shape(tensors)
+        small = [compact(broadcast(tensor, self.shape)) for tensor in tensors]
+        self.small = common_shape(small)
         if math.prod(self.small) > MOST_COLUMNS:
             raise Unsupported(f"a vertex's row would have the shape {list(self.small)}")
         self.order = _outermost_first(max(small, key=np.size), self.small)
-        self.flat = [np.broadcast_to(it, self.small).transpose(self.order).ravel() for it in small]
+        self.flat = [broadcast(it, self.small).transpose(self.order).ravel() for it in small]
 
     def restore(self, flat: Columns) -> Columns:
         ordered = flat.reshape([self.small[dim] for dim in self.order])
-        return np.broadcast_to(ordered.transpose(np.argsort(self.order)), self.shape)
+        back = [self.order.index(dim) for dim in range(len(self.order))]
+        return broadcast(ordered.transpose(back), self.shape)
 
 
 def _outermost_first(columns: Columns, shape: Sequence[int]) -> list[int]:
     """The dimensions by their steps. Those that `columns` is broadcast along stay in place."""
     moving = [dim for dim in range(columns.ndim) if columns.shape[dim] > 1]
+    if len(moving) < 2:
+        return list(range(len(shape)))
     step = {dim: abs(np.diff(columns, axis=dim).flat[0]) for dim in moving}
     by_step = iter(sorted(moving, key=lambda dim: -step[dim]))
     return [next(by_step) if dim in step else dim for dim in range(len(shape))]
@@ -150,6 +171,8 @@ class Operations:
         self.leaves_poles = False
         # The numbers that were divided by, each under its reciprocal in float32.
         self.divisors: dict[float, float] = {}
+        # For each product, the one kind of vertex whose rows of it mean something, if there is one.
+        self.kinds: dict[Value, int | None] = {}
         self._known: dict[tuple[Any, ...], Value] = {}
         self._starts = [0]
         self.widest_mean = 0
@@ -283,7 +306,7 @@ class Operations:
         return x if factor == 1 else self.each(lambda x: self.record("combine", [factor], [x]), x)
 
     def add(self, a: Columns, b: Columns) -> Columns:
-        shape = np.broadcast_shapes(a.shape, b.shape)
+        shape = common_shape((a, b))
         for x, other in ((a, b), (b, a)):
             if (number := self.number(other)) is not None:
                 return np.broadcast_to(self.map({"shift": number}, x) if number else x, shape)
@@ -299,7 +322,7 @@ class Operations:
         return self.record("combine", factors, terms)
 
     def multiply(self, a: Columns, b: Columns) -> Columns:
-        shape = np.broadcast_shapes(a.shape, b.shape)
+        shape = common_shape((a, b))
         for x, other in ((a, b), (b, a)):
             if (number := self.number(other)) is not None:
                 return np.broadcast_to(self.scale(x, number), shape)
@@ -430,16 +453,18 @@ class Operations:
         value, *others = self.owners(matrix)
         if value.kind == "parameter" and not others:
             columns = self.shapes[value.argument][-1] if self.shapes[value.argument] else 1
-            stored = value.columns.reshape(-1, columns)
-            for transposed, whole in ((False, stored), (True, stored.T)):
-                (row,), (column,) = np.nonzero(whole == matrix[0, 0])
-                block = whole[row : row + len(matrix), column : column + matrix.shape[1]]
-                if np.array_equal(block, matrix):
+            stored = value.width // columns, columns
+            corner = divmod(int(matrix[0, 0]) - value.first_column, columns)
+            lines = np.arange(matrix.shape[0])[:, None], np.arange(matrix.shape[1])
+            for transposed, way in ((False, 1), (True, -1)):
+                (row, column), whole, (slow, fast) = corner[::way], stored[::way], lines[::way]
+                fits = row + len(matrix) <= whole[0] and column + matrix.shape[1] <= whole[1]
+                if fits and np.array_equal(slow * columns + matrix[0, 0] + fast, matrix):
                     rows = self.side_by_side(x)
-                    if len(whole) > len(matrix):
-                        rows = self.record("pad", int(row), [rows], len(whole))
+                    if whole[0] > len(matrix):
+                        rows = self.record("pad", row, [rows], whole[0])
                     argument = {"weight": value.argument, "transposed": transposed}
-                    product = self.record("mat_mul", argument, [rows], whole.shape[1])
+                    product = self.record("mat_mul", argument, [rows], whole[1])
                     return product.columns[column : column + matrix.shape[1]]
         # A sum over all vertices, as in `q @ (k.T @ v)`, has already cost a row as large as itself.
         if matrix.size > max(MOST_PIECES, self.widest_mean) and min(matrix.shape) > 1:

@@ -279,17 +279,31 @@ def refused(module: torch.nn.Module, loss: Any, ignore_state: Sequence[str]) -> 
 
 
 @contextlib.contextmanager
-def watched(is_on: bool = True) -> Iterator[None]:
-    """For a call of the user's code. It is off for Stratum's own work, which it would slow."""
+def watched() -> Iterator[None]:
+    """For a call of the user's code."""
     watch = _watch.get()
-    if watch is None or watch.is_on == is_on:
+    if watch is None or watch.is_on:
         yield
         return
-    if is_on:
-        watch.outer = outer if callable(outer := sys.getprofile()) else None
-    with profiled(watch.listen if is_on else None):
-        watch.is_on = is_on
+    watch.outer = outer if callable(outer := sys.getprofile()) else None
+    with profiled(watch.listen):
+        watch.is_on = True
         try:
             yield
         finally:
-            watch.is_on = not is_on
+            watch.is_on = False
+
+
+def unwatched(work: Callable[..., Any], *arguments: Any) -> Any:
+    """For Stratum's own work within such a call, which listening would slow."""
+    watch = _watch.get()
+    if watch is None or not watch.is_on:
+        return work(*arguments)
+    listen = sys.getprofile()
+    sys.setprofile(None)
+    watch.is_on = False
+    try:
+        return work(*arguments)
+    finally:
+        watch.is_on = True
+        sys.setprofile(listen if callable(listen) else None)

@@ -222,6 +222,11 @@ class Recorder(TorchDispatchMode):
     def __post_init__(self) -> None:
         super().__init__()
 
+    @classmethod
+    def _should_skip_dynamo(cls) -> bool:
+        """torch compiles nothing under such a mode, and would wrap every operator to be sure."""
+        return False
+
     @contextlib.contextmanager
     def recording(self) -> Iterator[None]:
         """Autograd is left out, or it would take `dropout` and `linear` apart first."""
@@ -278,8 +283,7 @@ class Recorder(TorchDispatchMode):
     def __torch_dispatch__(
         self, operator: Any, types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
-        with outside.watched(False):
-            return self.dispatch(operator, args, kwargs or {})
+        return outside.unwatched(self.dispatch, operator, args, kwargs or {})
 
     def dispatch(self, operator: Any, args: Any, kwargs: dict[str, Any]) -> Any:
         args, kwargs = _mapped(self._twin, (args, kwargs))
@@ -329,7 +333,7 @@ class Recorder(TorchDispatchMode):
 
     def primitive(self, name: str, *args: Any) -> Any:
         """Applies one of `primitives.py`'s functions that torch has no operator for."""
-        return self.apply(PRIMITIVES[name], args, {}, Memory())
+        return outside.unwatched(self.apply, PRIMITIVES[name], args, {}, Memory())
 
     def track(self, buffer: Any, mean: StandIn, momentum: float, samples: int | None) -> None:
         """Notes that a running statistic follows a mean over all vertices."""

@@ -26,7 +26,9 @@ def rewrite(part: Any, for_signature: bool) -> None:
         return
     if type(part).forward.__qualname__ == "RGCNConv.forward":
         is_factored = part.num_bases is not None or part.num_blocks is not None
-        if not is_factored and part.num_relations <= (_FEW_IN_A_SIGNATURE if for_signature else FEW_TYPES):
+        if not is_factored and part.num_relations <= (
+            _FEW_IN_A_SIGNATURE if for_signature else FEW_TYPES
+        ):
             return
     elif type(part).__name__ != "FastRGCNConv":
         return

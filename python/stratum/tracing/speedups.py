@@ -8,14 +8,16 @@ from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
 
+from stratum.tracing import softmax_sums
+from stratum.tracing.edge_formulas import Node, leading_to
 from stratum.tracing.layers import needed
 from stratum.tracing.module import Call
 from stratum.tracing.operations import Operations, Value
 
 # `BLOCK_SUMS` in the engine. A part of a parameter starts at a multiple of it.
 _BLOCK_SUMS = 64
-
-Node = dict[str, Any]
+# Likewise `LEAST_SAVED`. With a smaller matrix, it does not pay to leave rows out.
+_LEAST_SAVED = 8 << 10
 
 
 def faster(call: Call, shapes: dict[str, tuple[int, ...]], learned: set[str]) -> Call:
@@ -25,10 +27,16 @@ def faster(call: Call, shapes: dict[str, tuple[int, ...]], learned: set[str]) ->
     values = needed([call.output, *means, *filter(None, [call.head_input])])
     # What the last matrix is applied to is the model's embedding, and stays as it is.
     last = [it for it in values if it.kind == "mat_mul"][-1:]
-    for old in values:
+    softmaxes = softmax_sums.pairs(values)
+    for old in softmax_sums.in_order(values, softmaxes):
         ops.module, ops.call, inputs = old.module, old.call, [made[it] for it in old.inputs]
-        new = old.kind in _RULES and old not in last and _RULES[old.kind](ops, old, inputs)
-        made[old] = new or ops.record(old.kind, old.argument, inputs, old.width)
+        if old in softmaxes:
+            made[old] = softmaxes[old].record(ops, made)
+        elif old.kind == "mat_mul" and old not in last:
+            made[old] = _product(ops, old, inputs[0], call.kinds.get(old))
+        else:
+            typed = old.kind == "messages" and _by_type(ops, old, inputs)
+            made[old] = typed or ops.record(old.kind, old.argument, inputs, old.width)
     return replace(
         call,
         output=made[call.output],
@@ -37,17 +45,22 @@ def faster(call: Call, shapes: dict[str, tuple[int, ...]], learned: set[str]) ->
     )
 
 
-def _by_its_own_rows(ops: Operations, product: Value, inputs: Sequence[Value]) -> Value | None:
-    """A row that is padded with zeros meets only some rows of a stack of matrices."""
-    (padded,) = inputs
-    if padded.kind != "pad" or product.argument["transposed"]:
-        return None
-    (x,), start = padded.inputs, padded.argument
-    first = next(it for it in range(start, -1, -1) if not it * product.width % _BLOCK_SUMS)
-    part = {"start": first * product.width, "end": (start + x.width) * product.width}
-    if first < start:
-        x = ops.record("pad", start - first, [x], start - first + x.width)
-    return ops.record("mat_mul", product.argument | {"part": part}, [x], product.width)
+def _product(ops: Operations, product: Value, x: Value, kind: int | None) -> Value:
+    """A row that is padded with zeros meets only its own rows of a stack of matrices.
+
+    The rows of all but one `kind` become zeros, which the engine leaves out of a product.
+    """
+    argument, width = product.argument, product.width
+    if x.kind == "pad" and not argument["transposed"]:
+        (x,), start = x.inputs, x.argument
+        first = next(it for it in range(start, -1, -1) if not it * width % _BLOCK_SUMS)
+        argument = argument | {"part": {"start": first * width, "end": (start + x.width) * width}}
+        if first < start:
+            x = ops.record("pad", start - first, [x], start - first + x.width)
+    if kind is not None and x.width * width > _LEAST_SAVED:
+        mask = ops.binary("equal", ops.source("kind"), ops.constant(kind))
+        x = ops.record("multiply", None, [x, ops.side_by_side(mask.ravel())])
+    return ops.record("mat_mul", argument, [x], width)
 
 
 def _by_type(ops: Operations, sums: Value, inputs: Sequence[Value]) -> Value | None:
@@ -67,7 +80,7 @@ def _by_type(ops: Operations, sums: Value, inputs: Sequence[Value]) -> Value | N
         case {"edge": {"source": 0}}, _:
             kept = []
         case "multiply", _, ({"edge": {"source": 0}}, _), (_, at, *_) if nodes[at]["width"] == 1:
-            kept = _leading_to(nodes, at)
+            kept = leading_to(nodes, at)
         case _:
             return None
     is_whole = width == inputs[0].width and nodes[table]["width"] == width * columns
@@ -79,15 +92,3 @@ def _by_type(ops: Operations, sums: Value, inputs: Sequence[Value]) -> Value | N
         more += [more[0] | {"op": "multiply", "inputs": [len(kept), len(kept) - 1]}]
     formula = sums.argument | {"nodes": kept + more, "stands_alone": True}
     return ops.record("messages", formula, inputs, sums.width)
-
-
-def _leading_to(nodes: Sequence[Node], last: int) -> list[Node]:
-    """The formula that ends in one of its nodes."""
-    used = {last}
-    for at in range(last, -1, -1):
-        used.update(nodes[at]["inputs"] if at in used else ())
-    order = sorted(used)
-    return [nodes[at] | {"inputs": [*map(order.index, nodes[at]["inputs"])]} for at in order]
-
-
-_RULES = {"mat_mul": _by_its_own_rows, "messages": _by_type}

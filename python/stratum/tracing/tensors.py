@@ -20,6 +20,8 @@ from stratum.tracing.operations import (
     Columns,
     Operations,
     Value,
+    broadcast,
+    common_shape,
     compact,
 )
 from stratum.tracing.refusal import Unsupported
@@ -244,7 +246,7 @@ class Tensors:
     def row(self, x: Traced, shape: Shape, axis: int | None) -> Columns:
         """One row of `x`, once that is broadcast to `shape`."""
         if x.axis is not None or axis is None:
-            return np.broadcast_to(x.columns, row_shape(shape, axis))
+            return broadcast(x.columns, row_shape(shape, axis))
         small = compact(np.broadcast_to(x.columns, shape))
         if small.shape[axis] > 1:
             raise Unsupported(_OWN_ROWS)
@@ -270,7 +272,7 @@ class Tensors:
     ) -> Traced:
         """An entry-wise `function`. On edges it is computed at the one end that it depends on."""
         tensors = [self.lift(operand) for operand in operands]
-        shape = np.broadcast_shapes(*(x.shape for x in tensors))
+        shape = common_shape(tensors)
         axes = {x.axis + len(shape) - len(x.shape) for x in tensors if x.axis is not None}
         if len(axes) > 1:
             raise Unsupported(MIXES_ROWS)
@@ -354,6 +356,8 @@ class Tensors:
             return one.arranged(lambda it: np.broadcast_to(it, (*x.shape[:dim], size)), None)
         if x.axis is not None and x.axis < dim - 1 and matrices.shape[x.axis] > 1:
             raise Unsupported(_OWN_ROWS)
+        count = None if x.axis is None or x.on_edges else x.shape[x.axis]
+        kind = next((kind for kind, it in self._kinds.items() if it == count), None)
 
         def product(rows: Columns) -> Columns:
             outer = rows.shape[:-1]
@@ -361,6 +365,8 @@ class Tensors:
                 raise Unsupported(_OWN_ROWS)
             weights = np.broadcast_to(matrices.columns, (*outer[:-1], *matrices.shape[-2:]))
             products = [self.ops.product(rows[at], weights[at[:-1]]) for at in np.ndindex(outer)]
+            for value in (value for it in products for value in self.ops.owners(it) if self._kinds):
+                self.ops.kinds[value] = kind if self.ops.kinds.get(value, kind) == kind else None
             return np.reshape(products, (*outer, size))
 
         return self.linear(x, product, dim, size)

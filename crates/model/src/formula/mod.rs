@@ -23,7 +23,7 @@ use stratum_kernels::strips::SLACK;
 pub use self::program::Program;
 pub use self::run::{Bound, EdgeRows};
 pub(crate) use self::typed::Returned;
-pub use self::typed::Transform;
+pub use self::typed::{Receipt, Transform};
 use crate::{Edges, Loops, Model, Op, OpNode, Param, rows};
 
 /// A tile's edges go back in pieces of this many. Each needs few enough rows to fetch them all at once, and adds

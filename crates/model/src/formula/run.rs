@@ -8,8 +8,9 @@ use stratum_graph::TileEdges;
 use stratum_kernels::strips::{self, MOST_EDGES, Rows};
 
 use super::program::{Operand, Origin, Program, Task, buffer_words};
-use super::typed::{AddShare, Returned};
+use super::typed::{AddShare, Receipt, Returned};
 use super::{EdgeInput, Formula};
+use crate::twice::digest;
 use crate::{Op, OpNode, Packed, Weights, rows};
 
 /// The most operands that any step but a join has.
@@ -68,13 +69,16 @@ impl Bound<'_> {
     /// Goes back along a `piece` of the `lists` that lead from a tile. It adds to `out`, the gradient of the tile's rows of
     /// the first input, `sources`. `sums` is room for each of [`Formula::gradients`]. `at_targets` has the matrices of the
     /// incoming gradient and of the second input, and `pick` finds a vertex in those.
+    ///
+    /// This is done twice, and the parameters get their shares only when it `is_last`.
     pub fn differentiate(
         self,
         (first_vertex, lists, piece): (u32, &TileEdges, Range<usize>),
         (sources, out): (&[f32], &mut [f32]),
         (at_targets, pick): ([Rows; 2], impl Fn(u32) -> u32),
         (sums, add_share): (&mut [&mut [f32]], AddShare),
-    ) {
+        is_last: bool,
+    ) -> Receipt {
         let width = sources.len() / (lists.offsets.len() - 1);
         let (numbers, own): (Vec<u32>, Vec<u32>) =
             self.formula.returning(first_vertex, lists, piece.clone()).into_iter().unzip();
@@ -91,13 +95,14 @@ impl Bound<'_> {
             types: &types,
         };
         sums.iter_mut().for_each(|sum| sum.fill(0.0));
-        let mut returned = self.formula.transform().map(|it| Returned::new(it, self.packed, sources));
+        let mut returned =
+            self.formula.transform().map(|it| Returned::new(it, is_last.then_some(self.packed), sources));
         let mut next = (0..sums.len()).cycle();
         let mut next = || next.next().expect("there is one for each");
         let add =
             |node: &OpNode, strip: &EdgeRows, inputs: &[Rows]| match (&node.op, &mut returned, inputs[0]) {
                 (&Op::EdgeGradient(EdgeInput::Source(start)), _, dy) => {
-                    strips::add_rows(&mut out[start..], width, strip.source.picks(), dy)
+                    _ = strips::add_rows(&mut out[start..], width, strip.source.picks(), dy)
                 }
                 (Op::EdgeGradient(EdgeInput::Transformed(_)), Some(returned), dy) => {
                     for (edge, (&edge_type, &row)) in strip.types.iter().zip(strip.source.picks()).enumerate()
@@ -105,15 +110,24 @@ impl Bound<'_> {
                         returned.add((edge_type, row), dy.row(edge), out, add_share);
                     }
                 }
-                (Op::EdgeGradient(_), _, dy) => strips::add_rows(sums[next()], dy.width(), strip.types, dy),
-                (Op::RowGradient(_), _, dy) => strips::add_rows(sums[next()], 0, strip.types, dy),
+                (Op::EdgeGradient(_), _, dy) => {
+                    _ = strips::add_rows(sums[next()], dy.width(), strip.types, dy)
+                }
+                (Op::RowGradient(_), _, dy) => _ = strips::add_rows(sums[next()], 0, strip.types, dy),
                 (_, _, x) => {
                     _ = rows::add_gradient(node, sums[next()], &wholes(inputs)[..inputs.len()], x.count())
                 }
             };
         self.run(&edges, add, |_, _| ());
         returned.iter_mut().for_each(|returned| returned.finish(out, add_share));
-        self.formula.gradients().zip(sums).for_each(|(param, sum)| add_share(param, 0, sum));
+        let mut receipt = returned.map_or_else(Receipt::default, |it| it.receipt);
+        for (param, sum) in self.formula.gradients().zip(sums) {
+            if is_last {
+                add_share(param, 0, sum);
+            }
+            receipt.digest = digest(receipt.digest, sum);
+        }
+        receipt
     }
 
     /// Takes every step on each strip. Those that have no result go to `consume`, and the message to `finish`.

@@ -5,9 +5,10 @@
 use serde::{Deserialize, Serialize};
 use stratum_kernels::binned::BLOCK_SUMS;
 use stratum_kernels::strips::{self, MOST_EDGES, Rows, Work};
-use stratum_kernels::{dense, entries};
+use stratum_kernels::{checksum, dense, entries};
 
 use super::program::buffer_words;
+use crate::twice::digest;
 use crate::{Packed, Param, Type};
 
 /// The rows that go back through a matrix at once.
@@ -110,32 +111,51 @@ fn thirds(room: &mut [f32]) -> [&mut [f32]; 3] {
     [(); 3].map(|()| parts.next().expect("there are three"))
 }
 
+/// What lets the caller check a way back.
+#[derive(Clone, Copy, Default)]
+pub struct Receipt {
+    /// Of what was added up in memory, which is made [twice](crate::twice).
+    pub digest: u64,
+    /// What products, which are taken only once, have added to the checksum of the sources' gradient. It is spoiled if a
+    /// buffer of theirs has changed.
+    pub added: u32,
+}
+
+impl Receipt {
+    fn require(&mut self, is_intact: bool) {
+        self.added = self.added.wrapping_add(checksum::spoiled_unless_equal(is_intact.into(), 1));
+    }
+}
+
 /// Takes the gradient of those products back to the sources and the matrices.
 pub(crate) struct Returned<'a> {
     transform: Transform,
-    packed: &'a Packed,
+    /// Without them, it only makes the digest.
+    packed: Option<&'a Packed>,
     /// The tile's rows.
     sources: &'a [f32],
     edge_type: u32,
     /// The rows whose edges of that type have been added up, in the first third of `room`.
     waiting: Vec<u32>,
     room: Vec<f32>,
-    /// The type's gradient so far, after zeros.
+    /// The type's gradient so far, after zeros, and its checksum.
     share: Vec<f32>,
+    share_checksum: u32,
+    pub receipt: Receipt,
 }
 
 impl<'a> Returned<'a> {
-    pub fn new(transform: Transform, packed: &'a Packed, sources: &'a [f32]) -> Self {
-        let [room, share] =
-            [transform.room_words(RETURNED_ROWS), BLOCK_SUMS + transform.entries()].map(|it| vec![0.0; it]);
+    pub fn new(transform: Transform, packed: Option<&'a Packed>, sources: &'a [f32]) -> Self {
         Self {
             transform,
             packed,
             sources,
             edge_type: 0,
             waiting: Vec::with_capacity(RETURNED_ROWS),
-            room,
-            share,
+            room: vec![0.0; transform.room_words(RETURNED_ROWS)],
+            share: vec![0.0; BLOCK_SUMS + transform.entries()],
+            share_checksum: 0,
+            receipt: Receipt::default(),
         }
     }
 
@@ -158,40 +178,50 @@ impl<'a> Returned<'a> {
 
     /// Ends a type. This must follow the last edge.
     pub fn finish(&mut self, out: &mut [f32], add_share: AddShare) {
-        if !self.waiting.is_empty() {
-            self.multiply(out);
+        if self.waiting.is_empty() {
+            return;
+        }
+        self.multiply(out);
+        if self.packed.is_some() {
             let first = self.edge_type as usize * self.transform.entries();
             add_share(
                 self.transform.weight,
                 first - first % BLOCK_SUMS,
                 &self.share[BLOCK_SUMS - first % BLOCK_SUMS..],
             );
+            self.receipt.require(checksum::words(&self.share) == std::mem::take(&mut self.share_checksum));
             self.share.fill(0.0);
         }
+        self.receipt.digest = digest(self.receipt.digest, &[self.edge_type]);
     }
 
     fn multiply(&mut self, out: &mut [f32]) {
-        let ([blocks, rows, columns], [inner, width]) = (self.transform.shape(), self.transform.widths());
+        let ([_, rows, columns], [inner, width]) = (self.transform.shape(), self.transform.widths());
         let ([sums, part, x], count) = (thirds(&mut self.room), self.waiting.len());
         for (block, share) in self.share[BLOCK_SUMS..].chunks_exact_mut(rows * columns).enumerate() {
-            if blocks > 1 {
-                Work::Join.run(
-                    part,
-                    columns,
-                    &[Rows::in_order(sums, width, count).columns(block * columns, columns)],
-                );
-            }
-            let dy = &(if blocks > 1 { &*part } else { &*sums })[..count * columns];
-            Work::Join.run(
-                x,
-                rows,
-                &[Rows::picked(self.sources, inner, &self.waiting).columns(block * rows, rows)],
-            );
+            let Some(packed) = self.packed else { break };
+            let sources = Rows::picked(self.sources, inner, &self.waiting).columns(block * rows, rows);
+            let gradients = Rows::in_order(sums, width, count).columns(block * columns, columns);
+            let dy = gradients.whole().unwrap_or_else(|| {
+                Work::Join.run(part, columns, &[gradients]);
+                &part[..count * columns]
+            });
+            Work::Join.run(x, rows, &[sources]);
             let x = &mut x[..count * rows];
-            dense::add_transposed_product(share, x, dy, columns);
-            dense::product(x, dy, self.transform.block(self.packed, self.edge_type, block, true), rows);
-            strips::add_rows(&mut out[block * rows..], inner, &self.waiting, Rows::in_order(x, rows, count));
+            self.share_checksum =
+                self.share_checksum.wrapping_add(dense::add_transposed_product(share, x, dy, columns));
+            self.receipt.require(sources.are_in(x));
+            let made = dense::product(x, dy, self.transform.block(packed, self.edge_type, block, true), rows);
+            let added = strips::add_rows(
+                &mut out[block * rows..],
+                inner,
+                &self.waiting,
+                Rows::in_order(x, rows, count),
+            );
+            self.receipt.added = self.receipt.added.wrapping_add(added);
+            self.receipt.require(checksum::words(x) == made && (columns == width || gradients.are_in(dy)));
         }
+        self.receipt.digest = digest(digest(self.receipt.digest, &sums[..count * width]), &self.waiting);
         self.waiting.clear();
     }
 }

@@ -83,9 +83,6 @@ impl Model {
                 "the model has {entries:.1e} weights, which no cluster holds: make it smaller"
             )));
         }
-        if model.loss.is_some() && meta.pairs.is_some() {
-            bad_input!("a loss of your own takes labels: for pairs, choose [training] loss");
-        }
         model.check_loss(meta)?;
         model.check_inputs(meta)?;
         model.check_formulas(meta)?;

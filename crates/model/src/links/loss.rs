@@ -81,11 +81,27 @@ impl Links {
 
     /// Turns a query's scores into the derivatives of what it returns: the score that an answer has to beat, and
     /// what the negatives add to the loss by themselves.
-    pub(super) fn weigh_negatives(&self, scores: &mut [f32]) -> [f32; 2] {
-        match self.loss {
-            LinkLoss::CrossEntropy => [scoring::softmax(scores), 0.0],
-            LinkLoss::BinaryCrossEntropy => [0.0, scoring::mean_softplus(scores)],
+    pub(super) fn weigh_negatives(&self, scores: &mut [f32], trains: bool) -> [f32; 2] {
+        match (&self.own_loss, self.loss) {
+            (Some(own), _) => [0.0, own.weigh(scores, 0.0, trains) as f32],
+            (_, LinkLoss::CrossEntropy) => [scoring::softmax(scores), 0.0],
+            (_, LinkLoss::BinaryCrossEntropy) => [0.0, scoring::mean_softplus(scores)],
         }
+    }
+
+    /// What an answer adds to the loss, given the `bar` that it has to beat.
+    pub(super) fn answer_loss(&self, score: f32, bar: f64, trains: bool) -> f64 {
+        self.own_loss
+            .as_ref()
+            .map_or_else(|| softplus(bar - f64::from(score)), |own| own.weigh(&mut [score], 1.0, trains))
+    }
+
+    /// How fast that falls as the score rises.
+    fn answer_slope(&self, score: f32, bar: f32) -> f64 {
+        let Some(own) = &self.own_loss else { return sigmoid(f64::from(bar) - f64::from(score)) };
+        let mut slope = [score];
+        own.weigh(&mut slope, 1.0, true);
+        -f64::from(slope[0])
     }
 
     /// Sets `out` to the gradient of a tile's embeddings, but for what they get as negatives, and leaves in `tile`
@@ -118,7 +134,7 @@ impl Links {
                 for ((ends, query), scores) in
                     ends.iter().zip(queries.chunks_exact(width)).zip(scores.chunks_exact_mut(negatives))
                 {
-                    let [bar, negative_loss] = self.weigh_negatives(scores);
+                    let [bar, negative_loss] = self.weigh_negatives(scores, true);
                     let [answers_loss, slope] = match own {
                         Some(own) => gradient.add_own_answers(own, ends, bar),
                         None => gradient.add_answers(ends, query, bar, scratch),
@@ -200,9 +216,8 @@ impl Gradient<'_, '_> {
             for (end, score) in ends.iter().zip(&mut *scores) {
                 let their_bar =
                     (self.decoding.rows)(end.partner)[1].get(their_column).copied().unwrap_or(bar);
-                let shortfalls = [bar, their_bar].map(|bar| f64::from(bar) - f64::from(*score));
-                let [ours, theirs] = shortfalls.map(sigmoid);
-                (loss, slope) = (loss + softplus(shortfalls[0]), slope + ours);
+                let [ours, theirs] = [bar, their_bar].map(|bar| self.links.answer_slope(*score, bar));
+                (loss, slope) = (loss + self.links.answer_loss(*score, bar.into(), true), slope + ours);
                 *score = (-0.5 * self.links.scale * (ours + theirs)) as f32;
             }
             let [row, sums] = self.of(ends[0].vertex);
@@ -242,10 +257,8 @@ impl Gradient<'_, '_> {
             let score = scoring::dot(query, row);
             let their_score = if is_shared { score } else { scoring::dot(their_query, row) };
             let their_bar = their_bars.get(their_column).copied().unwrap_or(bar);
-            let shortfalls = [(bar, score), (their_bar, their_score)]
-                .map(|(bar, score)| f64::from(bar) - f64::from(score));
-            let [ours, theirs] = shortfalls.map(sigmoid);
-            (loss, slope) = (loss + softplus(shortfalls[0]), slope + ours);
+            let [ours, theirs] = [links.answer_slope(score, bar), links.answer_slope(their_score, their_bar)];
+            (loss, slope) = (loss + links.answer_loss(score, bar.into(), true), slope + ours);
             let slopes: &[f64] = if is_shared { &[ours + theirs] } else { &[ours, theirs] };
             for (answers, slope) in answers.chunks_exact_mut(links.width).zip(slopes) {
                 let factor = (-links.scale * slope) as f32;

@@ -13,6 +13,7 @@
 
 mod loss;
 mod own;
+mod own_loss;
 mod pool;
 mod ranking;
 mod scorer;
@@ -27,6 +28,7 @@ use stratum_kernels::{dense, entries};
 
 pub use loss::LinkSums;
 use own::{Own, Room};
+use own_loss::OwnLoss;
 pub use pool::Pool;
 pub use scorer::{Pair, Scorer, Scratch};
 
@@ -61,6 +63,8 @@ pub struct Links {
     /// The decoder's parameters in order, each with its entries.
     parameters: Vec<(Param, usize)>,
     loss: LinkLoss,
+    /// The user's own, which then takes the place of binary cross-entropy.
+    own_loss: Option<OwnLoss>,
     metrics: Vec<Metric>,
     curves: Curves,
     /// At least 1.
@@ -142,12 +146,18 @@ impl Links {
         };
         let parameters =
             if let Decoder::DistMult(param) = decoder { vec![param] } else { model.scorer_parameters() };
+        if model.loss.is_some() && training.loss == Some(LinkLoss::CrossEntropy) {
+            bad_input!("the model has a loss of its own: leave [training] loss out");
+        }
+        let scorer = Scorer::of(model);
+        let gives_probabilities = scorer.as_ref().is_some_and(|it| it.gives_probabilities);
         Ok(Some(Self {
             decoder,
-            scorer: Scorer::of(model),
+            scorer,
             parameters: parameters.into_iter().map(|it| (it, model.parameters[it.0].entries())).collect(),
             width: model.nodes[model.output().0].width,
-            loss: training.link_loss(),
+            loss: if model.loss.is_some() { LinkLoss::BinaryCrossEntropy } else { training.link_loss() },
+            own_loss: model.loss.as_ref().map(|loss| OwnLoss::new(loss, gives_probabilities)),
             metrics: Objective::metrics_for(meta.labels, training),
             curves: Curves::new(meta, training),
             types: pairs.types.max(1) as usize,
@@ -183,7 +193,8 @@ impl Links {
 
     /// The memory of [`Self::tile`].
     pub fn tile_bytes(&self) -> u64 {
-        let scratch = self.scorer.as_ref().map_or(0, Scorer::scratch_bytes);
+        let scratch = self.scorer.as_ref().map_or(0, Scorer::scratch_bytes)
+            + self.own_loss.as_ref().map_or(0, |it| it.scratch_bytes);
         (4 * self.tile_words().iter().sum::<usize>() + scratch + self.most_tile_ends * size_of::<PairEnd>())
             as u64
     }

@@ -19,7 +19,6 @@ use stratum_kernels::scoring;
 
 use super::{Decoding, Links, Product, Tile, is_held_out, pair_stream};
 use crate::curves::{self, Areas, Key};
-use crate::objective::softplus;
 use crate::{Model, Scores};
 
 /// A split's tally starts with these exact sums: the loss and the ends. One for each metric of ranks follows.
@@ -88,10 +87,10 @@ impl Links {
                             sum.push(metric.hits_at().map_or(1.0 / rank, |k| f64::from(rank <= k.into())));
                         }
                     }
-                    let [bar, negative_loss] = self.weigh_negatives(scores).map(f64::from);
+                    let [bar, negative_loss] = self.weigh_negatives(scores, false).map(f64::from);
                     for (end, score) in scored() {
                         sums[split_of(end)][0]
-                            .push(softplus(bar - excess - f64::from(score)) + negative_loss);
+                            .push(self.answer_loss(score, bar - excess, false) + negative_loss);
                         sums[split_of(end)][1].push(1.0);
                     }
                 }

@@ -35,7 +35,7 @@ pub struct Scorer {
     nodes: Vec<OpNode>,
     forward: usize,
     /// Whether the user's ends in a sigmoid. The losses take what that is applied to.
-    gives_probabilities: bool,
+    pub(super) gives_probabilities: bool,
     /// For each node, the words of its parameter as it reads that, and where it adds to that one's gradient.
     held_words: Vec<usize>,
     gradients: Vec<Range<usize>>,

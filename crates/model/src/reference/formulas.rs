@@ -135,7 +135,7 @@ impl Reference<'_> {
                 let mut own =
                     Vec::from_iter(formula.gradients().map(|param| vec![0.0; weights[param].len()]));
                 let mut returned =
-                    formula.transform().map(|it| Returned::new(it, packed, self.part(inputs[0], tile)));
+                    formula.transform().map(|it| Returned::new(it, Some(packed), self.part(inputs[0], tile)));
                 for strip in formula.returning(first, &lists, piece.clone()).chunks(STRIP_EDGES) {
                     let edges = Vec::from_iter(strip.iter().map(|&(number, row)| {
                         let at = piece.start + number as usize;

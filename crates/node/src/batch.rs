@@ -241,8 +241,10 @@ impl Exchange<'_> {
         let (mut list, mut next) = (first_list, terms.start);
         while next < terms.end && batch.runs.len() < runs && batch.terms.len() + NARROW_TERMS <= edges {
             let whole = self.terms(list_of(is_remote, list)).1;
-            let is_long =
-                || whole.len() > NARROW_TERMS && self.routes().longest.contains(&list_of(is_remote, list));
+            let is_long = || {
+                lists.terms(list).len() > NARROW_TERMS
+                    && self.routes().longest.contains(&list_of(is_remote, list))
+            };
             if list > first_list && is_long() {
                 break;
             }

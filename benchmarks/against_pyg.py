@@ -1,7 +1,9 @@
-"""Times one family in PyG and in Stratum, on the cores that this process may use."""
+"""Times each family in PyG and in Stratum, on the cores that this process may use."""
 
+import argparse
 import os
 import statistics
+import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -10,7 +12,7 @@ import torch
 from torch import nn
 
 import stratum
-from families import loss, outputs
+from families import FAMILIES, SIZES, loss, outputs
 from runs import recorded
 
 CORES = len(os.sched_getaffinity(0))
@@ -49,7 +51,7 @@ def job_for(model: nn.Module, dataset: stratum.Dataset, run: Path, partitions: i
         run,
         model,
         optimizer=torch.optim.Adam(model.parameters(), 0.001),
-        training=stratum.Training(epochs=EPOCHS + 1, eval_every=EPOCHS + 1, **training),
+        training=stratum.Training(epochs=EPOCHS + 1, eval_every=EPOCHS + 1, trace=True, **training),
         cluster={"nodes": max(partitions, 2), "machines": 2, "memory": "8GB"},
         pin={"partitions": partitions, "stages": 1, "threads": -(-CORES // partitions)},
     )
@@ -58,5 +60,44 @@ def job_for(model: nn.Module, dataset: stratum.Dataset, run: Path, partitions: i
 def in_stratum(job: stratum.Job) -> tuple[float, float]:
     """The same. Only the last epoch is evaluated, and that is timed apart, at its slowest node."""
     run = job.train(progress=False)
-    predicting = max(node["seconds"]["evaluate"] for node in recorded(run.path, "nodes"))
+    spans = recorded(Path(job.run), "trace")["traceEvents"]
+    predicting = max(it["dur"] for it in spans if it["name"].startswith("evaluate")) / 1e6
     return statistics.median(epoch.seconds for epoch in run.history[1:-1]), predicting
+
+
+def row(name: str, size: str, all_partitions: list[int], folder: Path) -> list[str]:
+    torch.manual_seed(0)
+    family = FAMILIES[name]
+    data = family.graph(*SIZES[size])
+    theirs = in_pyg(family.net(family.layer), data)
+    dataset, cells = stratum.Dataset.from_pyg(data, folder / "data"), [f"{it:.3g}" for it in theirs]
+    training = (
+        {"negatives": 1, "eval_negatives": 1, "loss": "binary_cross_entropy"}
+        if "train_edge_index" in data
+        else {}
+    )
+    for partitions in all_partitions:
+        job = job_for(
+            family.net(family.layer), dataset, folder / str(partitions), partitions, **training
+        )
+        cells += [f"{a:.3g} ({b / a:.1f}x)" for a, b in zip(in_stratum(job), theirs, strict=True)]
+    return [name, *cells]
+
+
+def main(arguments: list[str]) -> None:
+    parser = argparse.ArgumentParser(prog="traced_models.py pyg")
+    parser.add_argument("size", choices=SIZES)
+    parser.add_argument("families", nargs="*", default=FAMILIES, help=", ".join(FAMILIES))
+    parser.add_argument("--partitions", type=int, nargs="+", default=[1, 8])
+    options = parser.parse_args(arguments)
+    sides = ["PyG", *(f"{it} x 1" for it in options.partitions)]
+    heads = ["seconds", *(f"{side} {what}" for side in sides for what in ("trains", "predicts"))]
+    print("|", " | ".join(heads), "|\n" + "|---" * len(heads) + "|")
+    for name in options.families:
+        with tempfile.TemporaryDirectory() as folder:
+            print(
+                "|",
+                " | ".join(row(name, options.size, options.partitions, Path(folder))),
+                "|",
+                flush=True,
+            )

@@ -1,6 +1,7 @@
-"""Trains traced PyG models on a cluster, and compares the run with its plan.
+"""Trains traced PyG models on a cluster, and compares the run with its plan, or with PyG itself.
 
 python benchmarks/traced_models.py DATASET [MODEL ...]
+python benchmarks/traced_models.py pyg {small,large} [FAMILY ...] [--partitions 1 8]
 """
 
 import os
@@ -17,6 +18,7 @@ import torch
 import torch_geometric.nn as pyg
 from torch import nn
 
+import against_pyg
 import stratum
 from stratum.pyg import Network
 
@@ -143,6 +145,8 @@ def row(dataset: stratum.Dataset, name: str, folder: Path) -> str:
 
 def main() -> None:
     dataset, *names = sys.argv[1:]
+    if dataset == "pyg":
+        return against_pyg.main(names)
     print("| model | seconds an epoch (planned) | MB moved | peak MB | CPU seconds |")
     print("|---" * 5 + "|")
     with tempfile.TemporaryDirectory() as folder:

@@ -157,7 +157,7 @@ def test_a_loss_of_ones_own_serves_stratums_decoders_on_a_cluster(bench):
     def job(loss, named, lr):
         make = partial(pyg.GraphSAGE, graphs.FEATURES, WIDTH, 2)
         job = bench.job(make, GRAPH, lambda it: torch.optim.SGD(it.parameters(), lr), loss=loss)
-        return replace(job, training=stratum.Training(epochs=3, loss=named))
+        return replace(job, training=stratum.Training(epochs=3, eval_every=1, loss=named))
 
     # A mean over both labels is half of what Stratum's own adds up.
     own = assert_same_bits_on_a_cluster(job(F.binary_cross_entropy_with_logits, None, 0.2))

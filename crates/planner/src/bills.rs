@@ -2,6 +2,7 @@
 
 use std::ops::Add;
 
+use stratum_model::formula::EdgeInput;
 use stratum_model::{Op, OpNode, Type, Unary};
 use stratum_plan::{Instruction, Place, Routine, Step, Work};
 
@@ -40,6 +41,9 @@ fn operation(node: &OpNode, inputs: &[f64]) -> Bill {
     Bill::of([match node.op {
         Op::MatMul { .. } => (flop, 2.0 * columns_a_word * inputs[0] * width),
         Op::MatrixGradient { .. } => (flop, 2.0 * columns_a_word * inputs[0] * inputs[1]),
+        Op::Edge(EdgeInput::Transformed(it)) | Op::EdgeGradient(EdgeInput::Transformed(it)) => {
+            (flop, 2.0 * it.entries() as f64)
+        }
         Op::Features => (Unit::FeatureWord, width),
         Op::Dropout { .. } => (Unit::DropoutWord, width),
         Op::Map(Unary::Rsqrt | Unary::Sqrt | Unary::Reciprocal | Unary::Shift(_) | Unary::AtLeast(_)) => {
@@ -79,8 +83,7 @@ pub(crate) fn edge(node: &OpNode, told: usize) -> Bill {
     // Only a plain sum that fills whole registers is not made twice.
     let is_plain = factors == 0 && column != Unit::ComparedEdgeColumn && !edges.column_scales;
     let turns = if is_plain && node.width.is_multiple_of(16) { 1.0 } else { 2.0 };
-    // A message is made once for its grids, and again to be summed.
-    formula(node) * 2.0
+    formula(node)
         + Bill::of([
             (Unit::Edge, 1.0),
             (Unit::WeightedEdge, factors.min(1) as f64),

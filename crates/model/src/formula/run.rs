@@ -205,12 +205,12 @@ impl Bound<'_> {
     }
 
     fn compute(self, node: &OpNode, out: &mut [f32], strip: &EdgeRows, inputs: &[Rows]) {
-        let by_type = out.iter_mut().zip(strip.types).enumerate();
+        let by_type = out.iter_mut().zip(strip.types);
         match node.op {
-            Op::Edge(EdgeInput::Type) => by_type.for_each(|(_, (out, &it))| *out = it as f32),
-            Op::Edge(EdgeInput::TargetByType(start)) => {
-                by_type.for_each(|(edge, (out, &it))| *out = strip.target.row(edge)[start + it as usize])
-            }
+            Op::Edge(EdgeInput::Type) => by_type.for_each(|(out, &it)| *out = it as f32),
+            Op::Edge(EdgeInput::TargetByType(start)) => by_type
+                .enumerate()
+                .for_each(|(edge, (out, &it))| *out = strip.target.row(edge)[start + it as usize]),
             _ => rows::compute_with_weights(
                 node,
                 out,

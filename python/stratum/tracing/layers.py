@@ -94,10 +94,9 @@ def placed(node: dict[str, Any], layer: int, params: Mapping[str, int]) -> dict[
             op = {"edge": {"table": params[name]}}
         case {"edge": {"transformed": product}}:
             op = {"edge": {"transformed": product | {"weight": params[product["weight"]]}}}
-        case {"mat_mul": {"part": part, **product}}:
-            return placed(node | {"op": {"mat_mul": product}, "part": part}, layer, params)
         case {"mat_mul": product}:
             op = {"mat_mul": product | {"weight": params[product["weight"]]}}
+            node = node | ({"part": op["mat_mul"].pop("part")} if "part" in product else {})
         case {"messages": {"edges": edges, "greatest": greatest, "nodes": inner}}:
             inner = [placed(it, layer, params) for it in inner]
             op = {"messages": {"edges": edges, "greatest": greatest, "nodes": inner}}

@@ -27,7 +27,7 @@ class Sum:
     @classmethod
     def of(cls, old: Value) -> "Sum | None":
         """There is none unless it reads its inputs' parts whole."""
-        parts = {}
+        parts: dict[tuple[object, object, int], Value] = {}
         for end, whole in zip(_ENDS, old.inputs, strict=False):
             for each in ([whole], whole.inputs if whole.kind == "concat" else []):
                 starts = itertools.accumulate((it.width for it in each), initial=0)
@@ -36,10 +36,10 @@ class Sum:
         for node in old.argument["nodes"]:
             match node["op"]:
                 case {"edge": {**read}} if "table" not in read:
-                    ((end, start),) = read.items()
-                    if (end, start, node["width"]) not in parts:
+                    ((side, start),) = read.items()
+                    if (side, start, node["width"]) not in parts:
                         return None
-                    node = node | {"op": (end, parts[end, start, node["width"]])}
+                    node = node | {"op": (side, parts[side, start, node["width"]])}
             nodes.append(node)
         return cls(old, nodes)._divided_afterwards()
 

@@ -247,11 +247,19 @@ pub fn merge(blocks: &mut [Block], others: &[Block]) {
     }
 }
 
+#[inline(always)]
+fn total(sums: &[i64; BLOCK_SUMS]) -> i64 {
+    let mut total = 0i64;
+    for &sum in sums {
+        total = total.wrapping_add(sum);
+    }
+    total
+}
+
 /// Whether no bit of the sums has flipped since they were empty.
 pub fn are_intact(blocks: &[Block]) -> bool {
     let mut intact = true;
     vectorized! {
-        let total = |sums: &[i64; BLOCK_SUMS]| sums.iter().fold(0, |total: i64, &sum| total.wrapping_add(sum));
         for block in blocks {
             let levels = block.own_levels.iter().fold(block.level, |sum, &byte| sum.wrapping_add(byte.into()));
             intact &= block.totals == [total(&block.high), total(&block.low)] && levels == block.level_copy;
@@ -263,6 +271,27 @@ pub fn are_intact(blocks: &[Block]) -> bool {
 /// Forgets every term.
 pub fn clear(blocks: &mut [Block]) {
     bytemuck::fill_zeroes(blocks);
+}
+
+/// Rounds each [`value`] to float32. Returns the checksum of what it wrote.
+pub fn round_all(out: &mut [f32], blocks: &[Block]) -> u32 {
+    let mut checksum = 0;
+    vectorized! {
+        let mut written = 0u32;
+        for (out, block) in out.chunks_mut(BLOCK_SUMS).zip(blocks) {
+            let mut put = |out: &mut f32, sum: f64| (*out, written) = (sum as f32, written.wrapping_add((sum as f32).to_bits()));
+            if block.is_apart() || block.level >= SPOILED {
+                out.iter_mut().enumerate().for_each(|(at, out)| put(out, block.value(at)));
+                continue;
+            }
+            let steps = [step(u64::from(block.level) + 1), step(block.level.into())];
+            for ((out, &high), &low) in out.iter_mut().zip(&block.high).zip(&block.low) {
+                put(out, high as f64 * steps[0] + low as f64 * steps[1]);
+            }
+        }
+        checksum = written;
+    }
+    checksum
 }
 
 /// One sum, which is NaN if a term of its block was not finite.

@@ -73,12 +73,7 @@ impl Weights {
 
     /// Rounds a parameter's summed gradient to float32. Returns the checksum of what it wrote.
     pub fn finish_gradient(&mut self, param: Param, sums: &[Block]) -> u32 {
-        let mut written = 0u32;
-        for (index, entry) in self[param].iter_mut().enumerate() {
-            let rounded = binned::value(sums, index) as f32;
-            (*entry, written) = (rounded, written.wrapping_add(rounded.to_bits()));
-        }
-        written
+        binned::round_all(&mut self[param], sums)
     }
 
     /// The sum of squares of what is learned in each of the model's layers, which is zero outside `layers`. The
@@ -99,7 +94,8 @@ impl Weights {
 
     /// Fails with [`Diverged`], calling the tensors `what`, if any entry is not finite.
     pub fn check_finite(&self, model: &Model, what: &str, epoch: u64) -> Result<()> {
-        let overflown = self.iter().filter(|(_, tensor)| !tensor.iter().all(|x| x.is_finite()));
+        let overflown =
+            self.iter().filter(|(_, tensor)| !tensor.iter().fold(true, |all, x| all & x.is_finite()));
         match progress::bounded(|| overflown.last()) {
             Some((param, _)) => {
                 let parameter = &model.parameters[param.0];

@@ -14,7 +14,8 @@ use stratum_job::LinkLoss;
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::{dense, entries, scoring};
 
-use super::{Decoding, Links, Own, Product, Tile};
+use super::own::Returning;
+use super::{Decoding, Links, Product, Tile};
 use crate::objective::softplus;
 use crate::twice::digest;
 
@@ -131,25 +132,33 @@ impl Links {
             |_| true,
             |product| {
                 let Product { kind, negatives, ends, queries, scores } = product;
+                let mut own = own.map(|own| {
+                    (own.score_answers(ends.iter().copied().flatten()), Returning::new(own, first_vertex))
+                });
                 for ((ends, query), scores) in
                     ends.iter().zip(queries.chunks_exact(width)).zip(scores.chunks_exact_mut(negatives))
                 {
                     let [bar, negative_loss] = self.weigh_negatives(scores, true);
-                    let [answers_loss, slope] = match own {
-                        Some(own) => gradient.add_own_answers(own, ends, bar),
+                    let [answers_loss, slope] = match &mut own {
+                        Some((scores, returning)) => {
+                            gradient.add_own_answers(returning, ends, scores, bar, pool_gradient)
+                        }
                         None => gradient.add_answers(ends, query, bar, scratch),
                     };
                     loss += answers_loss + f64::from(negative_loss) * ends.len() as f64;
                     let weight = if self.loss == LinkLoss::CrossEntropy { slope } else { ends.len() as f64 };
                     let weight = (self.scale * weight) as f32;
                     scores.iter_mut().for_each(|slope| *slope *= weight);
-                    if let Some(own) = own {
-                        let [row, sums] = gradient.of(ends[0].vertex);
-                        own.return_negatives(&ends[0], scores, [row, pool_gradient, sums]);
+                    if let Some((_, returning)) = &mut own {
+                        returning.add_negatives(
+                            &ends[0],
+                            scores,
+                            &mut [gradient.rows, pool_gradient, gradient.relations],
+                        );
                     }
                 }
-                if own.is_some() {
-                    return;
+                if let Some((_, returning)) = &mut own {
+                    return returning.finish(&mut [gradient.rows, pool_gradient, gradient.relations]);
                 }
                 let (slots, gradients) = (pool.slots(kind), &mut query_gradients[..queries.len()]);
                 dense::add_transposed_product(
@@ -194,12 +203,6 @@ struct Gradient<'a, 'd> {
 }
 
 impl Gradient<'_, '_> {
-    /// A vertex's row of it, and the part that is the decoder's.
-    fn of(&mut self, vertex: u32) -> [&mut [f32]; 2] {
-        let width = self.links.width;
-        [&mut self.rows[(vertex - self.first_vertex) as usize * width..][..width], self.relations]
-    }
-
     /// Which of its partner's normalizers an end has to beat as that one's answer.
     fn their_column(&self, end: &PairEnd) -> usize {
         let kind = self.candidates[(end.vertex - self.first_vertex) as usize].kind;
@@ -207,12 +210,19 @@ impl Gradient<'_, '_> {
     }
 
     /// [`Self::add_answers`] for the user's own decoder.
-    fn add_own_answers(&mut self, own: Own, ends: &[PairEnd], bar: f32) -> [f64; 2] {
+    fn add_own_answers(
+        &mut self,
+        returning: &mut Returning,
+        ends: &[PairEnd],
+        made: &mut impl Iterator<Item = f32>,
+        bar: f32,
+        pool: &mut [f32],
+    ) -> [f64; 2] {
         let (their_column, mut scores) = (self.their_column(&ends[0]), [0.0; 256]);
         let (mut loss, mut slope) = (0.0, 0.0);
         for ends in ends.chunks(scores.len()) {
             let scores = &mut scores[..ends.len()];
-            own.score_answers(ends, scores);
+            scores.fill_with(|| made.next().expect("each has one"));
             for (end, score) in ends.iter().zip(&mut *scores) {
                 let their_bar =
                     (self.decoding.rows)(end.partner)[1].get(their_column).copied().unwrap_or(bar);
@@ -220,8 +230,7 @@ impl Gradient<'_, '_> {
                 (loss, slope) = (loss + self.links.answer_loss(*score, bar.into(), true), slope + ours);
                 *score = (-0.5 * self.links.scale * (ours + theirs)) as f32;
             }
-            let [row, sums] = self.of(ends[0].vertex);
-            own.return_answers(ends, scores, row, sums);
+            returning.add_answers(ends, scores, &mut [self.rows, pool, self.relations]);
         }
         [loss, slope]
     }

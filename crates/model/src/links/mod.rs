@@ -291,8 +291,7 @@ impl Links {
                 }
                 let scores = &mut scores[..ends.len() * negatives];
                 if let Some(own) = own {
-                    let each = ends.iter().zip(scores.chunks_exact_mut(negatives));
-                    each.for_each(|(ends, scores)| own.score_negatives(&ends[0], scores));
+                    own.score_negatives(&ends, scores);
                 } else {
                     progress::bounded(|| dense::product(scores, queries, pool.by_column(kind), negatives));
                 }

@@ -1,13 +1,14 @@
 //! A query's pairs under the user's own decoder, which scores each of them apart.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
 use stratum_graph::PairEnd;
 use stratum_kernels::entries;
 use stratum_kernels::random::Stream;
 
 use super::Decoding;
-use super::scorer::{Pair, Scorer, Scratch};
+use super::scorer::{Pair, STRIP_PAIRS, Scorer, Scratch};
 
 /// What a tile keeps for it.
 #[derive(Default)]
@@ -59,36 +60,98 @@ impl<'t, 'a> Own<'t, 'a> {
         self.scorer.logit(&mut self.room.scratch.borrow_mut(), Pair { ends, pair_type, draws: None })
     }
 
-    pub fn score_answers(self, ends: &[PairEnd], out: &mut [f32]) {
-        self.scorer.logits(&mut self.room.scratch.borrow_mut(), &|at| self.answer(&ends[at]), out);
+    /// The scores of some true pairs, which are made a strip at a time.
+    pub fn score_answers<'e>(self, mut ends: impl Iterator<Item = &'e PairEnd>) -> impl Iterator<Item = f32> {
+        let next_strip = move || {
+            let strip = Vec::from_iter(ends.by_ref().take(STRIP_PAIRS));
+            let mut scores = vec![0.0; strip.len()];
+            self.scorer.logits(
+                &mut self.room.scratch.borrow_mut(),
+                &|at| self.answer(strip[at]),
+                &mut scores,
+            );
+            Some(scores).filter(|it| !it.is_empty())
+        };
+        std::iter::from_fn(next_strip).flatten()
     }
 
-    pub fn score_negatives(self, end: &PairEnd, out: &mut [f32]) {
-        self.scorer.logits(&mut self.room.scratch.borrow_mut(), &|at| self.negative(end, at), out);
+    /// Fills `out` for each of some queries in turn.
+    pub fn score_negatives(self, queries: &[&[PairEnd]], out: &mut [f32]) {
+        let count = out.len() / queries.len();
+        self.scorer.logits(
+            &mut self.room.scratch.borrow_mut(),
+            &|at| self.negative(&queries[at / count][0], at % count),
+            out,
+        );
+    }
+}
+
+/// Pairs whose slopes are known, and that wait to go back in a full strip. A query may have only one or two.
+pub(super) struct Returning<'t, 'a> {
+    own: Own<'t, 'a>,
+    first_vertex: u32,
+    pairs: Vec<Pair<'a>>,
+    slopes: Vec<f32>,
+    /// Each one's end in the tile, and its other end's slot if that is in the pool.
+    ends: Vec<(PairEnd, Option<usize>)>,
+    parts: Vec<Range<usize>>,
+}
+
+/// The gradients of a tile's rows, of the pool and of the decoder's weights.
+type Gradients<'g> = [&'g mut [f32]; 3];
+
+impl<'t, 'a> Returning<'t, 'a> {
+    pub fn new(own: Own<'t, 'a>, first_vertex: u32) -> Self {
+        Self { own, first_vertex, pairs: Vec::new(), slopes: Vec::new(), ends: Vec::new(), parts: Vec::new() }
     }
 
-    /// Adds to the gradient of their vertex's `row`, and to the `sums` of the weights. The slopes are halved, since the
-    /// other end of each pair adds to those too.
-    pub fn return_answers(self, ends: &[PairEnd], half_slopes: &[f32], row: &mut [f32], sums: &mut [f32]) {
-        let (scratch, pairs) = (&mut *self.room.scratch.borrow_mut(), |at: usize| self.answer(&ends[at]));
-        self.scorer.differentiate(scratch, (&pairs, half_slopes), sums, |_, side, start, more| {
-            if side == usize::from(ends[0].is_tail()) {
-                entries::update(&mut row[start..][..more.len()], more, |sum, x| sum + 2.0 * x);
+    /// The slopes are halved, since the other end of each pair adds to the weights' gradient too.
+    pub fn add_answers(&mut self, ends: &[PairEnd], half_slopes: &[f32], gradients: &mut Gradients) {
+        let own = self.own;
+        self.add(half_slopes, |at| (own.answer(&ends[at]), (ends[at], None)), gradients);
+    }
+
+    pub fn add_negatives(&mut self, end: &PairEnd, slopes: &[f32], gradients: &mut Gradients) {
+        let own = self.own;
+        self.add(slopes, |at| (own.negative(end, at), (*end, Some(own.first_slot(end) + at))), gradients);
+    }
+
+    fn add(
+        &mut self,
+        slopes: &[f32],
+        pair: impl Fn(usize) -> (Pair<'a>, (PairEnd, Option<usize>)),
+        gradients: &mut Gradients,
+    ) {
+        for (slopes, first) in slopes.chunks(STRIP_PAIRS).zip((0..).step_by(STRIP_PAIRS)) {
+            if self.pairs.len() + slopes.len() > STRIP_PAIRS {
+                self.finish(gradients);
+            }
+            self.parts.push(self.pairs.len()..self.pairs.len() + slopes.len());
+            self.slopes.extend(slopes);
+            for (pair, end) in (first..first + slopes.len()).map(&pair) {
+                self.pairs.push(pair);
+                self.ends.push(end);
+            }
+        }
+    }
+
+    /// Takes those that wait back. This must follow the last.
+    pub fn finish(&mut self, [rows, pool, sums]: &mut Gradients) {
+        let Some(width) = self.pairs.first().map(|it| it.ends[0].len()) else { return };
+        let (scratch, strip) =
+            (&mut *self.own.room.scratch.borrow_mut(), (&self.pairs[..], &self.slopes[..], &self.parts[..]));
+        self.own.scorer.differentiate(scratch, strip, sums, |at, side, start, more| {
+            let (end, slot) = self.ends[at];
+            let row = &mut rows[(end.vertex - self.first_vertex) as usize * width + start..];
+            match (side == usize::from(end.is_tail()), slot) {
+                (true, None) => entries::update(row, more, |sum, x| sum + 2.0 * x),
+                (true, Some(_)) => entries::update(row, more, |sum, x| sum + x),
+                (false, Some(slot)) => {
+                    entries::update(&mut pool[slot * width + start..], more, |sum, x| sum + x)
+                }
+                (false, None) => {}
             }
         });
-    }
-
-    /// The same with whole slopes, and to the gradient of the `pool`.
-    pub fn return_negatives(self, end: &PairEnd, slopes: &[f32], [row, pool, sums]: [&mut [f32]; 3]) {
-        let (scratch, pairs) = (&mut *self.room.scratch.borrow_mut(), |at| self.negative(end, at));
-        let (first, width) = (self.first_slot(end), row.len());
-        self.scorer.differentiate(scratch, (&pairs, slopes), sums, |at, side, start, more| {
-            let into = if side == usize::from(end.is_tail()) {
-                &mut *row
-            } else {
-                &mut pool[(first + at) * width..]
-            };
-            entries::update(&mut into[start..][..more.len()], more, |sum, x| sum + x);
-        });
+        *self = Self::new(self.own, self.first_vertex);
     }
 }

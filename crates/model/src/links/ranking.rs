@@ -50,9 +50,7 @@ impl Links {
         let own = self.own(room, decoding);
         let score = |query: &[f32], end: &PairEnd| {
             let Some(own) = own else { return scoring::chained_dot(query, rows(end.partner)[0]) };
-            let mut score = [0.0];
-            own.score_answers(&[*end], &mut score);
-            score[0]
+            own.score_answers(std::iter::once(end)).next().expect("each has one")
         };
         self.each_product(
             (ends, queries, scores),

@@ -12,10 +12,10 @@ use stratum_kernels::{dense, entries};
 
 use crate::formula::EdgeInput;
 use crate::ops::Unary;
-use crate::{Model, Op, OpNode, Param, rows, tape};
+use crate::{Model, Op, OpNode, Param, Value, rows, tape};
 
 /// The most pairs that are scored at once.
-const STRIP_PAIRS: usize = 64;
+pub(super) const STRIP_PAIRS: usize = 64;
 
 /// What is scored.
 #[derive(Clone, Copy)]
@@ -168,49 +168,61 @@ impl Scorer {
         out: &mut [f32],
     ) {
         for (out, first) in out.chunks_mut(STRIP_PAIRS).zip((0..).step_by(STRIP_PAIRS)) {
-            self.run(scratch, &Vec::from_iter((first..first + out.len()).map(pairs)), &[], |_, _| ());
+            self.run(scratch, &Vec::from_iter((first..first + out.len()).map(pairs)), &[]);
             out.copy_from_slice(&scratch.values[self.forward - 1][..out.len()]);
         }
     }
 
-    /// Goes back from the `slopes` of their logits. It adds to `sums`, the gradients of its parameters end to end, and
+    /// Goes back from the `slopes` of a strip's logits. It adds to `sums`, the gradients of its parameters end to end, and
     /// gives `add` a pair's number, one of its ends, a column of that end's embedding and the gradient from there on.
-    pub(super) fn differentiate<'a>(
+    /// All is added as if each of the strip's `parts` had gone back by itself.
+    pub(super) fn differentiate(
         &self,
         scratch: &mut Scratch,
-        (pairs, slopes): (&dyn Fn(usize) -> Pair<'a>, &[f32]),
+        (strip, slopes, parts): (&[Pair], &[f32], &[Range<usize>]),
         sums: &mut [f32],
         mut add: impl FnMut(usize, usize, usize, &[f32]),
     ) {
-        for (slopes, first) in slopes.chunks(STRIP_PAIRS).zip((0..).step_by(STRIP_PAIRS)) {
-            let strip = Vec::from_iter((first..first + slopes.len()).map(pairs));
-            self.run(scratch, &strip, slopes, |at, inputs| {
-                let (sums, width) = (&mut sums[self.gradients[at].clone()], strip[0].ends[0].len());
-                let each = inputs[0].chunks_exact(inputs[0].len() / strip.len());
-                match self.nodes[at].op {
-                    Op::EdgeGradient(EdgeInput::Source(start)) => {
-                        each.zip(first..)
-                            .for_each(|(row, pair)| add(pair, start / width, start % width, row));
-                    }
-                    Op::EdgeGradient(_) => each.zip(&strip).for_each(|(row, pair)| {
-                        entries::update(&mut sums[pair.pair_type * row.len()..][..row.len()], row, |a, b| {
-                            a + b
-                        });
-                    }),
-                    _ => _ = rows::add_gradient(&self.nodes[at], sums, inputs, strip.len()),
+        self.run(scratch, strip, slopes);
+        let mut consume = |at: usize, pairs: Range<usize>| {
+            let (node, sums, width) =
+                (&self.nodes[at], &mut sums[self.gradients[at].clone()], strip[0].ends[0].len());
+            let rows = |it: &Value| {
+                &scratch.values[it.0]
+                    [pairs.start * self.nodes[it.0].width..pairs.end * self.nodes[it.0].width]
+            };
+            let each =
+                rows(&node.inputs[0]).chunks_exact(self.nodes[node.inputs[0].0].width).zip(pairs.clone());
+            match node.op {
+                Op::EdgeGradient(EdgeInput::Source(start)) => {
+                    each.for_each(|(row, pair)| add(pair, start / width, start % width, row))
                 }
-            });
-        }
+                Op::EdgeGradient(_) => each.for_each(|(row, pair)| {
+                    entries::update(&mut sums[strip[pair].pair_type * row.len()..], row, |a, b| a + b);
+                }),
+                _ => {
+                    _ = rows::add_gradient(
+                        node,
+                        sums,
+                        &Vec::from_iter(node.inputs.iter().map(rows)),
+                        pairs.len(),
+                    )
+                }
+            }
+        };
+        // The order is the same for a gradient that only one node adds to.
+        let is_alone = |&at: &usize| {
+            !self.gradients[at].is_empty()
+                && self.gradients.iter().filter(|it| **it == self.gradients[at]).count() == 1
+        };
+        let (whole, by_part): (Vec<_>, Vec<_>) =
+            (0..self.nodes.len()).filter(|&at| self.nodes[at].width == 0).partition(is_alone);
+        whole.into_iter().for_each(|at| consume(at, 0..strip.len()));
+        parts.iter().for_each(|part| by_part.iter().for_each(|&at| consume(at, part.clone())));
     }
 
-    /// Runs it on a strip, and back again if there are `slopes`. Nodes that have no result go to `consume`, by number.
-    fn run(
-        &self,
-        scratch: &mut Scratch,
-        strip: &[Pair],
-        slopes: &[f32],
-        mut consume: impl FnMut(usize, &[&[f32]]),
-    ) {
+    /// Runs it on a strip, and back again if there are `slopes`. Nodes that have no result are left out.
+    fn run(&self, scratch: &mut Scratch, strip: &[Pair], slopes: &[f32]) {
         progress::note();
         let count = if slopes.is_empty() { self.forward } else { self.nodes.len() };
         for (at, (node, weights)) in self.nodes[..count].iter().zip(&scratch.weights).enumerate() {
@@ -221,7 +233,7 @@ impl Scorer {
                 Vec::from_iter(node.inputs.iter().map(|it| input(it.0))),
             );
             match node.op {
-                _ if width == 0 => consume(at, &inputs),
+                _ if width == 0 => {}
                 Op::Edge(EdgeInput::Incoming) => out.copy_from_slice(slopes),
                 Op::MatMul { .. } => _ = dense::product(out, inputs[0], weights, width),
                 ref op if op.is_arithmetic() => rows::compute_arithmetic(node, out, &inputs),

@@ -59,7 +59,7 @@ class Machine:
 
     def start(self, *command, **streams) -> subprocess.Popen:
         pinned = ["taskset", "-c", ",".join(map(str, self.cores)), *map(str, command)]
-        return subprocess.Popen(["nsenter", f"--net=/run/netns/{self.name}", *pinned], **streams)
+        return subprocess.Popen(["ip", "netns", "exec", self.name, *pinned], **streams)
 
 
 def lay_network(count: int, racks: int) -> list[Machine]:

@@ -72,8 +72,10 @@ pub(crate) struct Memory {
 }
 
 impl Cell {
-    pub fn load(setup: Setup) -> Result<(Self, Memory)> {
+    pub fn load(mut setup: Setup) -> Result<(Self, Memory)> {
         ensure!(stratum_kernels::computes_known_bits(), WRONG_ARITHMETIC);
+        // The partition keeps only its own part of the list.
+        let listed = std::mem::take(&mut setup.plan.listed);
         let Setup { plan, model, training, .. } = &setup;
         let (partition, stage) = plan.cell_of(setup.node);
         let (layers, threads) = (plan.layers[stage.index()].clone(), plan.cells[setup.node.index()].threads);
@@ -85,7 +87,7 @@ impl Cell {
         let program = Program::compile(model, &tape, layers.clone(), &plan.stash);
         drop(tape);
         let held = MirrorWidths::of(dataset.meta(), &program);
-        let part = Part::load(dataset, plan, partition, held)?;
+        let part = Part::load(dataset, plan, listed, partition, held)?;
         let meta = part.dataset.meta();
         let workload = Workload { meta, model, training, optimizer: &setup.optimizer, tls: setup.tls };
         let demand = workload.demand(plan, setup.node, &program);
@@ -137,7 +139,7 @@ impl Cell {
     /// may be new, so each generation does.
     pub fn swap_edges(&mut self, mesh: &Mesh, generation: &Generation) -> Result<()> {
         let (replicas, plan) = (Replicas { mesh, workers: &self.workers, generation }, &self.setup.plan);
-        if plan.listed.count() > 0 {
+        if plan.counts.iter().any(|counts| counts.listed > 0) {
             self.part.swap_edges(replicas, plan)?;
         }
         if plan.racks.relays() {

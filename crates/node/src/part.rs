@@ -49,8 +49,14 @@ pub(crate) struct Part {
 
 impl Part {
     /// Reads a partition's tiles. Fails if there is more than the plan counted, as the budget rests on that.
-    pub fn load(dataset: Dataset, plan: &Plan, me: Partition, held: MirrorWidths) -> Result<Self> {
-        let (sites, counts) = (Sites::new(&dataset, plan)?, &plan.counts[me.index()]);
+    pub fn load(
+        dataset: Dataset,
+        plan: &Plan,
+        listed: ListedMirrors,
+        me: Partition,
+        held: MirrorWidths,
+    ) -> Result<Self> {
+        let (sites, counts) = (Sites::new(&dataset, plan, &listed)?, &plan.counts[me.index()]);
         let directions = &[Direction::In, Direction::Out][..if dataset.meta().symmetric { 1 } else { 2 }];
         let mut part = Self {
             me,
@@ -69,7 +75,8 @@ impl Part {
             checksum: 0,
             routes: Vec::new(),
         };
-        part.find_mirrors(&sites, directions, &plan.listed)?;
+        part.find_mirrors(&sites, directions, &listed)?;
+        drop(listed);
         let mirrored = part.mirrored.iter().map(Vec::len).sum();
         let found = [part.tiles.len(), part.mirrors.len(), mirrored].map(|count| count as u64);
         let planned = [counts.tiles, counts.mirrors, counts.mirrored];

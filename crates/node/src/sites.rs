@@ -7,7 +7,7 @@
 use anyhow::Result;
 use stratum_base::{Partition, TileId, progress};
 use stratum_graph::Dataset;
-use stratum_plan::{Choices, MirrorIndex, Plan, Racks, VertexSet};
+use stratum_plan::{Choices, ListedMirrors, MirrorIndex, Plan, Racks, VertexSet};
 
 /// Every vertex's owner and place.
 pub(crate) struct Sites<'a> {
@@ -24,7 +24,7 @@ pub(crate) struct Sites<'a> {
 }
 
 impl<'a> Sites<'a> {
-    pub fn new(dataset: &Dataset, plan: &'a Plan) -> Result<Self> {
+    pub fn new(dataset: &Dataset, plan: &'a Plan, listed: &ListedMirrors) -> Result<Self> {
         let meta = dataset.meta();
         anyhow::ensure!(plan.owners.len() == meta.tiles() as usize, "the plan is for another dataset");
         let mut by_owner: Vec<usize> = (0..plan.owners.len()).collect();
@@ -45,7 +45,7 @@ impl<'a> Sites<'a> {
             first_ranks,
             hubs,
             is_hub,
-            listed: plan.listed.by_vertex(),
+            listed: listed.by_vertex(),
         })
     }
 

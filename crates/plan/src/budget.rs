@@ -564,10 +564,10 @@ impl Demand<'_> {
                 + 4 * flow.rows_out
                 + 2 * self.delegated_bytes(flow.delegated_edges)
         });
-        // The list as JSON and by vertex, and one vertex's edges that await a site.
+        // The list by partition and by vertex, and one vertex's edges that await a site.
         let listed = match self.listed_mirrors {
             0 => 0,
-            count => 48 * count + self.meta.vertices / 4 + 48 * count.min(self.largest_tile_edges),
+            count => 16 * count + self.meta.vertices / 4 + 48 * count.min(self.largest_tile_edges),
         };
         let hubs = 3 * 16 * self.hubs + self.meta.vertices / 8 + 8 * counts.mirrored;
         let held = if counts.mirrors == 0 { 0 } else { self.meta.vertices / 4 + 4 * counts.mirrors };
@@ -583,7 +583,8 @@ impl Demand<'_> {
             + PROGRAM_COPIES * self.program.bytes()
             + 1024 * (nodes + self.racks.each().len() as u64)
             + 32 * u64::from(self.meta.tiles())
-            + 8 * self.listed_mirrors
+            // Short lists of mirrors are on the heap, which may keep their room.
+            + (8 * self.listed_mirrors).min(u64::from(self.partitions) * (256 << 10))
     }
 }
 

@@ -6,14 +6,51 @@
 
 use std::cmp::Reverse;
 
-use serde::{Deserialize, Serialize};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use stratum_base::{Partition, progress};
 
 use crate::racks::Racks;
 
 /// For each partition, the ids of the vertices that it mirrors, in order. It may be empty for none at all.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+///
+/// A list is stored as the gaps between its ids, which take about two characters each.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ListedMirrors(pub Vec<Vec<u32>>);
+
+impl Serialize for ListedMirrors {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.iter().map(|ids| {
+            let gaps = Vec::from_iter(
+                ids.iter().zip([&0].into_iter().chain(ids)).map(|(id, &last)| id.wrapping_sub(last)),
+            );
+            BASE64_STANDARD.encode(postcard::to_allocvec(&gaps).expect("they are plain numbers"))
+        }))
+    }
+}
+
+impl<'de> Deserialize<'de> for ListedMirrors {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(untagged)]
+        enum Stored {
+            Gaps(String),
+            /// As in the runs of earlier builds.
+            Ids(Vec<u32>),
+        }
+        let read = |list| match list {
+            Stored::Ids(ids) => Ok(ids),
+            Stored::Gaps(text) => {
+                let bytes = BASE64_STANDARD.decode(text).map_err(de::Error::custom)?;
+                let mut ids: Vec<u32> = postcard::from_bytes(&bytes).map_err(de::Error::custom)?;
+                (1..ids.len()).for_each(|at| ids[at] = ids[at].wrapping_add(ids[at - 1]));
+                ids.shrink_to_fit();
+                Ok(ids)
+            }
+        };
+        Vec::deserialize(deserializer)?.into_iter().map(read).collect::<Result<_, _>>().map(Self)
+    }
+}
 
 impl ListedMirrors {
     /// How many there are in all.
@@ -28,15 +65,21 @@ impl ListedMirrors {
 
     /// The same by vertex.
     pub fn by_vertex(&self) -> MirrorIndex {
-        let each = (0..).map(Partition).zip(&self.0);
-        let mut all = Vec::with_capacity(self.count() as usize);
-        all.extend(each.flat_map(|(partition, ids)| ids.iter().map(move |&id| (id, partition))));
-        progress::bounded(|| all.sort_unstable());
-        let runs = || all.chunk_by(|a, b| a.0 == b.0);
-        let mut starts = vec![0];
-        runs().for_each(|run| starts.push(starts[starts.len() - 1] + run.len() as u32));
-        let vertices = VertexSet::new(runs().map(|run| run[0].0));
-        MirrorIndex { vertices, starts, partitions: all.iter().map(|&(_, partition)| partition).collect() }
+        let vertices = progress::bounded(|| VertexSet::new(self.0.iter().flatten().copied()));
+        let number = |&id: &u32| vertices.number(id).expect("it is in the set");
+        // Each is first its run's end, and is counted down to its start.
+        let (mut starts, mut partitions) =
+            (vec![0; vertices.len() + 1], vec![Partition(0); self.count() as usize]);
+        progress::bounded(|| self.0.iter().flatten().for_each(|id| starts[number(id)] += 1));
+        (1..starts.len()).for_each(|at| starts[at] += starts[at - 1]);
+        for (partition, ids) in self.0.iter().enumerate().rev() {
+            progress::note();
+            for at in ids.iter().map(number) {
+                starts[at] -= 1;
+                partitions[starts[at] as usize] = Partition(partition as u32);
+            }
+        }
+        MirrorIndex { vertices, starts, partitions }
     }
 }
 
@@ -45,15 +88,17 @@ impl ListedMirrors {
 pub struct VertexSet(Vec<(u32, u32)>);
 
 impl VertexSet {
-    /// The ids must rise.
-    pub fn new(ids: impl DoubleEndedIterator<Item = u32> + Clone) -> Self {
+    /// The ids may come in any order, and more than once.
+    pub fn new(ids: impl Iterator<Item = u32> + Clone) -> Self {
         // For each 32 ids, which are in the set, and the number of the first that is.
-        let mut words = vec![(0, 0); ids.clone().next_back().map_or(0, |last| last as usize / 32 + 1)];
-        for (number, id) in (0..).zip(ids) {
-            let (bits, first) = words[id as usize / 32];
-            words[id as usize / 32] = (bits | 1 << (id % 32), if bits == 0 { number } else { first });
-        }
+        let mut words = vec![(0u32, 0); ids.clone().max().map_or(0, |last| last as usize / 32 + 1)];
+        ids.for_each(|id| words[id as usize / 32].0 |= 1 << (id % 32));
+        (1..words.len()).for_each(|at| words[at].1 = words[at - 1].1 + words[at - 1].0.count_ones());
         Self(words)
+    }
+
+    fn len(&self) -> usize {
+        self.0.last().map_or(0, |(bits, first)| first + bits.count_ones()) as usize
     }
 
     /// A vertex's number, if it is in the set.
@@ -240,6 +285,22 @@ mod tests {
             (Vec::from_iter((0..).zip(owners).map(edge)), Cover::new(4, &Racks::default()));
         cover.find(Partition(0), edges.iter().copied());
         edges.iter().map(|&edge| cover.site(edge).0).collect()
+    }
+
+    #[test]
+    fn lists_are_stored_in_few_characters_and_read_in_either_form() -> serde_json::Result<()> {
+        let listed = ListedMirrors(vec![
+            (0..1000).map(|at| 9_000_000 + 100 * at).collect(),
+            vec![],
+            vec![0, u32::MAX],
+        ]);
+        let [gaps, ids] = [serde_json::to_string(&listed)?, serde_json::to_string(&listed.0)?];
+        assert!(5 * gaps.len() < ids.len());
+        assert!(listed == serde_json::from_str(&gaps)? && listed == serde_json::from_str(&ids)?);
+        for damaged in [r#"["?"]"#, r#"["BQE="]"#] {
+            assert!(serde_json::from_str::<ListedMirrors>(damaged).is_err());
+        }
+        Ok(())
     }
 
     #[test]

@@ -24,8 +24,8 @@ use crate::splits::Split;
 use crate::survey::Survey;
 use crate::tolls::Terms;
 
-/// The most mirrors that a plan lists. Every agent and node holds the list, and a message may hold it twice.
-const MOST_LISTED: u64 = 2 << 20;
+/// The most mirrors that a plan lists. Every agent holds the list, and a message may hold it twice.
+const MOST_LISTED: u64 = 6 << 20;
 
 /// A total's bits over a packed partial sum's, as measured. A mirror costs at least that, however slow the links.
 fn least_price(precision: Precision) -> f64 {

@@ -132,7 +132,7 @@ def train(rival: Rival, job: Path, machines: list[Machine], epochs: int) -> floa
     run, log, busy = job.with_suffix(""), job.with_suffix(".log"), []
     with log.open("w") as output:
         submitter = subprocess.Popen([rival.binary, "train", job], stdout=output, stderr=output)
-        while submitter.poll() is None and not (run / "events.jsonl").exists():
+        while submitter.poll() is None and "--join" not in log.read_text():
             time.sleep(0.05)
         join = [rival.binary, "agent", "--join", f"{SWITCH}:{PORT}", "--exit-when-done"]
         join += ["--credentials", run / "credentials"]

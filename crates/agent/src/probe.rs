@@ -87,6 +87,14 @@ fn with_each<T: Send, U>(
     })
 }
 
+/// The bytes a second that come from `neighbours`. A rack's machines share their uplink unevenly, so only their sum tells.
+pub fn inflow(client: &Client, neighbours: &[SocketAddr]) -> io::Result<f64> {
+    // Many connections take a while to be made through one uplink that the first have filled.
+    let started = Instant::now() + MEASURED.end;
+    let (pulled, ()) = with_each(neighbours, |neighbour| pull(client, neighbour, started), || ());
+    Ok(pulled?.iter().sum::<u64>() as f64 / (MEASURED.end - MEASURED.start).as_secs_f64())
+}
+
 /// The mean of some, of which none has to connect.
 fn round_trip_seconds(client: &Client, neighbour: SocketAddr) -> io::Result<f64> {
     let (started, mut times) = (Instant::now(), Vec::new());

@@ -53,6 +53,7 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
             bytes_answer(watched(|| Ok(serde_json::to_vec(&super::counting::count(context, &task)?)?)))
         }
         Query::Trace => file(&context.outbox.trace_path()),
+        Query::Inflow(neighbours) => json_answer(&super::probe::inflow(&context.client, &neighbours)?),
         Query::Hardware(neighbours) => unless_the_disk_hangs(context, move |context| {
             json_answer(&watched(|| super::probe::measure(context, &neighbours))?)
         }),

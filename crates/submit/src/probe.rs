@@ -1,8 +1,10 @@
 //! Asks real machines to measure themselves.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 
+use serde::de::DeserializeOwned;
 use stratum_base::Rack;
 use stratum_cluster::net::{Client, Query};
 use stratum_planner::Hardware;
@@ -18,10 +20,10 @@ pub type Site = (SocketAddr, Option<Rack>);
 
 /// The hardware of these agents. If `links` are wanted, all pull from their own rack's at once, or else from any.
 pub fn probe(client: &Client, sites: &[Site], links: bool) -> Vec<io::Result<Hardware>> {
-    measure(client, sites, |index| {
+    ask_all(client, sites, |index| {
         let (inside, outside) = others(sites, index);
         let nearest = if inside.is_empty() { outside } else { inside };
-        nearest.into_iter().cycle().take(if links { LINK_STREAMS } else { 0 }).collect()
+        Query::Hardware(nearest.into_iter().cycle().take(if links { LINK_STREAMS } else { 0 }).collect())
     })
 }
 
@@ -30,18 +32,18 @@ pub fn probe_uplinks(client: &Client, sites: &[Site], probed: &mut [io::Result<H
     if sites.iter().all(|site| site.1 == sites[0].1) {
         return;
     }
-    let across = measure(client, sites, |index| spread_outside(sites, index));
-    let rate = |all: &[io::Result<Hardware>], rack| -> f64 {
-        all.iter().flatten().filter(|it| it.rack == rack).map(|it| it.link_bytes_per_second).sum()
-    };
-    let uplinks = Vec::from_iter(sites.iter().map(|&(_, rack)| {
-        Some(rate(&across, rack)).filter(|&uplink| uplink < WIDE_ENOUGH * rate(probed, rack))
-    }));
-    for ((probed, across), uplink) in probed.iter_mut().zip(across).zip(uplinks) {
-        match across {
-            Ok(_) => probed.iter_mut().for_each(|hardware| hardware.uplink_bytes_per_second = uplink),
-            Err(error) => *probed = Err(error),
+    let inflows = ask_all(client, sites, |index| Query::Inflow(spread_outside(sites, index)));
+    // A machine that fails counts as neither, and leaves the uplink to the others.
+    let mut racks = BTreeMap::<_, [f64; 2]>::new();
+    for (hardware, inflow) in probed.iter().zip(inflows) {
+        if let (Ok(hardware), Ok::<f64, _>(inflow)) = (hardware, inflow) {
+            let [uplink, links] = racks.entry(hardware.rack).or_default();
+            (*uplink, *links) = (*uplink + inflow, *links + hardware.link_bytes_per_second);
         }
+    }
+    racks.retain(|_, [uplink, links]| 0.0 < *uplink && *uplink < WIDE_ENOUGH * *links);
+    for hardware in probed.iter_mut().flatten() {
+        hardware.uplink_bytes_per_second = racks.get(&hardware.rack).map(|&[uplink, _]| uplink);
     }
 }
 
@@ -62,14 +64,14 @@ fn spread_outside(sites: &[Site], index: usize) -> Vec<SocketAddr> {
     (0..LINK_STREAMS).map(stream).collect()
 }
 
-fn measure(
+fn ask_all<T: DeserializeOwned + Send>(
     client: &Client,
     sites: &[Site],
-    neighbours: impl Fn(usize) -> Vec<SocketAddr>,
-) -> Vec<io::Result<Hardware>> {
+    query: impl Fn(usize) -> Query,
+) -> Vec<io::Result<T>> {
     std::thread::scope(|scope| {
         let probes = Vec::from_iter((0..sites.len()).map(|index| {
-            let query = Query::Hardware(neighbours(index));
+            let query = query(index);
             scope.spawn(move || client.json(sites[index].0, &query))
         }));
         probes.into_iter().map(|probe| probe.join().expect("a probe does not panic")).collect()

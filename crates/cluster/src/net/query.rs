@@ -62,6 +62,8 @@ pub enum Query {
     Predictions(NodeId),
     /// The nodes' spans, as lines of Chrome trace events.
     Trace,
+    /// The bytes a second that the machine can pull from these addresses.
+    Inflow(Vec<SocketAddr>),
     /// The machine's hardware, with its link measured against these addresses, if any.
     Hardware(Vec<SocketAddr>),
     /// The machine's [`Disk`](stratum_planner::Disk), as far as it is free.

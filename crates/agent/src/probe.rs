@@ -23,9 +23,11 @@ const MEASURED: Range<Duration> = Duration::from_millis(400)..Duration::from_mil
 
 /// This machine's hardware. If there are no neighbours or one fails, the planner's guesses for the link stand.
 pub fn measure(context: &AgentContext, neighbours: &[SocketAddr]) -> io::Result<Hardware> {
+    // The link comes first, as the rest takes each machine its own time, and a link is only as busy as its peers keep it.
+    let link = time_link(&context.client, neighbours);
     let hardware = Hardware::probe(&context.store.0.root).map_err(io::Error::other)?.on(disk(context)?);
     let hardware = Hardware { rack: context.options.rack, ..hardware };
-    Ok(with_link(hardware, &context.client, neighbours).unwrap_or(hardware))
+    Ok(link.and_then(|with_link| with_link(hardware)).unwrap_or(hardware))
 }
 
 /// What the machine has for the run, if it has no nodes.
@@ -38,7 +40,11 @@ fn disk(context: &AgentContext) -> io::Result<Disk> {
     stratum_cluster::disk::measure(&context.dir, std::slice::from_ref(&context.dir))
 }
 
-fn with_link(hardware: Hardware, client: &Client, neighbours: &[SocketAddr]) -> Option<Hardware> {
+/// Returns what adds its findings to the rest of the hardware.
+fn time_link(
+    client: &Client,
+    neighbours: &[SocketAddr],
+) -> Option<impl FnOnce(Hardware) -> Option<Hardware>> {
     let first = *neighbours.first()?;
     let (idle_cores, round_trips) =
         cores_taken_during(|| with_each(neighbours, |it| round_trip_seconds(client, it), || ()));
@@ -55,22 +61,24 @@ fn with_link(hardware: Hardware, client: &Client, neighbours: &[SocketAddr]) -> 
         || (count_at(MEASURED.start), cores_taken_during(|| count_at(MEASURED.end))),
     );
     let pulled = pulled.ok()?.iter().sum::<u64>() as f64 / (MEASURED.end - MEASURED.start).as_secs_f64();
-    let (rate, link_cores) = match before.zip(after) {
-        // A run may be using the link too. So where the kernel counts its bytes, the rate is that of its slower way.
-        Some(((before, start), (after, end))) => {
-            let [received, sent] = [0, 1].map(|way| after[way].saturating_sub(before[way]));
-            let link_cores = (busy_cores - idle_cores).clamp(0.0, hardware.cores.into());
-            (received.min(sent) as f64 / (end - start).as_secs_f64(), link_cores)
-        }
-        // Over loopback the rest of the machine is the other agents.
-        None => (pulled, 0.0),
-    };
-    let link_core_seconds_per_byte = link_cores / rate;
-    (rate > 0.0).then_some(Hardware {
-        link_bytes_per_second: rate,
-        round_trip_seconds,
-        link_core_seconds_per_byte,
-        ..hardware
+    Some(move |hardware: Hardware| {
+        let (rate, link_cores) = match before.zip(after) {
+            // A run may be using the link too. So where the kernel counts its bytes, the rate is that of its slower way.
+            Some(((before, start), (after, end))) => {
+                let [received, sent] = [0, 1].map(|way| after[way].saturating_sub(before[way]));
+                let link_cores = (busy_cores - idle_cores).clamp(0.0, hardware.cores.into());
+                (received.min(sent) as f64 / (end - start).as_secs_f64(), link_cores)
+            }
+            // Over loopback the rest of the machine is the other agents.
+            None => (pulled, 0.0),
+        };
+        let link_core_seconds_per_byte = link_cores / rate;
+        (rate > 0.0).then_some(Hardware {
+            link_bytes_per_second: rate,
+            round_trip_seconds,
+            link_core_seconds_per_byte,
+            ..hardware
+        })
     })
 }
 
@@ -91,8 +99,20 @@ fn with_each<T: Send, U>(
 pub fn inflow(client: &Client, neighbours: &[SocketAddr]) -> io::Result<f64> {
     // Many connections take a while to be made through one uplink that the first have filled.
     let started = Instant::now() + MEASURED.end;
-    let (pulled, ()) = with_each(neighbours, |neighbour| pull(client, neighbour, started), || ());
-    Ok(pulled?.iter().sum::<u64>() as f64 / (MEASURED.end - MEASURED.start).as_secs_f64())
+    let received_at = |moment: Duration| {
+        std::thread::sleep((started + moment).saturating_duration_since(Instant::now()));
+        link_bytes_towards(*neighbours.first()?).map(|[received, _]| (received, Instant::now()))
+    };
+    let (pulled, counted) = with_each(
+        neighbours,
+        |neighbour| pull(client, neighbour, started),
+        || received_at(MEASURED.start).zip(received_at(MEASURED.end)),
+    );
+    // A slow stream's chunks are too coarse for a second, so the kernel's count is better.
+    let pulled = pulled?.iter().sum::<u64>() as f64 / (MEASURED.end - MEASURED.start).as_secs_f64();
+    Ok(counted.map_or(pulled, |((before, start), (after, end))| {
+        after.saturating_sub(before) as f64 / (end - start).as_secs_f64()
+    }))
 }
 
 /// The mean of some, of which none has to connect.

@@ -7,7 +7,8 @@
 It needs root and iproute2. The machines divide the cores that it may use, or share them if they
 are too few. Each has one link to its rack's bridge, and each rack one uplink, capped each way.
 An epoch has two floors: the seconds that bare TCP takes for the busiest
-machine's bytes, and the busiest machine's processor seconds for each core. `--unevenness` draws
+machine's bytes, and the busiest machine's processor seconds for each core. With racks, the first
+is what the links or the uplinks take at their caps. `--unevenness` draws
 every link's rate anew several times a second. The results are a line of JSON each.
 """
 
@@ -21,6 +22,7 @@ import sys
 import tempfile
 import threading
 import time
+from collections import Counter
 from dataclasses import dataclass
 from itertools import pairwise, product
 from pathlib import Path
@@ -33,7 +35,6 @@ from real_machines import link_bytes
 from runs import BINARY, recorded, saved_epochs, seconds_by_work, write_job
 
 SWITCH, PORT = "192.0.2.254", 9000
-MTU = 60_000
 REDRAW_SECONDS = 0.25
 BARE_SECONDS = 2
 
@@ -49,10 +50,10 @@ class Machine:
     cores: list[int]
     rack: str
 
-    def plug_in(self) -> None:
+    def plug_in(self, mtu: int) -> None:
         name = self.name
         sh(f"ip netns add {name}")
-        sh(f"ip link add {name} mtu {MTU} type veth peer name eth0 mtu {MTU} netns {name}")
+        sh(f"ip link add {name} mtu {mtu} type veth peer name eth0 mtu {mtu} netns {name}")
         sh(f"ip link set {name} master {self.rack} up")
         for step in (f"addr add {self.address}/24 dev eth0", "link set eth0 up", "link set lo up"):
             sh(f"ip -n {name} {step}")
@@ -62,14 +63,14 @@ class Machine:
         return subprocess.Popen(["ip", "netns", "exec", self.name, *pinned], **streams)
 
 
-def lay_network(count: int, racks: int) -> list[Machine]:
+def lay_network(count: int, racks: int, mtu: int) -> list[Machine]:
     sh("mount -t tmpfs tmpfs /run")
     sh("ip link set lo up")
-    sh(f"ip link add switch up mtu {MTU} type bridge")
+    sh(f"ip link add switch up mtu {mtu} type bridge")
     sh(f"ip address add {SWITCH}/24 dev switch")
     for rack in (f"r{at}" for at in range(racks)):
-        sh(f"ip link add {rack} up mtu {MTU} type bridge")
-        sh(f"ip link add {rack}up mtu {MTU} type veth peer name {rack}down mtu {MTU}")
+        sh(f"ip link add {rack} up mtu {mtu} type bridge")
+        sh(f"ip link add {rack}up mtu {mtu} type veth peer name {rack}down mtu {mtu}")
         sh(f"ip link set {rack}up master {rack} up")
         sh(f"ip link set {rack}down master switch up")
     cores = sorted(os.sched_getaffinity(0))
@@ -84,17 +85,16 @@ def lay_network(count: int, racks: int) -> list[Machine]:
         for at in range(count)
     ]
     for machine in machines:
-        machine.plug_in()
+        machine.plug_in(mtu)
     return machines
 
 
-def shaping(device: str, rate: float) -> str:
-    return (
-        f"qdisc replace dev {device} root tbf rate {round(8000 * rate)}kbit burst 256kb limit 16mb"
-    )
+def shaping(device: str, rate: float, queue: str) -> str:
+    limits = f"rate {round(8000 * rate)}kbit burst 256kb limit {queue}"
+    return f"qdisc replace dev {device} root tbf {limits}"
 
 
-def cap_links(machines: list[Machine], rate: float, unevenness: float) -> None:
+def cap_links(machines: list[Machine], rate: float, unevenness: float, queue: str) -> None:
     """Keeps each way of every link within `unevenness` of `rate` MB/s, for good."""
 
     def tc(*options: str) -> subprocess.Popen:
@@ -106,7 +106,7 @@ def cap_links(machines: list[Machine], rate: float, unevenness: float) -> None:
     while True:
         for shaper, device in ends:
             drawn = rate * dice.uniform(1 - unevenness, 1 + unevenness)
-            print(shaping(device, drawn), file=shaper.stdin)
+            print(shaping(device, drawn, queue), file=shaper.stdin)
         time.sleep(REDRAW_SECONDS)
 
 
@@ -150,8 +150,10 @@ def train(rival: Rival, job: Path, machines: list[Machine], epochs: int) -> floa
         sys.exit(log.read_text())
     for agent in agents:
         agent.wait()
-    most = max(last - first for first, last in zip(*busy, strict=True))
-    return most / (epochs - 2) / len(machines[0].cores)
+    by_cores = Counter()
+    for machine, first, last in zip(machines, *busy, strict=True):
+        by_cores[tuple(machine.cores)] += last - first
+    return max(by_cores.values()) / (epochs - 2) / len(machines[0].cores)
 
 
 def measure(
@@ -181,6 +183,9 @@ def measure(
         )
     seconds = [later["time"] - earlier["time"] for earlier, later in pairwise(epochs)]
     epoch, link = statistics.mean(seconds), max(links) / bare
+    if options.racks > 1:
+        uplinks = options.rate * len(machines) / options.oversubscription
+        link = max(max(links) / options.rate, crossed / uplinks) / 1e6
     figures = {"epoch": epoch, "link_floor": link, "core_floor": cores}
     return {
         "rival": rival.name,
@@ -204,6 +209,8 @@ def main() -> None:
     parser.add_argument("--machines", type=int, default=6)
     parser.add_argument("--rate", type=float, default=85, help="each link's MB/s")
     parser.add_argument("--unevenness", type=float, default=0.3, help="as a share of the rate")
+    parser.add_argument("--mtu", type=int, default=60_000)
+    parser.add_argument("--queue", default="16mb", help="of each link; slow ones need less")
     parser.add_argument("--racks", type=int, default=1)
     parser.add_argument("--oversubscription", type=float, default=4, help="of each rack's uplink")
     parser.add_argument("--rival", type=Rival.parse, action="append")
@@ -217,11 +224,11 @@ def main() -> None:
         apart = ["unshare", "--mount", "--net", "--pid", "--mount-proc", "--kill-child"]
         os.execvp("unshare", [*apart, sys.executable, *sys.argv])
 
-    machines = lay_network(options.machines, options.racks)
+    machines = lay_network(options.machines, options.racks, options.mtu)
     uplink = options.rate * options.machines / options.racks / options.oversubscription
     for rack, way in product(range(options.racks if options.racks > 1 else 0), ("up", "down")):
-        sh("tc " + shaping(f"r{rack}{way}", uplink))
-    caps = (machines, options.rate, options.unevenness)
+        sh("tc " + shaping(f"r{rack}{way}", uplink, options.queue))
+    caps = (machines, options.rate, options.unevenness, options.queue)
     threading.Thread(target=cap_links, args=caps, daemon=True).start()
     for _ in range(options.turns):
         bare = bare_rate(machines, options.rate)

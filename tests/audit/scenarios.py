@@ -74,6 +74,9 @@ class Scenario:
 #: What has a job send the fewest bytes: delta coding, and mirrors that the planner lists.
 THRIFTY = {"dropout": 0.0, "plan": {"delta_coding": True}, "cluster": {"link_rate": "20Mbit/s"}}
 
+#: The same, and each rack adds up its partial sums before they leave it.
+RELAYED = THRIFTY | {"plan": {"delta_coding": True, "relays": True}}
+
 SCENARIOS = {
     "grid": Scenario(3, 2, machines=3),
     "pipeline": Scenario(2, 4, machines=4, spares=1, staleness=7, batches_per_epoch=2),
@@ -102,6 +105,8 @@ SCENARIOS = {
     "thrifty-int8": Scenario(4, 2, machines=4, spares=1, precision="int8", **THRIFTY),
     "thrifty-soak": Scenario(4, 2, machines=4, spares=1, tls=True, keeps_elders=True, **THRIFTY),
     "thrifty-tight": Scenario(4, 2, machines=4, staleness=1, tight=True, **THRIFTY),
+    "relayed": Scenario(5, 2, machines=5, spares=1, racks=2, tls=True, **RELAYED),
+    "relayed-int8": Scenario(6, 1, machines=6, spares=3, racks=3, precision="int8", **RELAYED),
     "int8": Scenario(3, 2, machines=3, spares=1, staleness=1, precision="int8", tls=True),
     "int16": Scenario(4, 2, machines=4, spares=1, precision="int16", tight=True, **THRIFTY),
     "mixed": Scenario(

@@ -215,17 +215,11 @@ def first_half_lent(c: Cluster) -> None:
     lend(c, c.running("node")[:4])
 
 
-@trial(machines=4, nodes=4)
+@trial(machines=4, nodes=4, max_machines=8)
 def machines_added(c: Cluster) -> None:
     c.note(f"{[c.add_machine() for _ in range(4)]} join")
-    assert c.saves(3)
-    c.reach(0.5)
-    c.note(f"three epochs later, nodes run on {c.running('node')}")
-    if len(c.running("node")) < 8:
-        c.job["cluster"] |= {"machines": 8, "nodes": 8}
-        c.person()
-        c.recover()
-        c.note(f"with the job edited, nodes run on {c.running('node')}")
+    assert c.saves(2) and len(c.running("node")) == 8, "they are unused after two epochs"
+    assert c.saves(2)
 
 
 @trial(spares=1)
@@ -269,11 +263,20 @@ def submitter_lost(c: Cluster) -> None:
     c.note(f"its log reaches epoch {c.saved()}, exit code {c.mains['desk'].poll()}: {said}")
 
 
-@trial()
-def slow_link(c: Cluster) -> None:
+def throttle_one(c: Cluster) -> None:
     c.note("m06's link falls to a third")
     c.cap_link("m06", c.link_mbit / 3)
     assert c.saves(6)
+
+
+@trial()
+def slow_link(c: Cluster) -> None:
+    throttle_one(c)
+
+
+@trial(spares=1)
+def slow_link_with_spare(c: Cluster) -> None:
+    throttle_one(c)
 
 
 @trial()

@@ -46,6 +46,7 @@ class Scenario:
         model = {"kind": self.kind, "num_layers": self.layers, "hidden_channels": self.width}
         model["dropout"] = self.dropout
         model |= {"embeddings": "learned"} if self.predicts_links else {}
+        pins = {"partitions": self.partitions, "stages": self.stages, "threads": 1} | self.plan
         return {
             "model": self.model or model,
             "optimizer": {"kind": "adam", "lr": 0.002, "weight_decay": 1e-4} | self.optimizer,
@@ -66,8 +67,7 @@ class Scenario:
                 "tls": self.tls,
             }
             | self.cluster,
-            "plan": {"partitions": self.partitions, "stages": self.stages, "threads": 1}
-            | self.plan,
+            "plan": {key: it for key, it in pins.items() if it is not None},
         }
 
 
@@ -76,6 +76,12 @@ THRIFTY = {"dropout": 0.0, "plan": {"delta_coding": True}, "cluster": {"link_rat
 
 #: The same, and each rack adds up its partial sums before they leave it.
 RELAYED = THRIFTY | {"plan": {"delta_coding": True, "relays": True}}
+
+#: What lets a job take on more machines, and expect a gain of them.
+GROWING = {
+    "plan": {"partitions": None, "use_all_nodes": True},
+    "cluster": {"max_machines": 6, "cores": 1},
+}
 
 SCENARIOS = {
     "grid": Scenario(3, 2, machines=3),
@@ -119,6 +125,7 @@ SCENARIOS = {
         training={"layer_precision": {"convs.1": "int8", "convs.2": "int8", "convs.5": "float32"}},
     ),
     "backed-up": Scenario(3, 2, machines=3, spares=1, training={"backup": "backup"}),
+    "growing": Scenario(3, 1, machines=3, width=256, layers=4, **GROWING),
     "counted": Scenario(3, 2, machines=3, spares=1, cluster={"count_on_machines": True}),
     "sparing": Scenario(3, 2, machines=3, spares=1, vertices=2_000, save_every=3),
     "traced": Scenario(3, 2, machines=3, spares=1, layers=4, is_traced=True),

@@ -21,6 +21,9 @@ const REST: Duration = Duration::from_millis(10);
 /// When a link is timed. A new connection is slow, and a plan is priced by the slowest link.
 const MEASURED: Range<Duration> = Duration::from_millis(400)..Duration::from_millis(1400);
 
+/// While a run uses the link too, it is timed over so many spells, one after another.
+const SPELLS: u32 = 2;
+
 /// This machine's hardware. If there are no neighbours or one fails, the planner's guesses for the link stand.
 pub fn measure(context: &AgentContext, neighbours: &[SocketAddr]) -> io::Result<Hardware> {
     // The link comes first, as the rest takes each machine its own time, and a link is only as busy as its peers keep it.
@@ -51,10 +54,7 @@ fn time_link(
     let round_trip_seconds = round_trips.0.ok()?.iter().sum::<f64>() / neighbours.len() as f64;
 
     let started = Instant::now();
-    let count_at = |moment: Duration| {
-        std::thread::sleep(moment.saturating_sub(started.elapsed()));
-        link_bytes_towards(first).map(|bytes| (bytes, started.elapsed()))
-    };
+    let count_at = |moment| counted_at(moment, started, first);
     let (pulled, (before, (busy_cores, after))) = with_each(
         neighbours,
         |neighbour| pull(client, neighbour, started),
@@ -72,7 +72,10 @@ fn time_link(
             // Over loopback the rest of the machine is the other agents.
             None => (pulled, 0.0),
         };
-        let link_core_seconds_per_byte = link_cores / rate;
+        // On a host that is busy with other work, the link's part is lost in the noise.
+        let is_clear = before.is_none() || idle_cores < (2.0 * link_cores).max(1.0);
+        let link_core_seconds_per_byte =
+            if is_clear { link_cores / rate } else { hardware.link_core_seconds_per_byte };
         (rate > 0.0).then_some(Hardware {
             link_bytes_per_second: rate,
             round_trip_seconds,
@@ -80,6 +83,33 @@ fn time_link(
             ..hardware
         })
     })
+}
+
+/// The rate of a link that a run is using, in its slower way. Peers that dial late leave it idle, so each way's best spell counts.
+pub fn link_rate(client: &Client, neighbours: &[SocketAddr]) -> Option<f64> {
+    let (first, started) = (*neighbours.first()?, Instant::now());
+    let count =
+        |spell| counted_at(MEASURED.start + (MEASURED.end - MEASURED.start) * spell / SPELLS, started, first);
+    let (_, counts) = with_each(
+        neighbours,
+        |it| pull(client, it, started),
+        || Option::<Vec<_>>::from_iter((0..=SPELLS).map(count)),
+    );
+    let counts = counts?;
+    let best = |way: usize| {
+        let rate = |pair: &[([u64; 2], Duration)]| {
+            pair[1].0[way].saturating_sub(pair[0].0[way]) as f64 / (pair[1].1 - pair[0].1).as_secs_f64()
+        };
+        // An agent that was held up takes two counts at once.
+        counts.windows(2).filter(|pair| pair[1].1 - pair[0].1 > 10 * REST).map(rate).fold(0.0, f64::max)
+    };
+    Some(best(0).min(best(1))).filter(|&rate| rate > 0.0)
+}
+
+/// Waits for a `moment` after `started`, and reads the counters of the link towards `peer`.
+fn counted_at(moment: Duration, started: Instant, peer: SocketAddr) -> Option<([u64; 2], Duration)> {
+    std::thread::sleep(moment.saturating_sub(started.elapsed()));
+    link_bytes_towards(peer).map(|bytes| (bytes, started.elapsed()))
 }
 
 /// Does `work` with all neighbours at once, and something else `meanwhile`.

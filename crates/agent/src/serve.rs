@@ -57,6 +57,7 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
         Query::Hardware(neighbours) => unless_the_disk_hangs(context, move |context| {
             json_answer(&watched(|| super::probe::measure(context, &neighbours))?)
         }),
+        Query::LinkRate(neighbours) => json_answer(&super::probe::link_rate(&context.client, &neighbours)),
         Query::Disk => unless_the_disk_hangs(context, |context| {
             json_answer(&stratum_cluster::disk::measure(&context.dir, &[])?)
         }),

@@ -12,12 +12,13 @@ use stratum_cluster::events::{Event, LogState, add_witnessed};
 use stratum_cluster::net::Query;
 use stratum_cluster::process::unix_time;
 use stratum_cluster::run_folder::{
-    ASSIGNMENT, BACKUP, EVENTS, JOB, KEPT, MACHINES, PLACEMENT, PLAN, RunFolder,
+    ASSIGNMENT, BACKUP, EVENTS, JOB, KEPT, MACHINES, PLACEMENT, PLAN, RunFolder, SLOW,
 };
 use stratum_job::{Job, Launcher};
 use stratum_launcher::queue::{held_by_slurm, wait_for_job};
 use stratum_planner::Forecast;
 use stratum_protocol::monitor::Monitor;
+use stratum_protocol::stragglers::Slow;
 use stratum_protocol::{
     AssignmentId, Cause, Epoch, Facts, Goal, Heartbeat, Machine, Phase, Record, Remedy, RunSpec, Stall,
 };
@@ -77,6 +78,8 @@ pub struct Status {
     pub reason: Option<String>,
     /// Whether its machines are emulated, so that its copies share one physical host.
     pub emulated: bool,
+    /// The machines that hold the others up, while `stratum train` follows the run from here.
+    pub slow: Vec<Slow>,
     /// How far the job's `backup` has got, if it has one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub backup: Option<BackupLag>,
@@ -198,6 +201,11 @@ pub fn status(place: &Place) -> Result<Status> {
             machines,
         }),
         epochs: job.as_ref().map(|job| job.training.epochs),
+        slow: archive
+            .follower
+            .filter(|_| state == State::Training)
+            .and_then(|_| archive.folder.read(SLOW).ok()?)
+            .unwrap_or_default(),
         backup: job.as_ref().and_then(|job| backup_lag(&archive, job)),
         seconds_left: job.and_then(|job| seconds_left(&archive, &job)),
         unreachable: stall.as_ref().map(|stall| stall.unreachable.clone()).unwrap_or_default(),
@@ -226,6 +234,7 @@ fn awaiting_first_job(place: &Place) -> Option<Status> {
         is_best_known: true,
         epochs: None,
         seconds_left: None,
+        slow: Vec::new(),
         backup: None,
         unreachable: Vec::new(),
         reason: Some(stall.to_string()),

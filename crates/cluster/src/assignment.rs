@@ -80,6 +80,9 @@ pub struct Assignment {
     pub plan: Plan,
     /// What the plan was made for.
     pub resources: Resources,
+    /// See [`Planned::node_seconds`].
+    #[serde(default)]
+    pub node_seconds: Vec<[f64; 2]>,
     /// The machines that the spec's origin was made for, if it has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub issued_for: Option<Vec<stratum_planner::Machine>>,
@@ -355,6 +358,7 @@ impl Assignment {
             subject,
             plan,
             resources,
+            node_seconds: planned.node_seconds.clone(),
             issued_for: None,
             task: None,
             etcd: None,

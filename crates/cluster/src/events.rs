@@ -17,6 +17,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use stratum_base::{NodeId, lock};
 use stratum_protocol::monitor::{self, Told};
+use stratum_protocol::stragglers::Slow;
 use stratum_protocol::{Epoch, Facts, Machine, Record, Remedy, Scores, Stall};
 
 pub use self::claims::merge_claims;
@@ -82,6 +83,8 @@ pub enum Event {
         stages: u32,
         reason: String,
     },
+    /// Some machines have begun to hold the others up.
+    Slow(Slow),
     Finished {
         epoch: Epoch,
         best_epoch: Option<Epoch>,
@@ -267,7 +270,7 @@ impl LogState {
                 self.recent.drain(..self.recent.len().saturating_sub(RECENT_EPOCHS));
             }
             Event::Replanned { .. } => self.recent.clear(),
-            Event::CopyRepaired { .. } | Event::NotRecomputed { .. } => {}
+            Event::CopyRepaired { .. } | Event::NotRecomputed { .. } | Event::Slow(_) => {}
             Event::Recomputed(verdict) => self.recomputed = Some(*verdict),
             Event::Stalled { stall, remedies } => {
                 self.stall = Some(stall.clone());

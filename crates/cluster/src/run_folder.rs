@@ -7,6 +7,7 @@
 //! names.json        what its columns and types are called, which a new graph must agree with
 //! plan.json         the plan, as `stratum plan --json` prints it
 //! nodes.json        what each node used in the latest epoch
+//! slow.json         the machines that hold the others up now
 //! backup.json       how far the job's `backup` has got
 //! trace.json        the timeline, if the job asks for one
 //! assignment.json   what the agents were last given, whether they have stopped, and the last check
@@ -54,6 +55,8 @@ pub const DATASET: &str = "dataset.json";
 pub const PLAN: &str = "plan.json";
 /// The nodes' use of memory, links and time.
 pub const NODES: &str = "nodes.json";
+/// The machines that are slow now.
+pub const SLOW: &str = "slow.json";
 /// How far the backup has got.
 pub const BACKUP: &str = "backup.json";
 /// The timeline.

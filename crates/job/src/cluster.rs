@@ -18,6 +18,9 @@ pub struct ClusterSpec {
     /// How many equal racks emulated machines stand in. Real ones have `stratum agent --rack`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub racks: Option<u32>,
+    /// The run grows to this many, if they join and it pays. Each gets as many nodes as the others.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_machines: Option<u32>,
     /// The hard cap on each node's memory.
     pub memory: Option<ByteSize>,
     /// The most that a node may spill. Left out: its share of what is free.
@@ -91,6 +94,11 @@ impl ClusterSpec {
     /// How many real machines the job runs on, without its spares.
     pub fn machine_count(&self) -> usize {
         self.machines.unwrap_or(self.copies().max(2)) as usize
+    }
+
+    /// How many it may grow to.
+    pub fn most_machines(&self) -> usize {
+        self.max_machines.map_or(self.machine_count(), |most| most as usize)
     }
 
     /// The rack of the emulated machine with this number. Spares are dealt round the racks.

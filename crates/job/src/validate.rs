@@ -222,6 +222,12 @@ impl Job {
         at_least_one("cluster.cores", cluster.cores)?;
         within("cluster.copies", cluster.copies(), 1, MOST_MACHINES)?;
         within("cluster.machines", cluster.machine_count() as u64, 1, MOST_MACHINES)?;
+        within(
+            "cluster.max_machines",
+            cluster.most_machines() as u64,
+            cluster.machine_count() as u64,
+            MOST_MACHINES,
+        )?;
         within("cluster.spares", cluster.spares, 0, MOST_MACHINES)?;
         within("cluster.racks", cluster.racks.unwrap_or(1), 1, cluster.machine_count() as u64)?;
         let speed = cluster.core_gflops;

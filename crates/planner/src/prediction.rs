@@ -32,6 +32,8 @@ pub struct Planned {
     pub prediction: Prediction,
     /// What it takes of each machine. One that has no part in the run needs nothing.
     pub needs: Vec<Room>,
+    /// The seconds of an epoch that each node should spend on its cores, and on its disk.
+    pub node_seconds: Vec<[f64; 2]>,
 }
 
 /// What `stratum plan --json` prints. Seconds and bytes are for a usual epoch, which has an evaluation only if
@@ -195,7 +197,8 @@ impl Planned {
         let plan = Plan { unsaved_epochs: prediction.unsaved_epochs, ..winner.plan() };
         let disks = tenants.bytes(&checkpoints).into_iter();
         let needs = disks.map(|disk_bytes| Room { memory_bytes: 0, disk_bytes }).collect();
-        Ok(Self { needs: winner.with_nodes(needs, &plan), plan, prediction })
+        let node_seconds = crate::replan::node_seconds(winner, search.resources);
+        Ok(Self { needs: winner.with_nodes(needs, &plan), plan, prediction, node_seconds })
     }
 }
 

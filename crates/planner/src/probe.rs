@@ -12,7 +12,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use stratum_base::BadInput;
 use stratum_kernels::{Pages, dense};
-use sysinfo::{MemoryRefreshKind, Networks, RefreshKind, System};
+use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
 use crate::pool::pool;
 use crate::resources::Hardware;
@@ -100,11 +100,15 @@ pub fn link_bytes_towards(peer: SocketAddr) -> Option<[u64; 2]> {
     // Connecting sends nothing. It only chooses the route.
     let socket = UdpSocket::bind((any, 0)).ok()?;
     let own = socket.connect(peer).and_then(|()| socket.local_addr()).ok()?.ip();
-    let interfaces = Networks::new_with_refreshed_list();
-    let interface =
-        interfaces.values().find(|it| it.ip_networks().iter().any(|network| network.addr == own))?;
-    let is_loopback = own == peer.ip() || interface.ip_networks().iter().any(|it| it.addr.is_loopback());
-    (!is_loopback).then(|| [interface.total_received(), interface.total_transmitted()])
+    let interface = if_addrs::get_if_addrs().ok()?.into_iter().find(|it| it.ip() == own)?;
+    // A further address may have a label, as in `eth0:1`.
+    let name = interface.name.split(':').next()?;
+    let is_loopback = own == peer.ip() || name == "lo";
+    // In a network namespace, /sys may show the host's interface of the same name.
+    let counters = std::fs::read_to_string("/proc/net/dev").ok().filter(|_| !is_loopback)?;
+    let line = counters.lines().find_map(|line| line.trim_start().strip_prefix(name)?.strip_prefix(':'))?;
+    let column = |at| line.split_whitespace().nth(at)?.parse().ok();
+    Some([column(0)?, column(8)?])
 }
 
 /// The least limit from our own cgroup up. A container's is at the root, but Slurm's is on the job's group.

@@ -250,6 +250,33 @@ fn noise_moves_nothing() {
 }
 
 #[test]
+fn slowness_that_moves_is_not_chased() {
+    // An epoch has so many spells, in each of which some machine runs at a third of its speed.
+    for spells in [4, 10] {
+        let speed = |epoch: usize, machine: usize| {
+            let mut random = fastrand::Rng::with_seed(epoch as u64);
+            1.0 / (1.0
+                + 2.0 * (0..spells).filter(|_| random.usize(..11) == machine).count() as f64 / spells as f64)
+        };
+        let (seconds, moves) = Simulation::of(8, &speed);
+        assert!(moves.is_empty(), "{moves:?} in {seconds:.1?}");
+    }
+}
+
+#[test]
+fn a_run_grows_up_to_its_most_machines_if_that_pays() {
+    let mut run = Run::new("stages = 1", HARDWARE, |_| ());
+    let joined = Vec::from_iter((0..9).map(|at| (format!("new{at}"), HARDWARE)));
+    let findings = Findings { joined, ..run.epoch(|_| 10.0) };
+    assert!(run.stays(&findings));
+    run.job.cluster.max_machines = Some(16);
+    assert!(run.review(&findings, 1).unwrap().is_none());
+    assert!(run.stays(&Findings { broken_promise: 0.4, ..findings.clone() }));
+    assert!(run.follow(&findings).starts_with("machines new0, new1, new2, new3, new4 are available"));
+    assert_eq!(run.planned.plan.partitions(), 16);
+}
+
+#[test]
 fn machines_that_differ_get_their_sizes_after_the_second_epoch_despite_noise() {
     let speed = |epoch, machine| noise(epoch, machine) * [1.0, 0.6, 1.2][machine % 3];
     let (seconds, moves) = Simulation::of(40, &speed);

@@ -16,6 +16,7 @@
 //! | when nodes start again, and when a machine is replaced | `coordinator/generation.rs` |
 //! | which spare takes over, and how it gets ready | `coordinator/spares.rs` |
 //! | when a machine that has had notice may go | `coordinator/notices.rs` |
+//! | which machines are slow | `stragglers.rs` |
 //! | what a backup copies and removes | `backup.rs` |
 //! | what the user is told | `monitor.rs` |
 //!
@@ -38,6 +39,7 @@ pub mod saved;
 mod spec;
 mod stall;
 pub mod store;
+pub mod stragglers;
 pub mod tenure;
 
 pub use agent::Agent;

@@ -131,6 +131,12 @@ function drawStalls({ outages, curves }) {
   );
 }
 
+function drawRemarks({ remarks }) {
+  const rows = remarks.toReversed().map(({ time, epoch, text }) => [clock(time), `${epoch}`, text]);
+  byId("slowness").hidden = !rows.length;
+  byId("remarks").replaceChildren(table(["At", "Epoch", "What"], rows));
+}
+
 function drawSaved(data) {
   const { latest, status, plan } = data;
   const rows = latest

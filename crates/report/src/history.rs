@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
 use stratum_cluster::run_folder::EVENTS;
+use stratum_protocol::stragglers::Slow;
 use stratum_protocol::{Cause, Epoch, Facts, Stall};
 
 /// An `epoch_saved` event.
@@ -69,6 +70,15 @@ pub(crate) struct Outage {
     pub unreachable: BTreeSet<NodeId>,
 }
 
+/// A `slow` or a `replanned` event.
+#[derive(Debug, Serialize)]
+pub(crate) struct Remark {
+    time: f64,
+    /// The last epoch saved before it.
+    epoch: Epoch,
+    text: String,
+}
+
 #[derive(Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 enum Line {
@@ -77,6 +87,15 @@ enum Line {
         time: f64,
         #[serde(flatten)]
         stall: Stall,
+    },
+    Slow {
+        time: f64,
+        #[serde(flatten)]
+        slow: Slow,
+    },
+    Replanned {
+        time: f64,
+        reason: String,
     },
     #[serde(alias = "stopped", alias = "failed")]
     Resumed {
@@ -93,6 +112,7 @@ pub(crate) struct History {
     read_bytes: u64,
     pub epochs: Vec<Saved>,
     pub outages: Vec<Outage>,
+    pub remarks: Vec<Remark>,
 }
 
 impl History {
@@ -125,6 +145,7 @@ impl History {
     }
 
     fn take(&mut self, line: Line) {
+        let epoch = self.epochs.last().map_or(0, |saved| saved.epoch);
         let open = self.outages.last_mut().filter(|outage| outage.ended.is_none());
         match (line, open) {
             (Line::EpochSaved(saved), _) => self.epochs.push(saved),
@@ -135,11 +156,17 @@ impl History {
             (Line::Stalled { time, stall }, None) => self.outages.push(Outage {
                 began: time,
                 ended: None,
-                epoch: self.epochs.last().map_or(0, |saved| saved.epoch),
+                epoch,
                 cause: stall.cause,
                 reasons: vec![stall.reason],
                 unreachable: stall.unreachable.into_iter().collect(),
             }),
+            (Line::Slow { time, slow }, _) => {
+                self.remarks.push(Remark { time, epoch, text: slow.to_string() })
+            }
+            (Line::Replanned { time, reason }, _) => {
+                self.remarks.push(Remark { time, epoch, text: format!("replanned: {reason}") })
+            }
             (Line::Resumed { time }, open) => open.into_iter().for_each(|outage| outage.ended = Some(time)),
         }
     }

@@ -85,6 +85,7 @@ impl Snapshot<'_> {
             "grad_norms": { "first": norms().next(), "latest": norms().next_back() },
             "latest": epochs[epochs.len().saturating_sub(LISTED_EPOCHS)..],
             "outages": self.history.outages,
+            "remarks": self.history.remarks,
             "stalled_seconds": self.stalled_seconds(),
             "nodes": self.nodes,
             "traffic": self.traffic(),

@@ -30,6 +30,7 @@ mod split;
 mod standstill;
 mod train;
 mod unattended;
+mod watched;
 mod writer;
 
 use std::sync::atomic::AtomicBool;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use stratum_base::timeouts::{RECONNECT, SILENCE};
-use stratum_base::{Rack, Refused, Room};
+use stratum_base::{Rack, Refused};
 use stratum_cluster::arithmetic::Arithmetic;
 use stratum_cluster::assignment::{Assignment, Subject};
 use stratum_cluster::events::Event;
@@ -20,6 +20,7 @@ use crate::counting::ClusterGraph;
 use crate::probe::{probe, probe_uplinks};
 use crate::session::Session;
 use crate::split::Split;
+use crate::watched::Watched;
 
 /// Plans `subject` for `resources`.
 pub fn plan(
@@ -184,11 +185,6 @@ impl Session<'_> {
                 machine.hardware.rack = status.heartbeat.rack;
             }
         }
-    }
-
-    /// What a machine had free when it last had no nodes.
-    pub fn room_of(&self, machine: &Machine) -> Option<Room> {
-        self.statuses.get(machine)?.heartbeat.room
     }
 
     /// `theirs`, unless another build planned it, and this one needs more memory for that plan than the nodes have.

@@ -29,6 +29,7 @@ use crate::machines::plan;
 use crate::pass::{borrow_machines, find_run};
 use crate::sbatch;
 use crate::session::Session;
+use crate::watched::Watched;
 
 const DIFFERED_ONCE: &str = "the epoch came out otherwise once, and the attempt that would decide failed";
 

@@ -10,18 +10,22 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use stratum_base::timeouts::SHRINK_PATIENCE;
+use stratum_base::timeouts::{SHRINK_PATIENCE, SILENCE};
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::net::{Client, Usage};
 use stratum_plan::Cell;
-use stratum_planner::{Due, Findings, Former, Measured, Move, Prediction, Reviews, Running, Spent, Witness};
-use stratum_protocol::monitor::{Event, Monitor};
+use stratum_planner::{
+    Due, Findings, Former, Hardware, Measured, Move, Prediction, Reviews, Running, Spent, Witness,
+};
+use stratum_protocol::monitor::Event;
+use stratum_protocol::stragglers::{Stragglers, Timing};
 use stratum_protocol::{Epoch, Machine};
 
 use crate::counting::ClusterGraph;
+use crate::machines::emulated_rack;
 use crate::newcomers::Newcomers;
-use crate::probe::probe;
-use crate::session::Session;
+use crate::probe::{link_rates, probe};
+use crate::watched::Watched;
 
 /// How soon a search for the survivors' plan is repeated, if it found none and they are still the same.
 const SEARCH_AGAIN: Duration = Duration::from_secs(20);
@@ -32,16 +36,23 @@ const LEAST_SECONDS_LEFT: f64 = 5.0;
 /// An epoch this young has cost nothing to speak of.
 const JUST_SAVED_SECONDS: f64 = 0.5;
 
+/// A machine that was left for speed counts as waited for so many times the run's patience. No epoch would show its recovery.
+const SLOW_QUARANTINE: u32 = 8;
+
 /// An assignment to issue in place of the running one.
 pub struct Replanned {
     pub assignment: Assignment,
     pub prediction: Prediction,
     pub reason: String,
-    /// What it saves in an epoch.
+    /// What it saves in an epoch, and what the move takes.
     gain: Duration,
+    cost: Duration,
     /// If it is for speed: the plan that it replaces, and the share of an epoch that it promises to save.
     replaces: Option<(Former, f64)>,
 }
+
+/// Each link's planned rate over its measured one.
+type LinkPaces = Vec<(Machine, f64)>;
 
 /// A search for another plan.
 #[derive(Default)]
@@ -81,7 +92,10 @@ pub struct Replanner {
     /// When the last stall ended.
     resumed: Option<Instant>,
     newcomers: Newcomers,
-    /// When a plan for the survivors was last looked for, and who they were.
+    pub stragglers: Stragglers,
+    /// What the reviews' probes of the links have found.
+    probes: (Sender<LinkPaces>, Receiver<LinkPaces>),
+    /// When a plan was last looked for, and for which machines.
     search: (Option<Instant>, Vec<Machine>),
     /// Why the last review failed, if it did.
     last_complaint: String,
@@ -103,6 +117,8 @@ impl Replanner {
             watch,
             resumed,
             newcomers,
+            stragglers: Stragglers::default(),
+            probes: mpsc::channel(),
             search,
             last_complaint,
             replaced,
@@ -110,23 +126,34 @@ impl Replanner {
         }
     }
 
-    pub fn hear(&mut self, event: &Event, session: &Session) {
-        let is_short = session.monitor.as_ref().is_some_and(|monitor| !monitor.overdue().is_empty());
-        if matches!(event, Event::Resumed(_)) {
-            self.resumed = Some(Instant::now());
-        }
-        match (event, &mut self.watch) {
-            (Event::Saved(record), Watch::Training(training)) => {
-                training.saved = (record.epoch, Instant::now())
-            }
-            (Event::Saved(record), _) => self.turn_to(Watch::Training(Training {
-                saved: (record.epoch, Instant::now()),
-                measured: record.epoch.saturating_sub(1),
-            })),
-            // Nodes that keep failing resume each time, so that alone does not make a run whole.
-            (Event::Resumed(_), Watch::Short(..)) if is_short => {}
-            (Event::Stalled(_), Watch::Training(_)) | (Event::Resumed(_), _) => self.turn_to(Watch::Waiting),
+    pub fn hear(&mut self, event: &Event, run: &dyn Watched) {
+        match event {
+            Event::Saved(record) => self.on_saved(record.epoch),
+            Event::Stalled(_) => self.on_stall(),
+            Event::Resumed(_) => self.on_resumed(run),
             _ => {}
+        }
+    }
+
+    pub fn on_saved(&mut self, epoch: Epoch) {
+        let saved = (epoch, Instant::now());
+        match &mut self.watch {
+            Watch::Training(training) => training.saved = saved,
+            _ => self.turn_to(Watch::Training(Training { saved, measured: epoch.saturating_sub(1) })),
+        }
+    }
+
+    pub fn on_stall(&mut self) {
+        if matches!(self.watch, Watch::Training(_)) {
+            self.turn_to(Watch::Waiting);
+        }
+    }
+
+    pub fn on_resumed(&mut self, run: &dyn Watched) {
+        self.resumed = Some(Instant::now());
+        // Nodes that keep failing resume each time, so that alone does not make a run whole.
+        if !matches!(self.watch, Watch::Short(..)) || run.overdue().is_empty() {
+            self.turn_to(Watch::Waiting);
         }
     }
 
@@ -136,7 +163,7 @@ impl Replanner {
     }
 
     /// The assignment to issue now, if any.
-    pub fn poll(&mut self, session: &Session) -> Option<Replanned> {
+    pub fn poll(&mut self, run: &dyn Watched) -> Option<Replanned> {
         self.review = match std::mem::take(&mut self.review) {
             Review::UnderWay(thread, _) if thread.is_finished() => {
                 let outcome = thread.join().expect("a panic ends the process");
@@ -145,28 +172,38 @@ impl Replanner {
                 if std::mem::replace(&mut self.last_complaint, complaint.clone().unwrap_or_default())
                     != self.last_complaint
                 {
-                    complaint.into_iter().for_each(|complaint| session.user.note(complaint));
+                    complaint.into_iter().for_each(|complaint| run.complain(complaint));
                 }
                 outcome.ok().flatten().map_or(Review::None, |found| Review::Found(found.into()))
             }
             review => review,
         };
-        self.look(session);
+        self.probes.1.try_iter().for_each(|paces| self.stragglers.on_probe(paces));
+        self.look(run);
         let Review::Found(found) = &self.review else { return None };
-        let is_time = match (&self.watch, &session.monitor) {
+        let patience = run.patience() * SHRINK_PATIENCE;
+        let is_time = match &self.watch {
             // The epoch under way is given up only while it has cost less than finishing it would.
-            (Watch::Training(training), _) => training.saved.1.elapsed() < found.gain,
-            (Watch::Short(_, since), Some(monitor)) => {
-                let patience = session.assignment().spec.patience(monitor.commit_log()) * SHRINK_PATIENCE;
-                since.elapsed() >= patience && !monitor.overdue().is_empty()
+            Watch::Training(training) => training.saved.1.elapsed() < found.gain,
+            // The work in hand has had its chance. A machine that came now would only save the move back.
+            Watch::Short(_, since) => {
+                since.elapsed() >= patience.min(found.cost.max(SILENCE)) && !run.overdue().is_empty()
             }
-            _ => false,
+            Watch::Waiting => false,
         };
         let Review::Found(found) = std::mem::take(is_time.then_some(&mut self.review)?) else { return None };
         if let Watch::Short(lost, since) = std::mem::take(&mut self.watch) {
             lost.into_iter()
-                .for_each(|machine| self.newcomers.give_up(machine, since.elapsed(), Instant::now()));
+                .for_each(|it| self.newcomers.give_up(it, patience.max(since.elapsed()), Instant::now()));
         }
+        if let Some((former, _)) = &found.replaces {
+            let is_dropped =
+                |name: &&String| found.assignment.resources.machines.iter().all(|it| it.name != **name);
+            for name in former.resources.machines.iter().map(|it| &it.name).filter(is_dropped) {
+                self.newcomers.give_up(name.as_str().into(), SLOW_QUARANTINE * patience, Instant::now());
+            }
+        }
+        (self.stragglers, self.probes) = (Stragglers::default(), mpsc::channel());
         self.replaced.clone_from(&found.replaces);
         self.reviews.moved(self.replaced.as_ref().map(|(former, _)| former.seconds));
         Some(*found)
@@ -174,91 +211,109 @@ impl Replanner {
 
     /// A stall may end on other machines, so no review outlasts the state that it was begun in.
     fn turn_to(&mut self, watch: Watch) {
+        self.drop_review();
+        self.watch = watch;
+    }
+
+    fn drop_review(&mut self) {
         let cut_short = !matches!(std::mem::take(&mut self.review), Review::None);
         self.reviews.interrupted(cut_short);
         if cut_short {
             self.newcomers.review_again(Instant::now());
         }
-        self.watch = watch;
     }
 
     /// The machines that can be heard and planned for.
-    fn usable(&self, session: &Session) -> Vec<Machine> {
-        let placement = session.placement();
+    fn usable(&self, run: &dyn Watched) -> Vec<Machine> {
+        let placement = run.placement();
         let is_usable = |name: &&Machine| match &self.watch {
             Watch::Short(lost, _) if lost.contains(name) => false,
             _ => placement.contains(name) || self.newcomers.is_usable(name, Instant::now()),
         };
-        session.statuses.keys().filter(is_usable).cloned().collect()
+        run.heard().into_iter().filter(is_usable).cloned().collect()
     }
 
     /// Begins a review if one is due. That for the survivors is begun at once, to be ready when patience ends.
-    fn look(&mut self, session: &Session) {
-        let overdue = session.monitor.as_ref().map_or(&[][..], Monitor::overdue);
-        self.newcomers.hear(&Vec::from_iter(session.statuses.keys()), Instant::now());
+    fn look(&mut self, run: &dyn Watched) {
+        let overdue = run.overdue();
+        self.newcomers.hear(&run.heard(), Instant::now());
         match &mut self.watch {
             Watch::Training(training) => {
-                let window = training.measure(session, self.resumed).and_then(|it| self.reviews.observe(it));
-                let (assignment, saved) = (session.assignment(), training.saved.0);
+                let window = training.measure(run, self.resumed).and_then(|it| self.reviews.observe(it));
+                let (assignment, saved) = (run.assignment(), training.saved.0);
                 let epochs_left = assignment.subject.job.training.epochs.saturating_sub(saved);
-                let could_grow = self.could_grow(session);
+                window
+                    .iter()
+                    .for_each(|it| self.stragglers.observe(it.seconds, &timings(&run.as_placed(), it)));
+                let could_grow = self.could_grow(run);
+                let has_others = could_grow && self.usable(run) != self.search.1;
                 match &mut self.review {
                     Review::None => {
-                        let due = self.reviews.take_due().filter(|due| {
-                            assignment.subject.job.plan.replan != Some(false)
-                                && due.measured.seconds * epochs_left as f64 > LEAST_SECONDS_LEFT
-                        });
-                        if due.is_some() || could_grow {
+                        let due = self
+                            .reviews
+                            .take_due()
+                            .filter(|due| due.measured.seconds * epochs_left as f64 > LEAST_SECONDS_LEFT);
+                        let may_move = assignment.subject.job.plan.replan != Some(false);
+                        if could_grow || due.is_some() && may_move {
                             self.newcomers.reviewed(Instant::now());
-                            self.begin(session, due, epochs_left);
+                            self.begin(run, due.filter(|_| may_move), epochs_left);
+                        } else if due.is_some_and(|due| due.probes_links) {
+                            let mut scout = self.scout(run, mpsc::channel().1);
+                            std::thread::spawn(move || scout.link_rates());
                         }
                     }
                     Review::UnderWay(_, windows) => {
                         windows.iter().zip(window).for_each(|(windows, window)| drop(windows.send(window)));
                         windows.take_if(|_| could_grow || self.reviews.is_due());
                     }
-                    Review::Found(_) => {}
+                    Review::Found(found) => {
+                        let heard = run.heard();
+                        let has_left = |machine| heard.binary_search(&machine).is_err();
+                        if has_others || found.assignment.spec.machines.iter().any(has_left) {
+                            self.drop_review();
+                        }
+                    }
                 }
             }
             Watch::Short(lost, _) if lost == overdue => {
-                let (usable, now) = (self.usable(session), Instant::now());
+                let (usable, now) = (self.usable(run), Instant::now());
+                // A search may fail for a reason that passes, and what it finds is only for the machines that were there.
                 let is_due = match (&self.review, &self.search) {
                     (_, (_, searched)) if *searched != usable => !matches!(self.review, Review::UnderWay(..)),
                     (Review::None, (began, _)) => began.is_none_or(|began| now >= began + SEARCH_AGAIN),
                     _ => false,
                 };
                 if is_due {
-                    self.search_for_survivors(session);
+                    self.begin(run, None, 0);
                 }
             }
             _ if overdue.is_empty() => {}
             _ => {
                 self.turn_to(Watch::Short(overdue.to_vec(), Instant::now()));
-                self.search_for_survivors(session);
+                self.begin(run, None, 0);
             }
         }
     }
 
-    /// A search may fail for a reason that passes, and what it finds is only for the machines that were there.
-    fn search_for_survivors(&mut self, session: &Session) {
-        self.search = (Some(Instant::now()), self.usable(session));
-        self.begin(session, None, 0);
-    }
-
-    /// Whether a run that is short of machines has others that call for a review.
-    fn could_grow(&self, session: &Session) -> bool {
-        let (assignment, placement) = (session.assignment(), session.placement());
+    /// Whether a run that may have more machines has others that call for a review.
+    fn could_grow(&self, run: &dyn Watched) -> bool {
+        let (assignment, placement) = (run.assignment(), run.placement());
         let planned = &assignment.resources.machines;
         let is_unused =
             |name: &Machine| !placement.contains(name) && planned.iter().all(|it| it.name != name.as_str());
-        planned.len() < assignment.subject.job.cluster.machine_count()
+        planned.len() < assignment.subject.job.cluster.most_machines()
             && self.newcomers.calls_for_review(is_unused, Instant::now())
     }
 
-    fn begin(&mut self, session: &Session, due: Option<Due>, epochs_left: u64) {
-        let running = session.as_placed();
-        let addressed = |name: Machine| session.address_of(&name).ok().map(|address| (name, address));
-        let alive = Vec::from_iter(self.usable(session).into_iter().filter_map(addressed));
+    fn scout(&self, run: &dyn Watched, windows: Receiver<Measured>) -> Scout {
+        let addressed = |name: Machine| run.address_of(&name).map(|address| (name, address));
+        let alive = Vec::from_iter(self.usable(run).into_iter().filter_map(addressed));
+        let (client, probes) = (self.client.clone(), self.probes.0.clone());
+        Scout { client, alive, running: run.as_placed().into(), windows, probes }
+    }
+
+    fn begin(&mut self, run: &dyn Watched, due: Option<Due>, epochs_left: u64) {
+        self.search = (Some(Instant::now()), self.usable(run));
         let probes_links = due.as_ref().is_some_and(|due| due.probes_links);
         let findings = match due {
             Some(Due { measured, link_bound, has_failed, forgives, patience, .. }) => {
@@ -275,12 +330,16 @@ impl Replanner {
                     ..Findings::default()
                 }
             }
-            None => Findings { measured: self.reviews.latest().cloned(), ..Findings::default() },
+            None => Findings {
+                measured: self.reviews.latest().cloned(),
+                broken_promise: self.broken_promise,
+                ..Findings::default()
+            },
         };
-        let (dataset, client, (sender, windows)) =
-            (self.dataset.clone(), self.client.clone(), mpsc::channel());
+        let (dataset, (sender, windows)) = (self.dataset.clone(), mpsc::channel());
+        let mut scout = self.scout(run, windows);
         let thread = std::thread::spawn(move || {
-            let mut scout = Scout { client: &client, alive, running: &running, windows };
+            let running = scout.running.clone();
             let link_rates = if probes_links { scout.link_rates() } else { None };
             review(
                 &running,
@@ -296,9 +355,8 @@ impl Replanner {
 
 impl Training {
     /// The epochs since the last call. Heartbeats may skip short ones, so the latest stands for those before it.
-    fn measure(&mut self, session: &Session, resumed: Option<Instant>) -> Option<Measured> {
-        let (assignment, usage) =
-            (session.assignment(), Vec::from_iter(session.usage().into_iter().map(|it| it.1)));
+    fn measure(&mut self, run: &dyn Watched, resumed: Option<Instant>) -> Option<Measured> {
+        let (assignment, usage) = (run.assignment(), run.usage());
         let epoch = measured(&assignment.plan.cells, assignment.resources.machines.len(), &usage)?;
         let latest = usage.iter().map(|it| it.epoch).min()?;
         let (epochs, training) = (latest.saturating_sub(self.measured), &assignment.subject.job.training);
@@ -336,32 +394,50 @@ fn measured(cells: &[Cell], machines: usize, usage: &[&Usage]) -> Option<Measure
     Some(Measured { epochs: 1.0, seconds, bytes: Some(bytes as f64), machines })
 }
 
-/// What a review's thread can find out about the machines.
-struct Scout<'a> {
-    client: &'a Client,
-    alive: Vec<(Machine, SocketAddr)>,
-    running: &'a Assignment,
-    windows: Receiver<Measured>,
+/// What each machine spent on a `window`'s epochs, beside what was expected of it.
+fn timings(Assignment { plan, resources, node_seconds, .. }: &Assignment, window: &Measured) -> Vec<Timing> {
+    let mut timings =
+        Vec::from_iter(resources.machines.iter().zip(&window.machines).map(|(machine, it)| Timing {
+            machine: machine.name.as_str().into(),
+            spent: [it.computing, it.disk],
+            expected: [0.0; 2],
+            waited: it.link,
+        }));
+    for (cell, seconds) in plan.cells.iter().zip(node_seconds) {
+        timings[cell.machine as usize].expected.iter_mut().zip(seconds).for_each(|(sum, it)| *sum += it);
+    }
+    timings
 }
 
-impl Scout<'_> {
+/// What a review's thread can find out about the machines.
+struct Scout {
+    client: Arc<Client>,
+    alive: Vec<(Machine, SocketAddr)>,
+    running: Arc<Assignment>,
+    windows: Receiver<Measured>,
+    probes: Sender<LinkPaces>,
+}
+
+impl Scout {
     /// Adds to `findings` which machines have gone and come.
     fn survey(&self, mut findings: Findings) -> Findings {
         let (planned, is_emulated) =
             (&self.running.resources.machines, self.running.resources.host.is_some());
         findings.lost =
             planned.iter().map(|it| it.name.clone()).filter(|name| self.address_of(name).is_none()).collect();
-        for (name, address) in
-            self.alive.iter().filter(|(name, _)| planned.iter().all(|it| it.name != name.as_str()))
-        {
-            let probed = if is_emulated {
-                let rack = crate::machines::emulated_rack(&self.running.subject.job, name);
-                Some(stratum_planner::Hardware { rack, ..planned[0].hardware })
-            } else {
-                probe(self.client, &[(*address, None)], false).remove(0).ok()
-            };
-            findings.joined.extend(probed.map(|hardware| (name.to_string(), hardware)));
-        }
+        let joined = self.alive.iter().filter(|(name, _)| planned.iter().all(|it| it.name != name.as_str()));
+        let (names, sites): (Vec<_>, Vec<_>) = joined.map(|(name, address)| (name, (*address, None))).unzip();
+        let emulated = |name: &&Machine| {
+            Ok(Hardware { rack: emulated_rack(&self.running.subject.job, name), ..planned[0].hardware })
+        };
+        let probed = if is_emulated {
+            names.iter().map(emulated).collect()
+        } else {
+            probe(&self.client, &sites, false)
+        };
+        findings
+            .joined
+            .extend(names.iter().zip(probed).filter_map(|(name, it)| Some((name.to_string(), it.ok()?))));
         findings
     }
 
@@ -370,7 +446,7 @@ impl Scout<'_> {
     }
 }
 
-impl Witness for Scout<'_> {
+impl Witness for Scout {
     fn next_window(&mut self) -> Option<Measured> {
         self.windows.recv().ok()
     }
@@ -382,10 +458,13 @@ impl Witness for Scout<'_> {
         );
         let addresses = addresses
             .filter(|all| resources.host.is_none() && all.iter().any(|it| !it.0.ip().is_loopback()))?;
-        probe(self.client, &addresses, true)
-            .into_iter()
-            .map(|it| Some(it.ok()?.link_bytes_per_second))
-            .collect()
+        let rates = link_rates(&self.client, &addresses)?;
+        let each = resources.machines.iter().zip(&rates);
+        _ = self.probes.send(
+            each.map(|(it, rate)| (it.name.as_str().into(), it.hardware.link_bytes_per_second / rate))
+                .collect(),
+        );
+        Some(rates)
     }
 }
 
@@ -405,8 +484,15 @@ fn review(
         findings,
         scout,
     )?;
-    let Some(Move { planned, resources: offered, reason, gain_seconds, present_seconds, is_for_speed }) =
-        found
+    let Some(Move {
+        planned,
+        resources: offered,
+        reason,
+        gain_seconds,
+        present_seconds,
+        move_seconds,
+        is_for_speed,
+    }) = found
     else {
         return Ok(None);
     };
@@ -416,6 +502,7 @@ fn review(
         prediction: planned.prediction,
         reason,
         gain: Duration::from_secs_f64(gain_seconds.max(JUST_SAVED_SECONDS)),
+        cost: Duration::from_secs_f64(move_seconds),
         replaces: is_for_speed.then(|| (former(), gain_seconds / present_seconds)),
     }))
 }

@@ -30,6 +30,7 @@ use stratum_protocol::{
 
 use crate::bequest::Bequest;
 use crate::session::Session;
+use crate::watched::Watched;
 
 /// For so many rounds a start also waits for the epochs that it does not need.
 const ROUNDS_FOR_ALL: u32 = 3;

@@ -45,6 +45,7 @@ use crate::recall::Recall;
 use crate::restore::{Estate, Restorer};
 use crate::split::Split;
 use crate::standstill::{Muster, OwnWork, Watchdog};
+use crate::watched::Watched;
 use crate::writer::Writer;
 use crate::{News, User};
 
@@ -313,13 +314,6 @@ impl<'a> Session<'a> {
         } else {
             bail!("another `stratum` command has taken this run over, so this one stops")
         }
-    }
-
-    /// What is being followed, addressed to the machines that fill its slots now.
-    pub fn as_placed(&self) -> Assignment {
-        let mut assignment = Assignment::clone(&self.assignment());
-        assignment.readdress(&self.placement(), |machine| self.room_of(machine));
-        assignment
     }
 
     /// Has a file of the run's folder replaced, as soon as the disk allows.

@@ -15,6 +15,7 @@ use stratum_job::Launcher;
 use stratum_protocol::{Machine, Part, RunSpec, RunState, listed};
 
 use crate::session::Session;
+use crate::watched::Watched;
 
 /// What each assignment passes on, for the coordinator to wait for the machines that have yet to leave.
 #[derive(Default)]

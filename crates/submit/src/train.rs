@@ -14,7 +14,7 @@ use stratum_cluster::disk::{self, store_at};
 use stratum_cluster::events::{self, Log};
 use stratum_cluster::process::give_back_memory;
 use stratum_cluster::run_folder::{
-    ASSIGNMENT, DATASET, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder, SALVAGED, SLURM,
+    ASSIGNMENT, DATASET, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder, SALVAGED, SLOW, SLURM,
 };
 use stratum_job::{Job, Launcher};
 use stratum_launcher::check_open_files;
@@ -22,6 +22,7 @@ use stratum_launcher::machines_with_spares;
 use stratum_launcher::queue::held_by_slurm;
 use stratum_planner::{Prediction, Resources};
 use stratum_protocol::monitor::{Event, Told};
+use stratum_protocol::stragglers::Slow;
 use stratum_protocol::{Cause, CommitLog, Epoch, Phase, Stall, Time};
 
 use crate::backup::{self, Backups};
@@ -145,7 +146,7 @@ fn train_under(
     session.given_up.clone_from(&recovery.gone);
     session.losses.gone.extend(recovery.gone.iter().map(|name| name.as_str().into()));
     let replanner = Replanner::new(dataset.clone(), session.client.clone());
-    let mut run = Run { session, dataset, replanner, checks };
+    let mut run = Run { session, dataset, replanner, checks, slow: None };
     if subject.inherited.is_none() {
         run.session.offer_initial(&subject);
     }
@@ -240,6 +241,8 @@ struct Run<'a> {
     dataset: Arc<ClusterGraph>,
     replanner: Replanner,
     checks: Checks,
+    /// What the folder was last told of slow machines.
+    slow: Option<Vec<Slow>>,
 }
 
 impl Run<'_> {
@@ -416,6 +419,7 @@ impl Run<'_> {
     }
 
     fn replan(&mut self) -> Result<()> {
+        self.tell_of_stragglers();
         let Some(Replanned { mut assignment, prediction, reason, .. }) = self.replanner.poll(&self.session)
         else {
             return Ok(());
@@ -423,6 +427,19 @@ impl Run<'_> {
         self.tell_of_plan(prediction.partitions, prediction.stages, reason);
         self.session.name_others(&mut assignment);
         self.issue(assignment, Some(prediction))
+    }
+
+    fn tell_of_stragglers(&mut self) {
+        for slow in self.replanner.stragglers.take_news() {
+            self.session.user.note(slow.to_string());
+            self.session.record(&events::Event::Slow(slow));
+        }
+        let (slow, folder) = (self.replanner.stragglers.lasting(), self.session.folder.clone());
+        if self.slow.replace(slow.clone()).as_ref() != Some(&slow) {
+            self.session.files.put(SLOW, move || {
+                if slow.is_empty() { folder.remove(SLOW) } else { folder.write(SLOW, &slow) }
+            });
+        }
     }
 
     fn stop(&mut self) -> Result<CommitLog> {

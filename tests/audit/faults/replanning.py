@@ -47,8 +47,27 @@ def crash_while_replanning(strike):
         yield
         before = bed.latest("replanned")
     _expect_new_plan(strike, before, f"the run did not grow back with {machine.name}")
+    _crash_something(strike)
+
+
+@fault(alone=True, aimed=True, kills_elders=True)
+def crash_while_growing(strike):
+    """One more machine joins, and as the run takes it on, something crashes."""
+    bed, before = strike.bed, strike.bed.latest("replanned")
+    if len(bed.machines) >= bed.scenario.cluster.get("max_machines", 0):
+        raise NoTarget
+    bed.start(newcomer := bed.buy_machine())
+    _expect_new_plan(strike, before, f"the run did not grow onto {newcomer.name}")
+    strike.announce("may", *bed.machines)
+    bed.notebook.write("replanned")
+    _crash_something(strike)
+    await_epochs(strike)
+    yield
+
+
+def _crash_something(strike: Strike) -> None:
     time.sleep(strike.random.uniform(0, 0.5))
-    other = strike.choose(bed.machines)
+    bed, other = strike.bed, strike.choose(strike.bed.machines)
     victims = strike.choose([[], [other], [bed.desk], [bed.desk, *bed.machines]])
     if not victims:
         send(other.processes("node")[:1], signal.SIGKILL)

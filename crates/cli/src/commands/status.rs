@@ -34,6 +34,7 @@ fn in_words(status: Status) -> String {
     if !status.unreachable.is_empty() {
         lines.push(format!("unreachable nodes: {}", listed(&status.unreachable)));
     }
+    lines.extend(status.slow.iter().map(ToString::to_string));
     if let Some(BackupLag { progress, epochs_behind }) = status.backup {
         let has =
             progress.epoch.map_or("no epoch that is known here".into(), |epoch| format!("epoch {epoch}"));

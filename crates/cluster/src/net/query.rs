@@ -66,6 +66,8 @@ pub enum Query {
     Inflow(Vec<SocketAddr>),
     /// The machine's hardware, with its link measured against these addresses, if any.
     Hardware(Vec<SocketAddr>),
+    /// Only its link's rate, which all machines then measure at the same moment.
+    LinkRate(Vec<SocketAddr>),
     /// The machine's [`Disk`](stratum_planner::Disk), as far as it is free.
     Disk,
     /// This many bytes, to time a link with.

@@ -152,19 +152,28 @@ impl Measured {
 
 /// What the model expects each machine to spend on an epoch of `plan`, but for waiting.
 pub(super) fn expected(plan: &Candidate, resources: &Resources) -> Vec<Spent> {
+    let mut machines = vec![Spent::default(); resources.machines.len()];
+    for ([computing, disk], &machine) in
+        node_seconds(plan, resources).into_iter().zip(&plan.layout.placement.machine_of)
+    {
+        machines[machine as usize].computing += computing;
+        machines[machine as usize].disk += disk;
+    }
+    machines
+}
+
+/// The same for each node: on its cores, and on its disk.
+pub(crate) fn node_seconds(plan: &Candidate, resources: &Resources) -> Vec<[f64; 2]> {
     let Layout { split, placement, programs, job, stages, .. } = &plan.layout;
-    let (mut machines, batches) =
-        (vec![Spent::default(); resources.machines.len()], job.training.batches_per_epoch as f64);
+    let (mut nodes, batches) = (Vec::new(), job.training.batches_per_epoch as f64);
     for (partition, row) in placement.machine_of.chunks(*stages as usize).enumerate() {
         for (stage, &machine) in plan.cut.stages.iter().zip(row) {
             let (class, work) = (plan.layout.class_of(partition), programs.work(&stage.layers, &stage.stash));
             let [computing, disk] = plan.layout.own_seconds(class, &work, &split.counts[partition]);
             // A class is priced by its slowest machine.
             let own = &resources.machines[machine as usize].hardware;
-            machines[machine as usize].computing +=
-                batches * computing * class.allotment.core_flops / own.core_flops;
-            machines[machine as usize].disk += batches * disk;
+            nodes.push([batches * computing * class.allotment.core_flops / own.core_flops, batches * disk]);
         }
     }
-    machines
+    nodes
 }

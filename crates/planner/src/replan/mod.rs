@@ -13,10 +13,11 @@ use std::cmp::Ordering;
 use anyhow::Result;
 use stratum_base::TileId;
 use stratum_graph::Direction;
-use stratum_job::{Job, PlanSpec};
+use stratum_job::{Job, PlanSpec, Stash};
 use stratum_model::Model;
 use stratum_plan::Plan;
 
+pub(crate) use measured::node_seconds;
 pub use measured::{Measured, Spent};
 pub use reviews::{Due, Reviews};
 use trial::{Comparison, LEAST_GAIN, LEAST_RESIZING_GAIN, Terms};
@@ -140,7 +141,9 @@ pub struct Move {
     pub gain_seconds: f64,
     /// What an epoch takes without it.
     pub present_seconds: f64,
-    /// Whether that is all that it is for, as no machine has gone or come.
+    /// About what the move itself takes.
+    pub move_seconds: f64,
+    /// Whether speed is all that it is for, so that the run goes back if that does not come.
     pub is_for_speed: bool,
 }
 
@@ -164,14 +167,18 @@ pub fn replan(running: Running, findings: &Findings, witness: &mut impl Witness)
 
         let lost = Vec::from_iter(in_use(plan, resources).filter(|it| findings.lost.contains(&it.name)));
         let modelled_seconds = fitter.on(&fitted, plan).epoch_seconds();
+        let is_settled = findings.lost.is_empty()
+            && offered.machines.len() == resources.machines.len()
+            && broken_pins(&job.plan, plan, resources) == 0;
+        // A search takes cores from the nodes, where they share its host.
+        if is_settled && is_as_planned(running, &offered) {
+            return Ok(None);
+        }
         let mut best = nearest_to_pins(fitter.search(&offered))?;
         let is_unsure = |it: &Planned| {
             grid(&it.plan) != grid(plan)
                 && it.prediction.epoch_seconds > (1.0 - LEAST_GAIN) * modelled_seconds
         };
-        let is_settled = findings.lost.is_empty()
-            && offered.machines.len() == resources.machines.len()
-            && broken_pins(&job.plan, plan, resources) == 0;
         // Another grid would have to gain more than that, but other sizes need not.
         if is_settled && best.as_ref().is_some_and(is_unsure) {
             let (partitions, stages, delta_coding) = grid(plan);
@@ -212,7 +219,8 @@ pub fn replan(running: Running, findings: &Findings, witness: &mut impl Witness)
             Motive::Need(_) => Some(first),
             // No speed makes up for disks that fill before the end.
             _ if loses_room => None,
-            Motive::Growth => {
+            Motive::Growth => terms.are_met_by(&first).then_some(first),
+            Motive::Return => {
                 let is_negligible =
                     terms.move_seconds < NEGLIGIBLE * first.present_seconds * terms.epochs_left;
                 (terms.are_repaid_by(&first) || is_negligible).then_some(first)
@@ -347,6 +355,21 @@ fn nearest_to_pins(search: Search) -> Result<Option<Planned>> {
     Ok(None)
 }
 
+/// Whether these are the plan's own machines, with all the rates that it depends on in about the same proportions.
+fn is_as_planned(Running { plan, resources, .. }: Running, offered: &Resources) -> bool {
+    let may_spill = resources.spill_bytes != Some(0) && plan.stash.iter().any(|&it| it != Stash::Keep);
+    let pairs = resources.machines.iter().zip(&offered.machines);
+    let factors =
+        pairs.clone().flat_map(|(Machine { hardware: then, .. }, Machine { hardware: now, .. })| {
+            let link = (then.link_bytes_per_second < f64::MAX)
+                .then(|| now.link_bytes_per_second / then.link_bytes_per_second);
+            let disk = may_spill.then(|| now.disk_bytes_per_second / then.disk_bytes_per_second);
+            [Some(now.core_flops / then.core_flops), link, disk].into_iter().flatten()
+        });
+    let (least, most) = factors.fold((f64::MAX, 0.0f64), |(least, most), it| (least.min(it), most.max(it)));
+    most < Hardware::SPEED_NOISE.sqrt() * least && pairs.into_iter().all(|(then, now)| then.name == now.name)
+}
+
 /// What two plans must share for the model to err alike on them.
 fn grid(plan: &Plan) -> (u32, u32, bool) {
     (plan.partitions(), plan.stages(), plan.delta_coding)
@@ -377,7 +400,7 @@ fn broken_pins(pins: &PlanSpec, plan: &Plan, resources: &Resources) -> usize {
 }
 
 impl Findings {
-    /// The machines to plan for: no more than the job names, and the fastest of those that there are.
+    /// The machines to plan for: no more than the job allows, and the fastest of those that there are.
     ///
     /// A machine is timed only while it has nodes, so a newcomer is taken to be as fast as the usual one.
     fn offer(&self, Running { job, plan, .. }: Running, fitted: &Resources) -> Resources {
@@ -402,8 +425,10 @@ impl Findings {
             let speed = |it: &Hardware| {
                 (it.flops() / hardware.flops()).min(it.link_bytes_per_second / hardware.link_bytes_per_second)
             };
-            if offered.machines.len() < job.cluster.machine_count() {
-                let wanted = job.cluster.nodes.map_or(most_nodes, |all| all.saturating_sub(offered.nodes()));
+            if offered.machines.len() < job.cluster.most_machines() {
+                let stated =
+                    job.cluster.nodes.filter(|_| offered.machines.len() < job.cluster.machine_count());
+                let wanted = stated.map_or(most_nodes, |all| all.saturating_sub(offered.nodes()));
                 offered.machines.push(Machine { name, nodes: most_nodes.min(wanted), hardware });
             } else if let Some(slowest) =
                 offered.machines.iter_mut().min_by(|a, b| speed(&a.hardware).total_cmp(&speed(&b.hardware)))
@@ -430,7 +455,9 @@ enum Motive {
     None,
     /// It must be made, for this reason.
     Need(String),
-    /// It takes on more machines.
+    /// It takes machines back, up to the job's `machines`.
+    Return,
+    /// It takes on more than those.
     Growth,
     Speed,
 }
@@ -453,18 +480,24 @@ impl Choice<'_> {
             let pins = if broken > 0 { ", and the rest cannot hold the plan that the job pins" } else { "" };
             return Motive::Need(format!("{} gone{pins}", named(lost, "is", "are")));
         }
-        let has_grown = self.offered.machines.len() > resources.machines.len() && !self.added().is_empty();
         match broken.cmp(&broken_pins(&job.plan, plan, resources)) {
             Ordering::Greater => Motive::None,
             Ordering::Less => Motive::Need(self.causes_and("the plan that the job pins fits again".into())),
-            Ordering::Equal if has_grown => Motive::Growth,
+            Ordering::Equal if self.grows() && resources.machines.len() < job.cluster.machine_count() => {
+                Motive::Return
+            }
+            Ordering::Equal if self.grows() => Motive::Growth,
             Ordering::Equal => Motive::Speed,
         }
     }
 
+    fn grows(&self) -> bool {
+        self.offered.machines.len() > self.running.resources.machines.len() && !self.added().is_empty()
+    }
+
     /// For a rival that was chosen for so many `epochs`.
     fn terms(&self, epochs: f64, findings: &Findings) -> Terms {
-        let is_resized = grid(self.running.plan) == grid(&self.planned.plan);
+        let is_resized = grid(self.running.plan) == grid(&self.planned.plan) || self.grows();
         let doubt = if is_resized { LEAST_RESIZING_GAIN } else { LEAST_GAIN };
         // A machine that has recovered has the benefit of the doubt.
         let (least_gain, credit) = if epochs >= RECOVERY_EPOCHS && self.has_recovered() {
@@ -579,7 +612,7 @@ impl Choice<'_> {
     }
 
     fn take(self, motive: Motive, epochs: Comparison, terms: Terms) -> Move {
-        let is_for_speed = matches!(motive, Motive::Speed);
+        let is_for_speed = matches!(motive, Motive::Speed | Motive::Growth);
         let reason = if let Motive::Need(reason) = motive {
             reason
         } else {
@@ -595,6 +628,7 @@ impl Choice<'_> {
             reason,
             gain_seconds: epochs.gain_seconds(),
             present_seconds: epochs.present_seconds,
+            move_seconds: terms.move_seconds,
             is_for_speed,
         }
     }

@@ -3,7 +3,7 @@
 //! Epochs are gathered into *windows*, and windows that are alike into a *spell*. A review is due when a spell begins,
 //! and ever more rarely as it lasts: the mean of many windows shows small differences that the noise of one hides.
 
-use super::measured::Measured;
+use super::measured::{Measured, Spent};
 
 /// A window has at least one epoch and this many seconds.
 const WINDOW_SECONDS: f64 = 4.0;
@@ -12,7 +12,10 @@ const WINDOW_SECONDS: f64 = 4.0;
 /// work does by the square.
 pub(super) const CHANGE: f64 = 1.25;
 
-/// Each new spell raises that by the first factor, up to the second, as a noisy run should not spend its time planning.
+/// A change in a machine's work by less than this share of an epoch hides behind the links.
+const LEAST_SHARE: f64 = 0.1;
+
+/// Each new spell raises [`CHANGE`] by the first factor, up to the second, as a noisy run should not spend its time planning.
 const NUMBING: [f64; 2] = [1.02, 1.4];
 
 /// A spell is reviewed again when it has this many times the windows.
@@ -187,14 +190,14 @@ impl Reviews {
 
 fn is_alike(a: &Measured, b: &Measured, change: f64) -> bool {
     let ratio = |a: f64, b: f64| a.max(b) / a.min(b).max(f64::MIN_POSITIVE);
-    let mut machines = a.machines.iter().zip(&b.machines);
+    let matters = |(x, y): &(&Spent, &Spent)| (x.computing - y.computing).abs() > LEAST_SHARE * a.seconds;
+    let mut machines = a.machines.iter().zip(&b.machines).filter(matters);
     ratio(a.seconds, b.seconds) <= change
         && machines.all(|(a, b)| ratio(a.computing, b.computing) <= change * change)
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::measured::Spent;
     use super::super::trial::{Comparison, LEAST_RESIZING_GAIN, Terms};
     use super::*;
 
@@ -245,6 +248,17 @@ mod tests {
             };
             assert_eq!(seconds.map(&mut has_failed), expected);
         }
+    }
+
+    #[test]
+    fn noise_in_work_that_hides_behind_the_links_ends_no_trial() {
+        let mut reviews = Reviews::default();
+        let due = [0.5, 1.4, 0.5].map(|computing| {
+            let machines = vec![Spent { computing, link: 58.0, disk: 0.0 }];
+            reviews.observe(Measured { machines, ..epoch(59.0) });
+            reviews.take_due().is_some()
+        });
+        assert_eq!(due, [true, false, false]);
     }
 
     #[test]

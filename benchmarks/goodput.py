@@ -236,13 +236,8 @@ def rolling_restart(c: Cluster) -> None:
     c.recover()
 
 
-@trial()
-def submitter_lost(c: Cluster) -> None:
-    """Its host goes, with the run's folder. Only the credentials and the job file are left."""
-    c.reach(0.5)
-    c.result["events"] = events = c.events()
-    c.note("the desk is lost")
-    c.destroy("desk")
+def watch_from_afar(c: Cluster, epochs: int) -> None:
+    """Notes when so many more epochs are saved, while nobody writes the log."""
 
     def reaches(epoch: int) -> bool:
         agent = f"{c.address('m01')}:{PORT}"
@@ -250,9 +245,47 @@ def submitter_lost(c: Cluster) -> None:
         time.sleep(0.3)
         return status.returncode == 0 and json.loads(status.stdout)["epoch"] >= epoch
 
-    for epoch in range(WARM + 1, WARM + 4):
+    events = c.result.setdefault("events", c.events())
+    for epoch in range(WARM + 1, WARM + 1 + epochs):
         assert wait_for(lambda epoch=epoch: reaches(epoch), PATIENCE)
         events.append({"event": "epoch_saved", "epoch": epoch, "time": time.time()})
+
+
+@trial()
+def detached_and_lost(c: Cluster) -> None:
+    c.detach()
+    c.reach(0.5)
+    c.destroy("m06")
+    watch_from_afar(c, 3)
+
+
+@trial(machines=4, nodes=4, max_machines=8)
+def detached_and_added(c: Cluster) -> None:
+    added = [c.add_machine() for _ in range(4)]
+    # They must have heard of the others before the address that they join falls silent.
+    assert wait_for(lambda: {*added} <= {it["machine"] for it in c.events("service_started")}, 10)
+    time.sleep(1)
+    c.detach()
+    assert not c.events("replanned"), "the run grew before `train` had gone"
+    watch_from_afar(c, 4)
+    assert len(c.running("node")) == 8, "they are unused"
+
+
+@trial()
+def detached_and_slow(c: Cluster) -> None:
+    c.detach()
+    c.cap_link("m06", c.link_mbit / 3)
+    watch_from_afar(c, 6)
+
+
+@trial()
+def submitter_lost(c: Cluster) -> None:
+    """Its host goes, with the run's folder. Only the credentials and the job file are left."""
+    c.reach(0.5)
+    c.result["events"] = c.events()
+    c.note("the desk is lost")
+    c.destroy("desk")
+    watch_from_afar(c, 3)
     c.set_links(True, "desk")
     c.run.mkdir(mode=0o700)
     shutil.copytree(c.credentials, c.run / "credentials")

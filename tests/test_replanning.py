@@ -78,7 +78,7 @@ def test_a_slow_machine_is_named_in_the_log_by_status_and_in_the_report(lab: Lab
 
 
 def test_a_run_grows_up_to_max_machines(lab: Lab) -> None:
-    lab.stratum("generate", dataset := lab.fresh("dataset"), "--vertices=12000", "--edges=40000")
+    lab.stratum("generate", dataset := lab.fresh("dataset"), "--vertices=6000", "--edges=20000")
     cluster = MANUAL | {"machines": 2, "nodes": 2, "max_machines": 3, "cores": 1}
     tables = {"cluster": cluster, "plan": {"stages": 1, "use_all_nodes": True}}
     underway = Underway(lab, lab.job(dataset, model={"hidden_channels": 256}, **tables))

@@ -232,7 +232,7 @@ def role_of(process: psutil.Process) -> str | None:
         return "supervisor"
     if program.endswith("etcd"):
         return "etcd"
-    return command if command in ("train", "agent", "coordinator", "node") else None
+    return command if command in ("train", "agent", "coordinator", "planner", "node") else None
 
 
 def _has_own_mounts(process: psutil.Process) -> bool:

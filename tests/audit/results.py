@@ -104,7 +104,7 @@ def within_caps(record: Record) -> Iterator[str]:
     for row in {row["pid"]: row for row in rows}.values():
         if row["role"] == "node" and not 0 < row["limit_bytes"] <= cap:
             yield f"node process {row['pid']} ran under a limit of {row['limit_bytes']}"
-        if row["role"] in ("agent", "coordinator") and row["limit_bytes"] < 0:
+        if row["role"] in ("agent", "coordinator", "planner") and row["limit_bytes"] < 0:
             yield f"{row['role']} process {row['pid']} ran under no limit"
 
 

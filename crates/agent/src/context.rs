@@ -63,6 +63,7 @@ pub struct AgentContext {
     pub heartbeat: Mutex<Heartbeat>,
     /// See [`Query::Give`]. Only commands hear of it.
     pub given: Mutex<Option<stratum_protocol::Epoch>>,
+    pub usage: Mutex<Vec<stratum_cluster::net::Usage>>,
     pub turns: Turns,
     pub backup: Mutex<Option<stratum_archive::backup::Keeper>>,
 }

@@ -13,9 +13,11 @@ use stratum_cluster::net::{CountTask, Query};
 /// Counts the task's tiles as their edges stream by.
 pub fn count(
     context: &AgentContext,
-    CountTask { location, fingerprint, split, tiles }: &CountTask,
+    CountTask { location, fingerprint, split, planner, tiles }: &CountTask,
 ) -> Result<Counted> {
-    let split: Partitioning = context.client.json(context.address_of(None)?, &Query::Partitioning(*split))?;
+    let split: Partitioning = context
+        .client
+        .json(planner.map_or_else(|| context.address_of(None), Ok)?, &Query::Partitioning(*split))?;
     let edges =
         context.tile_cache.stream(Sources { location, fingerprint, network: context }, split.hub_degree)?;
     let (counter, total) = (Counter::new(edges.dataset(), &split)?, Mutex::<Counted>::default());

@@ -11,6 +11,7 @@ mod discovery;
 mod leader;
 mod nodes;
 mod outbox;
+pub mod planner;
 mod probe;
 mod run_log;
 mod serve;
@@ -42,6 +43,7 @@ use self::context::AgentContext;
 use self::discovery::{Discovered, Discovery};
 use self::leader::CoordinatorProcess;
 use self::nodes::Nodes;
+use self::planner::{PlannerProcess, Proposal};
 use self::run_log::RunLog;
 pub use self::start::{Options, run};
 use self::witness::Witness;
@@ -63,6 +65,8 @@ enum Input {
     FreeDisk(Option<u64>),
     /// From the coordinator with this serial number.
     Coordinator(u64, Output),
+    /// Likewise from the planner.
+    Planner(u64, Output),
 }
 
 /// All that the loop owns.
@@ -73,6 +77,7 @@ struct Loop {
     agent: Agent,
     nodes: Nodes,
     coordinator: CoordinatorProcess,
+    planner: PlannerProcess,
     leader: Option<Leader>,
     /// How often the lease has been renewed, and when it last was.
     renewed: (u64, Option<Time>),
@@ -152,6 +157,10 @@ impl Loop {
                 bytes.into_iter().for_each(|bytes| self.agent.on_free_disk(now, bytes));
             }
             Input::Disk(event) => self.agent.on_disk(now, event),
+            Input::Planner(serial, output) => match self.planner.take(serial, output) {
+                Ok(proposal) => proposal.into_iter().for_each(|it| self.issue(now, it)),
+                Err(error) => self.complain(format!("{error:#}")),
+            },
             Input::Coordinator(serial, output) => {
                 self.coordinator
                     .take(now, serial, output)
@@ -167,6 +176,30 @@ impl Loop {
             *lock(&self.context.assignment) = Some(assignment);
             self.context.save_assignment();
         }
+    }
+
+    fn issue(&mut self, now: Time, Proposal { replaces, assignment, reason }: Proposal) {
+        let Assignment { spec, plan, resources, node_seconds, .. } = assignment;
+        let spec = self.agent.replanned(now, replaces, spec, fastrand::u64(..));
+        let Some((spec, ours)) = spec.zip(self.context.assignment()) else { return };
+        println!(
+            "no `stratum train` is attached, so the nodes move onto {} machines: {reason}",
+            spec.slots.len()
+        );
+        self.follow(
+            now,
+            Assignment { spec, plan, resources, node_seconds, issued_for: None, ..Assignment::clone(&ours) }
+                .into(),
+        );
+    }
+
+    /// A planner outlasts the assignments that it makes, so that it remembers its moves.
+    fn keep_planner(&mut self, now: Time) -> Result<()> {
+        let (context, is_wanted) = (&self.context, self.agent.may_plan(now));
+        let may_stay = self.leader.as_ref().is_some_and(|it| it.machine == context.name)
+            && !lock(&context.heartbeat).knows_log
+            && context.assignment().is_some_and(|it| it.subject.job.cluster.launcher.outlives_the_command());
+        self.planner.keep(now, context, is_wanted, may_stay)
     }
 
     /// Tells the supervisor, and so the user, of trouble that trying again may not cure.
@@ -216,6 +249,7 @@ impl Loop {
         // Commands read this, and the other records from the disk. So does the work that is about to begin.
         let heartbeat = self.agent.heartbeat_for_command(now);
         self.agent.on_calls(self.port_watch.serve_agent(now, &heartbeat));
+        *lock(&context.usage) = self.nodes.usage(now);
         *lock(&context.heartbeat) = heartbeat;
         context.turns.end(turn);
         for work in works {
@@ -247,6 +281,7 @@ impl Loop {
             self.context.check_still_there()?;
             self.sender.sweep(now);
             self.look_for_progress(now);
+            self.keep_planner(now).unwrap_or_else(|error| self.complain(format!("{error:#}")));
             backup::keep(&self.context, self.coordinator.process().is_some());
         }
         if let Err(error) = self.coordinator.keep(now, &self.context, self.leader.as_ref()) {

@@ -3,10 +3,12 @@
 use std::io::{self, ErrorKind, Write};
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use stratum_base::Room;
 use stratum_cluster::net::{Client, Query};
+use stratum_cluster::process::background;
 use stratum_planner::{Disk, Hardware, available_memory_bytes, cores_taken_during, link_bytes_towards};
 
 use crate::context::AgentContext;
@@ -86,16 +88,16 @@ fn time_link(
 }
 
 /// The rate of a link that a run is using, in its slower way. Peers that dial late leave it idle, so each way's best spell counts.
-pub fn link_rate(client: &Client, neighbours: &[SocketAddr]) -> Option<f64> {
+pub fn link_rate(context: &Arc<AgentContext>, neighbours: &[SocketAddr]) -> Option<f64> {
     let (first, started) = (*neighbours.first()?, Instant::now());
     let count =
         |spell| counted_at(MEASURED.start + (MEASURED.end - MEASURED.start) * spell / SPELLS, started, first);
-    let (_, counts) = with_each(
-        neighbours,
-        |it| pull(client, it, started),
-        || Option::<Vec<_>>::from_iter((0..=SPELLS).map(count)),
-    );
-    let counts = counts?;
+    // On a full link, the last of them may take seconds more to end.
+    for &neighbour in neighbours {
+        let context = context.clone();
+        background("pull", move || pull(&context.client, neighbour, started));
+    }
+    let counts = Option::<Vec<_>>::from_iter((0..=SPELLS).map(count))?;
     let best = |way: usize| {
         let rate = |pair: &[([u64; 2], Duration)]| {
             pair[1].0[way].saturating_sub(pair[0].0[way]) as f64 / (pair[1].1 - pair[0].1).as_secs_f64()

@@ -35,6 +35,10 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
             *given = given.max(Some(epoch));
             json_answer(&())
         }
+        Query::Usage => {
+            let heartbeat = lock(&context.heartbeat).clone();
+            json_answer(&(heartbeat, &*lock(&context.usage)))
+        }
         Query::Backup => json_answer(&lock(&context.backup).as_ref().map(|keeper| keeper.progress())),
         Query::Directory => {
             let assignment = context.assignment().map_or(Default::default(), |assignment| assignment.spec.id);
@@ -57,7 +61,7 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
         Query::Hardware(neighbours) => unless_the_disk_hangs(context, move |context| {
             json_answer(&watched(|| super::probe::measure(context, &neighbours))?)
         }),
-        Query::LinkRate(neighbours) => json_answer(&super::probe::link_rate(&context.client, &neighbours)),
+        Query::LinkRate(neighbours) => json_answer(&super::probe::link_rate(context, &neighbours)),
         Query::Disk => unless_the_disk_hangs(context, |context| {
             json_answer(&stratum_cluster::disk::measure(&context.dir, &[])?)
         }),

@@ -32,7 +32,7 @@ pub fn prepare(
     }
     let shares = shares(assignment);
     // Machines that have shrunk by themselves have the room, and may have the only copy of what another now needs.
-    if assignment.spec.origin.is_none() && is_short_of_disk(context, assignment) {
+    if assignment.issued_for.is_none() && is_short_of_disk(context, assignment) {
         keep_only_needed(context, assignment, node);
     }
     let folder = context.tile_cache.fill(sources(context, assignment), &shares, plan.cell_of(node).0)?;

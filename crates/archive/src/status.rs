@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use serde::Serialize;
 use serde_json::Value;
 use stratum_base::NodeId;
-use stratum_base::timeouts::{REPLACE_AFTER, SHRINK_PATIENCE, SILENCE};
+use stratum_base::timeouts::{REPLACE_AFTER, SILENCE};
 use stratum_cluster::assignment::{Assignment, training};
 use stratum_cluster::events::{Event, LogState, add_witnessed};
 use stratum_cluster::net::Query;
@@ -309,7 +309,7 @@ fn is_worth_telling(archive: &Archive) -> bool {
     let (Archive { silent, answers, calls, .. }, spec) = (archive, &assignment.spec);
     // To go on with fewer than all its slots, a run must first have shrunk, which takes time and agents that run.
     let running = silent.iter().filter(|machine| !calls.down.contains(machine)).count();
-    let least_wait = spec.replace_after.unwrap_or(REPLACE_AFTER) * (1 + SHRINK_PATIENCE);
+    let least_wait = spec.replace_after.unwrap_or(REPLACE_AFTER) + SILENCE;
     let may_have_shrunk = spec.could_run_on(running) && !answers.have_worked_within(least_wait);
     let (stands_still, has_witness) =
         (silent.len() < spec.slots.len() && !may_have_shrunk, answers.any_has_caught_up());

@@ -1,6 +1,7 @@
 //! How a run shrinks, and grows back, while no `stratum train` is there to plan for that.
 //!
-//! The plan stays, and with it every node's budget. The nodes of the lost machines move in with others, whose room for
+//! Where the machines can read the dataset, the elected agent has a planner of its own. Otherwise, or if that fails,
+//! the plan stays, and with it every node's budget. The nodes of the lost machines move in with others, whose room for
 //! them the submitter has counted in advance. That makes an assignment like any other, which the coordinator's agent issues.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -106,6 +107,26 @@ impl RunSpec {
         let mut next = Self { gone: self.gone.clone(), ..self.issued().clone() };
         next.readdress(whole);
         self.succeeded_by(next, placement, lot)
+    }
+
+    /// The slots that the elected agent has `planned`, unless they are fewer than whoever knows only this assignment counts on.
+    pub fn replanned(&self, placement: &[Machine], planned: Self, lot: u64) -> Option<Self> {
+        let Self { stages, slots, needs, machines, leeway, planned_epoch_seconds, .. } = planned;
+        let raised = |it: Leeway| Leeway { fewest_slots: it.fewest_slots.max(self.least_machines()), ..it };
+        let leeway = self.could_run_on(slots.len()).then(|| leeway.map(raised))?;
+        let (id, origin) = (self.issued().id, None);
+        let next = Self {
+            id,
+            origin,
+            stages,
+            slots,
+            needs,
+            machines,
+            leeway,
+            planned_epoch_seconds,
+            ..self.clone()
+        };
+        Some(Self { origin: Some(next.clone().into()), ..self.succeeded_by(next, placement, lot) })
     }
 
     /// The id is a random step above this one's. So two coordinators do not choose the same, and whatever a command

@@ -327,6 +327,9 @@ pub struct RunState {
     pub fault: Option<(GenerationId, Stall)>,
     /// Machines that are due to be replaced, while there is no spare.
     pub overdue: Vec<Machine>,
+    /// Whether it trains, and no machine hears a command that would plan for it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unattended: bool,
     /// Set if the run is to shrink or grow back, while no command is there to plan for that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resizing: Option<Resizing>,

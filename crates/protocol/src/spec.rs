@@ -140,7 +140,8 @@ pub struct RunSpec {
     /// Set if the machines may do without some of their number while no command is there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leeway: Option<Leeway>,
-    /// Set if they have made this assignment by themselves. It is the last that a command issued, and what they grow back to.
+    /// Set if they have made this assignment by themselves. It has the id of the last that a command issued, and
+    /// the slots of the last plan, which they grow back to.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin: Option<Box<RunSpec>>,
     /// Machines without a slot that are known to the run, and so may hold copies.

@@ -202,7 +202,7 @@ mod tests {
         assert!(after(it, 11.0, HEALTHY).is_empty() && after(it, 25.0, [8.0, 8.0, 9.0, 15.0]).is_empty());
         assert_eq!(
             after(it, 25.0, [9.0, 8.0, 8.0, 16.0]),
-            ["each epoch loses about 6.00 s to slow cores on a, b, c, d"]
+            ["each epoch loses about 6.00 s to slow cores on a, b, c and d"]
         );
     }
 

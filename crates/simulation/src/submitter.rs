@@ -82,6 +82,21 @@ impl World {
         self.follow(id);
     }
 
+    /// Has every agent's planner propose a plan for these hosts. Returns whether any was issued.
+    pub fn propose_plan(&mut self, hosts: &[usize]) -> bool {
+        let (planned, before) = (self.planned_for(hosts), self.submitter.issued.len());
+        for (host, held) in self.hosts.iter_mut().zip(&mut self.submitter.held) {
+            let Some(up) = host.up.as_mut().filter(|_| !host.is_frozen) else { continue };
+            let time = up.clock.read(self.now);
+            if let Some(spec) = up.agent.replanned(time, *held, planned.clone(), self.rng.u64(..)) {
+                up.agent.follow(time, spec.clone());
+                (up.coordinator, *held) = (None, spec.id);
+                self.submitter.issued.insert(spec.id, (spec, None));
+            }
+        }
+        self.submitter.issued.len() > before
+    }
+
     /// `stratum train --new-etcd`, with a plan for these hosts. Returns whether the command goes ahead.
     pub fn found_new_etcd(&mut self, hosts: &[usize], gone: &[usize]) -> bool {
         let (answering, silent): (Vec<_>, Vec<_>) =

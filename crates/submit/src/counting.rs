@@ -2,6 +2,7 @@
 //!
 //! Any machine can count any tiles, to the same result. So the share of one that fails or lags goes to another.
 
+use std::net::SocketAddr;
 use std::ops::{Deref, Range};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
@@ -20,11 +21,13 @@ use stratum_cluster::process::background;
 
 /// A run's dataset, with the machines that may count for it.
 pub struct ClusterGraph {
-    dataset: Dataset,
-    location: String,
-    has_edges: bool,
-    offer: Arc<Mutex<Offer>>,
-    client: Arc<Client>,
+    pub dataset: Dataset,
+    pub location: String,
+    pub has_edges: bool,
+    pub offer: Arc<Mutex<Offer>>,
+    pub client: Arc<Client>,
+    /// Where the offer is served, if that is on one of the machines and not by the submitter.
+    pub address: Option<SocketAddr>,
 }
 
 impl Session<'_> {
@@ -32,7 +35,14 @@ impl Session<'_> {
     pub fn graph(&self, job: &Job, dataset: Dataset) -> Arc<ClusterGraph> {
         let has_edges = need_to_plan(job).has_edges(dataset.meta());
         let (offer, client) = (self.offer.clone(), self.client.clone());
-        Arc::new(ClusterGraph { dataset, location: job.dataset.clone(), has_edges, offer, client })
+        Arc::new(ClusterGraph {
+            dataset,
+            location: job.dataset.clone(),
+            has_edges,
+            offer,
+            client,
+            address: None,
+        })
     }
 }
 
@@ -63,6 +73,7 @@ impl Graph for ClusterGraph {
             return self.dataset.count(split);
         }
         self.count_on_machines(split).or_else(|error| {
+            anyhow::ensure!(self.address.is_none(), error);
             warn(format_args!(
                 "the machines cannot count the plan's edges, so this host reads them all: {error:#}"
             ));
@@ -90,6 +101,7 @@ impl ClusterGraph {
                 location: location.clone(),
                 fingerprint: fingerprint.clone(),
                 split,
+                planner: self.address,
                 tiles,
             })
         };

@@ -7,6 +7,7 @@ mod backup;
 mod bequest;
 mod checks;
 mod counting;
+mod elected;
 mod give_back;
 mod ids;
 mod initial;
@@ -39,6 +40,7 @@ use stratum_graph::Dataset;
 use stratum_planner::Prediction;
 use stratum_protocol::monitor::Event;
 
+pub use self::elected::plan_for_agent;
 pub use self::machines::check_machines;
 pub use self::predict::{Question, open_dataset, predict};
 pub use self::recompute::recompute;

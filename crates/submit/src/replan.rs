@@ -126,6 +126,11 @@ impl Replanner {
         }
     }
 
+    /// The machines have been at this assignment since before now, so a link may have slowed unseen.
+    pub fn take_over(&mut self, assignment: &Assignment) {
+        self.reviews = Reviews::taking_over(assignment.spec.planned_epoch_seconds);
+    }
+
     pub fn hear(&mut self, event: &Event, run: &dyn Watched) {
         match event {
             Event::Saved(record) => self.on_saved(record.epoch),
@@ -162,6 +167,13 @@ impl Replanner {
         self.turn_to(Watch::Waiting);
     }
 
+    /// The machines have another assignment, which need not be the one that this has proposed.
+    pub fn on_assignment(&mut self) {
+        self.start_over();
+        self.stragglers = Stragglers::default();
+        self.reviews.forget_epochs();
+    }
+
     /// The assignment to issue now, if any.
     pub fn poll(&mut self, run: &dyn Watched) -> Option<Replanned> {
         self.review = match std::mem::take(&mut self.review) {
@@ -174,7 +186,11 @@ impl Replanner {
                 {
                     complaint.into_iter().for_each(|complaint| run.complain(complaint));
                 }
-                outcome.ok().flatten().map_or(Review::None, |found| Review::Found(found.into()))
+                outcome
+                    .ok()
+                    .flatten()
+                    .filter(|it| it.assignment.spec.slots.len() >= run.least_machines())
+                    .map_or(Review::None, |found| Review::Found(found.into()))
             }
             review => review,
         };
@@ -228,7 +244,11 @@ impl Replanner {
         let placement = run.placement();
         let is_usable = |name: &&Machine| match &self.watch {
             Watch::Short(lost, _) if lost.contains(name) => false,
-            _ => placement.contains(name) || self.newcomers.is_usable(name, Instant::now()),
+            _ if placement.contains(name) => true,
+            _ => {
+                self.newcomers.is_usable(name, Instant::now())
+                    && run.heartbeat_of(name).is_some_and(|it| !it.is_leaving)
+            }
         };
         run.heard().into_iter().filter(is_usable).cloned().collect()
     }

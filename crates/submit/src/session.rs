@@ -60,6 +60,19 @@ pub(crate) struct Offer {
     pub splits: Vec<std::sync::Weak<[u8]>>,
 }
 
+impl Offer {
+    /// The answer to [`Query::Partitioning`].
+    pub fn split(&self, number: usize) -> io::Result<Answer> {
+        Ok(Box::new(Cursor::new(
+            self.splits.get(number).and_then(|it| it.upgrade()).ok_or(ErrorKind::NotFound)?,
+        )))
+    }
+
+    pub fn address_of(&self, machine: &Machine) -> Option<SocketAddr> {
+        Some(self.directory.roster.contacts().get(machine)?.address)
+    }
+}
+
 pub struct Session<'a> {
     pub user: &'a User<'a>,
     pub folder: RunFolder,
@@ -466,8 +479,7 @@ impl<'a> Session<'a> {
 
     /// Where a machine's agent listens.
     pub fn address_of(&self, machine: &Machine) -> Result<SocketAddr> {
-        let contact = lock(&self.offer).directory.roster.contacts().get(machine).copied();
-        Ok(contact.with_context(|| format!("machine {machine} is unknown"))?.address)
+        lock(&self.offer).address_of(machine).with_context(|| format!("machine {machine} is unknown"))
     }
 
     /// Writes to the agents, waits a moment for their messages, and tells what has happened. It returns
@@ -742,9 +754,7 @@ fn answer(offer: &Mutex<Offer>, dataset: &Source, query: Query) -> io::Result<An
     match query {
         Query::Assignment => json_answer(&offer.assignment),
         Query::Directory => json_answer(&offer.directory),
-        Query::Partitioning(number) => Ok(Box::new(Cursor::new(
-            offer.splits.get(number).and_then(|it| it.upgrade()).ok_or(ErrorKind::NotFound)?,
-        ))),
+        Query::Partitioning(number) => offer.split(number),
         Query::Epoch(wanted) => {
             let initial = offer.initial.clone().filter(|_| InitialShards::has(wanted));
             let estate = offer.estate.clone();

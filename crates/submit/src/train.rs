@@ -305,6 +305,7 @@ impl Run<'_> {
                 self.session
                     .user
                     .note("the machines are already training this job, and are followed from here");
+                self.replanner.take_over(&theirs);
                 // What differs is for this command alone.
                 self.session.follow(Assignment { subject: subject.clone(), ..theirs })?;
                 self.session.file(JOB, subject.job.clone());
@@ -333,12 +334,17 @@ impl Run<'_> {
     }
 
     /// Logs a change of plan that the machines have made by themselves, unless the run's folder has that assignment.
-    fn tell_if_resized(&mut self, Assignment { spec, plan, .. }: &Assignment) -> Result<()> {
+    fn tell_if_resized(&mut self, theirs: &Assignment) -> Result<()> {
+        let (Assignment { spec, plan, subject, resources, .. }, dataset) =
+            (theirs.clone(), self.dataset.clone());
         let is_filed = self.session.folder.assignment()?.is_some_and(|it| it.spec.id == spec.id);
         if spec.origin.is_some() && !is_filed {
             let reason =
                 format!("with no command attached, the nodes moved onto {} machines", spec.slots.len());
             self.tell_of_plan(plan.partitions(), plan.stages(), reason);
+            let price =
+                move || stratum_planner::refit(&subject.job, &subject.model, &*dataset, &resources, &plan);
+            self.session.meanwhile(price)?.into_iter().for_each(|it| self.session.file(PLAN, it.prediction));
         }
         Ok(())
     }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use stratum_base::Room;
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::net::Usage;
-use stratum_protocol::Machine;
 use stratum_protocol::monitor::Monitor;
+use stratum_protocol::{Heartbeat, Machine};
 
 use crate::session::Session;
 
@@ -25,13 +25,20 @@ pub trait Watched {
     /// How long a stall is waited out.
     fn patience(&self) -> Duration;
 
+    /// The fewest slots that a new plan may have.
+    fn least_machines(&self) -> usize;
+
     /// The machines that can be heard, in order.
     fn heard(&self) -> Vec<&Machine>;
+
+    fn heartbeat_of(&self, machine: &Machine) -> Option<&Heartbeat>;
 
     fn address_of(&self, machine: &Machine) -> Option<SocketAddr>;
 
     /// What a machine had free when it last had no nodes.
-    fn room_of(&self, machine: &Machine) -> Option<Room>;
+    fn room_of(&self, machine: &Machine) -> Option<Room> {
+        self.heartbeat_of(machine)?.room
+    }
 
     /// The latest epoch of each of the assignment's nodes that has finished one.
     fn usage(&self) -> Vec<&Usage>;
@@ -66,6 +73,10 @@ impl Watched for Session<'_> {
             .patience(self.monitor.as_ref().map_or(&Default::default(), Monitor::commit_log))
     }
 
+    fn least_machines(&self) -> usize {
+        0
+    }
+
     fn heard(&self) -> Vec<&Machine> {
         self.statuses.keys().collect()
     }
@@ -74,8 +85,8 @@ impl Watched for Session<'_> {
         self.address_of(machine).ok()
     }
 
-    fn room_of(&self, machine: &Machine) -> Option<Room> {
-        self.statuses.get(machine)?.heartbeat.room
+    fn heartbeat_of(&self, machine: &Machine) -> Option<&Heartbeat> {
+        Some(&self.statuses.get(machine)?.heartbeat)
     }
 
     fn usage(&self) -> Vec<&Usage> {

@@ -5,7 +5,7 @@ from ..strike import NoTarget, Strike
 from ..testbed import wait_for
 from .kinds import fault
 
-#: A lost machine is waited for 20 s, and a newcomer up to twice that again, before the plan is changed.
+#: A lost machine is waited for 20 s, and a newcomer up to twice that again, before a new plan.
 PATIENCE_SECONDS = 120
 
 

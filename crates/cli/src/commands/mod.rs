@@ -9,6 +9,7 @@ mod generate;
 pub mod import;
 mod node;
 mod plan;
+mod planner;
 mod predict;
 mod reference;
 mod rehearse;
@@ -41,6 +42,8 @@ pub enum Command {
     #[command(hide = true)]
     Coordinator(coordinator::Args),
     #[command(hide = true)]
+    Planner(planner::Args),
+    #[command(hide = true)]
     Collect(collect::Args),
     #[command(hide = true)]
     Sample(sample::Args),
@@ -66,6 +69,7 @@ impl Command {
             Self::Report(args) => report::run(args),
             Self::Node(args) => node::run(args),
             Self::Coordinator(args) => coordinator::run(args),
+            Self::Planner(args) => planner::run(args),
             Self::Collect(args) => collect::run(args),
             Self::Sample(args) => sample::run(args),
             Self::Rehearse(args) => rehearse::run(args),

@@ -38,6 +38,8 @@ pub enum Query {
     Heartbeat,
     /// Nothing. From now on, that heartbeat says that this epoch is saved, as a command is about to give it.
     Give(stratum_protocol::Epoch),
+    /// That heartbeat, and what its nodes have used in their latest epochs.
+    Usage,
     /// How far the backup has got, if this agent keeps it.
     Backup,
     /// The store's contents, with this many bytes of the newest copies read through.
@@ -95,6 +97,8 @@ pub struct CountTask {
     pub fingerprint: String,
     /// The number for [`Query::Partitioning`], whose answer is too large for a query.
     pub split: usize,
+    /// Whom to ask for that, if not the submitter.
+    pub planner: Option<SocketAddr>,
     /// The tiles to count.
     pub tiles: std::ops::Range<u32>,
 }

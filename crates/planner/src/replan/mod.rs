@@ -219,7 +219,7 @@ pub fn replan(running: Running, findings: &Findings, witness: &mut impl Witness)
             Motive::Need(_) => Some(first),
             // No speed makes up for disks that fill before the end.
             _ if loses_room => None,
-            Motive::Growth => terms.are_met_by(&first).then_some(first),
+            Motive::Growth => terms.are_worth(&first).then_some(first),
             Motive::Return => {
                 let is_negligible =
                     terms.move_seconds < NEGLIGIBLE * first.present_seconds * terms.epochs_left;
@@ -430,8 +430,11 @@ impl Findings {
                     job.cluster.nodes.filter(|_| offered.machines.len() < job.cluster.machine_count());
                 let wanted = stated.map_or(most_nodes, |all| all.saturating_sub(offered.nodes()));
                 offered.machines.push(Machine { name, nodes: most_nodes.min(wanted), hardware });
-            } else if let Some(slowest) =
-                offered.machines.iter_mut().min_by(|a, b| speed(&a.hardware).total_cmp(&speed(&b.hardware)))
+            } else if fitted.machines.len() == offered.machines.len()
+                && let Some(slowest) = offered
+                    .machines
+                    .iter_mut()
+                    .min_by(|a, b| speed(&a.hardware).total_cmp(&speed(&b.hardware)))
                 && speed(&slowest.hardware) * Hardware::SPEED_NOISE < 1.0
             {
                 *slowest = Machine { name, hardware, ..*slowest };

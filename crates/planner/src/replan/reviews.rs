@@ -77,6 +77,8 @@ pub struct Reviews {
     spell: Option<Spell>,
     /// The spell before it, which goes on if the present one turns out to be a hiccup.
     earlier: Option<Spell>,
+    /// What the plan's epochs should have taken before these were watched.
+    unwatched_seconds: Option<f64>,
     /// The last review that saw the run wait for links.
     link_bound: Option<Measured>,
     /// How much longer than usual the open window may be for a probe's sake.
@@ -91,6 +93,11 @@ pub struct Reviews {
 }
 
 impl Reviews {
+    /// For a plan that promised `epoch_seconds`, and has been running for some time unwatched.
+    pub fn taking_over(epoch_seconds: f64) -> Self {
+        Self { unwatched_seconds: Some(epoch_seconds), ..Self::default() }
+    }
+
     /// Takes note of some saved epochs, and returns the window that they close.
     pub fn observe(&mut self, epochs: Measured) -> Option<Measured> {
         self.age_seconds += epochs.epochs * epochs.seconds;
@@ -139,8 +146,9 @@ impl Reviews {
         if measured.waits_for_links() {
             self.link_bound = Some(measured.clone());
         }
-        let has_slowed =
-            self.earlier.as_ref().is_some_and(|earlier| earlier.mean.seconds * CHANGE < measured.seconds);
+        let usual =
+            self.earlier.as_ref().map(|earlier| earlier.mean.seconds).or(self.unwatched_seconds.take());
+        let has_slowed = usual.is_some_and(|usual| usual * CHANGE < measured.seconds);
         let probes_links = measured.waits_for_links()
             && (has_slowed || has_lasted && self.age_seconds >= PROBE_AGE * PROBE_SECONDS);
         self.excused_seconds = if probes_links { PROBE_SECONDS } else { 0.0 };
@@ -167,8 +175,13 @@ impl Reviews {
 
     /// Takes note that the run has moved to another plan: `to_beat` some seconds an epoch, or because it had to.
     pub fn moved(&mut self, to_beat: Option<f64>) {
-        *self =
-            Self { moves: (self.moves + u32::from(to_beat.is_some())).min(12), to_beat, ..Self::default() };
+        (self.moves, self.to_beat) = ((self.moves + u32::from(to_beat.is_some())).min(12), to_beat);
+        self.forget_epochs();
+    }
+
+    /// Forgets what was measured on a plan that the run has left.
+    pub fn forget_epochs(&mut self) {
+        *self = Self { moves: self.moves, to_beat: self.to_beat, ..Self::default() };
     }
 
     /// A window as it would have been with no probe in it. Otherwise each probe would call for the next.

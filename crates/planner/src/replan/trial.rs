@@ -68,9 +68,14 @@ impl Terms {
         self.gain_seconds(epochs) * self.epochs_left >= REPAYMENT * self.move_seconds
     }
 
+    /// Whether it also gains its share.
+    pub fn are_worth(&self, epochs: &Comparison) -> bool {
+        self.gain_seconds(epochs) >= self.least_gain * epochs.present_seconds && self.are_repaid_by(epochs)
+    }
+
+    /// And whether that is long enough to tell from noise, on the same machines.
     pub fn are_met_by(&self, epochs: &Comparison) -> bool {
-        let least = LEAST_GAIN_SECONDS.max(self.least_gain * epochs.present_seconds);
-        self.gain_seconds(epochs) >= least && self.are_repaid_by(epochs)
+        self.gain_seconds(epochs) >= LEAST_GAIN_SECONDS && self.are_worth(epochs)
     }
 
     /// Tries a rival that was chosen for the `first` epochs on `later` ones, and returns those if it passes.

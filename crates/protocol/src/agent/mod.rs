@@ -219,20 +219,46 @@ impl Agent {
     ///
     /// As with an errand, only the coordinator's machine does so, and the others follow it.
     pub fn resized(&self, now: Time, lot: u64) -> Option<(RunSpec, &RunState)> {
-        let run = &self.current_directive(now)?.run;
-        let (resizing, (host, _)) = run.resizing.as_ref().zip(run.coordinator.as_ref())?;
-        if *host != self.name || now >= self.etcd_heard + SILENCE {
-            return None;
-        }
-        let mut spec = match &resizing.whole {
+        let run = self.unattended_run(now)?;
+        let spec = match &run.resizing.as_ref()?.whole {
             Some(whole) => self.spec.as_ref()?.grown(&run.placement, whole, lot),
             None => self.spec.as_ref()?.without(&run.placement, &run.overdue, lot)?,
         };
-        // Under a new id, nothing else would show that a machine which was named as gone has been back since.
+        Some((self.with_the_returned(spec, run), run))
+    }
+
+    /// Whether this machine is the one to look for better plans.
+    pub fn may_plan(&self, now: Time) -> bool {
+        let goes_on =
+            |run: &RunState| !matches!(run.phase, Phase::Finishing | Phase::Finished | Phase::Failed);
+        self.unattended_run(now).is_some_and(|run| run.knows_latest && goes_on(run))
+    }
+
+    /// The assignment to issue for a plan that it has found in place of `replaced`, unless that is too late by now.
+    pub fn replanned(
+        &self,
+        now: Time,
+        replaced: AssignmentId,
+        planned: RunSpec,
+        lot: u64,
+    ) -> Option<RunSpec> {
+        let run = self.unattended_run(now).filter(|_| self.may_plan(now) && replaced == self.assignment())?;
+        Some(self.with_the_returned(self.spec.as_ref()?.replanned(&run.placement, planned, lot)?, run))
+    }
+
+    /// The coordinator's word, if that is on this machine and no command is there to issue assignments.
+    fn unattended_run(&self, now: Time) -> Option<&RunState> {
+        let run = &self.current_directive(now)?.run;
+        let is_here = run.coordinator.as_ref()?.0 == self.name && now < self.etcd_heard + SILENCE;
+        (is_here && run.is_unattended).then_some(run)
+    }
+
+    /// Under a new id, nothing else would show that a machine which was named as gone has been back since.
+    fn with_the_returned(&self, mut spec: RunSpec, run: &RunState) -> RunSpec {
         let holders = self.commit_log().since(0).iter().flat_map(|record| &record.machines);
         let back = BTreeSet::from_iter(holders.chain(&run.placement).chain(&spec.machines));
         spec.gone.retain(|machine| !back.contains(machine));
-        Some((spec, run))
+        spec
     }
 
     /// The submitter has told the user that `saved` is saved, so no coordinator may go back behind it in silence.

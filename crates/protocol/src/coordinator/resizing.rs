@@ -11,7 +11,8 @@ const PROBATION: u32 = 4;
 impl Coordinator {
     pub(super) fn resizing(&mut self) -> Option<Resizing> {
         let is_followed = self.detector.present().any(|(_, it)| it.knows_log);
-        if is_followed || self.spec.leeway.is_none() || !matches!(self.spec.goal, Goal::Train(_)) {
+        self.run.is_unattended = !is_followed && matches!(self.spec.goal, Goal::Train(_));
+        if !self.run.is_unattended || self.spec.leeway.is_none() {
             (self.setbacks.short_of, self.setbacks.hindered_since) = (None, None);
             return None;
         }

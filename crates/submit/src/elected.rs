@@ -1,0 +1,204 @@
+//! `stratum planner`: the same [`Replanner`] as in `stratum train`, run by the elected agent while that is away.
+//!
+//! It only asks and proposes. Its agent decides whether a proposal may still be issued.
+
+use std::collections::BTreeMap;
+use std::io::{ErrorKind, stdin};
+use std::net::SocketAddr;
+use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use stratum_agent::planner::{Briefing, Proposal};
+use stratum_base::lock;
+use stratum_base::timeouts::{HEARTBEAT, SILENCE};
+use stratum_cluster::assignment::{Assignment, Subject};
+use stratum_cluster::net::{Client, Directory, Interface, Query, Server, Usage};
+use stratum_cluster::process::{background, exit_on_panic, gather};
+use stratum_graph::Dataset;
+use stratum_protocol::{Heartbeat, Machine, Phase, RunState};
+use stratum_supply::Need;
+use stratum_wire::{Credentials, Listener};
+
+use crate::counting::{ClusterGraph, need_to_plan};
+use crate::replan::{Replanned, Replanner};
+use crate::session::Offer;
+use crate::watched::Watched;
+
+/// A machine's answer to [`Query::Usage`].
+type Report = (Heartbeat, Vec<Usage>);
+
+/// The run, as its agents have lately answered.
+struct Polled {
+    assignment: Arc<Assignment>,
+    reports: BTreeMap<Machine, (Instant, Report)>,
+    offer: Arc<Mutex<Offer>>,
+}
+
+/// Proposes plans on stdout, until its agent ends it. It fails if this machine cannot read the dataset.
+pub fn plan_for_agent() -> Result<()> {
+    exit_on_panic();
+    // If the machine runs out of memory, no node should be what goes.
+    _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+    let Briefing { credentials, agent, ports } =
+        serde_json::from_str(&stdin().lines().next().context("no briefing")??)?;
+    let credentials = Credentials::load(&credentials)?;
+    let (client, offer) = (Arc::new(Client::new(credentials.clone())), Arc::<Mutex<Offer>>::default());
+    let assignment: Arc<Assignment> = client.json(agent, &Query::Assignment)?;
+    let (dataset, has_edges) = open(&assignment.subject)?;
+    // Machines that count a split fetch it from here.
+    let listen =
+        || anyhow::Ok(Listener::on(Interface { ip: agent.ip(), ports }.reserve()?.take()?, credentials)?);
+    let listener = (!has_edges).then(listen).transpose()?;
+    let address = listener.as_ref().map(|it| SocketAddr::new(agent.ip(), it.local_addr().port()));
+    let _server = listener.zip(Some(offer.clone())).map(|(listener, offer)| {
+        Server::start(listener, drop, move |query| match query {
+            Query::Partitioning(number) => lock(&offer).split(number),
+            _ => Err(ErrorKind::Unsupported.into()),
+        })
+    });
+    let location = assignment.subject.job.dataset.clone();
+    let graph =
+        ClusterGraph { dataset, location, has_edges, offer: offer.clone(), client: client.clone(), address };
+    let mut replanner = Replanner::new(graph.into(), client.clone());
+    replanner.take_over(&assignment);
+    Polled { assignment, reports: BTreeMap::new(), offer }.follow(replanner, &client, agent)
+}
+
+/// The dataset, and whether its edges may be read here. Those of a bucket would take a disk that no plan has counted.
+fn open(Subject { job, dataset: meta, .. }: &Subject) -> Result<(Dataset, bool)> {
+    let need = if job.reads_a_bucket() { Need::StructureBelow(0) } else { need_to_plan(job) };
+    let dataset = match job.reads_a_bucket() {
+        true if need.has_edges(meta) => anyhow::bail!("{} has no summary to plan from", job.dataset),
+        true => stratum_supply::open(&job.dataset, need)?,
+        false => Dataset::open_not_planted(job.dataset.as_ref())?,
+    };
+    ensure!(dataset.meta().trains_like(meta), "{} is not the run's dataset here", job.dataset);
+    Ok((dataset, need.has_edges(meta)))
+}
+
+impl Polled {
+    fn follow(mut self, mut replanner: Replanner, client: &Arc<Client>, agent: SocketAddr) -> Result<()> {
+        let ((sender, reports), mut due) = (mpsc::channel(), Instant::now());
+        let (mut saved, mut was_training) = (None, None);
+        loop {
+            if Instant::now() >= due {
+                due = Instant::now() + HEARTBEAT;
+                self.meet(client.json(agent, &Query::Directory)?, client, &sender);
+                if lock(&self.offer).directory.assignment != self.assignment.spec.id {
+                    self.assignment = client.json(agent, &Query::Assignment)?;
+                    replanner.on_assignment();
+                }
+            }
+            self.reports
+                .extend(gather(&reports).into_iter().map(|(machine, it)| (machine, (Instant::now(), it))));
+            self.reports.retain(|_, (heard, _)| heard.elapsed() < SILENCE);
+            let is_training = self.training_generation();
+            if std::mem::replace(&mut was_training, is_training) != is_training {
+                replanner.on_stall();
+                is_training.inspect(|_| replanner.on_resumed(&self));
+            }
+            let latest = self.run().and_then(|run| run.saved).max(saved);
+            if let Some(epoch) =
+                latest.filter(|_| std::mem::replace(&mut saved, latest) < latest && is_training.is_some())
+            {
+                replanner.on_saved(epoch);
+            }
+            if let Some(Replanned { assignment, reason, .. }) = replanner.poll(&self) {
+                println!(
+                    "{}",
+                    serde_json::to_string(&Proposal {
+                        replaces: self.assignment.spec.id,
+                        assignment,
+                        reason
+                    })?
+                );
+            }
+        }
+    }
+
+    /// Starts to poll the machines that are new in the `directory`.
+    fn meet(&self, directory: Directory, client: &Arc<Client>, reports: &Sender<(Machine, Report)>) {
+        let mut offer = lock(&self.offer);
+        let earlier = std::mem::replace(&mut offer.directory, directory).roster;
+        for machine in
+            offer.directory.roster.contacts().keys().filter(|it| !earlier.contacts().contains_key(it))
+        {
+            let (client, machine, offer, reports) =
+                (client.to(machine), machine.clone(), self.offer.clone(), reports.clone());
+            background("poll", move || {
+                loop {
+                    let address = lock(&offer).address_of(&machine);
+                    let report = address.and_then(|address| client.json(address, &Query::Usage).ok());
+                    report.into_iter().for_each(|report| _ = reports.send((machine.clone(), report)));
+                    std::thread::sleep(HEARTBEAT);
+                }
+            });
+        }
+    }
+
+    fn current(&self) -> impl Iterator<Item = (&Machine, &Report)> {
+        let reports = self.reports.iter().map(|(machine, (_, report))| (machine, report));
+        reports.filter(|(_, (heartbeat, _))| heartbeat.assignment == self.assignment.spec.id)
+    }
+
+    fn run(&self) -> Option<&RunState> {
+        self.current()
+            .filter_map(|(_, (heartbeat, _))| heartbeat.run.as_deref())
+            .max_by_key(|run| run.version())
+    }
+
+    /// The generation, while all its nodes are at work.
+    fn training_generation(&self) -> Option<u64> {
+        let run =
+            self.run().filter(|run| matches!(run.phase, Phase::Running { .. }) && run.obstacle.is_none())?;
+        run.placement.iter().all(|machine| self.reports.contains_key(machine)).then_some(run.generation)
+    }
+}
+
+impl Watched for Polled {
+    fn assignment(&self) -> Arc<Assignment> {
+        self.assignment.clone()
+    }
+
+    fn placement(&self) -> Vec<Machine> {
+        self.run().map_or(&self.assignment.spec.machines, |run| &run.placement).clone()
+    }
+
+    fn overdue(&self) -> &[Machine] {
+        self.run().map_or(&[], |run| &run.overdue)
+    }
+
+    fn patience(&self) -> Duration {
+        self.assignment.spec.patience(&Default::default())
+    }
+
+    fn least_machines(&self) -> usize {
+        self.assignment.spec.least_machines()
+    }
+
+    fn heard(&self) -> Vec<&Machine> {
+        self.reports.keys().collect()
+    }
+
+    fn address_of(&self, machine: &Machine) -> Option<SocketAddr> {
+        lock(&self.offer).address_of(machine)
+    }
+
+    fn heartbeat_of(&self, machine: &Machine) -> Option<&Heartbeat> {
+        self.reports.get(machine).map(|(_, (heartbeat, _))| heartbeat)
+    }
+
+    fn usage(&self) -> Vec<&Usage> {
+        let placement = self.placement();
+        self.current()
+            .filter(|(machine, _)| placement.contains(machine))
+            .flat_map(|(_, (_, usage))| usage)
+            .collect()
+    }
+
+    fn complain(&self, complaint: String) {
+        stratum_base::warn(complaint);
+    }
+}

@@ -1,0 +1,101 @@
+"""Makes a graph of over 2^32 edges in a bucket, and trains 48 layers on it. No host holds it.
+
+    python3 benchmarks/large_run.py POSITION s3://graphs/large --listen HOST:PORT \
+        --folder FOLDER --credentials CREDENTIALS
+
+Run it on all the hosts together, each with its own position and with access to the bucket, which
+seaweed.py can serve. All of them make the graph. The one at position 0 then listens and submits,
+and the others train or are spares. CREDENTIALS is the `credentials` of any run of this build.
+
+Destroy a machine once the first epoch is saved. The last epoch is trained again on another plan,
+and the benchmark fails if its bits differ. The first host prints the results as lines of JSON.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from main_job import add_job_options, job_for
+from real_machines import summary
+from runs import BINARY, events, saved_epochs, stratum, write_job
+
+MILESTONES = ("epoch_saved", "stalled", "resumed", "replanned", "recomputed")
+
+
+def timed(*arguments: object) -> dict:
+    """Runs a command with its output on stderr. A failure ends the benchmark."""
+    began = time.time()
+    process = subprocess.Popen([BINARY, *map(str, arguments)], stdout=sys.stderr)
+    _, status, usage = os.wait4(process.pid, 0)
+    if status != 0:
+        sys.exit(f"stratum {arguments[0]} has failed")
+    return {
+        "seconds": round(time.time() - began, 1),
+        "core_seconds": round(usage.ru_utime + usage.ru_stime),
+        "peak_bytes": 1024 * usage.ru_maxrss,
+    }
+
+
+def generate(options: argparse.Namespace) -> None:
+    vertices, role = options.vertices, "--worker" if options.position else "--share"
+    recipe = ["--vertices", vertices, "--edges", int(options.draws * vertices), "--hubs", 1]
+    recipe += ["--features", options.features, "--classes", 32]
+    limits = ["--memory", options.import_memory, "--scratch", options.folder]
+    cost = timed("generate", options.dataset, *recipe, *limits, role)
+    if options.position == 0:
+        print(json.dumps(cost | json.loads(stratum("describe", options.dataset))), flush=True)
+
+
+def serve(options: argparse.Namespace) -> None:
+    own = ["--dir", options.folder / "agent", "--name", f"m{options.position}", "--exit-when-done"]
+    timed("agent", "--join", options.listen, "--credentials", options.credentials, *own)
+
+
+def submit(options: argparse.Namespace) -> None:
+    run, machines = options.folder / "run", options.machines
+    cluster = {"launcher": "manual", "listen": options.listen, "replace_after_seconds": 20}
+    job = job_for(options.dataset, options, cluster | {"machines": machines, "nodes": machines})
+    job["training"]["recompute_every"] = options.epochs
+    shutil.copytree(options.credentials, run / "credentials")
+    began = time.time()
+    cost = timed("train", write_job(options.folder, run.name, job))
+    times = {kind: [round(it["time"] - began) for it in events(run, kind)] for kind in MILESTONES}
+    seconds = [round(epoch["seconds"], 1) for epoch in saved_epochs(run)]
+    print(json.dumps(cost | summary(run, 0, began) | times | {"epoch_seconds": seconds}))
+    if [check["same"] for check in events(run, "recomputed")] != [True]:
+        sys.exit("the last epoch was NOT trained again to the same bits")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("position", type=int)
+    parser.add_argument("dataset")
+    parser.add_argument("--listen", required=True, metavar="HOST:PORT")
+    for path in ("folder", "credentials"):
+        parser.add_argument(f"--{path}", type=Path, required=True)
+    parser.add_argument("--only", choices=["generate", "train"])
+    parser.add_argument("--machines", type=int, default=128)
+    parser.add_argument("--vertices", type=int, default=140_000_000)
+    parser.add_argument("--draws", type=float, default=38, help="edges a vertex, with repeats")
+    parser.add_argument("--features", type=int, default=4)
+    parser.add_argument("--import-memory", default="13GB")
+    add_job_options(parser)
+    settings = [("training", "precision", "int8"), ("cluster", "memory", "12GB")]
+    settings += [("plan", "use_all_nodes", True), ("plan", "replan", False)]
+    parser.set_defaults(layers=48, width=128, epochs=2, set=settings)
+    options = parser.parse_args()
+
+    options.folder.mkdir(parents=True, exist_ok=True)
+    if options.only != "train":
+        generate(options)
+    if options.only != "generate":
+        (serve if options.position else submit)(options)
+
+
+if __name__ == "__main__":
+    main()

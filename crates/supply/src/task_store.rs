@@ -85,6 +85,9 @@ impl Store for Bucket {
                 Ok(())
             })
         });
+        // Where all workers read the same objects, they would else all ask one server at a time.
+        let mut requests = Vec::from_iter(requests);
+        fastrand::shuffle(&mut requests);
         self.wait(stream::iter(requests).buffer_unordered(REQUESTS_AT_ONCE).try_collect())
     }
 

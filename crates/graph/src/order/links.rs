@@ -15,6 +15,8 @@ pub(super) const LINK_BYTES: u64 = size_of::<Link>() as u64;
 pub(super) const TITLE: &str = "finding communities";
 /// How many tasks a sweep over some stored lists is shared among, if they are large enough.
 const TASKS_PER_SWEEP: u64 = 128;
+/// All notes pass through one process and one file, so a task of a sweep that finds more than this writes it.
+const MOST_NOTED_BYTES: usize = 16 << 10;
 
 /// One entry of a vertex's list.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
@@ -157,10 +159,11 @@ impl Links {
     /// The graph whose [`Lists`] a step's tasks have written.
     pub fn written_to(steps: &Steps, files: &Files) -> Result<Self> {
         let (lists, heads) = (files.section(0), files.section(1));
-        let is_small = lists.bytes() <= (32 * steps.least_task_bytes()).min(steps.workspace.scan_bytes());
+        let task_bytes = steps.workspace.largest_task_bytes();
+        let is_small = lists.bytes() <= (32 * steps.least_task_bytes()).min(task_bytes);
         let lists = if is_small { Place::Held(lists.read_all()?) } else { Place::Stored(lists) };
         let mut graph = Self::new(lists, heads.bytes() as usize / size_of::<Head>());
-        heads.scan(steps.workspace.scan_bytes() / size_of::<Head>() as u64, |heads| {
+        heads.scan(task_bytes / size_of::<Head>() as u64, |heads| {
             graph.add(heads);
             Ok(())
         })?;
@@ -245,8 +248,9 @@ impl Links {
         tasks.into_iter().map(|it| vertices.start + it.start..vertices.start + it.end).collect()
     }
 
-    /// Adds to `found` what `visit` finds in the lists of some vertices, in their order. `scratch` is only for reuse.
-    pub fn sweep<S: Default, N: Note>(
+    /// Fills `found` with what `visit` finds in the lists of some vertices, which must rise with them. `scratch` is only
+    /// for reuse.
+    pub fn sweep<S: Default, N: Note + Pod + Ord>(
         &self,
         steps: &Steps,
         vertices: Range<u32>,
@@ -256,11 +260,16 @@ impl Links {
         if self.is_held() {
             return self.with_window(&vertices, |window| visit(window, scratch, found));
         }
-        let results = steps.run(TITLE, &self.tasks(steps, vertices), |vertices, _| {
+        let results = steps.run(TITLE, &self.tasks(steps, vertices), |vertices, output| {
             let mut found = Vec::new();
-            self.with_window(vertices, |window| visit(window, &mut S::default(), &mut found)).map(|()| found)
+            self.with_window(vertices, |window| visit(window, &mut S::default(), &mut found))?;
+            let noted = if size_of_val(&found[..]) <= MOST_NOTED_BYTES { found.len() } else { 0 };
+            output.section(found.drain(noted..).as_slice())?;
+            Ok(found)
         })?;
+        *found = results.files.section(0).read_all()?;
         found.extend(results.notes.into_iter().flatten());
+        found.sort();
         Ok(())
     }
 

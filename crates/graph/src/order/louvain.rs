@@ -11,28 +11,37 @@ use crate::tasks::Steps;
 
 /// A pass has this many batches, so that few neighbours choose at the same time.
 const BATCHES: u32 = 32;
+/// All workers wait for each batch, so a graph with this many links gets few. That cuts 0.4% more
+/// (journal/large-run.md).
+const MANY_LINKS: u64 = 1 << 27;
+const FEW_BATCHES: u32 = 4;
 const MERGING_PASSES: u32 = 4;
 const REFINING_PASSES: u32 = 12;
 /// Passes end early when fewer than one vertex in this many moves.
 const SETTLED: u64 = 200;
 
+/// The batches in each pass over a graph, and over the graphs of its clusters.
+pub(super) fn batches_for(graph: &Links) -> u32 {
+    if graph.link_count() < MANY_LINKS { BATCHES } else { FEW_BATCHES }
+}
+
 /// The community of each vertex, as a number below the number of vertices.
-pub(super) fn communities(steps: &Steps, graph: &Links) -> Result<Vec<u32>> {
+pub(super) fn communities(steps: &Steps, graph: &Links, batches: u32) -> Result<Vec<u32>> {
     let mut cluster_of: Vec<u32> = (0..graph.vertices()).collect();
-    if improve(steps, graph, &mut cluster_of, 1.0, MERGING_PASSES)? == 0 {
+    if improve(steps, graph, &mut cluster_of, 1.0, [MERGING_PASSES, batches])? == 0 {
         return Ok(cluster_of);
     }
     let (coarse, clusters) = graph.contract(steps, &cluster_of)?;
     if coarse.vertices() == graph.vertices() {
         return Ok(cluster_of);
     }
-    let merged = communities(steps, &coarse)?;
+    let merged = communities(steps, &coarse, batches)?;
     drop(coarse);
     let mut merged_into: Vec<u32> = (0..graph.vertices()).collect();
     clusters.iter().zip(merged).for_each(|(&own, into)| merged_into[own as usize] = clusters[into as usize]);
     cluster_of.iter_mut().for_each(|cluster| *cluster = merged_into[*cluster as usize]);
     drop((merged_into, clusters));
-    improve(steps, graph, &mut cluster_of, 1.0, REFINING_PASSES)?;
+    improve(steps, graph, &mut cluster_of, 1.0, [REFINING_PASSES, batches])?;
     Ok(cluster_of)
 }
 
@@ -40,14 +49,20 @@ pub(super) fn communities(steps: &Steps, graph: &Links) -> Result<Vec<u32>> {
 ///
 /// Clusters are merged at half the resolution that made them, and so on up; the line lists the leaves of
 /// that tree. Clusters without links are spread evenly along it.
-pub(super) fn places(steps: &Steps, graph: &Links, cluster_of: &[u32], resolution: f32) -> Result<Vec<u32>> {
+pub(super) fn places(
+    steps: &Steps,
+    graph: &Links,
+    cluster_of: &[u32],
+    resolution: f32,
+    batches: u32,
+) -> Result<Vec<u32>> {
     let spread = |rank: u32, count: u32| ((u64::from(rank) << 32) / u64::from(count)) as u32;
     let (coarse, clusters) = graph.contract(steps, cluster_of)?;
     let mut order: Vec<u32> = (0..coarse.vertices()).collect();
     if coarse.link_count() > 0 && resolution > f32::EPSILON {
         let mut parent_of = order.clone();
-        improve(steps, &coarse, &mut parent_of, resolution / 2.0, MERGING_PASSES)?;
-        let parent_places = places(steps, &coarse, &parent_of, resolution / 2.0)?;
+        improve(steps, &coarse, &mut parent_of, resolution / 2.0, [MERGING_PASSES, batches])?;
+        let parent_places = places(steps, &coarse, &parent_of, resolution / 2.0, batches)?;
         order.sort_unstable_by_key(|&child| (parent_places[parent_of[child as usize] as usize], child));
     }
     let mut places = Vec::from_iter((0..graph.vertices()).map(|cluster| spread(cluster, graph.vertices())));
@@ -63,13 +78,13 @@ fn improve(
     graph: &Links,
     cluster_of: &mut [u32],
     resolution: f32,
-    passes: u32,
+    [passes, batches]: [u32; 2],
 ) -> Result<u64> {
     let mut state = Clusters { volumes: vec![0.0; cluster_of.len()], cluster_of, resolution, graph };
     for (&cluster, &volume) in state.cluster_of.iter().zip(&graph.volumes) {
         state.volumes[cluster as usize] += f64::from(volume);
     }
-    let (vertices, batch) = (graph.vertices(), graph.vertices().div_ceil(BATCHES).max(1));
+    let (vertices, batch) = (graph.vertices(), graph.vertices().div_ceil(batches).max(1));
     let linked = (0..vertices).filter(|&vertex| graph.degree(vertex) > 0).count() as u64;
     let (mut all_moves, mut scratch, mut chosen) = (0, Scratch::default(), Vec::new());
     for _ in 0..passes {

@@ -116,8 +116,9 @@ impl Communities {
         // Chance alone would now link two vertices with the product of their volumes.
         let scale = graph.volumes.iter().map(|&it| f64::from(it)).sum::<f64>().sqrt() as f32;
         graph.volumes.iter_mut().filter(|it| **it > 0.0).for_each(|it| *it /= scale);
-        let mut community_of = louvain::communities(steps, &graph)?;
-        let places = louvain::places(steps, &graph, &community_of, 1.0)?;
+        let batches = louvain::batches_for(&graph);
+        let mut community_of = louvain::communities(steps, &graph, batches)?;
+        let places = louvain::places(steps, &graph, &community_of, 1.0, batches)?;
 
         let mut sizes = vec![0; community_of.len()];
         community_of.iter().for_each(|&community| sizes[community as usize] += 1);

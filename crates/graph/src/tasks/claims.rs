@@ -16,6 +16,7 @@ use super::{DONE, Store};
 const PATIENCE: Duration = Duration::from_secs(5);
 /// After so many claims have failed, the list of them is out of date.
 const MOST_MISSES: usize = 4;
+/// An idle process lists no more often. Whoever ends the last task sees that at once, and the others need only [`DONE`].
 const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
 const PAUSES: [Duration; 2] = [Duration::from_millis(1), Duration::from_secs(1)];
 
@@ -32,8 +33,8 @@ pub(super) struct Claims<'a> {
     patience: Duration,
     looked_up: Option<Instant>,
     last_busy: Instant,
-    /// Whether a listing since the last pause had nothing, which spares the other threads theirs.
-    is_idle: bool,
+    /// When a listing had nothing, unless a task has ended here since.
+    idle_since: Option<Instant>,
 }
 
 impl<'a> Claims<'a> {
@@ -49,16 +50,16 @@ impl<'a> Claims<'a> {
             looked_up,
             patience: PATIENCE,
             last_busy: Instant::now(),
-            is_idle: false,
+            idle_since: None,
         }
     }
 
     /// Claims a task, if one is to be had now. Once all are done, there is one more with the number `count`.
     pub fn next(&mut self) -> Result<Option<usize>> {
         for is_retry in [false, true] {
-            if is_retry && !self.is_idle {
+            if is_retry && self.idle_since.is_none_or(|then| then.elapsed() > LOOK_UP_EVERY) {
                 self.list()?;
-                self.is_idle = self.open.is_empty();
+                self.idle_since = self.open.is_empty().then(Instant::now);
             }
             for (task, turn) in std::iter::from_fn(|| self.open.pop()).take(MOST_MISSES) {
                 if self.store.claim(&format!("{}/{task}.{turn}", self.folder))? {
@@ -70,14 +71,13 @@ impl<'a> Claims<'a> {
     }
 
     pub fn took(&mut self, time: Duration) {
-        self.is_idle = false;
+        self.idle_since = None;
         self.finished = self.count.min(self.finished + 1);
         (self.patience, self.last_busy) = (self.patience.max(3 * time), Instant::now());
     }
 
     /// How long to wait before asking again.
-    pub fn pause(&mut self) -> Duration {
-        self.is_idle = false;
+    pub fn pause(&self) -> Duration {
         (self.last_busy.elapsed() / 4).clamp(PAUSES[0], PAUSES[1])
     }
 

@@ -12,6 +12,7 @@
 //! The rest of this file finds whom to blame. The coordinator and the submitter each run it on the heartbeats that
 //! they get, so a stall is reported even when it is the coordinator that is lost.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -248,18 +249,21 @@ impl FailureDetector {
         let (mut silent, mut without_etcd, mut without_coordinator) = (Vec::new(), Vec::new(), Vec::new());
         let was_late = |machine| self.was_late(machine, at_least);
         let any_was_late = self.process_late_at.keys().any(was_late);
-        for Silence { machine, part, length } in self.silences(placement) {
+        let placed = LazyCell::new(|| BTreeSet::from_iter(placement));
+        let slots = LazyCell::new(|| spec.slot_by_node());
+        for Silence { machine, part, length } in self.silences(placement).filter(|it| it.length >= at_least) {
             // The machine at a connection's other end may never have come, or be about to be missed itself.
-            let is_away = |end| match self.last_heartbeat(end) {
-                None => placement.contains(end),
+            let is_away = |end: &Machine| match self.last_heartbeat(end) {
+                None => placed.contains(end),
                 Some(_) => length < SILENCE && self.unheard_for(end) >= LATE / 2,
             };
             let is_echo = match part {
                 // A spare is not to blame for the links of the machine whose slot it has just taken.
                 Some(Part::Link(node, _)) => {
                     let known = self.last_heartbeat(machine).and_then(|it| it.run.as_ref());
-                    let host = spec.host_of(placement, *node);
-                    known.is_some_and(|run| spec.host_of(&run.placement, *node) != host)
+                    let slot = slots.get(node).copied().unwrap_or(usize::MAX);
+                    let host = placement.get(slot);
+                    known.is_some_and(|run| run.placement.get(slot) != host)
                         || host.is_none_or(|host| is_away(host) || was_late(host) || was_late(machine))
                 }
                 Some(Part::Peer(peer)) => is_away(peer) || any_was_late,
@@ -271,7 +275,7 @@ impl FailureDetector {
             };
             let is_hearsay = part.is_some() && self.unheard_for(machine) >= LATE;
             match part {
-                _ if length < at_least || is_echo || is_hearsay => {}
+                _ if is_echo || is_hearsay => {}
                 None => silent.push(machine),
                 Some(&Part::Node(node)) => stalls.push(of_node(node, machine, "is silent")),
                 Some(&Part::File(node)) => {
@@ -285,7 +289,7 @@ impl FailureDetector {
                     stalls.push(with_nodes(stall, &[machine]));
                 }
                 Some(&Part::Link(node, address)) => {
-                    let Some(host) = spec.host_of(placement, node) else { continue };
+                    let Some(host) = slots.get(&node).and_then(|&slot| placement.get(slot)) else { continue };
                     let unheard = format!("node {node} at {address}");
                     match is_for_user.then(|| self.fault_at_an_end(machine, host, (node, address))).flatten()
                     {

@@ -1,6 +1,6 @@
 //! What the user has asked of the cluster, and the names and numbers that the protocol counts in.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -181,6 +181,15 @@ impl RunSpec {
     /// The machine on which `placement` puts `node`.
     pub fn host_of<'a>(&self, placement: &'a [Machine], node: NodeId) -> Option<&'a Machine> {
         placement.get(self.slots.iter().position(|nodes| nodes.contains(&node))?)
+    }
+
+    /// Each node's slot, for looking up many.
+    pub(crate) fn slot_by_node(&self) -> BTreeMap<NodeId, usize> {
+        self.slots
+            .iter()
+            .enumerate()
+            .flat_map(|(slot, nodes)| nodes.iter().map(move |&it| (it, slot)))
+            .collect()
     }
 
     /// How long a stall is waited out before what causes it is replaced.

@@ -182,6 +182,7 @@ impl World {
         }
         let to_coordinator = up.leader.map(|(host, _)| (host, up.agent.heartbeat_for_coordinator(time)));
         let to_monitor = up.agent.heartbeat(time, self.monitor.commit_log().next_epoch());
+        self.load.most_silences = self.load.most_silences.max(to_monitor.silences.len());
         self.answer_reader(index, time);
         self.send(index, self.submitter(), Message::Heartbeat(to_monitor));
         if let Some((host, heartbeat)) = to_coordinator {
@@ -240,9 +241,11 @@ impl World {
         if process.awaits.take_if(|(_, until)| now >= *until).is_some() {
             process.coordinator.answer(time, Answer::Unanswered);
         }
+        let began = std::time::Instant::now();
         let request = process.coordinator.decide(time);
         process.awaits = request.as_ref().map(|_| (id, now + ETCD_REQUEST)).or(process.awaits);
         let directives: Vec<_> = process.coordinator.directives().map(|(to, it)| (to.clone(), it)).collect();
+        self.load.longest_turn = self.load.longest_turn.max(began.elapsed());
         for (machine, directive) in directives {
             self.send(index, self.index_of(&machine), Message::Directive(directive));
         }

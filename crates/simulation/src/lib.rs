@@ -30,7 +30,7 @@ pub use faults::{Fault, simulate, simulate_saving_every};
 pub use lasting::simulate_lasting;
 pub use notices::simulate_notices;
 pub use spread::simulate_spread;
-pub use world::{Setup, World};
+pub use world::{Load, Setup, World};
 
 /// A mistake to plant, to show that the checks can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

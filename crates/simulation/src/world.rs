@@ -99,9 +99,20 @@ pub(crate) enum Message {
     Directive(Directive),
 }
 
+/// What the protocol has cost. Nothing in the world depends on it.
+#[derive(Debug, Default)]
+pub struct Load {
+    /// The most real time that a coordinator took to decide and to make its directives.
+    pub longest_turn: Duration,
+    /// The most silences in one heartbeat.
+    pub most_silences: usize,
+}
+
 /// A run that never finishes.
 #[derive(Debug)]
 pub struct World {
+    /// Since it was last taken.
+    pub load: Load,
     pub(crate) setup: Setup,
     /// The assignment that the submitter follows.
     pub(crate) spec: RunSpec,
@@ -166,6 +177,7 @@ impl World {
         etcd.has_no_fence = setup.bug == Some(Bug::MissingFence);
         let (now, cuts, checker, requests, starts, sent, events, ids) = Default::default();
         let mut world = Self {
+            load: Load::default(),
             submitter: Submitter::new(&spec, names.len()),
             hosts: names.into_iter().map(host).collect(),
             monitor: Monitor::new(now, spec.clone(), Told::default()),

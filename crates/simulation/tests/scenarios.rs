@@ -306,3 +306,18 @@ fn nor_is_a_spare_that_goes_deaf_while_it_stands_in_for_a_hung_disk() -> Outcome
     }
     Ok(())
 }
+
+#[test]
+fn heartbeats_do_not_grow_with_the_number_of_machines_that_are_lost() -> Outcome {
+    let most_silences = |machines: usize| {
+        let mut world = World::new(Setup { machines, ..Setup::default() });
+        world.run_to_epoch(2)?;
+        (machines / 2..machines).for_each(|it| world.strike(PowerLoss(it)));
+        world.run(Duration::from_secs(12))?;
+        let told = world.transcript().concat();
+        assert!((machines / 2..machines).all(|it| told.contains(&format!("m{it}"))), "{told}");
+        Ok::<_, String>(world.load.most_silences)
+    };
+    assert_eq!(most_silences(40)?, most_silences(60)?);
+    Ok(())
+}

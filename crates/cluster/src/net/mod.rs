@@ -6,6 +6,7 @@ mod messages;
 mod port_watch;
 mod ports;
 mod query;
+mod repeats;
 mod roster;
 mod sender;
 mod server;

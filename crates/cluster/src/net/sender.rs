@@ -12,6 +12,7 @@ use stratum_base::timeouts::{HEARTBEAT, RECONNECT};
 use stratum_protocol::Time;
 use stratum_wire::{Credentials, Link};
 
+use super::repeats::Repeats;
 use super::{Caller, Message};
 use crate::process::background;
 
@@ -60,12 +61,12 @@ impl Sender {
 fn deliver(queued: &Receiver<Arc<Message>>, dial: impl Fn() -> io::Result<Link>) {
     let (mut link, mut next) = (None, queued.recv().ok());
     while let Some(mut message) = next {
-        let mut send = |link: &Link| {
+        let mut send = |(link, mut repeats): (Link, Repeats)| {
             message = queued.try_iter().last().unwrap_or_else(|| message.clone());
-            let bytes = serde_json::to_vec(&*message).expect("plain data");
-            link.send(0, &bytes).and_then(|()| link.recv(0)).is_ok()
+            let bytes = repeats.encode(Message::clone(&message));
+            link.send(0, &bytes).and_then(|()| link.recv(0)).is_ok().then_some((link, repeats))
         };
-        link = link.filter(&mut send).or_else(|| dial().ok().filter(send));
+        link = link.and_then(&mut send).or_else(|| send((dial().ok()?, Repeats::default())));
         next = queued.try_iter().last().or_else(|| queued.recv().ok());
     }
 }

@@ -9,6 +9,7 @@ use stratum_base::lock;
 use stratum_base::timeouts::{POLL, STALL_DEADLINE};
 use stratum_wire::{Link, Listener};
 
+use super::repeats::Repeats;
 use super::turns::Turns;
 use super::{Answer, Caller, Contact, Message, Query, query};
 use crate::process::background;
@@ -81,8 +82,9 @@ where
     }
 
     fn receive(&self, link: &Link, caller: Arc<Caller>, number: u64) {
-        let read = || -> io::Result<Message> {
-            let message = serde_json::from_slice(&link.recv(MOST_MESSAGE_BYTES)?.1)?;
+        let mut repeats = Repeats::default();
+        let mut read = || -> io::Result<Message> {
+            let message = repeats.decode(&link.recv(MOST_MESSAGE_BYTES)?.1)?;
             link.send(0, &[]).map(|()| message)
         };
         link.set_timeout(STALL_DEADLINE);

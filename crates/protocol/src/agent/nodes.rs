@@ -11,6 +11,10 @@ use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE};
 use super::Work;
 use crate::{Cause, Epoch, EpochAck, Failure, GenerationId, Machine, NodesState, Part, Roll, Stall, Time};
 
+/// A heartbeat has only the links that have been silent longest. Those decide whether the run is stalled, and any other is
+/// told once they are back.
+const MOST_LINKS_TOLD: usize = 32;
+
 /// The pause before a failed node is started again doubles with each strike, so that trouble has time to pass.
 const MOST_DOUBLINGS: u32 = 4;
 
@@ -360,6 +364,13 @@ impl Nodes {
         let mut peers = BTreeMap::new();
         for (&peer, &since) in self.processes().flat_map(|(_, process)| &process.unheard) {
             peers.entry(peer).and_modify(|earliest| *earliest = since.min(*earliest)).or_insert(since);
+        }
+        let mut peers = Vec::from_iter(peers);
+        if peers.len() > MOST_LINKS_TOLD {
+            // Among equals each machine begins at its own nodes, so that together they name all.
+            let own = self.processes().next().map_or(0, |(id, _)| id.0);
+            peers.sort_by_key(|&(peer, since)| (since, peer.0.wrapping_sub(own)));
+            peers.truncate(MOST_LINKS_TOLD);
         }
         let link = |(peer, since): (NodeId, Time)| {
             Some((Part::Link(peer, *self.running.as_ref()?.peers.get(peer.index())?), since))

@@ -18,6 +18,7 @@ mod spares;
 mod spread;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::cell::LazyCell;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -323,7 +324,7 @@ impl Coordinator {
     /// What to tell each machine that it hears, once it has a generation.
     pub fn directives(&self) -> impl Iterator<Item = (&Machine, Directive)> {
         let present = self.detector.present().filter(|_| self.told.generation > 0);
-        let is_dismissed = self.dismissals();
+        let (is_dismissed, addresses) = (self.dismissals(), LazyCell::new(|| self.addresses()));
         present.map(move |(machine, heartbeat)| {
             let mut tasks = self.tasks.get(machine).cloned().unwrap_or_default();
             // An empty disk that took an old history now would have a vote on whether that is the latest.
@@ -334,7 +335,7 @@ impl Coordinator {
                 if sources.is_none() { self.commit_log.page(heartbeat.stored.known) } else { Vec::new() };
             tasks.recall = sources.unwrap_or_default();
             let (assignment, known) = (self.spec.id, self.commit_log.next_epoch());
-            let start = self.start_for(machine, heartbeat);
+            let start = self.starter(machine, heartbeat).and_then(|it| Some((it, addresses.clone()?)));
             let to = Some((machine.clone(), heartbeat.incarnation.agent));
             let roll = if self.told.placement.contains(machine) { self.roll() } else { Default::default() };
             let (run, may_leave) = (self.told.clone(), is_dismissed(machine));
@@ -342,17 +343,22 @@ impl Coordinator {
         })
     }
 
-    /// What a machine of the running generation needs to start its nodes, until it has.
-    fn start_for(&self, machine: &Machine, heartbeat: &Heartbeat) -> Option<(Incarnation, Vec<SocketAddr>)> {
+    /// The incarnation in which a machine of the running generation may start its nodes, until it has.
+    fn starter(&self, machine: &Machine, heartbeat: &Heartbeat) -> Option<Incarnation> {
         let is_waiting = matches!(heartbeat.nodes, NodesState::Preparing | NodesState::Ready(_));
         let generation =
             self.stored.as_ref()?.as_ref().filter(|it| is_waiting && it.id == self.told.generation)?;
         let slot = generation.placement.iter().position(|placed| placed == machine)?;
-        let incarnation = generation.start.as_ref()?.incarnations[slot];
+        Some(generation.start.as_ref()?.incarnations[slot])
+    }
+
+    /// Where each node of that generation listens, by id.
+    fn addresses(&self) -> Option<Vec<SocketAddr>> {
+        let generation = self.stored.as_ref()?.as_ref()?;
         let heartbeats =
             generation.placement.iter().filter_map(|machine| self.detector.last_heartbeat(machine));
         let addresses: BTreeMap<_, _> = heartbeats.flat_map(|it| it.addresses.iter().copied()).collect();
-        (addresses.len() == self.spec.node_count()).then(|| (incarnation, addresses.into_values().collect()))
+        (addresses.len() == self.spec.node_count()).then(|| addresses.into_values().collect())
     }
 
     /// A machine's heartbeat, if it is present and knows of this generation.

@@ -63,6 +63,13 @@ const ALL_WINDOWS_BYTES: usize = 12 << 20;
 /// (journal/separate-machines.md).
 const ALL_UNREAD_BYTES: usize = 48 << 20;
 
+/// However many links a node has, their windows together get no more than this. Nor does what the kernel holds of them,
+/// or what waits to be read. A link carries the less, the more there are.
+const MOST_FOR_ALL_LINKS_BYTES: usize = 48 << 20;
+
+/// But each needs room for two of the largest packets.
+const TWO_PACKETS_BYTES: usize = 128 << 10;
+
 /// About how many entries of its own rows a thread sums in one round of an exchange. They stay in cache.
 const ROUND_WORDS: usize = 256 << 10;
 
@@ -332,7 +339,8 @@ impl Demand<'_> {
         let links = self.partitions as usize + 1;
         let share_of = |all_bytes: usize| {
             let share = (2 * rows * width / links).min((all_bytes / links).max(512 << 10));
-            share.clamp(LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES)
+            let most = (2 * rows * width).clamp(ALL_WINDOWS_BYTES, MOST_FOR_ALL_LINKS_BYTES) / links;
+            share.clamp(LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES).min(most).max(TWO_PACKETS_BYTES)
         };
         let hubs = counts.mirrored.min(self.hubs).min(64 + 2 * self.hubs / u64::from(self.partitions));
         let delta_width = program.routines().into_iter().filter_map(Routine::delta_width).max();

@@ -49,6 +49,11 @@ except ImportError:
     sys.exit(f"{sys.executable} lacks Ray; install it with `pip install ray`")
 
 NAMESPACE = "stratum"
+HEAD = "node:__internal_head__"
+# Ray kills workers on a machine that uses more of its memory than this.
+MEMORY_THRESHOLD = 0.95
+# Ray's workers otherwise give way to every other process, and what they start inherits that.
+FULL_PRIORITY = {"env_vars": {"RAY_worker_niceness": "0"}}
 PR_SET_PDEATHSIG = 1
 ANSWER_SECONDS = 3
 DISK_SECONDS = 30
@@ -489,10 +494,24 @@ def _search(request: Request, search: Search, members: set[str]) -> dict[str, li
 
 
 def _bundle(request: Request) -> dict[str, float]:
-    """What the job says that a machine has, or else all cores of the smallest one."""
-    cores = [node["Resources"].get("CPU") for node in ray.nodes() if node["Alive"]]
-    bundle = {"CPU": request.cores or min(filter(None, cores), default=1)}
-    return bundle | ({"memory": request.memory_bytes} if request.memory_bytes else {})
+    """What the job says that a machine has, or else as many cores as enough machines have.
+
+    Ray sets a share of each machine's memory aside for its object store, which Stratum leaves
+    empty. So where only that is lacking, all the rest is reserved.
+    """
+    nodes = [it["Resources"] for it in ray.nodes() if it["Alive"] and it["Resources"].get("CPU")]
+    count, wanted = len(request.machines), request.memory_bytes or 0
+    able = [
+        it
+        for it in nodes
+        if it["CPU"] >= (request.cores or 0)
+        and wanted <= MEMORY_THRESHOLD * (it.get("memory", 0) + it.get("object_store_memory", 0))
+    ]
+    if len(able) < count:  # The machines that are yet to come will not be like the head.
+        able = [it for it in able if HEAD not in it] or able
+    chosen = sorted(able, key=lambda it: (it["CPU"], it.get("memory", 0)))[-count:]
+    bundle = {"CPU": request.cores or min((it["CPU"] for it in chosen), default=1)}
+    return bundle | ({"memory": min([wanted, *(it["memory"] for it in chosen)])} if wanted else {})
 
 
 def _own_host() -> str:
@@ -594,6 +613,7 @@ class Reservation:
             lifetime=self.lifetime,
             max_restarts=-1,
             num_cpus=0,
+            runtime_env=FULL_PRIORITY,
             scheduling_strategy=PlacementGroupSchedulingStrategy(self.group, index),
         )
         self.handles[name] = actor.remote(request, name, _secrets(request), self.group.id.hex())

@@ -38,8 +38,8 @@ class RaySite:
         options = "--num-cpus=0", "--include-dashboard=false", f"--temp-dir={self.folder}"
         self._start(HEAD, "--head", *options, *more)
 
-    def add_worker(self, ip: str) -> None:
-        self._start(ip, f"--address={ADDRESS}", "--num-cpus=1", "--memory=4000000000")
+    def add_worker(self, ip: str, *more: str) -> None:
+        self._start(ip, f"--address={ADDRESS}", "--num-cpus=1", "--memory=4000000000", *more)
 
     def reserved_machines(self) -> int:
         script = (

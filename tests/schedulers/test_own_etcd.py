@@ -1,5 +1,6 @@
 """A run that uses the site's own etcd in place of the bundled one."""
 
+import json
 import shutil
 
 import graphs
@@ -42,6 +43,48 @@ def test_runs_share_the_sites_etcd_and_outlive_the_loss_of_its_data(isolated):
     for underway, mark in zip(runs, marks, strict=True):
         underway.await_recovery(mark)
         underway.conclude()
+
+
+def test_an_etcd_with_authentication_is_used_or_its_refusal_is_told(isolated):
+    lab, url = isolated, URL.replace("https", "http")
+    dataset = lab.dataset(graphs.messy())
+    pems = lab.train(lab.job(dataset)).folder / "credentials"
+    urls = f"{url},https://127.0.0.1:2378"
+    lab.spawn(
+        lab.binary.with_name("stratum-etcd"),
+        *("--data-dir=etcd", f"--listen-client-urls={urls}", f"--advertise-client-urls={urls}"),
+        *(f"--cert-file={pems}/cert.pem", f"--key-file={pems}/key.pem", "--bcrypt-cost=4"),
+    )
+
+    def call(method: str, token: str = "", **request) -> dict:
+        options = "--fail", "--noproxy", "*", "--retry", "9", "--retry-connrefused"
+        said = "-H", f"Authorization: {token}", "-d", json.dumps(request)
+        return json.loads(lab.run("curl", *options, *said, f"{url}/v3/auth/{method}").stdout)
+
+    def job(**etcd):
+        return lab.job(dataset, **grid(2, 1, etcd={"endpoints": [url]} | etcd))
+
+    root = {"name": "root", "password": "open sesame"}
+    call("user/add", **root)
+    call("role/add", name="root")
+    call("user/grant", user="root", role="root")
+    call("enable")
+    (password := lab.folder / "password").write_text("wrong")
+    login = {"user": "root", "password_file": str(password)}
+    for words, etcd in [
+        ("as `ca`", {"endpoints": ["https://127.0.0.1:2378"]}),
+        ("user name is empty", {}),
+        ("invalid user ID or password", login),
+    ]:
+        assert words in lab.stratum("train", job(**etcd).path, code=2).stderr
+
+    password.write_text("open sesame\n")
+    underway = Underway(lab, job(**login))
+    underway.save_more()
+    # That voids all of the user's tokens.
+    call("user/changepw", call("authenticate", **root)["token"], **root)
+    underway.save_more()
+    underway.conclude()
 
 
 def blames_etcd(run, since: int) -> bool:

@@ -1,5 +1,8 @@
 """The Ray launcher, against a real Ray cluster."""
 
+import os
+import sys
+
 import numpy as np
 import pytest
 
@@ -98,3 +101,14 @@ def test_no_credentials_go_into_a_scratch_folder_that_another_user_made_first(la
     assert "belongs to another user" in lab.stratum("train", ray_job(site, 2), code=1).stderr
     assert not any(site.scratch.iterdir())
     assert site.reserved_machines() == 0
+
+
+def test_agents_get_the_large_machines_with_all_their_memory_and_priority(lab, site):
+    for ip, cores in zip(WORKERS, (1, 2, 2), strict=True):
+        site.add_worker(ip, f"--num-cpus={cores}", "--object-store-memory=1000000000")
+    underway = Underway(lab, ray_job(site, machines=2, machine_memory="4.5GB"))
+    underway.save_more()
+    assert {os.getpriority(os.PRIO_PROCESS, pid) for pid in underway.pids("agent")} == {os.nice(0)}
+    script = "import ray; ray.init(); print(ray.available_resources()['CPU'])"
+    assert lab.run(sys.executable, "-c", script).stdout.split()[-1] == "1.0"
+    underway.interrupt()

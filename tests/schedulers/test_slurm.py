@@ -1,5 +1,6 @@
 """The Slurm launcher, against a real Slurm cluster."""
 
+import os
 import shutil
 
 import numpy as np
@@ -129,3 +130,27 @@ def test_a_scratch_folder_that_another_user_made_first_ends_the_job(lab, job):
     job.update(cluster={"scratch": str(scratch := lab.planted("scratch"))})
     assert "belongs to another user" in lab.stratum("train", job, code=2).stderr
     assert not any(scratch.iterdir())
+
+
+def test_a_job_of_one_machine_submits_as_a_login_machine_does(lab, site, job):
+    lab.run("srun", "--nodes=1", "--mem-per-cpu=1", lab.binary, "train", job.path)
+    assert job.run.history() == lab.reference(job).history()
+    too_few = job.update(cluster={"sbatch": ["--nodes=1"]}, training={"epochs": 99})
+    assert "Slurm gave 1" in lab.stratum("train", too_few.path, code=2).stderr
+
+
+def test_a_job_on_another_cluster_is_followed_and_cancelled_there(lab, site, job):
+    """Several clusters need Slurm's database, so these commands pass the site off as a far one."""
+    (tools := lab.folder / "tools").mkdir()
+    only_far = '[ "$1" = --clusters=far ] || exit 0; shift; echo CLUSTER: far; exec {} "$@"'
+    scripts = {"sbatch": 'echo "$({} "$@");far"', "squeue": only_far, "scancel": only_far}
+    for name, script in scripts.items():
+        (tools / name).write_text(f"#!/bin/sh\n{script.format(shutil.which(name))}\n")
+        (tools / name).chmod(0o755)
+    lab.environment["PATH"] = f"{tools}:{os.environ['PATH']}"
+    underway = Underway(lab, job)
+    underway.save_more()
+    underway.train.kill()
+    underway = Underway(lab, job)
+    underway.wait_for("it attached", lambda: "job 1 is running" in underway.train.log.read_text())
+    underway.conclude()

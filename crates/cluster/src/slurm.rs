@@ -12,6 +12,23 @@ pub fn is_in_allocation() -> bool {
     std::env::var_os("SLURM_JOB_NODELIST").is_some()
 }
 
+/// Keeps what describes this process's own job from one that `sbatch` is to submit, whose steps would obey it.
+pub fn leave_allocation(sbatch: &mut Command) -> &mut Command {
+    const SITE: [&str; 4] = ["SLURM_CONF", "SLURM_CONF_SERVER", "SLURM_CLUSTERS", "SLURM_JWT"];
+    without(sbatch, |name| is_in_allocation() && name.starts_with("SLURM_") && !SITE.contains(&name))
+}
+
+/// The file that names the cluster of the run's last batch job, if `--clusters` chose one.
+pub const CLUSTER: &str = "slurm/cluster.json";
+
+/// `squeue` or `scancel`, for that cluster.
+pub fn on_cluster_of(folder: &RunFolder, program: &str) -> Command {
+    let mut command = Command::new(program);
+    let name = folder.read::<Option<String>>(CLUSTER).ok().flatten().flatten();
+    command.args(name.map(|name| format!("--clusters={name}")));
+    command
+}
+
 /// The file that names the start of the job whose command last ran the run.
 pub const HOLDER: &str = "slurm/holder.json";
 /// The file that names a start whose command was found to have outlived it.
@@ -70,21 +87,23 @@ fn is_over(restarts: &str, answer: Result<String>) -> bool {
     answer.map_or_else(|error| is_unknown_job(&error), |it| it.split('\n').all(is_past))
 }
 
-/// A user's defaults, such as `SQUEUE_PARTITION` or `SCANCEL_INTERACTIVE`, would hide the job or spare it.
-fn without_filters(command: &mut Command) -> &mut Command {
-    let is_filter = |name: &str| name.starts_with("SQUEUE_") || name.starts_with("SCANCEL_");
-    let filters = std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(is_filter));
-    filters.fold(command, |command, (name, _)| command.env_remove(name))
+fn without(command: &mut Command, is_unwanted: impl Fn(&str) -> bool) -> &mut Command {
+    let variables = std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(&is_unwanted));
+    variables.fold(command, |command, (name, _)| command.env_remove(name))
 }
 
 /// Runs one of Slurm's commands, and returns what it prints.
 pub fn ask(command: &mut Command) -> Result<String> {
     let program = command.get_program().to_string_lossy().into_owned();
-    let output = without_filters(command).output().map_err(|error| {
+    // A user's defaults, such as `SQUEUE_PARTITION` or `SCANCEL_INTERACTIVE`, would hide the job or spare it.
+    let is_filter = |name: &str| name.starts_with("SQUEUE_") || name.starts_with("SCANCEL_");
+    let output = without(command, is_filter).output().map_err(|error| {
         BadInput(format!("cannot run {program} ({error}); launcher = \"slurm\" needs a Slurm login node"))
     })?;
     ensure!(output.status.success(), "{program} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(String::from_utf8_lossy(&output.stdout).trim().to_owned())
+    // `--noheader` leaves this one.
+    let text = String::from_utf8_lossy(&output.stdout);
+    Ok(Vec::from_iter(text.lines().filter(|it| !it.starts_with("CLUSTER: "))).join("\n").trim().to_owned())
 }
 
 /// The lowest switch or block above this host, in a job step on a cluster that has a topology.

@@ -132,7 +132,7 @@ impl Launcher {
 }
 
 /// The `[cluster.etcd]` table. Its paths must be good on every machine.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EtcdSpec {
     /// Such as `https://etcd-1:2379`.
@@ -143,6 +143,12 @@ pub struct EtcdSpec {
     pub cert: Option<PathBuf>,
     /// The client's private key.
     pub key: Option<PathBuf>,
+    /// Whom to log in as, if etcd has authentication.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub user: Option<String>,
+    /// Has that user's password, which thus stays out of the job and the run's folder.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub password_file: Option<PathBuf>,
 }
 
 /// A range of ports, written like `9000-9999`.

@@ -82,9 +82,15 @@ impl Job {
 
     /// Every path but the dataset's and the backup's, which may be URLs, with its key.
     fn local_paths(&mut self) -> impl Iterator<Item = (&'static str, &mut PathBuf)> {
-        let etcd = self.cluster.etcd.iter_mut().flat_map(|EtcdSpec { ca, cert, key, .. }| {
-            [("cluster.etcd.ca", ca), ("cluster.etcd.cert", cert), ("cluster.etcd.key", key)]
-        });
+        let etcd =
+            self.cluster.etcd.iter_mut().flat_map(|EtcdSpec { ca, cert, key, password_file, .. }| {
+                [
+                    ("cluster.etcd.ca", ca),
+                    ("cluster.etcd.cert", cert),
+                    ("cluster.etcd.key", key),
+                    ("cluster.etcd.password_file", password_file),
+                ]
+            });
         let optional = [
             ("model.graph", &mut self.model.graph),
             ("model.initial_weights", &mut self.model.initial_weights),

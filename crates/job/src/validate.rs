@@ -260,6 +260,8 @@ impl Job {
             |it: &String| ["http://", "https://"].iter().any(|start| it.to_lowercase().starts_with(start));
         let rule = "must have at least one URL, like \"https://etcd-1:2379\"";
         require(etcd.endpoints.iter().any(is_url), "cluster.etcd.endpoints", rule)?;
+        let rule = "needs both `user` and `password_file`, or neither";
+        require(etcd.user.is_some() == etcd.password_file.is_some(), "cluster.etcd", rule)?;
         require(
             etcd.cert.is_some() == etcd.key.is_some(),
             "cluster.etcd",

@@ -1,7 +1,5 @@
 //! A run whose Slurm job waits in the queue has no command and no agents, but nobody has stopped it. Only Slurm can tell.
 
-use std::process::Command;
-
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use stratum_base::BadInput;
@@ -9,7 +7,7 @@ use stratum_base::timeouts::PROMPT;
 use stratum_cluster::events::{Event, LogState, add_witnessed};
 use stratum_cluster::process::{host_name, within};
 use stratum_cluster::run_folder::{EVENTS, RunFolder};
-use stratum_cluster::slurm::{ENDS, Start, ask, is_unknown_job};
+use stratum_cluster::slurm::{ENDS, Start, ask, is_unknown_job, on_cluster_of};
 use stratum_protocol::{Cause, RunSpec, Stall};
 
 const TRAINER: &str = "slurm/trainer.json";
@@ -48,7 +46,7 @@ pub fn wait_for_job(folder: &RunFolder, log: &LogState, spec: Option<&RunSpec>) 
     if matches!(ending, Some(Event::Finished { .. } | Event::Failed { .. })) {
         return None;
     }
-    match look(&trainer) {
+    match look(folder, &trainer) {
         Ok(Some(Wait::Running(_))) if ending.is_some() => None,
         Ok(wait) => wait.map(|(Wait::Held(reason) | Wait::Running(reason))| of_all(reason, &trainer, spec)),
         // It is asked from a host that has no Slurm.
@@ -60,7 +58,7 @@ pub fn wait_for_job(folder: &RunFolder, log: &LogState, spec: Option<&RunSpec>) 
 /// The stall, if Slurm itself holds the run up, whatever its command may seem to be doing.
 pub fn held_by_slurm(folder: &RunFolder, spec: &RunSpec) -> Option<Stall> {
     let trainer = folder.read(TRAINER).ok()??;
-    match look(&trainer).ok()?? {
+    match look(folder, &trainer).ok()?? {
         Wait::Held(reason) => Some(of_all(reason, &trainer, Some(spec))),
         Wait::Running(_) => None,
     }
@@ -101,7 +99,7 @@ pub fn log_end_of_hold(folder: &RunFolder) -> Result<()> {
     log_from_login(folder, |seen| {
         let is_held = seen.ending.is_none() && seen.stall.as_ref().is_some_and(|it| it.slurm_job.is_some());
         let Some(trainer) = folder.read(TRAINER)?.filter(|_| is_held) else { return Ok(None) };
-        let has_ended = look(&trainer)?.is_none() && folder.follower().is_none();
+        let has_ended = look(folder, &trainer)?.is_none() && folder.follower().is_none();
         Ok(has_ended.then_some(Event::Stopped { epoch: seen.told.epoch }))
     })
 }
@@ -112,9 +110,9 @@ fn of_all(reason: String, Trainer { start: (id, _), .. }: &Trainer, spec: Option
     Stall { slurm_job: Some(id.clone()), ..stall }
 }
 
-fn look(Trainer { start, name, .. }: &Trainer) -> Result<Option<Wait>> {
+fn look(folder: &RunFolder, Trainer { start, name, .. }: &Trainer) -> Result<Option<Wait>> {
     let (mut squeue, fields) =
-        (Command::new("squeue"), "--Format=JobID:40,State:40,RestartCnt:12,BatchFlag:4,Reason:200");
+        (on_cluster_of(folder, "squeue"), "--Format=JobID:40,State:40,RestartCnt:12,BatchFlag:4,Reason:200");
     squeue.args(["--me", "--noheader", "--states=all", fields]).arg(format!("--job={}", start.0));
     squeue.args(name.iter().map(|name| format!("--name={name}")));
     match within(PROMPT, move || ask(&mut squeue)) {

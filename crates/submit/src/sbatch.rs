@@ -25,7 +25,9 @@ use stratum_cluster::disk;
 use stratum_cluster::events::{LogState, merge_claims};
 use stratum_cluster::process::executable;
 use stratum_cluster::run_folder::{CREDENTIALS, EVENTS, RunFolder, SLURM, open_own};
-use stratum_cluster::slurm::{ask, is_in_allocation, is_unknown_job};
+use stratum_cluster::slurm::{
+    CLUSTER, ask, is_in_allocation, is_unknown_job, leave_allocation, on_cluster_of,
+};
 use stratum_job::{ClusterSpec, Job, Launcher};
 use stratum_launcher::machines_with_spares;
 use stratum_launcher::queue::{log_deserted_job, log_end_of_hold, log_hold, note_trainer};
@@ -92,8 +94,18 @@ fn part_harmless(words: &[String]) -> (Vec<String>, Vec<&String>) {
 }
 
 /// Whether this command must be handed to Slurm, since it is not in an allocation yet.
+///
+/// One of a single machine, such as a notebook's, counts as a login machine, unless it was submitted from here.
 pub fn is_needed(cluster: &ClusterSpec) -> bool {
-    cluster.launcher == Launcher::Slurm && !is_in_allocation()
+    let var = |name| std::env::var(name).unwrap_or_default();
+    let is_own =
+        [TRAIN, PREDICT, VERIFY].iter().any(|verb| var("SLURM_JOB_NAME").starts_with(&job_name(verb, "")));
+    let is_login = var("SLURM_JOB_NUM_NODES") == "1" && machines_with_spares(cluster) > 1 && !is_own;
+    cluster.launcher == Launcher::Slurm && (!is_in_allocation() || is_login)
+}
+
+fn job_name(verb: &str, run_id: impl std::fmt::Display) -> String {
+    format!("stratum-{verb}-{run_id}")
 }
 
 /// Trains in a batch job, and ends as it ends.
@@ -198,7 +210,7 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
     let Request { verb, key, cluster, folder } = request;
     folder.create()?;
     let run_id = Credentials::create(&folder.path(CREDENTIALS))?.id();
-    let name_of = |verb: &str| format!("stratum-{verb}-{run_id}");
+    let name_of = |verb: &str| job_name(verb, &run_id);
     let key_file = |verb: &str| format!("{SLURM}/{verb}.json");
     let mut awaited = None;
     let id = loop {
@@ -207,7 +219,7 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
         lock.lock()?;
         let queued = [TRAIN, PREDICT, VERIFY]
             .into_iter()
-            .find_map(|verb| queued_as(&name_of(verb)).map(|id| Some((verb, id?))).transpose());
+            .find_map(|verb| queued_as(folder, &name_of(verb)).map(|id| Some((verb, id?))).transpose());
         match queued.transpose()? {
             None => {
                 let arguments = [vec![verb.into()], prepare()?].concat();
@@ -235,14 +247,14 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
         std::thread::sleep(SCHEDULER_POLL);
         ensure!(!user.has_interrupted(), "interrupted");
     };
-    let (log, is_running) = (folder.path(format!("slurm-{id}.log")), AtomicBool::new(false));
+    let is_running = AtomicBool::new(false);
     let outcome = std::thread::scope(|scope| {
         let (_following, ended) = mpsc::channel::<()>();
         let (id, is_running) = (&id, &is_running);
         if verb == TRAIN {
             scope.spawn(move || tell_untold_stalls(id, folder, is_running, &ended, user));
         }
-        follow(id, &log, is_running, user)
+        follow(id, folder, is_running, user)
     });
     if verb == TRAIN && outcome.is_err() {
         let _ = log_end_of_hold(folder);
@@ -315,22 +327,24 @@ fn tell_untold_stalls(
 }
 
 /// The id of this user's job of that name, if one is waiting or running.
-fn queued_as(name: &str) -> Result<Option<String>> {
-    let ids = ask(Command::new("squeue").args(["--me", "--noheader", "--format=%i", "--name", name]))?;
+fn queued_as(folder: &RunFolder, name: &str) -> Result<Option<String>> {
+    let ids =
+        ask(on_cluster_of(folder, "squeue").args(["--me", "--noheader", "--format=%i", "--name", name]))?;
     Ok(ids.lines().next().map(String::from))
 }
 
 /// Ctrl-C cancels the job and waits for it to go. Any other signal leaves it running.
-fn follow(id: &str, log: &Path, is_running: &AtomicBool, user: &User) -> Result<()> {
+fn follow(id: &str, folder: &RunFolder, is_running: &AtomicBool, user: &User) -> Result<()> {
+    let log = &folder.path(format!("slurm-{id}.log"));
     let (mut relay, mut last_state, mut due, mut cancelled) =
         (Relay::default(), String::new(), Instant::now(), false);
     while !user.leave.load(Ordering::Relaxed) {
         if user.stop.load(Ordering::Relaxed) && !std::mem::replace(&mut cancelled, true) {
-            ask(Command::new("scancel").arg(id))?;
+            ask(on_cluster_of(folder, "scancel").arg(id))?;
         }
         let mut state = State::Unknown;
         if Instant::now() >= due {
-            (state, due) = (state_of(id)?, Instant::now() + SCHEDULER_POLL);
+            (state, due) = (state_of(id, folder)?, Instant::now() + SCHEDULER_POLL);
         }
         relay.pass_on(log, user)?;
         if let State::Queued(state) = &state {
@@ -380,8 +394,10 @@ fn sbatch(name: &str, arguments: &[OsString], cluster: &ClusterSpec, folder: &Ru
     let script =
         [&b"exec "[..], &shlex::bytes::try_join(words.map(OsStrExt::as_bytes))?, &redirection].concat();
     command.args(&cluster.sbatch).args(["--job-name", name, "--wrap"]).arg(OsStr::from_bytes(&script));
-    let answer = ask(&mut command)?;
-    Ok(answer.split(';').next().unwrap_or_default().to_owned())
+    let answer = ask(leave_allocation(&mut command))?;
+    let (id, chosen) = answer.split_once(';').unzip();
+    folder.write_durably(CLUSTER, &chosen)?;
+    Ok(id.unwrap_or(&answer).to_owned())
 }
 
 enum State {
@@ -395,9 +411,15 @@ enum State {
     Unknown,
 }
 
-fn state_of(id: &str) -> Result<State> {
+fn state_of(id: &str, folder: &RunFolder) -> Result<State> {
     let format = "--Format=State:40,exit_code:20,Reason:200";
-    let answer = match ask(Command::new("squeue").args(["--noheader", "--states=all", format, "--job", id])) {
+    let answer = match ask(on_cluster_of(folder, "squeue").args([
+        "--noheader",
+        "--states=all",
+        format,
+        "--job",
+        id,
+    ])) {
         Err(error) if is_unknown_job(&error) => return Err(error),
         Err(_) => return Ok(State::Unknown),
         Ok(answer) => answer,

@@ -2,6 +2,7 @@
 //!
 //! The gRPC clients need `protoc` to build and an async runtime to run, and a few blocking calls need neither.
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -18,6 +19,8 @@ use stratum_protocol::etcd_members::Member;
 use stratum_protocol::{AssignmentId, Machine};
 use stratum_wire::{Credentials, etcd_knock};
 use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig, parse_pem};
+
+use crate::process::within;
 
 /// Which etcd to use, and the run's corner of it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,19 +46,51 @@ impl Target {
         let spec = site.cloned().unwrap_or_else(|| {
             let files = credentials.pem_files();
             let endpoints = members.into_iter().map(super::url).collect();
-            EtcdSpec { endpoints, ca: Some(files.ca), cert: Some(files.cert), key: Some(files.key) }
+            EtcdSpec {
+                endpoints,
+                ca: Some(files.ca),
+                cert: Some(files.cert),
+                key: Some(files.key),
+                ..EtcdSpec::default()
+            }
         });
         let knock = site.is_none().then(|| etcd_knock::key(credentials));
         Self { spec, prefix: format!("/stratum/{}/", credentials.id()), knock, cluster }
     }
 }
 
-/// Refuses a site's etcd whose certificates cannot be read here, for which a run would otherwise wait.
+/// etcd is there, and will not serve this client until the user has changed something.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Denied {
+    #[error(
+        "TLS with etcd has failed ({0}); name its authority as `ca`, and a certificate that it takes as `cert` and `key`"
+    )]
+    Certificate(String),
+    #[error(
+        "etcd refuses this run ({0}). If it has authentication, give a `user` who may write under /stratum/ and a \
+         `password_file`. Any `cert` must then have no common name"
+    )]
+    User(String),
+}
+
+/// Refuses a site's etcd whose files cannot be read here, or that turns the run away. One that is silent is waited for.
 pub fn check_site(spec: &EtcdSpec) -> Result<()> {
     let target =
-        Target { spec: spec.clone(), prefix: String::new(), knock: None, cluster: Default::default() };
-    Etcd::new(target)
-        .map(drop)
+        Target { spec: spec.clone(), prefix: "/stratum/".into(), knock: None, cluster: Default::default() };
+    let endpoints = spec.endpoints.len();
+    let check = move || {
+        let (mut etcd, mut verdict) = (Etcd::new(target)?, Ok(()));
+        for _ in 0..endpoints {
+            match etcd.remove_if("absent", "") {
+                Ok(()) => return Ok(()),
+                Err(error) if error.is::<Denied>() => verdict = Err(error),
+                Err(_) => {}
+            }
+        }
+        verdict
+    };
+    within(2 * ETCD_REQUEST, check)
+        .unwrap_or(Ok(()))
         .map_err(|error| stratum_base::BadInput(format!("[cluster.etcd]: {error:#}")).into())
 }
 
@@ -78,12 +113,13 @@ pub enum Guard {
 }
 
 /// A client. It stays with a member until that one fails to answer.
-#[derive(Debug)]
 pub struct Etcd {
     target: Target,
     http: ureq::Agent,
     /// Counts up to the next member at each failure.
     turn: usize,
+    /// From the last login.
+    token: Option<String>,
 }
 
 impl Etcd {
@@ -98,11 +134,14 @@ impl Etcd {
         provider.secure_random = target.knock.as_deref().map_or(provider.secure_random, etcd_knock::random);
         let tls = TlsConfig::builder()
             .unversioned_rustls_crypto_provider(Arc::new(provider))
-            .root_certs(RootCerts::new_with_certs(&spec.ca.as_deref().map_or(Ok(Vec::new()), certificates)?))
+            .root_certs(RootCerts::new_with_certs(
+                &spec.ca.as_deref().map_or_else(|| Ok(system_roots()), certificates)?,
+            ))
             .client_cert(identity.transpose()?);
         let config = ureq::Agent::config_builder().tls_config(tls.build()).proxy(None);
         let http = config.timeout_global(Some(ETCD_REQUEST)).http_status_as_error(false).build().into();
-        Ok(Self { target, http, turn: fastrand::usize(..1 << 16) })
+        spec.password_file.as_deref().map(read).transpose()?;
+        Ok(Self { target, http, turn: fastrand::usize(..1 << 16), token: None })
     }
 
     /// Makes `client` one of `target`, and keeps its connections if only the members have changed.
@@ -125,16 +164,38 @@ impl Etcd {
 
     /// Calls a method of the v3 API, such as `lease/grant`.
     pub fn call(&mut self, method: &str, request: &Value) -> Result<Value> {
+        // Tokens expire, and an etcd that has lost its data asks for none. A request that is denied has done nothing.
+        let answer =
+            self.post(method, request).or_else(|error| match (error.downcast_ref(), &self.target.spec) {
+                (Some(Denied::User(_)), EtcdSpec { user: Some(name), password_file: Some(file), .. }) => {
+                    let login =
+                        json!({ "name": name, "password": String::from_utf8(read(file)?)?.lines().next() });
+                    self.token = None;
+                    self.token = self.post("auth/authenticate", &login)?["token"].as_str().map(Into::into);
+                    self.post(method, request)
+                }
+                _ => Err(error),
+            });
+        answer.inspect_err(|_| self.turn += 1)
+    }
+
+    fn post(&self, method: &str, request: &Value) -> Result<Value> {
         let endpoints = &self.target.spec.endpoints;
         ensure!(!endpoints.is_empty(), "etcd has no members");
         let url = format!("{}/v3/{method}", endpoints[self.turn % endpoints.len()].trim_end_matches('/'));
-        let post = || -> Result<Value> {
-            let mut response = self.http.post(&url).send(request.to_string())?;
-            let body: Value = serde_json::from_slice(&response.body_mut().read_to_vec()?)?;
-            ensure!(response.status().is_success() && body.get("error").is_none(), "etcd answered {body}");
-            Ok(body)
+        let post = self.token.iter().fold(self.http.post(&url), |post, it| post.header("Authorization", it));
+        let mut response = match post.send(request.to_string()) {
+            Err(ureq::Error::Io(error)) if error.kind() == ErrorKind::InvalidData && !self.is_bundled() => {
+                bail!(Denied::Certificate(error.to_string()))
+            }
+            response => response?,
         };
-        post().inspect_err(|_| self.turn += 1)
+        let text = response.body_mut().read_to_string()?;
+        let is_denied = matches!(response.status().as_u16(), 400 | 401 | 403) && !self.is_bundled();
+        ensure!(!is_denied, Denied::User(text.trim().into()));
+        let body: Value = serde_json::from_str(&text)?;
+        ensure!(response.status().is_success() && body.get("error").is_none(), "etcd answered {body}");
+        Ok(body)
     }
 
     /// A key's value, as a quorum knows it.
@@ -233,6 +294,11 @@ fn decode(field: &Value) -> Result<String> {
 
 fn read(path: &Path) -> Result<Vec<u8>> {
     stratum_base::input::read_plain(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn system_roots() -> Vec<Certificate<'static>> {
+    let found = rustls_native_certs::load_native_certs().certs;
+    found.iter().map(|it| Certificate::from_der(it).to_owned()).collect()
 }
 
 fn certificates(path: &Path) -> Result<Vec<Certificate<'static>>> {

@@ -13,7 +13,7 @@ use stratum_protocol::etcd_members::{Change, Host, Member, next_change};
 use stratum_protocol::tenure::{Following, Tenure};
 use stratum_protocol::{AssignmentId, Machine};
 
-use super::client::Guard;
+use super::client::{Denied, Guard};
 use super::fence::{read, text};
 use super::{Etcd, LEADER_KEY, Leader, MEMBERS_PREFIX, Registration, SUBMITTER, Shared, url};
 use crate::net::Contact;
@@ -77,6 +77,11 @@ pub(super) fn keep(shared: &Shared, wake: impl Fn()) {
         let turn = shared
             .target()
             .map(|target| Etcd::aim(&mut client, target).and_then(|etcd| lease.turn(etcd, &wake)));
+        if let Some(Err(error)) = &turn
+            && error.is::<Denied>()
+        {
+            lock(&shared.state).complaints.push(error.to_string());
+        }
         std::thread::park_timeout(if matches!(turn, None | Some(Ok(true))) { HEARTBEAT } else { 2 * POLL });
     }
 }

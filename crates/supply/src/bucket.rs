@@ -5,11 +5,12 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::ops::Range;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
 use object_store::{
     BackoffConfig, Error, OBJECT_STORE_COALESCE_DEFAULT, ObjectStoreExt, RetryConfig, coalesce_ranges,
@@ -33,6 +34,8 @@ pub(crate) const CHECK_ACCESS: &str = "check your permissions, and AWS_PROFILE o
 pub(crate) struct Bucket {
     pub url: String,
     pub store: AmazonS3,
+    settings: AmazonS3Builder,
+    writer: OnceLock<AmazonS3>,
     pub prefix: Path,
     pub runtime: Runtime,
 }
@@ -45,14 +48,27 @@ impl Bucket {
         let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
         let builder = crate::profile::settings()?.with_bucket_name(bucket).with_allow_http(true);
         let backoff = BackoffConfig { max_backoff: LONGEST_PAUSE, ..BackoffConfig::default() };
-        let store =
-            builder.with_retry(RetryConfig { backoff, max_retries: 1000, retry_timeout: RETRY_FOR }).build();
+        let settings =
+            builder.with_retry(RetryConfig { backoff, max_retries: 1000, retry_timeout: RETRY_FOR });
         Ok(Self {
             url: url.to_owned(),
-            store: store
+            store: settings
+                .clone()
+                .build()
                 .map_err(|error| BadInput(format!("cannot use {url}: {error}; check the AWS_* variables")))?,
+            settings,
+            writer: OnceLock::new(),
             prefix: key(prefix)?,
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
+        })
+    }
+
+    /// The client for writing what will be read in ranges. A server may compress an object that has no type, and must then
+    /// unpack megabytes for each range.
+    pub fn writer(&self) -> &AmazonS3 {
+        self.writer.get_or_init(|| {
+            let settings = self.settings.clone().with_credentials(self.store.credentials().clone());
+            crate::profile::sending_binary(settings).build().expect("these settings have made a client")
         })
     }
 

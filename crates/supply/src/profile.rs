@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use configparser::ini::Ini;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
+use object_store::{ClientOptions, HeaderMap, HeaderValue};
 use stratum_base::{BadInput, bad_input};
 
 const PLACE: [(&str, Key); 2] = [("region", Key::Region), ("endpoint_url", Key::Endpoint)];
@@ -37,6 +38,21 @@ pub(crate) fn settings() -> Result<AmazonS3Builder> {
         }
     }
     Ok(builder)
+}
+
+/// The same `settings` for a client that declares all it sends as binary, which no other option does for an object's parts.
+pub(crate) fn sending_binary(settings: AmazonS3Builder) -> AmazonS3Builder {
+    let mut headers = HeaderMap::new();
+    headers.insert("content-type", HeaderValue::from_static("application/octet-stream"));
+    let mut options = ClientOptions::new().with_default_headers(headers);
+    for name in env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
+        if let Ok(key @ Key::Client(option)) = name.to_lowercase().parse()
+            && let Some(value) = settings.get_config_value(&key)
+        {
+            options = options.with_config(option, value);
+        }
+    }
+    settings.with_client_options(options.with_allow_http(true))
 }
 
 fn section(variable: &str, file: &str, name: &str) -> Result<HashMap<String, Option<String>>> {

@@ -107,7 +107,7 @@ impl Store for Bucket {
     }
 
     fn upload_part(&self, [name, id]: [&str; 2], number: usize, _: u64, bytes: Vec<u8>) -> Result<String> {
-        Ok(self.wait(self.store.put_part(&self.path(name)?, &id.into(), number, bytes.into()))?.content_id)
+        Ok(self.wait(self.writer().put_part(&self.path(name)?, &id.into(), number, bytes.into()))?.content_id)
     }
 
     fn complete_upload(&self, upload: [&str; 2], tags: Vec<String>) -> Result<()> {
@@ -164,7 +164,7 @@ impl Draft for ObjectDraft<'_> {
         let bucket = self.bucket;
         let Some(id) = self.id.clone() else {
             let whole = std::mem::take(&mut self.unsent).into();
-            return bucket.wait(bucket.store.put(&bucket.path(&self.name)?, whole)).map(drop);
+            return bucket.wait(bucket.writer().put(&bucket.path(&self.name)?, whole)).map(drop);
         };
         self.send_part()?;
         bucket.complete([&self.name, &id], std::mem::take(&mut self.tags)).map(|()| self.id = None)

@@ -43,7 +43,7 @@ def timed(*arguments: object) -> dict:
 
 def generate(options: argparse.Namespace) -> None:
     vertices, role = options.vertices, "--worker" if options.position else "--share"
-    recipe = ["--vertices", vertices, "--edges", int(options.draws * vertices), "--hubs", 1]
+    recipe = ["--vertices", vertices, "--edges", int(options.draws * vertices), "--hubs", 0]
     recipe += ["--features", options.features, "--classes", 32]
     limits = ["--memory", options.import_memory, "--scratch", options.folder]
     cost = timed("generate", options.dataset, *recipe, *limits, role)

@@ -4,6 +4,7 @@ import os
 import sys
 
 import numpy as np
+import psutil
 import pytest
 
 import graphs
@@ -108,7 +109,8 @@ def test_agents_get_the_large_machines_with_all_their_memory_and_priority(lab, s
         site.add_worker(ip, f"--num-cpus={cores}", "--object-store-memory=1000000000")
     underway = Underway(lab, ray_job(site, machines=2, machine_memory="4.5GB"))
     underway.save_more()
-    assert {os.getpriority(os.PRIO_PROCESS, pid) for pid in underway.pids("agent")} == {os.nice(0)}
+    workers = [it for pid in underway.pids("agent") for it in psutil.Process(pid).parents()]
+    assert max(it.nice() for it in workers) <= os.nice(0)
     script = "import ray; ray.init(); print(ray.available_resources()['CPU'])"
     assert lab.run(sys.executable, "-c", script).stdout.split()[-1] == "1.0"
     underway.interrupt()

@@ -13,7 +13,7 @@ use stratum_graph::{Dataset, NAME_FILES, NAME_LIST_FILE, PART_DIGESTS_FILE};
 use crate::bucket::Bucket;
 use crate::drafts::{Entry, remove};
 use crate::genuine::is_checked_by_parts;
-use crate::parallel::FETCHERS;
+use crate::parallel::{FETCHERS, in_parallel};
 use crate::{Genuine, Need};
 
 /// Holds the copy, and the bucket for what the copy lacks, to the fingerprint.
@@ -96,10 +96,12 @@ pub(crate) fn open(bucket: &Bucket, need: Need, go_on: &dyn Fn() -> Result<()>) 
         }
     }
     // A copy without digests is a draft, and what it holds is checked with it.
-    let guarded = copy.digests().map(|digests| digests.guard(bucket));
-    let origin = guarded.as_ref().map_or(bucket as &dyn Origin, |it| it);
-    for batch in batches(copy.dataset(), &copy.missing(wanted)) {
-        copy.fetch(batch, origin)?;
+    let fetch = |batch: &&[Part]| match copy.digests() {
+        Some(digests) => copy.fetch(batch, &digests.guard(bucket)),
+        None => copy.fetch(batch, bucket),
+    };
+    for some in Vec::from_iter(batches(copy.dataset(), &copy.missing(wanted))).chunks(FETCHERS) {
+        in_parallel(some, fetch)?;
         go_on()?;
     }
     Ok(dataset)

@@ -5,27 +5,25 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, BufReader, Seek, Write};
 use std::ops::Range;
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytemuck::cast_slice;
 use serde::{Deserialize, Serialize};
-use stratum_base::{BadInput, bad_input, lock};
+use stratum_base::{BadInput, bad_input};
 
 use super::cell::Cell;
 use super::features::{Block, Features, side_by_side};
 use super::ids::Ids;
 use super::links::{Extras, Found, Links, are_typed};
 use super::names::Coding;
-use super::scan::{Reader, Unit};
+use super::scan::{Reader, Turns, Unit};
 use super::tables::{place, require_somewhere, those_present};
 use super::{Array, Tables};
 use crate::names::{Columns, EDGE_TYPES_FILE};
 use crate::tasks::{Blob, Output, ReadAt};
 use crate::workspace::Workspace;
 
-/// Smaller groups of a part's rows are joined into tasks of about so many.
-const TASK_ROWS: u64 = 1 << 19;
 const MOST_TYPES: usize = 1 << 16;
 
 /// The bytes of all sources, targets, weights and types, and each table's features.
@@ -112,18 +110,14 @@ fn read_as_tasks(
     let units = Vec::from_iter(edges.iter().map(|it| it.links.table.units()));
     let (mut tasks, mut threads, mut spare_bytes) = (Vec::new(), usize::MAX, u64::MAX);
     for (at, table) in edges.iter().enumerate() {
-        let task_of = |unit: &Unit| (unit.part, unit.rows_before / TASK_ROWS);
-        tasks.extend(units[at].chunk_by(|a, b| task_of(a) == task_of(b)).map(|units| (at, units)));
+        tasks.extend(Unit::tasks(&units[at]).map(|units| (at, units)));
         let wanted = table.links.wanted(table.extras(&features[at]));
         let own = table.links.table.share_memory(workspace, &wanted, ids.count().into(), usize::MAX)?;
         (threads, spare_bytes) = (threads.min(own.0), spare_bytes.min(own.1));
     }
-    // Only so many tasks have room for their pages at once.
-    let (enter, leave) = mpsc::sync_channel(threads);
-    let leave = Mutex::new(leave);
+    let turns = Turns::for_so_many(threads);
     let results = workspace.steps().run("reading edges", &tasks, |&(at, units), output| {
-        enter.send(())?;
-        let _turn = Turn(&leave);
+        let _turn = turns.take()?;
         edges[at].run(workspace, &features[at], units, ids, spare_bytes, output)
     })?;
 
@@ -156,15 +150,6 @@ fn read_as_tasks(
     }
     let section = |at| Arc::new(results.files.section(at));
     Ok(([section(0), section(1), section(2), Arc::new(types)], blocks))
-}
-
-/// Lets another task begin when it is dropped.
-struct Turn<'a>(&'a Mutex<mpsc::Receiver<()>>);
-
-impl Drop for Turn<'_> {
-    fn drop(&mut self) {
-        _ = lock(self.0).recv();
-    }
 }
 
 fn scratch_files<const N: usize>(workspace: &Workspace) -> Result<[File; N]> {

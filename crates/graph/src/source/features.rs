@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::ops::Range;
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::slice;
 use std::sync::Arc;
@@ -11,6 +12,8 @@ use stratum_base::bad_input;
 
 use super::batch::Batch;
 use super::cell::Cell;
+use super::row_numbers::may_number_a_row;
+use super::scan::{Reader, Turns, Unit};
 use super::table::Table;
 use super::{Array, ArrayWriter};
 use crate::names::Span;
@@ -121,6 +124,37 @@ impl Features {
             "it has {} features in column {name:?}, and the first row has {width}; give every row the same number",
             given.len()
         )
+    }
+
+    /// Has workers read them all between them, from a table that is Parquet. Says of each column whether it may hold row
+    /// numbers.
+    pub fn read_as_tasks(
+        &mut self,
+        workspace: &Workspace,
+        table: &Table,
+        vertices: u64,
+    ) -> Result<Vec<bool>> {
+        let (wanted, units) = (Vec::from_iter(self.columns.iter().map(|it| it.at)), table.units());
+        let (threads, spare_bytes) = table.share_memory(workspace, &wanted, vertices, usize::MAX)?;
+        let (tasks, turns) = (Vec::from_iter(Unit::tasks(&units)), Turns::for_so_many(threads));
+        let results = workspace.steps().run("reading features", &tasks, |units, output| {
+            let (_turn, mut reader) = (turns.take()?, Reader::new(table, &wanted, spare_bytes));
+            let mut may_count = vec![true; wanted.len()];
+            for unit in *units {
+                reader.read(workspace, unit, |batch| {
+                    workspace.report_again()?;
+                    output.write_all(bytemuck::cast_slice(&self.of(&batch)?))?;
+                    for (may, &at) in may_count.iter_mut().zip(&wanted) {
+                        *may &= batch.cell(at, 0).number().is_some_and(may_number_a_row);
+                    }
+                    Ok(true)
+                })?;
+            }
+            output.end_section();
+            Ok(may_count)
+        })?;
+        self.values.iter_mut().for_each(|(array, _)| array.file = Arc::new(results.files.section(0)));
+        Ok((0..wanted.len()).map(|column| results.notes.iter().all(|it| it[column])).collect())
     }
 
     /// Stores the rows from `position` on.

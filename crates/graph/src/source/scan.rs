@@ -16,6 +16,8 @@ use crate::workspace::Workspace;
 /// The most rows in a batch, and about the most values. A batch then stays in a core's cache.
 const BATCH_ROWS: u64 = 1 << 13;
 const BATCH_VALUES: u64 = 1 << 17;
+/// Smaller groups of a part's rows are joined into tasks of about so many.
+const TASK_ROWS: u64 = 1 << 19;
 /// The least memory that is worth a thread, besides the pages that it holds.
 const THREAD_BYTES: u64 = 16 << 20;
 
@@ -26,6 +28,37 @@ pub(super) struct Unit {
     /// As in its first [`Batch`].
     pub rows_before: u64,
     position: Option<u64>,
+}
+
+impl Unit {
+    /// The runs of a table's units that are each a task.
+    pub fn tasks(units: &[Self]) -> impl Iterator<Item = &[Self]> {
+        let task_of = |unit: &Self| (unit.part, unit.rows_before / TASK_ROWS);
+        units.chunk_by(move |a, b| task_of(a) == task_of(b))
+    }
+}
+
+/// Only so many tasks have room for their pages at once.
+pub(super) struct Turns(mpsc::SyncSender<()>, Mutex<mpsc::Receiver<()>>);
+
+impl Turns {
+    pub fn for_so_many(tasks: usize) -> Self {
+        let (enter, leave) = mpsc::sync_channel(tasks);
+        Self(enter, leave.into())
+    }
+
+    pub fn take(&self) -> Result<Turn<'_>> {
+        Ok(self.0.send(()).map(|()| Turn(&self.1))?)
+    }
+}
+
+/// Lets another task begin when it is dropped.
+pub(super) struct Turn<'a>(&'a Mutex<mpsc::Receiver<()>>);
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        _ = lock(self.0).recv();
+    }
 }
 
 impl Table {

@@ -16,6 +16,7 @@ use super::split::parse_split;
 use super::table::Table;
 use super::tables::{place, those_present};
 use super::{Array, ArrayWriter, Source, Tables, no_labels};
+use crate::Sharing;
 use crate::meta::MAX_VERTICES;
 use crate::names::{Columns, FEATURE_COLUMNS_FILE, NODE_TYPES_FILE};
 use crate::workspace::Workspace;
@@ -94,13 +95,22 @@ impl<'a> Vertices<'a> {
         let (kind, before) = (ids.begin_table(name, table, *id), ids.count());
         // A table with no rows keeps its number too.
         name.map(|name| self.kind_names.code(Cell::Text(name))).transpose()?;
-        let x = Features::new(workspace, table, features, columns.kind.is_some())?;
+        let mut x = Features::new(workspace, table, features, columns.kind.is_some())?;
         let are_watched = self.tables.feature_columns.is_empty();
         let watch =
             |&at: &usize| are_watched.then(|| Watch::new(&table.columns[at], at == 0, table.was_index(at)));
         let mut watches = Vec::from_iter(features.iter().map(watch));
+        // Every worker needs all the ids, but no features besides those that are watched.
+        let is_shared = workspace.options.sharing != Sharing::Alone && table.count().is_some() && x.width > 0;
+        if is_shared {
+            for (watch, may_count) in watches.iter_mut().zip(x.read_as_tasks(workspace, table, vertices)?) {
+                watch.take_if(|_| !may_count);
+            }
+        }
+        let read = features.iter().zip(&watches).filter(|(_, watch)| !is_shared || watch.is_some());
+        let wanted = Vec::from_iter(taken.iter().chain(read.map(|(at, _)| at)).copied());
         let convert = |mut batch: Batch<'t>| {
-            let mut values = x.of(&batch)?;
+            let mut values = if is_shared { Vec::new() } else { x.of(&batch)? };
             if let Some(position) = batch.position {
                 x.write(position, &std::mem::take(&mut values))?;
             }
@@ -112,34 +122,28 @@ impl<'a> Vertices<'a> {
             let bytes = batch.bytes() + size_of_val(&values[..]) + size_of_val(&keys[..]);
             Ok(((batch, keys, values), bytes))
         };
-        table.scan(
-            workspace,
-            &[&taken[..], features].concat(),
-            vertices,
-            convert,
-            |(batch, keys, values)| {
-                x.write((ids.count() - before).into(), &values)?;
-                for (watch, &at) in watches.iter_mut().zip(features) {
-                    let column = batch.columns[at].as_ref();
-                    watch.take_if(|watch| {
-                        !column.is_some_and(|it| (0..batch.rows).all(|row| watch.see(it.cell(row).number())))
-                    });
-                }
-                workspace.room_beside(u64::from(ids.count()) + batch.rows as u64)?;
-                ids.prefetch(&keys);
-                let mut labels = Vec::new();
-                batch.for_each(|row| {
-                    let id = batch.cell(*id, row).text();
-                    let given = columns.split.map_or(Ok(None), |at| parse_split(batch.cell(at, row)))?;
-                    ids.add(&id, keys[row], given.is_some())?;
-                    labels.clear();
-                    labels.extend(columns.labels.iter().map(|&at| batch.cell(at, row)));
-                    let kind = columns.kind.map(|at| batch.cell(at, row)).or(name.map(Cell::Text));
-                    let drawn = self.tables.drawn_split.and_then(|it| it.of(qualified(name, &id).as_bytes()));
-                    self.push(kind, &mut labels, given, drawn)
-                })
-            },
-        )?;
+        table.scan(workspace, &wanted, vertices, convert, |(batch, keys, values)| {
+            x.write((ids.count() - before).into(), &values)?;
+            for (watch, &at) in watches.iter_mut().zip(features) {
+                let column = batch.columns[at].as_ref();
+                watch.take_if(|watch| {
+                    !column.is_some_and(|it| (0..batch.rows).all(|row| watch.see(it.cell(row).number())))
+                });
+            }
+            workspace.room_beside(u64::from(ids.count()) + batch.rows as u64)?;
+            ids.prefetch(&keys);
+            let mut labels = Vec::new();
+            batch.for_each(|row| {
+                let id = batch.cell(*id, row).text();
+                let given = columns.split.map_or(Ok(None), |at| parse_split(batch.cell(at, row)))?;
+                ids.add(&id, keys[row], given.is_some())?;
+                labels.clear();
+                labels.extend(columns.labels.iter().map(|&at| batch.cell(at, row)));
+                let kind = columns.kind.map(|at| batch.cell(at, row)).or(name.map(Cell::Text));
+                let drawn = self.tables.drawn_split.and_then(|it| it.of(qualified(name, &id).as_bytes()));
+                self.push(kind, &mut labels, given, drawn)
+            })
+        })?;
         let rows = u64::from(ids.count() - before);
         let is_kept = |(watch, &at): (&Option<Watch>, &usize)| match watch {
             Some(watch) if rows > 0 => watch.are_row_numbers(&table.path, &table.columns[at]).map(|are| !are),

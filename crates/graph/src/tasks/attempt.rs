@@ -1,13 +1,14 @@
 //! Whose results lie in a store: those of one command, on one state of its source, by one build.
 
 use std::hash::{BuildHasher, RandomState};
-use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use stratum_base::say;
 
+use super::claims::Ring;
 use super::{Steps, Store};
 use crate::workspace::Workspace;
 
@@ -55,13 +56,18 @@ pub(crate) struct Attempt {
     store: Arc<dyn Store>,
     plan: Plan,
     steps: Arc<AtomicU32>,
+    pub(super) ring: Mutex<Ring>,
 }
 
 impl Attempt {
+    fn new([home, store]: [Arc<dyn Store>; 2], plan: Plan) -> Self {
+        Self { home, store, ring: Ring::new(&plan.folder).into(), plan, steps: Arc::default() }
+    }
+
     /// The attempt in `home`, if it has this identity.
     pub fn join([home, store]: [Arc<dyn Store>; 2], identity: &Option<String>) -> Result<Option<Self>> {
         let plan = Plan::find(&*home)?.filter(|plan| identity.is_some() && plan.identity == *identity);
-        Ok(plan.map(|plan| Self { home, store, plan, steps: Arc::default() }))
+        Ok(plan.map(|plan| Self::new([home, store], plan)))
     }
 
     /// The same, or else a new one in place of whatever is there.
@@ -70,10 +76,8 @@ impl Attempt {
             say("resuming an earlier import");
             return Ok(earlier);
         }
-        let ([home, store], folder) =
-            (stores, format!("{TASKS_FOLDER}/{:x}", RandomState::new().hash_one(0)));
-        let attempt =
-            Self { home, store, plan: Plan { identity, folder, task_bytes }, steps: Arc::default() };
+        let folder = format!("{TASKS_FOLDER}/{:x}", RandomState::new().hash_one(0));
+        let attempt = Self::new(stores, Plan { identity, folder, task_bytes });
         attempt.remove()?;
         attempt.home.put(PLAN_FILE, &serde_json::to_vec(&attempt.plan)?).map(|()| attempt)
     }

@@ -225,7 +225,9 @@ impl Step<'_> {
         count: usize,
         receipt_of: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
     ) -> Result<Vec<u8>> {
-        let claims = Mutex::new(Claims::new(&*self.steps.store, &self.folder, count));
+        let ring = &mut *lock(&self.steps.workspace.attempt.ring);
+        let claims =
+            Mutex::new(Claims::new(&*self.steps.store, &self.folder, count, ring, self.steps.sharing));
         let next = || {
             let claims = &mut *lock(&claims);
             self.report(title, claims.finished, count)?;

@@ -9,13 +9,13 @@ use crate::world::World;
 impl World {
     /// The pairs of these hosts whose nodes cannot work together. One that is down or frozen is paired with itself too.
     fn broken_pairs(&self, placement: &[Machine]) -> Vec<(usize, usize)> {
-        let hosts = || placement.iter().map(|machine| self.index_of(machine));
+        let hosts = Vec::from_iter(placement.iter().map(|machine| self.index_of(machine)));
         let is_frozen = |host: usize| self.hosts[host].nodes().any(|(_, it)| it.is_frozen && it.is_loaded);
         let is_broken = |&(one, other): &(usize, usize)| match one == other {
             true => is_frozen(one) || !self.hosts[one].is_running(),
             false => self.is_cut(one, other),
         };
-        hosts().flat_map(|one| hosts().map(move |other| (one, other))).filter(is_broken).collect()
+        hosts.iter().flat_map(|&one| hosts.iter().map(move |&other| (one, other))).filter(is_broken).collect()
     }
 
     /// There is one clock, from the first fault until nothing is wrong any more. No later fault restarts it.

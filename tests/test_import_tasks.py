@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pytest
 
 import graphs
@@ -166,3 +167,16 @@ def test_workers_meet_in_a_bucket(lab, bucket):  # noqa: F811
     assert all("no more work" in worker.finish() for worker in workers)
     assert digests(bucket / "made") == made(lab, "generate", *RECIPE[:2])
     assert "holds a dataset already" in lab.stratum(*command, "--share", code=2).stderr
+
+
+def test_the_features_of_a_table_are_read_once_by_all_workers_together(lab):
+    ids, (vertices, edges) = np.arange(3000), (lab.folder / "vertices", lab.folder / "e.parquet")
+    x = np.random.default_rng(0).random((len(ids), 3))
+    columns = {"id": ids, "label": ids % 3, "split": "train", "row_nr": ids, "odd": ids % 2}
+    frame = pd.DataFrame(columns | {"x": list(x), "part": ids // 1000})
+    frame.to_parquet(vertices, partition_cols=["part"], row_group_size=300, index=False)
+    pd.DataFrame({"source": ids, "target": ids * 7 % len(ids)}).to_parquet(edges)
+    command = ["import", vertices, f"--edges={edges}"]
+    reach(lab.start(*command, "data", "--worker"), "waiting")
+    assert "reading features" in lab.stratum(*command, "data", "--share").stderr
+    assert digests(lab.folder / "data") == made(lab, *command)

@@ -174,7 +174,12 @@ impl<'a> Fetcher<'a> {
                 _ => attempt(supplier, &Remote { sources: self.sources, supplier }),
             };
             match outcome {
-                Ok(done) => return Ok(done),
+                Ok(done) => {
+                    // Otherwise all other machines would be asked before it, for every batch.
+                    lock(&self.slow)
+                        .retain(|name| name != supplier.name() || started.elapsed() > SLOW_FAILURE);
+                    return Ok(done);
+                }
                 // This machine's own disk has failed, which no other supplier would change.
                 Err(error) if error.is::<Unwritable>() => return Err(error),
                 Err(error) => failures.push(format!("{}: {error:#}", supplier.name())),

@@ -1,8 +1,8 @@
 //! Collects the features in some columns of a table, and lays those of several tables side by side.
 
 use std::fs::File;
-use std::ops::Range;
 use std::io::Write;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::slice;
 use std::sync::Arc;

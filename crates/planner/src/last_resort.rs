@@ -19,6 +19,9 @@ use crate::splits::{Care, Split};
 /// A count is taken to be at least this share of its estimate. The lowest that we have seen is 0.88.
 const LEAST_SHARE: f64 = 0.67;
 
+/// Of a large graph only the likeliest splits are counted.
+const MOST_LARGE_COUNTS: usize = 2;
+
 impl<'a> Search<'a> {
     /// A counted plan that fits. If there is none, the closest of those counted, or else `leader`.
     pub fn last_resort(&self, leader: &Candidate<'a>) -> Result<Candidate<'a>> {
@@ -26,6 +29,7 @@ impl<'a> Search<'a> {
         let mut prospects = prospects.collect::<Result<Vec<_>>>()?.concat();
         prospects.extend(leader.fits().then(|| leader.clone()));
         prospects.sort_by(Candidate::compare);
+        prospects.truncate(if self.graph.is_large() { MOST_LARGE_COUNTS } else { usize::MAX });
         let mut misses = Vec::new();
         for prospect in prospects {
             let (grid, (sizes, hub_degree)) = (prospect.grid(), prospect.key());

@@ -1,6 +1,7 @@
 //! Says why a job cannot fit, and finds the nearest changes that would.
 //!
-//! Each suggestion is planned in full before it is made, so it is accepted for certain.
+//! Each suggestion is planned in full before it is made, so it is accepted for certain. Those for a large dataset rest on
+//! estimates with some slack.
 
 use std::fmt::{self, Write};
 
@@ -210,12 +211,15 @@ pub(crate) fn explain(search: &Search, closest: &Candidate) -> Result<Refused> {
     writeln!(text, "this job does not fit {nodes} of {}.", ByteSize(resources.cap_bytes))?;
     describe_memory(&mut text, closest, resources)?;
     describe_disk(&mut text, closest)?;
+    let stand_in = search.graph.stand_in();
+    let search = &Search { graph: stand_in.as_ref().unwrap_or(search.graph), ..*search };
     let changes: Vec<String> = Knob::ALL.par_iter().filter_map(|knob| knob.nearest(search)).collect();
     if changes.is_empty() {
         let lacking = if closest.layout.disks.overfull.is_some() { "disk" } else { "memory" };
         write!(text, "No single change to the job file would fit. It needs machines with more {lacking}.")?;
     } else {
-        write!(text, "Any one of these would fit:\n  {}", changes.join("\n  "))?;
+        let would = if stand_in.is_some() { "should fit, by estimate" } else { "would fit" };
+        write!(text, "Any one of these {would}:\n  {}", changes.join("\n  "))?;
     }
     Ok(Refused(text))
 }

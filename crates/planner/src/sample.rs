@@ -14,6 +14,7 @@ const CACHED_ROWS: u32 = 8192;
 const WEIGHT_PARTS: u64 = 64;
 
 /// The drawn vertices of a graph.
+#[derive(Clone)]
 pub(crate) struct Sample {
     graph_vertices: u64,
     graph_edges: u64,

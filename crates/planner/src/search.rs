@@ -121,6 +121,11 @@ impl<'a> Search<'a> {
     pub fn seems_to_fit(&self) -> bool {
         let mut grids = grids::worth_trying(self);
         grids.sort_by_key(|grid| Reverse(grid.partitions * grid.stages));
+        if self.graph.is_large() {
+            // Its rows outweigh all else, so the most partitions need the least of each.
+            let mut stages = HashSet::new();
+            grids.retain(|grid| stages.insert(grid.stages));
+        }
         grids.iter().par_bridge().any(|&grid| {
             let layouts = self.layouts(grid, &Counted::default());
             layouts.is_ok_and(|layouts| Candidate::best_cut(Layout::leanest(&layouts)).fits())

@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use stratum_base::{Partition, TileId, lock};
+use stratum_graph::summary::Summary;
 use stratum_graph::{Dataset, Direction, Meta};
 use stratum_plan::{Counts, ListedMirrors, Plan};
 
@@ -23,6 +24,9 @@ const HUB_FACTORS: [f64; 7] = [2.0, 4.0, 8.0, 16.0, 32.0, 128.0, 1024.0];
 
 /// A split is evened out once more if its fullest partition exceeds the mean by these shares.
 const TOLERATED: Load = [0.01, 0.1, 0.1];
+
+/// An estimate that no count will confirm is made this much larger.
+const UNCOUNTED_SLACK: f64 = 1.05;
 
 /// How much trouble is taken to know a split. Without data, all are rough.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -140,6 +144,8 @@ pub(crate) struct Splits<'a> {
     pub far_share: f64,
     source: Source<'a>,
     random_seed: Option<u64>,
+    /// The factor by which estimates are raised.
+    slack: f64,
     /// The owners that the tiles have now, if the job is running. As few as possible are changed.
     present: Option<(u32, &'a [Partition])>,
     known: Memo<(Sizes, u64, Care), Split>,
@@ -256,12 +262,27 @@ impl<'a> Splits<'a> {
             far_share,
             source,
             random_seed: None,
+            slack: 1.0,
             present: None,
             known,
             placed,
             naive,
             placing,
         }
+    }
+
+    /// Whether placing and counting a split takes so long that only a few can be.
+    pub fn is_large(&self) -> bool {
+        Summary::tiles_a_group(&self.meta) > 1
+    }
+
+    /// What stands in for a large dataset where many jobs are tried.
+    pub fn stand_in(&self) -> Option<Self> {
+        let sample = self.survey().filter(|_| self.is_large())?.sample.clone();
+        Some(Self {
+            slack: UNCOUNTED_SLACK,
+            ..Self::imagined(self.meta.clone(), self.largest_tile_edges, sample)
+        })
     }
 
     /// The rows that one layer moves, forward and backward, if vertices are hashed over `nodes`.
@@ -308,7 +329,10 @@ impl<'a> Splits<'a> {
     fn estimate(&self, even: &Sizes, hub_degree: u64, owner: impl Fn(u32) -> usize) -> Split {
         let (mean, hubs, crossing) =
             self.source.sample().estimate(even.partitions(), &even.racks, hub_degree, owner);
-        let mean = Counts { tiles: self.meta.tiles().div_ceil(even.partitions()).into(), ..mean };
+        let mean = scaled(
+            Counts { tiles: self.meta.tiles().div_ceil(even.partitions()).into(), ..mean },
+            self.slack,
+        );
         let crossing = Crossing::new(&even.racks, crossing, &vec![mean; even.partitions() as usize]);
         self.resized(even, hub_degree, mean, hubs, crossing)
     }

@@ -8,7 +8,8 @@ import time
 from pathlib import Path
 
 import numpy as np
-import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import graphs
@@ -172,10 +173,10 @@ def test_workers_meet_in_a_bucket(lab, bucket):  # noqa: F811
 def test_the_features_of_a_table_are_read_once_by_all_workers_together(lab):
     ids, (vertices, edges) = np.arange(3000), (lab.folder / "vertices", lab.folder / "e.parquet")
     x = np.random.default_rng(0).random((len(ids), 3))
-    columns = {"id": ids, "label": ids % 3, "split": "train", "row_nr": ids, "odd": ids % 2}
-    frame = pd.DataFrame(columns | {"x": list(x), "part": ids // 1000})
-    frame.to_parquet(vertices, partition_cols=["part"], row_group_size=300, index=False)
-    pd.DataFrame({"source": ids, "target": ids * 7 % len(ids)}).to_parquet(edges)
+    columns = {"id": ids, "label": ids % 3, "row_nr": ids, "odd": ids % 2, "part": ids // 1000}
+    table = pa.table(columns | {"x": list(x), "split": ["train"] * len(ids)})
+    pq.write_to_dataset(table, vertices, ["part"], row_group_size=300)
+    pq.write_table(pa.table({"source": ids, "target": ids * 7 % len(ids)}), edges)
     command = ["import", vertices, f"--edges={edges}"]
     reach(lab.start(*command, "data", "--worker"), "waiting")
     assert "reading features" in lab.stratum(*command, "data", "--share").stderr

@@ -251,6 +251,7 @@ impl FailureDetector {
         let any_was_late = self.process_late_at.keys().any(was_late);
         let placed = LazyCell::new(|| BTreeSet::from_iter(placement));
         let slots = LazyCell::new(|| spec.slot_by_node());
+        let late_slots = LazyCell::new(|| Vec::from_iter(placement.iter().map(was_late)));
         for Silence { machine, part, length } in self.silences(placement).filter(|it| it.length >= at_least) {
             // The machine at a connection's other end may never have come, or be about to be missed itself.
             let is_away = |end: &Machine| match self.last_heartbeat(end) {
@@ -264,7 +265,7 @@ impl FailureDetector {
                     let slot = slots.get(node).copied().unwrap_or(usize::MAX);
                     let host = placement.get(slot);
                     known.is_some_and(|run| run.placement.get(slot) != host)
-                        || host.is_none_or(|host| is_away(host) || was_late(host) || was_late(machine))
+                        || host.is_none_or(|host| late_slots[slot] || is_away(host) || was_late(machine))
                 }
                 Some(Part::Peer(peer)) => is_away(peer) || any_was_late,
                 Some(Part::Etcd | Part::Coordinator) => any_was_late,
@@ -273,9 +274,9 @@ impl FailureDetector {
                 }
                 _ => false,
             };
-            let is_hearsay = part.is_some() && self.unheard_for(machine) >= LATE;
+            let is_hearsay = || part.is_some() && self.unheard_for(machine) >= LATE;
             match part {
-                _ if is_echo || is_hearsay => {}
+                _ if is_echo || is_hearsay() => {}
                 None => silent.push(machine),
                 Some(&Part::Node(node)) => stalls.push(of_node(node, machine, "is silent")),
                 Some(&Part::File(node)) => {

@@ -1,5 +1,6 @@
 //! What the user has asked of the cluster, and the names and numbers that the protocol counts in.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
@@ -15,26 +16,60 @@ use crate::{CommitLog, Leeway, Phase, Record, RunState};
 pub type Epoch = u64;
 
 /// A machine's name.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct Machine(Arc<str>);
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Arc<str>", into = "Arc<str>")]
+pub struct Machine {
+    /// Tells most names apart without reading them, as lists of a thousand are often searched.
+    checksum: u32,
+    name: Arc<str>,
+}
 
 impl Machine {
     /// The name as text.
     pub fn as_str(&self) -> &str {
-        &self.0
+        &self.name
     }
 }
 
 impl From<&str> for Machine {
     fn from(name: &str) -> Self {
-        Self(name.into())
+        Arc::<str>::from(name).into()
+    }
+}
+
+impl From<Arc<str>> for Machine {
+    fn from(name: Arc<str>) -> Self {
+        Self { checksum: crc32fast::hash(name.as_bytes()), name }
+    }
+}
+
+impl From<Machine> for Arc<str> {
+    fn from(machine: Machine) -> Self {
+        machine.name
+    }
+}
+
+impl Ord for Machine {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.name.cmp(&other.name)
+    }
+}
+
+impl PartialOrd for Machine {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl fmt::Debug for Machine {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Machine({:?})", self.name)
     }
 }
 
 impl fmt::Display for Machine {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
+        f.pad(&self.name)
     }
 }
 

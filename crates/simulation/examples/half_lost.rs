@@ -10,7 +10,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let tell = |when: &str, world: &mut World| println!("{when}: {:.1?}", std::mem::take(&mut world.load));
     world.run_to_epoch(2)?;
     tell("starting and training", &mut world);
-    let faults = || (machines / 2..machines).map(Fault::PowerLoss);
+    // The first has the coordinator.
+    let faults = || (machines / 2 + 1..machines).chain([0]).map(Fault::PowerLoss);
     faults().for_each(|fault| world.strike(fault));
     world.run(Duration::from_secs(30))?;
     tell("with half lost", &mut world);

@@ -184,7 +184,7 @@ impl Coordinator {
             return Some(self.swap(placement, None));
         }
         let mut stalls = self.detector.diagnose(&self.spec, &self.run.placement, patience);
-        let missed = Vec::from_iter(self.run.placement.iter().filter(|it| self.missed_for(it) >= patience));
+        let missed = self.missed_for(patience);
         stalls.extend(unreachable(&self.spec, &self.run.placement, &missed));
         stalls.retain(|_| self.detector.is_calm_for(SILENCE));
         // An agent replaces a frozen process by itself.

@@ -17,8 +17,8 @@ mod roll_call;
 mod spares;
 mod spread;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -152,6 +152,7 @@ pub struct Coordinator {
     domains: Domains,
     /// The layout of each epoch that is in the outboxes. No copy in another counts meanwhile.
     fresh: BTreeMap<Epoch, Option<Layout>>,
+    unplaced: Vec<Machine>,
     /// The spares that are not asked for copies while others can take them, and until when.
     passed_over: BTreeMap<Machine, Time>,
     /// The machines that have told an earlier coordinator of their notice.
@@ -199,6 +200,7 @@ impl Coordinator {
             rolls_called: 0,
             domains: Domains::default(),
             fresh: BTreeMap::new(),
+            unplaced: Vec::new(),
             passed_over: BTreeMap::new(),
             noticed: BTreeSet::new(),
             ready_after: None,
@@ -287,6 +289,7 @@ impl Coordinator {
             None => Some(Request::Load),
             Some(stored) => {
                 self.tasks.clear();
+                self.unplaced = self.find_unplaced();
                 self.note_notices();
                 self.pass_over_spares();
                 self.domains = self.find_domains();

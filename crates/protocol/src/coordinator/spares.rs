@@ -12,6 +12,11 @@ use super::Coordinator;
 use crate::{Goal, Heartbeat, Machine, Part, Phase};
 
 impl Coordinator {
+    /// The machines that have been heard, and have no slot.
+    pub(super) fn find_unplaced(&self) -> Vec<Machine> {
+        self.detector.known().filter(|it| !self.run.placement.contains(it)).cloned().collect()
+    }
+
     /// Names a successor for each machine that may soon need one. One that is named stays so.
     pub(super) fn name_successors(&mut self) {
         let is_at_work = matches!(self.spec.goal, Goal::Train(_))
@@ -60,7 +65,7 @@ impl Coordinator {
             let is_far = rack_of(spare) != rack_of(machine);
             (is_another, self.run.is_successor(spare), self.setbacks.suspicion(spare), is_far)
         };
-        let mut spares = Vec::from_iter(self.detector.known().filter(|it| self.could_succeed(it, machine)));
+        let mut spares = Vec::from_iter(self.unplaced.iter().filter(|it| self.could_succeed(it, machine)));
         let best = spares.iter().map(|it| rank(it)).min()?;
         spares.retain(|it| rank(it) == best);
         // They take turns, since one may only just have been replaced itself.
@@ -75,17 +80,33 @@ impl Coordinator {
         self.run.successors.get(machine).and_then(|it| self.detector.get(it)).is_some_and(has_them)
     }
 
-    /// How long a machine has been silent. If it took the last coordinator with it, the others' nodes have missed it longest.
-    pub(super) fn missed_for(&self, machine: &Machine) -> Duration {
-        let unheard = self.detector.unheard_for(machine);
-        if unheard < SILENCE || self.detector.last_heartbeat(machine).is_some() {
-            return unheard;
+    /// The machines with slots that have been silent for so long. If one took the last coordinator with it, the others'
+    /// nodes have missed it longest.
+    pub(super) fn missed_for(&self, patience: Duration) -> Vec<&Machine> {
+        let mut links = BTreeMap::<_, Duration>::new();
+        for (part, length) in
+            self.run.placement.iter().filter_map(|it| self.current(it)).flat_map(|it| &it.silences)
+        {
+            if let Part::Link(node, _) = part {
+                links
+                    .entry(node)
+                    .and_modify(|longest| *longest = Duration::max(*longest, *length))
+                    .or_insert(*length);
+            }
         }
-        let nodes = self.spec.nodes_on(&self.run.placement, machine);
-        let silences =
-            self.run.placement.iter().filter_map(|it| self.current(it)).flat_map(|it| &it.silences);
-        let links = silences.filter(|(part, _)| matches!(part, Part::Link(node, _) if nodes.contains(node)));
-        links.map(|&(_, length)| length).fold(unheard, Duration::max).min(unheard + SILENCE + LATE)
+        let is_missed = |(machine, nodes): &(&Machine, &Vec<_>)| {
+            let unheard = self.detector.unheard_for(machine);
+            let is_unknown = unheard >= SILENCE && self.detector.last_heartbeat(machine).is_none();
+            let links = nodes.iter().filter(|_| is_unknown).filter_map(|node| links.get(node).copied());
+            links.fold(unheard, Duration::max).min(unheard + SILENCE + LATE) >= patience
+        };
+        self.run
+            .placement
+            .iter()
+            .zip(&self.spec.slots)
+            .filter(is_missed)
+            .map(|(machine, _)| machine)
+            .collect()
     }
 
     /// The next placement, if successors are to take over now because no wait could save any work.

@@ -6,6 +6,8 @@ Run it on all the hosts together, each with its own position in the list, `weed`
 the same AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. The first host keeps the names, and the next
 `--holders` keep the data. Each has a gateway of its own, so no data passes through a third host.
 It prints that gateway's AWS_ENDPOINT_URL once the bucket is there, and serves until it is stopped.
+
+Nothing is stored twice, so destroy only a host that holds no data.
 """
 
 import argparse
@@ -22,6 +24,7 @@ from urllib.request import ProxyHandler, Request, build_opener
 
 BUCKET = "graphs"
 SERVERS = ("master", "filer", "volume", "s3")
+VOLUMES_A_HOLDER = 4
 PATIENCE_SECONDS = 120
 
 
@@ -57,11 +60,9 @@ class Seaweed(ExitStack):
 
     def make_bucket(self, holders: int) -> None:
         """Its volumes are made first, or SeaweedFS would write to only seven at a time."""
-        volumes, copies = holders * self.options.volumes, self.options.copies
+        volumes = holders * VOLUMES_A_HOLDER
         self.ask("master", "dir/status", lambda it: it["Topology"]["Max"] == volumes)
-        # The last free places may all be on one host.
-        count = (volumes - (copies - 1) * self.options.volumes) // copies
-        self.ask("master", f"vol/grow?collection={BUCKET}&count={count}")
+        self.ask("master", f"vol/grow?collection={BUCKET}&count={volumes}")
         shell = ["weed", "shell", f"-master={self.address('master')}"]
         order = f"s3.bucket.create -name {BUCKET}"
         subprocess.run(shell, input=order, text=True, check=True, stdout=sys.stderr)
@@ -70,11 +71,10 @@ class Seaweed(ExitStack):
         options, master = self.options, f"-master={self.address('master')}"
         own, holders = f"-ip={options.hosts[options.position]}", options.holders
         if options.position == 0:
-            replication = f"-defaultReplication=00{options.copies - 1}"
-            self.start("master", own, "-mdir=.", "-peers=none", replication)
+            self.start("master", own, "-mdir=.", "-peers=none")
             self.start("filer", own, master)
         elif options.position <= holders:
-            self.start("volume", own, master, "-dir=.", f"-max={options.volumes}")
+            self.start("volume", own, master, "-dir=.", f"-max={VOLUMES_A_HOLDER}")
         self.ask("filer", "")
         if options.position == 0:
             self.make_bucket(holders)
@@ -91,8 +91,6 @@ if __name__ == "__main__":
     parser.add_argument("hosts", nargs="+")
     parser.add_argument("--folder", type=Path, required=True)
     parser.add_argument("--holders", type=int, help="default: all but the first")
-    parser.add_argument("--copies", type=int, default=1)
-    parser.add_argument("--volumes", type=int, default=4, help="on each holder")
     parser.add_argument("--port", type=int, default=5300, help="four from here, and 10,000 above")
     arguments = parser.parse_args()
     arguments.holders = arguments.holders or len(arguments.hosts) - 1

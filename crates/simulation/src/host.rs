@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 
+use rustix::time::{ClockId, clock_gettime};
 use stratum_base::NodeId;
 use stratum_base::timeouts::{ETCD_REQUEST, HEARTBEAT, LATE, SILENCE};
 use stratum_protocol::agent::{DiskEvent, DiskWork, Gathering, Shards, Supply, Wanted, Work};
@@ -241,11 +242,11 @@ impl World {
         if process.awaits.take_if(|(_, until)| now >= *until).is_some() {
             process.coordinator.answer(time, Answer::Unanswered);
         }
-        let began = std::time::Instant::now();
+        let began = processor_time();
         let request = process.coordinator.decide(time);
         process.awaits = request.as_ref().map(|_| (id, now + ETCD_REQUEST)).or(process.awaits);
         let directives: Vec<_> = process.coordinator.directives().map(|(to, it)| (to.clone(), it)).collect();
-        self.load.longest_turn = self.load.longest_turn.max(began.elapsed());
+        self.load.longest_turn = self.load.longest_turn.max(processor_time() - began);
         for (machine, directive) in directives {
             self.send(index, self.index_of(&machine), Message::Directive(directive));
         }
@@ -256,6 +257,10 @@ impl World {
             self.requests.push((now + HEARTBEAT * delay, leader, id, request));
         }
     }
+}
+
+fn processor_time() -> Time {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
 /// What a machine can get from the others.

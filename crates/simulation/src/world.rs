@@ -102,7 +102,7 @@ pub(crate) enum Message {
 /// What the protocol has cost. Nothing in the world depends on it.
 #[derive(Debug, Default)]
 pub struct Load {
-    /// The most real time that a coordinator took to decide and to make its directives.
+    /// The most processor time that a coordinator took to decide and to make its directives.
     pub longest_turn: Duration,
     /// The most silences in one heartbeat.
     pub most_silences: usize,

@@ -346,6 +346,13 @@ def test_a_frozen_machine_is_not_a_cut_network(tmp_path):
     assert "a stall's cause is true" in found
 
 
+@pytest.mark.parametrize("flaw", [{}, {"copies": 1}, {"has_moments": False}, {"hash": "other"}])
+def test_a_blackout_must_leave_every_shard_of_a_spread_epoch_twice(tmp_path, flaw):
+    spread = [{"hash": "hash 1", "has_moments": True, "copies": 2} | flaw]
+    note = {"time": 2, "note": "copies", "epoch": 1, "hashes": {}, "spread": spread}
+    assert ("two durable copies" in breaches_of(tmp_path, [], [note])) == bool(flaw)
+
+
 @pytest.mark.parametrize(
     ("second", "holds"), [({"hash 1": "a"}, True), ({"hash 1": "b"}, False), ({}, False)]
 )

@@ -306,8 +306,9 @@ def verify_is_current(record: Calls) -> Breaches:
     """`verify` passes only on two good copies of the latest announced epoch, or of a later one."""
     for call in record.calls:
         if call["command"] == "verify" and call["code"] == 0 and not record.may_go_back(call):
+            findings = call["reply"]["findings"]
             newest = max(
-                (f["epoch"] for f in call["reply"]["findings"] if len(f["good"]) > 1), default=None
+                (f["epoch"] for f in findings if f.get("copies", len(f["good"])) > 1), default=None
             )
             # Epochs that the run removes during the call are rightly left out.
             moved = record.announced(call["returned"] + 1) - record.announced(call["called"])

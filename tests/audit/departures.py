@@ -27,7 +27,10 @@ def hand_over(record: Record) -> Iterator[str]:
         kept = _kept(record, note["time"] - TELLING_SECONDS)
         kept &= _kept(record, note["time"] + TELLING_SECONDS)
         for epoch in sorted(kept - record.destroyed_epochs(note["time"])):
-            if (count := sum(epoch in epochs for epochs in staying)) < min(COPIES, len(staying)):
+            count = sum(epoch in epochs for epochs in staying) + note.get("spread", {}).get(
+                str(epoch), 0
+            )
+            if count < min(COPIES, len(staying)):
                 yield f"at {note['time']:.1f}, epoch {epoch} was left on {count}: {note['held']}"
 
 

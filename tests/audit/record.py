@@ -34,8 +34,10 @@ run on real machines.
 | `disks` | `used_bytes` by machine, and `etcd_bytes` of them |
 | `copies` | `epoch` last announced; `hashes`: by machine, what its disk held after power loss |
 | | and `states`: for each of those, the hash of all its tensors if it has moments |
+| | `spread`: each such epoch's `hash`, if it `has_moments`, and its rarest shard's `copies` |
 | `notice` | `leavers`: by machine, when notice was `given`, if it `has_nodes`, when it `left` |
 | | and its `code`; `held`: by machine, the epochs of which it then had a whole copy |
+| | `spread`: by epoch, on how many machines that stay its rarest shard then was |
 | `destroyed` | `epochs`, neither latest nor best, whose holders were all destroyed unwarned |
 | `repaired` | `ok`, and the `seconds` by which bad copies were seen to be gone |
 | `command` | `name`, `code`, `expected`, `output` |

@@ -59,9 +59,13 @@ def two_copies(record: Record) -> Iterator[str]:
         if len(set(event["machines"])) < 2:
             yield f"epoch {event['epoch']} is held by {event['machines']} alone"
     for note in record.notes["copies"]:
+        spread = [it for it in note.get("spread", []) if it["copies"] > 1 and it["has_moments"]]
+        if any((record.epoch_of(it["hash"]) or -1) >= note["epoch"] for it in spread):
+            continue
         held = Counter(record.epoch_of(h) for own in note["hashes"].values() for h in set(own))
         if not any(epoch and epoch >= note["epoch"] and count > 1 for epoch, count in held.items()):
-            yield f"epoch {note['epoch']} was announced, but power loss left {dict(held)}"
+            left = note.get("spread") or dict(held)
+            yield f"epoch {note['epoch']} was announced, but power loss left {left}"
         elif "states" in note:
             whole = Counter(pair for own in note["states"].values() for pair in own.items())
             twice = (record.epoch_of(weights) for (weights, _), n in whole.items() if n > 1)

@@ -131,6 +131,9 @@ SCENARIOS = {
     "traced": Scenario(3, 2, machines=3, spares=1, layers=4, is_traced=True),
     "links": Scenario(3, 2, machines=3, spares=1, layers=4, vertices=3_000, predicts_links=True),
     "links-shifting": Scenario(4, 2, machines=4, layers=4, vertices=3_000, predicts_links=True),
+    "links-racks": Scenario(
+        6, 1, machines=6, spares=3, racks=3, layers=2, vertices=3_000, predicts_links=True
+    ),
     "long": Scenario(3, 2, machines=3, spares=1, batches_per_epoch=16, has_long_epochs=True),
     "shifting": Scenario(3, 1, machines=3, vertices=4_000, layers=4, width=384, precision="int8"),
     "rechecked": Scenario(3, 2, machines=3, vertices=2_000, training={"recompute_every": 15}),

@@ -16,10 +16,14 @@ from .lasting import await_epochs
 
 
 def _holders(bed: Testbed, epoch: int | None = None) -> list[Machine]:
-    """Those of an epoch's whole copies, or those that the log names for the latest."""
+    """Those of an epoch's copies or shares, or those that the log names for the latest."""
     if epoch is None:
         return [m for m in bed.machines if m.name in bed.latest("epoch_saved")["machines"]]
-    return [machine for machine in bed.machines if epoch in copies.whole_epochs(machine)]
+    return [
+        machine
+        for machine in bed.machines
+        if epoch in {*copies.whole_epochs(machine), *copies.spread_copies([machine])}
+    ]
 
 
 def _give_notice(strike: Strike, leavers: list[Machine]) -> dict[Machine, dict]:
@@ -48,7 +52,8 @@ def _await_exits(bed: Testbed, given: dict[Machine, dict]) -> None:
         for machine, notice in given.items()
     }
     held = {machine.name: sorted(copies.whole_epochs(machine)) for machine in bed.machines}
-    bed.notebook.write("notice", leavers=leavers, held=held)
+    spread = copies.spread_copies([machine for machine in bed.machines if machine not in given])
+    bed.notebook.write("notice", leavers=leavers, held=held, spread=spread)
 
 
 @contextlib.contextmanager
@@ -138,6 +143,9 @@ def lose_machines_that_hold(strike):
     Only the loss of most of etcd may need the user, and nothing may need leave to go back.
     """
     bed, lost = strike.bed, _holders(strike.bed)
+    # Rows of learned embeddings have no local shards.
+    if copies.spread_copies(lost):
+        raise NoTarget
     members = [machine for machine in bed.machines if machine.processes("etcd")]
     keeps_quorum = 2 * len({*members} - {*lost}) > len(members)
     strike.announce("must" if any(map(bed.nodes, lost)) else "may", *lost)

@@ -1,12 +1,18 @@
 //! Reading the shards of a spread epoch where they lie: to hash its weights, and to gather what the nodes start from.
 
-use std::collections::BTreeSet;
-use std::io::{self, ErrorKind};
+use std::collections::{BTreeSet, VecDeque};
+use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
 
 use anyhow::{Result, anyhow};
+use stratum_base::lock;
+use stratum_base::progress::watched;
 use stratum_cluster::net::{Query, ShardFile};
+use stratum_cluster::process::background;
 use stratum_model::shard::{self, Selection, ShardBytes, Snapshot};
 use stratum_protocol::agent::{Gathering, Supply, Wanted};
 use stratum_protocol::{Epoch, GenerationId, Machine, Origin};
@@ -17,18 +23,54 @@ use crate::context::AgentContext;
 pub struct Supplier(pub Arc<AgentContext>);
 
 /// A shard on a machine, or with the submitter.
+#[derive(Clone)]
 struct ShardAt(Arc<AgentContext>, Option<Machine>, ShardFile);
+
+impl ShardAt {
+    fn bytes(&self, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
+        let Self(context, holder, file) = self;
+        match holder {
+            Some(holder) if *holder == context.name => context.ranges_of(*file, ranges),
+            _ => context.ask_for(holder.as_ref(), Query::Ranges(*file, ranges.into())),
+        }
+    }
+}
 
 impl ShardBytes for ShardAt {
     fn read(&self, ranges: &[Range<u64>], into: &mut [u8]) -> io::Result<()> {
-        let Self(context, holder, file) = self;
-        let bytes = match holder {
-            Some(holder) if *holder == context.name => context.ranges_of(*file, ranges),
-            _ => context.ask_for(holder.as_ref(), Query::Ranges(*file, ranges.into())),
-        }?;
-        (bytes.len() == into.len())
-            .then(|| into.copy_from_slice(&bytes))
-            .ok_or(ErrorKind::UnexpectedEof.into())
+        self.bytes(ranges)?.as_slice().read_exact(into)
+    }
+}
+
+/// One whose tensors are read from end to end. The piece after each is on its way while that one is hashed.
+/// All of an epoch's shards share the count of the pieces that are.
+struct ReadAhead(ShardAt, Mutex<VecDeque<Coming>>, Arc<AtomicUsize>);
+
+type Coming = (Range<u64>, JoinHandle<io::Result<Vec<u8>>>);
+
+impl ShardBytes for ReadAhead {
+    fn read(&self, ranges: &[Range<u64>], into: &mut [u8]) -> io::Result<()> {
+        /// A table and its ids are read in turns.
+        const STREAMS: usize = 2;
+        const MOST_UNDER_WAY: usize = 16;
+        let ([range], mut coming) = (ranges, lock(&self.1)) else { return self.0.read(ranges, into) };
+        let own = coming.iter().position(|(it, _)| it == range).and_then(|at| coming.remove(at));
+        let bytes = own.and_then(|(_, thread)| thread.join().ok()?.ok());
+        let bytes = bytes.map_or_else(|| self.0.bytes(ranges), Ok)?;
+        let (shard, next) = (self.0.clone(), range.end..2 * range.end - range.start);
+        let under_way = self.2.clone();
+        if under_way.fetch_update(Relaxed, Relaxed, |it| (it < MOST_UNDER_WAY).then_some(it + 1)).is_ok() {
+            coming.truncate(STREAMS - 1);
+            coming.push_front((
+                next.clone(),
+                background("read ahead", move || {
+                    let bytes = watched(|| shard.bytes(&[next]));
+                    under_way.fetch_sub(1, Relaxed);
+                    bytes
+                }),
+            ));
+        }
+        bytes.as_slice().read_exact(into)
     }
 }
 
@@ -45,8 +87,8 @@ impl AgentContext {
 }
 
 impl Supplier {
-    fn shard_at(&self, holder: Option<&Machine>, file: ShardFile) -> Box<dyn ShardBytes> {
-        Box::new(ShardAt(self.0.clone(), holder.cloned(), file))
+    fn shard_at(&self, holder: Option<&Machine>, file: ShardFile) -> ShardAt {
+        ShardAt(self.0.clone(), holder.cloned(), file)
     }
 
     /// Each node gets excerpts with its own rows, and all share those with the other tensors.
@@ -73,8 +115,10 @@ impl Supplier {
             // One that has gone silent is not waited for at every shard.
             holders.sort_by_key(|holder| failed.contains(holder));
             for holder in holders {
-                written =
-                    shard::excerpts(self.shard_at(Some(holder), ShardFile::Stored(epoch, shard)), &wanted);
+                written = shard::excerpts(
+                    Box::new(self.shard_at(Some(holder), ShardFile::Stored(epoch, shard))),
+                    &wanted,
+                );
                 if written.is_ok() {
                     break;
                 }
@@ -117,6 +161,8 @@ impl Supply for Supplier {
                 self.shard_at(Some(machine), ShardFile::Fresh(generation, epoch, *node))
             }
         });
+        let under_way = Arc::new(AtomicUsize::new(0));
+        let shards = shards.map(|shard| Box::new(ReadAhead(shard, Mutex::default(), under_way.clone())) as _);
         Snapshot::skim(shards.collect()).and_then(|it| it.sha256()).map_err(io::Error::other)
     }
 

@@ -23,6 +23,7 @@ from stratum.events import Epoch, Stall
 from stratum.job import Job, Plan, Training
 from stratum.models import GCN, GCNII, SAGE
 from stratum.optim import SGD, Adam, AdamW, CosineAnnealingLR, ExponentialLR, Muon, StepLR
+from stratum.parts import Parts
 from stratum.run import Link, Predictions, Run
 
 __all__ = [
@@ -42,6 +43,7 @@ __all__ = [
     "Job",
     "Link",
     "Muon",
+    "Parts",
     "Plan",
     "PlanRefusedError",
     "Predictions",

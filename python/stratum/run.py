@@ -22,6 +22,7 @@ from stratum.dataset import Dataset, hidden_pairs
 from stratum.errors import BadInputError, StratumError
 from stratum.events import Epoch, Event, EventLog
 from stratum.models import built_in
+from stratum.parts import Parts
 
 Which = int | Literal["latest", "best"]
 # How a tab within an id is written in a file of questions or answers.
@@ -153,6 +154,15 @@ class Run:
         for listener in list(export_listeners):
             listener(self, out)
 
+    def export_parts(self, location: PathLike, epoch: Which = "latest") -> Parts:
+        """Has each machine write its learned embeddings to a new folder or prefix of a bucket.
+
+        The other parameters go to `weights.safetensors` there.
+        """
+        options = flags({"parts": os.fspath(location), "dataset": located(self.dataset)})
+        execute("export", self.path, *self._choose(epoch), *options)
+        return Parts(location)
+
     def weights(self, epoch: Which = "latest") -> dict[str, NDArray[np.float32]]:
         """An epoch's `state_dict`, as numpy arrays."""
         with tempfile.TemporaryDirectory() as folder:
@@ -214,21 +224,36 @@ class Run:
         """
         location = located(new_graph or self.dataset)
         dataset = None if is_url(location) else Dataset(location)
-        options = flags(
-            {"embeddings": embeddings, "new_graph" if new_graph else "dataset": location}
-        )
-        if new_graph:
-            options += flags({"signature": self._signature_on(location)})
+        options = self._question(embeddings, epoch, new_graph)
 
         with self._scratch() as folder:
             path = out or Path(folder, "rows.npy")
-            execute("predict", self.path, path, *self._choose(epoch), *options)
+            execute("predict", self.path, path, *options)
             values = np.load(path, mmap_mode="r" if out else None)
         if new_graph and dataset and (classes := self._classes()):
             dataset = dataset._with_classes(classes)
         if dataset and not new_graph:
             dataset._run_digests = self._names().get("sha256")
         return Predictions(dataset, values)
+
+    def predict_parts(
+        self,
+        location: PathLike,
+        *,
+        embeddings: bool = False,
+        epoch: Which = "latest",
+        new_graph: PathLike | None = None,
+    ) -> Parts:
+        """Like `predict`, but each machine writes its rows to a new folder or a bucket's prefix."""
+        options = self._question(embeddings, epoch, new_graph)
+        execute("predict", self.path, *flags({"parts": os.fspath(location)}), *options)
+        return Parts(location)
+
+    def _question(self, embeddings: bool, epoch: Which, new_graph: PathLike | None) -> list[str]:
+        location = located(new_graph or self.dataset)
+        options = {"embeddings": embeddings, "new_graph" if new_graph else "dataset": location}
+        signature = self._signature_on(location) if new_graph else None
+        return [*flags(options | {"signature": signature}), *self._choose(epoch)]
 
     def _signature_on(self, location: str) -> str | None:
         """That of the job's module on another graph, if it asks for the graph's size."""

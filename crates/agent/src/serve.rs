@@ -52,6 +52,9 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
             Ok(Box::new(Cursor::new(context.ranges_of(file, &ranges)?)))
         }
         Query::Predictions(node) => file(&context.outbox.predictions_path(node)),
+        Query::WritePredictions(node, width, part) => {
+            bytes_answer(part.write_predictions(&File::open(context.outbox.predictions_path(node))?, width))
+        }
         Query::Tiles(request) => bytes_answer(super::tiles::answer(context, &request)),
         Query::Count(task) => {
             bytes_answer(watched(|| Ok(serde_json::to_vec(&super::counting::count(context, &task)?)?)))

@@ -304,7 +304,7 @@ pub(super) fn saved_record(archive: &Archive, epoch: Epoch) -> Result<Record> {
 }
 
 /// Fails if the run is known to keep `epoch` no more.
-fn require_kept(archive: &Archive, epoch: Epoch) -> Result<()> {
+pub(crate) fn require_kept(archive: &Archive, epoch: Epoch) -> Result<()> {
     let Some(latest) = archive.record_covering(archive.saved.epoch(), PROMPT).filter(|it| !it.keeps(epoch))
     else {
         return Ok(());

@@ -4,6 +4,7 @@
 
 pub mod backup;
 mod export;
+mod in_place;
 mod keep;
 mod predecessor;
 mod roll_call;
@@ -39,6 +40,7 @@ use stratum_wire::Credentials;
 use self::backup::{Backup, is_backup};
 pub use self::export::export;
 pub use self::export::{digest_of, latest_saved, record_of};
+pub use self::in_place::HeldShard;
 pub use self::keep::{Collected, Collection, records_from};
 pub use self::predecessor::Predecessor;
 use self::roll_call::{Calls, RollCall};

@@ -115,7 +115,7 @@ pub fn require_local(path: &std::path::Path) -> Result<(), String> {
         return Ok(());
     }
     Err(format!(
-        "is the URL {}, and only datasets, tables and a run with --backup can be in a bucket; give a local path, and \
+        "is the URL {}, and only datasets, tables, --parts and a run with --backup can be in a bucket; give a local path, and \
          copy the files to or from there",
         path.display()
     ))

@@ -103,8 +103,13 @@ impl Folder {
         shard: usize,
         ranges: &[Range<u64>],
     ) -> io::Result<Vec<u8>> {
+        ranges_of(&self.open_shard(epoch, shard)?, ranges)
+    }
+
+    /// A stored shard, unless it is no plain file.
+    pub fn open_shard(&self, epoch: stratum_protocol::Epoch, shard: usize) -> io::Result<File> {
         let path = Some(self.path(shard_path(epoch, shard))).filter(|path| !is_special(path));
-        ranges_of(&File::open(path.ok_or(ErrorKind::InvalidData)?)?, ranges)
+        File::open(path.ok_or(ErrorKind::InvalidData)?)
     }
 
     /// Hashes the weights in the shards at these paths of the folder.

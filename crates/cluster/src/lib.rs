@@ -16,6 +16,7 @@ pub mod etcd;
 pub mod events;
 mod locks;
 pub mod net;
+pub mod parts;
 pub mod process;
 pub mod run_folder;
 pub mod run_state;

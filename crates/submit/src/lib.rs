@@ -16,6 +16,7 @@ mod machines;
 mod names;
 mod new_graph;
 mod newcomers;
+mod parts;
 mod pass;
 mod predict;
 mod probe;
@@ -42,6 +43,7 @@ use stratum_protocol::monitor::Event;
 
 pub use self::elected::plan_for_agent;
 pub use self::machines::check_machines;
+pub use self::parts::export_parts;
 pub use self::predict::{Question, open_dataset, predict};
 pub use self::recompute::recompute;
 pub use self::solo::train_alone;

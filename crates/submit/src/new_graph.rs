@@ -22,8 +22,7 @@ pub(super) fn predict_on(
     location: String,
     signature: Option<&str>,
     run: &Path,
-    epoch: Option<Epoch>,
-    embeddings: bool,
+    question: Question,
     out: &Path,
     user: &User,
 ) -> Result<Epoch> {
@@ -32,7 +31,7 @@ pub(super) fn predict_on(
     let scratch = stratum_cluster::disk::scratch_in(&folder.0, ".new-graph-")?;
     let [graph, weights] = ["model.json", "weights.safetensors"].map(|name| scratch.path().join(name));
     fs::write(&graph, serde_json::to_vec(&trained.model.for_new_graph())?)?;
-    let epoch = export(&Place { run: run.into(), join: None }, &weights, epoch)?;
+    let epoch = export(&Place { run: run.into(), join: None }, &weights, question.epoch)?;
     let Job { cluster, training, .. } = &trained.job;
     let rounds = stratum_model::rounds_results(training, trained.dataset.labels);
     let (precision, layer_precision) =
@@ -64,5 +63,5 @@ pub(super) fn predict_on(
         plan: Default::default(),
     };
     train(&job, Default::default(), user)?;
-    predict(&job.run, out, Question { embeddings, ..Question::default() }, user).map(|_| epoch)
+    predict(&job.run, out, Question { epoch: None, ..question }, user).map(|_| epoch)
 }

@@ -4,7 +4,7 @@
 //! back to that when it has its results. If it falls silent, they go back by themselves. So no pass can end or park a
 //! run, whoever dies during it.
 
-use std::io::Write;
+use std::io::{Seek, Write};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use stratum_base::timeouts::{HEARTBEAT, RECONNECT, REPLACE_AFTER};
 use stratum_base::{NodeId, bad_input};
 use stratum_cluster::assignment::{Assignment, Subject};
 use stratum_cluster::net::{Client, Query};
+use stratum_cluster::parts::Part;
 use stratum_cluster::run_folder::{ASSIGNMENT, RunFolder};
 use stratum_job::{Job, Launcher};
 use stratum_protocol::monitor::Event;
@@ -21,6 +22,7 @@ use stratum_protocol::{Cause, Goal, Machine};
 
 use crate::User;
 use crate::machines::emulated_machines;
+use crate::parts::Rows;
 use crate::session::Session;
 use crate::train::failure;
 
@@ -143,11 +145,30 @@ pub struct NodeResult {
 }
 
 impl NodeResult {
-    pub fn copy_into(self, into: &mut impl Write) -> Result<()> {
+    pub fn copy_into(&self, into: &mut impl Write) -> Result<()> {
         let Self { client, address, machine, node } = self;
-        client.stream(address, &Query::Predictions(node).to(&machine), into).with_context(|| {
+        client.stream(*address, &Query::Predictions(*node).to(machine), into).with_context(|| {
             format!("cannot get the result of node {node} from {machine}; run the command again")
         })
+    }
+}
+
+/// Predictions, with the width of their rows.
+impl Rows for (NodeResult, usize) {
+    fn machine(&self) -> &Machine {
+        &self.0.machine
+    }
+
+    fn write_there(&self, part: &Part) -> Result<Vec<u8>> {
+        let (NodeResult { client, address, machine, node }, width) = self;
+        Ok(client.bytes(*address, &Query::WritePredictions(*node, *width, part.clone()).to(machine))?)
+    }
+
+    fn write_here(&self, part: &Part, scratch: &Path) -> Result<Vec<u8>> {
+        let mut file = tempfile::tempfile_in(scratch)?;
+        self.0.copy_into(&mut file)?;
+        file.rewind()?;
+        part.write_predictions(&file, self.1)
     }
 }
 

@@ -12,6 +12,7 @@ use stratum_base::{ByteSize, NodeId, Refused};
 use stratum_cluster::assignment::{Assignment, Subject};
 use stratum_cluster::disk;
 use stratum_cluster::net::Query;
+use stratum_cluster::parts::{NPY_HEADER_BYTES, npy_header};
 use stratum_cluster::process::background;
 use stratum_cluster::run_folder::RunFolder;
 use stratum_graph::Dataset;
@@ -24,12 +25,12 @@ use stratum_supply::Need;
 use crate::User;
 use crate::names::check_same_names;
 use crate::new_graph::predict_on;
+use crate::parts::Parts;
 use crate::pass::{borrow_machines, find_run};
 use crate::sbatch;
 use crate::session::Session;
 
-/// A `.npy` header is padded to this, which leaves room for any shape.
-const HEADER_BYTES: usize = 128;
+type TakeResults<'a> = Box<dyn FnOnce(&mut Session) -> Result<()> + 'a>;
 
 /// What to predict, and from what.
 #[derive(Default)]
@@ -38,6 +39,8 @@ pub struct Question {
     pub epoch: Option<Epoch>,
     /// Whether to stop before the head.
     pub embeddings: bool,
+    /// Whether the machines write parts to a folder or a bucket, and this host no file.
+    pub in_parts: bool,
     /// Where the dataset is, if it has moved.
     pub dataset: Option<String>,
     /// Another dataset to predict on, which needs no labels.
@@ -48,8 +51,17 @@ pub struct Question {
 
 /// A run's dataset, which is at `given` if it has moved, and the width of its model's output.
 pub fn open_dataset(run: &Path, given: Option<String>) -> Result<(Dataset, stratum_model::Model)> {
+    open_dataset_for(Need::Everything, run, given)
+}
+
+/// The same, with no more of a bucket than a `need`.
+pub(crate) fn open_dataset_for(
+    need: Need,
+    run: &Path,
+    given: Option<String>,
+) -> Result<(Dataset, stratum_model::Model)> {
     let (folder, Assignment { subject, .. }) = find_run(run, given, &|| Ok(()))?;
-    let dataset = stratum_supply::open(&subject.job.dataset, Need::Everything)?;
+    let dataset = stratum_supply::open(&subject.job.dataset, need)?;
     ensure!(
         dataset.meta().trains_like(&subject.dataset),
         "{} is no longer the run's dataset",
@@ -61,16 +73,23 @@ pub fn open_dataset(run: &Path, given: Option<String>) -> Result<(Dataset, strat
 
 /// Writes each vertex's output or embedding, and returns the epoch whose weights gave them.
 pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Result<Epoch> {
-    let Question { epoch, embeddings, dataset, new_graph, signature } = question;
+    let Question { epoch, embeddings, in_parts, dataset, new_graph, signature } = question;
     if let Some(location) = new_graph {
         user.check_dataset(&location, &user.open(&location, Need::Tiles(&[], 0))?, None, false)?;
-        return predict_on(location, signature.as_deref(), run, epoch, embeddings, out, user);
+        return predict_on(
+            location,
+            signature.as_deref(),
+            run,
+            Question { epoch, embeddings, in_parts, ..Question::default() },
+            out,
+            user,
+        );
     }
     let (folder, assignment) = find_run(run, dataset, &|| user.go_on())?;
     let job = assignment.subject.job.clone();
     let epoch = latest_saved(&Place { run: run.into(), join: None }, epoch)?.epoch;
     folder.state()?.verdicts(Some(&assignment)).require_trusted(epoch)?;
-    check_room(&assignment.subject, embeddings, &folder, out)?;
+    check_room(&assignment.subject, embeddings, &folder, (!in_parts).then_some(out))?;
     // Real machines that have their tiles need no dataset to be there, nor a cache of it here.
     let (found, mut checked) = (user.try_open(&job.dataset, Need::Tiles(&[], 0))?, None);
     if let Some(found) = found.filter(|it| it.meta().trains_like(&assignment.subject.dataset)) {
@@ -78,30 +97,38 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
             user.check_dataset(&job.dataset, &found, Some(&job), job.cluster.launcher != Launcher::Local)?;
     }
     if sbatch::is_needed(&job.cluster) {
-        return sbatch::predict(&job, &folder, epoch, embeddings, out, user).map(|()| epoch);
+        return sbatch::predict(&job, &folder, epoch, embeddings, in_parts, out, user).map(|()| epoch);
     }
     let _lock = folder.lock()?;
-    disk::replace_durably(out, |draft| {
-        let file = File::create(draft)?;
+    let pass = |take_results: TakeResults| {
         let (mut session, assignment) = borrow_machines(folder, assignment, checked, user)?;
         session.verdicts.require_trusted(epoch)?;
         check_machines_room(&mut session, &assignment, embeddings)?;
         session.run_pass(&assignment.errand(Goal::Predict(epoch), Some(Task::Predict { embeddings })))?;
-        gather(&mut session, embeddings, file)?;
+        take_results(&mut session)?;
         session.end_errand()?;
         session.try_to_give_back_machines();
         Ok(())
-    })?;
+    };
+    if in_parts {
+        let parts = Parts::begin(out, run, Some(job.dataset))?;
+        pass(Box::new(|session| write_parts(session, embeddings, parts, epoch)))?;
+    } else {
+        disk::replace_durably(out, |draft| {
+            pass(Box::new(|session| gather(session, embeddings, File::create(draft)?)))
+        })?;
+    }
     Ok(epoch)
 }
 
 /// Refuses predictions that the disk of `out` cannot hold, or that of emulated machines, where they wait to be gathered.
-fn check_room(subject: &Subject, embeddings: bool, folder: &RunFolder, out: &Path) -> Result<()> {
+fn check_room(subject: &Subject, embeddings: bool, folder: &RunFolder, out: Option<&Path>) -> Result<()> {
     let (vertices, width) = (subject.dataset.vertices, subject.model.predicted(embeddings).width as u64);
     let waiting_bytes =
         u64::from(subject.job.cluster.launcher == Launcher::Local) * 4 * vertices * (1 + width);
+    let (out, whole_bytes) = out.map_or((&*folder.0, 0), |out| (out, 4 * vertices * width));
     let (theirs, ours) = (disk::measure(out, &[])?, disk::measure(&folder.0, &[])?);
-    let out_bytes = 4 * vertices * width + if theirs.id == ours.id { waiting_bytes } else { 0 };
+    let out_bytes = whole_bytes + if theirs.id == ours.id { waiting_bytes } else { 0 };
     for (path, needed, disk) in [(out, out_bytes, theirs), (&*folder.0, waiting_bytes, ours)] {
         let (path, needed, free) = (path.display(), ByteSize(needed), ByteSize(disk.free_bytes));
         let advice = "Free some of it, or write them to another disk";
@@ -161,6 +188,22 @@ fn gather(session: &mut Session, embeddings: bool, file: File) -> Result<()> {
     })
 }
 
+fn write_parts(session: &mut Session, embeddings: bool, mut parts: Parts, epoch: Epoch) -> Result<()> {
+    let Assignment { spec, plan, subject, .. } = &*session.assignment();
+    let (predicted, vertices) = (subject.model.predicted(embeddings), 0..subject.dataset.vertices as usize);
+    let predicts = |node: &&NodeId| plan.layers[plan.cell_of(**node).1.index()].contains(&predicted.layer);
+    let results = spec
+        .slots
+        .iter()
+        .flatten()
+        .filter(predicts)
+        .map(|&node| Ok((session.result_of(node)?, predicted.width)));
+    let results = results.collect::<Result<Vec<_>>>()?;
+    session.meanwhile(move || {
+        parts.add_table("predictions", vertices, &results).and_then(|()| parts.finish(epoch))
+    })
+}
+
 /// Takes a stream of records, each a `u32` vertex id and its row, and writes each row at its place.
 struct Scatter {
     file: File,
@@ -172,11 +215,7 @@ struct Scatter {
 
 impl Scatter {
     fn new(mut file: File, vertices: u64, width: usize) -> io::Result<Self> {
-        const MAGIC: &[u8] = b"\x93NUMPY\x01\x00";
-        let text_bytes = HEADER_BYTES - MAGIC.len() - 2;
-        let text = format!("{{'descr': '<f4', 'fortran_order': False, 'shape': ({vertices}, {width}), }}");
-        let text = format!("{text:<padded$}\n", padded = text_bytes - 1);
-        file.write_all(&[MAGIC, &(text_bytes as u16).to_le_bytes(), text.as_bytes()].concat())?;
+        file.write_all(&npy_header(vertices, width))?;
         Ok(Self { file, vertices, row_bytes: 4 * width, record: Vec::new(), missing: vertices })
     }
 }
@@ -192,7 +231,7 @@ impl Write for Scatter {
             if vertex >= self.vertices || self.missing == 0 {
                 return Err(io::Error::other(format!("a row of vertex {vertex} is not expected")));
             }
-            self.file.write_all_at(row, HEADER_BYTES as u64 + vertex * self.row_bytes as u64)?;
+            self.file.write_all_at(row, NPY_HEADER_BYTES as u64 + vertex * self.row_bytes as u64)?;
             self.missing -= 1;
             self.record.clear();
         }

@@ -149,21 +149,36 @@ pub fn predict(
     folder: &RunFolder,
     epoch: Epoch,
     embeddings: bool,
+    in_parts: bool,
     out: &Path,
     user: &User,
 ) -> Result<()> {
-    let key = key_of(&(epoch, embeddings, std::path::absolute(out)?.as_os_str().as_bytes()))?;
+    let key = key_of(&(epoch, embeddings, in_parts, std::path::absolute(out)?.as_os_str().as_bytes()))?;
     let rows = folder.path(SLURM).join(format!("{key}.npy"));
     let prepare = || {
         let options = [format!("--epoch={epoch}"), format!("--dataset={}", job.dataset)];
         let options = options.into_iter().chain(embeddings.then(|| "--embeddings".into()));
-        Ok([&folder.0, &rows].into_iter().map(OsString::from).chain(options.map(OsString::from)).collect())
+        let target = match in_parts {
+            true => format!("--parts={}", crate::pass::located(out.to_string_lossy().into())?).into(),
+            false => rows.clone(),
+        };
+        Ok([&folder.0, &target].into_iter().map(OsString::from).chain(options.map(OsString::from)).collect())
     };
+    let submit = || {
+        run(
+            Request { verb: PREDICT, key: key.clone(), cluster: &distrust(&job.cluster, user), folder },
+            prepare,
+            user,
+        )
+    };
+    if in_parts {
+        return submit().map(drop);
+    }
     // Several commands may follow one job, and the last of them removes its rows.
     let followers = lock_file(folder, &format!("{key}.lock"))?;
     followers.lock_shared()?;
     disk::replace_durably(out, |draft| {
-        run(Request { verb: PREDICT, key, cluster: &distrust(&job.cluster, user), folder }, prepare, user)?;
+        submit()?;
         let copied = io::copy(&mut File::open(&rows)?, &mut File::create(draft)?);
         copied.map(drop).with_context(|| format!("cannot copy {} to {}", rows.display(), out.display()))
     })?;

@@ -30,8 +30,11 @@ pub struct Args {
     #[arg(long)]
     backup: bool,
     /// The .npy file to write, or with --pairs or --partners a file of lines.
-    #[arg(value_parser = output())]
-    out: PathBuf,
+    #[arg(value_parser = output(), required_unless_present = "parts")]
+    out: Option<PathBuf>,
+    /// Instead have each machine write its rows, with their ids, to this new folder or prefix of a bucket.
+    #[arg(long, value_name = "LOCATION", conflicts_with_all = ["out", "pairs", "partners"])]
+    parts: Option<String>,
     /// The epoch whose weights to use [default: the latest saved]
     #[arg(long)]
     epoch: Option<u64>,
@@ -60,20 +63,25 @@ pub struct Args {
 
 /// Runs the command.
 pub fn run(mut args: Args) -> Result<()> {
-    let restored = (args.backup || is_backup(&args.run)).then(|| restore(&args)).transpose()?;
+    let (in_parts, out) =
+        (args.parts.is_some(), args.out.take().or(args.parts.take().map(PathBuf::from)).unwrap_or_default());
+    let restored = (args.backup || is_backup(&args.run))
+        .then(|| restore(&args, if in_parts { Path::new("parts") } else { &out }))
+        .transpose()?;
     restored.iter().for_each(|folder| args.run = folder.path().into());
     let [dataset, new_graph, signature] = [&args.dataset, &args.new_graph, &args.signature].map(Clone::clone);
-    let question = Question { epoch: args.epoch, embeddings: args.embeddings, dataset, new_graph, signature };
+    let question =
+        Question { epoch: args.epoch, embeddings: args.embeddings, in_parts, dataset, new_graph, signature };
     let epoch = match args.pairs.as_ref().or(args.partners.as_ref()) {
-        Some(asked) => answer(&args, asked, question)?,
-        None => write_rows(&args.run, &args.out, question)?,
+        Some(asked) => answer(&args, asked, &out, question)?,
+        None => write_rows(&args.run, &out, question)?,
     };
-    say(format_args!("wrote {} with the weights of epoch {epoch}", args.out.display()));
+    say(format_args!("wrote {} with the weights of epoch {epoch}", out.display()));
     Ok(())
 }
 
 /// A run's folder with the wanted epoch of a backup, for as long as the command takes.
-fn restore(Args { run, out, epoch, .. }: &Args) -> Result<TempDir> {
+fn restore(Args { run, epoch, .. }: &Args, out: &Path) -> Result<TempDir> {
     let (epoch, scratch) =
         (latest_saved(&Place { run: run.clone(), join: None }, *epoch)?.epoch, scratch_beside(out)?);
     Backup::open(&run.to_string_lossy())?.restore(&RunFolder(scratch.path().into()), |it| it == epoch)?;
@@ -93,7 +101,7 @@ fn write_rows(run: &Path, out: &Path, question: Question) -> Result<u64> {
 }
 
 /// Checks the questions, has the cluster make the embeddings, and answers from those.
-fn answer(Args { run, out, pairs, top, .. }: &Args, asked: &Path, question: Question) -> Result<u64> {
+fn answer(Args { run, pairs, top, .. }: &Args, asked: &Path, out: &Path, question: Question) -> Result<u64> {
     let (dataset, model) = open_dataset(run, question.dataset.clone())?;
     let questions = Questions::read(asked, if pairs.is_some() { 2 } else { 1 }, &dataset)?;
     let scratch = scratch_beside(out)?;

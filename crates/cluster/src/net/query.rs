@@ -27,7 +27,7 @@ const WORKING: u64 = 3;
 /// In place of `WORKING` while the work moves, as then so does that of whoever waits for it.
 const MOVING: u64 = 4;
 
-/// What can be asked. Answers are JSON, except for shards, tiles, predictions, traces and filler.
+/// What can be asked. Answers are JSON, except for shards, tiles, predictions, parts, traces and filler.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
     /// The assignment in force, if there is one.
@@ -62,6 +62,10 @@ pub enum Query {
     Partitioning(usize),
     /// A node's predictions. Nodes that compute none answer with no bytes.
     Predictions(NodeId),
+    /// The same, so many numbers a row, to be written as a part.
+    WritePredictions(NodeId, usize, crate::parts::Part),
+    /// The rows that one shard of an epoch has of this parameter, to be written as a part.
+    WriteEmbeddings(stratum_protocol::Epoch, usize, String, crate::parts::Part),
     /// The nodes' spans, as lines of Chrome trace events.
     Trace,
     /// The bytes a second that the machine can pull from these addresses.

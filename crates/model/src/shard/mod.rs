@@ -20,6 +20,7 @@ use stratum_base::Corrupt;
 
 pub use self::excerpt::{Selection, excerpts};
 pub use self::initial::{Initial, initial_state, write_initial};
+pub use self::rows::TableRows;
 use self::rows::{Parts, RowReader, is_part};
 use crate::graph::Model;
 use crate::state::{State, exported_as, tensor_hasher};
@@ -228,7 +229,25 @@ impl Snapshot {
 
     /// Writes them to an empty file, as safetensors.
     pub fn export(&self, file: &File) -> Result<()> {
-        let tensors = self.newest.iter().map(|(exported, name)| (exported.clone(), self.shape(name), name));
+        self.write(file, |_| true)
+    }
+
+    /// The same without the tables.
+    pub fn export_replicated(&self, file: &File) -> Result<()> {
+        self.write(file, |name| !is_part(name))
+    }
+
+    /// Each table's name, the vertices that it has rows of, and the shards that have those.
+    pub fn tables(&self) -> impl Iterator<Item = (&str, Range<usize>, Vec<usize>)> {
+        self.newest.iter().filter(|(_, name)| is_part(name)).map(|(exported, name)| {
+            let shards = (0..self.shards.len()).filter(|&shard| self.shards[shard].file.find(name).is_some());
+            (&**exported, self.rows(name), shards.collect())
+        })
+    }
+
+    fn write(&self, file: &File, is_wanted: impl Fn(&str) -> bool) -> Result<()> {
+        let wanted = self.newest.iter().filter(|(_, name)| is_wanted(name));
+        let tensors = wanted.map(|(exported, name)| (exported.clone(), self.shape(name), name));
         tensor_file::write(file, None, &Vec::from_iter(tensors), |name, sink| self.stream(name, sink))
     }
 

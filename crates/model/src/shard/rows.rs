@@ -11,8 +11,8 @@ use anyhow::{Context, Result, bail, ensure};
 use stratum_base::Corrupt;
 
 use super::Shard;
-use crate::state::{ROWS, row_digest, seed_of};
-use crate::tensor_file::{IDS, Sink, TensorFile};
+use crate::state::{ROWS, exported_as, row_digest, seed_of};
+use crate::tensor_file::{IDS, ShardBytes, Sink, TensorFile};
 
 /// Reads a shard's part of a table a row at a time.
 pub(super) struct RowReader<'a> {
@@ -138,6 +138,48 @@ impl<'a> Parts<'a> {
             .iter()
             .zip(&self.0)
             .try_for_each(|(reader, &(shard, index))| shard.ensure_unchanged(index, reader.term))
+    }
+}
+
+/// One shard's rows of the newest weights of a table, without its padding.
+pub struct TableRows {
+    shard: Shard,
+    index: usize,
+    kept: Range<usize>,
+}
+
+impl TableRows {
+    /// Those of the parameter `table`.
+    pub fn open(bytes: Box<dyn ShardBytes>, table: &str) -> Result<Self> {
+        let shard = Shard::skim(TensorFile::over(bytes)?)?;
+        let mut newest =
+            shard.file.tensors.iter().zip(0..).filter_map(|(it, at)| Some((exported_as(&it.name)?, at)));
+        let ((_, kept), index) =
+            newest.find(|((name, _), _)| *name == table).context("a shard lacks a table")?;
+        Ok(Self { shard, index, kept: kept.unwrap_or(0..usize::MAX) })
+    }
+
+    /// How many rows there are, and how many columns.
+    pub fn shape(&self) -> Result<[usize; 2]> {
+        let (RowReader { tensors: [_, ids], width, .. }, mut rows) =
+            (RowReader::new(&self.shard.file, self.index)?, 0);
+        self.shard.stream(ids, &mut |ids| {
+            rows += ids.iter().filter(|id| self.kept.contains(&(id.to_bits() as usize))).count();
+            Ok(())
+        })?;
+        Ok([rows, width])
+    }
+
+    /// Shows `visit` each row's vertex and bytes. It fails at its end if they are not what was saved.
+    pub fn each(&self, mut visit: impl FnMut(u32, &[u8]) -> std::io::Result<()>) -> Result<()> {
+        let mut reader = RowReader::new(&self.shard.file, self.index)?;
+        while let Some(id) = reader.id() {
+            if self.kept.contains(&(id as usize)) {
+                visit(id, bytemuck::cast_slice(reader.row()))?;
+            }
+            reader.advance()?;
+        }
+        self.shard.ensure_unchanged(self.index, reader.term)
     }
 }
 

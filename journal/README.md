@@ -74,6 +74,7 @@ things were when they were written. For how they are now, read the [architecture
 - [first-round-of-speed](first-round-of-speed.md): the fused passes, the flow, the codes and the mirrors, timed together on a quiet host and on 11 machines.
 - [gathers-at-full-size](gathers-at-full-size.md): a profile of the whole job, the floor of the gathers, and prefetching and threads that gave nothing.
 - [second-round-of-speed](second-round-of-speed.md): passes, scales and hand-offs, timed together on a quiet host.
+- [memory-is-the-limit](memory-is-the-limit.md): what holds 32 cores back, and sums in bands and sweeps, which move fewer bytes.
 - [program-size](program-size.md): why the program must stay small, and the builds that were tried.
 - [waiting](waiting.md): what an epoch on separate machines waits for, with the latest comparison.
 - [exchange as a flow](exchange-as-a-flow.md): why links and cores are idle together, and the legs of an all-to-all.

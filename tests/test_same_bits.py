@@ -111,6 +111,22 @@ def test_muon_resumes_on_another_grid_and_processor(lab):
     assert job.run.history() == lab.reference(job).history()
 
 
+@pytest.mark.parametrize(
+    ("kind", "width", "threads", "isa"), [("gcnii", 128, 2, "avx2"), ("gcn", 150, 3, "best")]
+)
+def test_partitions_that_are_large_enough_for_bands(lab, kind, width, threads, isa):
+    graph = graphs.directed(vertices=40_000, edges=400_000)
+    # One list is too long for a band.
+    graph["edge_index"][1, ::8] = 11
+    job = lab.job(
+        lab.dataset(graph),
+        model={"kind": kind, "num_layers": 2, "hidden_channels": width},
+        training={"epochs": 2},
+        **grid(2, 1, {"threads": threads}, memory="1GB"),
+    )
+    assert lab.train(job, env={"STRATUM_ISA": isa}).history() == lab.reference(job).history()
+
+
 def test_cora_is_learnt_with_the_references_bits(lab, datasets):
     lab.stratum("import", datasets / "cora.npz", "cora")
     job = lab.job("cora", training={"epochs": 40}, **grid(3, 2, HUBS))

@@ -13,9 +13,6 @@ use crate::isa::{prefetch, vectorized};
 /// How many sums share a block, and so their bins.
 pub const BLOCK_SUMS: usize = 64;
 
-/// What each sum takes of its block, whose last cache line is for them all.
-pub(crate) const SUM_BYTES: usize = 2 * size_of::<i64>();
-
 /// The most terms that one sum can take.
 pub const MOST_TERMS: u64 = 1 << 23;
 
@@ -191,7 +188,7 @@ pub fn blocks_for(sums: usize) -> usize {
 pub fn add(blocks: &mut [Block], terms: &[f32]) {
     let (whole, rest) = terms.as_chunks::<BLOCK_SUMS>();
     vectorized! {
-        add_lines::<true>(blocks, 1, whole);
+        add_lines(blocks, 1, whole);
         if !rest.is_empty() {
             blocks[whole.len()].add(0, rest);
         }
@@ -199,15 +196,44 @@ pub fn add(blocks: &mut [Block], terms: &[f32]) {
 }
 
 /// Adds a line of terms to the first block, and to each that is `step` further on. It belongs inside a kernel.
-/// It `FETCHES` the blocks, unless the caller has asked for them.
 #[inline(always)]
-pub(crate) fn add_lines<const FETCHES: bool>(blocks: &mut [Block], step: usize, lines: &[[f32; BLOCK_SUMS]]) {
+pub(crate) fn add_lines(blocks: &mut [Block], step: usize, lines: &[[f32; BLOCK_SUMS]]) {
     for (at, terms) in lines.iter().enumerate() {
-        if FETCHES {
-            prefetch(blocks.as_ptr().wrapping_add((at + BLOCKS_AHEAD) * step), 1);
-        }
+        prefetch(blocks.as_ptr().wrapping_add((at + BLOCKS_AHEAD) * step), 1);
         blocks[at * step].add(0, terms);
     }
+}
+
+/// How many shares of so many `words` are best added at once, with this much `room` for them. It is zero unless that
+/// moves fewer bytes than adding each while it is in cache.
+pub fn shares_at_once(room: usize, words: usize) -> usize {
+    const FEWEST: usize = 4;
+    const MOST: usize = 12;
+    room.checked_div(words).filter(|&shares| shares >= FEWEST).map_or(0, |shares| shares.min(MOST))
+}
+
+/// Does what [`add`] does for each of some `shares`, which fill the blocks, and fetches a block only once. Returns their
+/// [checksum](crate::checksum::words), as it was after their use.
+pub fn add_shares<'a>(blocks: &mut [Block], shares: impl Iterator<Item = &'a [f32]> + Clone) -> u32 {
+    /// These stay in the first-level cache.
+    const BLOCKS_AT_ONCE: usize = 8;
+    let mut lanes = [0u32; 16];
+    vectorized! {
+        for (blocks, first) in blocks.chunks_mut(BLOCKS_AT_ONCE).zip((0..).step_by(BLOCKS_AT_ONCE)) {
+            for (number, share) in shares.clone().enumerate() {
+                let lines = &share.as_chunks::<BLOCK_SUMS>().0[first..][..blocks.len()];
+                prefetch(blocks.as_ptr().wrapping_add(BLOCKS_AT_ONCE + number % BLOCKS_AT_ONCE), 1);
+                for (block, line) in blocks.iter_mut().zip(lines) {
+                    prefetch((&raw const *line).wrapping_add(BLOCKS_AT_ONCE), 1);
+                    block.add(0, line);
+                }
+                for part in std::hint::black_box(lines).as_flattened().as_chunks::<16>().0 {
+                    lanes = std::array::from_fn(|i| lanes[i].wrapping_add(part[i].to_bits()));
+                }
+            }
+        }
+    }
+    lanes.into_iter().fold(0, u32::wrapping_add)
 }
 
 /// Like [`add`], and no sum loses digits because its neighbour is larger.

@@ -1,7 +1,5 @@
 //! The innermost loop of a dense product: a block of chains that all stay in registers.
 
-use crate::binned::SUM_BYTES;
-use crate::dense::DEPTH;
 use crate::isa::{Prefetcher, Vector};
 use crate::lookahead::Lookahead;
 
@@ -12,16 +10,17 @@ const STEPS: usize = 4;
 const REQUESTS: usize = 2;
 
 /// What a block's chains multiply.
+#[derive(Clone, Copy)]
 pub(crate) struct Chains {
     pub left: *const f32,
     pub row_step: usize,
     pub inner_step: usize,
     pub right: *const f32,
     pub depth: usize,
+    /// How many blocks lie side by side, each with the next part of `right`.
+    pub parts: usize,
     /// Whether the chains start from what the output holds.
     pub continued: bool,
-    /// The binned sums that are fetched meanwhile for the first row, and the bytes from there to the next row's.
-    pub sums: Option<(*const u8, usize)>,
 }
 
 impl Chains {
@@ -47,64 +46,58 @@ impl Chains {
         }
     }
 
-    /// Asks for one cache line of each row's sums, so many bytes into them.
-    #[inline(always)]
-    fn fetch_sums<const ROWS: usize>(&self, offset: usize) {
-        let Some((first, step)) = self.sums else { return };
-        for r in 0..ROWS {
-            Prefetcher::FAR.fetch(first.wrapping_add(r * step + offset), 1);
-        }
-    }
-
     /// Takes `ROWS` rows of `VECTORS` registers, `stride` apart from `out`, through `depth` steps.
-    /// Returns the checksum of what it stored, less that of what it loaded from there. Both are taken in registers.
+    /// Returns lanes that add up to the checksum of what it stored, less that of what it loaded from there.
     #[inline(always)]
     pub unsafe fn run<V: Vector, const ROWS: usize, const VECTORS: usize>(
         mut self,
-        out: *mut f32,
+        mut out: *mut f32,
         stride: usize,
         lookahead: &mut Lookahead,
-    ) -> u32 {
-        // SAFETY: the caller vouches for every pointer, through `ROWS`, `VECTORS` and `depth`.
+    ) -> V {
+        let (columns, steps) = (VECTORS * V::LANES, if V::ROOMY { STEPS } else { 2 * STEPS });
+        let (turns, left) = (self.depth / steps, self.left);
+        let mut share = lookahead.share(REQUESTS * turns * self.parts, ROWS * columns * steps / REQUESTS);
+        // SAFETY: the caller vouches for every pointer, through `ROWS`, `VECTORS`, `depth` and `parts`.
         unsafe {
-            let mut sums = [[V::splat(0.0); VECTORS]; ROWS];
-            for (r, sums) in sums.iter_mut().enumerate().filter(|_| self.continued) {
-                for (v, sum) in sums.iter_mut().enumerate() {
-                    *sum = V::load(out.add(r * stride + v * V::LANES));
+            let mut change = V::splat(0.0);
+            for _ in 0..self.parts {
+                let mut sums = [[V::splat(0.0); VECTORS]; ROWS];
+                if self.continued {
+                    for (r, sums) in sums.iter_mut().enumerate() {
+                        for (v, sum) in sums.iter_mut().enumerate() {
+                            *sum = V::load(out.add(r * stride + v * V::LANES));
+                        }
+                        // The next rows' chains have waited since the last strip.
+                        Prefetcher::NEAR.fetch(out.wrapping_add((ROWS + r) * stride), columns);
+                    }
+                    change = change.sub_integers(checksum(&sums));
                 }
-            }
-            let before = if self.continued { checksum(&sums) } else { 0 };
-            let (columns, steps) = (VECTORS * V::LANES, if V::ROOMY { STEPS } else { 2 * STEPS });
-            let turns = self.depth / steps;
-            let mut share = lookahead.share(REQUESTS * turns, ROWS * columns * steps / REQUESTS);
-            self.fetch_sums::<ROWS>(columns * SUM_BYTES);
-            for turn in 0..turns {
-                (0..REQUESTS).for_each(|_| share.request());
-                self.fetch_sums::<ROWS>(turn * (steps * columns * SUM_BYTES / DEPTH));
-                // The next block's chains have waited since the last strip.
-                if self.continued && turn < ROWS {
-                    Prefetcher::NEAR.fetch(out.wrapping_add((ROWS + turn) * stride), columns);
+                for _ in 0..turns {
+                    (0..REQUESTS).for_each(|_| share.request());
+                    for _ in 0..steps {
+                        self.step(&mut sums);
+                    }
                 }
-                for _ in 0..steps {
+                // Counted so, these few steps are not unrolled too.
+                for _ in 0..std::hint::black_box(self.depth % steps) {
                     self.step(&mut sums);
                 }
-            }
-            // Counted so, these few steps are not unrolled too.
-            for _ in 0..std::hint::black_box(self.depth % steps) {
-                self.step(&mut sums);
-            }
-            for (r, sums) in sums.iter().enumerate() {
-                for (v, sum) in sums.iter().enumerate() {
-                    sum.store(out.add(r * stride + v * V::LANES));
+                for (r, sums) in sums.iter().enumerate() {
+                    for (v, sum) in sums.iter().enumerate() {
+                        sum.store(out.add(r * stride + v * V::LANES));
+                    }
                 }
+                (change, out, self.left) =
+                    (change.add_integers(checksum(&sums)), out.wrapping_add(columns), left);
             }
-            checksum(&sums).wrapping_sub(before)
+            change
         }
     }
 }
 
 #[inline(always)]
-unsafe fn checksum<V: Vector, const ROWS: usize, const VECTORS: usize>(sums: &[[V; VECTORS]; ROWS]) -> u32 {
+unsafe fn checksum<V: Vector, const ROWS: usize, const VECTORS: usize>(sums: &[[V; VECTORS]; ROWS]) -> V {
     // SAFETY: this runs inside the caller's kernel.
     unsafe {
         let mut total = V::splat(0.0);
@@ -113,6 +106,6 @@ unsafe fn checksum<V: Vector, const ROWS: usize, const VECTORS: usize>(sums: &[[
                 total = total.add_integers(sum);
             }
         }
-        total.integer_total() as u32
+        total
     }
 }

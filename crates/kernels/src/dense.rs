@@ -6,6 +6,8 @@
 //! A product tells the [checksum](crate::checksum::words) that its result must have. That is taken before the result
 //! reaches memory, so a bit that flips there at any moment can be found.
 
+use std::cell::Cell;
+
 use crate::binned::BLOCK_SUMS;
 use crate::chains::Chains;
 use crate::isa::{Isa, Kernel, Vector};
@@ -15,15 +17,18 @@ use crate::tile_sum::{Output, TileSum};
 /// Packed matrices have a multiple of this many columns, which is whole registers on any processor.
 const COLUMN_MULTIPLE: usize = 16;
 const MOST_VECTORS: usize = 4;
-const MOST_COLUMNS: usize = 64;
+const MOST_COLUMNS: usize = BLOCK_SUMS;
 
 /// The inner length of a panel that is packed on the way, which then fits the first-level cache.
 pub(crate) const DEPTH: usize = 64;
 
-/// A transposed left matrix is copied this many entries of a line at a time, into lines of an odd number of
-/// cache lines. Where it lies they are often a power of two apart, and would share a few places in the cache.
-const LEFT_ROWS: usize = 264;
-const LEFT_STRIDE: usize = 272;
+/// With narrow registers, a transposed left matrix is copied this many entries of a line at a time. Each block of chains
+/// then finds its own end to end, with a step's padded to whole registers.
+const LEFT_ROWS: usize = 258;
+const BLOCK_ROWS: usize = 6;
+const LEFT_STEP: usize = 8;
+/// An odd number of cache lines, or the blocks would share a few places in the cache.
+const LEFT_BLOCK: usize = DEPTH * LEFT_STEP + 16;
 
 /// The words that [`pack`] makes of a matrix of `[inner, columns]`.
 pub fn packed_words(inner: usize, columns: usize) -> usize {
@@ -114,16 +119,39 @@ struct Product<'a, const TRANSPOSED: bool> {
     checksum: &'a mut u32,
 }
 
-#[repr(align(64))]
-struct Aligned<const N: usize>([f32; N]);
+/// Room for the copies of a transposed product's operands.
+#[derive(bytemuck::Zeroable)]
+#[repr(C, align(64))]
+struct Copies {
+    near: [f32; LEFT_ROWS / BLOCK_ROWS * LEFT_BLOCK],
+    panel: [f32; DEPTH * MOST_COLUMNS],
+}
 
-/// Some rows of the right matrix, each of `width` columns from `column`, end to end. They are multiplied by
-/// `left`, which has the output's `rows`.
+impl Copies {
+    #[inline(never)]
+    fn new() -> Box<Self> {
+        Box::new(bytemuck::Zeroable::zeroed())
+    }
+}
+
+/// What each thread that makes a transposed product keeps on the heap.
+pub const THREAD_BYTES: usize = size_of::<Copies>();
+
+thread_local! {
+    /// On the stack they would have to be zeroed for every strip.
+    static COPIES: Cell<Option<Box<Copies>>> = const { Cell::new(None) };
+}
+
+/// So many rows of the right matrix as the `depth`, each of `width` columns from `column`, end to end. That is a *part*,
+/// and those of further columns may follow. They are multiplied by `left`, which has the output's `rows`.
 #[derive(Clone, Copy)]
 struct Panel<'a> {
     packed: &'a [f32],
     column: usize,
     width: usize,
+    depth: usize,
+    /// The parts that have no padding. Only the last may have any.
+    whole_parts: usize,
     left: &'a [f32],
     left_stride: usize,
     first_row: usize,
@@ -162,60 +190,71 @@ impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
     #[inline(always)]
     fn sweep_with<V: Vector, const VECTORS: usize>(&mut self, panel: Panel) {
         let mut row = 0;
+        // SAFETY: this is the kernel's own register.
+        let change = &mut unsafe { V::splat(0.0) };
         while row < panel.rows {
             row += match panel.rows - row {
-                12.. if V::ROOMY && VECTORS <= 2 => self.block::<V, 12, VECTORS>(row, panel),
-                6.. => self.block::<V, 6, VECTORS>(row, panel),
-                4.. => self.block::<V, 4, VECTORS>(row, panel),
-                2.. => self.block::<V, 2, VECTORS>(row, panel),
-                _ => self.block::<V, 1, VECTORS>(row, panel),
+                12.. if V::ROOMY && VECTORS <= 2 => self.block::<V, 12, VECTORS>(row, panel, change),
+                6.. => self.block::<V, 6, VECTORS>(row, panel, change),
+                4.. => self.block::<V, 4, VECTORS>(row, panel, change),
+                2.. => self.block::<V, 2, VECTORS>(row, panel, change),
+                _ => self.block::<V, 1, VECTORS>(row, panel, change),
             };
         }
+        // SAFETY: likewise.
+        *self.checksum = self.checksum.wrapping_add_signed(unsafe { change.integer_total() });
     }
 
-    /// Takes the chains of `ROWS` rows from `row` through `panel`, and returns `ROWS`.
+    /// Takes the chains of `ROWS` rows from `row` through all of the `panel`, and returns `ROWS`.
+    /// The lanes of `change` take most of what that adds to the checksum.
     #[inline(always)]
     fn block<V: Vector, const ROWS: usize, const VECTORS: usize>(
         &mut self,
         row: usize,
         panel: Panel,
+        change: &mut V,
     ) -> usize {
-        let depth = panel.packed.len() / (VECTORS * V::LANES);
-        let (row_step, inner_step) = if TRANSPOSED { (1, panel.left_stride) } else { (panel.left_stride, 1) };
-        let (first, stride) = (panel.first_row + row, self.out.stride);
-        let (next_row, next_column) = if row + ROWS < panel.rows {
-            (first + ROWS, panel.column)
-        } else {
-            (panel.first_row, panel.column + panel.width)
+        let (start, row_step, inner_step) = match (TRANSPOSED, V::ROOMY) {
+            (false, _) => (row * panel.left_stride, panel.left_stride, 1),
+            (true, true) => (row, 1, panel.left_stride),
+            (true, false) => (row / BLOCK_ROWS * LEFT_BLOCK + row % BLOCK_ROWS, 1, LEFT_STEP),
         };
-        let chains = Chains {
-            left: panel.left[row * row_step..].as_ptr(),
+        let (first, stride) = (panel.first_row + row, self.out.stride);
+        let mut chains = Chains {
+            left: panel.left[start..].as_ptr(),
             row_step,
             inner_step,
             right: panel.packed.as_ptr(),
-            depth,
+            depth: panel.depth,
+            parts: panel.whole_parts,
             continued: TRANSPOSED && !self.out.is_empty,
-            sums: self.out.sums_at(next_row, next_column).filter(|_| TRANSPOSED && panel.is_last),
         };
-        let (width, out) = (self.out.columns - panel.column, self.out.from(first, panel.column));
-        if width >= panel.width {
-            // SAFETY: `rows` checked the shapes, and the block's rows and columns lie inside them.
-            let more = unsafe { chains.run::<V, ROWS, VECTORS>(out.as_mut_ptr(), stride, self.lookahead) };
-            *self.checksum = self.checksum.wrapping_add(more);
-            if TRANSPOSED && panel.is_last && (panel.column + panel.width).is_multiple_of(BLOCK_SUMS) {
-                *self.checksum = self
-                    .checksum
-                    .wrapping_add(self.out.finish::<V, false>(first..first + ROWS, panel.column));
+        let (out, whole) = (self.out.from(first, panel.column), panel.whole_parts * VECTORS * V::LANES);
+        // SAFETY: `rows` checked the shapes, and the block's rows and columns lie inside them.
+        unsafe {
+            *change =
+                change.add_integers(chains.run::<V, ROWS, VECTORS>(out.as_mut_ptr(), stride, self.lookahead))
+        };
+        if whole * panel.depth == panel.packed.len() {
+            if TRANSPOSED && panel.is_last {
+                let more = self.out.finish::<V>(first..first + ROWS, panel.column);
+                *self.checksum = self.checksum.wrapping_add(more);
             }
             return ROWS;
         }
+        (chains.right, chains.parts) = (panel.packed[whole * panel.depth..].as_ptr(), 1);
+        let (width, out) =
+            (self.out.columns - panel.column - whole, self.out.from(first, panel.column + whole));
         let mut edge = [[0.0; MOST_COLUMNS]; ROWS];
         for (line, out) in edge.iter_mut().zip(out.chunks(stride)).filter(|_| TRANSPOSED) {
             line[..width].copy_from_slice(&out[..width]);
         }
         // SAFETY: likewise, and `edge` is as large as the block.
-        let more =
-            unsafe { chains.run::<V, ROWS, VECTORS>(edge.as_mut_ptr().cast(), MOST_COLUMNS, self.lookahead) };
+        let more = unsafe {
+            chains
+                .run::<V, ROWS, VECTORS>(edge.as_mut_ptr().cast(), MOST_COLUMNS, self.lookahead)
+                .integer_total() as u32
+        };
         let padding =
             checksum_of_lines::<V>(&edge.as_flattened()[width..], MOST_COLUMNS, VECTORS * V::LANES - width);
         *self.checksum = self.checksum.wrapping_add(more.wrapping_sub(padding));
@@ -237,6 +276,8 @@ impl Kernel for Product<'_, false> {
                 packed,
                 column,
                 width,
+                depth: inner,
+                whole_parts: usize::from(column + width <= self.out.columns),
                 left,
                 left_stride: inner,
                 first_row: 0,
@@ -250,8 +291,8 @@ impl Kernel for Product<'_, false> {
 impl Kernel for Product<'_, true> {
     #[inline(always)]
     fn run<V: Vector>(mut self) {
-        let (mut near, mut panel) =
-            (Aligned([0.0; DEPTH * LEFT_STRIDE]), Aligned([0.0; DEPTH * MOST_COLUMNS]));
+        let mut copies = COPIES.take().unwrap_or_else(Copies::new);
+        let Copies { near, panel } = &mut *copies;
         let (columns, full) = (self.out.columns, panel_columns::<V>());
         let inner = self.right.len() / columns;
         let (all_rows, ends) = (self.rows(inner), (DEPTH..).step_by(DEPTH));
@@ -261,36 +302,55 @@ impl Kernel for Product<'_, true> {
                 let rows = LEFT_ROWS.min(all_rows - first_row);
                 // With wide registers a step is long enough to hide the misses, and the copy does not pay.
                 let (source, depth) = (&left[first_row..], right.len() / columns);
-                let (given, left, left_stride) = if V::ROOMY {
-                    (0, source, all_rows)
+                let (given, left) = if V::ROOMY {
+                    (0, source)
                 } else {
-                    (
-                        copy_lines::<V>(&mut near.0, LEFT_STRIDE, source, all_rows, rows),
-                        &near.0[..],
-                        LEFT_STRIDE,
-                    )
+                    let near = &mut near[..rows.div_ceil(BLOCK_ROWS) * LEFT_BLOCK];
+                    (copy_blocks::<V>(near, source, all_rows), &*near)
                 };
-                for (column, width) in panels::<V>(columns) {
-                    let (packed, length) = (&mut panel.0[..width * depth], full.min(columns - column));
-                    let given = copy_lines::<V>(packed, width, &right[column..], columns, length);
+                for column in (0..columns).step_by(MOST_COLUMNS) {
+                    let width = full.min(packed_words(1, columns) - column);
+                    let packed =
+                        &mut panel[..MOST_COLUMNS.min(columns - column).next_multiple_of(width) * depth];
+                    let (firsts, mut given) = ((column..).step_by(width), 0u32);
+                    for (part, first) in packed.chunks_exact_mut(width * depth).zip(firsts.clone()) {
+                        // The usual case is compiled for its length.
+                        let more = if first + full <= columns {
+                            copy_lines::<V>(part, full, &right[first..], columns, full)
+                        } else {
+                            part.fill(0.0);
+                            copy_lines::<V>(part, width, &right[first..], columns, columns - first)
+                        };
+                        given = given.wrapping_add(more);
+                    }
                     self.sweep::<V>(Panel {
                         packed,
                         column,
                         width,
+                        depth,
+                        whole_parts: MOST_COLUMNS.min(columns - column) / width,
                         left,
-                        left_stride,
+                        left_stride: all_rows,
                         first_row,
                         rows,
                         is_last: end >= inner,
                     });
-                    self.check_copy::<V>(packed, width, length, given);
+                    for (part, first) in packed.chunks_exact(width * depth).zip(firsts) {
+                        self.check_copy::<V>(
+                            part,
+                            width,
+                            full.min(columns - first),
+                            std::mem::take(&mut given),
+                        );
+                    }
                 }
                 if !V::ROOMY {
-                    self.check_copy::<V>(&left[..depth * left_stride], left_stride, rows, given);
+                    self.check_copy::<V>(left, LEFT_BLOCK, depth * LEFT_STEP, given);
                 }
             }
             self.out.is_empty = false;
         }
+        COPIES.set(Some(copies));
     }
 }
 
@@ -300,14 +360,47 @@ pub(crate) fn checksum_of_lines<V: Vector>(lines: &[f32], stride: usize, length:
     // SAFETY: each part is a whole register.
     unsafe {
         let (mut lanes, mut rest) = (V::splat(0.0), 0u32);
+        let [stride, length] = if stride == length { [lines.len().max(1); 2] } else { [stride, length] };
         for line in lines.chunks(stride) {
             let parts = line[..length].chunks_exact(V::LANES);
             rest = parts.remainder().iter().fold(rest, |sum, x| sum.wrapping_add(x.to_bits()));
-            for part in parts {
+            let fours = line[..length].chunks_exact(4 * V::LANES);
+            for part in fours.remainder().chunks_exact(V::LANES) {
                 lanes = lanes.add_integers(V::load(part.as_ptr()));
+            }
+            for four in fours {
+                for part in 0..4 {
+                    lanes = lanes.add_integers(V::load(four.as_ptr().add(part * V::LANES)));
+                }
             }
         }
         rest.wrapping_add_signed(lanes.integer_total())
+    }
+}
+
+/// Fills the blocks of a left matrix from its lines, which are `stride` apart. A step's padding is the entries that
+/// follow, if there are any. Returns the checksum of all steps, which is taken in registers.
+#[inline(always)]
+fn copy_blocks<V: Vector>(blocks: &mut [f32], lines: &[f32], stride: usize) -> u32 {
+    // SAFETY: a register is read only as far as the lines go, and is written within its step.
+    unsafe {
+        let mut lanes = V::splat(0.0);
+        for step in 0..lines.len().div_ceil(stride).min(DEPTH) {
+            for (at, block) in blocks.as_chunks_mut::<LEFT_BLOCK>().0.iter_mut().enumerate() {
+                for lane in (0..LEFT_STEP).step_by(V::LANES) {
+                    let first = step * stride + at * BLOCK_ROWS + lane;
+                    let from = lines.as_ptr().wrapping_add(first);
+                    let part = if first + V::LANES <= lines.len() {
+                        V::load(from)
+                    } else {
+                        V::load_first(from, lines.len().saturating_sub(first))
+                    };
+                    part.store(block.as_mut_ptr().add(step * LEFT_STEP + lane));
+                    lanes = lanes.add_integers(part);
+                }
+            }
+        }
+        lanes.integer_total() as u32
     }
 }
 
@@ -324,7 +417,8 @@ fn copy_lines<V: Vector>(
     unsafe {
         let (mut lanes, mut rest, whole) = (V::splat(0.0), 0u32, length / V::LANES * V::LANES);
         for (to, from) in to.chunks_exact_mut(to_stride).zip(from.chunks(from_stride)) {
-            for (to, from) in to[..whole].chunks_exact_mut(V::LANES).zip(from.chunks_exact(V::LANES)) {
+            for (to, from) in to[..whole].chunks_exact_mut(V::LANES).zip(from[..whole].chunks_exact(V::LANES))
+            {
                 let part = V::load(from.as_ptr());
                 part.store(to.as_mut_ptr());
                 lanes = lanes.add_integers(part);

@@ -130,6 +130,8 @@ pub(crate) trait Vector: Copy {
     unsafe fn add_rounded(self, a: Self, b: Self) -> Self;
     /// Adds integers, and wraps.
     unsafe fn add_integers(self, other: Self) -> Self;
+    /// Subtracts them.
+    unsafe fn sub_integers(self, other: Self) -> Self;
     /// Each integer shifted down by 16 bits, with its sign.
     unsafe fn high_halves(self) -> Self;
     /// Zeroes the lanes whose bit is clear.
@@ -185,6 +187,10 @@ impl Vector for Plain {
     #[inline(always)]
     unsafe fn add_integers(self, other: Self) -> Self {
         Self(std::array::from_fn(|i| f32::from_bits(self.0[i].to_bits().wrapping_add(other.0[i].to_bits()))))
+    }
+    #[inline(always)]
+    unsafe fn sub_integers(self, other: Self) -> Self {
+        Self(std::array::from_fn(|i| f32::from_bits(self.0[i].to_bits().wrapping_sub(other.0[i].to_bits()))))
     }
     #[inline(always)]
     unsafe fn high_halves(self) -> Self {
@@ -285,7 +291,7 @@ mod x86 {
 
     macro_rules! vector {
         ($type:ty, $lanes:literal, $sixteen:ty, $splat:ident, $load:ident, $store:ident, $fma:ident, $mul:ident,
-         $round:ident, $add:ident, $shift:ident, $as_ints:ident, $as_floats:ident, $($own:item)*) => {
+         $round:ident, $add:ident, $sub:ident, $shift:ident, $as_ints:ident, $as_floats:ident, $($own:item)*) => {
             impl Vector for $type {
                 const LANES: usize = $lanes;
                 const ROOMY: bool = $lanes == 16;
@@ -316,6 +322,10 @@ mod x86 {
                     unsafe { $as_floats($add($as_ints(self), $as_ints(other))) }
                 }
                 #[inline(always)]
+                unsafe fn sub_integers(self, other: Self) -> Self {
+                    unsafe { $as_floats($sub($as_ints(self), $as_ints(other))) }
+                }
+                #[inline(always)]
                 unsafe fn high_halves(self) -> Self {
                     unsafe { $as_floats($shift::<16>($as_ints(self))) }
                 }
@@ -326,7 +336,7 @@ mod x86 {
 
     vector! {
         __m512, 16, __m512i, _mm512_set1_ps, _mm512_loadu_ps, _mm512_storeu_ps, _mm512_fmadd_ps, _mm512_mul_ps,
-        _mm512_cvtps_epi32, _mm512_add_epi32, _mm512_srai_epi32, _mm512_castps_si512, _mm512_castsi512_ps,
+        _mm512_cvtps_epi32, _mm512_add_epi32, _mm512_sub_epi32, _mm512_srai_epi32, _mm512_castps_si512, _mm512_castsi512_ps,
         unsafe fn load_first(from: *const f32, count: usize) -> Self {
             unsafe { _mm512_maskz_loadu_ps(((1u32 << count) - 1) as u16, from) }
         }
@@ -363,7 +373,7 @@ mod x86 {
 
     vector! {
         __m256, 8, [__m256i; 2], _mm256_set1_ps, _mm256_loadu_ps, _mm256_storeu_ps, _mm256_fmadd_ps, _mm256_mul_ps,
-        _mm256_cvtps_epi32, _mm256_add_epi32, _mm256_srai_epi32, _mm256_castps_si256, _mm256_castsi256_ps,
+        _mm256_cvtps_epi32, _mm256_add_epi32, _mm256_sub_epi32, _mm256_srai_epi32, _mm256_castps_si256, _mm256_castsi256_ps,
         unsafe fn load_first(from: *const f32, count: usize) -> Self {
             unsafe { _mm256_maskload_ps(from, _mm256_castps_si256(as_signs((1 << count) - 1))) }
         }

@@ -59,9 +59,9 @@ pub(crate) trait Lanes: Copy {
     unsafe fn bits(mask: Self::Mask) -> u16;
     unsafe fn select(mask: Self::Mask, chosen: Self, others: Self) -> Self;
     /// Writes the chosen lanes side by side. What follows them is unspecified.
-    unsafe fn compress(self, mask: Self::Mask, to: &mut Words);
-    /// Deals the first words out to the chosen lanes. The others are unspecified.
-    unsafe fn expand(from: &Words, mask: Self::Mask) -> Self;
+    unsafe fn compress(self, mask: u16, to: &mut Words);
+    /// Deals the first words out to the chosen lanes. The others are zero.
+    unsafe fn expand(from: &Words, mask: u16) -> Self;
     /// The greater of each pair, as unsigned numbers.
     unsafe fn greater(self, other: Self) -> Self;
     /// Each signed integer as the bits of a float.
@@ -146,7 +146,7 @@ impl Lanes for Words {
             each(|i| if mask >> i & 1 == 1 { chosen[i] } else { others[i] })
         }
         fn compress(self, mask: u16, to: &mut Words) { (0..LANES).for_each(|i| to[rank(mask.into(), i)] = self[i]) }
-        fn expand(from: &Words, mask: u16) -> Self { each(|i| from[rank(mask.into(), i)]) }
+        fn expand(from: &Words, mask: u16) -> Self { each(|i| from[rank(mask.into(), i)] * u32::from(mask >> i & 1)) }
         fn greater(self, other: Self) -> Self { each(|i| self[i].max(other[i])) }
         fn to_floats(self) -> Self { self.map(|x| (x as i32 as f32).to_bits()) }
         fn add_floats(self, other: Self) -> Self { each(|i| (f32::from_bits(self[i]) + f32::from_bits(other[i])).to_bits()) }
@@ -225,12 +225,15 @@ mod x86 {
     }
 
     /// For each choice among eight lanes, where compressing takes each lane from, and where expanding does.
+    /// A lane that gets nothing is negative.
     static ORDERS: [[[u8; 8]; 256]; 2] = {
-        let (mut orders, mut at) = ([[[0; 8]; 256]; 2], 0);
+        let (mut orders, mut at) = ([[[u8::MAX; 8]; 256]; 2], 0);
         while at < 256 * 8 {
             let (mask, lane) = (at / 8, at % 8);
             orders[0][mask][rank(mask as u32, lane)] = lane as u8;
-            orders[1][mask][lane] = rank(mask as u32, lane) as u8;
+            if mask >> lane & 1 == 1 {
+                orders[1][mask][lane] = rank(mask as u32, lane) as u8;
+            }
             at += 1;
         }
         orders
@@ -240,6 +243,14 @@ mod x86 {
     unsafe fn reorder(half: __m256i, order: &[u8; 8]) -> __m256i {
         unsafe {
             _mm256_permutevar8x32_epi32(half, _mm256_cvtepu8_epi32(_mm_loadl_epi64(order.as_ptr().cast())))
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn deal(half: __m256i, mask: u8) -> __m256i {
+        unsafe {
+            let order = _mm256_cvtepi8_epi32(_mm_loadl_epi64(ORDERS[1][usize::from(mask)].as_ptr().cast()));
+            _mm256_blendv_epi8(_mm256_permutevar8x32_epi32(half, order), _mm256_setzero_si256(), order)
         }
     }
 
@@ -317,16 +328,16 @@ mod x86 {
                 (low | high << 8) as u16
             }
             fn select(mask: Self, chosen: Self, others: Self) -> Self { halves!(_mm256_blendv_epi8, others, chosen, mask) }
-            fn compress(self, mask: Self, to: &mut Words) {
-                let ([low, high], to) = (Self::bits(mask).to_le_bytes(), to.as_mut_ptr());
+            fn compress(self, mask: u16, to: &mut Words) {
+                let ([low, high], to) = (mask.to_le_bytes(), to.as_mut_ptr());
                 _mm256_storeu_si256(to.cast(), reorder(self[0], &ORDERS[0][usize::from(low)]));
                 let second = to.add(low.count_ones() as usize);
                 _mm256_storeu_si256(second.cast(), reorder(self[1], &ORDERS[0][usize::from(high)]));
             }
-            fn expand(from: &Words, mask: Self) -> Self {
-                let ([low, high], from) = (Self::bits(mask).to_le_bytes(), from.as_ptr());
+            fn expand(from: &Words, mask: u16) -> Self {
+                let ([low, high], from) = (mask.to_le_bytes(), from.as_ptr());
                 let [first, second] = halves!(_mm256_loadu_si256, [from.cast(), from.add(low.count_ones() as usize).cast()]);
-                [reorder(first, &ORDERS[1][usize::from(low)]), reorder(second, &ORDERS[1][usize::from(high)])]
+                [deal(first, low), deal(second, high)]
             }
             fn greater(self, other: Self) -> Self { halves!(_mm256_max_epu32, self, other) }
             fn to_floats(self) -> Self { transmute::<[__m256; 2], Self>(halves!(_mm256_cvtepi32_ps, self)) }

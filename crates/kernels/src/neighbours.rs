@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use crate::checksum::{CHECKED_AT_ONCE, Halves};
-use crate::isa::{Isa, Kernel, Prefetcher, Vector, vectorized};
+use crate::isa::{Isa, Kernel, Prefetcher, Vector, prefetch, vectorized};
 use crate::packing::Wanted;
 use crate::quantized::Bits;
 
@@ -27,6 +27,12 @@ const EDGES_TO_LIFT: usize = 3;
 
 /// The peaks of a list of at most this many terms are read one by one.
 const FEW_TERMS: usize = 4;
+
+/// The columns in a sweep. Fewer would save more trips to memory, and cost as much in arithmetic.
+pub const SWEEP_COLUMNS: usize = 64;
+
+/// How many lists ahead a sweep asks for the total.
+const TOTALS_AHEAD: usize = 3;
 
 /// The words in a cache line.
 const LINE_WORDS: usize = 16;
@@ -167,6 +173,108 @@ impl Sources<'_> {
         let terms = Gather { sources: self, terms, multiplier: scale.factor(), skipped: peaks };
         Isa::chosen().run(Sum { terms, sum, wanted, checksum: &mut checksum });
         checksum
+    }
+}
+
+/// One of the lists in a [sweep](Sources::sweep).
+pub struct SweptList<'a> {
+    /// There may be more than [`NARROW_TERMS`] only with a wide total.
+    pub terms: Range<usize>,
+    /// If it is not finite, the terms count as zeros.
+    pub scale: Scale,
+    /// The other columns count as zeros.
+    pub wanted: Wanted<'a>,
+    /// The row that the sum is added to, if the total is wide. The narrow one is then left with no meaning.
+    pub wide: Option<&'a mut [i64]>,
+}
+
+/// A sweep's checksums.
+#[derive(Debug, Default, PartialEq)]
+pub struct Swept {
+    /// That of all its sums.
+    pub checksum: i64,
+    /// That of the [words](crate::checksum::words) that it wrote over.
+    pub replaced: u32,
+}
+
+impl Sources<'_> {
+    /// Cuts a row into the columns of its sweeps.
+    pub fn sweeps(width: usize) -> impl Iterator<Item = Range<usize>> {
+        (0..width).step_by(SWEEP_COLUMNS).map(move |first| first..width.min(first + SWEEP_COLUMNS))
+    }
+
+    /// Sets some `columns` of each row of `totals` to the sum of its list. `list_of` must be `#[inline(always)]`.
+    #[inline]
+    pub fn sweep<'l>(
+        self,
+        totals: &mut [i32],
+        width: usize,
+        columns: Range<usize>,
+        list_of: impl FnMut(usize) -> SweptList<'l>,
+    ) -> Swept {
+        let mut swept = Swept::default();
+        Isa::chosen().run(Sweep { sources: self, totals, width, columns, list_of, swept: &mut swept });
+        swept
+    }
+}
+
+struct Sweep<'a, L> {
+    sources: Sources<'a>,
+    totals: &'a mut [i32],
+    width: usize,
+    columns: Range<usize>,
+    list_of: L,
+    swept: &'a mut Swept,
+}
+
+impl<'l, L: FnMut(usize) -> SweptList<'l>> Kernel for Sweep<'_, L> {
+    #[inline(always)]
+    fn run<V: Vector>(self) {
+        // The usual case is compiled for its length.
+        let (first, end) = (self.columns.start / SWEEP_COLUMNS * SWEEP_COLUMNS, self.columns.end);
+        assert_eq!(first, self.columns.start);
+        if end > first && end - first == SWEEP_COLUMNS {
+            self.make::<V>(first..first + SWEEP_COLUMNS)
+        } else {
+            self.make::<V>(first..end)
+        }
+    }
+}
+
+impl<'l, L: FnMut(usize) -> SweptList<'l>> Sweep<'_, L> {
+    #[inline(always)]
+    fn make<V: Vector>(self, columns: Range<usize>) {
+        let (Self { sources, totals, width, mut list_of, swept, .. }, mut checksum) = (self, 0);
+        // SAFETY: these are the kernel's own registers, and each part is a whole one.
+        unsafe {
+            let (mut replaced, mut rest) = (V::splat(0.0), 0i32);
+            for (row, sum) in totals.chunks_exact_mut(width).enumerate() {
+                let SweptList { terms, scale, wanted, mut wide } = list_of(row);
+                prefetch(sum.as_ptr().wrapping_add(TOTALS_AHEAD * width + columns.start), columns.len());
+                let parts = sum[columns.clone()].chunks_exact(V::LANES);
+                rest = parts.remainder().iter().fold(rest, |rest, &x| rest.wrapping_add(x));
+                for part in parts {
+                    replaced = replaced.add_integers(V::load(part.as_ptr().cast()));
+                }
+                if let Some(wide) = &wide {
+                    prefetch(wide.as_ptr().wrapping_add(width + columns.start), columns.len());
+                }
+                let mut left = if scale.is_finite() { terms } else { 0..0 };
+                loop {
+                    let terms = left.start..left.end.min(left.start + NARROW_TERMS);
+                    left.start = terms.end;
+                    let terms = Gather { sources, terms, multiplier: scale.factor(), skipped: () };
+                    Sum { terms, sum, wanted, checksum: &mut checksum }.make_some::<V>(columns.clone());
+                    if let Some(wide) = &mut wide {
+                        widen(&mut wide[columns.clone()], &sum[columns.clone()]);
+                    }
+                    if left.is_empty() {
+                        break;
+                    }
+                }
+            }
+            *swept = Swept { checksum, replaced: rest.wrapping_add(replaced.integer_total()) as u32 };
+        }
     }
 }
 
@@ -325,14 +433,25 @@ impl<T> Sum<'_, T> {
 
     /// Makes all columns. It must be inlined into a kernel whose registers are `V`.
     #[inline(always)]
-    pub fn make<V: Vector>(mut self)
+    pub fn make<V: Vector>(self)
     where
         T: Terms<V>,
     {
-        let (mut column, width) = (0, self.sum.len());
-        while column < width {
+        let width = self.sum.len();
+        self.make_some(0..width)
+    }
+
+    /// The same for some, which start on a register.
+    #[inline(always)]
+    fn make_some<V: Vector>(mut self, columns: Range<usize>)
+    where
+        T: Terms<V>,
+    {
+        let mut column = columns.start;
+        while column < columns.end {
             // SAFETY: these are the kernel's own registers.
-            let (end, mut totals) = (width.min(column + CHECKED_AT_ONCE), unsafe { [V::splat(0.0); 2] });
+            let (end, mut totals) =
+                (columns.end.min(column + CHECKED_AT_ONCE), unsafe { [V::splat(0.0); 2] });
             while column < end {
                 column = match (end - column).div_ceil(V::LANES) {
                     16.. if V::ROOMY => self.columns::<V, 16>(column, &mut totals),
@@ -368,10 +487,13 @@ impl<S: Skipped> Kernel for Sum<'_, Gather<'_, S>> {
 
 /// Adds a narrow sum to a wide one.
 pub fn add_to_wide(sum: &mut [i64], part: &[i32]) {
-    vectorized! {
-        for (sum, &x) in sum.iter_mut().zip(part) {
-            *sum = sum.wrapping_add(x.into());
-        }
+    vectorized! { widen(sum, part) }
+}
+
+#[inline(always)]
+fn widen(sum: &mut [i64], part: &[i32]) {
+    for (sum, &x) in sum.iter_mut().zip(part) {
+        *sum = sum.wrapping_add(x.into());
     }
 }
 
@@ -475,6 +597,44 @@ mod tests {
                 isa.run(Sum { terms, sum: &mut sum, wanted: None, checksum: &mut checksum });
                 assert_eq!((checksum, &sum), (checksum::narrow(&plain), &plain), "{isa:?}");
             }
+        }
+    }
+
+    #[test]
+    fn every_instruction_set_sweeps_the_plain_sums_and_tells_what_they_replaced() {
+        let list = Vec::from_iter((0..300).map(|i| i * 7 % 20));
+        let (one, infinite) = (Scale::holding(1.0), Scale::holding(f32::INFINITY));
+        let lists =
+            [(0..0, one), (0..63, one), (63..64, one), (64..290, one), (290..300, infinite), (0..126, one)];
+        for (isa, width) in Isa::all().flat_map(|isa| [1, 64, 70, 100, 256, 509].map(|width| (isa, width))) {
+            let (rows, bits) =
+                (test_numbers(3, 20 * width), Vec::from_iter((0..16).map(|at| Stream::new(1).bits(at))));
+            let plain = lists.iter().zip(0..).flat_map(|((terms, scale), at)| {
+                Vec::from_iter((0..width).map(|c| {
+                    let counts = scale.is_finite() && (at < 2 || bits[c / 32] >> (c % 32) & 1 == 1);
+                    let term =
+                        |&row: &u32| (rows[row as usize * width + c] * one.factor()).round_ties_even() as i64;
+                    list[terms.clone()].iter().map(term).sum::<i64>() * i64::from(counts)
+                }))
+            });
+            let mut totals: Vec<i32> = bytemuck::cast_slice(&test_numbers(4, lists.len() * width)).to_vec();
+            let (mut wide, plain) = (vec![0; totals.len()], Vec::from_iter(plain));
+            let mut left = Swept { checksum: checksum::wide(&plain), replaced: checksum::words(&totals) };
+            for columns in Sources::sweeps(width) {
+                let (mut wide, swept) = (wide.chunks_mut(width), &mut Swept::default());
+                let list_of = |at: usize| SweptList {
+                    terms: lists[at].0.clone(),
+                    scale: lists[at].1,
+                    wanted: (at >= 2).then_some(&bits),
+                    wide: wide.next().filter(|_| at >= 3),
+                };
+                let sources = Sources { rows: &rows, list: &list };
+                isa.run(Sweep { sources, totals: &mut totals, width, columns, list_of, swept });
+                left.checksum -= swept.checksum;
+                left.replaced = left.replaced.wrapping_sub(swept.replaced);
+            }
+            widen(&mut wide, &totals[..3 * width]);
+            assert_eq!((wide, left), (plain, Swept::default()), "{isa:?} {width}");
         }
     }
 

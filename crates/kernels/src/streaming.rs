@@ -15,6 +15,15 @@ pub fn copy(from: &[u8], to: &mut [u8]) {
     copy_with(Isa::chosen(), from, to);
 }
 
+/// Waits for this thread's stores that went past the caches.
+pub(crate) fn end() {
+    // SAFETY: every such processor has it.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::x86_64::_mm_sfence()
+    }
+}
+
 fn copy_with(isa: Isa, from: &[u8], to: &mut [u8]) {
     if isa == Isa::Portable || to.len() < LEAST_BYTES {
         return to.copy_from_slice(from);

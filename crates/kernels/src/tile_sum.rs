@@ -7,20 +7,24 @@
 use std::ops::Range;
 
 use crate::binned::{self, BLOCK_SUMS, Block};
-use crate::checksum;
 use crate::dense::checksum_of_lines;
 use crate::isa::Vector;
+use crate::lanes::{LANES, Lanes, Words};
+use crate::{checksum, streaming};
 
 /// A tile's share, as one of its strips finds it.
 ///
-/// Adding a strip returns what that adds to the checksum of the words that wait. None wait after the last, so what a
-/// tile's strips return adds up to zero unless a bit has flipped.
+/// Adding a strip returns what that adds to the checksum of the words that wait. So what a tile's strips return
+/// adds up to the checksum of what is set aside, unless a bit has flipped.
 pub struct TileSum<'a> {
     /// Room for the parameter's entries. What it holds, and in which order, concerns only this module.
     pub words: &'a mut [f32],
     /// The other tiles' shares.
     pub sums: &'a mut [Block],
-    /// Whether these are [added apart](binned::add_apart).
+    /// Unless it is empty, the finished share is written here in order, to be [added later](binned::add_shares). It must
+    /// start on a cache line.
+    pub aside: &'a mut [f32],
+    /// Whether the sums are [added apart](binned::add_apart).
     pub is_apart: bool,
     /// Whether the strip is the tile's first.
     pub is_first: bool,
@@ -38,6 +42,10 @@ impl TileSum<'_> {
         if !self.is_last {
             return change;
         }
+        if !self.aside.is_empty() {
+            streaming::copy(bytemuck::cast_slice(self.words), bytemuck::cast_slice_mut(self.aside));
+            return change;
+        }
         (if self.is_apart { binned::add_apart } else { binned::add })(self.sums, self.words);
         change.wrapping_sub(checksum::words(self.words))
     }
@@ -48,13 +56,20 @@ impl TileSum<'_> {
         if is_apart || !columns.is_multiple_of(BLOCK_SUMS) {
             return self.add_by(|words| product(Output::plain(words, columns)));
         }
-        product(Output {
+        assert!(self.aside.is_empty() || self.aside.as_ptr().addr().is_multiple_of(size_of::<Words>()));
+        let (bins, streams) = (is_last && self.aside.is_empty(), is_last && !self.aside.is_empty());
+        let change = product(Output {
             panel_step: self.words.len() / columns * BLOCK_SUMS,
             stride: BLOCK_SUMS,
             is_empty: is_first,
-            sums: is_last.then_some(self.sums),
+            sums: bins.then_some(self.sums),
+            aside: streams.then_some(self.aside),
             ..Output::plain(self.words, columns)
-        })
+        });
+        if streams {
+            streaming::end();
+        }
+        change
     }
 }
 
@@ -69,12 +84,21 @@ pub(crate) struct Output<'a> {
     pub is_empty: bool,
     /// Where its lines go once the product has finished them, if anywhere.
     sums: Option<&'a mut [Block]>,
+    aside: Option<&'a mut [f32]>,
 }
 
 impl<'a> Output<'a> {
     /// A row-major matrix, which keeps the result.
     pub fn plain(words: &'a mut [f32], columns: usize) -> Self {
-        Self { words, columns, panel_step: BLOCK_SUMS, stride: columns, is_empty: false, sums: None }
+        Self {
+            words,
+            columns,
+            panel_step: BLOCK_SUMS,
+            stride: columns,
+            is_empty: false,
+            sums: None,
+            aside: None,
+        }
     }
 
     #[inline(always)]
@@ -88,21 +112,25 @@ impl<'a> Output<'a> {
         &mut self.words[column / BLOCK_SUMS * self.panel_step + row * self.stride + column % BLOCK_SUMS..]
     }
 
-    /// As far into the binned sums as an entry is into the matrix, and the bytes from there to the next row's.
+    /// Bins the finished lines of some `rows` that `column` is in, or sets them aside. Returns what that adds to the checksum.
     #[inline(always)]
-    pub fn sums_at(&self, row: usize, column: usize) -> Option<(*const u8, usize)> {
-        let block = self.sums.as_ref()?.as_ptr().wrapping_add((row * self.columns + column) / BLOCK_SUMS);
-        let first = block.cast::<u8>().wrapping_add(column % BLOCK_SUMS * binned::SUM_BYTES);
-        Some((first, self.columns / BLOCK_SUMS * size_of::<Block>()))
-    }
-
-    /// Bins the finished lines of some `rows` that `column` is in. Returns what that adds to the checksum.
-    #[inline(always)]
-    pub fn finish<V: Vector, const FETCHES: bool>(&mut self, rows: Range<usize>, column: usize) -> u32 {
-        let Some(sums) = &mut self.sums else { return 0 };
+    pub fn finish<V: Vector>(&mut self, rows: Range<usize>, column: usize) -> u32 {
+        if self.sums.is_none() && self.aside.is_none() {
+            return 0;
+        }
         let (panel, panels) = (column / BLOCK_SUMS, self.columns / BLOCK_SUMS);
         let lines = &self.words[panel * self.panel_step..][rows.start * BLOCK_SUMS..rows.end * BLOCK_SUMS];
-        binned::add_lines::<FETCHES>(&mut sums[rows.start * panels + panel..], panels, lines.as_chunks().0);
+        if let Some(aside) = &mut self.aside {
+            for (line, row) in lines.as_chunks::<BLOCK_SUMS>().0.iter().zip(rows.clone()) {
+                let to = &mut aside[(row * panels + panel) * BLOCK_SUMS..][..BLOCK_SUMS];
+                for (to, from) in to.chunks_exact_mut(LANES).zip(bytemuck::cast_slice(line)) {
+                    // SAFETY: this is in a kernel, and `add_product` has checked the alignment and ends the streams.
+                    unsafe { V::Lanes::load(from).stream(to.as_mut_ptr().cast()) }
+                }
+            }
+        }
+        let Some(sums) = &mut self.sums else { return 0 };
+        binned::add_lines(&mut sums[rows.start * panels + panel..], panels, lines.as_chunks().0);
         checksum_of_lines::<V>(std::hint::black_box(lines), BLOCK_SUMS, BLOCK_SUMS).wrapping_neg()
     }
 }
@@ -115,19 +143,32 @@ pub(crate) mod tests {
 
     /// Takes a tile of three strips through `add_strip`, which must bin the `plain` share and notice what flips between.
     pub fn assert_binned_as(plain: &[f32], add_strip: impl Fn(TileSum, usize) -> u32) {
-        for (is_apart, flipped) in [(false, None), (true, None), (false, Some(0)), (false, Some(1))] {
+        let cases = [None, Some(0), Some(1)]
+            .into_iter()
+            .flat_map(|flipped| [0, plain.len()].map(|it| (false, flipped, it)));
+        for (is_apart, flipped, aside) in cases.chain([(true, None, 0)]) {
+            let aside = &mut crate::Pages::new(aside).unwrap();
             let mut words = vec![f32::NAN; plain.len()];
             let [mut sums, mut due] =
                 [(); 2].map(|()| vec![Block::zeroed(); binned::blocks_for(plain.len())]);
             let mut checksum = 0u32;
             for strip in 0..3 {
                 let (is_first, is_last) = (strip == 0, strip == 2);
-                let tile = TileSum { words: &mut words, sums: &mut sums, is_apart, is_first, is_last };
+                let tile = TileSum { words: &mut words, sums: &mut sums, aside, is_apart, is_first, is_last };
                 checksum = checksum.wrapping_add(add_strip(tile, strip));
                 let victim = &mut words[plain.len() / 2];
                 *victim = f32::from_bits(victim.to_bits() ^ u32::from(flipped == Some(strip)));
             }
-            assert_eq!(checksum == 0, flipped.is_none());
+            assert_eq!(checksum == checksum::words(aside), flipped.is_none());
+            if !aside.is_empty() && aside.len().is_multiple_of(BLOCK_SUMS) {
+                assert_eq!(
+                    binned::add_shares(&mut sums, [&aside[..], plain].into_iter()),
+                    checksum::words(aside).wrapping_add(checksum::words(plain))
+                );
+                binned::add(&mut due, plain);
+            } else {
+                binned::add(&mut sums, aside);
+            }
             (if is_apart { binned::add_apart } else { binned::add })(&mut due, plain);
             let [sums, due] = [&sums, &due].map(|it| bytemuck::cast_slice::<_, u8>(it));
             assert!(flipped.is_some() || sums == due);

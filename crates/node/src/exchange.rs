@@ -20,6 +20,7 @@ use stratum_kernels::{checksum, scaled};
 use stratum_model::{Edges, Types};
 
 use crate::all_to_all::{FrameId, Made, Turns};
+use crate::bands::Bands;
 use crate::collective::{Replicas, split};
 use crate::formulas::Formulated;
 use crate::legs::Leg;
@@ -165,6 +166,8 @@ impl Exchange<'_> {
             wanted_words,
         };
         let long = &self.sum_long_lists(requests)?;
+        let mut band_sums = lock(&self.replicas.workers.band_sums);
+        let bands = Bands::new(self, (requests, long), owned, &mut band_sums);
 
         let round_rows = self.round_tiles * self.part.tile_rows;
         let mut references = self.references.map(lock);
@@ -172,18 +175,15 @@ impl Exchange<'_> {
         let sums = Leg::new(
             |to| self.rounds_to(to),
             |buffers, due| self.make_frame(buffers, due, requests, long, references.sent(due)),
-            owned.runs(self.round_tiles).enumerate(),
-            |workspace, (round, mut out), turns| {
-                self.finish_round(
-                    workspace,
-                    round * round_rows,
-                    &mut out,
-                    (requests, long, &references),
-                    turns,
-                )?;
-                then(workspace, round, out)
+            0..self.part.tiles.len().div_ceil(self.round_tiles),
+            |workspace, round, turns| {
+                let (mut out, summed) = bands.take(round, &mut workspace.buffers.wide)?;
+                let known = (requests, &long[..], &references);
+                self.finish_round(workspace, round * round_rows, (&mut out, summed), known, turns)?;
+                then(workspace, round, out).map(|()| bands.keep_ahead_of(round))
             },
-        );
+        )
+        .filling_waits(|| bands.sweep_ahead(usize::MAX));
         let sums = self.replicas.towards_owners(sums.setting_pace(true), |workspace, due, turns, room| {
             self.combine_frames(&mut workspace.buffers, due, (requests, long, &references), turns, room)
         });

@@ -8,12 +8,12 @@ use std::time::Instant;
 
 use anyhow::Result;
 use stratum_base::{Corrupt, NodeId, Partition, lock};
-use stratum_graph::Meta;
 use stratum_graph::testing::InMemoryGraph;
+use stratum_graph::{Labels, Meta};
 use stratum_job::Job;
 use stratum_kernels::random::Stream;
 use stratum_model::{Model, shard};
-use stratum_plan::{Counts, Flow, Plan, Routine, Stash};
+use stratum_plan::{Counts, Flow, Layout, Plan, Routine, Stash};
 
 use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
@@ -24,7 +24,7 @@ use crate::mesh::Mesh;
 use crate::pool::Matrix;
 use crate::steps::{Run, Steps};
 use crate::timeline::Timeline;
-use crate::workers::Workspace;
+use crate::workers::{Workers, Workspace};
 
 /// A node that holds all of a graph and a model.
 fn lone_cell(folder: &Path, kind: &str, stash: Stash) -> Result<(Cell, Memory)> {
@@ -248,26 +248,34 @@ fn flips_among(
 ) -> Result<[u32; 2]> {
     let folder = tempfile::tempdir()?;
     let (cell, mut memory) = cell_for(folder.path(), job, stash)?;
-    let words = |pages: &[f32]| {
-        (0..pages.len()).map(|at| pages.as_ptr().wrapping_add(at) as usize).collect::<Vec<_>>()
-    };
-    let all = Vec::from_iter(cell.workers.each().flat_map(|it| buffers(&it.workspace).map(words).concat()));
+    let all =
+        Vec::from_iter(cell.workers.each().flat_map(|it| buffers(&it.workspace).map(addresses).concat()));
+    Ok(flips_at(all, &format!("{job:?} {stash:?}"), (&cell, &mut memory), flips))
+}
+
+fn addresses(words: &[f32]) -> Vec<usize> {
+    words.iter().map(|word| word as *const f32 as usize).collect()
+}
+
+/// The sums of the first batch's gradient, unless it fails.
+fn gradient(cell: &Cell, memory: &mut Memory) -> Option<Vec<u8>> {
+    let generation = Generation::new(1, Reporter(Arc::new(Mutex::new(std::io::sink()))));
+    cell.workers.each().for_each(|mut it| it.workspace.has_sums = false);
+    memory.sums.clear_gradients();
+    let outcome = run_flipping(cell, memory, &generation, usize::MAX, |bits| bits);
+    let _ = cell.verify_after_failure(memory);
+    let params = Vec::from_iter(cell.setup.model.replicated_of(0..cell.setup.model.layers()).map(|it| it.0));
+    let sums = params
+        .into_iter()
+        .flat_map(|param| bytemuck::cast_slice(memory.sums.gradients(|it| it == param).remove(0)).to_vec());
+    outcome.is_ok().then(|| sums.collect())
+}
+
+/// The same for those of `all` these words that a batch uses.
+fn flips_at(all: Vec<usize>, name: &str, (cell, memory): (&Cell, &mut Memory), flips: u32) -> [u32; 2] {
     // SAFETY: the buffers outlive the threads. The race is the fault that is being made.
     let word = |address: usize| unsafe { AtomicU32::from_ptr(address as *mut u32) };
-    let mut gradient = || -> Result<Option<Vec<u8>>> {
-        let generation = Generation::new(1, Reporter(Arc::new(Mutex::new(std::io::sink()))));
-        cell.workers.each().for_each(|mut it| it.workspace.has_sums = false);
-        memory.sums.clear_gradients();
-        let outcome = run_flipping(&cell, &mut memory, &generation, usize::MAX, |bits| bits);
-        let _ = cell.verify_after_failure(&memory);
-        let params =
-            Vec::from_iter(cell.setup.model.replicated_of(0..cell.setup.model.layers()).map(|it| it.0));
-        let sums = params.into_iter().flat_map(|param| {
-            bytemuck::cast_slice(memory.sums.gradients(|it| it == param).remove(0)).to_vec()
-        });
-        Ok(outcome.is_ok().then(|| sums.collect()))
-    };
-    let (began, right) = (Instant::now(), gradient()?.expect("nothing has flipped"));
+    let (began, right) = (Instant::now(), gradient(cell, memory).expect("nothing has flipped"));
     let (length, used) =
         (began.elapsed(), Vec::from_iter(all.into_iter().filter(|&at| word(at).load(Relaxed) != 0)));
     let [mut caught, mut unseen] = [0; 2];
@@ -278,13 +286,13 @@ fn flips_among(
                 std::thread::sleep(length.mul_f64(draw(0)));
                 word(used[(draw(1) * used.len() as f64) as usize]).fetch_xor(1 << 22, Relaxed);
             });
-            gradient()
-        })?;
+            gradient(cell, memory)
+        });
         caught += u32::from(found.is_none());
         unseen += u32::from(found.is_some_and(|found| found != right));
     }
-    eprintln!("{job:?} {stash:?}: of {flips} flips, {caught} were caught and {unseen} passed unseen");
-    Ok([caught, unseen])
+    eprintln!("{name}: of {flips} flips, {caught} were caught and {unseen} passed unseen");
+    [caught, unseen]
 }
 
 #[test]
@@ -317,6 +325,28 @@ fn no_bit_that_flips_in_a_total_before_it_has_become_a_row_changes_the_gradient_
         caught += more;
     }
     assert!(caught > 0, "no flip hit anything");
+    Ok(())
+}
+
+#[test]
+fn no_bit_that_flips_in_a_band_or_in_a_share_that_is_set_aside_changes_the_gradient_unseen() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let edges = (0..400)
+        .flat_map(|to| (0..if to % 4 == 0 { 70 } else { 3 }).map(move |step| ((to + 3 * step) % 400, to)));
+    let graph = InMemoryGraph::with_edges(400, edges.collect(), 5, Labels::Classes(3), 0);
+    let lines = "kind = 'gcnii'\nhidden_channels = 128";
+    let (mut cell, mut memory) = cell_on(folder.path(), &graph, (lines, Model::for_job), Stash::Keep)?;
+    cell.workers =
+        Workers::new(&Layout { banding: Default::default(), share_words: 0, ..cell.layout.clone() }, 1)?;
+    let plain = gradient(&cell, &mut memory);
+    cell.workers = Workers::new(&Layout { share_words: 8 * 128 * 128, ..cell.layout.clone() }, 1)?;
+    assert!(plain.is_some() && gradient(&cell, &mut memory) == plain);
+    let shares = Vec::from_iter(cell.workers.each().flat_map(|it| addresses(&it.workspace.shares.room)));
+    let bands = addresses(bytemuck::cast_slice(&lock(&cell.workers.band_sums)));
+    for (name, words) in [("shares", shares), ("bands", bands)] {
+        let [caught, unseen] = flips_at(words, name, (&cell, &mut memory), 400);
+        assert!(caught > 0 && unseen == 0, "{name}");
+    }
     Ok(())
 }
 

@@ -4,6 +4,7 @@
 
 mod all_to_all;
 mod arithmetic;
+mod bands;
 mod batch;
 mod block;
 mod cell;
@@ -39,6 +40,7 @@ mod relays;
 mod routes;
 mod seals;
 mod serve;
+mod shares;
 mod sites;
 mod sorting;
 mod spill;

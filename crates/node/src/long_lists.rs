@@ -21,6 +21,9 @@ const SLICE_TERMS: usize = 4 * NARROW_TERMS;
 /// How many slices a thread takes at a time.
 const SLICES_A_TASK: usize = 16;
 
+/// An owned vertex's list with fewer terms is left to its [band](crate::bands), which has most of their rows in cache.
+const BANDED_TERMS: usize = 16 << 10;
+
 /// One of the lists, and its terms' sum with the checksum.
 pub(crate) struct LongSum {
     pub list: List,
@@ -32,7 +35,11 @@ impl Exchange<'_> {
     /// Sums each of [`Routes::longest`](crate::routes::Routes::longest) that a thread has room for.
     pub fn sum_long_lists(&self, requests: &Requests) -> Result<Vec<LongSum>> {
         let (longest, width) = (&self.routes().longest, self.width);
-        let longest = &longest[..longest.len().min(self.round_tiles * self.part.tile_rows)];
+        let is_banded = |&list: &List| {
+            matches!(list, List::Local(_)) && self.terms(list).1.len() < BANDED_TERMS && self.has_bands()
+        };
+        let longest = longest.iter().copied().filter(|list| !is_banded(list));
+        let longest = Vec::from_iter(longest.take(self.round_tiles * self.part.tile_rows));
         let slices =
             longest.iter().map(|&list| self.terms(list).1.len().div_ceil(SLICE_TERMS)).max().unwrap_or(0);
         let empty = |&list| LongSum { list, sum: vec![0; width], checksum: 0 };

@@ -121,12 +121,13 @@ impl Exchange<'_> {
     }
 
     /// Narrow totals build up in place in `out` if it is float32, and all others aside. Integer sums are exact, so
-    /// the totals' checksum must be the sum of their parts', or a bit has flipped on the way.
+    /// the totals' checksum must be the sum of their parts', or a bit has flipped on the way. The terms that are here may
+    /// have been `summed` already, with that checksum.
     pub fn finish_round(
         &self,
         Workspace { buffers: FrameBuffers { frame, narrow: spare, wide }, totals, .. }: &mut Workspace,
         first: usize,
-        out: &mut Blocks,
+        (out, summed): (&mut Blocks, Option<i64>),
         (requests, long, references): (&Requests, &[LongSum], &Dealt),
         turns: Turns,
     ) -> Result<()> {
@@ -136,10 +137,10 @@ impl Exchange<'_> {
         let mut wide = wide.chunks_exact_mut(width);
         let mut wide: Vec<_> =
             rows.clone().map(|row| self.is_wide(row).then(|| wide.next()).flatten()).collect();
-        let mut check = 0i64;
+        let mut check = summed.unwrap_or(0);
         let (in_place, bits) = (!self.types.result.is_rounded(), self.types.result.bits());
         let ahead = &mut Ahead::new(requests, routes.local.span(rows.clone()).end);
-        out.overwrite(words, |at, row| {
+        let sum_own_terms = |at: usize, row: &mut [f32]| {
             if !in_place {
                 scaled::fetch(totals, at + ROWS_AHEAD, width);
             }
@@ -151,7 +152,10 @@ impl Exchange<'_> {
                     self.narrow_sum(narrow, &routes.local, self.local_terms(first + at), request(at), ahead)
                 }
             });
-        })?;
+        };
+        if summed.is_none() {
+            out.overwrite(words, sum_own_terms)?;
+        }
         let narrow: &mut [i32] = bytemuck::cast_slice_mut(if in_place { out.rows } else { totals });
         for turn in turns {
             let due = FrameId {
@@ -162,7 +166,10 @@ impl Exchange<'_> {
             let Some((mut frame, theirs)) = turn.receive_packed(frame, awaited.len())? else { continue };
             let mut references = references.received(due);
             for (index, sum) in awaited.iter().enumerate().rev() {
-                scaled::fetch(narrow, awaited[index.saturating_sub(ROWS_AHEAD)].row() - first, width);
+                let soon = awaited[index.saturating_sub(ROWS_AHEAD)].row() - first;
+                if wide[soon].is_none() {
+                    scaled::fetch(narrow, soon, width);
+                }
                 let (at, reference) = (sum.row() - first, references.of(index));
                 match &mut wide[at] {
                     Some(wide) => frame.add_to_wide(wide, sum.is_wide(), request(at).wanted, reference),
@@ -294,8 +301,17 @@ impl Exchange<'_> {
         self.edges.are_plain() && self.messages.is_none()
     }
 
+    /// Whether it sums in [bands](crate::bands). The terms must simply be float32 rows of several sweeps, few of them all
+    /// zero, and the totals must build up in place.
+    pub fn has_bands(&self) -> bool {
+        let is_rounded = self.types.operand.is_rounded() || self.types.result.is_rounded();
+        let are_rows = self.is_plain() && !self.is_sparse && !is_rounded;
+        are_rows && self.width > sums::SWEEP_COLUMNS && self.replicas.workers.banding.rounds > 0
+    }
+
     /// Whether an owned row's total, with an added self loop, may not fit 32 bits.
-    fn is_wide(&self, row: usize) -> bool {
+    #[inline]
+    pub fn is_wide(&self, row: usize) -> bool {
         self.edges.degree(&self.part.vertices[row]) as usize >= NARROW_TERMS
     }
 

@@ -86,6 +86,8 @@ struct TileState<'a> {
     instruction: &'a Instruction,
     tile_buffer: &'a mut [f32],
     sums: &'a mut [binned::Block],
+    /// Where its share of those is [set aside](crate::shares), unless this is empty.
+    aside: &'a mut [f32],
     /// How much of the tile buffer is filled, and the checksum that this must have, unless it was read from the disk.
     words: usize,
     checksum: u32,
@@ -160,19 +162,22 @@ impl<'a> Pass<'a> {
     }
 
     fn run_block(&self, workspace: &mut Workspace, index: usize, run: &mut BlockRun) -> Result<()> {
-        let Workspace { scratch, tile_buffers, blocks, has_sums, .. } = workspace;
-        let mut sums = split(blocks, self.sum_blocks.iter().copied());
+        let Workspace { scratch, tile_buffers, blocks, has_sums, shares, .. } = workspace;
+        let mut sums = self.sums_in(blocks);
         if !std::mem::replace(has_sums, true) {
             sums.iter_mut().for_each(|sums| binned::clear(sums));
+            shares.clear();
         }
         let (step, room, rows) = (self.step, &self.room, self.part.rows(index));
         let mut states: Vec<_> = (step.instructions.iter())
             .zip(split(tile_buffers, room.tile_buffers.iter().copied()))
             .zip(sums)
-            .map(|((instruction, tile_buffer), sums)| TileState {
+            .zip(shares.next(&room.shares))
+            .map(|(((instruction, tile_buffer), sums), aside)| TileState {
                 instruction,
                 tile_buffer,
                 sums,
+                aside,
                 words: 0,
                 checksum: 0,
             })
@@ -221,16 +226,36 @@ impl<'a> Pass<'a> {
             run.is_warm = run.lookahead.is_done();
         }
         block.close()?;
-        states.into_iter().filter(runs).try_for_each(|state| self.close(state, index, &rows))
+        let mut set_aside = None;
+        for state in states.into_iter().filter(runs) {
+            if state.aside.is_empty() {
+                self.close(state, index, &rows)?;
+            } else {
+                set_aside = Some(state.checksum.wrapping_add(set_aside.unwrap_or(0)));
+            }
+        }
+        set_aside.map_or(Ok(()), |checksum| shares.push(&room.shares, checksum, self.sums_in(blocks)))
+    }
+
+    /// Each instruction's part of a thread's sums.
+    fn sums_in<'b>(&self, blocks: &'b mut [binned::Block]) -> Vec<&'b mut [binned::Block]> {
+        split(blocks, self.sum_blocks.iter().copied())
     }
 
     /// Adds every thread's sums to the stage's.
     pub fn collect(&self, replicas: Replicas, sums: &mut Sums) -> Result<()> {
+        let Replicas { workers, generation, .. } = replicas;
+        if workers.each().any(|it| it.workspace.has_sums && !it.workspace.shares.is_empty()) {
+            workers.run(generation, workers.wakers.len(), |worker| {
+                let Workspace { blocks, has_sums, shares, .. } = &mut worker.workspace;
+                if *has_sums { shares.bin(&self.room.shares, self.sums_in(blocks)) } else { Ok(()) }
+            })?;
+        }
         merge_threads(replicas, self.sum_blocks.iter().sum())?;
         for mut worker in replicas.workers.each() {
             let workspace = &mut worker.workspace;
             if std::mem::take(&mut workspace.has_sums) {
-                let own = split(&mut workspace.blocks, self.sum_blocks.iter().copied());
+                let own = self.sums_in(&mut workspace.blocks);
                 let mut added = self.step.instructions.iter().zip(own).filter(|(_, own)| !own.is_empty());
                 added.try_for_each(|(instruction, own)| {
                     sums.merge(&instruction.work, self.context.batch, own)
@@ -298,7 +323,7 @@ impl<'a> Pass<'a> {
         rows: &Rows,
         lookahead: &mut Lookahead,
     ) -> Result<()> {
-        let TileState { instruction, tile_buffer, sums, words, checksum } = state;
+        let TileState { instruction, tile_buffer, sums, aside, words, checksum } = state;
         let inputs = Vec::from_iter(instruction.inputs.iter().map(|&place| block.read(place)));
         match &instruction.work {
             Work::Compute(node) => {
@@ -306,6 +331,7 @@ impl<'a> Pass<'a> {
                 let tile = TileSum {
                     words: &mut tile_buffer[..node.entries(self.context.weights[param].len()).len()],
                     sums,
+                    aside,
                     is_apart: node.uneven,
                     is_first: block.strip.start == 0,
                     is_last: block.strip.end == self.part.rows(block.index).vertices.len(),
@@ -337,7 +363,7 @@ impl<'a> Pass<'a> {
     /// Does what needs a whole block.
     fn close(
         &self,
-        TileState { instruction, tile_buffer, sums, words, checksum }: TileState,
+        TileState { instruction, tile_buffer, sums, words, checksum, .. }: TileState,
         block: usize,
         rows: &Rows,
     ) -> Result<()> {

@@ -9,12 +9,13 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use stratum_base::{lock, progress};
 use stratum_kernels::Pages;
 use stratum_kernels::binned::Block;
-use stratum_plan::{Layout, STACK_BYTES};
+use stratum_plan::{Banding, Layout, STACK_BYTES};
 use stratum_wire::Waker;
 
 use crate::arithmetic;
 use crate::generation::Generation;
 use crate::relays::RelayBuffers;
+use crate::shares::Shares;
 
 /// How long the calling thread waits for the others before it sleeps. On a small graph, being woken would take
 /// as long as the work.
@@ -51,6 +52,7 @@ pub(crate) struct Workspace {
     pub blocks: Pages<Block>,
     /// Whether `blocks` holds sums of the pass under way.
     pub has_sums: bool,
+    pub shares: Shares,
 }
 
 /// All that is one thread's own.
@@ -70,6 +72,9 @@ pub(crate) struct Workers {
     pub wakers: Vec<Waker>,
     pub frame_bytes: usize,
     pub relayed: RelayBuffers,
+    pub banding: Banding,
+    /// Room for the wide totals of all [bands](crate::bands).
+    pub band_sums: Mutex<Pages<i64>>,
     /// What the mean thread has lost to links, and no timeline has yet been told.
     link_wait: Mutex<Duration>,
 }
@@ -84,6 +89,7 @@ impl Workers {
                 tile_buffers: Pages::new(layout.tile_buffer_words)?,
                 blocks: Pages::new(layout.pass_blocks)?,
                 has_sums: false,
+                shares: Shares::new(layout.share_words)?,
             };
             Ok(Mutex::new(Worker {
                 number,
@@ -100,6 +106,8 @@ impl Workers {
             wakers: (0..threads).map(|_| Waker::new()).collect::<Result<_, _>>()?,
             frame_bytes: 4 * layout.frame_words,
             relayed: RelayBuffers::new(layout)?,
+            banding: layout.banding,
+            band_sums: Mutex::new(Pages::new(layout.banding.all_wide_sums())?),
             link_wait: Mutex::default(),
         })
     }

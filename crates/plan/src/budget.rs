@@ -8,6 +8,8 @@ use stratum_base::{NodeId, Stage};
 use stratum_graph::{Meta, Vertex};
 use stratum_job::{OptimizerSpec, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
+use stratum_kernels::dense;
+use stratum_kernels::neighbours::SWEEP_COLUMNS;
 use stratum_kernels::{Pages, packing};
 use stratum_model::curves::{Curves, Key};
 use stratum_model::rounding::Gauge;
@@ -17,7 +19,7 @@ use crate::fetching::Fetching;
 use crate::grid::{Counts, Plan};
 use crate::program::{Matrices, Program, Routine, Shape, Step, held_bytes};
 use crate::racks::{LANE_FRAMES, Racks};
-use crate::room::Room;
+use crate::room::{Room, share_words};
 use crate::schedule::in_flight;
 
 /// The stack of each of a node's threads.
@@ -79,6 +81,16 @@ const ROUNDS_WANTED: usize = 128;
 
 /// A round costs a packet to every other partition and one back, however little they hold. So it has this much for each.
 const ROUND_WORDS_A_PARTITION: usize = 4 << 10;
+
+/// The most rows in a band, and the fewest bands that there are for each thread.
+const BAND_ROWS: usize = 16 << 10;
+const LEAST_BANDS: usize = 3;
+
+/// A band has room for one wide total in so many rows.
+const ROWS_A_WIDE_TOTAL: usize = 12;
+
+/// The tiles' shares of a gradient that a thread sets aside are at most this part of its own share of a matrix.
+const MATRIX_WORDS_A_SHARE_WORD: usize = 16;
 
 /// The words of a matrix in one frame of a hand-off: few enough to be checksummed and copied while in cache.
 pub const HANDOFF_WORDS: usize = 64 << 10;
@@ -178,6 +190,32 @@ impl<'a> Workload<'a> {
     }
 }
 
+/// How a partition's own terms are summed ahead of an exchange's rounds, in *bands* of many rounds. The default, for a
+/// partition with few rounds, is no bands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Banding {
+    /// The most rounds in a band.
+    pub rounds: usize,
+    /// The 64-bit sums that a band has room for.
+    pub wide_sums: usize,
+    /// The bands that may be under way or waiting: two for each thread, and the one whose rounds are being taken.
+    bands: usize,
+}
+
+impl Banding {
+    /// For so many `threads`, and so many `rounds` of `round_rows` rows of `width`.
+    pub fn new(threads: usize, rounds: usize, round_rows: usize, width: usize) -> Self {
+        let rounds = (rounds / (LEAST_BANDS * threads)).min(BAND_ROWS / round_rows);
+        let wide_sums = width * round_rows.max(rounds * round_rows / ROWS_A_WIDE_TOTAL);
+        if rounds > 1 { Self { rounds, wide_sums, bands: 2 * threads + 1 } } else { Self::default() }
+    }
+
+    /// The 64-bit sums of all bands.
+    pub fn all_wide_sums(&self) -> usize {
+        self.bands * self.wide_sums
+    }
+}
+
 /// The sizes of what a node allocates when it starts.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
@@ -191,6 +229,8 @@ pub struct Layout {
     pub matrices: Matrices,
     /// Tiles in a round of an exchange.
     pub round_tiles: usize,
+    /// How an exchange sums ahead of its rounds.
+    pub banding: Banding,
     /// Words in a frame's buffer. Each thread has one to send from and one to receive into.
     pub frame_words: usize,
     /// How many more such buffers the node has as a relay.
@@ -223,6 +263,8 @@ pub struct Layout {
     pub scratch_words: usize,
     /// Words of each thread's tile buffers.
     pub tile_buffer_words: usize,
+    /// Words for the tiles' shares of gradients that each thread sets aside.
+    pub share_words: usize,
     /// Words for the matrices of weights that one pass multiplies by.
     pub packed_words: usize,
     /// Each thread's blocks, for the sums of one pass.
@@ -327,6 +369,12 @@ impl Demand<'_> {
             step.nodes().map(entries).chain(step.gauges().map(Gauge::sums)).map(binned::blocks_for).sum()
         };
         let blocks = steps().map(sums).max();
+        let (threads, owned_words) = (self.threads, counts.tiles as usize * tile_rows * width);
+        let most_share_words = owned_words / threads / MATRIX_WORDS_A_SHARE_WORD;
+        let shares = steps().map(|step| step.nodes().map(|node| share_words(node, model)).sum());
+        let share_words = shares.map(|words| words * binned::shares_at_once(most_share_words, words)).max();
+        let is_banded = exchanges().any(|it| it.width > SWEEP_COLUMNS && !it.types.operand.is_rounded());
+        let banded_rounds = if is_banded { counts.tiles as usize / round_tiles } else { 0 };
         let clipped = self.optimizer.clip_grad_norm.is_some();
         // A pass that is fused to an exchange writes new peaks and wanted columns while the exchange reads the old.
         let mut matrices = program.matrices(in_flight, training.staleness > 0);
@@ -355,6 +403,7 @@ impl Demand<'_> {
             matrices,
             hub_words: width * (hubs + counts.listed) as usize,
             round_tiles,
+            banding: Banding::new(threads, banded_rounds, round_rows, width),
             frame_words: packing::room_for(2 * round_rows, width).max(packing::room_for(1, HANDOFF_WORDS)),
             relay_frames: LANE_FRAMES * self.racks.most_lanes(),
             scales_a_row: exchanges().map(OpNode::scales_a_row).max().unwrap_or(1),
@@ -372,6 +421,7 @@ impl Demand<'_> {
             fetching: self.fetching(),
             scratch_words,
             tile_buffer_words,
+            share_words: share_words.unwrap_or(0),
             packed_words: steps().map(|step| Packed::words_for(model, step.nodes())).max().unwrap_or(0),
             pass_blocks: tally_blocks + blocks.unwrap_or(0),
             tally_blocks,
@@ -402,6 +452,7 @@ impl Demand<'_> {
         // A checksum for each block, and a pass's list of what each block holds.
         let checksums = tiles * (8 * held + LOAN_BYTES * layout.matrices.values().sum::<usize>()) as u64;
         let long_sums = MOST_LONG_LISTS as u64 * heap_bytes(8 * layout.widest_exchange as u64);
+        let band_sums = Pages::<i64>::bytes_for(layout.banding.all_wide_sums() as u64);
         let training = [
             ("activations", matrices.sum::<u64>() + checksums + 4 * layout.hub_words as u64),
             ("neighbours' requests", 4 * layout.told_words as u64),
@@ -413,7 +464,7 @@ impl Demand<'_> {
             ("messages", self.formula_bytes()),
             ("weights and optimizer", self.parameter_bytes(&layout)),
             ("learned embeddings", self.table_bytes(&layout)),
-            ("threads' buffers", self.threads as u64 * self.thread_bytes(&layout) + long_sums),
+            ("threads' buffers", self.threads as u64 * self.thread_bytes(&layout) + long_sums + band_sums),
         ];
         // What loading needs is freed before the rest is allocated.
         let loading = self.loading_bytes().saturating_sub(training.iter().map(|(_, bytes)| bytes).sum());
@@ -524,6 +575,7 @@ impl Demand<'_> {
             layout.narrow_sums,
             layout.scratch_words,
             layout.tile_buffer_words,
+            layout.share_words,
         ];
         let loss = self.model.loss.as_ref().map_or(0, |loss| loss.scratch_bytes());
         let labels = 4 * self.meta.tile_rows * self.meta.labels.outputs()
@@ -535,6 +587,7 @@ impl Demand<'_> {
             + Pages::<i64>::bytes_for(layout.wide_sums as u64)
             + Pages::<i64>::bytes_for(layout.widest_exchange as u64)
             + 2 * Pages::<i32>::bytes_for(layout.widest_exchange as u64)
+            + heap_bytes(dense::THREAD_BYTES as u64)
             + Pages::<Block>::bytes_for(layout.pass_blocks as u64)
             + (4 * PREDICTED_WORDS + notes.unwrap_or(0)) as u64
             + (STACK_BYTES + (32 << 10) + labels + 16 * layout.round_tiles * self.meta.tile_rows) as u64

@@ -13,8 +13,8 @@ mod room;
 mod schedule;
 
 pub use budget::{
-    Budget, DISK_BLOCK_BYTES, Demand, HANDOFF_WORDS, LINK_BYTES, Layout, MOST_LONG_LISTS, MirrorWidths,
-    PREDICTED_WORDS, STACK_BYTES, TLS_LINK_BYTES, Workload, delegated_edge_words,
+    Banding, Budget, DISK_BLOCK_BYTES, Demand, HANDOFF_WORDS, LINK_BYTES, Layout, MOST_LONG_LISTS,
+    MirrorWidths, PREDICTED_WORDS, STACK_BYTES, TLS_LINK_BYTES, Workload, delegated_edge_words,
 };
 pub use fetching::{BatchSize, Fetching};
 pub use grid::{Cell, Counts, Flow, MOST_UNSAVED_EPOCHS, Plan};

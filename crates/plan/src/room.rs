@@ -3,8 +3,8 @@
 //! It runs all of the instructions on one *strip* of the tile's rows before the next, so that its scratch
 //! stays in cache. The few instructions that concern the whole tile keep their work in a *tile buffer* meanwhile.
 
-use stratum_kernels::quantized;
-use stratum_model::Model;
+use stratum_kernels::{binned, quantized};
+use stratum_model::{Model, OpNode};
 
 use crate::budget::DISK_BLOCK_BYTES;
 use crate::program::{Instruction, Routine, Step, Work};
@@ -16,6 +16,15 @@ const STRIP_WORDS: usize = 16 << 10;
 /// the rows that an 8-bit gradient rounds together, or the bits would depend on the pass.
 const LEAST_STRIP_ROWS: usize = quantized::GROUP_ROWS;
 
+/// The binned sums of a smaller parameter stay in cache from one tile to the next.
+const LEAST_SHARE_WORDS: usize = 16 << 10;
+
+/// The words of a tile's share of a node's gradient, if it may be set aside to be binned with later ones.
+pub(crate) fn share_words(node: &OpNode, model: &Model) -> usize {
+    let entries = node.op.gradient_of().filter(|_| !node.uneven).map(|p| model.parameters[p.0].entries());
+    entries.filter(|&it| it >= LEAST_SHARE_WORDS && it.is_multiple_of(binned::BLOCK_SUMS)).unwrap_or(0)
+}
+
 /// The sizes of a pass's buffers.
 pub struct Room {
     /// Rows in a strip.
@@ -24,6 +33,8 @@ pub struct Room {
     pub scratch: Vec<usize>,
     /// Words of each instruction's tile buffer, so that the next starts where direct I/O needs it to.
     pub tile_buffers: Vec<usize>,
+    /// Words of each instruction's share of a gradient, if that may be set aside.
+    pub shares: Vec<usize>,
 }
 
 impl Room {
@@ -42,8 +53,11 @@ impl Room {
             Work::Emit { .. } | Work::Mean(_) => 0,
             _ => tile_rows * instruction.places().map(width).sum::<usize>(),
         };
+        let share =
+            |it: &Instruction| if let Work::Compute(node) = &it.work { share_words(node, model) } else { 0 };
         Self {
             strip_rows,
+            shares: step.instructions.iter().map(share).collect(),
             scratch: step.scratch.iter().map(|width| (strip_rows * width).next_multiple_of(16)).collect(),
             tile_buffers: step
                 .instructions

@@ -88,10 +88,14 @@ impl Scratch {
     #[inline(always)]
     pub fn spread<L: Lanes>(&mut self, next: &mut usize, columns: u16) -> L {
         let first = std::mem::replace(next, *next + columns.count_ones() as usize);
-        unsafe {
-            let columns = L::mask(columns);
-            L::select(columns, L::expand(self.at(first), columns), L::splat(0))
-        }
+        unsafe { L::expand(self.at(first), columns) }
+    }
+
+    /// Puts some `columns` of `x` after the first `count` values, and counts them too.
+    #[inline(always)]
+    fn collect<L: Lanes>(&mut self, count: &mut usize, x: L, columns: u16) {
+        unsafe { x.compress(columns, self.at(*count)) };
+        *count += columns.count_ones() as usize;
     }
 }
 
@@ -111,9 +115,13 @@ impl<L: Lanes> Collected<L> {
     /// Adds some `columns` of `x`, whose others are zero.
     #[inline(always)]
     pub fn add(&mut self, scratch: &mut Scratch, x: L, columns: L::Mask) {
+        scratch.collect(&mut self.count, x, unsafe { L::bits(columns) });
+        self.measure(x);
+    }
+
+    #[inline(always)]
+    fn measure(&mut self, x: L) {
         unsafe {
-            x.compress(columns, scratch.at(self.count));
-            self.count += L::bits(columns).count_ones() as usize;
             (self.magnitudes, self.signs) = (self.magnitudes.or(x.xor(x.signs())), self.signs.or(x));
         }
     }
@@ -212,10 +220,10 @@ impl<L: Lanes> Stack<'_, L> {
         let (mut values, mut nonzero) = (Collected::<L>::new(), [0; VECTORS]);
         for (words, mask) in piece.iter().zip(&mut nonzero) {
             unsafe {
-                let (x, columns) = (L::load(words), L::load(words).at_least(L::splat(1)));
-                values.add(scratch, x, columns);
-                *mask = L::bits(columns);
+                values.measure(L::load(words));
+                *mask = !L::bits(L::splat(0).at_least(L::load(words)));
             }
+            values.count += mask.count_ones() as usize;
         }
         let (header, zeros) = (values.header(), count(wanted).saturating_sub(values.count as u32));
         // A zero is among the shortest values in Rice's code.
@@ -223,13 +231,16 @@ impl<L: Lanes> Stack<'_, L> {
             if scratch.may_have_rice { header.bits.saturating_sub(2).max(1) } else { header.bits };
         let mask_bits = (LANES * piece.len()) as u32;
         let sparse = zeros * zero_bits > mask_bits;
-        if !sparse && zeros > 0 {
-            values = Collected::new();
-            for (words, &wanted) in piece.iter().zip(wanted) {
-                values.add(scratch, unsafe { L::load(words) }, unsafe { L::mask(wanted) });
+        let mut kept = 0;
+        if !sparse && count(wanted) == mask_bits {
+            scratch.values[..piece.len()].copy_from_slice(piece);
+            kept = mask_bits as usize;
+        } else if header.bits > 0 {
+            for (words, &columns) in piece.iter().zip(if sparse { &nonzero } else { wanted }) {
+                scratch.collect(&mut kept, unsafe { L::load(words) }, columns);
             }
         }
-        let choice = self.choose_with(scratch, Header { sparse, ..header }, values.count);
+        let choice = self.choose_with(scratch, Header { sparse, ..header }, kept);
         self.push_chosen(scratch, &choice, &nonzero, piece.len());
         choice.size_bits + u32::from(sparse) * mask_bits
     }
@@ -380,6 +391,15 @@ impl<L: Lanes> Stack<'_, L> {
     pub fn pop_piece(&mut self, scratch: &mut Scratch, sums: &mut [Words], wanted: &Masks) {
         let code = self.pop_one(HEADER_BITS);
         let (columns, mut next) = (self.pop_values(scratch, code, wanted, sums.len()), 0);
+        if code == Header::EMPTY {
+            return;
+        }
+        if count(&columns) as usize == LANES * sums.len() {
+            for (sums, values) in sums.iter_mut().zip(&scratch.values) {
+                *sums = unsafe { L::load(sums).add(L::load(values)).words() };
+            }
+            return;
+        }
         for (sums, columns) in sums.iter_mut().zip(columns) {
             *sums = unsafe { L::load(sums).add(scratch.spread(&mut next, columns)).words() };
         }

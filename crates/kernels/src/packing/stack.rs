@@ -39,7 +39,7 @@ impl<L: Lanes> Stack<'_, L> {
         unsafe {
             let (word, total) = (self.held.or(values.shl(self.held_bits)), self.held_bits.add(bits));
             let full = total.at_least(L::splat(32));
-            word.compress(full, self.above());
+            word.compress(L::bits(full), self.above());
             self.len += L::bits(full).count_ones() as usize;
             self.held = L::select(full, values.shr(L::splat(32).sub(self.held_bits)), word);
             self.held_bits = total.and(L::splat(31));
@@ -53,7 +53,7 @@ impl<L: Lanes> Stack<'_, L> {
             let left = self.held_bits.sub(bits);
             let (lacking, left) = (left.at_least(L::splat(32)), left.and(L::splat(31)));
             self.len = self.len.saturating_sub(L::bits(lacking).count_ones() as usize);
-            let words = L::expand(self.above(), lacking);
+            let words = L::expand(self.above(), L::bits(lacking));
             let (word, high) =
                 (L::select(lacking, words, self.held), L::select(lacking, self.held, L::splat(0)));
             let low = word.shr(left);
@@ -78,15 +78,17 @@ impl<L: Lanes> Stack<'_, L> {
     pub fn push_alike(&mut self, values: &[Words], count: usize, bits: u32, bias: u32) {
         unsafe {
             let (width, low) = (L::splat(bits), L::splat(u32::MAX.unbounded_shr(32 - bits)));
-            let (mut word, mut used, first) = (L::splat(0), L::splat(0), self.len);
-            for (at, values) in values[..count / LANES].iter().enumerate() {
+            let (mut word, mut used) = (L::splat(0), L::splat(0));
+            let (words, mut start) = (self.words[self.len..].as_chunks_mut().0, 0);
+            for values in &values[..count / LANES] {
                 let (values, total) = (L::load(values).add(L::splat(bias)).and(low), used.add(width));
                 word = word.or(values.shl(used));
-                *self.above() = word.words();
-                self.len = first + (at + 1) * bits as usize / 32 * LANES;
+                words[start / 32] = word.words();
+                start += bits as usize;
                 word = word.shl(total.and(L::splat(32))).or(values.shr(L::splat(32).sub(used)));
                 used = total.and(L::splat(31));
             }
+            self.len += start / 32 * LANES;
             self.push(word, used);
             let (rest, lanes) = (L::load(&values[count / LANES]).add(L::splat(bias)).and(low), count % LANES);
             self.push(rest.and(in_first(lanes, u32::MAX)), in_first(lanes, bits));

@@ -138,7 +138,7 @@ impl<V: Integers> Multiplier<V> {
                 }
             }
             if is_last {
-                let finished = out.finish::<V, true>(first_row + start..first_row + end, right.column);
+                let finished = out.finish::<V>(first_row + start..first_row + end, right.column);
                 totals.rest = totals.rest.wrapping_add(finished);
             }
         }

@@ -212,22 +212,37 @@ pub fn shares_at_once(room: usize, words: usize) -> usize {
     room.checked_div(words).filter(|&shares| shares >= FEWEST).map_or(0, |shares| shares.min(MOST))
 }
 
-/// Does what [`add`] does for each of some `shares`, which fill the blocks, and fetches a block only once. Returns their
-/// [checksum](crate::checksum::words), as it was after their use.
+/// Does what [`add`] does for each of some `shares`, and fetches a block only once. They must fill the blocks, of
+/// which none is [apart](add_apart). Returns their [checksum](crate::checksum::words), as it was after their use.
 pub fn add_shares<'a>(blocks: &mut [Block], shares: impl Iterator<Item = &'a [f32]> + Clone) -> u32 {
-    /// These stay in the first-level cache.
-    const BLOCKS_AT_ONCE: usize = 8;
-    let mut lanes = [0u32; 16];
+    const LANES: usize = 16;
+    let mut lanes = [0u32; LANES];
     vectorized! {
-        for (blocks, first) in blocks.chunks_mut(BLOCKS_AT_ONCE).zip((0..).step_by(BLOCKS_AT_ONCE)) {
-            for (number, share) in shares.clone().enumerate() {
-                let lines = &share.as_chunks::<BLOCK_SUMS>().0[first..][..blocks.len()];
-                prefetch(blocks.as_ptr().wrapping_add(BLOCKS_AT_ONCE + number % BLOCKS_AT_ONCE), 1);
-                for (block, line) in blocks.iter_mut().zip(lines) {
-                    prefetch((&raw const *line).wrapping_add(BLOCKS_AT_ONCE), 1);
-                    block.add(0, line);
+        for (at, block) in blocks.iter_mut().enumerate() {
+            let lines = shares.clone().map(#[inline(always)] |share| &share.as_chunks::<BLOCK_SUMS>().0[at]);
+            let mut most = [0; LANES];
+            prefetch((&raw const *block).wrapping_add(BLOCKS_AHEAD), 1);
+            for line in lines.clone() {
+                for part in line.as_chunks::<LANES>().0 {
+                    most = std::array::from_fn(|i| most[i].max(part[i].abs().to_bits()));
                 }
-                for part in std::hint::black_box(lines).as_flattened().as_chunks::<16>().0 {
+            }
+            block.raise(level_for(most.into_iter().fold(0, u32::max)));
+            let slices = slices(block.level);
+            for first in (0..BLOCK_SUMS).step_by(LANES) {
+                let [mut high, mut low] = [[0i64; LANES]; 2];
+                for line in lines.clone() {
+                    prefetch(line.as_ptr().wrapping_add(BLOCKS_AHEAD * BLOCK_SUMS + first), LANES);
+                    let part: [f32; LANES] = line.as_chunks().0[first / LANES];
+                    for (i, x) in part.into_iter().enumerate() {
+                        let more = slices(x);
+                        (high[i], low[i]) = (high[i].wrapping_add(more[0]), low[i].wrapping_add(more[1]));
+                    }
+                }
+                block.add_steps(first, (0..LANES).map(#[inline(always)] |i| [high[i], low[i]]));
+            }
+            for line in lines {
+                for part in std::hint::black_box(line).as_chunks::<LANES>().0 {
                     lanes = std::array::from_fn(|i| lanes[i].wrapping_add(part[i].to_bits()));
                 }
             }

@@ -292,7 +292,7 @@ impl Thread<'_> {
     fn pass_over(&mut self, link: Awaited) -> Result<()> {
         self.passed_over.push(link);
         if self.passed_over.len() == WATCHED_LINKS || self.untried.is_empty() {
-            if !self.advance(Slot::END)? && !(self.progress.legs[self.round.leg()].fill_wait)() {
+            if !self.advance(Slot::END)? {
                 self.sleep(&self.passed_over)?;
             }
             self.try_again();

@@ -2,16 +2,14 @@
 //!
 //! A thread goes through a band's lists once for every few columns. So it needs only that part of each neighbour's row,
 //! and a large community's parts all stay in cache until the last list has had them. The totals wait in place for
-//! their round.
-//!
-//! This work needs nothing from other partitions, so it fills the time in which a thread would wait for them. See journal/memory-is-the-limit.md.
+//! their round. See journal/memory-is-the-limit.md.
 
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 
 use anyhow::Result;
 use stratum_base::{lock, progress};
-use stratum_kernels::neighbours::{SWEEP_COLUMNS, Sources, SweptList};
+use stratum_kernels::neighbours::{Sources, SweptList};
 
 use crate::exchange::{Exchange, Requests};
 use crate::long_lists::LongSum;
@@ -33,7 +31,6 @@ struct Summed<'o> {
 struct Band<'a, 'o> {
     wide: &'a mut [i64],
     rounds: Vec<Summed<'o>>,
-    swept_columns: usize,
 }
 
 enum Round<'o> {
@@ -47,8 +44,6 @@ struct Rounds<'o> {
     /// From this one on, all are untouched.
     next: usize,
     bands_begun: usize,
-    /// The bands that have sweeps left, in order, each with its first round.
-    unfinished: Vec<(usize, usize)>,
 }
 
 /// The owned rows of one exchange's result, round by round.
@@ -76,10 +71,8 @@ impl<'a, 'o> Bands<'a, 'o> {
             exchange,
             requests,
             long,
-            rounds: Mutex::new(Rounds { all, next: 0, bands_begun: 0, unfinished: Vec::new() }),
-            bands: rooms
-                .map(|wide| Mutex::new(Band { wide, rounds: Vec::new(), swept_columns: 0 }))
-                .collect(),
+            rounds: Mutex::new(Rounds { all, next: 0, bands_begun: 0 }),
+            bands: rooms.map(|wide| Mutex::new(Band { wide, rounds: Vec::new() })).collect(),
         }
     }
 
@@ -92,10 +85,9 @@ impl<'a, 'o> Bands<'a, 'o> {
         drop(rounds);
         let mut band = match found {
             Round::Untouched(rows) => return Ok((rows, None)),
-            Round::InBand(band) => self.await_band(band),
+            Round::InBand(band) => lock(&self.bands[band]),
             Round::Taken => unreachable!("a round is taken once"),
         };
-        while self.sweep_band(&mut band) {}
         let position = band.rounds.iter().position(|it| it.round == round).expect("it is in its band");
         let summed = band.rounds.swap_remove(position);
         summed.replaced.iter().try_for_each(Verifier::finish)?;
@@ -103,61 +95,23 @@ impl<'a, 'o> Bands<'a, 'o> {
         Ok((summed.rows, Some(summed.checksum)))
     }
 
-    fn await_band(&self, number: usize) -> MutexGuard<'_, Band<'a, 'o>> {
-        loop {
-            if let Ok(band) = self.bands[number].try_lock() {
-                return band;
-            }
-            let is_finished = lock(&self.rounds).unfinished.iter().all(|it| it.0 != number);
-            if is_finished || !self.sweep_ahead(usize::MAX) {
-                return lock(&self.bands[number]);
+    /// Sums the next band, if there is room for it. The caller should have no round, or that would hold up its links.
+    pub fn sum_ahead(&self) {
+        if let Some(mut band) = self.begin_band() {
+            let Band { wide, rounds } = &mut *band;
+            for columns in Sources::sweeps(self.exchange.width) {
+                rounds.iter_mut().for_each(|round| self.sweep(round, wide, columns.clone()));
             }
         }
-    }
-
-    /// Does a thread's share of the sweeps that are soon due, once it has finished a `round`. While it has one, they would
-    /// hold up its links.
-    pub fn keep_ahead_of(&self, round: usize) {
-        let workers = self.exchange.replicas.workers;
-        let end = round + workers.banding.rounds * workers.wakers.len().div_ceil(2);
-        let mut sweeps = 0..(2 * self.exchange.width / SWEEP_COLUMNS).div_ceil(workers.banding.rounds.max(1));
-        sweeps.all(|_| self.sweep_ahead(end));
-    }
-
-    /// Does the earliest sweep that it can, of a band that starts no later than round `end`. Returns whether there was one.
-    pub fn sweep_ahead(&self, end: usize) -> bool {
-        let mut rounds = lock(&self.rounds);
-        let mut due = rounds.unfinished.iter().filter(|&&(_, first)| first <= end);
-        let begun = due.find_map(|&(number, _)| self.bands[number].try_lock().ok());
-        let band = begun.or_else(|| (rounds.next <= end).then(|| self.begin_band(&mut rounds))?);
-        drop(rounds);
-        band.is_some_and(|mut band| self.sweep_band(&mut band))
-    }
-
-    /// Does a band's next sweep, and returns whether it had one left.
-    fn sweep_band(&self, Band { wide, rounds, swept_columns }: &mut Band) -> bool {
-        let Some(columns) = Sources::sweeps(self.exchange.width).find(|it| it.start == *swept_columns) else {
-            return false;
-        };
-        rounds.iter_mut().for_each(|round| self.sweep(round, wide, columns.clone()));
-        *swept_columns = columns.end;
-        if columns.end == self.exchange.width {
-            lock(&self.rounds).unfinished.retain(|&(_, first)| first != rounds[0].round);
-        }
-        true
     }
 
     /// A band ends early if its wide totals would not fit.
-    fn begin_band(
-        &self,
-        Rounds { all, next, bands_begun, unfinished }: &mut Rounds<'o>,
-    ) -> Option<MutexGuard<'_, Band<'a, 'o>>> {
-        let (exchange, number) = (self.exchange, bands_begun.checked_rem(self.bands.len())?);
-        let mut band =
-            self.bands[number].try_lock().ok().filter(|band| band.rounds.is_empty() && *next < all.len())?;
+    fn begin_band(&self) -> Option<MutexGuard<'_, Band<'a, 'o>>> {
+        let (exchange, Rounds { all, next, bands_begun }) = (self.exchange, &mut *lock(&self.rounds));
+        let number = bands_begun.checked_rem(self.bands.len())?;
+        let mut band = self.bands[number].try_lock().ok().filter(|band| band.rounds.is_empty())?;
         let (round_rows, mut wide) = (exchange.round_tiles * exchange.part.tile_rows, 0..0);
-        (*bands_begun, band.swept_columns) = (*bands_begun + 1, 0);
-        unfinished.push((number, *next));
+        *bands_begun += 1;
         for (round, state) in
             all.iter_mut().enumerate().skip(*next).take(exchange.replicas.workers.banding.rounds)
         {

@@ -180,10 +180,9 @@ impl Exchange<'_> {
                 let (mut out, summed) = bands.take(round, &mut workspace.buffers.wide)?;
                 let known = (requests, &long[..], &references);
                 self.finish_round(workspace, round * round_rows, (&mut out, summed), known, turns)?;
-                then(workspace, round, out).map(|()| bands.keep_ahead_of(round))
+                then(workspace, round, out).map(|()| bands.sum_ahead())
             },
-        )
-        .filling_waits(|| bands.sweep_ahead(usize::MAX));
+        );
         let sums = self.replicas.towards_owners(sums.setting_pace(true), |workspace, due, turns, room| {
             self.combine_frames(&mut workspace.buffers, due, (requests, long, &references), turns, room)
         });

@@ -37,7 +37,6 @@ pub(crate) struct Leg<'a> {
     pub comes_from: Test<'a, Partition>,
     pub has_room: Test<'a, usize>,
     pub receive: Receive<'a>,
-    pub fill_wait: Box<dyn Fn() -> bool + Send + Sync + 'a>,
     pub sets_pace: bool,
     /// How much later its rounds are than their numbers say.
     lag: u64,
@@ -63,7 +62,6 @@ impl<'a> Leg<'a> {
                 let task = lock(&rounds[round]).take().expect("a round is received once");
                 receive(workspace, task, turns)
             }),
-            fill_wait: Box::new(|| false),
             sets_pace: false,
             lag: 0,
         }
@@ -103,11 +101,6 @@ impl<'a> Leg<'a> {
     /// Has a round wait until it `has_room`, which it must once the frames from here that have earlier places are made.
     pub fn receiving_once(self, has_room: impl Fn(usize) -> bool + Send + Sync + 'a) -> Self {
         Self { has_room: Box::new(has_room), ..self }
-    }
-
-    /// Has a thread that would sleep for a frame do a little other `work` instead, which returns whether there was any.
-    pub fn filling_waits(self, work: impl Fn() -> bool + Send + Sync + 'a) -> Self {
-        Self { fill_wait: Box::new(work), ..self }
     }
 
     /// Makes it a leg that passes on what earlier ones yield, [once](Self::sending_once) a frame `is_ready`. It follows

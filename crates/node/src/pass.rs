@@ -328,10 +328,11 @@ impl<'a> Pass<'a> {
         match &instruction.work {
             Work::Compute(node) => {
                 let param = node.op.gradient_of().expect("only a gradient has no rows");
+                let entries = node.entries(self.context.weights[param].len()).len();
                 let tile = TileSum {
-                    words: &mut tile_buffer[..node.entries(self.context.weights[param].len()).len()],
+                    words: &mut tile_buffer[..entries],
                     sums,
-                    aside,
+                    aside: aside.get_mut(..entries).unwrap_or_default(),
                     is_apart: node.uneven,
                     is_first: block.strip.start == 0,
                     is_last: block.strip.end == self.part.rows(block.index).vertices.len(),

@@ -198,7 +198,7 @@ pub struct Banding {
     pub rounds: usize,
     /// The 64-bit sums that a band has room for.
     pub wide_sums: usize,
-    /// The bands that may be under way or waiting: two for each thread, and the one whose rounds are being taken.
+    /// The bands that may be under way or waiting: one for each thread, and the one whose rounds are being taken.
     bands: usize,
 }
 
@@ -207,7 +207,7 @@ impl Banding {
     pub fn new(threads: usize, rounds: usize, round_rows: usize, width: usize) -> Self {
         let rounds = (rounds / (LEAST_BANDS * threads)).min(BAND_ROWS / round_rows);
         let wide_sums = width * round_rows.max(rounds * round_rows / ROWS_A_WIDE_TOTAL);
-        if rounds > 1 { Self { rounds, wide_sums, bands: 2 * threads + 1 } } else { Self::default() }
+        if rounds > 1 { Self { rounds, wide_sums, bands: threads + 1 } } else { Self::default() }
     }
 
     /// The 64-bit sums of all bands.

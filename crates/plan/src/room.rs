@@ -19,10 +19,19 @@ const LEAST_STRIP_ROWS: usize = quantized::GROUP_ROWS;
 /// The binned sums of a smaller parameter stay in cache from one tile to the next.
 const LEAST_SHARE_WORDS: usize = 16 << 10;
 
-/// The words of a tile's share of a node's gradient, if it may be set aside to be binned with later ones.
+/// Shares are read side by side. A power of two apart, they would compete for a few places in the cache.
+const SHARE_PADDING_WORDS: usize = 17 * binned::BLOCK_SUMS;
+
+/// The room for a tile's share of a node's gradient, if it may be set aside to be binned with later ones.
 pub(crate) fn share_words(node: &OpNode, model: &Model) -> usize {
-    let entries = node.op.gradient_of().filter(|_| !node.uneven).map(|p| model.parameters[p.0].entries());
-    entries.filter(|&it| it >= LEAST_SHARE_WORDS && it.is_multiple_of(binned::BLOCK_SUMS)).unwrap_or(0)
+    let entries = node
+        .op
+        .gradient_of()
+        .filter(|_| !node.uneven)
+        .map(|p| node.entries(model.parameters[p.0].entries()).len());
+    entries
+        .filter(|&it| it >= LEAST_SHARE_WORDS && it.is_multiple_of(binned::BLOCK_SUMS))
+        .map_or(0, |it| it + SHARE_PADDING_WORDS)
 }
 
 /// The sizes of a pass's buffers.
@@ -33,7 +42,7 @@ pub struct Room {
     pub scratch: Vec<usize>,
     /// Words of each instruction's tile buffer, so that the next starts where direct I/O needs it to.
     pub tile_buffers: Vec<usize>,
-    /// Words of each instruction's share of a gradient, if that may be set aside.
+    /// Words for each instruction's share of a gradient, if that may be set aside.
     pub shares: Vec<usize>,
 }
 

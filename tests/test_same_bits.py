@@ -73,6 +73,22 @@ def test_delta_coding_is_chosen_for_slow_links_and_sends_less(lab, precision):
     assert sent[0] < 0.95 * sent[1]
 
 
+@pytest.mark.parametrize(("precision", "share"), [("float32", 0.88), ("int8", 0.8)])
+def test_delta_coding_sends_less_even_if_every_vertex_has_mirrors(lab, precision, share):
+    dataset, sent = lab.fresh("dataset"), []
+    lab.stratum("generate", dataset, "--vertices=6000", "--edges=60000", "--mixing=1")
+    for is_coded in [True, False]:
+        job = lab.job(
+            dataset,
+            model={"kind": "gcnii", "num_layers": 16, "hidden_channels": 128, "dropout": 0.0},
+            training={"precision": precision, "epochs": 2},
+            **grid(4, 1, {"hub_degree": 1, "delta_coding": is_coded}, machines=4),
+        )
+        assert_same_bits(lab, job)
+        sent.append(job.run.events("epoch_saved")[-1]["bytes_between_nodes"])
+    assert sent[0] < share * sent[1]
+
+
 @pytest.mark.parametrize("kind", MODELS)
 @pytest.mark.parametrize("stash", ["recompute", "spill"])
 def test_activations_that_are_not_kept(lab, kind, stash):

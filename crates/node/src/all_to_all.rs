@@ -335,11 +335,15 @@ impl Turn<'_, '_> {
         )
     }
 
+    /// Receives a frame that carries a checksum of its own, unless it would have no `rows`. Returns its length.
+    pub fn receive_rows(self, room: &mut [u8], rows: usize) -> Result<Option<usize>> {
+        let room = if rows == 0 { &mut [] } else { room };
+        Ok(self.thread.borrow_mut().receive(self.shift, room, &mut Incoming::default())?.filter(|_| rows > 0))
+    }
+
     /// Receives a packed frame, unless it would have no rows. Returns its reader, and the checksum that it carries.
     pub fn receive_packed(self, room: &mut [u32], rows: usize) -> Result<Option<(Unpacker<'_>, i64)>> {
-        let bytes: &mut [u8] = if rows == 0 { &mut [] } else { bytemuck::cast_slice_mut(room) };
-        let found = self.thread.borrow_mut().receive(self.shift, bytes, &mut Incoming::default())?;
-        let Some(found) = found.filter(|_| rows > 0) else { return Ok(None) };
+        let Some(found) = self.receive_rows(bytemuck::cast_slice_mut(room), rows)? else { return Ok(None) };
         let frame = Unpacker::new(&mut room[..found / size_of::<u32>()]);
         ensure!(frame.is_some(), "a packed frame lacks its end");
         Ok(frame)

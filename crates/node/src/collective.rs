@@ -15,7 +15,7 @@ use crate::seals::ensure_intact;
 use crate::workers::{Workers, Workspace};
 
 /// The bytes in a frame of rows that are only copied. A socket takes one whole, and sends it while the thread works on.
-const DELIVERY_BYTES: usize = 128 << 10;
+pub(crate) const DELIVERY_BYTES: usize = 128 << 10;
 
 /// A stage's replicas, as one of them sees them.
 #[derive(Clone, Copy)]
@@ -177,7 +177,10 @@ pub(crate) fn add_twice(sums: &mut [Block], mut add: impl FnMut(&mut [Block]) ->
 }
 
 /// Deals each partition's slice out to rounds, `length` at a time. A round has a part of each, which may be empty.
-fn by_round<T>(mut all: Vec<&mut [T]>, length: usize) -> impl ExactSizeIterator<Item = Vec<&mut [T]>> {
+pub(crate) fn by_round<T>(
+    mut all: Vec<&mut [T]>,
+    length: usize,
+) -> impl ExactSizeIterator<Item = Vec<&mut [T]>> {
     let rounds = all.iter().map(|slice| slice.len().div_ceil(length)).max().unwrap_or(0);
     (0..rounds)
         .map(move |_| all.iter_mut().flat_map(|rest| rest.split_off_mut(..length.min(rest.len()))).collect())

@@ -28,7 +28,7 @@ use crate::messages::Messages;
 use crate::mirrors::Totals;
 use crate::part::Part;
 use crate::pool::Matrix;
-use crate::references::{Dealt, References};
+use crate::references::References;
 use crate::routes::{Awaited, List, Lists, Routes};
 use crate::seals::{Blocks, Checksum, Checksummed};
 use crate::workers::{FrameBuffers, Workspace};
@@ -107,7 +107,7 @@ pub(crate) struct Exchange<'a> {
     pub is_sparse: bool,
     /// A bit for each entry of the result that is wanted, unless all are. The others are zero, and never travel.
     pub wanted: Option<&'a [u32]>,
-    /// What its partial sums are delta-coded against, if they are.
+    /// What its rows are delta-coded against, if they are.
     pub references: Option<&'a Mutex<References>>,
     /// What makes the terms, unless they are rows of `x`.
     pub messages: Option<Messages<'a>>,
@@ -121,19 +121,18 @@ impl Exchange<'_> {
     /// Fills `out`, mirrors' rows included. No row of `x` leaves this node. `told` is room for others' wanted columns.
     pub fn run(&self, out: &mut Matrix, scales: &mut Scales, told: &mut [f32]) -> Result<()> {
         let totals = Totals::in_place(self, out.width);
-        let [owned, mirrors] = out.sides();
-        self.sum(owned, totals.to_mirrors(mirrors, |_, _, _| Ok(())), scales, told, |_, round, sums| {
+        self.sum(out.sides(), (&totals, |_, _, _| Ok(())), scales, told, |_, round, sums| {
             totals.lend(round, sums.rows);
             Ok(())
         })
     }
 
-    /// Fills and seals the owned rows. As each round of them is finished, `then` gets it with its number, and must
-    /// give it to the [`Totals`] that go `to_mirrors`.
+    /// Fills and seals the owned rows and the mirrors. As each round of the former is finished, `then` gets it with its
+    /// number, and must give it to the `totals`. Likewise `arrived` gets each block of mirrors.
     pub fn sum<'o>(
         &self,
-        owned: Blocks<'o>,
-        to_mirrors: Vec<Leg>,
+        [owned, mirrors]: [Blocks<'o>; 2],
+        (totals, arrived): (&Totals, impl Fn(&mut Workspace, usize, Blocks<'o>) -> Result<()> + Send + Sync),
         scales: &mut Scales,
         told: &mut [f32],
         then: impl Fn(&mut Workspace, usize, Blocks<'o>) -> Result<()> + Sync,
@@ -146,9 +145,13 @@ impl Exchange<'_> {
         let remote = &mut scales.remote[..self.routes().remote.len() * scales_a_row];
         let mut columns = self.wanted.map(|wanted| (wanted, self.by_owner(told, wanted_words)));
         let (mut told_scales, replicas) = (self.by_owner(remote, scales_a_row), self.replicas);
+        let mut kept = self.references.map(lock);
         // The wanted columns are many bytes and no work, and the scales the reverse.
         let wanted =
-            columns.iter_mut().map(|(own, told)| self.telling(own, wanted_words, told, &checksums[1]));
+            columns.iter_mut().map(|(own, told)| match kept.as_ref().and_then(|it| it.wanted.before(self)) {
+                Some(before) => self.telling_flips([own, before], told, &checksums[1]),
+                None => self.telling(own, wanted_words, told, &checksums[1]),
+            });
         replicas.all_to_all(&Vec::from_iter(wanted.chain(self.finding_scales(own, &checksums[0]))))?;
         let wanted =
             columns.iter_mut().flat_map(|(_, told)| self.retelling(wanted_words, told, &checksums[1]));
@@ -170,8 +173,7 @@ impl Exchange<'_> {
         let bands = Bands::new(self, (requests, long), owned, &mut band_sums);
 
         let round_rows = self.round_tiles * self.part.tile_rows;
-        let mut references = self.references.map(lock);
-        let references = references.as_mut().map_or_else(Dealt::default, |it| it.deal(self));
+        let [references, of_totals] = kept.as_mut().map(|it| it.deal(self, totals)).unwrap_or_default();
         let sums = Leg::new(
             |to| self.rounds_to(to),
             |buffers, due| self.make_frame(buffers, due, requests, long, references.sent(due)),
@@ -186,8 +188,10 @@ impl Exchange<'_> {
         let sums = self.replicas.towards_owners(sums.setting_pace(true), |workspace, due, turns, room| {
             self.combine_frames(&mut workspace.buffers, due, (requests, long, &references), turns, room)
         });
+        let to_mirrors = totals.to_mirrors(mirrors, &of_totals, arrived);
         self.replicas.all_to_all(&Vec::from_iter(sums.into_iter().chain(to_mirrors)))?;
         self.compare_digests()?;
+        kept.iter_mut().for_each(|it| it.wanted.keep(self));
         told_wanted.verify("the columns that neighbours want")?;
         [own_scales, told_scales]
             .iter()

@@ -86,7 +86,7 @@ impl OutgoingMatrix {
             matrix.rows[..used].chunks_mut(HANDOFF_WORDS).zip(&mut packed),
             |workspace, (rows, noted)| {
                 let mut packer = Packer::new(&mut workspace.buffers.frame);
-                packer.put_floats(rows);
+                packer.put_floats(rows, None);
                 let words = packer.finish(0);
                 let length = words.len().min(rows.len());
                 if length < rows.len() {
@@ -239,7 +239,7 @@ impl StageLinks {
         replicas.workers.share(replicas.generation, packed.into_iter(), |workspace, (rows, length)| {
             let words = workspace.buffers.frame_of(length);
             words.copy_from_slice(cast_slice(&rows[..length]));
-            Unpacker::new(words).context("a packed hand-off lacks its end")?.0.take_floats(rows);
+            Unpacker::new(words).context("a packed hand-off lacks its end")?.0.take_floats(rows, None);
             Ok(())
         })
     }

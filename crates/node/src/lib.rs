@@ -49,6 +49,7 @@ mod steps;
 mod sums;
 mod tables;
 mod timeline;
+mod wanted;
 mod workers;
 
 pub use serve::{main, serve};

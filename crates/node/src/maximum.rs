@@ -12,6 +12,7 @@ use crate::exchange::Exchange;
 use crate::legs::Leg;
 use crate::mirrors::Totals;
 use crate::pool::Matrix;
+use crate::references::Dealt;
 use crate::routes::{Awaited, Lists};
 use crate::seals::ensure_intact;
 use crate::workers::{FrameBuffers, Workspace};
@@ -84,7 +85,8 @@ impl Exchange<'_> {
             ensure_intact(checksum::wide(bytemuck::cast_slice(keys)) == check, "a partial maximum")?;
             Ok(made)
         });
-        let to_mirrors = totals.to_mirrors(mirrors, |_, _, _| Ok(()));
+        let references = Dealt::default();
+        let to_mirrors = totals.to_mirrors(mirrors, &references, |_, _, _| Ok(()));
         self.replicas.all_to_all(&Vec::from_iter(maxima.into_iter().chain(to_mirrors)))
     }
 

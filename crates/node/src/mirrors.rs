@@ -9,12 +9,14 @@ use std::sync::{Arc, Mutex, OnceLock};
 use anyhow::Result;
 use stratum_base::{Partition, lock};
 use stratum_kernels::checksum;
+use stratum_kernels::packing::{Packer, Reference, Unpacker};
 
 use crate::all_to_all::{FrameId, Made, Turn};
 use crate::collective::{Replicas, split};
 use crate::exchange::Exchange;
 use crate::legs::{Leg, MOST_ROUNDS};
 use crate::rack_mirrors::Lane;
+use crate::references::{Dealt, Run};
 use crate::relays::Relayed;
 use crate::seals::{Blocks, ensure_intact, seal_of};
 use crate::workers::Workspace;
@@ -71,16 +73,6 @@ impl<'m, F: Fn(&mut Workspace, usize, Blocks<'m>) -> Result<()>> Arrivals<'m, F>
             block.seals[0] = seal_of(checksum);
             (self.then)(workspace, index, block)
         })
-    }
-
-    /// Takes a turn whose frame has just these rows.
-    fn receive(&self, workspace: &mut Workspace, turn: Turn, rows: Range<usize>) -> Result<()> {
-        let Some((mut frame, checksum)) = turn.receive_packed(&mut workspace.buffers.frame, rows.len())?
-        else {
-            return Ok(());
-        };
-        let complete = self.fill(rows, checksum, |row| frame.take_floats(row))?;
-        self.finish(workspace, complete)
     }
 }
 
@@ -184,6 +176,40 @@ impl<'a> Totals<'a> {
         back(rounds_left)..back(rounds_left - 1)
     }
 
+    /// The rows in each frame of a list of so many, from the last.
+    fn frames(&self, rows: usize) -> Vec<usize> {
+        (1..=rows.div_ceil(self.frame_rows()))
+            .map(|rounds_left| self.piece(0..rows, rounds_left).len())
+            .collect()
+    }
+
+    pub fn frames_to(&self, partition: Partition) -> Vec<usize> {
+        self.frames(self.exchange.part.totals_for(partition).len())
+    }
+
+    /// Those that come from an `owner` itself.
+    pub fn frames_from(&self, owner: Partition) -> Vec<usize> {
+        let &Exchange { part, replicas, .. } = self.exchange;
+        let own = if replicas.deals_with(owner) { part.mirrors_of(owner).len() } else { 0 };
+        self.frames(
+            part.rack_mirrors.lanes.iter().find(|lane| lane.owner == owner).map_or(own, |lane| lane.rows),
+        )
+    }
+
+    fn put(&self, frame: &mut Packer, row: &[f32], reference: Reference) {
+        match self.exchange.types.result.bits() {
+            Some(bits) => frame.put_rounded(bits, row, self.exchange.width, reference),
+            None => frame.put_floats(row, reference),
+        }
+    }
+
+    fn take(&self, frame: &mut Unpacker, row: &mut [f32], reference: Reference) {
+        match self.exchange.types.result.bits() {
+            Some(bits) => frame.take_rounded(bits, row, self.exchange.width, reference),
+            None => frame.take_floats(row, reference),
+        }
+    }
+
     /// Which of some `places` in a rack's list are in one frame.
     fn placed(&self, places: &[u32], rounds_left: usize) -> Range<usize> {
         let back =
@@ -211,7 +237,12 @@ impl<'a> Totals<'a> {
 
     /// The legs that send them, and fill and seal `mirrors` with other partitions'. As each block is complete,
     /// `then` gets it with its number among the mirrors' blocks.
-    pub fn to_mirrors<'l, 'm: 'l, F>(&'l self, mirrors: Blocks<'m>, then: F) -> Vec<Leg<'l>>
+    pub fn to_mirrors<'l, 'm: 'l, F>(
+        &'l self,
+        mirrors: Blocks<'m>,
+        references: &'l Dealt,
+        then: F,
+    ) -> Vec<Leg<'l>>
     where
         F: Fn(&mut Workspace, usize, Blocks<'m>) -> Result<()> + Send + Sync + 'l,
     {
@@ -226,25 +257,27 @@ impl<'a> Totals<'a> {
             &hubs[self.piece(0..hubs.len(), MOST_ROUNDS - round)]
         };
         let lanes = &part.rack_mirrors.lanes;
-        let owners = replicas.partitions().filter(|&owner| replicas.deals_with(owner));
-        let lengths =
-            owners.map(|owner| part.mirrors_of(owner).len()).chain(lanes.iter().map(|lane| lane.rows));
+        let rounds = replicas.partitions().map(|owner| self.frames_from(owner).len()).max().unwrap_or(0);
         let from_owners = Leg::new(
             move |to| part.totals_for(to).len().div_ceil(self.frame_rows()),
             move |buffers, due| {
-                let (mut packer, mut check) = (self.exchange.packer(&mut buffers.frame, due.partition), 0u32);
-                for row in hubs_of(due).iter().map(|&hub| self.row(hub)) {
+                let mut references = references.sent(FrameId { round: MOST_ROUNDS - 1 - due.round, ..due });
+                let packer = self.exchange.packer(&mut buffers.frame, due.partition);
+                let (mut packer, mut check) = (packer.expecting(references.rows), 0u32);
+                for (at, row) in hubs_of(due).iter().map(|&hub| self.row(hub)).enumerate() {
                     check = check.wrapping_add(checksum::words(row));
-                    packer.put_floats(row);
+                    self.put(&mut packer, row, references.of(at));
                 }
                 Made::sealed(packer.finish(check.into()))
             },
-            (1..=lengths.max().unwrap_or(0).div_ceil(self.frame_rows())).rev(),
+            (1..=rounds).rev(),
             move |workspace, rounds_left, turns| {
                 for turn in turns {
-                    let rows = self.piece(part.mirrors_of(turn.partition), rounds_left);
-                    match lanes.iter().position(|lane| lane.owner == turn.partition) {
-                        None => arrivals.receive(workspace, turn, rows)?,
+                    let partition = turn.partition;
+                    let rows = self.piece(part.mirrors_of(partition), rounds_left);
+                    let turn = (turn, || references.received(FrameId { partition, round: rounds_left - 1 }));
+                    match lanes.iter().position(|lane| lane.owner == partition) {
+                        None => self.receive(&arrivals, workspace, turn, rows)?,
                         Some(lane) => self.hold(&arrivals, workspace, turn, lane, rounds_left)?,
                     }
                 }
@@ -265,12 +298,33 @@ impl<'a> Totals<'a> {
         legs
     }
 
-    /// Takes a turn whose frame is for the whole rack. It is held for the mates, and the mirrors here get their part.
-    fn hold<'m>(
+    /// Takes a turn whose frame has just these rows. If that has not come, the references must wait for a later turn.
+    fn receive<'m, 'r>(
         &self,
         arrivals: &Arrivals<'m, impl Fn(&mut Workspace, usize, Blocks<'m>) -> Result<()>>,
         workspace: &mut Workspace,
-        turn: Turn,
+        (turn, references): (Turn, impl FnOnce() -> Run<'r>),
+        rows: Range<usize>,
+    ) -> Result<()> {
+        let mut left = rows.len();
+        let Some((mut frame, checksum)) = turn.receive_packed(&mut workspace.buffers.frame, left)? else {
+            return Ok(());
+        };
+        let mut references = references();
+        let complete = arrivals.fill(rows, checksum, |row| {
+            left -= 1;
+            self.take(&mut frame, row, references.of(left))
+        })?;
+        ensure_intact(frame.is_empty(), "a hub's sum")?;
+        arrivals.finish(workspace, complete)
+    }
+
+    /// Takes a turn whose frame is for the whole rack. It is held for the mates, and the mirrors here get their part.
+    fn hold<'m, 'r>(
+        &self,
+        arrivals: &Arrivals<'m, impl Fn(&mut Workspace, usize, Blocks<'m>) -> Result<()>>,
+        workspace: &mut Workspace,
+        (turn, references): (Turn, impl FnOnce() -> Run<'r>),
         lane: usize,
         rounds_left: usize,
     ) -> Result<()> {
@@ -280,15 +334,17 @@ impl<'a> Totals<'a> {
         let Some((mut frame, theirs)) = turn.receive_packed(&mut workspace.buffers.frame, rows)? else {
             return Ok(());
         };
+        let mut references = references();
         let readers = places.iter().filter(|places| !self.placed(places, rounds_left).is_empty()).count();
         self.relayed(lane, rounds_left).expect("it has rows").write(readers, |room| {
             let words: &mut [f32] = bytemuck::cast_slice_mut(&mut room[..rows * (width + 1)]);
-            for (checksum, row) in words.chunks_exact_mut(width + 1).filter_map(<[f32]>::split_last_mut) {
-                frame.take_floats(row);
+            let each = words.chunks_exact_mut(width + 1).filter_map(<[f32]>::split_last_mut);
+            for ((checksum, row), at) in each.zip((0..rows).rev()) {
+                self.take(&mut frame, row, references.of(at));
                 *checksum = f32::from_bits(checksum::words(row));
             }
             let (held, own) = (self.unpacked(words), part.places_of(owner));
-            ensure_intact(held.checksum(0..rows as u32) == theirs, "a hub's sum")?;
+            ensure_intact(held.checksum(0..rows as u32) == theirs && frame.is_empty(), "a hub's sum")?;
             let mut own = own[self.placed(own, rounds_left)].iter().copied();
             complete =
                 arrivals.fill(self.mirrors_in(owner, rounds_left), held.checksum(own.clone()), |row| {
@@ -325,7 +381,7 @@ impl<'a> Totals<'a> {
                 frame.read(|bytes, _| {
                     let held = self.unpacked(bytemuck::cast_slice(bytes));
                     let mut packer = self.exchange.packer(&mut buffers.frame, due.partition);
-                    places.iter().for_each(|&place| packer.put_floats(held.row(place).0));
+                    places.iter().for_each(|&place| self.put(&mut packer, held.row(place).0, None));
                     Made::sealed(packer.finish(held.checksum(places.iter().copied())))
                 })
             },
@@ -333,7 +389,7 @@ impl<'a> Totals<'a> {
             move |workspace, rounds_left, turns| {
                 for turn in turns {
                     let rows = self.mirrors_in(owner_at(turn.partition).expect("it sends"), rounds_left);
-                    arrivals.receive(workspace, turn, rows)?;
+                    self.receive(&arrivals, workspace, (turn, Run::default), rows)?;
                 }
                 Ok(())
             },

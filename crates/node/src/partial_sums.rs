@@ -42,7 +42,7 @@ impl Exchange<'_> {
             return Made::sealed::<u8>(&[]);
         }
         let (narrow, wide) = (&mut narrow[..self.width], &mut wide[..self.width]);
-        let (mut packer, mut check) = (self.packer(frame, to).expecting(references.count()), 0i64);
+        let (mut packer, mut check) = (self.packer(frame, to).expecting(references.rows), 0i64);
         lists.fetch(due.clone());
         requests.fetch(due.clone());
         let ahead = &mut Ahead::new(requests, lists.span(due.clone()).end);
@@ -110,7 +110,7 @@ impl Exchange<'_> {
             return Ok(Made::default());
         }
         let mut references = references.sent(due);
-        let mut packer = self.packer(room, due.partition).expecting(references.count());
+        let mut packer = self.packer(room, due.partition).expecting(references.rows);
         for (at, (sum, list)) in sums.iter().zip(lists).enumerate() {
             match sum {
                 Sum::Wide(sum) => packer.put_wide(sum, request(list).wanted),

@@ -1,4 +1,4 @@
-//! What both ends of a link keep of each partial sum, so that the next layer's can travel as a difference from it.
+//! What both ends of a link keep of each partial sum and total, so that the next layer's can travel as a difference from it.
 //!
 //! Sums that stay in a rack which relays have none.
 //!
@@ -8,30 +8,34 @@ use std::io;
 use std::mem::take;
 use std::sync::Mutex;
 
-use stratum_base::lock;
+use stratum_base::{Partition, lock};
 use stratum_kernels::Pages;
 use stratum_kernels::packing::{Reference, reference_bytes};
 use stratum_plan::Layout;
 
 use crate::all_to_all::FrameId;
 use crate::exchange::Exchange;
+use crate::mirrors::Totals;
+use crate::wanted::LastWanted;
 
-/// A reference for each sum that this node sends, and then for each that it receives.
+/// A reference for each sum that this node sends, for each that it receives, and then likewise for totals.
 pub(crate) struct References {
     bytes: Pages<i8>,
     /// The generation of the exchange that left them, and whether it had the lists against a directed graph's edges.
     /// Any other exchange starts from zeros, on all nodes alike.
     left_by: Option<(u64, bool)>,
+    /// The eighths of a frame's partial sums that have one. They are its first.
     coded_eighths: usize,
+    pub wanted: LastWanted,
 }
 
-/// The references of consecutive sums. The default is for sums that have none.
+/// The references of a frame's first rows. The default is for a frame that is not delta-coded.
 #[derive(Default)]
 pub(crate) struct Run<'a> {
     bytes: &'a mut [i8],
     bytes_each: usize,
-    /// The eighths of a frame's sums that have one. They are its first.
-    coded_eighths: usize,
+    /// How many rows are delta-coded, with a reference or without.
+    pub rows: usize,
 }
 
 /// One exchange's references, for its threads to take.
@@ -45,34 +49,52 @@ pub(crate) struct Dealt<'a> {
 impl References {
     pub fn new(layout: &Layout) -> io::Result<Self> {
         let bytes = layout.delta_width.map(|_| Pages::resident(layout.reference_bytes)).transpose()?;
-        Ok(Self { bytes: bytes.unwrap_or_default(), left_by: None, coded_eighths: layout.coded_eighths })
+        let wanted = LastWanted::new(layout.last_wanted_words)?;
+        Ok(Self {
+            bytes: bytes.unwrap_or_default(),
+            left_by: None,
+            coded_eighths: layout.coded_eighths,
+            wanted,
+        })
     }
 
-    pub fn deal(&mut self, exchange @ &Exchange { replicas, part, round_tiles, .. }: &Exchange) -> Dealt<'_> {
+    /// Those of an exchange's partial sums, and those of its `totals`.
+    pub fn deal(
+        &mut self,
+        exchange @ &Exchange { replicas, part, round_tiles, .. }: &Exchange,
+        totals: &Totals,
+    ) -> [Dealt<'_>; 2] {
         let kind = (replicas.generation.number, exchange.edges.reversed && !part.dataset.meta().symmetric);
         if self.left_by.replace(kind).is_some_and(|before| before != kind) {
             self.bytes.fill(0);
         }
-        let mut rest = Run {
-            bytes: &mut self.bytes,
-            bytes_each: reference_bytes(exchange.width),
-            coded_eighths: self.coded_eighths,
+        let (mut rest, bytes_each) = (&mut self.bytes[..], reference_bytes(exchange.width));
+        // `frames` gives the rows in each of a partition's.
+        let mut deal = |eighths: usize, frames: &dyn Fn(Partition) -> Vec<usize>| {
+            let mut run = |rows: usize| {
+                let bytes = rest.split_off_mut(..rows * eighths / 8 * bytes_each);
+                Mutex::new(Run { bytes: bytes.expect("the budget counts every row"), bytes_each, rows })
+            };
+            replicas.partitions().map(|other| frames(other).into_iter().map(&mut run).collect()).collect()
         };
-        let sent = Vec::from_iter(replicas.partitions().map(|partition| {
+        let sent = deal(self.coded_eighths, &|partition| {
             let lists = |round| exchange.lists_for(FrameId { partition, round }, round_tiles).len();
             let is_coded = replicas.deals_with(partition) && !replicas.is_mate(partition);
-            let lists = |round| if is_coded { lists(round) } else { 0 };
-            Vec::from_iter((0..exchange.rounds_to(partition)).map(|round| rest.take(lists(round)).into()))
-        }));
+            (0..exchange.rounds_to(partition)).map(|round| if is_coded { lists(round) } else { 0 }).collect()
+        });
         let round_rows = round_tiles * part.tile_rows;
-        let received = replicas.partitions().map(|from| {
+        let received = deal(self.coded_eighths, &|from| {
             let awaited = |first| {
                 exchange.routes().awaited(from, first..part.owned_rows().min(first + round_rows)).len()
             };
             let awaited = |first| if replicas.is_mate(from) { 0 } else { awaited(first) };
-            (0..part.owned_rows()).step_by(round_rows).map(|first| rest.take(awaited(first)).into()).collect()
+            (0..part.owned_rows()).step_by(round_rows).map(awaited).collect()
         });
-        Dealt { sent, received: received.collect() }
+        let of_totals = Dealt {
+            sent: deal(8, &|to| totals.frames_to(to)),
+            received: deal(8, &|from| totals.frames_from(from)),
+        };
+        [Dealt { sent, received }, of_totals]
     }
 }
 
@@ -86,22 +108,12 @@ impl<'a> Dealt<'a> {
     }
 
     fn take(runs: &[Vec<Mutex<Run<'a>>>], FrameId { partition, round }: FrameId) -> Run<'a> {
-        runs.get(partition.index()).map_or_else(Run::default, |frames| take(&mut lock(&frames[round])))
+        let run = runs.get(partition.index()).and_then(|frames| frames.get(round));
+        run.map_or_else(Run::default, |run| take(&mut lock(run)))
     }
 }
 
 impl Run<'_> {
-    /// Splits off those of the first so many sums.
-    fn take(&mut self, sums: usize) -> Self {
-        let bytes = self.bytes.split_off_mut(..sums * self.coded_eighths / 8 * self.bytes_each);
-        Self { bytes: bytes.expect("the budget counts every sum"), ..*self }
-    }
-
-    /// How many sums have one.
-    pub fn count(&self) -> usize {
-        self.bytes.len().checked_div(self.bytes_each).unwrap_or(0)
-    }
-
     #[inline]
     pub fn of(&mut self, sum: usize) -> Reference<'_> {
         self.bytes.get_mut(sum * self.bytes_each..(sum + 1) * self.bytes_each).filter(|it| !it.is_empty())

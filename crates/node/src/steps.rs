@@ -336,16 +336,16 @@ impl<'a> Steps<'a> {
         [told, hub_sums]: [&mut [f32]; 2],
     ) -> Result<()> {
         let (part, width) = (&self.cell.part, out.width);
-        let ([owned, mirrors], totals) = (out.sides(), Totals::copied(exchange, width, hub_sums));
+        let (sides, totals) = (out.sides(), Totals::copied(exchange, width, hub_sums));
         let run = |workspace: &mut Workspace, first: usize, blocks: Blocks<'p>| {
             let count = blocks.seals.len();
             let each = blocks.runs(1).map(|block| Held::Exclusive(block.rows, &mut block.seals[0]));
             pass.lend(slot, width, each, first);
             pass.run_blocks(workspace, first..first + count)
         };
-        let to_mirrors = totals
-            .to_mirrors(mirrors, |workspace, index, block| run(workspace, part.tiles.len() + index, block));
-        exchange.sum(owned, to_mirrors, scales, told, |workspace, round, sums| {
+        let arrived =
+            |workspace: &mut Workspace, index, block| run(workspace, part.tiles.len() + index, block);
+        exchange.sum(sides, (&totals, arrived), scales, told, |workspace, round, sums| {
             totals.keep(round, sums.rows);
             run(workspace, round * exchange.round_tiles, sums)
         })?;

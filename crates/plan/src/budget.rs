@@ -253,10 +253,12 @@ pub struct Layout {
     pub told_words: usize,
     /// The width of the sums that are delta-coded, if any are.
     pub delta_width: Option<usize>,
-    /// The eighths of each frame's sums that are.
+    /// The eighths of each frame's sums that have references.
     pub coded_eighths: usize,
-    /// Bytes for the references of those that are sent and received.
+    /// Bytes for the references of the sums and totals that are sent and received.
     pub reference_bytes: usize,
+    /// Words for the columns that the owned rows wanted in the last of those exchanges.
+    pub last_wanted_words: usize,
     /// The buffer for rows that are fetched by id.
     pub fetching: Fetching,
     /// Words of each thread's scratch.
@@ -417,7 +419,9 @@ impl Demand<'_> {
             delta_width,
             coded_eighths,
             reference_bytes: delta_width.map_or(0, packing::reference_bytes)
-                * (forward.max(backward) as usize * coded_eighths / 8),
+                * (forward.max(backward) as usize * coded_eighths / 8 + counts.most_coded_totals() as usize),
+            last_wanted_words: delta_width
+                .map_or(0, |width| width.div_ceil(32) * counts.tiles as usize * tile_rows),
             fetching: self.fetching(),
             scratch_words,
             tile_buffer_words,
@@ -543,10 +547,14 @@ impl Demand<'_> {
             + names
     }
 
-    /// The references, and the list of which frame has which.
+    /// The references, the list of which frame has which, and the last wanted columns.
     fn reference_bytes(&self, layout: &Layout) -> u64 {
         let frames = u64::from(self.meta.tiles()) / layout.round_tiles as u64 + u64::from(self.partitions);
-        layout.delta_width.map_or(0, |_| Pages::<i8>::bytes_for(layout.reference_bytes as u64) + 64 * frames)
+        let of_totals =
+            self.counts.most_coded_totals() / self.meta.tile_rows as u64 + 4 * u64::from(self.partitions);
+        let kept = [layout.reference_bytes, 4 * layout.last_wanted_words]
+            .map(|it| Pages::<i8>::bytes_for(it as u64));
+        layout.delta_width.map_or(0, |_| kept[0] + kept[1] + 64 * (frames + of_totals))
     }
 
     /// A relay's frames, and the lists of what passes through relays: as they are kept, and as they are agreed on.

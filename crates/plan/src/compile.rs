@@ -16,6 +16,9 @@ use crate::registers::{Listing, Register};
 /// The most stashes of a width that keep rows for mirrors without need, so that their matrices can serve other values.
 const MOST_LEFT_WHOLE: usize = 3;
 
+/// A stage's stashes lack rows for mirrors only if it recomputes nothing, and spills at most this many layers.
+pub const MOST_SPILLED_IF_LEAN: usize = 2;
+
 impl Program {
     /// The program of the stage that holds `layers`. `stash` has an entry for every layer of the model.
     pub fn compile(model: &Model, tape: &Tape, layers: Range<usize>, stash: &[Stash]) -> Self {
@@ -38,7 +41,8 @@ impl Program {
         let (forward, whole) = with(&[]);
         let plain = Self { forward, backward: whole, evaluate, spilled, rounding: cut.rounding.clone() };
         // The planner tries a great many ways to spill and recompute, and those keep few matrices anyway.
-        if stash[layers].iter().any(|&way| way != Stash::Keep) {
+        let count = |way| stash[layers.clone()].iter().filter(|&&it| it == way).count();
+        if count(Stash::Recompute) > 0 || count(Stash::Spill) > MOST_SPILLED_IF_LEAN {
             return plain;
         }
         // A matrix without mirrors can hold nothing but a stash, so too many of them would add to the pool.

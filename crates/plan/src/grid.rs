@@ -79,6 +79,11 @@ impl Counts {
         let [sent, received] = self.relayed_totals;
         [self.mirrored.saturating_sub(self.spared_totals) + sent, self.mirrors + received]
     }
+
+    /// The most of them that leave an owner or come from one. Only those are delta-coded.
+    pub fn most_coded_totals(&self) -> u64 {
+        self.mirrored + self.totals()[1]
+    }
 }
 
 /// Where a node runs.

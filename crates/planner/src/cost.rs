@@ -9,7 +9,7 @@ use stratum_kernels::packing::{FLOAT_HEADER_BITS, HEADER_BITS, TRAILER_WORDS};
 use stratum_plan::{Counts, Stash, in_flight};
 use stratum_wire::FRAME_OVERHEAD_BYTES;
 
-use crate::delta_coding::{LINK_BOUND, MOST_SAVED_SHARE, SAVED_BITS};
+use crate::delta_coding::{LINK_BOUND, MOST_SAVED_SHARE, SAVED_BITS, SAVED_OF_TOTALS, SAVED_OF_WANTED};
 use crate::layout::{Class, Layout};
 use crate::placement::{Allotment, LINK_SHARE};
 use crate::prices::{Bill, CONTENTION, STRAGGLING, Unit};
@@ -154,7 +154,8 @@ impl Layout<'_> {
                 *bytes += work.summed_int16[way] * partial as f64;
                 *bytes += work.scale_bytes[way] * partial as f64 + work.answered_bytes[way] * answers as f64;
                 let header_bits = 2 * HEADER_BITS as u64 * partial + FLOAT_HEADER_BITS as u64 * finished;
-                *bytes += work.packed_pieces[way] * header_bits as f64 / 8.0;
+                let counts_of_flips = u64::from(self.delta_coding.is_on) * answers;
+                *bytes += work.packed_pieces[way] * (header_bits as f64 / 8.0 + counts_of_flips as f64);
                 // Nothing takes more than a frame a round for each peer, and an empty one is not sent.
                 let [sums, requests] = [partial, answers].map(|rows| rows.min(peers * most_rounds));
                 let totals = finished.min(finished / self.graph.meta.tile_rows as u64 + short_frames);
@@ -172,8 +173,15 @@ impl Layout<'_> {
         let rows = [counts.forward, counts.backward].map(|flow| flow.far_rows());
         [0, 1].map(|end| {
             let packed = self.programs.packed_share * (most[end] - gradient);
-            let columns: f64 = (0..2).map(|way| work.following_words[way] * rows[way][end] as f64).sum();
-            let saved = self.delta_coding.share() * self.programs.resemblance * columns * SAVED_BITS / 8.0;
+            let totals = SAVED_OF_TOTALS * counts.totals()[end] as f64;
+            let saved_bits = |way: usize| {
+                let [sums, answers] = [end, 1 - end].map(|end| rows[way][end] as f64);
+                SAVED_BITS[0] * work.delta_words[way] * (sums + totals)
+                    + SAVED_BITS[1] * work.following_words[way] * (self.delta_coding.share() * sums + totals)
+                    + SAVED_OF_WANTED * work.following_wanted[way] * answers
+            };
+            let resemblance = f64::from(self.delta_coding.is_on) * self.programs.resemblance;
+            let saved = resemblance * (saved_bits(0) + saved_bits(1)) / 8.0;
             gradient + packed - saved.min(MOST_SAVED_SHARE * packed)
         })
     }
@@ -216,10 +224,11 @@ impl Layout<'_> {
                 (Unit::PartialRow, work.exchanges[way]),
                 (Unit::PartialColumn, work.summed_words[way]),
             ]);
-            let delta = Bill::of([(Unit::DeltaColumn, work.delta_words[way] * self.delta_coding.share())]);
+            let coding =
+                Bill::of([(Unit::DeltaColumn, work.delta_words[way] * f64::from(self.delta_coding.is_on))]);
             (work.edge[way] + far) * (flow.local_edges + flow.remote_edges) as f64
                 + partial * (flow.rows_out + flow.rows_in) as f64
-                + delta * flow.far_rows().iter().sum::<u64>() as f64
+                + coding * [flow.far_rows(), counts.totals()].as_flattened().iter().sum::<u64>() as f64
         });
         let [handed_bytes, _] = self.handed_bytes(work, counts);
         let beside = [

@@ -4,11 +4,18 @@ use std::collections::BTreeSet;
 
 use stratum_model::{Model, Op};
 
-/// The bits that a column saves if the layer before predicts it. That is much the same in every precision.
-pub(crate) const SAVED_BITS: f64 = 3.7;
+/// The bits that a column saves if its frame's other rows predict it, and those more if the layer before does too. That
+/// is much the same in every precision.
+pub(crate) const SAVED_BITS: [f64; 2] = [1.4, 2.3];
+
+/// A total saves this many times as much, as it is smoother and has fewer zeros.
+pub(crate) const SAVED_OF_TOTALS: f64 = 1.4;
+
+/// The share of the wanted columns' bytes that is saved by naming only their flips.
+pub(crate) const SAVED_OF_WANTED: f64 = 0.85;
 
 /// The most of an exchange's bytes that it saves.
-pub(crate) const MOST_SAVED_SHARE: f64 = 0.5;
+pub(crate) const MOST_SAVED_SHARE: f64 = 0.55;
 
 /// It is tried only if links take this many times as long as the usual machine's cores. It costs the cores about as
 /// much as a virtual network would have taken for the bytes that it saves.
@@ -35,7 +42,7 @@ impl DeltaCoding {
         Self { is_on, uncoded_eighths: 0 }
     }
 
-    /// The share of the partial sums that are delta-coded.
+    /// The share of the partial sums that have references.
     pub fn share(self) -> f64 {
         f64::from(self.is_on) * (1.0 - f64::from(self.uncoded_eighths) / 8.0)
     }

@@ -9,11 +9,10 @@ use std::sync::Arc;
 use anyhow::Result;
 use rayon::prelude::*;
 use stratum_base::warn;
-use stratum_job::Precision;
-use stratum_plan::{Counts, Flow, Stash};
+use stratum_plan::{Counts, Flow, MOST_SPILLED_IF_LEAN, Stash};
 
 use crate::candidate::Candidate;
-use crate::cuts::{Cut, Fitted};
+use crate::cuts::{Cut, Cutter, Fitted};
 use crate::delta_coding::DeltaCoding;
 use crate::layout::Layout;
 use crate::listing::Listing;
@@ -28,8 +27,8 @@ use crate::tolls::Terms;
 const MOST_LISTED: u64 = 6 << 20;
 
 /// A total's bits over a packed partial sum's, as measured. A mirror costs at least that, however slow the links.
-fn least_price(precision: Precision) -> f64 {
-    if precision == Precision::Int8 { 2.7 } else { 1.6 }
+fn least_price(plan: &Candidate) -> f64 {
+    if plan.layout.delta_coding.is_on { 1.2 } else { 1.6 }
 }
 
 /// About one in so many remote edges is delegated, and one in so many mirrors is its vertex's first.
@@ -81,7 +80,8 @@ impl<'a> Search<'a> {
         let winner = Candidate::new(&winner.layout, winner.cut);
         let (split, price) = (&winner.layout.split, self.price_of_a_mirror(&winner));
         let unburdened = self.unburdened(&winner);
-        let plans = [&winner].into_iter().chain(&unburdened);
+        let spilling = self.spilling(&winner);
+        let plans = [&winner].into_iter().chain(&unburdened).chain(&spilling);
         let plans = Vec::from_iter(plans.map(|plan| (plan, self.room_for_mirrors(plan))));
         let most = |at: usize| plans.iter().map(|(_, room)| room[at]).max().unwrap_or(0);
         let room = Vec::from_iter((0..split.counts.len()).map(most));
@@ -89,7 +89,7 @@ impl<'a> Search<'a> {
             return Ok(winner);
         }
         let terms = Terms {
-            total_bytes: least_price(self.job.training.precision),
+            total_bytes: least_price(&winner),
             price,
             room,
             most_listed: MOST_LISTED / u64::from(split.partitions()),
@@ -146,6 +146,28 @@ impl<'a> Search<'a> {
         best.filter(|plan| plan.fits() && !plan.runs_like(winner)).collect()
     }
 
+    /// Plans that spill a layer or two of each stage, so as to have room for all references and for more mirrors.
+    fn spilling(&self, winner: &Candidate<'a>) -> Vec<Candidate<'a>> {
+        let layout = Layout { delta_coding: DeltaCoding::new(true), ..winner.layout.clone() };
+        if !winner.layout.delta_coding.is_on || self.job.plan.stash.is_some() || layout.disks.spill_bytes == 0
+        {
+            return Vec::new();
+        }
+        let even = Cutter::new(&layout).even();
+        let with = |spilled: usize| {
+            let refit = |(at, it): (usize, &Arc<Fitted>)| {
+                // The encoder has little to spill.
+                let first = it.layers.start.max(1);
+                let way = |layer| {
+                    if (first..first + spilled).contains(&layer) { Stash::Spill } else { Stash::Keep }
+                };
+                Arc::new(Fitted::new(&layout, at, &it.layers, &Vec::from_iter(it.layers.clone().map(way))))
+            };
+            Candidate::new(&layout, Cut::new(&layout, even.stages.iter().enumerate().map(refit).collect()))
+        };
+        (1..=MOST_SPILLED_IF_LEAN).map(with).collect()
+    }
+
     /// The most listed mirrors that each partition is expected to hold.
     fn room_for_mirrors(&self, winner: &Candidate<'a>) -> Vec<u64> {
         let (layout, partitions) = (&winner.layout, u64::from(winner.layout.split.partitions()));
@@ -200,11 +222,7 @@ impl<'a> Search<'a> {
         });
         let for_mirrors =
             added_seconds(&|it| Counts { mirrors: it.mirrors + sums, mirrored: it.mirrored + sums, ..it });
-        if for_sums > 0.0 {
-            (for_mirrors / for_sums).max(least_price(self.job.training.precision))
-        } else {
-            f64::INFINITY
-        }
+        if for_sums > 0.0 { (for_mirrors / for_sums).max(least_price(winner)) } else { f64::INFINITY }
     }
 
     /// `plan` with another split into as many partitions.

@@ -61,6 +61,8 @@ pub(crate) struct Work {
     /// The columns that delta coding would code, and those of them that have a layer before them in the stage.
     pub delta_words: [f64; 2],
     pub following_words: [f64; 2],
+    /// Those of the latter of which owners tell whether they are wanted.
+    pub following_wanted: [f64; 2],
     /// The pieces that their rows are packed in, each with a header.
     pub packed_pieces: [f64; 2],
     /// What goes ahead of a partial sum, and what its owner answers: the scale, and any scalars or wanted columns.
@@ -105,6 +107,7 @@ impl Work {
             if let Some(width) = node.delta_width().filter(|&width| Some(width) == delta_width) {
                 self.delta_words[way] += times * width as f64;
                 self.following_words[way] += times * width as f64 * f64::from(follows);
+                self.following_wanted[way] += times * width as f64 * f64::from(follows && told > 0);
                 follows = true;
             }
             if node.op.is_maximum() {

@@ -3,6 +3,7 @@
 //! The prediction has two terms, each with a *gain* that the sender fits by least squares:
 //!
 //! - The *reference* is the same sum in the layer before, which both ends keep in 8 bits a column and with no scale.
+//!   Where they have no room for it, it is zero.
 //! - The *direction* is the way in which the frame's other sums have moved from their references. A layer moves all
 //!   rows much alike. The sender learns it row by row, by Oja's rule, and ends the frame with it. Each step adds a
 //!   multiple of the difference that travels, so the reader, who meets the rows from last to first, can undo it.
@@ -14,7 +15,7 @@
 
 use super::piece::{Collected, Header, Scratch, count};
 use super::stack::{Stack, in_first};
-use super::{HEADER_BITS, Masks, PIECE, VECTORS};
+use super::{HEADER_BITS, Masks, PIECE, Reference, VECTORS};
 use crate::lanes::{Bytes, LANES, Lanes, Words};
 
 /// Bytes in the reference of a whole piece.
@@ -26,44 +27,43 @@ pub fn reference_bytes(width: usize) -> usize {
 }
 
 /// A piece's reference.
-pub(super) struct Remembered<'a> {
-    vectors: &'a mut [Bytes],
-    /// A copy of `zero` that no store can change.
-    old_zero: i8,
+struct Remembered<'a> {
+    vectors: &'a [Bytes],
     /// What a zero is stored as. If no entry is negative it is the least byte, which gives them all another bit.
-    zero: &'a mut i8,
+    zero: i8,
 }
 
 impl<'a> Remembered<'a> {
     #[inline(always)]
-    pub fn new(bytes: &'a mut [i8], vectors: usize) -> Self {
-        let (entries, rest) = bytes.split_at_mut(vectors * LANES);
-        Self { vectors: entries.as_chunks_mut().0, old_zero: rest[0], zero: &mut rest[0] }
+    fn new(reference: &'a Reference, vectors: usize) -> Self {
+        let (entries, rest) = reference.as_deref().unwrap_or(&[0; PIECE_BYTES]).split_at(vectors * LANES);
+        Self { vectors: entries.as_chunks().0, zero: rest[0] }
     }
 
     #[inline(always)]
     fn entries<L: Lanes>(&self, vector: usize) -> L {
-        unsafe { L::widen(&self.vectors[vector]).sub(L::splat(self.old_zero as u32)) }
+        unsafe { L::widen(&self.vectors[vector]).sub(L::splat(self.zero as u32)) }
     }
 
     /// The wanted columns in which it is not zero.
     #[inline(always)]
     fn expected<L: Lanes>(&self, wanted: &Masks) -> Masks {
         let mut masks = [0; VECTORS];
-        for (mask, bytes) in masks.iter_mut().zip(&*self.vectors) {
-            *mask = unsafe { L::differing(bytes, self.old_zero) };
+        for (mask, bytes) in masks.iter_mut().zip(self.vectors) {
+            *mask = unsafe { L::differing(bytes, self.zero) };
         }
         std::array::from_fn(|at| masks[at] & wanted[at])
     }
 
     /// Makes `piece` the reference. What is not zero stays so.
     #[inline(always)]
-    fn replace<L: Lanes>(&mut self, piece: &[Words], (peak, signed): (u32, bool)) {
+    fn replace<L: Lanes>(reference: Reference, piece: &[Words], (peak, signed): (u32, bool)) {
+        let Some((entries, rest)) = reference.map(|it| it.split_at_mut(piece.len() * LANES)) else { return };
         let (zero, greatest) = if signed { (0, 127.0) } else { (i8::MIN, 255.0) };
-        *self.zero = zero;
+        rest[0] = zero;
         unsafe {
             let (one, factor) = (L::splat(1), floats::<L>(greatest / peak.max(1) as f32));
-            for (words, bytes) in piece.iter().zip(&mut *self.vectors) {
+            for (words, bytes) in piece.iter().zip(entries.as_chunks_mut().0) {
                 let x = L::load(words);
                 let rounded = x.to_floats().mul_floats(factor).to_integers();
                 *bytes = L::select(rounded.at_least(one), rounded, x.lesser(one))
@@ -124,17 +124,22 @@ impl Direction {
     /// Its entries are kept about this large, as a root mean square.
     const SIZE: f32 = 48.0;
     /// It is about the mean of this many of the latest rows.
-    const ROWS: u32 = 12;
+    const ROWS: u32 = 8;
     /// A frame names a piece by this many bits, and the vectors in it by as many.
     const NAME_BITS: usize = 4;
 
     /// Only so many of a row's pieces can have one.
     pub const MOST: usize = 1 << Self::NAME_BITS;
 
+    /// What the first row may take beyond its bound. Nothing predicts it, and yet it needs a note to be learned from.
+    const FIRST_ROW_BITS: u32 = (HEADER_BITS + NOTE_BITS) as u32;
+
     /// The most that it adds to a frame.
     #[inline(always)]
     fn most_bits(vectors: usize) -> u32 {
-        (vectors * LANES) as u32 * Self::BITS + 2 * (HEADER_BITS + Self::NAME_BITS) as u32
+        (vectors * LANES) as u32 * Self::BITS
+            + 2 * (HEADER_BITS + Self::NAME_BITS) as u32
+            + Self::FIRST_ROW_BITS
     }
 
     /// What it gains from a piece's `difference`.
@@ -202,7 +207,7 @@ impl Prediction {
         // A difference has a sign even if the sums have none, so it must then be under half their size.
         let pays = left < xx * if seen.extent.1 { 0.7 } else { 0.25 };
         let learns = direction.vectors > 0;
-        if !pays && (!learns || direction.rows > 0) {
+        if !pays && (!learns || direction.rows > 0 || xx == 0.0) {
             return None;
         }
         let (along, per_rr, moved) = if pays { (along, per_rr, moved) } else { (0.0, 0.0, xx) };
@@ -358,7 +363,7 @@ impl Directions {
 
 /// What a piece is predicted from.
 pub(super) struct Against<'a> {
-    pub reference: Remembered<'a>,
+    pub reference: Reference<'a>,
     pub directions: &'a mut Directions,
     /// Its place in its row.
     pub index: usize,
@@ -375,14 +380,14 @@ impl<L: Lanes> Stack<'_, L> {
         against: Against,
         columns: usize,
     ) {
-        let Against { mut reference, directions, index } = against;
-        let direction = directions.of(index);
+        let Against { reference: kept, directions, index } = against;
+        let (reference, direction) = (Remembered::new(&kept, piece.len()), directions.of(index));
         let (seen, is_learning) = (Seen::of::<L>(piece, &reference, direction), direction.vectors > 0);
         let size_bits = match self.push_difference(scratch, (piece, &seen), wanted, &reference, direction) {
             Some(size_bits) => size_bits,
             None => self.push_piece(scratch, piece, wanted),
         };
-        reference.replace::<L>(piece, seen.extent);
+        Remembered::replace::<L>(kept, piece, seen.extent);
         if directions.may_learn && !is_learning && index < Direction::MOST {
             directions.spare_bits += (columns as u32 * value_bits(seen.extent)).saturating_sub(size_bits);
             if let Some(left) = directions.spare_bits.checked_sub(Direction::most_bits(piece.len())) {
@@ -420,7 +425,10 @@ impl<L: Lanes> Stack<'_, L> {
         }
         let choice = self.choose(scratch, &values);
         let size_bits = (HEADER_BITS + NOTE_BITS) as u32 + columns_bits + choice.size_bits;
-        if size_bits > count(wanted) * value_bits(seen.extent) {
+        let is_first = direction.vectors > 0 && direction.rows == 0;
+        if size_bits
+            > count(wanted) * value_bits(seen.extent) + u32::from(is_first) * Direction::FIRST_ROW_BITS
+        {
             direction.entries[..piece.len()].copy_from_slice(&scratch.spare[..piece.len()]);
             return None;
         }
@@ -460,7 +468,8 @@ impl<L: Lanes> Stack<'_, L> {
         wanted: &Masks,
         against: Against,
     ) {
-        let Against { mut reference, directions, index } = against;
+        let Against { reference: kept, directions, index } = against;
+        let reference = Remembered::new(&kept, totals.len());
         let (mut code, mut there, mut prediction) =
             (self.pop_one(HEADER_BITS), *wanted, Prediction::default());
         if code == Header::DIFFERENCE {
@@ -491,7 +500,7 @@ impl<L: Lanes> Stack<'_, L> {
                 (*total, scratch.spare[at], *entries) = (L::load(total).add(x).words(), x.words(), v.words());
             }
         }
-        reference.replace::<L>(&scratch.spare[..totals.len()], extent.finish());
+        Remembered::replace::<L>(kept, &scratch.spare[..totals.len()], extent.finish());
     }
 
     /// Ends a frame with what it has learned.
@@ -523,6 +532,7 @@ impl<L: Lanes> Stack<'_, L> {
             let name = self.pop_one(2 * Direction::NAME_BITS) as usize;
             let (index, vectors) = (name / Direction::MOST % Direction::MOST, name % VECTORS + 1);
             directions.begin(index, vectors);
+            directions.may_learn = true;
             let entries = &mut directions.of(index).entries[..vectors];
             self.pop_piece(scratch, entries, &whole(vectors));
             entries.as_flattened_mut().iter_mut().for_each(|x| *x <<= Direction::SHIFT);

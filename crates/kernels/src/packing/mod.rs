@@ -7,23 +7,28 @@
 //! - the sign, if nothing is negative;
 //! - the bits above its largest magnitude;
 //! - more leading zeros, by Rice's code, where that pays (`piece.rs`);
-//! - what the same sum in the layer before and the frame's other rows predict, if both ends keep that (`delta.rs`).
+//! - what the frame's other rows predict, and the same row in the layer before if both ends keep that (`delta.rs`).
 //!
 //! So values never take more bits than if each were its piece's largest, and a frame's size follows the data.
+//! Floats first become integers (`floats.rs`).
 //!
 //! A frame is a stack (`stack.rs`): **rows are read from last to first,** and reading uses the frame up. It ends with
 //! the lanes' unfinished words and a checksum of the caller's.
 
 mod delta;
+pub mod flips;
+mod floats;
 mod piece;
 mod stack;
 
 pub use self::delta::reference_bytes;
-use self::delta::{Against, Directions, PIECE_BYTES, Remembered};
+use self::delta::{Against, Directions, PIECE_BYTES};
+use self::floats::{Cut, Distances, Join, NOTE_BITS, Split};
 use self::piece::Scratch;
 use self::stack::Stack;
 use crate::isa::{Isa, Kernel, Vector, vectorized};
 use crate::lanes::{LANES, Lanes, Words};
+use crate::quantized::{Bits, Entry, with_entry};
 
 /// The most columns that share a header.
 pub const PIECE: usize = 256;
@@ -33,7 +38,6 @@ const VECTORS: usize = PIECE / LANES;
 pub const HEADER_BITS: usize = 8;
 /// See [`HEADER_BITS`].
 pub const FLOAT_HEADER_BITS: usize = HEADER_BITS + NOTE_BITS;
-const NOTE_BITS: usize = 9;
 
 /// Fewer rows do not save what a frame's direction takes.
 const LEAST_LEARNING_ROWS: usize = 16;
@@ -85,22 +89,29 @@ impl<'a> Frame<'a> {
     fn new(words: &'a mut [u32], len: usize, held: Words, held_bits: Words) -> Self {
         Self { words, len, held, held_bits, scratch: Scratch::new(), directions: Directions::default() }
     }
+
+    #[inline(always)]
+    fn piece<'p>(&self, index: usize, wanted: Wanted<'p>, reference: &'p mut Reference) -> Piece<'p> {
+        let reference = reference.as_mut().and_then(|row| row.chunks_mut(PIECE_BYTES).nth(index));
+        Piece { index, wanted, is_predicted: reference.is_some() || self.directions.may_learn, reference }
+    }
 }
 
-/// What to do to a frame. A note is a small number that goes under the piece.
+/// What to do to a frame.
 trait Change {
     fn apply<L: Lanes>(self, stack: &mut Stack<L>, scratch: &mut Scratch, directions: &mut Directions);
 }
 
+/// A note is a number of so many bits that goes under the piece.
 struct Push<'a> {
     words: &'a [u32],
-    note: Option<u32>,
+    note: Option<(u32, usize)>,
     piece: Piece<'a>,
 }
 
 struct Pop<'a> {
     sums: &'a mut [u32],
-    note: Option<&'a mut u32>,
+    note: Option<(&'a mut u32, usize)>,
     piece: Piece<'a>,
 }
 
@@ -111,7 +122,7 @@ struct Known<C, const COLUMNS: usize, const PREDICTED: bool>(C);
 macro_rules! apply {
     ($isa:expr, $frame:expr, $change:expr, $columns:expr) => {{
         let (columns, change) = ($columns, $change);
-        match (columns, change.piece.reference.is_some()) {
+        match (columns, change.piece.is_predicted) {
             (PIECE, false) => $isa.run(Apply($frame, Known::<_, PIECE, false>(change))),
             (PIECE, true) => $isa.run(Apply($frame, Known::<_, PIECE, true>(change))),
             (_, false) => $isa.run(Apply($frame, Known::<_, 0, false>(change))),
@@ -132,17 +143,7 @@ struct Piece<'a> {
     /// The whole row's.
     wanted: Wanted<'a>,
     reference: Reference<'a>,
-}
-
-impl<'a> Piece<'a> {
-    #[inline(always)]
-    fn of(index: usize, wanted: Wanted<'a>, reference: &'a mut Reference) -> Self {
-        Self {
-            index,
-            wanted,
-            reference: reference.as_mut().and_then(|row| row.chunks_mut(PIECE_BYTES).nth(index)),
-        }
-    }
+    is_predicted: bool,
 }
 
 impl<C: Change> Kernel for Apply<'_, '_, C> {
@@ -162,25 +163,21 @@ impl<C: Change> Kernel for Apply<'_, '_, C> {
 impl<const COLUMNS: usize, const PREDICTED: bool> Change for Known<Push<'_>, COLUMNS, PREDICTED> {
     #[inline(always)]
     fn apply<L: Lanes>(self, stack: &mut Stack<L>, scratch: &mut Scratch, directions: &mut Directions) {
-        let Push { words, note, piece: Piece { index, wanted, reference } } = self.0;
+        let Push { words, note, piece: Piece { index, wanted, reference, .. } } = self.0;
         let words = if COLUMNS > 0 { &words[..COLUMNS] } else { words };
-        if let Some(note) = note {
-            stack.push_one(note, NOTE_BITS);
+        if let Some((note, bits)) = note {
+            stack.push_one(note, bits);
         }
         let (masks, mut padded) = (masks_of(wanted, index, words.len()), None);
         let vectors = match words.as_chunks() {
             (whole, []) => whole,
             _ => pad(&mut padded, words),
         };
-        match reference.filter(|_| PREDICTED).map(|bytes| Remembered::new(bytes, vectors.len())) {
-            Some(reference) => stack.push_against(
-                scratch,
-                vectors,
-                &masks,
-                Against { reference, directions, index },
-                words.len(),
-            ),
-            None => _ = stack.push_piece(scratch, vectors, &masks),
+        if PREDICTED {
+            let against = Against { reference, directions, index };
+            stack.push_against(scratch, vectors, &masks, against, words.len());
+        } else {
+            stack.push_piece(scratch, vectors, &masks);
         }
     }
 }
@@ -188,22 +185,22 @@ impl<const COLUMNS: usize, const PREDICTED: bool> Change for Known<Push<'_>, COL
 impl<const COLUMNS: usize, const PREDICTED: bool> Change for Known<Pop<'_>, COLUMNS, PREDICTED> {
     #[inline(always)]
     fn apply<L: Lanes>(self, stack: &mut Stack<L>, scratch: &mut Scratch, directions: &mut Directions) {
-        let Pop { sums, note, piece: Piece { index, wanted, reference } } = self.0;
+        let Pop { sums, note, piece: Piece { index, wanted, reference, .. } } = self.0;
         let sums = if COLUMNS > 0 { &mut sums[..COLUMNS] } else { sums };
         let (masks, mut padded) = (masks_of(wanted, index, sums.len()), None);
         let is_whole = sums.len().is_multiple_of(LANES);
         let vectors = if is_whole { sums.as_chunks_mut().0 } else { pad(&mut padded, sums) };
-        match reference.filter(|_| PREDICTED).map(|bytes| Remembered::new(bytes, vectors.len())) {
-            Some(reference) => {
-                stack.pop_against(scratch, vectors, &masks, Against { reference, directions, index })
-            }
-            None => stack.pop_piece(scratch, vectors, &masks),
+        if PREDICTED {
+            let against = Against { reference, directions, index };
+            stack.pop_against(scratch, vectors, &masks, against);
+        } else {
+            stack.pop_piece(scratch, vectors, &masks);
         }
         if let Some(padded) = &padded {
             sums.copy_from_slice(&padded.as_flattened()[..sums.len()]);
         }
-        if let Some(note) = note {
-            *note = stack.pop_one(NOTE_BITS);
+        if let Some((note, bits)) = note {
+            *note = stack.pop_one(bits);
         }
     }
 }
@@ -230,35 +227,6 @@ fn pad<'a>(room: &'a mut Option<[Words; VECTORS]>, piece: &[u32]) -> &'a mut [Wo
     &mut room[..piece.len().div_ceil(LANES)]
 }
 
-/// Turns a piece of floats into small integers and back: each is its distance below the piece's top exponent.
-#[derive(Clone, Copy)]
-struct Floats {
-    exponent: u32,
-    /// Whether the zero that becomes the integer 0 is the negative one, which ReLU leaves.
-    negative_zero: bool,
-}
-
-impl Floats {
-    #[inline(always)]
-    fn of(piece: &[f32]) -> Self {
-        let words = piece.iter().map(|x| x.to_bits().rotate_left(1));
-        let lean: i32 = words.clone().map(|word| i32::from(word == 1) - i32::from(word == 0)).sum();
-        Self { exponent: words.fold(0, u32::max) >> 24, negative_zero: lean > 0 }
-    }
-
-    #[inline(always)]
-    fn top(self) -> u32 {
-        self.exponent << 24 | 0xff_ffff
-    }
-
-    /// Lets zero's distance and the distance of zero change places.
-    #[inline(always)]
-    fn swap(self, distance: u32) -> u32 {
-        let zero = self.top() - u32::from(self.negative_zero);
-        if distance == zero || distance == 0 { distance ^ zero } else { distance }
-    }
-}
-
 /// Writes a frame.
 pub struct Packer<'a>(Frame<'a>, Isa);
 
@@ -274,21 +242,21 @@ impl<'a> Packer<'a> {
         self
     }
 
-    /// Says how many rows will follow. If they are enough to repay it, those with references learn from each other.
+    /// Says how many rows will follow. If they are enough to repay it, they learn from each other.
     pub fn expecting(mut self, rows: usize) -> Self {
         self.0.directions.may_learn = rows >= LEAST_LEARNING_ROWS;
         self
     }
 
     #[inline(always)]
-    fn push(&mut self, words: &[u32], note: Option<u32>, piece: Piece) {
+    fn push(&mut self, words: &[u32], note: Option<(u32, usize)>, piece: Piece) {
         apply!(self.1, &mut self.0, Push { words, note, piece }, words.len());
     }
 
     /// Appends a row of integers.
     pub fn put(&mut self, row: &[i32], wanted: Wanted, mut reference: Reference) {
         for (index, piece) in row.chunks(PIECE).enumerate() {
-            self.push(bytemuck::cast_slice(piece), None, Piece::of(index, wanted, &mut reference));
+            self.push(bytemuck::cast_slice(piece), None, self.0.piece(index, wanted, &mut reference));
         }
     }
 
@@ -302,24 +270,44 @@ impl<'a> Packer<'a> {
                 }
             }
             for words in [low, high] {
-                self.push(&words[..piece.len()], None, Piece { index, wanted, reference: None });
+                self.push(&words[..piece.len()], None, Piece { index, wanted, ..Piece::default() });
             }
         }
     }
 
     /// Appends a row of floats. Any other words arrive whole too.
-    pub fn put_floats(&mut self, row: &[f32]) {
-        for piece in row.chunks(PIECE) {
-            let (words, mut note) = (&mut [0; PIECE][..piece.len()], 0);
-            vectorized! {
-                let floats = Floats::of(piece);
-                for (word, x) in words.iter_mut().zip(piece) {
-                    *word = floats.swap(floats.top() - x.to_bits().rotate_left(1));
-                }
-                note = floats.exponent << 1 | u32::from(floats.negative_zero);
+    pub fn put_floats(&mut self, row: &[f32], mut reference: Reference) {
+        for (index, floats) in row.chunks(PIECE).enumerate() {
+            let (mut room, mut cut, columns) = (None, None, floats.len());
+            let (piece, known) =
+                (pad(&mut room, bytemuck::cast_slice(floats)), self.0.piece(index, None, &mut reference));
+            if known.is_predicted {
+                self.1.run(Apply(&mut self.0, Split { piece, columns, cut: &mut cut }));
             }
-            self.push(words, Some(note), Piece::default());
+            let (words, mut note) = (&mut piece.as_flattened_mut()[..columns], cut.map_or(0, Cut::note));
+            if cut.is_none() {
+                vectorized! {
+                    let distances = Distances::of(floats);
+                    words.iter_mut().zip(floats).for_each(|(word, &x)| *word = distances.integer(x));
+                    note = distances.note();
+                }
+            }
+            self.push(words, Some((note, NOTE_BITS)), known);
         }
+    }
+
+    /// Appends a rounded row of so many `columns`.
+    pub fn put_rounded(&mut self, bits: Bits, row: &[f32], columns: usize, mut reference: Reference) {
+        let mut scale = row.last().map(|scale| (scale.to_bits(), 32));
+        with_entry!(bits, E => {
+            for (index, entries) in bytemuck::cast_slice::<_, E>(row)[..columns].chunks(PIECE).enumerate() {
+                let words = &mut [0; PIECE][..entries.len()];
+                vectorized! {
+                    words.iter_mut().zip(entries).for_each(|(word, &entry)| *word = entry as u32);
+                }
+                self.push(words, scale.take(), self.0.piece(index, None, &mut reference));
+            }
+        })
     }
 
     /// Ends the frame, and returns its words.
@@ -350,24 +338,24 @@ impl<'a> Unpacker<'a> {
     }
 
     #[inline(always)]
-    fn pop(&mut self, sums: &mut [u32], note: Option<&mut u32>, piece: Piece) {
+    fn pop(&mut self, sums: &mut [u32], note: Option<(&mut u32, usize)>, piece: Piece) {
         apply!(self.1, &mut self.0, Pop { sums, note, piece }, sums.len());
     }
 
     /// Adds a row from [`Packer::put`] to a sum that will not overflow.
     pub fn add_to(&mut self, sum: &mut [i32], wanted: Wanted, mut reference: Reference) {
         for (index, piece) in sum.chunks_mut(PIECE).enumerate().rev() {
-            self.pop(bytemuck::cast_slice_mut(piece), None, Piece::of(index, wanted, &mut reference));
+            self.pop(bytemuck::cast_slice_mut(piece), None, self.0.piece(index, wanted, &mut reference));
         }
     }
 
     /// Adds a row to a wide sum. It is from [`Packer::put_wide`] if it `is_wide`, and else from [`Packer::put`].
-    pub fn add_to_wide(&mut self, sum: &mut [i64], is_wide: bool, wanted: Wanted, reference: Reference) {
-        let mut reference = reference.filter(|_| !is_wide);
+    pub fn add_to_wide(&mut self, sum: &mut [i64], is_wide: bool, wanted: Wanted, mut reference: Reference) {
         for (index, piece) in sum.chunks_mut(PIECE).enumerate().rev() {
             for &shift in &[32, 0][usize::from(!is_wide)..] {
                 let words = &mut [0; PIECE][..piece.len()];
-                self.pop(words, None, Piece::of(index, wanted, &mut reference));
+                let known = self.0.piece(index, wanted, &mut reference);
+                self.pop(words, None, Piece { is_predicted: known.is_predicted && !is_wide, ..known });
                 vectorized! {
                     for (sum, &word) in piece.iter_mut().zip(&*words) {
                         *sum = sum.wrapping_add(i64::from(word as i32) << shift);
@@ -378,17 +366,36 @@ impl<'a> Unpacker<'a> {
     }
 
     /// Reads a row from [`Packer::put_floats`].
-    pub fn take_floats(&mut self, row: &mut [f32]) {
-        for piece in row.chunks_mut(PIECE).rev() {
-            let (words, mut note) = (&mut [0; PIECE][..piece.len()], 0);
-            self.pop(words, Some(&mut note), Piece::default());
-            vectorized! {
-                let floats = Floats { exponent: note >> 1, negative_zero: note & 1 == 1 };
-                for (x, &word) in piece.iter_mut().zip(&*words) {
-                    *x = f32::from_bits(floats.top().wrapping_sub(floats.swap(word)).rotate_right(1));
+    pub fn take_floats(&mut self, row: &mut [f32], mut reference: Reference) {
+        for (index, floats) in row.chunks_mut(PIECE).enumerate().rev() {
+            let (piece, mut note) = (&mut [[0; LANES]; VECTORS][..floats.len().div_ceil(LANES)], 0);
+            let known = self.0.piece(index, None, &mut reference);
+            self.pop(&mut piece.as_flattened_mut()[..floats.len()], Some((&mut note, NOTE_BITS)), known);
+            if let Some(distances) = Distances::from_note(note) {
+                vectorized! {
+                    floats.iter_mut().zip(piece.as_flattened()).for_each(|(x, &word)| *x = distances.float(word));
                 }
+            } else {
+                self.1.run(Apply(&mut self.0, Join { piece, cut: Cut::from_note(note) }));
+                floats.copy_from_slice(&bytemuck::cast_slice(piece)[..floats.len()]);
             }
         }
+    }
+
+    /// Reads a row from [`Packer::put_rounded`].
+    pub fn take_rounded(&mut self, bits: Bits, row: &mut [f32], columns: usize, mut reference: Reference) {
+        let (last, mut scale) = (row.len() - 1, 0);
+        row[last - 1] = 0.0;
+        with_entry!(bits, E => {
+            for (index, entries) in bytemuck::cast_slice_mut(row)[..columns].chunks_mut(PIECE).enumerate().rev() {
+                let (words, note) = (&mut [0; PIECE][..entries.len()], (index == 0).then_some((&mut scale, 32)));
+                self.pop(words, note, self.0.piece(index, None, &mut reference));
+                vectorized! {
+                    entries.iter_mut().zip(&*words).for_each(|(entry, &word)| *entry = E::truncated(word));
+                }
+            }
+        });
+        row[last] = f32::from_bits(scale);
     }
 
     /// Whether all of the frame has been read. Damage that spreads to many values, and so might cancel out in a
@@ -637,11 +644,95 @@ mod tests {
             Vec::from_iter(test_numbers(1, 2560).iter().map(|&x| if x > 0.0 { x } else { -0.0 }));
         for isa in Isa::all() {
             for row in [&odd[..], &odd[..2], &odd[6..], &noise, &after_relu] {
-                let mut frame = packed(isa, room_for(1, row.len()), |packer| packer.put_floats(row));
+                let mut frame = packed(isa, room_for(1, row.len()), |packer| packer.put_floats(row, None));
                 assert!(row.len() < 2560 || 32 * frame.len() < 16 * row.len());
                 let mut found = vec![1.0; row.len()];
-                unpacker(isa, &mut frame).take_floats(&mut found);
+                unpacker(isa, &mut frame).take_floats(&mut found, None);
                 assert_eq!(bytemuck::cast_slice::<_, u32>(&found), bytemuck::cast_slice::<_, u32>(row));
+            }
+        }
+    }
+
+    /// Sends rows of `columns` against references, checks that they arrive whole, and returns the frame's bits.
+    fn send_totals(
+        isa: Isa,
+        bits: Option<Bits>,
+        rows: &[f32],
+        columns: usize,
+        kept: &mut [Vec<i8>; 3],
+    ) -> usize {
+        let ([sender, twin, receiver], each) = (kept, reference_bytes(columns));
+        let words = bits.map_or(columns, |bits| bits.row_words(columns));
+        let [mut frame, plain] = [(isa, &mut *sender), (Isa::Portable, twin)].map(|(isa, references)| {
+            packed(isa, room_for(rows.len() / words, columns + 1), |packer| {
+                packer.0.directions.may_learn = true;
+                let mut references = references.chunks_mut(each);
+                rows.chunks(words).for_each(|row| match bits {
+                    Some(bits) => packer.put_rounded(bits, row, columns, references.next()),
+                    None => packer.put_floats(row, references.next()),
+                })
+            })
+        });
+        let (size, mut found) = (32 * (frame.len() - TRAILER_WORDS), vec![f32::NAN; rows.len()]);
+        let headers = rows.len() / words * columns.div_ceil(PIECE) * FLOAT_HEADER_BITS;
+        assert!(frame == plain && size <= 32 * rows.len() + headers);
+        let mut unpacker = unpacker(isa, &mut frame);
+        for (at, row) in found.chunks_mut(words).enumerate().rev() {
+            match (bits, receiver.chunks_mut(each).nth(at)) {
+                (Some(bits), reference) => unpacker.take_rounded(bits, row, columns, reference),
+                (None, reference) => unpacker.take_floats(row, reference),
+            }
+        }
+        assert!(unpacker.is_empty() && sender == receiver);
+        assert!(
+            bytemuck::cast_slice::<_, u32>(&found) == bytemuck::cast_slice::<_, u32>(rows),
+            "{isa:?} {columns}"
+        );
+        size
+    }
+
+    #[test]
+    fn predicted_floats_keep_every_bit_and_never_pass_their_bound() {
+        let odd = [-0.0, f32::NAN, f32::INFINITY, 1e-44, f32::MIN_POSITIVE, f32::MAX, 2f32.next_down(), 0.0];
+        for (isa, width) in Isa::all().flat_map(|isa| WIDTHS.map(|width| (isa, width))) {
+            let kept = &mut [0; 3].map(|_| vec![0; 40 * reference_bytes(width)]);
+            let totals = Vec::from_iter(rows(width).into_iter().take(80).flat_map(|(row, _)| row));
+            for unit in [1.0, 0.1, 1e-44, f32::MIN_POSITIVE, 2f32.powi(100)] {
+                let mut floats = Vec::from_iter(totals.iter().map(|&x| x as f32 * unit));
+                send_totals(isa, None, &floats, width, kept);
+                floats.iter_mut().step_by(width + 1).zip(odd.iter().cycle()).for_each(|(x, odd)| *x = *odd);
+                send_totals(isa, None, &floats, width, kept);
+            }
+            for x in odd {
+                send_totals(isa, None, &vec![x; 40 * width], width, kept);
+            }
+        }
+    }
+
+    #[test]
+    fn totals_of_any_type_save_bits_by_each_other_and_more_by_the_layer_before() {
+        for bits in [None, Some(Bits::Sixteen), Some(Bits::Eight)] {
+            for (isa, width) in Isa::all().flat_map(|isa| WIDTHS.map(|width| (isa, width))) {
+                let [common, own, noise] = [1, 2, 3].map(|seed| test_numbers(seed, 200 * width));
+                let [before, rows] = [0.0, 0.002].map(|moved| {
+                    let total = |at: usize| common[at % width].powi(3) + own[at] / 20.0 + moved * noise[at];
+                    let floats = Vec::from_iter((0..200 * width).map(|at| (total(at) * 1e8).round()));
+                    let Some(bits) = bits else { return floats };
+                    let mut rounded = vec![0.0; 200 * bits.row_words(width)];
+                    bits.quantize(&mut rounded, &floats, width);
+                    rounded
+                });
+                let [alone, against] = [0, 200].map(|references| {
+                    let kept = &mut [0; 3].map(|_| vec![0; references * reference_bytes(width)]);
+                    send_totals(isa, bits, &before, width, kept);
+                    send_totals(isa, bits, &rows, width, kept) as f64 / (200 * width) as f64
+                });
+                let unpredicted = packed(isa, room_for(1, rows.len()), |it| it.put_floats(&rows, None));
+                let whole = (32 * unpredicted.len()) as f64 / (200 * width) as f64;
+                assert!(
+                    width < PIECE || (alone < whole - 2.0 && against < alone - 1.0),
+                    "{bits:?} {alone} {against}"
+                );
             }
         }
     }
@@ -654,7 +745,8 @@ mod tests {
             for width in WIDTHS {
                 unpacker.add_to(&mut vec![0; width], None, None);
                 unpacker.add_to(&mut vec![0; width], None, Some(&mut vec![-128; reference_bytes(width)]));
-                unpacker.take_floats(&mut vec![0.0; width]);
+                unpacker.take_floats(&mut vec![0.0; width], None);
+                unpacker.take_rounded(Bits::Eight, &mut vec![0.0; Bits::Eight.row_words(width)], width, None);
             }
         }
         assert!(Unpacker::new(&mut [0; 17]).is_none());

@@ -204,7 +204,7 @@ fn outlier_bits(high_bits: u32) -> u32 {
 }
 
 #[inline(always)]
-fn total<L: Lanes>(lanes: L) -> u32 {
+pub(super) fn total<L: Lanes>(lanes: L) -> u32 {
     unsafe { lanes.words() }.iter().fold(0, |all, &x| all.wrapping_add(x))
 }
 

@@ -17,7 +17,7 @@ use crate::registers::{Listing, Register};
 const MOST_LEFT_WHOLE: usize = 3;
 
 /// A stage's stashes lack rows for mirrors only if it recomputes nothing, and spills at most this many layers.
-pub const MOST_SPILLED_IF_LEAN: usize = 2;
+const MOST_SPILLED_IF_LEAN: usize = 2;
 
 impl Program {
     /// The program of the stage that holds `layers`. `stash` has an entry for every layer of the model.

@@ -16,7 +16,6 @@ pub use budget::{
     Banding, Budget, DISK_BLOCK_BYTES, Demand, HANDOFF_WORDS, LINK_BYTES, Layout, MOST_LONG_LISTS,
     MirrorWidths, PREDICTED_WORDS, STACK_BYTES, TLS_LINK_BYTES, Workload, delegated_edge_words,
 };
-pub use compile::MOST_SPILLED_IF_LEAN;
 pub use fetching::{BatchSize, Fetching};
 pub use grid::{Cell, Counts, Flow, MOST_UNSAVED_EPOCHS, Plan};
 pub use mirrors::{Choices, Cover, ListedMirrors, MirrorIndex, VertexSet};

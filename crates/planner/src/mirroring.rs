@@ -9,10 +9,10 @@ use std::sync::Arc;
 use anyhow::Result;
 use rayon::prelude::*;
 use stratum_base::warn;
-use stratum_plan::{Counts, Flow, MOST_SPILLED_IF_LEAN, Stash};
+use stratum_plan::{Counts, Flow, Stash};
 
 use crate::candidate::Candidate;
-use crate::cuts::{Cut, Cutter, Fitted};
+use crate::cuts::{Cut, Fitted};
 use crate::delta_coding::DeltaCoding;
 use crate::layout::Layout;
 use crate::listing::Listing;
@@ -80,8 +80,7 @@ impl<'a> Search<'a> {
         let winner = Candidate::new(&winner.layout, winner.cut);
         let (split, price) = (&winner.layout.split, self.price_of_a_mirror(&winner));
         let unburdened = self.unburdened(&winner);
-        let spilling = self.spilling(&winner);
-        let plans = [&winner].into_iter().chain(&unburdened).chain(&spilling);
+        let plans = [&winner].into_iter().chain(&unburdened);
         let plans = Vec::from_iter(plans.map(|plan| (plan, self.room_for_mirrors(plan))));
         let most = |at: usize| plans.iter().map(|(_, room)| room[at]).max().unwrap_or(0);
         let room = Vec::from_iter((0..split.counts.len()).map(most));
@@ -144,28 +143,6 @@ impl<'a> Search<'a> {
         let coded = |coding| Vec::from_iter(layouts.iter().filter(|it| it.delta_coding == coding).cloned());
         let best = codings.map(coded).filter(|it| !it.is_empty()).map(|it| Candidate::best_among(&it));
         best.filter(|plan| plan.fits() && !plan.runs_like(winner)).collect()
-    }
-
-    /// Plans that spill a layer or two of each stage, so as to have room for all references and for more mirrors.
-    fn spilling(&self, winner: &Candidate<'a>) -> Vec<Candidate<'a>> {
-        let layout = Layout { delta_coding: DeltaCoding::new(true), ..winner.layout.clone() };
-        if !winner.layout.delta_coding.is_on || self.job.plan.stash.is_some() || layout.disks.spill_bytes == 0
-        {
-            return Vec::new();
-        }
-        let even = Cutter::new(&layout).even();
-        let with = |spilled: usize| {
-            let refit = |(at, it): (usize, &Arc<Fitted>)| {
-                // The encoder has little to spill.
-                let first = it.layers.start.max(1);
-                let way = |layer| {
-                    if (first..first + spilled).contains(&layer) { Stash::Spill } else { Stash::Keep }
-                };
-                Arc::new(Fitted::new(&layout, at, &it.layers, &Vec::from_iter(it.layers.clone().map(way))))
-            };
-            Candidate::new(&layout, Cut::new(&layout, even.stages.iter().enumerate().map(refit).collect()))
-        };
-        (1..=MOST_SPILLED_IF_LEAN).map(with).collect()
     }
 
     /// The most listed mirrors that each partition is expected to hold.

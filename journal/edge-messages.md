@@ -2,7 +2,7 @@
 
 A message that reads its edge's features or type is a small graph of the usual row-wise operations, run on 32 edges at a
 time inside an ordinary exchange. Its gradient is taken by the source's owner, which fetches the gradients of the sums.
-[docs/models.md](../docs/models.md) has the result.
+[docs/models.md](../docs/models.md) has the result, and [strips-of-edges](strips-of-edges.md) tells how it was made fast.
 
 The choice was made by counting, and only the last row was built.
 

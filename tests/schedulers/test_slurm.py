@@ -46,6 +46,17 @@ def test_a_preempted_job_goes_on_on_other_machines(lab, site, job):
     assert site.ask("squeue", "-h", "-pusual", "-tRUNNING,PENDING") == ""
 
 
+def test_learned_embeddings_come_back_from_the_mirrors_of_more_machines(lab, site, job):
+    lab.train(job.update(model={"embeddings": "learned"}, **grid(5, 1, machines=5)))
+    shutil.rmtree(lab.folder / "scratch", ignore_errors=True)
+    shutil.rmtree(job.run.folder / "kept")
+    lab.train(job.update(training={"epochs": 9}, **grid(3, 1, machines=3)))
+    assert job.run.history()[-1] == lab.reference(job).history()[-1]
+    lab.stratum("verify", job.run)
+    lab.stratum("predict", job.run, "--parts", "logits")
+    assert sum(len(np.load(it)) for it in lab.folder.glob("logits/parts/*.npy")) == 400
+
+
 @pytest.mark.parametrize(("spares", "requeues"), [(0, 1), (1, 0)])
 def test_a_failed_machine_is_replaced(lab, site, job, spares, requeues):
     underway = Underway(lab, job.update(cluster={"spares": spares, "replace_after_seconds": 2}))

@@ -89,6 +89,10 @@ impl Incoming {
         payload: &mut Vec<u8>,
     ) -> io::Result<u64> {
         let (tag, _) = self.read(stream, most_bytes, |length| {
+            // Where the program is built for size, `resize` fills a byte at a time.
+            if payload.capacity() == 0 {
+                *payload = vec![0; length];
+            }
             payload.resize(length, 0);
             payload
         })?;

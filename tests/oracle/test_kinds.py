@@ -1,11 +1,13 @@
 """Modules that take a graph kind by kind, as PyG writes them, beside a plain loop in torch."""
 
+import hashlib
 from functools import partial
 
 import numpy as np
 import pytest
 import torch
 import torch_geometric.nn as pyg
+from safetensors.numpy import load_file
 from torch import nn
 from torch.nn import functional as F
 from torch_geometric.data import HeteroData
@@ -13,6 +15,7 @@ from torch_geometric.data import HeteroData
 import graphs
 import stratum
 from oracle.plain import WIDTH, assert_same_bits_on_a_cluster, sgd
+from stratum._command import execute
 
 pytestmark = pytest.mark.filterwarnings("ignore:what no gradient", "error:.*not be checked")
 
@@ -110,6 +113,19 @@ def test_it_trains_as_in_torch(tmp_path, name):
         assert epoch.loss == pytest.approx(loss.item(), rel=1e-5)
     for name, weights in run.weights().items():
         np.testing.assert_allclose(weights, module.state_dict()[name], atol=1e-5, err_msg=name)
+
+
+@pytest.mark.parametrize("layers", [1, 2])
+def test_an_export_has_a_kinds_own_rows_even_if_they_reach_no_output(tmp_path, layers):
+    module = Net(LAYERS["HGTConv"])
+    del module.layers[layers:]
+    job = job_of(module, labelled(), tmp_path)
+    run = job.reference(job.run)
+    execute("export", run.path, tmp_path / "weights")
+    weights = load_file(tmp_path / "weights")
+    assert weights["disease.weight"].shape == (60, WIDTH)
+    exported = hashlib.sha256(b"".join(weights[name].tobytes() for name in sorted(weights)))
+    assert exported.hexdigest() == run.history[-1].weights_sha256
 
 
 def test_what_to_hetero_makes_is_a_model_by_itself(tmp_path):

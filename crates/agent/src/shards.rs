@@ -113,7 +113,8 @@ impl Supplier {
             let (mut holders, mut written) =
                 (Vec::from_iter(&holders[shard]), Err(anyhow!("nobody has shard {shard}")));
             // One that has gone silent is not waited for at every shard.
-            holders.sort_by_key(|holder| failed.contains(holder));
+            let lot = |holder: &Machine| crc32fast::hash(format!("{holder} {}", self.0.name).as_bytes());
+            holders.sort_by_key(|&holder| (failed.contains(holder), *holder != self.0.name, lot(holder)));
             for holder in holders {
                 written = shard::excerpts(
                     Box::new(self.shard_at(Some(holder), ShardFile::Stored(epoch, shard))),

@@ -409,7 +409,7 @@ pub struct Tasks {
     pub discard_shards: Vec<(Epoch, Share)>,
     /// The spread epoch that its nodes are to start from, and whom to ask for what they need of each shard.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub gather: Option<(Epoch, Vec<Vec<Machine>>)>,
+    pub gather: Option<(Epoch, Arc<[Vec<Machine>]>)>,
     /// Local shards to sync, and the machine's nodes that have written them, in the same order.
     pub keep_local: Vec<(LocalShards, Vec<NodeId>)>,
     /// Epochs whose local shards are to be removed.

@@ -150,9 +150,10 @@ def _trace(
     _heed(verdict, module, [training, evaluation])
     if graph.kinds:
         ends = [0, *itertools.accumulate(int(it) for it in graph.kinds.sizes)]
-        for parameter in written["parameters"]:
+        ops = [node["op"] for node in (*written["nodes"], *written.get("evaluation", ()))]
+        for at, parameter in enumerate(written["parameters"]):
             parameter["shape"] = list(weights[parameter["name"]].shape)
-            if (kind := owners.get(parameter["name"])) is not None:
+            if (kind := owners.get(parameter["name"])) is not None and {"embedding": at} in ops:
                 parameter["shape"][0] = ends[-1]
                 parameter["rows"] = {"start": ends[kind], "end": ends[kind + 1]}
     return TracedModel(

@@ -284,7 +284,12 @@ impl Worker {
         let (Some(folder), Some(_)) = (self.scratch.parent(), &self.place.join) else { return Ok(()) };
         let mut manifests =
             archive.ask_patiently::<Manifest>(Query::Epoch(Wanted::Manifest(archive.saved.epoch())), PROMPT);
-        let bytes = manifests.next().map_or(0, |(_, it)| it.shards.iter().map(|shard| shard.bytes).sum());
+        // The shards that a share lacks are taken to be like those that it has.
+        let whole = |it: Manifest| {
+            let shards = it.layout().map_or(it.shards.len(), |layout| layout.shards);
+            it.shards.iter().cycle().take(shards).map(|shard| shard.bytes).sum()
+        };
+        let bytes = manifests.next().map_or(0, |(_, it)| whole(it));
         let planned = assignment.spec.needs.iter().map(|it| it.disk_bytes).max().unwrap_or(0);
         let disk = disk::measure(folder, &[folder.into()])?;
         let (needed, spare) = (ByteSize(bytes), ByteSize(disk.free_bytes.saturating_sub(planned)));

@@ -1,5 +1,7 @@
 //! Before nodes start from a spread epoch, their machine gathers what they need of it from the holders of its shards.
 
+use std::sync::Arc;
+
 use stratum_base::NodeId;
 use stratum_base::timeouts::HEARTBEAT;
 
@@ -15,8 +17,8 @@ pub struct Gathering {
     pub generation: GenerationId,
     /// The machine's nodes. They have loaded, and so have said which rows they hold.
     pub nodes: Vec<NodeId>,
-    /// Whom to ask for each shard.
-    pub holders: Vec<Vec<Machine>>,
+    /// Who has each shard.
+    pub holders: Arc<[Vec<Machine>]>,
 }
 
 #[derive(Debug, Default)]

@@ -1,11 +1,12 @@
 //! Who holds which [piece](crate::Pieces) of which epoch: placing new copies far apart, and restoring lost ones.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use stratum_base::timeouts::{LATE, REPLACE_AFTER, SILENCE};
 
 use super::Coordinator;
-use crate::{Epoch, Heartbeat, Machine, Part, Phase, Pieces, Source};
+use crate::{Epoch, Heartbeat, Machine, NodesState, Part, Phase, Pieces, Source};
 
 /// Repairs that one machine is given at a time, so that they do not crowd out new epochs.
 const MOST_FETCHES: usize = 3;
@@ -67,8 +68,11 @@ impl Coordinator {
     fn hand_out_base(&mut self, base: Epoch) {
         let pieces = self.pieces(base);
         if pieces.layout.is_some() && pieces.copies() > 0 {
-            for (machine, holders) in self.gatherings(base, &pieces) {
-                self.tasks.entry(machine).or_default().gather = Some((base, holders));
+            let holders: Arc<[_]> = pieces.holders.iter().map(|it| answering(it)).collect();
+            let is_due =
+                |it: &&Machine| self.current(it).is_none_or(|it| it.nodes != NodesState::Ready(base));
+            for machine in Vec::from_iter(self.run.placement.iter().filter(is_due).cloned()) {
+                self.tasks.entry(machine).or_default().gather = Some((base, holders.clone()));
             }
         } else if let Some(source) = self.whole_source(base) {
             let lacks =

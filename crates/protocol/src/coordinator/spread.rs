@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Coordinator;
 use super::replication::{Holder, a_few_for, answering};
-use crate::{Epoch, Heartbeat, Layout, Machine, NodesState, Origin, Pieces, Share, Source, Spread};
+use crate::{Epoch, Heartbeat, Layout, Machine, Origin, Pieces, Share, Source, Spread};
 
 impl Coordinator {
     /// What brings each shard that can be had up to its copies. A `new` epoch is in the outboxes, or with the submitter.
@@ -38,7 +38,7 @@ impl Coordinator {
                     Origin::Outbox(all[shard].0.clone(), all[shard].1, all[shard].2)
                 }
                 Some(_) => Origin::Submitter,
-                None => Origin::Copies(nearest_holders(machine, &pieces.holders[shard])),
+                None => Origin::Copies(a_few_for(machine, &answering(&pieces.holders[shard]))),
             };
             let share = Share { layout, shards };
             let read = if weights_sha256.is_some() { share.clone() } else { Share::whole(layout) };
@@ -98,17 +98,6 @@ impl Coordinator {
         shares
     }
 
-    /// Whom each machine that has yet to get ready is to ask for each shard of the generation's `base`.
-    pub(super) fn gatherings(
-        &self,
-        base: Epoch,
-        pieces: &Pieces<Holder>,
-    ) -> Vec<(Machine, Vec<Vec<Machine>>)> {
-        let is_due = |it: &&Machine| self.current(it).is_none_or(|it| it.nodes != NodesState::Ready(base));
-        let holders = |machine| pieces.holders.iter().map(|it| nearest_holders(machine, it)).collect();
-        self.run.placement.iter().filter(is_due).map(|machine| (machine.clone(), holders(machine))).collect()
-    }
-
     /// A shard's holders by their claim to keep it: by slot from the shard's own on, and then by name.
     pub(super) fn ranked_for_shard<'a>(&self, shard: usize, pieces: &Pieces<Holder<'a>>) -> Vec<&'a Machine> {
         let mut holders = Vec::from_iter(pieces.holders[shard].iter().map(|&(machine, _)| machine));
@@ -120,11 +109,4 @@ impl Coordinator {
         }
         holders
     }
-}
-
-/// A few of a shard's holders, and first of all `machine` itself if it is one.
-fn nearest_holders(machine: &Machine, holders: &[Holder]) -> Vec<Machine> {
-    let mut few = a_few_for(machine, &answering(holders));
-    few.sort_by_key(|holder| holder != machine);
-    few
 }

@@ -97,6 +97,7 @@ things were when they were written. For how they are now, read the [architecture
 
 - [pauses](pauses.md): the present control plane, in which a stall is a pause and etcd is the only authority.
 - [backup](backup.md): copying saved epochs to a bucket without holding training up.
+- [slow-machines-and-growing](slow-machines-and-growing.md): naming and relieving slow machines, growing, and planning with no `train`.
 - [one-authority](one-authority.md): publishing the saved epoch in etcd, typed stalls, and what `train` still does.
 - [packets](packets.md): why 1,000 nodes had become twice as slow: small frames, etcd's readers, and a storm of handshakes.
 - [new-etcd](new-etcd.md): when a new etcd may be founded.

@@ -89,7 +89,7 @@ Stalls carry typed `Remedy` values, and get their words when they are logged or 
 | duty | its stand-in | outcome |
 |---|---|---|
 | watching the host of a Slurm job's script | two tiers of shell scripts, one with job steps of its own | **Moved** to a thread of each agent's supervisor. The Slurm launcher starts agents and nothing else. |
-| planning | `leeway.rs`, `resizing.rs` | Not tried. It needs the whole graph's structure, and an agent has its own tiles and a cap of 2 GB. That changes once the machines count their own tiles for the planner. |
+| planning | `leeway.rs`, `resizing.rs` | [Tried](slow-machines-and-growing.md#whether-the-elected-agent-can-be-the-only-planner). The elected agent plans while `train` is away, if it can read the dataset. The stand-ins stay for where it cannot. |
 | checking | epochs that are kept until `train` is back | Not tried. A check needs another plan, so it follows planning. |
 | collecting | `stratum collect` and Ray's actor | Not tried. Under Ray and by hand no machine sees the run's folder, so some process on its host must. |
 | founding etcd | the same | Not tried. With no etcd nobody is elected. |

@@ -103,7 +103,7 @@ slow about a machine may really have been its partition.
 ## Still open
 
 - Layers are not shared out by speed. Where a partition's stages are on different machines, it is sized by the slowest.
-- A single probe of the links often finds one slow that is not, and that machine then starts with a small partition.
+- A single probe of the links often finds one slow that is not, and that machine then started with a small partition. It is [now confirmed](slow-machines-and-growing.md).
 - Emulated machines have no links to measure, and a probe over loopback is skipped.
 - The time left expects bytes to fall with the power 0.06 of the step. Five jobs had powers from 0.11 to below zero, and no early epoch told which. After two epochs it was
   4% and 16% short in two runs on real machines, whose bytes had already fallen and whose single epochs differed by a sixth. The aim of 10% is not met there.

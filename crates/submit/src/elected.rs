@@ -81,7 +81,7 @@ fn open(Subject { job, dataset: meta, .. }: &Subject) -> Result<(Dataset, bool)>
 impl Polled {
     fn follow(mut self, mut replanner: Replanner, client: &Arc<Client>, agent: SocketAddr) -> Result<()> {
         let ((sender, reports), mut due) = (mpsc::channel(), Instant::now());
-        let (mut saved, mut was_training) = (None, None);
+        let (mut saved, mut was_training, mut has_trained) = (None, None, false);
         loop {
             if Instant::now() >= due {
                 due = Instant::now() + HEARTBEAT;
@@ -97,7 +97,9 @@ impl Polled {
             let is_training = self.training_generation();
             if std::mem::replace(&mut was_training, is_training) != is_training {
                 replanner.on_stall();
-                is_training.inspect(|_| replanner.on_resumed(&self));
+                if is_training.is_some() && std::mem::replace(&mut has_trained, true) {
+                    replanner.on_resumed(&self);
+                }
             }
             let latest = self.run().and_then(|run| run.saved).max(saved);
             if let Some(epoch) =

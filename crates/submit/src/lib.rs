@@ -26,6 +26,7 @@ mod replan;
 mod restore;
 mod results;
 mod sbatch;
+mod scout;
 mod session;
 mod solo;
 mod split;

@@ -3,7 +3,6 @@
 //! Planning takes minutes on a large graph, so it has a thread of its own, and the run goes on meanwhile.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::JoinHandle;
@@ -14,17 +13,14 @@ use stratum_base::timeouts::{SHRINK_PATIENCE, SILENCE};
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::net::{Client, Usage};
 use stratum_plan::Cell;
-use stratum_planner::{
-    Due, Findings, Former, Hardware, Measured, Move, Prediction, Reviews, Running, Spent, Witness,
-};
+use stratum_planner::{Due, Findings, Former, Measured, Move, Prediction, Reviews, Running, Spent, Witness};
 use stratum_protocol::monitor::Event;
 use stratum_protocol::stragglers::{Stragglers, Timing};
 use stratum_protocol::{Epoch, Machine};
 
 use crate::counting::ClusterGraph;
-use crate::machines::emulated_rack;
 use crate::newcomers::Newcomers;
-use crate::probe::{link_rates, probe};
+use crate::scout::{LinkPaces, Scout};
 use crate::watched::Watched;
 
 /// How soon a search for the survivors' plan is repeated, if it found none and they are still the same.
@@ -50,9 +46,6 @@ pub struct Replanned {
     /// If it is for speed: the plan that it replaces, and the share of an epoch that it promises to save.
     replaces: Option<(Former, f64)>,
 }
-
-/// Each link's planned rate over its measured one.
-type LinkPaces = Vec<(Machine, f64)>;
 
 /// A search for another plan.
 #[derive(Default)]
@@ -427,65 +420,6 @@ fn timings(Assignment { plan, resources, node_seconds, .. }: &Assignment, window
         timings[cell.machine as usize].expected.iter_mut().zip(seconds).for_each(|(sum, it)| *sum += it);
     }
     timings
-}
-
-/// What a review's thread can find out about the machines.
-struct Scout {
-    client: Arc<Client>,
-    alive: Vec<(Machine, SocketAddr)>,
-    running: Arc<Assignment>,
-    windows: Receiver<Measured>,
-    probes: Sender<LinkPaces>,
-}
-
-impl Scout {
-    /// Adds to `findings` which machines have gone and come.
-    fn survey(&self, mut findings: Findings) -> Findings {
-        let (planned, is_emulated) =
-            (&self.running.resources.machines, self.running.resources.host.is_some());
-        findings.lost =
-            planned.iter().map(|it| it.name.clone()).filter(|name| self.address_of(name).is_none()).collect();
-        let joined = self.alive.iter().filter(|(name, _)| planned.iter().all(|it| it.name != name.as_str()));
-        let (names, sites): (Vec<_>, Vec<_>) = joined.map(|(name, address)| (name, (*address, None))).unzip();
-        let emulated = |name: &&Machine| {
-            Ok(Hardware { rack: emulated_rack(&self.running.subject.job, name), ..planned[0].hardware })
-        };
-        let probed = if is_emulated {
-            names.iter().map(emulated).collect()
-        } else {
-            probe(&self.client, &sites, false)
-        };
-        findings
-            .joined
-            .extend(names.iter().zip(probed).filter_map(|(name, it)| Some((name.to_string(), it.ok()?))));
-        findings
-    }
-
-    fn address_of(&self, name: &str) -> Option<SocketAddr> {
-        self.alive.iter().find(|(it, _)| it.as_str() == name).map(|&(_, address)| address)
-    }
-}
-
-impl Witness for Scout {
-    fn next_window(&mut self) -> Option<Measured> {
-        self.windows.recv().ok()
-    }
-
-    fn link_rates(&mut self) -> Option<Vec<f64>> {
-        let resources = &self.running.resources;
-        let addresses = Option::<Vec<_>>::from_iter(
-            resources.machines.iter().map(|it| Some((self.address_of(&it.name)?, it.hardware.rack))),
-        );
-        let addresses = addresses
-            .filter(|all| resources.host.is_none() && all.iter().any(|it| !it.0.ip().is_loopback()))?;
-        let rates = link_rates(&self.client, &addresses)?;
-        let each = resources.machines.iter().zip(&rates);
-        _ = self.probes.send(
-            each.map(|(it, rate)| (it.name.as_str().into(), it.hardware.link_bytes_per_second / rate))
-                .collect(),
-        );
-        Some(rates)
-    }
 }
 
 fn review(

@@ -47,6 +47,11 @@ Naming needs no fit. Each plan carries what its nodes should spend, and `protoco
 
 A run waited for three epochs in all. The first protects the work in hand, as it does with a spare. After it, a machine that came would save only the move back. So the second wait is now as long as a move, and 5 s at least.
 
+## Growing
+
+A run grows if the fitted model promises 4%, and goes back if the epochs then show otherwise. The audit's first job for it rightly never grew: on capped links its model gave 0.96 s for three machines and 1.02 to 1.08 for more.
+But resumed on another grid, it grew before any epoch was measured, from 2.6 s to 3.4, and stayed, since it had only the model's 4.4 s to beat. Growing now waits for a measured epoch.
+
 ## Whether the elected agent can be the only planner
 
 It was built as `stratum planner`, and the rows without `train` above are its. It did not replace `train`'s planning, nor `leeway.rs` and `resizing.rs`.

@@ -77,10 +77,10 @@ THRIFTY = {"dropout": 0.0, "plan": {"delta_coding": True}, "cluster": {"link_rat
 #: The same, and each rack adds up its partial sums before they leave it.
 RELAYED = THRIFTY | {"plan": {"delta_coding": True, "relays": True}}
 
-#: What lets a job take on more machines, and expect a gain of them.
+#: What lets a job take on more machines, and expect a gain of them on capped links.
 GROWING = {
     "plan": {"partitions": None, "use_all_nodes": True},
-    "cluster": {"max_machines": 6, "cores": 1},
+    "cluster": {"max_machines": 8, "cores": 1},
 }
 
 SCENARIOS = {
@@ -125,7 +125,7 @@ SCENARIOS = {
         training={"layer_precision": {"convs.1": "int8", "convs.2": "int8", "convs.5": "float32"}},
     ),
     "backed-up": Scenario(3, 2, machines=3, spares=1, training={"backup": "backup"}),
-    "growing": Scenario(3, 1, machines=3, width=256, layers=4, **GROWING),
+    "growing": Scenario(4, 1, machines=4, vertices=20_000, layers=3, **GROWING),
     "counted": Scenario(3, 2, machines=3, spares=1, cluster={"count_on_machines": True}),
     "sparing": Scenario(3, 2, machines=3, spares=1, vertices=2_000, save_every=3),
     "traced": Scenario(3, 2, machines=3, spares=1, layers=4, is_traced=True),

@@ -271,6 +271,7 @@ fn a_run_grows_up_to_its_most_machines_if_that_pays() {
     assert!(run.stays(&findings));
     run.job.cluster.max_machines = Some(16);
     assert!(run.review(&findings, 1).unwrap().is_none());
+    assert!(run.stays(&Findings { measured: None, ..findings.clone() }));
     assert!(run.stays(&Findings { broken_promise: 0.4, ..findings.clone() }));
     assert!(run.follow(&findings).starts_with("machines new0, new1, new2, new3, new4 are available"));
     assert_eq!(run.planned.plan.partitions(), 16);

@@ -52,12 +52,13 @@ def crash_while_replanning(strike):
 
 @fault(alone=True, aimed=True, kills_elders=True)
 def crash_while_growing(strike):
-    """One more machine joins, and as the run takes it on, something crashes."""
+    """More machines join, and as the run takes them on, something crashes."""
     bed, before = strike.bed, strike.bed.latest("replanned")
-    if len(bed.machines) >= bed.scenario.cluster.get("max_machines", 0):
+    if (room := bed.scenario.cluster.get("max_machines", 0) - len(bed.machines)) <= 0:
         raise NoTarget
-    bed.start(newcomer := bed.buy_machine())
-    _expect_new_plan(strike, before, f"the run did not grow onto {newcomer.name}")
+    for newcomer in [bed.buy_machine() for _ in range(room)]:
+        bed.start(newcomer)
+    _expect_new_plan(strike, before, f"the run did not grow onto {room} more machines")
     strike.announce("may", *bed.machines)
     bed.notebook.write("replanned")
     _crash_something(strike)

@@ -219,7 +219,8 @@ pub fn replan(running: Running, findings: &Findings, witness: &mut impl Witness)
             Motive::Need(_) => Some(first),
             // No speed makes up for disks that fill before the end.
             _ if loses_room => None,
-            Motive::Growth => terms.are_worth(&first).then_some(first),
+            // Without a measured epoch, nothing would show afterwards that it has made things worse.
+            Motive::Growth => (measured.is_some() && terms.are_worth(&first)).then_some(first),
             Motive::Return => {
                 let is_negligible =
                     terms.move_seconds < NEGLIGIBLE * first.present_seconds * terms.epochs_left;

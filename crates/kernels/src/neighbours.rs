@@ -20,7 +20,7 @@ pub const NARROW_TERMS: usize = (1 << (31 - TERM_BITS)) - 1;
 const BYTE_TERMS: u32 = 32;
 
 /// Rows are asked for early enough to keep memory busy, but only so many edges ahead.
-const MOST_EDGES_AHEAD: usize = 24;
+const MOST_EDGES_AHEAD: usize = 64;
 
 /// How many edges ahead they are lifted into the first-level cache.
 const EDGES_TO_LIFT: usize = 3;

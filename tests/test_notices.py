@@ -1,6 +1,7 @@
 """SIGTERM to an agent is a notice: it hands what it holds to machines that stay, and then exits."""
 
 import contextlib
+import re
 import shutil
 import signal
 import time
@@ -99,3 +100,16 @@ def test_another_signal_ends_an_agent_that_is_still_waiting(lab, second):
     assert leaver.poll() is None
     leaver.send_signal(second)
     assert leaver.wait(3) == 0
+
+
+def test_a_command_that_asks_a_newcomer_finds_the_others_as_soon_as_that_does(lab):
+    site = Site(lab)
+    site.underway.train.send_signal(signal.SIGSTOP)
+    newcomer = site.join("d", site.address)
+    said = newcomer.wait_for(
+        "its address", lambda: re.search(r"listens at (\S+),", newcomer.log.read_text())
+    )
+    verify = lab.start("verify", site.credentials, "--join", said[1])
+    time.sleep(0.3)
+    site.underway.train.send_signal(signal.SIGCONT)
+    verify.finish()

@@ -121,7 +121,10 @@ pub struct Archive {
 impl Archive {
     /// Finds the run at `place`, and gives each of its machines a moment to answer.
     pub fn open(place: &Place) -> Result<Self> {
-        Self::open_until(place, |archive| archive.calls.awaited.is_empty())
+        Self::open_until(place, |Self { calls, answers, .. }| {
+            let mut workers = answers.run().into_iter().flat_map(|run| &run.placement);
+            calls.awaited.is_empty() && workers.all(|it| answers.asked.contains(it))
+        })
     }
 
     /// The same, but once it knows the latest epoch, it waits for more machines only until `has_heard_enough`.

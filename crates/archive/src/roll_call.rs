@@ -91,6 +91,7 @@ impl RollCall {
         let (client, began, rosters_asked, replies) =
             (self.client.to(&machine), self.began, self.rosters_asked.clone(), self.channel.0.clone());
         let (mut is_new, rumour) = (true, self.rumour.clone());
+        let mut listed: Option<BTreeSet<Machine>> = None;
         background("ask", move || -> Result<(), mpsc::SendError<Reply>> {
             loop {
                 let (asked, heartbeat) =
@@ -100,11 +101,16 @@ impl RollCall {
                 }
                 // An agent listens a moment before it has read its disk.
                 let heartbeat = heartbeat.ok().filter(|it| it.incarnation.agent != 0);
-                if heartbeat.is_some()
+                let is_first = heartbeat.is_some()
                     && std::mem::take(&mut is_new)
-                    && rosters_asked.fetch_add(1, Ordering::Relaxed) < ROSTERS
+                    && rosters_asked.fetch_add(1, Ordering::Relaxed) < ROSTERS;
+                // A newcomer meets the others a moment after it first answers.
+                let mut workers = heartbeat.iter().flat_map(|it| &it.run).flat_map(|run| &run.placement);
+                let is_short = listed.as_ref().is_some_and(|listed| workers.any(|it| !listed.contains(it)));
+                if (is_first || is_short)
                     && let Ok(Directory { roster, .. }) = client.json(address, &Query::Directory)
                 {
+                    listed = Some(roster.contacts().keys().cloned().collect());
                     replies.send(Reply::Roster(roster))?;
                 }
                 let known = heartbeat.as_ref().map(|it| it.saved.unwrap_or(0));

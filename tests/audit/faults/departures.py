@@ -175,14 +175,14 @@ def restart_agents_in_turn(strike):
 
 
 @fault(alone=True, aimed=True, kills_elders=True)
-def lose_rack(strike):
+def lose_machines_of_a_rack(strike):
     """With no notice. Nobody may have to type anything, and no kept epoch may be lost."""
     bed = strike.bed
     if bed.scenario.racks < 3:
         raise NoTarget
     rack = bed.racks[strike.worker().host]
     lost = [machine for machine in bed.machines if bed.racks[machine.host] == rack]
-    strike.announce("must", *filter(bed.nodes, lost))
+    strike.announce("must", *lost)
     with destroyed(strike, *lost):
         await_epochs(strike)
         yield

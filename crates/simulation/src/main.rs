@@ -5,7 +5,8 @@ use std::process::ExitCode;
 use clap::Parser;
 use rayon::prelude::*;
 use stratum_simulation::{
-    Bug, simulate, simulate_commands, simulate_detached, simulate_lasting, simulate_notices, simulate_spread,
+    Bug, simulate, simulate_commands, simulate_detached, simulate_lasting, simulate_market, simulate_notices,
+    simulate_spread,
 };
 
 /// Runs Stratum's saving and recovery through seeded schedules of faults.
@@ -35,6 +36,9 @@ struct Args {
     /// Deal each of those kinds in turn to a job with learned embeddings, on one rack or several.
     #[arg(long, conflicts_with_all = ["lasting", "commands", "detached", "notices"])]
     spread: bool,
+    /// Take machines and whole racks, with notice and without, from a run that has spares.
+    #[arg(long, conflicts_with_all = ["lasting", "commands", "detached", "notices", "spread"])]
+    market: bool,
     /// Plant a bug.
     #[arg(long)]
     bug: Option<Bug>,
@@ -49,6 +53,7 @@ fn main() -> ExitCode {
         _ if args.detached => simulate_detached,
         _ if args.notices => simulate_notices,
         _ if args.spread => simulate_spread,
+        _ if args.market => simulate_market,
         _ => simulate,
     };
     let outcomes: Vec<_> =

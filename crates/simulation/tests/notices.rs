@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use stratum_base::timeouts::{HAND_OVER, LATE};
-use stratum_simulation::{Fault, Setup, World, simulate_notices};
+use stratum_simulation::{Fault, Setup, World, simulate_market, simulate_notices};
 
 type Outcome = Result<(), String>;
 
@@ -178,5 +178,30 @@ fn a_machine_is_not_waited_for_if_it_has_left_or_no_work_is_at_stake() -> Outcom
     world.strike(Fault::PowerLoss(1));
     world.suffer(Fault::KillNode(2), 4 * LATE)?;
     assert_eq!(world.starts(), 2);
+    Ok(())
+}
+
+#[test]
+fn a_run_goes_on_by_itself_in_a_spot_market() {
+    (0..54).into_par_iter().for_each(|seed| {
+        simulate_market(seed, None, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    });
+}
+
+#[test]
+fn a_copy_on_a_disk_that_has_cost_its_machine_the_slot_does_not_count() -> Outcome {
+    for (host, tenths) in (1..3).flat_map(|host| (0..10).map(move |tenths| (host, tenths))) {
+        let mut world = training(Setup { spares: 1, ..Setup::default() })?;
+        world.run(Duration::from_millis(100 * tenths))?;
+        // Epochs are copied meanwhile, and not committed.
+        world.strike(Fault::EtcdDown);
+        world.run(LATE)?;
+        world.strike(Fault::HungDisk(host));
+        world.run(2 * LATE)?;
+        world.heal(Fault::EtcdDown);
+        let committed = world.committed();
+        world.run_to_epoch(committed + 6)?;
+        assert!(world.announced()[committed as usize..].iter().all(|holders| !holders.contains(&host)));
+    }
     Ok(())
 }

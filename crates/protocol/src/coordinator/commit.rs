@@ -188,7 +188,11 @@ impl Coordinator {
     fn agreed_copies(&self, epoch: Epoch) -> Option<(String, Vec<Machine>)> {
         let (sum, mut named) = (self.agreed_sum(epoch)?, BTreeSet::new());
         for holders in self.pieces(epoch).holders {
-            let holders = those_of(&holders, |_, it| it.stored.uncommitted.contains_key(&epoch));
+            // A failing disk stalls the run only while its machine has a slot.
+            let holders = those_of(&holders, |machine, it| {
+                it.stored.uncommitted.contains_key(&epoch)
+                    && (it.has_sound_disk() || self.run.placement.contains(machine))
+            });
             named.extend(self.are_enough(&holders).then_some(holders)?);
         }
         Some((sum.clone(), named.into_iter().take(MOST_NAMED).cloned().collect()))

@@ -105,6 +105,7 @@ things were when they were written. For how they are now, read the [architecture
 - [spread-epochs](spread-epochs.md): learned embeddings are saved by their owners and a partner, and copies lie in two racks.
 - [copies-on-every-machine](copies-on-every-machine.md): every machine keeps its own nodes' shards, so an epoch outlives its two holders.
 - [checkpoints](checkpoints.md): streaming checkpoints in pieces, and their mirror under Slurm.
+- [goodput](goodput.md): what notices, lost machines and lost racks cost, and spares that load meanwhile.
 - [notices](notices.md): handing checkpoints and votes over before a machine is taken away.
 - [one-writer-a-log](one-writer-a-log.md): how several hosts add to one log, with no lock.
 - [save-every](save-every.md): saving less often than every epoch.

@@ -1,7 +1,7 @@
 # Notices
 
 **Decision.** SIGTERM marks a machine as leaving. Its copies then stop counting, and the repairs that the coordinator already makes move them. Its vote in etcd
-moves in the same way. The coordinator lets all leaving machines go together, and an agent waits for that for 25 s at most.
+moves in the same way. The coordinator lets all leaving machines go together, and an agent waits for that for 25 s at most. [Nodes have since learnt to move too](goodput.md).
 
 | design | of 1,000 schedules of `--notices`, those that leave a kept epoch short of a copy |
 |---|---|

@@ -153,7 +153,7 @@ That call took 6 s, as `status` waits for machines that are gone.
 
 - 710802 failed as before: `status` told a stall after 10.7 s. A node was frozen for 3.3 s, an epoch was saved, and at 4.0 s a machine was frozen. The log told that after 4.8 s and `status` after 6.7 s.
   The checker counted from the first fault, which stalled nothing. It now counts from the second if the first was a pause, had ended, and an epoch came between. With that the same record holds.
-- 710801 did not fail again. Its one cut link lasted 1.2 s, so the run probably did not reach the first failure's fault, where an epoch came 3.4 s after the healing. Over 15 longer cuts the worst was 2.0 s. That failure remains unexplained.
+- 710801 did not fail again. Its one cut link lasted 1.2 s, so the run probably did not reach the first failure's fault, where an epoch came 3.4 s after the healing. Over 15 longer cuts the worst was 2.0 s. That failure remains unexplained. Nor did a later run of that seed show it, with `--pauses --faults cut_link --hold 3 19` at a load of over 100: after 49 cuts, the worst was 1.6 s.
 
 | bug | what happened | the fix | test |
 |---|---|---|---|

@@ -113,3 +113,13 @@ def test_a_command_that_asks_a_newcomer_finds_the_others_as_soon_as_that_does(la
     time.sleep(0.3)
     site.underway.train.send_signal(signal.SIGCONT)
     verify.finish()
+
+
+def test_what_an_agent_has_started_outlasts_the_signal(lab):
+    site = Site(lab)
+    for supervisor in site.agents.values():
+        (agent,) = psutil.Process(supervisor.pid).children()
+        for child in agent.children():
+            child.terminate()
+    site.underway.save_more(20)
+    assert not site.run.events("stalled")

@@ -7,7 +7,7 @@ use stratum_base::lock;
 use stratum_base::timeouts::{HEARTBEAT, SILENCE};
 use stratum_cluster::etcd::{Leader, Target};
 use stratum_cluster::net::{Part, Reserved, Service, Started};
-use stratum_cluster::process::{CAP_BYTES, Output, Process, itself};
+use stratum_cluster::process::{CAP_BYTES, Output, Process, ignore_sigterm, itself};
 use stratum_protocol::{AssignmentId, Machine, Time};
 
 use crate::Input;
@@ -67,7 +67,7 @@ impl CoordinatorProcess {
             None if now >= self.not_before => {
                 (self.serial, self.not_before) = (self.serial + 1, now + HEARTBEAT);
                 let (inputs, serial, mut command) = (self.inputs.clone(), self.serial, itself());
-                command.arg("coordinator");
+                ignore_sigterm(command.arg("coordinator"));
                 let on_output = move |output| drop(inputs.send(Input::Coordinator(serial, output)));
                 let process = Process::spawn(command, Some(CAP_BYTES), on_output)
                     .context("cannot start the coordinator")?;

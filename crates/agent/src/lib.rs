@@ -127,11 +127,11 @@ impl Loop {
                 Message::Heartbeat(_) => {}
             },
             Input::Notice => {
-                if !std::mem::replace(&mut self.context.etcd.state().is_leaving, true) {
-                    println!("machine {} has notice, and hands over what it holds", self.context.name);
-                }
-                let options = &self.context.options;
+                let AgentContext { options, etcd, name, .. } = &*self.context;
                 self.agent.on_notice(now, options.hand_over(), options.mirror.is_some());
+                if self.agent.is_leaving() && !std::mem::replace(&mut etcd.state().is_leaving, true) {
+                    println!("machine {name} has notice, and hands over what it holds");
+                }
             }
             Input::Etcd => {}
             Input::Discovered(found) => {

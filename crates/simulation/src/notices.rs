@@ -28,10 +28,15 @@ pub(crate) fn deal(base @ Setup { seed, .. }: Setup) -> Result<u64, String> {
 impl World {
     /// Gives `host` notice. It loses power when its agent exits.
     pub fn give_notice(&mut self, host: usize) {
+        self.signal(host, false);
+    }
+
+    /// The same, for a host whose store may have a mirror, as under Slurm.
+    pub fn signal(&mut self, host: usize, is_mirrored: bool) {
         self.trace(format_args!("host {host} has notice"));
         self.checker.is_troubled = true;
         let up = self.hosts[host].up.as_mut().expect("only a host that is up can have notice");
-        up.agent.on_notice(up.clock.read(self.now), HAND_OVER, false);
+        up.agent.on_notice(up.clock.read(self.now), HAND_OVER, is_mirrored);
     }
 
     /// From now on, `host` says that a member of etcd has yet to be replaced.

@@ -205,3 +205,27 @@ fn a_copy_on_a_disk_that_has_cost_its_machine_the_slot_does_not_count() -> Outco
     }
     Ok(())
 }
+
+#[test]
+fn a_batch_job_finishes_its_epoch_in_a_grace_time_and_not_when_it_is_cancelled() -> Outcome {
+    for is_cancelled in [false, true] {
+        let mut world = training(Setup { epoch: EPOCH, ..Setup::default() })?;
+        world.run(EPOCH / 2)?;
+        if is_cancelled {
+            world.kill_train();
+        }
+        (0..3).for_each(|host| world.signal(host, true));
+        assert_eq!(world.run_until_gone(&[0, 1, 2])? < LATE, is_cancelled);
+        assert_eq!(world.committed(), if is_cancelled { 5 } else { 6 });
+    }
+    Ok(())
+}
+
+#[test]
+fn leavers_wait_for_no_epoch_that_too_few_stay_to_hold() -> Outcome {
+    for leavers in [&[0, 1][..], &[0, 1, 2]] {
+        let mut world = training(Setup { epoch: EPOCH / 2, ..Setup::default() })?;
+        assert!(leave(&mut world, leavers)? < LATE);
+    }
+    Ok(())
+}

@@ -646,7 +646,7 @@ impl Agent {
                 .map(|(&at, _)| at)
                 .collect(),
             is_just_back: self.returned_at.is_some_and(|at| now < at + SILENCE),
-            is_leaving: self.notice.is_some(),
+            is_leaving: self.is_leaving(),
             stays_for: self.stays_for(now),
             etcd_member: self.etcd_member,
             etcd_is_changing: self.etcd_is_changing,

@@ -12,7 +12,7 @@ use crate::{Epoch, Goal, Phase, Time};
 pub(super) struct Notice {
     given_at: Time,
     deadline: Time,
-    /// Whether its store has a mirror that outlasts it, so that it has only its nodes to hand over.
+    /// Whether its store has a mirror that outlasts it, so that its copies still count, and it only finishes the epoch.
     is_mirrored: bool,
     /// When the coordinator's latest word was last that it should stay.
     needed_at: Time,
@@ -36,6 +36,11 @@ impl Agent {
             is_mirrored,
             needed_at: now,
         });
+    }
+
+    /// Whether it has had notice, and what it holds is to be handed over.
+    pub fn is_leaving(&self) -> bool {
+        self.notice.is_some_and(|notice| !notice.is_mirrored)
     }
 
     /// See [`Heartbeat::stays_for`](crate::Heartbeat::stays_for).
@@ -75,8 +80,8 @@ impl Agent {
         // Slurm's signal is a warning only if `stratum train` outlives it.
         let has_no_work =
             self.stays_for(now) <= self.saved.unwrap_or(0) || now >= self.issuer_heard + LATE / 2;
-        if self.notice?.is_mirrored && has_no_work {
-            return Some(Departure::Done);
+        if self.notice?.is_mirrored {
+            return has_no_work.then_some(Departure::Done);
         }
         let is_dismissed = match &self.directive {
             Some(directive) => directive.may_leave,

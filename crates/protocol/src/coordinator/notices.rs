@@ -25,6 +25,7 @@ impl Coordinator {
     pub(super) fn has_time_for_an_epoch(&self, machine: &Machine) -> bool {
         matches!(self.run.phase, Phase::Running { .. })
             && self.current(machine).is_some_and(|it| it.stays_for > self.released())
+            && self.detector.present().filter(|(_, it)| !it.is_leaving).count() >= self.spec.copies
             && self.detector.longest_silence(&self.run.placement) < SILENCE
     }
 

@@ -111,7 +111,7 @@ fn but_not_if_too_few_can_have_synced_its_record() {
     let with = |c| latest("b c", &[("c", told(c, |run| run.placement = spec("b c").machines))]);
     assert_eq!(with(training(7, 4)), Exactly(7));
     assert_eq!(with(all_synced(training(7, 4))), AtLeast(7));
-    assert!(!with(Heartbeat { first_generation: Some(2), ..training(7, 4) }).is_latest());
+    assert_eq!(with(Heartbeat { first_generation: Some(2), ..training(7, 4) }), AtLeast(7));
 }
 
 #[test]

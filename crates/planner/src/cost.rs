@@ -32,6 +32,10 @@ const ROUND_TRIPS: f64 = 8.0;
 /// The share of the probe's processor time for a byte that is taken while a node's threads are awake.
 const PREEMPTING: f64 = 0.5;
 
+/// Each exchange waits for the machine whose host takes most of its cores just then. That one loses the mean steal this
+/// many times over for each doubling of the machines (journal/coded-totals.md).
+const STEAL_PER_DOUBLING: f64 = 1.15;
+
 /// A batch's seconds, and what they go on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Time {
@@ -309,7 +313,8 @@ impl Layout<'_> {
         // The kernel and any tunnel carry the bytes on the same cores.
         let exchanges = work.exchanges.iter().sum::<f64>();
         let carried_bytes = worst.exchanged_bytes + RAMP.1 * worst.exchanged_bytes.min(RAMP.0 * exchanges);
-        let processing = passing + carried_bytes * shared.carried_byte;
+        let stolen = STEAL_PER_DOUBLING * f64::from(self.placement.machines).log2() * self.placement.steal;
+        let processing = (passing + carried_bytes * shared.carried_byte) * (1.0 + stolen);
         let together =
             (exchanging.powf(OVERLAP_NORM) + processing.powf(OVERLAP_NORM)).powf(1.0 / OVERLAP_NORM);
         let latency = ROUND_TRIPS * round_trip_seconds * exchanges;

@@ -89,6 +89,7 @@ mod tests {
     const HARDWARE: Hardware = Hardware {
         round_trip_seconds: 0.0,
         link_core_seconds_per_byte: 0.0,
+        steal: 0.0,
         cores: 2,
         memory_bytes: 1 << 40,
         disk_bytes: 1 << 40,

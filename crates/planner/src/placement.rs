@@ -158,6 +158,8 @@ pub(crate) struct Placement {
     pub machines: u32,
     /// The most nodes on a machine, over the mean of the machines in use.
     pub crowding: f64,
+    /// All machines' mean [steal](Hardware::steal). Which of them suffers it changes within minutes.
+    pub steal: f64,
     /// The most partitions whose tiles one machine needs.
     most_cached: u32,
 }
@@ -257,6 +259,7 @@ impl Placement {
             classes,
             machines,
             crowding: fullest * f64::from(machines) / cells as f64,
+            steal: resources.machines.iter().map(|it| it.hardware.steal).sum::<f64>() / claims.len() as f64,
             most_cached: cached.into_iter().max().unwrap_or(0),
             machine_of,
             racks: Racks::new(

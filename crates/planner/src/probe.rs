@@ -50,12 +50,20 @@ impl Hardware {
             rack: None,
             uplink_bytes_per_second: None,
             core_flops: core_flops()?,
+            steal: std::fs::read_to_string("/proc/stat").ok().and_then(|it| steal(&it)).unwrap_or(0.0),
             disk_bytes_per_second: disk_bytes_per_second(&trial).with_context(measuring)?,
             link_bytes_per_second: ASSUMED_LINK_BYTES_PER_SECOND,
             round_trip_seconds: ASSUMED_ROUND_TRIP_SECONDS,
             link_core_seconds_per_byte: ASSUMED_LINK_CORE_SECONDS_PER_BYTE,
         })
     }
+}
+
+/// [`Hardware::steal`] since the machine started, by the kernel's counts. A trial would be too short to meet any.
+fn steal(stat: &str) -> Option<f64> {
+    let ticks = Vec::from_iter(stat.split_whitespace().skip(1).map_while(|it| it.parse::<f64>().ok()));
+    let &[user, nice, system, _idle, _waiting, hard, soft, stolen] = ticks.first_chunk()?;
+    Some(stolen / (user + nice + system + hard + soft).max(stolen).max(1.0))
 }
 
 /// The part of what is free that a plan may use.
@@ -182,4 +190,10 @@ mod tests {
         assert_eq!(cgroup_limit_bytes(mount.path(), "0::/user\n"), None);
         Ok(())
     }
+}
+
+#[test]
+fn steal_is_a_share_of_the_time_worked() {
+    assert_eq!(steal("cpu  60 5 25 900 7 1 9 20 0 0\ncpu0 1 2 3 4 5 6 7 8"), Some(0.2));
+    assert_eq!([steal("cpu 0 0 0 0 0 0 0 0"), steal("cpu 1 2 3 4\ncpu0 1 2 3 4")], [Some(0.0), None]);
 }

@@ -25,6 +25,9 @@ pub struct Hardware {
     pub disk: Option<Disk>,
     /// One core's operations a second in dense float32 products, at its best.
     pub core_flops: f64,
+    /// How long a virtual machine's host has withheld its cores, for each second that they have worked.
+    #[serde(default)]
+    pub steal: f64,
     /// The disk's rate of writing, and of reading.
     pub disk_bytes_per_second: f64,
     /// The network link's rate, each way.
@@ -67,6 +70,7 @@ impl Hardware {
             disk_bytes: self.disk_bytes,
             disk: self.disk,
             core_flops: stated.core_gflops.map_or(self.core_flops, |gflops| gflops * 1e9),
+            steal: stated.core_gflops.map_or(self.steal, |_| 0.0),
             disk_bytes_per_second: stated.disk_rate.map_or(self.disk_bytes_per_second, |rate| rate.0),
             link_bytes_per_second: stated.link_rate.map_or(self.link_bytes_per_second, |rate| rate.0),
             round_trip_seconds: stated.link_round_trip_ms.map_or(self.round_trip_seconds, |ms| ms / 1e3),
@@ -124,6 +128,7 @@ impl Resources {
             link_bytes_per_second: f64::MAX,
             round_trip_seconds: 0.0,
             link_core_seconds_per_byte: 0.0,
+            steal: 0.0,
             ..host
         };
         let shared = Hardware {

@@ -24,6 +24,7 @@ const HARDWARE: Hardware = Hardware {
     link_bytes_per_second: 1.25e9,
     round_trip_seconds: 0.3e-3,
     link_core_seconds_per_byte: 0.2e-9,
+    steal: 0.0,
 };
 
 const STAND_IN: Description = Description {
@@ -217,6 +218,23 @@ fn each_floor_follows_its_own_resource_and_lies_below_the_epoch() {
     assert!((0.95..1.05).contains(&(links / (bytes / 4.0 / 100e6))), "{links} for {bytes}");
     let (halved, same, _) = floor("cluster.cores = 8");
     assert!((halved / cores - 0.5).abs() < 1e-9 && same == links);
+}
+
+#[test]
+fn stolen_cores_slow_many_machines_more_than_few() {
+    let slowing = |machines: u32| {
+        let job = job(&format!(
+            "cluster.nodes = {machines}; cluster.machines = {machines}; plan.partitions = {machines}; cluster.memory = '60GB'"
+        ));
+        let model = Model::new(&job.model, STAND_IN.features, STAND_IN.classes).unwrap();
+        let [own, shared] = [0.0, 0.1].map(|steal| {
+            let resources = Resources::imagined(&job, Hardware { steal, ..HARDWARE });
+            imagine(&job, &model, &STAND_IN, &resources).unwrap().epoch_seconds
+        });
+        shared / own
+    };
+    let [few, many] = [2, 11].map(slowing);
+    assert!(few > 1.05 && (few + 0.1..1.4).contains(&many), "{few} {many}");
 }
 
 #[test]

@@ -24,6 +24,7 @@ const HARDWARE: Hardware = Hardware {
     link_bytes_per_second: 1.25e9,
     round_trip_seconds: 0.3e-3,
     link_core_seconds_per_byte: 0.2e-9,
+    steal: 0.0,
 };
 
 const SLOW_LINKS: Hardware = Hardware { link_bytes_per_second: 10e6, ..HARDWARE };

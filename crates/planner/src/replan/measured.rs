@@ -87,6 +87,8 @@ impl Measured {
         on: impl Fn(&Resources) -> Candidate<'a>,
     ) -> Resources {
         let (mut fitted, expected) = (resources.clone(), expected(&on(resources), resources));
+        // Measured speeds include it.
+        fitted.machines.iter_mut().for_each(|machine| machine.hardware.steal = 0.0);
         self.rescale(&mut fitted, &expected, |spent| spent.computing, |it| &mut it.core_flops);
         self.rescale(&mut fitted, &expected, |spent| spent.disk, |it| &mut it.disk_bytes_per_second);
         if resources.host.is_some() {

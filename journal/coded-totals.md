@@ -1,6 +1,85 @@
 # Totals and wanted columns are delta-coded too
 
+**Decision.** Mirrors' totals are predicted as sums are, in every precision (`kernels/src/packing/floats.rs`). The wanted columns travel as flips (`node/src/wanted.rs`), and a sum
+without a reference still gets its frame's direction. That meets the aims for int16's and int8's bytes. **Float32 sends only about 5% less, where the aim was 20%, and was no faster.**
+
+The main job on 11 virtual machines of 4 cores, from new weights, in one turn of `benchmarks/across_machines.py` without replanning. Both float32 runs gave the same hashes.
+
+| | plan | mirrors | GB between machines | seconds an epoch | promised | bare TCP before and after, MB/s |
+|---|---|---|---|---|---|---|
+| 075f0b3, float32 | 11 x 4 | | 136 in epoch 3 | 86.7, 84.4 | 69.3 | 226, 270 |
+| float32 | 10 x 4 | 358,000 | 107 in epoch 4 | 89.7, 91.8, 82.2 | 69.5 | 258, 226 |
+| int16 | 11 x 3 | 630,000 | 52 in epoch 3 | 53.6, 55.4 | 43.7 | 270, 202 |
+| int8 | 11 x 2 | 682,000 | 21 in epoch 4 | 38.0, 36.4, 37.8 | 24.9 | 257, 229 |
+
+The build was 04939f55's change on 190ee901, without later work on kernels and gathers. For float32 the planner left out a machine whose host was taking a third of its cores, and that cost memory too: nine layers
+spilled, and a quarter of the sums had no references. Before these runs we replaced a machine whose host took 58%. An earlier int8 sent [39 GB, or 29 if delta-coded](delta-coding.md), from trained weights.
+
 ## The question for separate machines
 
 One host can count bytes, but has no tunnels, no disks of its own for each partition, and no slow machines. On 11 machines of 4 cores, what do float32, int16 and int8 now take
 against 075f0b3? Does it pay to spill more layers for more mirrors, and does delta coding pay at all? Does the planner foresee these within 20%? The main job needs the memory of all 11.
+
+| core-seconds an epoch | user space, all machines | kernel | stolen by hosts | the busiest machine's cores were idle for |
+|---|---|---|---|---|
+| 075f0b3, float32 | 1,213 | 917 | 222 | 21% of the time |
+| float32 | 1,254 | 770 | 193 | 12% |
+| int16 | 1,059 | 397 | 105 | 10% |
+| int8 | 734 | 261 | 104 | 17% |
+
+**Wrong guess: each byte saved is time saved.** That held [on another day](separate-machines.md). Here the mean link carried a fifth to three fifths of what bare TCP did, and the same work took one machine 1.6 times the
+processor time of another. A fifth fewer bytes took 5% off all core-seconds. So delta coding costs the cores about what it saves them, and gains only where links set the pace, which is the planner's rule already.
+No time was left for an uncoded run of this build, or for one with more spills.
+
+## What hosts steal
+
+Every promise was short, by a fifth to a third. The prices of work were not at fault: int8's mean machine spent 16.7 s of each core in user space, where a plan for nearly the same machines priced 18.4. But the probe takes the best of short trials, and so meets no steal.
+The kernel counts it, and since boot the mean over all machines was a steady 11 to 12% of their work at the start of all four runs. The worst machine lost 2.5 to 4.7 times the mean, and was another in each run.
+So the planner takes the mean, and slows all cores by 1.15 times that for each doubling of the machines. On machines that we stated to be like these, int8's 22.7 s became 31.2, int16's 41.0 became 53.8, and
+float32's 71.3 became 88.2, then without delta coding. The factor is fitted to these runs alone, and no later run has tried it.
+
+## Where the bytes go
+
+Bits a value, forward / backward, with headers and masks. These are real frames of one link, from epochs 2 to 4 of GCNII 32 x 256 on the stand-in's tenth (2 and 3 in int8), replayed with no reference in every eighth layer. Trained weights were not counted.
+
+| | float32 sums | totals | int8 sums | totals |
+|---|---|---|---|---|
+| no prediction | 20.4 / 17.9 | 25.7 / 19.7 | 6.9 / 6.0 | 8.1 / 8.2 as floats' words; 6.7 / 6.4 as integers |
+| the frame's direction alone | 19.0 / 16.4 | 22.3 / 17.5 | 5.6 / 4.5 | 6.1 / 4.8 |
+| **and a reference** | 15.8 / 15.1 | **18.8 / 15.2** | 3.1 / 3.3 | **2.5 / 3.1** |
+
+Times the rows of the whole stand-in's plan as 11 x 4, in float32, with references for all sums:
+
+| GB an epoch | sums, with 1.1 of headers | totals | wanted columns | scales | weights' gradients | all |
+|---|---|---|---|---|---|---|
+| before | 46.0 / 44.1 | 7.7 / 5.9 | 2.9 | 0.4 | 0.7 | 108 |
+| now | 45.7 / 43.9 | 5.8 / 4.7 | about 0.8 | 0.4 | 0.7 | 102 |
+
+So by themselves totals save 3%, and flips 2%, going by the 1 to 2% of columns that flip. On a graph of 34,000 vertices with no communities and memory to spare, epoch 3 fell from 4.13 GB to 3.75. A coded total takes 0.7 to 1.2 µs more at both ends together, on a busy host.
+
+A total's floats are cut where the row's largest ends. What lies above is an integer that can be predicted. Below it each float has as many bits as its exponent is smaller, which the reader can tell from that integer.
+Coding the whole row on its finest step would take 3 bits more. **A fault was found on the way:** a frame's first row had to stay within its bound, note and all, before the direction could learn from it.
+Rows of gradients that Rice's code cannot shorten never did, so without a reference nothing was learned. Mending that gains 0.6 bits backward without references, and 0.1 with them.
+
+## What else was counted
+
+An ideal coder for Laplace's distribution, on 800 sums of epoch 3, with no headers or masks. Directions were fitted to the same rows, which flatters them, and each would cost a row several bits more.
+
+| bits a value | forward, layers 5, 13, 27 | backward, layers 28, 18, 6 |
+|---|---|---|
+| a reference and one direction, as built | 10.65, 12.07, 15.47 | 16.09, 13.87, 10.63 |
+| and a scale for each column | 10.57, 11.95, 15.42 | 15.91, 13.65, 10.05 |
+| an exact reference | 10.61, 11.88, 15.25 | 16.08, 13.86, 10.57 |
+| 4 directions | 10.50, 11.94, 15.36 | 15.99, 13.48, 9.88 |
+| 16 directions | 10.33, 11.75, 15.20 | 15.63, 12.81, 9.34 |
+| 16 directions and no reference | 14.07 in layer 13 | 16.66, 13.36, 8.41 |
+
+Sixteen directions are all that a map of rank 16 could give. They would save 2 to 3% of float32's bytes, for about the processor time that those cost, so they were not built. Forward, what is left is each vertex's
+own row times the difference of two layers' weights, which has full rank. Nor was the arithmetic of differences built for int8, since lossless means were enough.
+
+## Fewer rows
+
+Mirrors are limited by memory. A stage that spills one or two layers now keeps its other stashes without mirrors' rows. With that, the main job's plan for stated machines went from 7 spilled layers and 291,000 mirrors to 4 and 324,000, with references for three quarters of the sums.
+
+04939f55 also tried plans that spill more, only to hold more mirrors. 598,000 of them leave 2.19M sums, where 299,000 leave 2.83M. That is about 8% fewer bytes, but the disk and the mirrors' products take it all back:
+the model gave 81.2 s against 80.2, and never chose it on the machines above. It was taken out.

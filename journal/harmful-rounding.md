@@ -73,6 +73,18 @@ So a rule must stop one reading of about 2.8%, and Cora's reached 7.8%. These ar
 We had blamed Cora's tail on the errors. It was mostly in the gradient: dropout makes a few of its rows so large that they alone chose the columns. Likewise, in epoch 743 of one seed, a product's weights read 4.6%, so its operand's rows are divided by their peaks too. With that, the rule needs no mean. Each rounding is allowed what a sound one of its kind reads,
 and the rest is added up as squares, so that many roundings which are each a little harmful are stopped too.
 
+## The manual's jobs under that rule
+
+None was stopped, at f6e02ef3. The measure's functions then had 1.5% of `perf`'s samples, for GCNII 16 x 256 on the tenth as one node.
+
+| job | precisions | seeds | trained for |
+|---|---|---|---|
+| GCNII 32 x 64 on Cora; 8 x 64 on Pubmed, and on Cora's links | int8, int16 | 5 | all their epochs |
+| GCNII 16 x 256 on Pubmed; DeeperGCN 28 x 64; GCNII 16 x 64, directed | int8 | 1 | all their epochs |
+| GAT 3 x 128 | int8 | 1 | 52 epochs, for want of time |
+| GCNII 48 x 256, the stand-in at a tenth | int8 | 1 | 17, likewise |
+| GCNII 32 x 256, the whole stand-in | int8, int16 | 1 | 4 and 3 |
+
 ## Left open
 
 Gradients' own rounding is not measured. Nor is how much later layers magnify the usual rounding.

@@ -157,8 +157,9 @@ impl Choices<'_> {
 pub struct Cover<'a> {
     /// By partition, its rack. It is empty without relays.
     racks: Vec<u32>,
-    /// By rack, whether it sends a sum, and how many of the edges that no such rack can sum it could.
-    sending: Vec<(bool, u32)>,
+    relays: Racks,
+    /// By rack, whether it sends a sum, and its votes from the edges that no such rack can sum.
+    sending: Vec<(bool, [u32; 2])>,
     /// In the order in which they were picked. The first is the vertex's own.
     picked: Vec<Partition>,
     /// By partition, its place in `picked`, or [`UNPICKED`].
@@ -175,10 +176,11 @@ impl<'a> Cover<'a> {
     /// Room for a plan with so many partitions.
     pub fn new(partitions: usize, racks: &Racks) -> Self {
         let (places, votes) = (vec![UNPICKED; partitions], vec![[0; 2]; partitions]);
-        let sending = vec![(false, 0); racks.each().len()];
+        let sending = vec![(false, [0; 2]); racks.each().len()];
         let relaying = (0..partitions as u32).filter(|_| racks.relays());
+        let relays = racks.clone();
         let racks = relaying.map(|partition| racks.of(Partition(partition)) as u32).collect();
-        Self { racks, sending, picked: Vec::new(), places, open: Vec::new(), votes }
+        Self { racks, relays, sending, picked: Vec::new(), places, open: Vec::new(), votes }
     }
 
     /// Picks partitions for the `edges` of a vertex that `home` owns.
@@ -195,6 +197,12 @@ impl<'a> Cover<'a> {
         }
         if !self.racks.is_empty() && !open.is_empty() {
             self.pick_racks(&mut open);
+            // A relay has the sum in any case.
+            for rack in 0..self.sending.len() {
+                if self.sending[rack].0 && rack != self.racks[home.index()] as usize {
+                    self.pick(self.relays.relay(Partition(self.relays.members(rack).start), home));
+                }
+            }
         }
         loop {
             open.retain(|edge| !edge.all().any(|partition| self.has(partition)));
@@ -216,8 +224,10 @@ impl<'a> Cover<'a> {
     fn pick_racks(&mut self, mut open: &mut [Choices]) {
         let Self { racks, sending, picked, .. } = self;
         let (rack, count) = (|partition: Partition| racks[partition.index()] as usize, sending.len());
-        sending.fill((false, 0));
+        sending.fill((false, [0; 2]));
         picked.iter().for_each(|&partition| sending[rack(partition)].0 = true);
+        let is_bound = |edge: &&Choices| edge.mirrors.iter().all(|&it| rack(it) == rack(edge.usual));
+        open.iter().filter(is_bound).for_each(|edge| sending[rack(edge.usual)].0 = true);
         loop {
             let mut left = 0;
             for at in 0..open.len() {
@@ -228,7 +238,8 @@ impl<'a> Cover<'a> {
                 let others =
                     edge.mirrors.iter().map(|&it| rack(it)).filter(|&it| last.replace(it) != Some(it));
                 let usual = rack(edge.usual);
-                others.filter(|&it| it != usual).chain([usual]).for_each(|it| sending[it].1 += 1);
+                others.filter(|&it| it != usual).chain([usual]).for_each(|it| sending[it].1[0] += 1);
+                sending[usual].1[1] += 1;
                 open.swap(left, at);
                 left += 1;
             }
@@ -236,7 +247,7 @@ impl<'a> Cover<'a> {
             let Some(best) = round_from_home.max_by_key(|&it| sending[it].1).filter(|_| left > 0) else {
                 return;
             };
-            sending.iter_mut().for_each(|(_, votes)| *votes = 0);
+            sending.iter_mut().for_each(|(_, votes)| *votes = [0; 2]);
             (sending[best].0, open) = (true, &mut open[..left]);
         }
     }

@@ -16,9 +16,10 @@ use fastrand::Rng;
 use rayon::prelude::*;
 use stratum_base::{Partition, TileId, progress};
 use stratum_graph::{Dataset, Direction, Meta};
-use stratum_plan::ListedMirrors;
+use stratum_plan::{ListedMirrors, Racks};
 
 use crate::partition_set::PartitionSet;
+use crate::rack_listing::Bounds;
 use crate::survey::{Lists, Survey, TILES_A_TASK};
 use crate::tolls::{Terms, Tolls, Traffic};
 
@@ -32,39 +33,43 @@ const SEEDED_DEGREE: usize = 16;
 /// At random, a mirror gains up to this share of a sum, so that no partition is everybody's favourite.
 const TIE_BREAK: f32 = 0.01;
 
+/// A rack's only mirror of a vertex saves rows on the uplink. Where room is short, it has this much more gain.
+const UPLINK_GAIN: f32 = 8.0;
+
 /// The widths of set, in words, for which the search is compiled.
 const WORDS: [usize; 4] = [1, 2, 4, 16];
 
 /// One mirror, with what it saved over the toll of its total when it was chosen.
 #[derive(Clone, Copy)]
-pub(crate) struct Mirror {
-    pub vertex: u32,
-    pub site: u32,
-    pub gain: f32,
+struct Mirror {
+    vertex: u32,
+    site: u32,
+    gain: f32,
 }
 
 /// The mirrors that pay.
 #[derive(Clone)]
 pub(crate) struct Listing {
     /// By their vertex's tile.
-    pub mirrors: Vec<Vec<Mirror>>,
+    mirrors: Vec<Vec<Mirror>>,
     /// Each tile's owner, which the search may have changed.
     pub owners: Vec<Partition>,
 }
 
 impl Listing {
     /// The memory that a search takes, unless there are too many partitions for one.
-    pub fn search_bytes(meta: &Meta, partitions: usize) -> Option<u64> {
-        let sets = 1 + 2 * Direction::stored(meta).len();
+    pub fn search_bytes(meta: &Meta, partitions: usize, racks: &Racks) -> Option<u64> {
+        let directions = Direction::stored(meta).len();
+        let sets = 1 + 2 * directions + if racks.relays() { 1 + directions } else { 0 };
         Some(meta.vertices * (8 * sets * words_for(partitions)?) as u64)
     }
 
-    pub fn search(survey: &Survey, owners: &[Partition], terms: &Terms) -> Result<Self> {
+    pub fn search(survey: &Survey, owners: &[Partition], racks: &Racks, terms: &Terms) -> Result<Self> {
         match words_for(terms.room.len()) {
-            Some(1) => Rounds::<1>::new(survey.dataset, owners).run(survey, terms),
-            Some(2) => Rounds::<2>::new(survey.dataset, owners).run(survey, terms),
-            Some(4) => Rounds::<4>::new(survey.dataset, owners).run(survey, terms),
-            _ => Rounds::<16>::new(survey.dataset, owners).run(survey, terms),
+            Some(1) => Rounds::<1>::search(survey, owners, racks, terms),
+            Some(2) => Rounds::<2>::search(survey, owners, racks, terms),
+            Some(4) => Rounds::<4>::search(survey, owners, racks, terms),
+            _ => Rounds::<16>::search(survey, owners, racks, terms),
         }
     }
 
@@ -120,6 +125,7 @@ struct Rounds<'a, const W: usize> {
     /// By vertex, and then by stored direction.
     sums: Vec<Sums<W>>,
     directions: usize,
+    bounds: Option<Bounds<'a, W>>,
 }
 
 /// What a thread reuses from vertex to vertex.
@@ -162,15 +168,26 @@ fn far_edges<'r, const W: usize>(
 }
 
 impl<'a, const W: usize> Rounds<'a, W> {
-    fn new(dataset: &'a Dataset, owners: &[Partition]) -> Self {
+    fn search(survey: &Survey<'a>, owners: &[Partition], racks: &'a Racks, terms: &Terms) -> Result<Listing> {
+        let bounds = racks.relays().then(|| {
+            let homes = Vec::from_iter(owners.iter().map(|&owner| Partition(racks.of(owner) as u32)));
+            let mut whole = Self::new(survey.dataset, &homes, None);
+            whole.run(survey, &terms.of_racks(racks))?;
+            whole.cover(racks.each().len())?;
+            anyhow::Ok(Bounds::new(racks, whole.holders, whole.sums.par_iter().map(|it| it.sites).collect()))
+        });
+        Self::new(survey.dataset, owners, bounds.transpose()?).run(survey, terms)
+    }
+
+    fn new(dataset: &'a Dataset, owners: &[Partition], bounds: Option<Bounds<'a, W>>) -> Self {
         let (vertices, none) = (dataset.meta().vertices as usize, PartitionSet::EMPTY);
         let directions = Direction::stored(dataset.meta()).len();
         let sums = Sums { sites: none, fragile: none };
         let sums = rayon::iter::repeat_n(sums, vertices * directions).collect();
-        Self { dataset, owners: owners.to_vec(), holders: Vec::new(), sums, directions }
+        Self { dataset, owners: owners.to_vec(), holders: Vec::new(), sums, directions, bounds }
     }
 
-    fn run(mut self, survey: &Survey, terms: &Terms) -> Result<Listing> {
+    fn run(&mut self, survey: &Survey, terms: &Terms) -> Result<Listing> {
         let (meta, partitions) = (self.dataset.meta(), terms.room.len());
         let mut listing = Listing { mirrors: vec![Vec::new(); self.owners.len()], owners: Vec::new() };
         let (mut tolls, mut wanted) = (Tolls::new(terms, meta, &self.owners), Vec::new());
@@ -191,6 +208,7 @@ impl<'a, const W: usize> Rounds<'a, W> {
             // A move shows its effect only after a round.
             if (1..=rounds / 2).contains(&round)
                 && round % 2 == 0
+                && self.bounds.is_none()
                 && let Some(sizes) = tolls.sizes_for_even_traffic(&traffic, &wanted)
             {
                 self.owners = survey.tiles.rebalance(&self.owners, &sizes, &[]);
@@ -198,16 +216,19 @@ impl<'a, const W: usize> Rounds<'a, W> {
             }
             self.hold(&mut listing);
         }
-        Ok(Listing { owners: self.owners, ..listing })
+        Ok(Listing { owners: self.owners.clone(), ..listing })
     }
 
     /// Starts with the hubs everywhere. Otherwise their owners would send to all vertices, and attract all mirrors.
     fn seed(&mut self, partitions: usize) -> Result<()> {
         let all = (0..partitions).map(PartitionSet::of).fold(PartitionSet::EMPTY, BitOr::bitor);
         let vertices = (0..self.dataset.meta().vertices as u32).into_par_iter();
-        self.holders = vertices.map(|vertex| PartitionSet::of(self.owner(vertex))).collect();
+        self.holders =
+            vertices.map(|vertex| PartitionSet::of(self.owner(vertex)) | self.relays_of(vertex)).collect();
         let hubs = self.dataset.hubs((SEEDED_DEGREE * partitions) as u64)?;
-        hubs.iter().for_each(|&(hub, _)| self.holders[hub as usize] = all);
+        for &(hub, _) in &hubs {
+            self.holders[hub as usize] = self.bounds.as_ref().map_or(all, |it| it.holders[hub as usize]);
+        }
         Ok(())
     }
 
@@ -240,6 +261,17 @@ impl<'a, const W: usize> Rounds<'a, W> {
         self.owners[self.dataset.meta().tile_of(vertex).index()].index()
     }
 
+    /// The relays that a vertex's total passes through.
+    fn relays_of(&self, vertex: u32) -> PartitionSet<W> {
+        let relays = |it: &Bounds<W>| it.holders[vertex as usize] & it.relays[self.owner(vertex)];
+        self.bounds.as_ref().map_or(PartitionSet::EMPTY, relays)
+    }
+
+    /// A site's whole rack, if racks are bounded.
+    fn mates(&self, site: usize) -> PartitionSet<W> {
+        self.bounds.as_ref().map_or(PartitionSet::EMPTY, |it| it.mates[site])
+    }
+
     fn hold(&mut self, listing: &mut Listing) {
         let tile_rows = self.dataset.meta().tile_rows;
         let tiles = self.holders.par_chunks_mut(tile_rows).zip(&self.owners).zip(&mut listing.mirrors);
@@ -262,14 +294,19 @@ impl<'a, const W: usize> Rounds<'a, W> {
             let (tile, home) = (TileId(tile as u32), self.owners[tile].index());
             lists.read(self.dataset, tile)?;
             lists.prefetch(|other| self.holders[other].is_empty());
+            let next_hop = |site| self.bounds.as_ref().map_or(home, |it| it.next_hop(site, home));
             let rows = meta.tile_range(tile).enumerate().zip(sums.chunks_mut(self.directions));
             progress::bounded(|| {
                 for ((row, vertex), sums) in rows {
-                    let mirrors = self.holders[vertex as usize] - PartitionSet::of(home);
-                    for (sources, sums) in lists.of(row).zip(sums) {
-                        *sums = self.cover_one(home, sources, &mut scratch);
-                        (sums.sites - PartitionSet::of(home)).each(|site| traffic.add_sum(site, home));
-                        mirrors.each(|site| traffic.add_total(home, site));
+                    let mirrors =
+                        (self.holders[vertex as usize] | self.relays_of(vertex)) - PartitionSet::of(home);
+                    for (list, (sources, sums)) in
+                        (vertex as usize * self.directions..).zip(lists.of(row).zip(sums))
+                    {
+                        *sums = self.cover_one(home, list, sources, &mut scratch);
+                        (sums.sites - PartitionSet::of(home))
+                            .each(|site| traffic.add_sum(site, next_hop(site)));
+                        mirrors.each(|site| traffic.add_total(next_hop(site), site));
                     }
                 }
             });
@@ -282,9 +319,18 @@ impl<'a, const W: usize> Rounds<'a, W> {
     }
 
     /// The greedy cover of [`stratum_plan::Cover`], on sets.
-    fn cover_one(&self, home: usize, sources: &[u32], scratch: &mut Scratch<W>) -> Sums<W> {
-        let (own, Scratch { edges, unsummed, votes, .. }) = (PartitionSet::of(home), scratch);
-        let edges = far_edges(sources, own, edges, |source| self.holders[source]);
+    fn cover_one(&self, home: usize, list: usize, sources: &[u32], scratch: &mut Scratch<W>) -> Sums<W> {
+        let (mut own, Scratch { edges, unsummed, votes, .. }) = (PartitionSet::of(home), scratch);
+        let edges = match &self.bounds {
+            None => far_edges(sources, own, edges, |source| self.holders[source]),
+            Some(Bounds { sites, relays, .. }) => {
+                own |= sites[list] & relays[home];
+                // A rack may have had no room for its mirror.
+                let within =
+                    |all: PartitionSet<W>| if all.meets(sites[list]) { all & sites[list] } else { all };
+                far_edges(sources, own, edges, |source| within(self.holders[source]))
+            }
+        };
         let mut sites = edges.iter().fold(own, |sites, (holders, _)| sites | holders.if_single());
         unsummed.clear();
         unsummed.extend(edges.iter().filter(|(holders, _)| !holders.meets(sites)));
@@ -335,9 +381,13 @@ impl<'a, const W: usize> Rounds<'a, W> {
             let edges = far_edges(destinations, PartitionSet::of(home), edges, without_it).iter();
             open.extend(edges.map(|&(sites, destination)| (sites, tolls.sum(home, self.owner(destination)))));
         }
+        if let Some(bounds) = &self.bounds {
+            open.iter_mut().for_each(|(sites, _)| *sites = *sites & bounds.holders[vertex as usize]);
+        }
     }
 
-    /// Adds the mirrors that serve the open edges for less than they are worth, the best first.
+    /// Adds the mirrors that serve the open edges for less than they are worth, the best first. Each rack that
+    /// is to hold the vertex gets one in any case.
     fn choose(
         &self,
         vertex: u32,
@@ -347,7 +397,9 @@ impl<'a, const W: usize> Rounds<'a, W> {
         mirrors: &mut Vec<Mirror>,
     ) {
         let home = self.owner(vertex);
-        if open.iter().map(|(_, toll)| toll).sum::<f32>() <= tolls.cheapest_mirror(home) {
+        let relays = self.relays_of(vertex);
+        if relays.is_empty() && open.iter().map(|(_, toll)| toll).sum::<f32>() <= tolls.cheapest_mirror(home)
+        {
             return;
         }
         let (mut chosen, mut any) = (PartitionSet::EMPTY, PartitionSet::EMPTY);
@@ -369,9 +421,21 @@ impl<'a, const W: usize> Rounds<'a, W> {
             sites.each(|site| worth[site] += toll);
         }
         loop {
-            let mut best = (0.0, None);
-            (any - chosen).each(|site| {
-                let gain = worth[site] - tolls.mirror(home, site) + TIE_BREAK * dice.f32();
+            let mut lacking = PartitionSet::EMPTY;
+            relays.each(|relay| {
+                if !self.mates(relay).meets(chosen) {
+                    lacking |= self.mates(relay)
+                }
+            });
+            let (sites, least) = if lacking.is_empty() { (any - chosen, 0.0) } else { (lacking, f32::MIN) };
+            let mut best = (least, None);
+            sites.each(|site| {
+                let price = if relays.meets(PartitionSet::of(site)) {
+                    tolls.on_relay(site)
+                } else {
+                    tolls.mirror(home, site)
+                };
+                let gain = worth[site] - price + TIE_BREAK * dice.f32();
                 best = if gain > best.0 { (gain, Some(site)) } else { best };
             });
             let Some(picked) = best.1.map(PartitionSet::of) else { break };
@@ -389,6 +453,9 @@ impl<'a, const W: usize> Rounds<'a, W> {
         }
         chosen.each(|site| {
             let gain = std::mem::take(&mut worth[site]) / tolls.total(home, site);
+            let is_only =
+                self.mates(site).meets(relays) && chosen & self.mates(site) == PartitionSet::of(site);
+            let gain = if is_only { gain + UPLINK_GAIN } else { gain };
             mirrors.push(Mirror { vertex, site: site as u32, gain });
         });
     }

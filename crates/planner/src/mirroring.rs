@@ -50,7 +50,7 @@ impl<'a> Search<'a> {
     fn survey_for_listing(&self, plan: &Candidate) -> Option<&'a Survey<'a>> {
         let split = &plan.layout.split;
         let is_open = self.job.plan.hub_degree.is_none() && plan.fits() && split.partitions() > 1;
-        let bytes = Listing::search_bytes(&self.graph.meta, split.counts.len())?;
+        let bytes = Listing::search_bytes(&self.graph.meta, split.counts.len(), &split.sizes.racks)?;
         let mirrors = split.counts.iter().map(|counts| counts.mirrors).sum::<u64>();
         let survey = self.graph.survey().filter(|it| it.graph.is_some_and(|it| it.has_edges()));
         survey.filter(|_| is_open && mirrors <= MOST_LISTED && bytes <= self.resources.cap_bytes)
@@ -97,17 +97,15 @@ impl<'a> Search<'a> {
                 && self.job.plan.random_tiles.is_none()
                 && split.mean.tiles >= LEAST_TILES_TO_MOVE,
         };
-        if Listing::search_bytes(&self.graph.meta, split.counts.len()) > Some(crate::pool::memory_bytes() / 2)
+        if Listing::search_bytes(&self.graph.meta, split.counts.len(), &split.sizes.racks)
+            > Some(crate::pool::memory_bytes() / 2)
         {
             warn(
                 "this host has too little memory to choose mirrors one by one, so the plan sends more than it need",
             );
             return Ok(winner);
         }
-        let listing = match &split.sizes.racks {
-            racks if racks.relays() => Listing::for_racks(survey, &split.owners, racks, &terms)?,
-            _ => Listing::search(survey, &split.owners, &terms)?,
-        };
+        let listing = Listing::search(survey, &split.owners, &split.sizes.racks, &terms)?;
         let (counted, mut best) = (Memo::default(), winner.clone());
         // A plan that gives up most of the mirrors is not worth counting.
         let is_roomy = |room: &[u64]| 2 * room.iter().sum::<u64>() >= listing.count();

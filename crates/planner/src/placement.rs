@@ -11,6 +11,9 @@ use crate::resources::{Hardware, Resources};
 /// The share of a link's rate that an exchange reaches with nothing to compute: it waits for its last connection.
 pub(crate) const LINK_SHARE: f64 = 0.95;
 
+/// Links and uplinks are not always busy at once. Their time together is this norm of the two.
+const HOPS_NORM: i32 = 4;
+
 /// Partitions are of one class if what they can count on differs by less than this factor.
 const ALIKE: f64 = 1.06;
 
@@ -112,8 +115,10 @@ impl Allotment {
 
     /// Has an exchange wait for the uplink too, which carries this `share` of what [`Slowness::uplink_byte`] counts on.
     pub fn behind_uplink(mut self, share: f64) -> Self {
-        for it in [&mut self.alone, &mut self.at_once] {
-            it.exchanged_byte = it.exchanged_byte.max(share * it.uplink_byte);
+        for it in [&mut self.alone, &mut self.at_once].into_iter().filter(|it| it.uplink_byte > 0.0) {
+            it.exchanged_byte = (it.exchanged_byte.powi(HOPS_NORM)
+                + (share * it.uplink_byte).powi(HOPS_NORM))
+            .powf(1.0 / f64::from(HOPS_NORM));
         }
         self
     }

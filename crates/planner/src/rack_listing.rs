@@ -1,71 +1,72 @@
 //! Chooses mirrors for racks that relay.
 //!
-//! To the uplinks such a rack is one large partition, so the usual [search](Listing::search) first runs on whole racks.
-//! A rack that holds a vertex then puts it where most of its neighbours are, and wherever else enough are.
+//! To the uplinks such a rack is one large partition, so the [search](crate::listing) first runs on whole racks. It then
+//! runs on the partitions, within the [`Bounds`] that this has set.
 
-use anyhow::Result;
+use std::ops::BitOr;
+
 use rayon::prelude::*;
-use stratum_base::{Partition, TileId, progress};
+use stratum_base::Partition;
 use stratum_plan::Racks;
 
-use crate::listing::{Listing, Mirror};
-use crate::survey::{Lists, Survey, TILES_A_TASK};
+use crate::partition_set::PartitionSet;
 use crate::tolls::Terms;
 
 /// The share of a rack's room that is for each vertex's first mirror there.
 const FIRST_SHARE: f64 = 0.8;
 
-/// About so many of a partition's edges from one vertex take a sum of their own, if that is not mirrored there.
-const LONE_SHARE: f64 = 0.65;
-
-/// A rack's first mirror of a vertex saves rows on the uplink. Where room is short, it counts as so many more edges.
-const FIRST_GAIN: f32 = 16.0;
-
-impl Listing {
-    pub fn for_racks(survey: &Survey, owners: &[Partition], racks: &Racks, terms: &Terms) -> Result<Self> {
+impl Terms {
+    /// Those for whole racks.
+    pub fn of_racks(&self, racks: &Racks) -> Self {
         let members = || racks.each().map(|rack| rack.start as usize..rack.end as usize);
-        let size = terms.room.len() as f64 / members().len() as f64;
-        let of_racks = Terms {
+        let size = self.room.len() as f64 / members().len() as f64;
+        Self {
             room: members()
-                .map(|it| (FIRST_SHARE * terms.room[it].iter().sum::<u64>() as f64) as u64)
+                .map(|it| (FIRST_SHARE * self.room[it].iter().sum::<u64>() as f64) as u64)
                 .collect(),
-            shares: members().map(|it| terms.shares[it].iter().sum::<f64>() / size).collect(),
-            most_listed: (FIRST_SHARE * size * terms.most_listed as f64) as u64,
+            shares: members().map(|it| self.shares[it].iter().sum::<f64>() / size).collect(),
+            most_listed: (FIRST_SHARE * size * self.most_listed as f64) as u64,
             may_move_tiles: false,
-            ..*terms
-        };
-        let homes = Vec::from_iter(owners.iter().map(|&owner| Partition(racks.of(owner) as u32)));
-        let held = Self::search(survey, &homes, &of_racks)?.listed(members().len()).by_vertex();
+            ..*self
+        }
+    }
+}
 
-        let meta = survey.dataset.meta();
-        let of_tile = |(lists, edges): &mut (Lists, Vec<f32>), tile: usize| {
-            let (owner, mut mirrors) = (owners[tile], Vec::new());
-            lists.read(survey.dataset, TileId(tile as u32))?;
-            for (row, vertex) in meta.tile_range(TileId(tile as u32)).enumerate() {
-                progress::note();
-                let sites =
-                    || lists.of(row).flatten().map(|&other| owners[meta.tile_of(other).index()].index());
-                sites().for_each(|site| edges[site] += 1.0 / lists.stored().len() as f32);
-                for rack in held.of(vertex).iter().chain([&homes[tile]]).map(|it| racks.members(it.index())) {
-                    // On the relay, it takes one hop fewer.
-                    let relay = racks.relay(Partition(rack.start), owner).0;
-                    let merit = |&site: &u32| (edges[site as usize].to_bits(), !site.wrapping_sub(relay));
-                    let first = rack.clone().max_by_key(merit).filter(|_| !rack.contains(&owner.0));
-                    for site in rack.filter(|&site| site != owner.0) {
-                        let gain = edges[site as usize] + if first == Some(site) { FIRST_GAIN } else { 0.0 };
-                        if first == Some(site) || LONE_SHARE * f64::from(gain) > terms.price {
-                            mirrors.push(Mirror { vertex, site, gain });
-                        }
-                    }
-                }
-                sites().for_each(|site| edges[site] = 0.0);
-            }
-            Ok(mirrors)
+/// What a search on whole racks has decided.
+pub(crate) struct Bounds<'a, const W: usize> {
+    pub racks: &'a Racks,
+    /// By partition, all those of its rack.
+    pub mates: Vec<PartitionSet<W>>,
+    /// By partition, its relays. Their racks' rows pass through them, so a sum or a total there costs nothing more.
+    pub relays: Vec<PartitionSet<W>>,
+    /// By vertex, the partitions of the racks that hold it.
+    pub holders: Vec<PartitionSet<W>>,
+    /// By vertex and stored direction, those of the racks that sum for it.
+    pub sites: Vec<PartitionSet<W>>,
+}
+
+impl<'a, const W: usize> Bounds<'a, W> {
+    /// `holders` and `sites` are sets of racks.
+    pub fn new(racks: &'a Racks, mut holders: Vec<PartitionSet<W>>, mut sites: Vec<PartitionSet<W>>) -> Self {
+        let set = |all: &mut dyn Iterator<Item = u32>| {
+            all.map(|it| PartitionSet::of(it as usize)).fold(PartitionSet::EMPTY, BitOr::bitor)
         };
-        let tiles = (0..owners.len()).into_par_iter().with_max_len(TILES_A_TASK);
-        let mirrors = tiles.map_init(|| (Lists::default(), vec![0.0; terms.room.len()]), of_tile);
-        let mut listing = Self { mirrors: mirrors.collect::<Result<_>>()?, owners: owners.to_vec() };
-        listing.trim(&vec![terms.most_listed; terms.room.len()]);
-        Ok(listing)
+        let members = Vec::from_iter(racks.each().map(|mut rack| set(&mut rack)));
+        holders.par_iter_mut().chain(&mut sites).for_each(|set| {
+            std::mem::replace(set, PartitionSet::EMPTY).each(|rack| *set |= members[rack]);
+        });
+        let each = racks.each().flatten().map(Partition).map(|home| {
+            let mates = members[racks.of(home)];
+            (mates, set(&mut racks.each().map(|rack| racks.relay(Partition(rack.start), home).0)) - mates)
+        });
+        let (mates, relays) = each.unzip();
+        Self { racks, mates, relays, holders, sites }
+    }
+
+    /// The partition next to `site` on the way to `home`.
+    pub fn next_hop(&self, site: usize, home: usize) -> usize {
+        Some(self.racks.relay(Partition(site as u32), Partition(home as u32)).index())
+            .filter(|&it| it != site)
+            .unwrap_or(home)
     }
 }

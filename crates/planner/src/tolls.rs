@@ -175,6 +175,11 @@ impl<'a> Tolls<'a> {
         self.directions * (self.total(owner, site) + self.rents[site])
     }
 
+    /// A mirror on a relay that gets the total anyway. It is never quite free, since it takes memory.
+    pub fn on_relay(&self, site: usize) -> f32 {
+        self.directions * (USUAL + self.rents[site])
+    }
+
     /// Whether a round's `traffic` is even, and hardly cheaper than that of the round before.
     pub fn has_settled(&mut self, traffic: &Traffic) -> bool {
         let [sums, totals] =

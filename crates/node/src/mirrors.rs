@@ -187,13 +187,30 @@ impl<'a> Totals<'a> {
         self.frames(self.exchange.part.totals_for(partition).len())
     }
 
-    /// Those that come from an `owner` itself.
+    /// Those that bring an `owner`'s totals, from itself or from its relay.
     pub fn frames_from(&self, owner: Partition) -> Vec<usize> {
         let &Exchange { part, replicas, .. } = self.exchange;
-        let own = if replicas.deals_with(owner) { part.mirrors_of(owner).len() } else { 0 };
-        self.frames(
-            part.rack_mirrors.lanes.iter().find(|lane| lane.owner == owner).map_or(own, |lane| lane.rows),
-        )
+        match replicas.lane_of(owner) {
+            Some(lane) => self.frames(part.rack_mirrors.lanes[lane].rows),
+            None if replicas.deals_with(owner) => self.frames(part.mirrors_of(owner).len()),
+            None => self.frames_of(part.places_of(owner)),
+        }
+    }
+
+    pub fn frames_to_mate(&self, lane: usize, mate: Partition) -> Vec<usize> {
+        self.frames_of(self.places_of_mate(lane, mate))
+    }
+
+    fn frames_of(&self, places: &[u32]) -> Vec<usize> {
+        let rounds = places.first().map_or(0, |&place| place as usize / self.frame_rows() + 1);
+        (1..=rounds).map(|rounds_left| self.placed(places, rounds_left).len()).collect()
+    }
+
+    /// The places in a lane's list that are passed on to a partition. There are none unless that is a mate.
+    fn places_of_mate(&self, lane: usize, mate: Partition) -> &'a [u32] {
+        let &Exchange { part, replicas, .. } = self.exchange;
+        let at = mate.0.wrapping_sub(replicas.mesh.racks.mates(part.me).start) as usize;
+        part.rack_mirrors.lanes.get(lane).and_then(|it| it.places.get(at)).map_or(&[], Vec::as_slice)
     }
 
     fn put(&self, frame: &mut Packer, row: &[f32], reference: Reference) {
@@ -251,13 +268,15 @@ impl<'a> Totals<'a> {
             Mutex::new(Some(Arriving { rows_lacking: block.rows.len() / width, block, checksum: 0 }))
         }));
         let arrivals = Arc::new(Arrivals { blocks, tile_rows: part.tile_rows, width, then });
-        let mut legs = Vec::from_iter(replicas.lanes().map(|lane| self.to_mates(lane, arrivals.clone())));
+        let mut legs =
+            Vec::from_iter(replicas.lanes().map(|lane| self.to_mates(lane, references, arrivals.clone())));
         let hubs_of = move |FrameId { partition, round }| {
             let hubs = part.totals_for(partition);
             &hubs[self.piece(0..hubs.len(), MOST_ROUNDS - round)]
         };
         let lanes = &part.rack_mirrors.lanes;
-        let rounds = replicas.partitions().map(|owner| self.frames_from(owner).len()).max().unwrap_or(0);
+        let owners = replicas.partitions().filter(|&owner| replicas.deals_with(owner));
+        let rounds = owners.map(|owner| self.frames_from(owner).len()).max().unwrap_or(0);
         let from_owners = Leg::new(
             move |to| part.totals_for(to).len().div_ceil(self.frame_rows()),
             move |buffers, due| {
@@ -276,7 +295,7 @@ impl<'a> Totals<'a> {
                     let partition = turn.partition;
                     let rows = self.piece(part.mirrors_of(partition), rounds_left);
                     let turn = (turn, || references.received(FrameId { partition, round: rounds_left - 1 }));
-                    match lanes.iter().position(|lane| lane.owner == partition) {
+                    match replicas.lane_of(partition) {
                         None => self.receive(&arrivals, workspace, turn, rows)?,
                         Some(lane) => self.hold(&arrivals, workspace, turn, lane, rounds_left)?,
                     }
@@ -356,40 +375,45 @@ impl<'a> Totals<'a> {
     }
 
     /// The leg in which relays pass on the totals of the outsiders in one of their lanes.
-    fn to_mates<'l, 'm: 'l, F>(&'l self, lane: usize, arrivals: Arc<Arrivals<'m, F>>) -> Leg<'l>
+    fn to_mates<'l, 'm: 'l, F>(
+        &'l self,
+        lane: usize,
+        references: &'l Dealt,
+        arrivals: Arc<Arrivals<'m, F>>,
+    ) -> Leg<'l>
     where
         F: Fn(&mut Workspace, usize, Blocks<'m>) -> Result<()> + Send + Sync + 'l,
     {
         let &Exchange { part, replicas, .. } = self.exchange;
-        let rounds =
-            move |places: &[u32]| places.first().map_or(0, |&it| it as usize / self.frame_rows() + 1);
-        let places_of = move |mate: Partition| {
-            let at = mate.0.wrapping_sub(replicas.mesh.racks.mates(part.me).start) as usize;
-            part.rack_mirrors.lanes.get(lane).and_then(|it| it.places.get(at)).map_or(&[][..], Vec::as_slice)
-        };
         let held_for = move |FrameId { partition, round }| {
-            let (all, rounds_left) = (places_of(partition), MOST_ROUNDS - round);
+            let (all, rounds_left) = (self.places_of_mate(lane, partition), MOST_ROUNDS - round);
             let places = Some(&all[self.placed(all, rounds_left)]).filter(|it| !it.is_empty());
             places.zip(self.relayed(lane, rounds_left))
         };
         let owner_at = move |relay| replicas.in_lane(relay, lane).filter(|_| relay != part.me);
         let owners = replicas.partitions().filter_map(owner_at);
         Leg::new(
-            move |to| rounds(places_of(to)),
+            move |to| self.frames_to_mate(lane, to).len(),
             move |buffers, due| {
                 let Some((places, frame)) = held_for(due) else { return Made::default() };
                 frame.read(|bytes, _| {
                     let held = self.unpacked(bytemuck::cast_slice(bytes));
-                    let mut packer = self.exchange.packer(&mut buffers.frame, due.partition);
-                    places.iter().for_each(|&place| self.put(&mut packer, held.row(place).0, None));
+                    let mut references =
+                        references.relayed(lane, FrameId { round: MOST_ROUNDS - 1 - due.round, ..due });
+                    let mut packer =
+                        self.exchange.packer(&mut buffers.frame, due.partition).expecting(references.rows);
+                    for (at, &place) in places.iter().enumerate() {
+                        self.put(&mut packer, held.row(place).0, references.of(at));
+                    }
                     Made::sealed(packer.finish(held.checksum(places.iter().copied())))
                 })
             },
-            (1..=owners.map(|owner| rounds(part.places_of(owner))).max().unwrap_or(0)).rev(),
+            (1..=owners.map(|owner| self.frames_from(owner).len()).max().unwrap_or(0)).rev(),
             move |workspace, rounds_left, turns| {
                 for turn in turns {
-                    let rows = self.mirrors_in(owner_at(turn.partition).expect("it sends"), rounds_left);
-                    self.receive(&arrivals, workspace, (turn, Run::default), rows)?;
+                    let partition = owner_at(turn.partition).expect("it sends");
+                    let turn = (turn, || references.received(FrameId { partition, round: rounds_left - 1 }));
+                    self.receive(&arrivals, workspace, turn, self.mirrors_in(partition, rounds_left))?;
                 }
                 Ok(())
             },

@@ -71,6 +71,7 @@ impl Exchange<'_> {
         room: &mut [u32],
     ) -> Result<Made> {
         let (routes, width, lists) = (self.routes(), self.width, self.lists_for(due, self.round_tiles));
+        let lane = self.replicas.lane_of(due.partition).expect("this is its relay");
         let (mut free, mut check) = (&mut wide[..], 0i64);
         let request = |list| requests.of(List::Remote(list));
         let ahead = &mut Ahead::new(requests, routes.remote.span(lists.clone()).end);
@@ -94,13 +95,14 @@ impl Exchange<'_> {
             Sum::Narrow(sum)
         }));
         for turn in turns {
-            let awaited = routes.relayed(turn.partition, lists.clone());
+            let (awaited, partition) = (routes.relayed(turn.partition, lists.clone()), turn.partition);
             let Some((mut frame, theirs)) = turn.receive_packed(frame, awaited.len())? else { continue };
-            for part in awaited.iter().rev() {
-                let wanted = request(part.row()).wanted;
+            let mut references = references.relayed(lane, FrameId { partition, ..due });
+            for (at, part) in awaited.iter().enumerate().rev() {
+                let (wanted, reference) = (request(part.row()).wanted, references.of(at));
                 match &mut sums[part.row() - lists.start] {
-                    Sum::Wide(sum) => frame.add_to_wide(sum, part.is_wide(), wanted, None),
-                    Sum::Narrow(sum) => frame.add_to(sum, wanted, None),
+                    Sum::Wide(sum) => frame.add_to_wide(sum, part.is_wide(), wanted, reference),
+                    Sum::Narrow(sum) => frame.add_to(sum, wanted, reference),
                 }
             }
             ensure_intact(frame.is_empty(), "a frame of partial sums")?;

@@ -1,7 +1,5 @@
 //! What both ends of a link keep of each partial sum and total, so that the next layer's can travel as a difference from it.
 //!
-//! Sums that stay in a rack which relays have none.
-//!
 //! References carry no seals. If the two ends ever differ, a sum disagrees with the checksum that it came with.
 
 use std::io;
@@ -44,6 +42,8 @@ pub(crate) struct Dealt<'a> {
     /// Both are by partition and round.
     sent: Vec<Vec<Mutex<Run<'a>>>>,
     received: Vec<Vec<Mutex<Run<'a>>>>,
+    /// Those between a relay and its mates: by lane, and then likewise.
+    relayed: Vec<Vec<Vec<Mutex<Run<'a>>>>>,
 }
 
 impl References {
@@ -79,22 +79,31 @@ impl References {
         };
         let sent = deal(self.coded_eighths, &|partition| {
             let lists = |round| exchange.lists_for(FrameId { partition, round }, round_tiles).len();
-            let is_coded = replicas.deals_with(partition) && !replicas.is_mate(partition);
-            (0..exchange.rounds_to(partition)).map(|round| if is_coded { lists(round) } else { 0 }).collect()
+            (0..exchange.rounds_to(partition)).map(lists).collect()
         });
         let round_rows = round_tiles * part.tile_rows;
         let received = deal(self.coded_eighths, &|from| {
             let awaited = |first| {
                 exchange.routes().awaited(from, first..part.owned_rows().min(first + round_rows)).len()
             };
-            let awaited = |first| if replicas.is_mate(from) { 0 } else { awaited(first) };
             (0..part.owned_rows()).step_by(round_rows).map(awaited).collect()
         });
+        let lanes = || replicas.mesh.racks.lanes(part.me);
+        let relayed = Vec::from_iter(lanes().map(|partition| {
+            deal(self.coded_eighths, &|mate| {
+                let lists = |round| exchange.lists_for(FrameId { partition, round }, round_tiles);
+                let rounds = 0..if replicas.is_mate(mate) { exchange.rounds_to(partition) } else { 0 };
+                rounds.map(|round| exchange.routes().relayed(mate, lists(round)).len()).collect()
+            })
+        }));
         let of_totals = Dealt {
             sent: deal(8, &|to| totals.frames_to(to)),
             received: deal(8, &|from| totals.frames_from(from)),
+            relayed: (0..lanes().count())
+                .map(|lane| deal(8, &|mate| totals.frames_to_mate(lane, mate)))
+                .collect(),
         };
-        [Dealt { sent, received }, of_totals]
+        [Dealt { sent, received, relayed }, of_totals]
     }
 }
 
@@ -105,6 +114,10 @@ impl<'a> Dealt<'a> {
 
     pub fn received(&self, due: FrameId) -> Run<'a> {
         Self::take(&self.received, due)
+    }
+
+    pub fn relayed(&self, lane: usize, due: FrameId) -> Run<'a> {
+        self.relayed.get(lane).map_or_else(Run::default, |runs| Self::take(runs, due))
     }
 
     fn take(runs: &[Vec<Mutex<Run<'a>>>], FrameId { partition, round }: FrameId) -> Run<'a> {

@@ -118,6 +118,11 @@ impl<'a> Replicas<'a> {
         self.mesh.racks.in_lane(relay, lane).filter(|_| self.is_mate(relay))
     }
 
+    /// The lane of an outsider, if this is its relay.
+    pub fn lane_of(self, owner: Partition) -> Option<usize> {
+        self.mesh.racks.lanes(self.mesh.me).position(|other| other == owner)
+    }
+
     /// All partitions have a leg for each of these, though it may be empty.
     pub fn lanes(self) -> std::ops::Range<usize> {
         0..self.mesh.racks.most_lanes()
@@ -157,11 +162,7 @@ impl<'a> Replicas<'a> {
             .receiving_once(move |round| buffers.frame(lane, round).has_room())
         });
         let relayed = move |FrameId { partition, round }| {
-            self.mesh
-                .racks
-                .lanes(me)
-                .position(|owner| owner == partition)
-                .map(|lane| buffers.frame(lane, round))
+            self.lane_of(partition).map(|lane| buffers.frame(lane, round))
         };
         let [counted, made, received] = [(); 3].map(|()| direct.clone());
         let most_rounds = self.partitions().map(|owner| direct.pace(&direct.rounds_to(owner))).max();

@@ -184,6 +184,7 @@ pub(crate) struct Routes {
     delegation: Delegation,
     /// Until other partitions' edges have been adopted, the position of each remote list's destination.
     positions: Option<Vec<u32>>,
+    has_relays: bool,
     relaying: Relaying,
     planned: Flow,
 }
@@ -238,6 +239,7 @@ impl Routes {
             tile_rows,
             delegation,
             positions,
+            has_relays: sites.racks.relays(),
             relaying: Relaying::default(),
             planned: *planned,
         };
@@ -281,7 +283,7 @@ impl Routes {
         remote.resize_terms(end, features);
         remote.offsets.resize(lists + 1, 0);
         self.first_lists = vec![0; meta.tiles() as usize + 1];
-        self.relaying.positions = vec![0; if self.planned.near_rows == [0; 2] { 0 } else { lists }];
+        self.relaying.positions = vec![0; if self.has_relays { lists } else { 0 }];
         for list in (0..lists).rev() {
             remote.offsets[list + 1] = end as u64;
             let next = [own.peek().map(|it| *it.1), adopted.peek().map(|it| it.position)];

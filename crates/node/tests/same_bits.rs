@@ -124,12 +124,9 @@ fn count(plan: &mut Plan, dataset: &Dataset) -> Result<()> {
                 let relay = plan.racks.relay(Partition(site as u32), Partition(owner(to) as u32)).index();
                 for (sender, receiver) in [(site, relay), (relay, owner(to))] {
                     let is_new = u64::from(sender != receiver && sums.insert((way, sender, to)));
-                    let is_near =
-                        u64::from(plan.racks.are_mates(Partition(sender as u32), Partition(receiver as u32)));
+
                     flows[sender][way].rows_out += is_new;
-                    flows[sender][way].near_rows[0] += is_new * is_near;
                     flows[receiver][way].rows_in += is_new;
-                    flows[receiver][way].near_rows[1] += is_new * is_near;
                     flows[receiver][way].relayed_rows += is_new * u64::from(receiver != owner(to));
                 }
             }

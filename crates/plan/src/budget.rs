@@ -396,8 +396,7 @@ impl Demand<'_> {
         let delta_width = program.routines().into_iter().filter_map(Routine::delta_width).max();
         let delta_width = delta_width.filter(|_| self.delta_coding);
         let coded_eighths = 8usize.saturating_sub(self.uncoded_eighths.into());
-        let [forward, backward] =
-            [counts.forward, counts.backward].map(|it| it.far_rows().iter().sum::<u64>());
+        let [forward, backward] = [counts.forward, counts.backward].map(|it| it.rows_out + it.rows_in);
         Layout {
             rows,
             owned_rows: counts.tiles as usize * tile_rows,
@@ -419,7 +418,8 @@ impl Demand<'_> {
             delta_width,
             coded_eighths,
             reference_bytes: delta_width.map_or(0, packing::reference_bytes)
-                * (forward.max(backward) as usize * coded_eighths / 8 + counts.most_coded_totals() as usize),
+                * (forward.max(backward) as usize * coded_eighths / 8
+                    + counts.totals().iter().sum::<u64>() as usize),
             last_wanted_words: delta_width
                 .map_or(0, |width| width.div_ceil(32) * counts.tiles as usize * tile_rows),
             fetching: self.fetching(),
@@ -550,8 +550,10 @@ impl Demand<'_> {
     /// The references, the list of which frame has which, and the last wanted columns.
     fn reference_bytes(&self, layout: &Layout) -> u64 {
         let frames = u64::from(self.meta.tiles()) / layout.round_tiles as u64 + u64::from(self.partitions);
-        let of_totals =
-            self.counts.most_coded_totals() / self.meta.tile_rows as u64 + 4 * u64::from(self.partitions);
+        let of_totals = self.counts.totals().iter().sum::<u64>() / self.meta.tile_rows as u64
+            + 4 * u64::from(self.partitions);
+        // A relay has those of both kinds with each of its mates too.
+        let frames = frames * if self.racks.relays() { 6 } else { 1 };
         let kept = [layout.reference_bytes, 4 * layout.last_wanted_words]
             .map(|it| Pages::<i8>::bytes_for(it as u64));
         layout.delta_width.map_or(0, |_| kept[0] + kept[1] + 64 * (frames + of_totals))

@@ -34,19 +34,9 @@ pub struct Flow {
     /// Such edges of other partitions that are summed here. They are among the remote edges.
     #[serde(default)]
     pub adopted_edges: u64,
-    /// Those of the sums sent, and of those received, that stay in a rack which relays.
-    #[serde(default)]
-    pub near_rows: [u64; 2],
-    /// Those of the latter that are for another rack's vertices, and are added up here.
+    /// Those of the sums received that are for another rack's vertices, and are added up here.
     #[serde(default)]
     pub relayed_rows: u64,
-}
-
-impl Flow {
-    /// The sums sent, and received, that are not [near](Self::near_rows). Only they are delta-coded.
-    pub fn far_rows(&self) -> [u64; 2] {
-        [self.rows_out.saturating_sub(self.near_rows[0]), self.rows_in.saturating_sub(self.near_rows[1])]
-    }
 }
 
 /// The size of one partition. A node refuses to load more than its plan counted.
@@ -78,11 +68,6 @@ impl Counts {
     pub fn totals(&self) -> [u64; 2] {
         let [sent, received] = self.relayed_totals;
         [self.mirrored.saturating_sub(self.spared_totals) + sent, self.mirrors + received]
-    }
-
-    /// The most of them that leave an owner or come from one. Only those are delta-coded.
-    pub fn most_coded_totals(&self) -> u64 {
-        self.mirrored + self.totals()[1]
     }
 }
 

@@ -174,7 +174,7 @@ impl Layout<'_> {
     /// What [`Self::exchanged_bytes`] should come to once rows are packed.
     fn expected_bytes(&self, work: &Work, counts: &Counts) -> [f64; 2] {
         let (gradient, most) = (self.gradient_bytes(work), self.exchanged_bytes(work, counts));
-        let rows = [counts.forward, counts.backward].map(|flow| flow.far_rows());
+        let rows = [counts.forward, counts.backward].map(|flow| [flow.rows_out, flow.rows_in]);
         [0, 1].map(|end| {
             let packed = self.programs.packed_share * (most[end] - gradient);
             let totals = SAVED_OF_TOTALS * counts.totals()[end] as f64;
@@ -232,7 +232,9 @@ impl Layout<'_> {
                 Bill::of([(Unit::DeltaColumn, work.delta_words[way] * f64::from(self.delta_coding.is_on))]);
             (work.edge[way] + far) * (flow.local_edges + flow.remote_edges) as f64
                 + partial * (flow.rows_out + flow.rows_in) as f64
-                + coding * [flow.far_rows(), counts.totals()].as_flattened().iter().sum::<u64>() as f64
+                + coding
+                    * [[flow.rows_out, flow.rows_in], counts.totals()].as_flattened().iter().sum::<u64>()
+                        as f64
         });
         let [handed_bytes, _] = self.handed_bytes(work, counts);
         let beside = [

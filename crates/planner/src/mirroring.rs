@@ -187,7 +187,6 @@ impl<'a> Search<'a> {
             rows_in: 2 * flow.rows_in,
             bits_in: 2 * flow.bits_in,
             byte_bits: flow.byte_bits.map(|bits| 2 * bits),
-            near_rows: flow.near_rows.map(|rows| 2 * rows),
             ..flow
         };
         let for_sums = added_seconds(&|it| Counts {

@@ -161,18 +161,15 @@ impl<'a> Tally<'a> {
             let bits = times * u64::from(most_bits(terms as usize));
             let byte_bits = times * u64::from(most_byte_bits(terms as usize, degree));
             let uplinks = tally.uplinks(ends);
-            let near = times * u64::from(tally.racks.relays() && uplinks.is_none());
             let add = |counts: &mut [Counts], [from, to]: [usize; 2]| {
                 let sender = flow(&mut counts[from], backward);
                 sender.rows_out += times;
                 sender.bits_out += bits;
                 sender.byte_bits[0] += byte_bits;
-                sender.near_rows[0] += near;
                 let receiver = flow(&mut counts[to], backward);
                 receiver.rows_in += times;
                 receiver.bits_in += bits;
                 receiver.byte_bits[1] += byte_bits;
-                receiver.near_rows[1] += near;
             };
             add(&mut tally.counts, ends);
             uplinks.into_iter().for_each(|racks| add(&mut tally.crossing, racks));
@@ -211,7 +208,6 @@ pub(crate) fn combine(a: Counts, b: Counts, each: impl Fn(u64, u64) -> u64) -> C
         byte_bits: [0, 1].map(|way| each(a.byte_bits[way], b.byte_bits[way])),
         delegated_edges: each(a.delegated_edges, b.delegated_edges),
         adopted_edges: each(a.adopted_edges, b.adopted_edges),
-        near_rows: [0, 1].map(|way| each(a.near_rows[way], b.near_rows[way])),
         relayed_rows: each(a.relayed_rows, b.relayed_rows),
     };
     Counts {

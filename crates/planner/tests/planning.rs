@@ -173,6 +173,24 @@ fn cost_and_busiest(plan: &Plan) -> (f64, f64) {
 }
 
 #[test]
+fn relays_are_chosen_only_for_narrow_uplinks_and_make_a_rack_send_like_one_partition() {
+    let (_folder, dataset) = power_law(0.3);
+    let on = |machines: u32, more: &str| {
+        let grid = format!(
+            "cluster.nodes = {machines}; cluster.machines = {machines}; plan.partitions = {machines}"
+        );
+        planned(&dataset, &format!("{grid}; cluster.link_rate = '100Mbit/s'; {more}")).unwrap().plan
+    };
+    let [narrow, wide] =
+        [200, 800].map(|rate| on(32, &format!("cluster.racks = 4; cluster.uplink_rate = '{rate}Mbit/s'")));
+    assert!(narrow.racks.relays() && !wide.racks.relays());
+    let rows = |all: &[Counts]| all.iter().map(|it| it.forward.rows_out + it.totals()[0]).sum::<u64>() as f64;
+    let [relayed, flat, whole] =
+        [8.0 * rows(&narrow.crossing), 8.0 * rows(&wide.crossing), rows(&on(4, "").counts)];
+    assert!(relayed < 0.65 * flat && relayed < 1.05 * whole, "{relayed}, {flat} and {whole}");
+}
+
+#[test]
 fn listed_mirrors_save_a_fifth_on_many_partitions() {
     for mixing in [0.2, 1.0] {
         let (_folder, dataset) = power_law(mixing);

@@ -135,12 +135,11 @@ fn count(plan: &mut Plan, dataset: &Dataset) -> Result<()> {
     for (p, (counts, [forward, backward])) in plan.counts.iter_mut().zip(flows).enumerate() {
         let tiles = plan.owners.iter().filter(|owner| owner.index() == p).count() as u64;
         let mirrored = mirrors.iter().filter(|&&(_, hub)| owner(hub) == p).count() as u64;
-        let is_only_relayed = |&&(site, hub): &&(usize, u32)| {
-            plan.racks.relay(Partition(site as u32), Partition(owner(hub) as u32)).index() == p
-                && !mirrors.contains(&(p, hub))
-        };
-        let relayed = BTreeSet::from_iter(mirrors.iter().filter(is_only_relayed).map(|&(_, hub)| hub));
-        counts.relayed_totals[1] = relayed.len() as u64;
+        let passed_on = mirrors.iter().filter(|&&(site, hub)| {
+            site != p && plan.racks.relay(Partition(site as u32), Partition(owner(hub) as u32)).index() == p
+        });
+        let hubs = passed_on.clone().map(|&(_, hub)| hub).filter(|&hub| !mirrors.contains(&(p, hub)));
+        counts.relayed_totals = [passed_on.count() as u64, BTreeSet::from_iter(hubs).len() as u64];
         let mirrors = mirrors.iter().filter(|&&(site, _)| site == p).count() as u64;
         let listed =
             (0..meta.vertices as u32).filter(|&id| owner(id) == p && !index.of(id).is_empty()).count() as u64;

@@ -16,6 +16,16 @@ These are epochs lost in `benchmarks/goodput.py`: eight machines with links of 2
 **The lost machine's goal is missed.** It costs the half epoch in hand, a wait as long as the last epoch, and the start, so 1.5 is the floor. The start is down to 0.5 s. But in those two runs the load had made
 the last epoch 27 s and 31 s long. The simulation, with even epochs, gives 1.6.
 
+## A spot market
+
+`spot_market` ran once, for 37 minutes and 79 epochs, on a draft of 679b8a7a and at a load of 100 to 195. It kept **89.6%** of the undisturbed rate, where the goal is 90% over an hour. Every epoch had the reference's bits, and nobody typed anything.
+
+| faults | seconds that each cost |
+|---|---|
+| three notices | about 1 to 4 |
+| four crashes | 42 to 46 |
+| one rack of four, early in an epoch | 26 |
+
 ## What each change gains
 
 | change | gain |

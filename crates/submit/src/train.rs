@@ -341,10 +341,12 @@ impl Run<'_> {
         if spec.origin.is_some() && !is_filed {
             let reason =
                 format!("with no command attached, the nodes moved onto {} machines", spec.slots.len());
-            self.tell_of_plan(plan.partitions(), plan.stages(), reason);
+            let (partitions, stages) = (plan.partitions(), plan.stages());
             let price =
                 move || stratum_planner::refit(&subject.job, &subject.model, &*dataset, &resources, &plan);
             self.session.meanwhile(price)?.into_iter().for_each(|it| self.session.file(PLAN, it.prediction));
+            self.session.await_files()?;
+            self.tell_of_plan(partitions, stages, reason);
         }
         Ok(())
     }

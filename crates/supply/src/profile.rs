@@ -43,7 +43,7 @@ pub(crate) fn settings() -> Result<AmazonS3Builder> {
 /// The same `settings` for a client that declares all it sends as binary, which no other option does for an object's parts.
 pub(crate) fn sending_binary(settings: AmazonS3Builder) -> AmazonS3Builder {
     let mut headers = HeaderMap::new();
-    headers.insert("content-type", HeaderValue::from_static("application/x-stratum"));
+    headers.insert("content-type", HeaderValue::from_static("application/octet-stream"));
     let mut options = ClientOptions::new().with_default_headers(headers);
     for name in env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
         if let Ok(key @ Key::Client(option)) = name.to_lowercase().parse()

@@ -72,6 +72,8 @@ pub(super) struct Claims<'a> {
     count: usize,
     /// How many tasks are known to be done.
     pub finished: usize,
+    /// Its own tasks that are under way. Until they end, it cannot tell whether another's takes too long.
+    running: usize,
     /// The tasks and turns that were to be had at the last listing.
     open: Vec<(usize, u32)>,
     /// When each turn was first seen to be the next.
@@ -92,7 +94,7 @@ impl<'a> Claims<'a> {
         ring: &'a mut Ring,
         sharing: Sharing,
     ) -> Self {
-        let ((finished, open, seen, listed, looked_up), now) = (Default::default(), Instant::now());
+        let ((finished, running, open, seen, listed, looked_up), now) = (Default::default(), Instant::now());
         let began = (now, ring.shares);
         if count >= ring.size {
             ring.shares = 1;
@@ -105,6 +107,7 @@ impl<'a> Claims<'a> {
             sharing,
             count,
             finished,
+            running,
             open,
             seen,
             patience,
@@ -127,6 +130,7 @@ impl<'a> Claims<'a> {
                     if task < self.ring.size.min(self.count) {
                         self.ring.shares = self.ring.shares.max(self.ring.distance(task) + 1);
                     }
+                    self.running += 1;
                     return Ok(Some(task));
                 }
             }
@@ -136,6 +140,7 @@ impl<'a> Claims<'a> {
     }
 
     pub fn took(&mut self, time: Duration) {
+        self.running -= 1;
         self.finished = self.count.min(self.finished + 1);
         (self.patience, self.last_busy) = (self.patience.max(3 * time), Instant::now());
     }
@@ -171,7 +176,7 @@ impl<'a> Claims<'a> {
             match turn {
                 0 if task == self.count => self.sharing == Sharing::Leader || waited() >= LIST_EVERY / 2,
                 0 => self.ring.distance(task) < reach,
-                _ => waited() > self.patience * (1 << (turn - 1).min(6)),
+                _ => waited() > self.patience * (1 << (turn - 1).min(6)) && self.running == 0,
             }
         };
         self.open = wanted.map(|task| (task, turns[task])).filter(is_due).collect();
@@ -199,5 +204,19 @@ fn each_process_begins_with_its_own_tasks_and_soon_has_those_of_an_absent_one() 
     assert_eq!(take(&mut rings[0], "first", Duration::ZERO, 2)?, [0, 3]);
     assert_eq!(take(&mut rings[2], "first", LIST_EVERY, 6)?, [2, 5, 4, 1]);
     assert_eq!(take(&mut rings[2], "second", Duration::ZERO, 4)?, [2, 5, 4, 1]);
+    Ok(())
+}
+
+#[test]
+fn a_process_repeats_no_task_while_its_own_takes_as_long() -> Result<()> {
+    let (folder, ring) = (tempfile::tempdir()?, &mut Ring::new("attempt"));
+    let store = super::FolderStore::new(folder.path(), Sharing::Leader);
+    store.claim("step/1.0")?;
+    let mut claims =
+        Claims { patience: Duration::ZERO, ..Claims::new(&store, "step", 2, ring, Sharing::Leader) };
+    assert_eq!([claims.next()?, claims.next()?], [Some(0), None]);
+    claims.took(Duration::ZERO);
+    claims.pause();
+    assert_eq!(claims.next()?, Some(1));
     Ok(())
 }

@@ -22,6 +22,8 @@ from runs import events, recorded, saved_epochs, seconds_by_work, stratum, write
 def epoch_seconds(epochs: list[dict], in_flight: int) -> float:
     """From the first save on, but without the last ones, which only drain a pipeline."""
     steady = epochs[: len(epochs) - in_flight + 1]
+    if len(steady) == 1:
+        return steady[0]["seconds"]
     return (steady[-1]["time"] - steady[0]["time"]) / (len(steady) - 1)
 
 

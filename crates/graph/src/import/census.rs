@@ -162,7 +162,7 @@ fn degree([ins, outs, _]: [u32; 3]) -> u64 {
 }
 
 impl Neighbours {
-    pub fn discard(&self, workspace: &Workspace) -> Result<()> {
-        self.files.iter().try_for_each(|files| workspace.steps().discard(files))
+    pub fn discard(&self, workspace: &Workspace) {
+        self.files.iter().for_each(|files| workspace.steps().discard(files))
     }
 }

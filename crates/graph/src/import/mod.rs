@@ -192,7 +192,7 @@ pub(crate) fn convert(
         None if workspace.options.keep_order => (0..meta.vertices as u32).collect(),
         None => order::by_communities(workspace, &census, &neighbours, meta.tile_rows as u32)?,
     };
-    neighbours.discard(workspace)?;
+    neighbours.discard(workspace);
     // This takes the memory that ordering has given back.
     let last_loops = &loops::LastLoops::find(workspace, source, &census)?;
     let meta = Meta { has_unequal_loops: !last_loops.is_empty(), ..meta };

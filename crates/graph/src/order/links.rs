@@ -326,7 +326,7 @@ impl Links {
             lists.push(&mut sums);
             lists.write(output)
         })?;
-        steps.discard(&shuffled.files)?;
+        steps.discard(&shuffled.files);
         Self::written_to(steps, &written.files)
     }
 

@@ -90,7 +90,7 @@ fn weigh_edges(steps: &Steps, census: &Census, neighbours: &Neighbours) -> Resul
         lists.write(output)
     })?;
     drop(scales);
-    neighbours.discard(steps.workspace)?;
+    neighbours.discard(steps.workspace);
     Links::written_to(steps, &written.files)
 }
 

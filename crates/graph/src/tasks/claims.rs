@@ -212,9 +212,12 @@ fn a_process_repeats_no_task_while_its_own_takes_as_long() -> Result<()> {
     let (folder, ring) = (tempfile::tempdir()?, &mut Ring::new("attempt"));
     let store = super::FolderStore::new(folder.path(), Sharing::Leader);
     store.claim("step/1.0")?;
-    let mut claims =
-        Claims { patience: Duration::ZERO, ..Claims::new(&store, "step", 2, ring, Sharing::Leader) };
-    assert_eq!([claims.next()?, claims.next()?], [Some(0), None]);
+    let mut claims = Claims::new(&store, "step", 2, ring, Sharing::Leader);
+    assert_eq!(claims.next()?, Some(0));
+    claims.patience = Duration::ZERO;
+    claims.pause();
+    assert_eq!(claims.next()?, None);
+    store.put("step/0", b"")?;
     claims.took(Duration::ZERO);
     claims.pause();
     assert_eq!(claims.next()?, Some(1));

@@ -21,7 +21,7 @@ use anyhow::{Context, Result, ensure};
 use bytemuck::{Pod, cast_slice};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use stratum_base::lock;
+use stratum_base::{lock, warn};
 
 pub(crate) use attempt::{Attempt, TASKS_FOLDER};
 pub use attempt::{Ended, Sharing};
@@ -109,7 +109,8 @@ impl<'a> Steps<'a> {
             Self { folder: format!("{}-before", step.folder), count: Arc::default(), ..self.clone() };
         before.goals.push(step.folder.clone());
         let results = step.unless_done(|step| run(&before, step))?;
-        self.remove(&before.folder).map(|()| results)
+        self.remove(&before.folder);
+        Ok(results)
     }
 
     /// Something that all must agree on, though it would come out differently each time.
@@ -143,7 +144,7 @@ impl<'a> Steps<'a> {
     }
 
     /// Frees files that only the tasks of finished steps have read.
-    pub fn discard(&self, files: &Files) -> Result<()> {
+    pub fn discard(&self, files: &Files) {
         self.remove(&files.folder)
     }
 
@@ -152,8 +153,13 @@ impl<'a> Steps<'a> {
         if self.sharing == Sharing::Alone { 128 << 10 } else { 8 << 20 }
     }
 
-    fn remove(&self, folder: &str) -> Result<()> {
-        if self.sharing == Sharing::Worker { Ok(()) } else { self.store.remove(folder) }
+    /// What stays costs only room, and goes when the import ends.
+    fn remove(&self, folder: &str) {
+        if self.sharing != Sharing::Worker
+            && let Err(error) = self.store.remove(folder)
+        {
+            warn(format_args!("cannot yet remove {folder}, which is of no more use: {error:#}"));
+        }
     }
 
     fn next(&self) -> Step<'_> {

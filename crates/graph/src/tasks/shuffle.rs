@@ -80,7 +80,7 @@ impl Steps<'_> {
                 split(&groups[*group].read(piece.clone())?, *group, span, output)
             })?;
             groups = pieces_of.into_iter().flat_map(|own| next.files.sections(own, 0..fan)).collect();
-            self.discard(&std::mem::replace(&mut files, next.files))?;
+            self.discard(&std::mem::replace(&mut files, next.files));
         }
         let buckets =
             rows.iter().zip(groups).map(|(rows, records)| Bucket { rows: rows.clone(), words, records });

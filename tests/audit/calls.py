@@ -17,6 +17,8 @@ from .record import Fault, Record, read_lines
 SPOILING = ("corrupt_copies", "corrupt_files")
 #: Faults that end all of a machine's processes.
 DOWNING = ("kill_machine", "power_loss", "empty_disk", "old_disk", "corrupt_files")
+#: How the names begin of faults whose machines never return.
+DESTROYING = ("lose_m", "lose_rack")
 #: A machine that is back may take this long to answer.
 SETTLING_SECONDS = 5
 #: Where a refusal names machines, and where one names the agent that it was told to ask.
@@ -253,7 +255,8 @@ def refusals_are_grounded(record: Calls) -> Breaches:
     from any other. A scheduler may end or move the agents of healthy machines too."""
     for call in record.calls if record.setup.get("launcher", "manual") == "manual" else []:
         troubles = record.troubles(call)
-        gone = [f for f in record.faults if "lose_m" in f.kind and f.began <= call["returned"]]
+        losses = (f for f in record.faults if f.kind.startswith(DESTROYING))
+        gone = [fault for fault in losses if fault.began <= call["returned"]]
         struck = {machine for fault in troubles + gone for machine in fault.machines}
         harms = (n for n in record.notes["harm"] if n["time"] <= call["returned"])
         struck |= {n["machine"] for n in harms if any(f.began <= n["time"] for f in troubles)}
@@ -306,10 +309,8 @@ def verify_is_current(record: Calls) -> Breaches:
     """`verify` passes only on two good copies of the latest announced epoch, or of a later one."""
     for call in record.calls:
         if call["command"] == "verify" and call["code"] == 0 and not record.may_go_back(call):
-            findings = call["reply"]["findings"]
-            newest = max(
-                (f["epoch"] for f in findings if f.get("copies", len(f["good"])) > 1), default=None
-            )
+            on_two = (f for f in call["reply"]["findings"] if len(f["good"]) > 1)
+            newest = max((f["epoch"] for f in on_two if f.get("copies", 2) > 1), default=None)
             # Epochs that the run removes during the call are rightly left out.
             moved = record.announced(call["returned"] + 1) - record.announced(call["called"])
             if (

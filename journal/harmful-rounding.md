@@ -82,7 +82,7 @@ None was stopped, at f6e02ef3. The measure's functions then had 1.5% of `perf`'s
 | GCNII 32 x 64 on Cora; 8 x 64 on Pubmed, and on Cora's links | int8, int16 | 5 | all their epochs |
 | GCNII 16 x 256 on Pubmed; DeeperGCN 28 x 64; GCNII 16 x 64, directed | int8 | 1 | all their epochs |
 | GAT 3 x 128 | int8 | 1 | 52 epochs, for want of time |
-| GCNII 48 x 256, the stand-in at a tenth | int8 | 1 | 17, likewise |
+| GCNII 48 x 256, the stand-in at a tenth | int8 | 1 | 35, likewise |
 | GCNII 32 x 256, the whole stand-in | int8, int16 | 1 | 4 and 3 |
 
 ## Left open

@@ -422,7 +422,7 @@ mod tests {
         }
         write_initial(&path, &model, &job)?;
         let (spread, whole) = (Snapshot::skim(shards)?, Snapshot::open(&[path])?);
-        assert_eq!((places.len(), spread.sha256()?, spread.digest()), (5, whole.sha256()?, whole.digest()));
+        assert_eq!((places.len(), spread.sha256()?, spread.digest()), (17, whole.sha256()?, whole.digest()));
         assert!(read.load(Relaxed) < all.len() * 2 / 5);
         Ok(())
     }

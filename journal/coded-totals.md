@@ -83,3 +83,8 @@ Mirrors are limited by memory. A stage that spills one or two layers now keeps i
 
 04939f55 also tried plans that spill more, only to hold more mirrors. 598,000 of them leave 2.19M sums, where 299,000 leave 2.83M. That is about 8% fewer bytes, but the disk and the mirrors' products take it all back:
 the model gave 81.2 s against 80.2, and never chose it on the machines above. It was taken out.
+
+## The next question for 11 machines
+
+Float32 was no faster than 075f0b3 above, but on ten machines, with spills, without replanning, and before the work on memory traffic. Is the present build faster with its default settings, and does the planner choose rightly
+between coded and uncoded plans? One host has no tunnels and no steal, so it cannot tell.

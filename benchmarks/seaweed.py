@@ -7,7 +7,9 @@ the same AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. The first host keeps the n
 `--holders` keep the data. Each has a gateway of its own, so no data passes through a third host.
 It prints that gateway's AWS_ENDPOINT_URL once the bucket is there, and serves until it is stopped.
 
-Nothing is stored twice, so destroy only a host that holds no data.
+Nothing is stored twice, so destroy only a host that holds no data. With over a hundred
+hosts, one filer is too slow for training to read through. Once the graph is made, give each gateway
+a filer of its own, with `fs.meta.save` and `fs.meta.load` in `weed shell`.
 """
 
 import argparse
@@ -78,6 +80,8 @@ class Seaweed(ExitStack):
         self.ask("filer", "")
         if options.position == 0:
             self.make_bucket(holders)
+            # The filer's own log needs a volume too, or the master spins.
+            self.start("volume", own, master, "-dir=.")
         self.ask("filer", f"buckets/{BUCKET}/")
         filer, bind = f"-filer={self.address('filer')}", own.replace("-ip", "-ip.bind")
         self.start("s3", filer, bind, "-port.iceberg=0", "-localSocket=s3.sock")

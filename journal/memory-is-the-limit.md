@@ -3,6 +3,18 @@
 **Decision.** A partition's own terms are summed for a *band* of up to 16,384 rows at a time, in *sweeps* of 64 columns (`node/src/bands.rs`). Tiles' shares of a large gradient are set aside and binned twelve at a time (`node/src/shares.rs`).
 Both move fewer bytes between memory and the cores. No bit of any result changed.
 
+**The main job is still only 1.11 times as fast as at 075f0b3, where the aim is 1.5.** `benchmarks/main_job.py --epochs 3` on 075f0b3's import, in turns, on an idle EPYC of 32 cores. Seconds, for every run:
+
+| | 075f0b3 | dc4634fd |
+|---|---|---|
+| **an epoch** | 51.4, 46.9, 47.1 | 44.3, 42.6, 40.8 |
+| forward and backward work in the last | 42.2, 38.2, 37.5 | 37.0, 36.6, 32.0 |
+| waiting for links | 7.6, 7.2, 7.3 | 7.1, 6.9, 6.6 |
+| to the first saved epoch, less one epoch | 31.1, 15.3, 14.0 | 14.6, 9.1, 8.5 |
+
+Every run ended with the [baseline's](baseline.md) hash. The pairs give 1.16, 1.10 and 1.15. The [round before](second-round-of-speed.md) had 1.10, 1.06 and 1.21, on a host that was an eighth slower.
+**So these runs do not show that the changes speed up the whole job,** and it was not timed against their parent. They stay for the smaller measurements below.
+
 A C program does a layer's gathers, products and streams as 11 partitions would, on a graph drawn like the stand-in, with no links and no guards. Its gathers, products and gradients took 14.6, 6.8 and 5.3 core-seconds where the job's took 13.2, 6.8 and 5.3.
 A variant takes it two seconds to try, so it decided the design. Core-seconds a layer on an idle EPYC (Zen 3, AVX2, 32 virtual cores), as means of two turns:
 

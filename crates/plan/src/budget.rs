@@ -86,8 +86,9 @@ const ROUND_WORDS_A_PARTITION: usize = 4 << 10;
 const BAND_ROWS: usize = 16 << 10;
 const LEAST_BANDS: usize = 3;
 
-/// A band has room for one wide total in so many rows.
+/// A band has room for one wide total in so many rows. A round that has more than all of that room is in no band.
 const ROWS_A_WIDE_TOTAL: usize = 12;
+const LEAST_WIDE_TOTALS: usize = 64;
 
 /// The tiles' shares of a gradient that a thread sets aside are at most this part of its own share of a matrix.
 const MATRIX_WORDS_A_SHARE_WORD: usize = 16;
@@ -206,7 +207,7 @@ impl Banding {
     /// For so many `threads`, and so many `rounds` of `round_rows` rows of `width`.
     pub fn new(threads: usize, rounds: usize, round_rows: usize, width: usize) -> Self {
         let rounds = (rounds / (LEAST_BANDS * threads)).min(BAND_ROWS / round_rows);
-        let wide_sums = width * round_rows.max(rounds * round_rows / ROWS_A_WIDE_TOTAL);
+        let wide_sums = width * LEAST_WIDE_TOTALS.max(rounds * round_rows / ROWS_A_WIDE_TOTAL);
         if rounds > 1 { Self { rounds, wide_sums, bands: threads + 1 } } else { Self::default() }
     }
 

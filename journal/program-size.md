@@ -2,6 +2,7 @@
 
 **Decision.** A release build has one code unit for each crate, and optimises for size the crates that have no inner loop. Import is a program of its own,
 which by itself took the mapped size from 34.9 to 26.8 MB, in a build with 16 units a crate. The table is from before that.
+Arrow is now built for speed again, which reads a vertex's row 3 to 19% sooner and an edge no sooner (`benchmarks/read_tables.py`, medians of three turns on a busy host).
 
 | | MB | seconds to build from nothing, on a busy host of 32 cores |
 |---|---|---|

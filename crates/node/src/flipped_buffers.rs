@@ -56,6 +56,8 @@ enum Strike {
     Nothing,
     /// Flips a bit of some float in the noted buffers.
     Flip(Stream),
+    /// The same, of a float that has these bits.
+    FlipEqual(Stream, u32),
     /// Flips a bit of some word on the stack, where many in a row are one of these.
     FlipOnStack(Stream, [u32; 2]),
     /// Flips a bit of a vector register that holds four equal integers of the size of a product's sums.
@@ -124,17 +126,21 @@ fn flip_among((start, words): (usize, usize), draws: Stream, suits: impl Fn(&[u3
     found.map(|at| words[at] ^= 1 << bit).is_some()
 }
 
+fn flip_noted(draws: Stream, suits: impl Fn(u32) -> bool) {
+    BUFFERS.with(|all| {
+        let noted = || all.iter().map(|[start, words]| (start.get(), words.get())).filter(|it| it.0 != 0);
+        let mut from_any = noted().chain(noted()).skip(draws.bits(0) as usize % noted().count().max(1));
+        from_any.any(|buffer| flip_among(buffer, draws, |words| suits(words[0])));
+    })
+}
+
 extern "C" fn on_signal(_: i32, _: *mut libc::siginfo_t, context: *mut libc::ucontext_t) {
     // SAFETY: the kernel passes the interrupted state, and restores it from there.
     let (registers, floats) = unsafe { (&(*context).uc_mcontext.gregs, &mut *(*context).uc_mcontext.fpregs) };
     match NEXT.replace(Strike::Nothing) {
         Strike::Nothing => {}
-        Strike::Flip(draws) => BUFFERS.with(|all| {
-            let noted = || all.iter().map(|[start, words]| (start.get(), words.get())).filter(|it| it.0 != 0);
-            let is_float = |words: &[u32]| (1e-12..1e4).contains(&f32::from_bits(words[0]).abs());
-            let mut from_any = noted().chain(noted()).skip(draws.bits(0) as usize % noted().count().max(1));
-            from_any.any(|buffer| flip_among(buffer, draws, is_float));
-        }),
+        Strike::Flip(draws) => flip_noted(draws, |word| (1e-12..1e4).contains(&f32::from_bits(word).abs())),
+        Strike::FlipEqual(draws, wanted) => flip_noted(draws, |word| word == wanted),
         Strike::FlipOnStack(draws, wanted) => {
             let start = registers[libc::REG_RSP as usize] as usize;
             let is_run =
@@ -360,6 +366,10 @@ fn no_bit_that_flips_in_attentions_factors_changes_the_gradient_unseen() -> Resu
         (tempfile::tempdir()?, InMemoryGraph::with_edges(64, edges, 5, Labels::Classes(3), 0));
     let (cell, mut memory) = noted_cell(folder.path(), graph, "", model_that_attends_evenly)?;
     assert_all_caught("attention", Strike::Flip, || run(&cell, &mut memory, Some(0)));
+    let mut factor = [0.0];
+    ATTENTION.weigh(&mut factor, &[0], &[SCALAR], &[SCALAR; 2]);
+    let strike = |draws| Strike::FlipEqual(draws, factor[0].to_bits());
+    assert_all_caught("its factors", strike, || run(&cell, &mut memory, Some(0)));
     Ok(())
 }
 

@@ -142,7 +142,7 @@ def test_a_machine_may_be_silent_once_the_fault_has_reached_it(tmp_path, harmed_
 def test_only_the_machines_of_a_lost_rack_may_stay_silent(tmp_path, silent, is_excused):
     calls = [call(5, code=1, stderr=f"error: m1 and {silent} cannot be reached")]
     loss = [note | {"id": 0, "time": note["time"] - 60} for note in FREEZE]
-    loss[0] |= {"kind": "lose_rack", "machines": ["m2"], "nodes": [], "stall": "may"}
+    loss[0] |= {"kind": "lose_machines_of_a_rack", "machines": ["m2"], "nodes": [], "stall": "may"}
     assert (not broken_by(tmp_path, calls, [*loss, *FREEZE])) == is_excused
 
 

@@ -17,8 +17,6 @@ from .record import Fault, Record, read_lines
 SPOILING = ("corrupt_copies", "corrupt_files")
 #: Faults that end all of a machine's processes.
 DOWNING = ("kill_machine", "power_loss", "empty_disk", "old_disk", "corrupt_files")
-#: How the names begin of faults whose machines never return.
-DESTROYING = ("lose_m", "lose_rack")
 #: A machine that is back may take this long to answer.
 SETTLING_SECONDS = 5
 #: Where a refusal names machines, and where one names the agent that it was told to ask.
@@ -255,8 +253,7 @@ def refusals_are_grounded(record: Calls) -> Breaches:
     from any other. A scheduler may end or move the agents of healthy machines too."""
     for call in record.calls if record.setup.get("launcher", "manual") == "manual" else []:
         troubles = record.troubles(call)
-        losses = (f for f in record.faults if f.kind.startswith(DESTROYING))
-        gone = [fault for fault in losses if fault.began <= call["returned"]]
+        gone = [f for f in record.faults if "lose_m" in f.kind and f.began <= call["returned"]]
         struck = {machine for fault in troubles + gone for machine in fault.machines}
         harms = (n for n in record.notes["harm"] if n["time"] <= call["returned"])
         struck |= {n["machine"] for n in harms if any(f.began <= n["time"] for f in troubles)}

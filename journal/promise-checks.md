@@ -20,8 +20,65 @@ which also says how to repeat it. Every node is its own process, and every machi
 | soak | 8528849 | 1 | 91 | 369 of 32 kinds | 9,948 | 15,008 | P50, P62, P63 |
 | twelfth | 2e455aa | 5 | 15 | 48 of 19 kinds | 1,879 | 6,395 | 58 of 197 |
 | thirteenth | 945dc4dd to a76fd9ed, and its fixes | 10 | 57 | 132 | 2,678 | 14,826 | P201 of five new rows |
+| sixteenth | c41b5eb9 to 5d87a9c0 | 18 | 92 | 210 | 7,701 | 29,390 | none anew |
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
+
+## The sixteenth check, up to 5d87a9c0
+
+It followed racks and relays, spread epochs, the backup, growing, planning with no `train`, and coded totals. No record had a wrong bit, a lost epoch, a passed cap or a late stall.
+Sixteen runs held, and two were **broken** by a flaw of the audit. All had clients, and no seed was repeated. Up to three shared five to nine cores, at a load of 33 to 190 on 32.
+
+| `--scenario`, seed | build | faults | minutes | dealt | epochs | calls | verdict |
+|---|---|---|---|---|---|---|---|
+| relayed-int8 4710001 | c41b5eb9 | a rack, cuts, kills, damaged frames | 6.0 | 15 | 261 | 1,775 | **broken**, by a flaw of the audit |
+| links-racks 4710002 | c41b5eb9 | racks, notices, disks, a blackout | 5.5 | 12 | 315 | 1,244 | **broken**, by the same |
+| backed-up 4710003 | c41b5eb9 | a read-only backup, the desk, a blackout | 5.5 | 13 | 510 | 1,164 | held |
+| growing 4710004 | c41b5eb9 | the list's | 5.5 | 19 | 500 | 2,040 | held |
+| triplets 4710005 | c41b5eb9 | notices, and restarts in turn | 5.7 | 13 | 470 | 1,101 | held |
+| flat 4710006 | c41b5eb9 | no `train`, and a machine lost for 85 s | 5.6 | 3 | 256 | 1,266 | held |
+| threads 4720001, Slurm | 8b4f9249 | the list's | 6.3 | 9 | 389 | 2,523 | held |
+| grid 4720002, Ray | 8b4f9249 | the usual | 5.4 | 14 | 585 | 2,206 | held |
+| relayed-int8 4720003 | 8b4f9249 | racks, cuts, kills, a blackout | 5.5 | 14 | 356 | 1,528 | held |
+| links-racks 4720004 | 8b4f9249 | a rack, notices, disks, predictions | 5.5 | 12 | 282 | 1,450 | held |
+| thrifty-tight 4720005 | 8b4f9249 | the usual | 5.1 | 14 | 329 | 1,883 | held |
+| racks 4720006 | 8b4f9249 | the list's | 4.7 | 9 | 1,318 | 1,089 | held |
+| backed-up 4720007 | 8b4f9249 | a read-only backup, old disks, a split | 4.8 | 10 | 334 | 1,636 | held |
+| relayed 4720008 | 8b4f9249 | `--harsh` | 4.9 | 18 | 263 | 2,971 | held |
+| growing 4720009 | 8b4f9249 | the list's | 5.1 | 18 | 502 | 1,890 | held |
+| links-shifting 4720010 | 8b4f9249 | no `train`, and a machine lost for 85 s | 5.6 | 3 | 190 | 1,061 | held |
+| growing 4730001 | that, with 5d87a9c0 | most of the list's | 2.8 | 6 | 577 | 1,350 | held |
+| tight 4730002 | that, with 5d87a9c0 | kills, disks, a blackout | 2.6 | 8 | 264 | 1,213 | held |
+
+The last build has all of 5d87a9c0's code but the level of optimisation for Arrow. The slowest timed stall report took 8.1 s, after the loss of Slurm's batch host.
+
+- **The two broken verdicts** were both "only struck machines are silent", in 9 and 16 calls. The loss of a rack destroyed its spare without noting that, and the checker did not know that a rack never returns.
+  So every machine that was complained of had really been destroyed. 1de5ec56 and 61e50a69 mend the audit, and a second reader found the first sound. With the spare named, copies of both records hold.
+- **Machines that were replaced long ago still count as silent.** In links-racks 4710002, six had been destroyed. One `status` then refused in a run that trained, and named only those.
+  The host was starved at that moment, and by reading, slow answers do not count as a coordinator's fresh word. Commands also refused for 6 s when the next rack went. The mended checker lets both pass.
+- **Under Slurm, a third of the calls failed.** All of those had `--join`, and nearly all asked an address at which no agent answered. Calls in the run's folder did not fail.
+
+Not made: a soak, `thousand`, a graph of over 20,000 vertices, traced models, buckets, `--parts`, int16, `audit flip`, killed imports, the loss of one of two racks, and Ray's or Slurm's notices.
+No run with notices had long epochs, so none shows a move at an epoch's end. No graph was chosen to be large enough for bands. The rows' own tests and the bugs' scripts were not run.
+
+| the changed test or check | verdict of a second reader |
+|---|---|
+| `readers::no_answer_goes_back` | As strict as at 075f0b3 again: the same machines must know, in more states. Against f6e02ef3, one machine alone has to know in fewer cases, and all but one in more. |
+| `readers::a_record_counts_where` | **Weaker**, also than at 075f0b3. After a blackout one machine with a coordinator gave the epoch, and now it takes two. That costs a refusal, and no wrong answer. |
+| `readers::but_not_if_too_few` | It lost an exact value, which d7dd014c restored. It now has two machines, as two of three always know. |
+| `readers::all_but_one_know`, and `two_machines_that_are_cut_off` in place of `a_coordinator_that_is_cut_off` | Stricter. The first is no longer expected to fail. |
+| `replanning::slowness_that_moves_is_not_chased` | **Weaker** than its draft, of which only a report is left. That failed with one spell in an epoch, and the case was dropped. It concerns only speed. |
+| `planning_alone::grows_and_shrinks` | **Weaker** than its draft, likewise: `replace_after_seconds` went from 2 to 6 after a failure. This check did not find the cause. |
+| `flipped_buffers::attentions_factors` | **Weaker** in its aim. The factors have left the stack, so the old strike could not stay. The new one falls on any noted buffer, and `caught > 0` no longer shows that a factor was hit. |
+| The audit's `verify_is_current` | **Weaker**: it believed the command's own count of copies. Since 1de5ec56 it asks for two good holders as well. |
+| The audit's `growing` job | As strict. The first job could not gain by growing, so the test was wrong. The fault that it showed was mended, and has an assertion. |
+| `lose_machines_that_hold` skips spread epochs | As strict, as split embeddings never had local shards. But the product now loses such an epoch with any machine and its partner, where it took one certain pair. |
+| The audit's and the simulation's counts of copies, by piece | As strict for whole copies. The simulation now also reads the bytes, and counts racks. |
+| `local_shards::an_epoch_is_lost_once` spoils other machines | The old one was wrong: it left a good copy of each stage. The assertion is the same. |
+| `slurm_queue::logs_a_requeue`, `blackouts::a_log_from_the_same_backup` | Stricter. The second expects its own error again. |
+| The kernels' scaled sums, winners and columns | As strict. They are now in `scatter.rs`, with the same shapes and bounds. |
+| The count of epoch 0's shards, from 5 to 17 | As strict. It follows `FEWEST_PARTS`. |
+| `same_bits.rs`, `random_flows.rs`, `flipped_bits.rs`, `own_decoders`, and the simulation's schedules | As strict, with the same seeds and limits. They only gained cases and arguments. |
 
 ## The fifteenth check, up to 8b4e5b88
 

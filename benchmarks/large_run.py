@@ -9,6 +9,7 @@ and the others train or are spares. CREDENTIALS is the `credentials` of any run 
 
 Destroy a machine once the first epoch is saved. The last epoch is trained again on another plan,
 and the benchmark fails if its bits differ. The first host prints the results as lines of JSON.
+At its default size it has not yet run to the end; see journal/large-run.md.
 """
 
 import argparse

@@ -53,7 +53,9 @@ One host has neither the memory nor the disk for such a graph, and its processes
 - **Fetching mirrors waits for the slowest machine.** Every machine asks every other for rows, and writes 7 GB of pages for about 30 MB of them. On 128 machines,
   one was destroyed while they loaded, and the stall was reported. After 4.5 minutes 120 nodes had loaded. Most of the rest had lost half of their processors to other tenants,
   so we began once more on 121 machines. **Not mended:** mirrors' rows should be stored packed, and a slow seeder passed over.
-- **So the second question is open.** No epoch was saved, and none recomputed.
+- **So the second question is open.** When 116 of the 121 nodes had loaded, after four minutes, a machine vanished, and a minute later another. We do not know why.
+  Both were named. The second had the only copy of part of the bucket, so the spare could not get its tiles. No epoch was saved, and none recomputed.
+  The next try needs a store that outlives a holder.
 - **So is the third.** 075f0b3 imported the tenth in 942 s, but its first epoch on 62 machines had not ended after 12 minutes, and the present build was not tried.
 
 ## A thousand machines

@@ -56,7 +56,7 @@ The last build has all of 5d87a9c0's code but the level of optimisation for Arro
   So every machine that was complained of had really been destroyed. 1de5ec56 and 61e50a69 mend the audit, and a second reader found the first sound. With the spare named, copies of both records hold.
 - **Machines that were replaced long ago still count as silent.** In links-racks 4710002, six had been destroyed. One `status` then refused in a run that trained, and named only those.
   The host was starved at that moment, and by reading, slow answers do not count as a coordinator's fresh word. Commands also refused for 6 s when the next rack went. The mended checker lets both pass.
-- **Under Slurm, a third of the calls failed.** All of those had `--join`, and nearly all asked an address at which no agent answered. Calls in the run's folder did not fail.
+- **Under Slurm, a third of the calls exited with 1.** All of those had `--join`, and nearly all asked an address at which no agent answered.
 
 Not made: a soak, `thousand`, a graph of over 20,000 vertices, traced models, buckets, `--parts`, int16, `audit flip`, killed imports, the loss of one of two racks, and Ray's or Slurm's notices.
 No run with notices had long epochs, so none shows a move at an epoch's end. No graph was chosen to be large enough for bands. The rows' own tests and the bugs' scripts were not run.
@@ -69,7 +69,7 @@ No run with notices had long epochs, so none shows a move at an epoch's end. No 
 | `readers::all_but_one_know`, and `two_machines_that_are_cut_off` in place of `a_coordinator_that_is_cut_off` | Stricter. The first is no longer expected to fail. |
 | `replanning::slowness_that_moves_is_not_chased` | **Weaker** than its draft, of which only a report is left. That failed with one spell in an epoch, and the case was dropped. It concerns only speed. |
 | `planning_alone::grows_and_shrinks` | **Weaker** than its draft, likewise: `replace_after_seconds` went from 2 to 6 after a failure. This check did not find the cause. |
-| `flipped_buffers::attentions_factors` | **Weaker** in its aim. The factors have left the stack, so the old strike could not stay. The new one falls on any noted buffer, and `caught > 0` no longer shows that a factor was hit. |
+| `flipped_buffers::attentions_factors` | **Weaker** in its aim, once the factors had left the stack: strikes fell on any noted buffer. By reading, e544451e is as strict as before, as it strikes only words with a factor's bits. |
 | The audit's `verify_is_current` | **Weaker**: it believed the command's own count of copies. Since 1de5ec56 it asks for two good holders as well. |
 | The audit's `growing` job | As strict. The first job could not gain by growing, so the test was wrong. The fault that it showed was mended, and has an assertion. |
 | `lose_machines_that_hold` skips spread epochs | As strict, as split embeddings never had local shards. But the product now loses such an epoch with any machine and its partner, where it took one certain pair. |

@@ -88,3 +88,37 @@ the model gave 81.2 s against 80.2, and never chose it on the machines above. It
 
 Float32 was no faster than 075f0b3 above, but on ten machines, with spills, without replanning, and before the work on memory traffic. Is the present build faster with its default settings, and does the planner choose rightly
 between coded and uncoded plans? One host has no tunnels and no steal, so it cannot tell.
+
+## 4398459b against 075f0b3 on 11 machines
+
+The main job in float32 on 11 virtual machines of 4 cores (AMD EPYC); a twelfth only submitted. No machine was replaced. Each row is one call of `benchmarks/across_machines.py`, in the order run: three epochs
+from new weights, with the last two timed from save to save. Replanning was on, and no run replanned. All eight runs gave the same three hashes (epoch 3: 163c2c650c2a). No time was left for a third uncoded run.
+
+| turn | build | plan (machines x stages) | sums coded | layers spilled | mirrors | promised s | epochs 2, 3, s | first save after, s | GB between machines, epoch 3 | mean link, MB/s | bare TCP before, after |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 075f0b3 | 11 x 4, uneven | none | 11 | 560,000 | 50.6 | 75.5, 64.2 | 103 | 128 | 167 | 315, 371 |
+| 1 | default | 11 x 4, uneven | 3/4 | 5 | 214,000 | 52.9 | 56.0, 49.7 | 73 | 118 | 203 | 315, 359 |
+| 1 | `delta_coding = false` | 11 x 4 | none | 0 | 233,000 | 51.7 | 52.4, 50.3 | 73 | 139 | 246 | 360, 375 |
+| 2 | 075f0b3 | 11 x 4 | none | 5 | 314,000 | 45.2 | 57.4, 54.5 | 91 | 136 | 222 | 392, 379 |
+| 2 | default | 11 x 4 | all | 9 | 306,000 | 51.4 | 52.2, 49.5 | 62 | 108 | 192 | 334, 358 |
+| 2 | `delta_coding = false` | 11 x 4 | none | 0 | 233,000 | 51.3 | 50.2, 47.1 | 69 | 139 | 260 | 357, 401 |
+| 3 | 075f0b3 | 10 x 4 | none | 9 | 341,000 | 51.3 | 70.8, 66.0 | 97 | 130 | 191 | 385, 260 |
+| 3 | default | 11 x 4 | all | 9 | 307,000 | 49.6 | 50.6, 49.9 | 71 | 107 | 194 | 337, 202 |
+
+| core-seconds an epoch, by turn | user space, all machines | kernel | stolen by hosts | most stolen from one | the busiest machine's cores were idle for | the mean partition waited for links, s |
+|---|---|---|---|---|---|---|
+| 075f0b3 | 703, 674, 677 | 768, 712, 726 | 201, 82, 205 | 39, 22, 43 | 29, 28, 34% | 33.8, 27.8, 35.5 |
+| default | 730, 744, 731 | 623, 612, 581 | 127, 111, 108 | 55, 31, 33 | 21, 22, 22% | 20.5, 18.2, 20.1 |
+| uncoded | 624, 619 | 671, 653 | 100, 86 | 38, 20 | 26, 28% | 25.7, 22.9 |
+
+**The default was 1.32, 1.10 and 1.36 times as fast as 075f0b3** (means of 51.3 s and 64.7). 075f0b3's two slow turns met more steal and had other plans, one uneven and one on ten machines. With even 11 x 4 plans the gain was 1.10.
+
+**The planner chose coding every time, but uncoded was 3% and 4% faster.** That is no more than one run's epochs differ by, and the planner priced the two about alike. Coding sent 15 to 23% fewer bytes, and
+its plans took about 115 more core-seconds in user space for 45 fewer in the kernel. Today's promises were within 6% of each run's mean; 075f0b3 took 24 to 38% longer than it promised.
+
+**The pace** seems set by the tunnels and the slowest machines together. Every plan said that links set it, but the mean link carried only 49 to 72% of bare TCP. In even plans the slowest machine computed for 1.6 to 1.8 times as long as the fastest,
+and in coded runs it waited only 6 to 9 s for links. Four of today's five runs reported losing 8 to 16 s an epoch to slow cores. Trained weights were not timed, and these machines were faster than those of the table above, so seconds do not compare between the two.
+
+## The question for 32 machines
+
+How does the main job scale from 11 to 32 machines of 4 cores, against bare TCP and against 075f0b3, and does the planner foresee it? One host has the cores of only eight such machines.

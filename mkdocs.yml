@@ -42,28 +42,41 @@ nav:
   - Getting started:
       - docs/quickstart.md
       - docs/from-pyg.md
+  - Data:
       - docs/datasets.md
+      - docs/tables.md
+      - docs/large-datasets.md
   - Training:
       - docs/models.md
       - docs/links.md
       - docs/precision.md
       - docs/staleness.md
-      - docs/time-to-score.md
+      - docs/observing.md
+      - docs/runs.md
   - On a cluster:
       - docs/operations.md
+      - docs/ray.md
+      - docs/slurm.md
       - docs/planning.md
-      - docs/observing.md
+      - docs/faults.md
+      - docs/etcd.md
+      - docs/security.md
+  - Measurements:
+      - docs/time-to-score.md
       - docs/scaling.md
       - docs/halvard.md
   - Reference:
       - docs/api.md
       - docs/reference.md
+      - docs/dataset-format.md
       - docs/glossary.md
       - docs/known-issues.md
       - CHANGELOG.md
   - How it works:
       - docs/promises.md
       - docs/architecture.md
+      - docs/exchange.md
       - docs/protocol.md
+      - docs/recovery.md
       - journal/README.md
       - CONTRIBUTING.md

@@ -52,5 +52,5 @@ product of `v`'s gradient and `x_u`, and its output is `W x_u`. The reference's 
 whenever `W` can be inverted, and is impossible for a maximum, which does not commute with `W`. Keeping all such pairs together would forbid cutting any edge that is alone
 between a vertex and a partition, and a connected graph has no balanced split of that kind in general. What crosses here *is* a partial aggregation, and links are encrypted unless `tls = false`.
 
-So the script cannot come out right. [The architecture](../docs/architecture.md#what-crosses-between-partitions) lists what crosses, and what turns each off.
+So the script cannot come out right. [The architecture](../docs/exchange.md#what-crosses-between-partitions) lists what crosses, and what turns each off.
 `test_no_vertexs_features_are_on_two_machines` in `tests/test_supply.py` is expected to fail.

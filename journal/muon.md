@@ -58,3 +58,16 @@ Cluster-GCN has two things to tune. Here a dash did not get there in 5 epochs, a
 Neighbour sampling was not tuned. The benchmark samples with NumPy, as PyG's loader needs a compiled extension that the tests do not install.
 
 The rate of 0.01 with 40 steps was chosen for the residual model with Muon because it scored highest after its one epoch.
+
+## Other seeds, and neighbour sampling
+
+These go with [the time to a score](../docs/time-to-score.md). All of Stratum's times there and here are from before the [guards against flipped bits](bug-flipped-bit-in-hand.md), which cost time, and before the rounds of speed.
+These ran on 6 cores with AVX-512 of a busy host, whose load changed threefold. **Trust the epochs, and the seconds only to a factor of two.**
+The int8 row is from a build with coarser gradients, which has been withdrawn.
+
+| seconds (epochs) | GCNII, Adam, seed 1 | seed 2 | residual, Muon, seed 1 |
+|---|---|---|---|
+| Stratum, float32 | cut off at 150 (12) | 79 (15) | 116 (11) |
+| Stratum, int8 | 98 (15) | 65 (15) | 96 (11) |
+| PyG, Cluster-GCN | 114 (4) | 127 (7) | 44 (1) |
+| PyG, neighbour sampling | 131 (2) | 75 (2) | 108 (1) |

@@ -44,7 +44,7 @@ The earlier check, for a quote that is never closed, passed two marks that happe
 
 **Row numbers: by name or by value.** Names alone would drop a coordinate called `X`, and miss a user's own name for Spark's ids. Values alone would drop
 a true feature that happens to count, as many small clean tables have, and miss an index after a shuffle. So the name decides how much the values must show:
-[the table](../docs/datasets.md#row-numbers). The first rule dropped any `index` of whole numbers. One that repeats and does not count may be a score, so it is now refused.
+[the table](../docs/tables.md#row-numbers). The first rule dropped any `index` of whole numbers. One that repeats and does not count may be a score, so it is now refused.
 Values are known only at the table's end, and a pipe cannot be read twice, so the column is then cut out of the scratch array.
 
 **A header one name short.** pandas takes the first column for an index. For `source,target` above three columns of numbers that would shift every edge. It is taken so only

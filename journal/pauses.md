@@ -2,7 +2,7 @@
 
 The first control plane ended a generation at every stall, and had a vote of its own so that it could outlive etcd. We
 replaced it. Now a stall only holds commits back, one rule says what a stall is, and etcd keeps its data on disk.
-[docs/protocol.md](../docs/protocol.md) has the result.
+[docs/recovery.md](../docs/recovery.md) has the result.
 
 This is what decided it. Four machines of one core and a spare trained a 16-layer GCNII whose epochs take 26 to 30 s. Each fault was dealt
 once, and no node was started again.

@@ -3,7 +3,7 @@
 *A stall no longer ends a generation, and the timeouts below are gone. See [pauses.md](pauses.md).*
 
 Every stall must be told within 10 seconds and name who is unreachable, also when the coordinator or etcd is what is
-lost. A slow machine must raise none. [docs/protocol.md](../docs/protocol.md) has the result. This is how it was
+lost. A slow machine must raise none. [docs/recovery.md](../docs/recovery.md) has the result. This is how it was
 tested, and what that changed. Power loss and machine loss on separate machines are in
 [real-machines.md](real-machines.md).
 

@@ -1,7 +1,7 @@
 //! Datasets: a graph with its features and labels, renumbered for locality and cut into tiles.
 //!
 //! [`import`] and [`generate`] make one within a memory cap. [`Dataset`] reads one by position and checks
-//! every byte that it hands out. The layout on disk is described in `docs/datasets.md`.
+//! every byte that it hands out. The layout on disk is described in `docs/dataset-format.md`.
 
 mod adjacency;
 mod dataset;

@@ -20,7 +20,7 @@
 //! | what a backup copies and removes | `backup.rs` |
 //! | what the user is told | `monitor.rs` |
 //!
-//! `docs/protocol.md` explains the design, and `stratum-simulation` runs this code through faults.
+//! `docs/protocol.md` and `docs/recovery.md` explain the design, and `stratum-simulation` runs this code through faults.
 
 pub mod agent;
 pub mod backup;

@@ -2,7 +2,8 @@
 
 Each page records a design decision: the problem, the options with their measurements, and what failed. Pages tell how
 things were when they were written. For how they are now, read the [architecture](../docs/architecture.md).
-"The design" in these pages is the paper design that the work began from.
+"The design" in these pages is the paper design that the work began from, and "the brief" is the project's list of requirements.
+Language models wrote and checked all of it: an author, a checker or a second reader in these pages is one of those.
 
 ## The right answer
 

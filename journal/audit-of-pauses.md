@@ -1,6 +1,6 @@
 # The audit of the rebuilt control plane
 
-The control plane and the links were [rebuilt](pauses.md), and their authors changed tests as they went. A checker who had written none
+The control plane and the links were [rebuilt](pauses.md), and their authors changed tests as they went. A model that had written none
 of it reviewed those changes, and ran the audit again with new seeds, jobs and faults. [docs/promises.md](../docs/promises.md) says what is
 checked, and [audit.md](audit.md) has the method and the earlier rounds.
 

@@ -1,6 +1,6 @@
 # The audit of the new engine
 
-Someone who had written none of the code ran [the audit](../docs/promises.md) on delta coding, listed mirrors, split embeddings and the new
+A model that had written none of the code ran [the audit](../docs/promises.md) on delta coding, listed mirrors, split embeddings and the new
 records of TLS. **No fault gave a wrong hash, lost a saved epoch, saved one in a stall or broke a cap. One run hung with no stall told,** which breaks the fourth promise.
 
 | | found | how | state |
@@ -31,7 +31,7 @@ In the first round a machine was also destroyed. Their references ran on another
 
 ## Where the audit was wrong
 
-Each change was checked by someone who had not written it.
+Each change was checked by a model that had not written it.
 
 | failed | why | now |
 |---|---|---|
@@ -40,7 +40,7 @@ Each change was checked by someone who had not written it.
 | No epoch lasted through a cut, on real machines. | The machine was a spare. | Only a victim that has nodes must hold an epoch up. |
 | `--new-etcd` refused in a split of two machines (seed 9146). | Five machines that had been destroyed earlier still count as silent, as `--gone` is not remembered. That is the safe side. | Unchanged, so the run counts as failed. |
 
-## The review of the developers' changes to checks
+## The review of the changes to checks
 
 | change | verdict |
 |---|---|

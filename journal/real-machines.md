@@ -10,7 +10,7 @@ Each had AMD EPYC cores and its own disk. Agents were started by hand, and only 
 
 [`tests/audit/remote`](../tests/audit/remote/__init__.py) records what [the audit](audit.md) records on one host, and gives it
 to the same checker: events as a reader got them, the terminal, `status` twice a second, an export after each recovery, `/proc`
-every 3 s, the ledgers, and the disks after each blackout. It was written and run by someone who had not written the system.
+every 3 s, the ledgers, and the disks after each blackout. It was written and run by a model that had not written the system.
 A fault is timed from a note made up to half a second before it, and every time is put on the submitter's clock.
 
 Four jobs of 8 x 64 on 20,000 vertices shared a submitter and six machines of 4 cores. They were GCNII on 4 x 2 with TLS and
@@ -55,7 +55,7 @@ then, and ended its node.
 - **The check of growth failed one job** (`d70ffac`): etcd's newest members seemed to go from 46 to 58 MB. The check compares members
   by age, and took an old one for newborn whenever a sample had missed it. We first blamed only the samples that are lost while the
   submitter is down, and mending that changed nothing. A machine's own look also misses a process now and then. With ages kept through
-  both, the same record passes, at 45 to 47 MB. Someone else checked that change.
+  both, the same record passes, at 45 to 47 MB. Another model checked that change.
 
 The check after 20 minutes of `35e8be3` also flagged an agent, at 23 and then 28 MB. It had compared a plan of one node with one of
 eight. After a long split the small jobs were often planned again as one node, though `[plan]` pins their grids, and stayed so until

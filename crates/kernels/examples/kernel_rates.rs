@@ -102,6 +102,14 @@ fn main() -> std::io::Result<()> {
     time("int8 gradient", 2 * tile * WIDTH, || {
         _ = quantized::add_gradient(&mut out, &rows, &w, WIDTH, false)
     });
+    let mut positive = Pages::new(rows.len())?;
+    Eight.quantize(&mut positive, &Vec::from_iter(x.iter().map(|x| x.max(0.0))), WIDTH);
+    time("int8 product, ReLU", 2 * tile * WIDTH, || {
+        _ = quantized::product(&mut out, &positive, &packed, WIDTH)
+    });
+    time("int8 gradient, ReLU", 2 * tile * WIDTH, || {
+        _ = quantized::add_gradient(&mut out, &positive, &w, WIDTH, false)
+    });
     let list = Vec::from_iter((0..WIDTH as u32).map(|i| i * 77 % WIDTH as u32));
     let (sources, mut sum) = (Sources { rows: &rows, list: &list }, [0; WIDTH]);
     for (name, degree) in [("int8 gather", 16), ("int8 gather for hubs", 1 << 20)] {

@@ -13,6 +13,19 @@ pub(super) trait Integers: Vector {
     const RIGHT_OFFSET: u8;
     /// Adds to each 32-bit lane the products of its four bytes in `left` and in `right`.
     unsafe fn add_dots(self, left: Self, right: Self) -> Self;
+    /// [`Self::add_biased_dots`] adds this many times each left byte too much, or times [`Self::MOST_BIASED`] if that is less.
+    const BIAS: i32 = Self::RIGHT_OFFSET as i32;
+    const MOST_BIASED: i8 = i8::MAX;
+    /// A quicker [`Self::add_dots`], whose error depends on `left` alone. That must have no negative byte unless it is `SIGNED`.
+    #[inline(always)]
+    unsafe fn add_biased_dots<const SIGNED: bool>(self, left: Self, right: Self) -> Self {
+        unsafe { self.add_dots(left, right) }
+    }
+    /// Each byte, or [`Self::MOST_BIASED`] if that is less.
+    #[inline(always)]
+    unsafe fn biased_bytes(self) -> Self {
+        self
+    }
     /// Its 32-bit integers as floats.
     unsafe fn to_floats(self) -> Self;
     /// `self * other`, as floats.
@@ -272,7 +285,25 @@ mod x86 {
 
     impl Integers for __m256 {
         const RIGHT_OFFSET: u8 = 0;
+        const BIAS: i32 = 1;
+        const MOST_BIASED: i8 = 0;
 
+        /// For a negative `a`, `|a| * !b` is `a * b + a`. Unlike negating, inverting takes no port from the multiplications.
+        #[inline(always)]
+        unsafe fn add_biased_dots<const SIGNED: bool>(self, left: Self, right: Self) -> Self {
+            unsafe {
+                let (mut left, mut right) = (_mm256_castps_si256(left), _mm256_castps_si256(right));
+                if SIGNED {
+                    let negative = _mm256_cmpgt_epi8(_mm256_setzero_si256(), left);
+                    (left, right) = (_mm256_abs_epi8(left), _mm256_xor_si256(right, negative));
+                }
+                self.add_pairs(_mm256_castsi256_ps(_mm256_maddubs_epi16(left, right)))
+            }
+        }
+        #[inline(always)]
+        unsafe fn biased_bytes(self) -> Self {
+            unsafe { _mm256_castsi256_ps(_mm256_min_epi8(_mm256_castps_si256(self), _mm256_setzero_si256())) }
+        }
         /// `vpmaddubsw` saturates a pair's sum at 16 bits. With the sign moved to one side, it is at most 2 * 127².
         #[inline(always)]
         unsafe fn add_dots(self, left: Self, right: Self) -> Self {

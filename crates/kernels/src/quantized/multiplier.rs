@@ -16,7 +16,7 @@ pub(super) struct Left<'a> {
     pub inner_step: usize,
     /// One for each row.
     pub scales: &'a [f32],
-    /// Each row's sum, for undoing [`Integers::RIGHT_OFFSET`].
+    /// The sum of each row's [biased](Integers::biased_bytes) entries, for undoing [`Integers::BIAS`].
     pub sums: &'a [i32],
 }
 
@@ -119,10 +119,9 @@ impl<V: Integers> Multiplier<V> {
                     false => totals.scale_lines::<false>(out, stride, begun, left, right.scales),
                 }
             }
-            for column in
-                (0..right.width).step_by(V::LANES * if V::ROOMY { 4 } else { 2 }).filter(|_| !is_complete)
-            {
-                let mut row = start;
+            let mut column = 0;
+            while column < right.width && !is_complete {
+                let (mut row, is_broad) = (start, V::ROOMY || right.width - column > 2 * V::LANES);
                 while row < end {
                     let out = out.from(first_row + row, right.column + column);
                     let begun = (lines, begun.get(row - start..).unwrap_or_default());
@@ -132,10 +131,13 @@ impl<V: Integers> Multiplier<V> {
                         (true, 6..) => block.run::<V, 6, 4, false>(out, &mut totals),
                         (true, 4..) => block.run::<V, 4, 4, false>(out, &mut totals),
                         (true, _) => block.run::<V, 1, 4, false>(out, &mut totals),
+                        (false, 2..) if is_broad => block.run::<V, 2, 4, false>(out, &mut totals),
+                        (false, _) if is_broad => block.run::<V, 1, 4, false>(out, &mut totals),
                         (false, 4..) => block.run::<V, 4, 2, false>(out, &mut totals),
                         (false, _) => block.run::<V, 1, 2, false>(out, &mut totals),
                     };
                 }
+                column += V::LANES * if is_broad { 4 } else { 2 };
             }
             if is_last {
                 let finished = out.finish::<V>(first_row + start..first_row + end, right.column);
@@ -221,7 +223,7 @@ impl Block<'_> {
         out: &mut [f32],
         totals: &mut Totals<V>,
     ) -> usize {
-        let Self { left, right, row, column, begun: (done, begun), stride, adds } = self;
+        let Self { left, right, row, column, begun: (_, begun), stride, adds } = self;
         let width = (VECTORS * V::LANES).min(right.width - column);
         let (out, row_sums) = (&mut out[..(ROWS - 1) * stride + width], &left.sums[row..][..ROWS]);
         // SAFETY: `multiply` checked the left side, a panel is whole blocks wide, and `out` was cut to size above.
@@ -230,20 +232,11 @@ impl Block<'_> {
             for (r, (sums, &row_sum)) in sums.iter_mut().zip(row_sums).enumerate() {
                 *sums = first_sums(row_sum, BEGUN.then(|| &begun[r]));
             }
-            let mut words: *const f32 = left.words.as_ptr().add(row * left.row_step + done).cast();
-            for line in &right.lines[done..] {
-                let mut columns = [V::splat(0.0); VECTORS];
-                for (v, columns) in columns.iter_mut().enumerate() {
-                    *columns = V::load(line.as_ptr().add(column + v * V::LANES).cast());
-                }
-                for (r, sums) in sums.iter_mut().enumerate() {
-                    let steps = V::splat(*words.add(r * left.row_step));
-                    for (sum, &columns) in sums.iter_mut().zip(&columns) {
-                        *sum = sum.add_dots(steps, columns);
-                    }
-                }
-                words = words.wrapping_add(left.inner_step);
-            }
+            // Where only negative entries are summed, sums of zero show rows that have none, as after a ReLU.
+            let sums = match V::MOST_BIASED == 0 && row_sums == [0; ROWS] {
+                true => self.add_lines::<V, ROWS, VECTORS, false>(sums),
+                false => self.add_lines::<V, ROWS, VECTORS, true>(sums),
+            };
             let scales = [&left.scales[row..][..ROWS], &right.scales[column..]];
             if width == VECTORS * V::LANES {
                 match adds {
@@ -266,14 +259,41 @@ impl Block<'_> {
         }
         ROWS
     }
+
+    /// Adds the biased products of the lines that are not begun.
+    #[inline(always)]
+    unsafe fn add_lines<V: Integers, const ROWS: usize, const VECTORS: usize, const SIGNED: bool>(
+        self,
+        mut sums: [[V; VECTORS]; ROWS],
+    ) -> [[V; VECTORS]; ROWS] {
+        let Self { left, right, row, column, begun: (done, _), .. } = self;
+        // SAFETY: as in `run`.
+        unsafe {
+            let mut words: *const f32 = left.words.as_ptr().add(row * left.row_step + done).cast();
+            for line in &right.lines[done..] {
+                let mut columns = [V::splat(0.0); VECTORS];
+                for (v, columns) in columns.iter_mut().enumerate() {
+                    *columns = V::load(line.as_ptr().add(column + v * V::LANES).cast());
+                }
+                for (r, sums) in sums.iter_mut().enumerate() {
+                    let steps = V::splat(*words.add(r * left.row_step));
+                    for (sum, &columns) in sums.iter_mut().zip(&columns) {
+                        *sum = sum.add_biased_dots::<SIGNED>(steps, columns);
+                    }
+                }
+                words = words.wrapping_add(left.inner_step);
+            }
+        }
+        sums
+    }
 }
 
-/// What a row's sums start from: what undoes the right side's offset, and what AMX has `begun`.
+/// What a row's sums start from: what undoes their bias, and what AMX has `begun`.
 #[inline(always)]
 unsafe fn first_sums<V: Integers, const VECTORS: usize>(row_sum: i32, begun: Option<&Line>) -> [V; VECTORS] {
     // SAFETY: this runs inside the caller's kernel, and a block is no wider than a line.
     unsafe {
-        let offset = row_sum.wrapping_mul(-i32::from(V::RIGHT_OFFSET));
+        let offset = row_sum.wrapping_mul(-V::BIAS);
         let mut sums = [V::splat(f32::from_bits(offset as u32)); VECTORS];
         if let Some(line) = begun {
             for (v, sum) in sums.iter_mut().enumerate() {

@@ -215,6 +215,28 @@ pub(super) fn padded<T: Copy + Default>(row: &[T]) -> [T; PANEL] {
     })
 }
 
+/// A row's share of [`Left::sums`].
+#[inline(always)]
+fn biased_sum<V: Integers>(entries: &[i8]) -> i32 {
+    let registers = entries.chunks_exact(4 * V::LANES);
+    let rest: i32 = registers.remainder().iter().map(|&entry| i32::from(entry.min(V::MOST_BIASED))).sum();
+    // SAFETY: this runs inside the caller's kernel, on whole registers.
+    unsafe {
+        let mut sum = V::splat(0.0);
+        for bytes in registers {
+            sum = add_biased_bytes(sum, V::load(bytes.as_ptr().cast()));
+        }
+        sum.total() + rest
+    }
+}
+
+/// Adds to each lane of `sum` its four [biased](Integers::biased_bytes) `bytes`.
+#[inline(always)]
+unsafe fn add_biased_bytes<V: Integers>(sum: V, bytes: V) -> V {
+    // SAFETY: this runs inside the caller's kernel.
+    unsafe { sum.add_dots(bytes.biased_bytes(), V::splat(f32::from_bits(0x0101_0101))) }
+}
+
 struct Product<'a> {
     out: &'a mut [f32],
     x: &'a [f32],
@@ -238,8 +260,7 @@ impl IntegerKernel for Product<'_> {
         for (out, x) in out.chunks_mut(PANEL * columns).zip(x.chunks(PANEL * words)) {
             let (mut scales, mut sums, mut copied) = ([0.0; PANEL], [0; PANEL], 0u32);
             for (r, (entries, scale)) in x.chunks_exact(words).map(parts::<i8>).enumerate() {
-                let sum =
-                    if V::RIGHT_OFFSET > 0 { entries.iter().map(|&entry| i32::from(entry)).sum() } else { 0 };
+                let sum = if V::BIAS > 0 { biased_sum::<V>(entries) } else { 0 };
                 (scales[r], sums[r]) = (scale, sum);
                 copied = copied.wrapping_add(scale.to_bits()).wrapping_add(sum as u32);
             }
@@ -287,7 +308,7 @@ struct Group<'a> {
 struct Operand {
     lines: [Line; GROUP_ROWS / 4],
     scales: [f32; PANEL],
-    /// For a left side, the sum of each column's entries.
+    /// For a left side, its [`Left::sums`].
     sums: [i32; PANEL],
     /// What [`Self::measure`] must give.
     checksum: u32,
@@ -358,16 +379,16 @@ impl Operand {
         };
     }
 
-    /// The sum of each column's entries in the first lines.
+    /// The sum of each column's biased entries in the first lines.
     #[inline(always)]
     fn sums<V: Integers>(&self, depth: usize) -> [i32; PANEL] {
         let mut sums = [0; PANEL];
-        for column in (0..PANEL).step_by(V::LANES).filter(|_| V::RIGHT_OFFSET > 0) {
+        for column in (0..PANEL).step_by(V::LANES).filter(|_| V::BIAS > 0) {
             // SAFETY: a line is whole registers.
             unsafe {
-                let (ones, mut sum) = (V::splat(f32::from_bits(0x0101_0101)), V::splat(0.0));
+                let mut sum = V::splat(0.0);
                 for line in &self.lines[..depth] {
-                    sum = sum.add_dots(V::load(line.as_ptr().add(column).cast()), ones);
+                    sum = add_biased_bytes(sum, V::load(line.as_ptr().add(column).cast()));
                 }
                 sum.store(sums.as_mut_ptr().add(column).cast());
             }
@@ -610,6 +631,24 @@ mod tests {
             for (plain, transposed) in [(&plain, false), (&transposed(&plain, columns), true)] {
                 assert_eq!(&gradient_by(isa, &x, &dy, [inner, columns], transposed), plain, "{isa:?}");
             }
+        }
+    }
+
+    #[test]
+    fn rows_with_few_or_no_negative_entries_give_the_same_on_every_instruction_set() {
+        for ([rows, inner, columns], gap) in SHAPES.into_iter().flat_map(|it| [(it, 997), (it, usize::MAX)]) {
+            let mut floats = Vec::from_iter(test_numbers(1, rows * inner).iter().map(|x| x.max(0.0)));
+            floats.iter_mut().step_by(gap).skip(1).for_each(|x| *x = -0.01);
+            let (mut x, w) = (vec![0.0; rows * Eight.row_words(inner)], test_numbers(2, inner * columns));
+            Eight.quantize(&mut x, &floats, inner);
+            let dy = test_numbers(3, rows * columns);
+            let mut results = every_set().map(|set| {
+                let gradients =
+                    [false, true].map(|turned| gradient_by(set, &x, &dy, [inner, columns], turned));
+                (product_by(set, &x, &w, columns, false), gradients)
+            });
+            let plain = results.next().unwrap();
+            assert!(results.all(|it| it == plain), "{rows} x {inner} x {columns}, {gap}");
         }
     }
 

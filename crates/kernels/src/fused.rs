@@ -289,6 +289,10 @@ unsafe fn run_piece<L: Lanes, const N: usize, const SHORT: bool>(
             macro_rules! entries {
                 ($entry:ident, $i:ident) => {{
                     let entries = start.cast::<$entry>().add(column + $i * LANES);
+                    // Rounded rows nearly always come from memory.
+                    if ($i * size_of::<[$entry; LANES]>()).is_multiple_of(size_of::<Words>()) {
+                        prefetcher.fetch(entries.wrapping_add(WORDS_AHEAD), 1);
+                    }
                     if SHORT {
                         let words = (length * size_of::<$entry>()).div_ceil(4);
                         let words = L::load_some(entries.cast(), L::mask((1 << words) - 1));

@@ -64,6 +64,17 @@ pub(crate) trait Lanes: Copy {
     unsafe fn expand(from: &Words, mask: u16) -> Self;
     /// The greater of each pair, as unsigned numbers.
     unsafe fn greater(self, other: Self) -> Self;
+    /// The lesser and the greater of each pair, as signed numbers.
+    unsafe fn lesser_signed(self, other: Self) -> Self;
+    unsafe fn greater_signed(self, other: Self) -> Self;
+    /// The greatest lane, as an unsigned number.
+    unsafe fn greatest(self) -> u32;
+    /// What `work` gives, if it keeps the lanes apart. Where they take two registers it runs once for each, with the other
+    /// left out by the compiler, so that twice as many running sums fit.
+    #[inline(always)]
+    unsafe fn by_register<const N: usize>(work: impl Fn() -> [Self; N]) -> [Self; N] {
+        work()
+    }
     /// Each signed integer as the bits of a float.
     unsafe fn to_floats(self) -> Self;
     unsafe fn add_floats(self, other: Self) -> Self;
@@ -148,6 +159,9 @@ impl Lanes for Words {
         fn compress(self, mask: u16, to: &mut Words) { (0..LANES).for_each(|i| to[rank(mask.into(), i)] = self[i]) }
         fn expand(from: &Words, mask: u16) -> Self { each(|i| from[rank(mask.into(), i)] * u32::from(mask >> i & 1)) }
         fn greater(self, other: Self) -> Self { each(|i| self[i].max(other[i])) }
+        fn lesser_signed(self, other: Self) -> Self { each(|i| (self[i] as i32).min(other[i] as i32) as u32) }
+        fn greater_signed(self, other: Self) -> Self { each(|i| (self[i] as i32).max(other[i] as i32) as u32) }
+        fn greatest(self) -> u32 { self.into_iter().fold(0, u32::max) }
         fn to_floats(self) -> Self { self.map(|x| (x as i32 as f32).to_bits()) }
         fn add_floats(self, other: Self) -> Self { each(|i| (f32::from_bits(self[i]) + f32::from_bits(other[i])).to_bits()) }
         fn mul_floats(self, other: Self) -> Self { each(|i| (f32::from_bits(self[i]) * f32::from_bits(other[i])).to_bits()) }
@@ -209,6 +223,9 @@ mod x86 {
             fn compress(self, mask: u16, to: &mut Words) { *to = _mm512_mask_compress_epi32(self, mask, self).words() }
             fn expand(from: &Words, mask: u16) -> Self { _mm512_maskz_expand_epi32(mask, Self::load(from)) }
             fn greater(self, other: Self) -> Self { _mm512_max_epu32(self, other) }
+            fn lesser_signed(self, other: Self) -> Self { _mm512_min_epi32(self, other) }
+            fn greater_signed(self, other: Self) -> Self { _mm512_max_epi32(self, other) }
+            fn greatest(self) -> u32 { _mm512_reduce_max_epu32(self) }
             fn to_floats(self) -> Self { _mm512_castps_si512(_mm512_cvtepi32_ps(self)) }
             fn add_floats(self, other: Self) -> Self {
                 _mm512_castps_si512(_mm512_add_ps(_mm512_castsi512_ps(self), _mm512_castsi512_ps(other)))
@@ -260,6 +277,15 @@ mod x86 {
 
     impl Lanes for [__m256i; 2] {
         type Mask = Self;
+
+        #[inline(always)]
+        unsafe fn by_register<const N: usize>(work: impl Fn() -> [Self; N]) -> [Self; N] {
+            let (mut results, highs) = (work(), work());
+            for (result, [_, high]) in results.iter_mut().zip(highs) {
+                result[1] = high;
+            }
+            results
+        }
 
         methods! {
             fn splat(x: u32) -> Self { [_mm256_set1_epi32(x as i32); 2] }
@@ -327,7 +353,10 @@ mod x86 {
                 let [low, high] = halves!(_mm256_movemask_ps, floats);
                 (low | high << 8) as u16
             }
-            fn select(mask: Self, chosen: Self, others: Self) -> Self { halves!(_mm256_blendv_epi8, others, chosen, mask) }
+            fn select(mask: Self, chosen: Self, others: Self) -> Self {
+                let [others, chosen, mask] = transmute::<[Self; 3], [[__m256; 2]; 3]>([others, chosen, mask]);
+                transmute::<[__m256; 2], Self>(halves!(_mm256_blendv_ps, others, chosen, mask))
+            }
             fn compress(self, mask: u16, to: &mut Words) {
                 let ([low, high], to) = (mask.to_le_bytes(), to.as_mut_ptr());
                 _mm256_storeu_si256(to.cast(), reorder(self[0], &ORDERS[0][usize::from(low)]));
@@ -340,6 +369,14 @@ mod x86 {
                 [deal(first, low), deal(second, high)]
             }
             fn greater(self, other: Self) -> Self { halves!(_mm256_max_epu32, self, other) }
+            fn lesser_signed(self, other: Self) -> Self { halves!(_mm256_min_epi32, self, other) }
+            fn greater_signed(self, other: Self) -> Self { halves!(_mm256_max_epi32, self, other) }
+            fn greatest(self) -> u32 {
+                let eight = _mm256_max_epu32(self[0], self[1]);
+                let four = _mm_max_epu32(_mm256_castsi256_si128(eight), _mm256_extracti128_si256::<1>(eight));
+                let two = _mm_max_epu32(four, _mm_unpackhi_epi64(four, four));
+                _mm_cvtsi128_si32(_mm_max_epu32(two, _mm_srli_epi64::<32>(two))) as u32
+            }
             fn to_floats(self) -> Self { transmute::<[__m256; 2], Self>(halves!(_mm256_cvtepi32_ps, self)) }
             fn add_floats(self, other: Self) -> Self {
                 let [a, b] = transmute::<[Self; 2], [[__m256; 2]; 2]>([self, other]);

@@ -16,6 +16,7 @@
 use super::piece::{Collected, Header, Scratch, count};
 use super::stack::{Stack, in_first};
 use super::{HEADER_BITS, Masks, PIECE, Reference, VECTORS};
+use crate::isa::Prefetcher;
 use crate::lanes::{Bytes, LANES, Lanes, Words};
 
 /// Bytes in the reference of a whole piece.
@@ -24,6 +25,17 @@ pub(super) const PIECE_BYTES: usize = PIECE + 1;
 /// Bytes in the reference of a row of `width`.
 pub fn reference_bytes(width: usize) -> usize {
     width.next_multiple_of(LANES) + width.div_ceil(PIECE)
+}
+
+/// A frame's references lie end to end, and were last used a layer ago. They are asked for this far ahead.
+const BYTES_AHEAD: isize = 1024;
+
+/// Asks for as many bytes as `reference` has, so far from it.
+#[inline(always)]
+fn fetch_beside(reference: &Reference, offset_bytes: isize) {
+    if let Some(bytes) = reference {
+        Prefetcher::NEAR.fetch(bytes.as_ptr().wrapping_offset(offset_bytes), bytes.len());
+    }
 }
 
 /// A piece's reference.
@@ -66,9 +78,7 @@ impl<'a> Remembered<'a> {
             for (words, bytes) in piece.iter().zip(entries.as_chunks_mut().0) {
                 let x = L::load(words);
                 let rounded = x.to_floats().mul_floats(factor).to_integers();
-                *bytes = L::select(rounded.at_least(one), rounded, x.lesser(one))
-                    .add(L::splat(zero as u32))
-                    .narrow();
+                *bytes = rounded.greater(x.lesser(one)).add(L::splat(zero as u32)).narrow();
             }
         }
     }
@@ -81,27 +91,27 @@ fn floats<L: Lanes>(x: f32) -> L {
 
 /// How far a piece's values reach.
 struct Extent<L> {
-    peaks: L,
-    signs: L,
+    least: L,
+    most: L,
 }
 
 impl<L: Lanes> Extent<L> {
     #[inline(always)]
     fn new() -> Self {
-        unsafe { Self { peaks: L::splat(0), signs: L::splat(0) } }
+        unsafe { Self { least: L::splat(0), most: L::splat(0) } }
     }
 
     #[inline(always)]
     fn add(&mut self, x: L) {
-        unsafe { (self.peaks, self.signs) = (self.peaks.greater(x.xor(x.signs())), self.signs.or(x)) }
+        unsafe { (self.least, self.most) = (self.least.lesser_signed(x), self.most.greater_signed(x)) }
     }
 
     /// The greatest magnitude, less one if it is negative, and whether anything is negative.
     #[inline(always)]
     fn finish(self) -> (u32, bool) {
         unsafe {
-            let signed = L::bits(self.signs.at_least(L::splat(1 << 31))) != 0;
-            (self.peaks.words().into_iter().fold(0, u32::max), signed)
+            let signed = L::bits(self.least.at_least(L::splat(1 << 31))) != 0;
+            (self.most.greater(self.least.xor(self.least.signs())).greatest(), signed)
         }
     }
 }
@@ -242,17 +252,24 @@ impl Seen {
     fn of<L: Lanes>(piece: &[Words], reference: &Remembered, direction: &Direction) -> Self {
         unsafe {
             let (zero, mut nonzero, mut extent) = (L::splat(0), [0; VECTORS], Extent::<L>::new());
-            let [mut xx, mut xr, mut rr, mut xv, mut rv, mut vv] = [zero; 6];
-            for (at, ((words, mask), v)) in piece.iter().zip(&mut nonzero).zip(&direction.entries).enumerate()
-            {
-                let (x, there) = (L::load(words), L::load(words).at_least(L::splat(1)));
-                extent.add(x);
-                *mask = L::bits(there);
-                let r = L::select(there, reference.entries::<L>(at).to_floats(), zero);
-                let (x, v) = (x.to_floats(), L::select(there, L::load(v).to_floats(), zero));
-                (xx, xr, rr) = (xx.add_product(x, x), xr.add_product(x, r), rr.add_product(r, r));
-                (xv, rv, vv) = (xv.add_product(x, v), rv.add_product(r, v), vv.add_product(v, v));
+            for (words, mask) in piece.iter().zip(&mut nonzero) {
+                extent.add(L::load(words));
+                *mask = !L::bits(zero.at_least(L::load(words)));
             }
+            let [xx, xr, rr, xv, rv, vv] = L::by_register(
+                #[inline(always)]
+                || {
+                    let [mut xx, mut xr, mut rr, mut xv, mut rv, mut vv] = [zero; 6];
+                    for (at, (words, v)) in piece.iter().zip(&direction.entries).enumerate() {
+                        let (x, absent) = (L::load(words).to_floats(), zero.at_least(L::load(words)));
+                        let r = L::select(absent, zero, reference.entries::<L>(at)).to_floats();
+                        let v = L::select(absent, zero, L::load(v)).to_floats();
+                        (xx, xr, rr) = (xx.add_product(x, x), xr.add_product(x, r), rr.add_product(r, r));
+                        (xv, rv, vv) = (xv.add_product(x, v), rv.add_product(r, v), vv.add_product(v, v));
+                    }
+                    [xx, xr, rr, xv, rv, vv]
+                },
+            );
             let dots = [
                 xx.float_total(),
                 xr.float_total(),
@@ -381,6 +398,7 @@ impl<L: Lanes> Stack<'_, L> {
         columns: usize,
     ) {
         let Against { reference: kept, directions, index } = against;
+        fetch_beside(&kept, BYTES_AHEAD);
         let (reference, direction) = (Remembered::new(&kept, piece.len()), directions.of(index));
         let (seen, is_learning) = (Seen::of::<L>(piece, &reference, direction), direction.vectors > 0);
         let size_bits = match self.push_difference(scratch, (piece, &seen), wanted, &reference, direction) {
@@ -469,6 +487,7 @@ impl<L: Lanes> Stack<'_, L> {
         against: Against,
     ) {
         let Against { reference: kept, directions, index } = against;
+        fetch_beside(&kept, -BYTES_AHEAD);
         let reference = Remembered::new(&kept, totals.len());
         let (mut code, mut there, mut prediction) =
             (self.pop_one(HEADER_BITS), *wanted, Prediction::default());

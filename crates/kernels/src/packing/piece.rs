@@ -179,16 +179,17 @@ impl Rice {
             let (most, mut lengths, mut outliers) = (L::splat(MOST_UNARY), L::splat(0), L::splat(0));
             let mut beyond = lane_numbers::<L>().sub(L::splat(count as u32));
             for (at, (group, out)) in groups.iter().zip(&mut rice.groups).enumerate() {
-                let [mut ends, mut length, mut highest] = [L::splat(0); 3];
+                let [mut ends, mut length, mut longest] = [L::splat(0); 3];
                 for words in group {
-                    let (high, one) = (L::load(words).shr(L::splat(low_bits)), beyond.shr(L::splat(31)));
-                    (length, highest) = (length.add(high.lesser(most)), highest.greater(high));
-                    (ends, length) = (ends.or(one.shl(length)), length.add(one));
+                    let (unary, one) =
+                        (L::load(words).shr(L::splat(low_bits)).lesser(most), beyond.shr(L::splat(31)));
+                    (ends, length) = (ends.or(one.shl(length.add(unary))), length.add(unary.add(one)));
                     beyond = beyond.add(L::splat(LANES as u32));
-                    outliers = L::select(high.at_least(most), outliers.add(L::splat(1)), outliers);
+                    longest = longest.add(unary.add(one).shr(L::splat(MOST_UNARY.count_ones())));
                 }
-                rice.outlying |= u32::from(L::bits(highest.at_least(most)) != 0) << at;
-                (*out, lengths) = ([ends.words(), length.words()], lengths.add(length));
+                rice.outlying |= u32::from(L::bits(longest.at_least(L::splat(1))) != 0) << at;
+                (*out, lengths, outliers) =
+                    ([ends.words(), length.words()], lengths.add(length), outliers.add(longest));
             }
             let rest =
                 total(lengths) + total(outliers) * outlier_bits(bits - low_bits) + HIGH_BITS_BITS as u32;
@@ -336,17 +337,18 @@ impl<L: Lanes> Stack<'_, L> {
             let (mut window, mut outlying) = (self.borrow_top(), 0u32);
             let groups = &mut high.as_chunks_mut::<GROUP>().0[..count.div_ceil(GROUP * LANES)];
             for (at, group) in groups.iter_mut().enumerate().rev() {
-                let (mut ends, mut length, mut highest) = (window, zero, zero);
-                let present = L::splat((count - at * GROUP * LANES) as u32);
-                for (within, words) in group.iter_mut().enumerate() {
-                    let absent = lane_numbers::<L>().add(L::splat((within * LANES) as u32)).at_least(present);
-                    // The lowest bit that is set has its position in its exponent as a float.
+                // The lowest bit that is set has its position in its exponent as a float. This is the one before the first.
+                let start = L::splat(126);
+                let (mut ends, mut last, mut highest) = (window, start, zero);
+                let mut beyond = lane_numbers::<L>().sub(L::splat((count - at * GROUP * LANES) as u32));
+                for words in group {
                     let lowest = ends.and(zero.sub(ends));
-                    let end = lowest.to_floats().shl(one).shr(L::splat(24)).sub(L::splat(127));
-                    let unary = L::select(absent, zero, end.sub(length));
-                    (ends, length) = (ends.xor(lowest), L::select(absent, length, end.add(one)));
+                    let end = lowest.and(beyond.signs()).to_floats().shl(one).shr(L::splat(24)).greater(last);
+                    let unary = end.sub(last).add(beyond.signs());
+                    (ends, last, beyond) = (ends.xor(lowest), end, beyond.add(L::splat(LANES as u32)));
                     (*words, highest) = (unary.words(), highest.greater(unary));
                 }
+                let length = last.sub(start);
                 outlying |= u32::from(L::bits(highest.at_least(most)) != 0) << at;
                 window = window.shr(length).or(self.pop(length).shl(L::splat(32).sub(length)));
             }

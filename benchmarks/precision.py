@@ -5,17 +5,19 @@
 
 `learn` trains at each precision, and prints each run's least validation loss, the test score
 there, and the epochs that it took to come within 3% of that seed's least loss in float32.
-`--precisions float32 nudged int8` adds a control: float32 at a rate that is 0.01% higher.
+`--precisions float32 nudged int8` adds a control: float32 at a rate that is 0.01% higher. With
+`last-bit` the rate is the next float32.
 `errors` trains in float32, and from those weights compares the last precision's gradient, and
 its embeddings by degree. A slope of 1 means no bias.
 
-Graphs and runs are kept in FOLDER, so a second call goes on from the first. Put cora.npz and
-pubmed.npz there for the studies that use them.
+Graphs and runs are kept in FOLDER, so a second call goes on from the first. Put cora.npz,
+pubmed.npz and ppi_biogrid.npz there for the studies that use them.
 """
 
 import argparse
 import json
 import tempfile
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import pairwise
@@ -27,9 +29,13 @@ import torch
 import standin
 import stratum
 from stratum import GCNII, Adam, Training
-from traced_models import Recipe, deeper_gcn, gat, relu
+from traced_models import Recipe, deeper_gcn, gat, relu, sage
 
 DEGREES = (0, 32, 1024, 32_768, 2**32)
+CONTROLS: dict[str, Callable[[float], float]] = {
+    "nudged": lambda lr: lr * 1.0001,
+    "last-bit": lambda lr: float(np.nextafter(np.float32(lr), np.float32(np.inf))),
+}
 
 
 @dataclass(frozen=True)
@@ -58,6 +64,13 @@ STUDIES = {
         GCNII(8, 64, dropout=0.1),
         Adam(lr=0.01),
         replace(UNTIL_BEST, metric="roc_auc"),
+    ),
+    "proteins": Study(
+        "ppi_biogrid",
+        Recipe(sage, (torch.nn.LayerNorm, relu), layers=3, width=64),
+        Adam(lr=0.01),
+        # Its 50 labels are rare, and without weights nothing is learned.
+        Training(epochs=60, eval_every=1, patience=10, metric="roc_auc", class_weights=[5.0] * 50),
     ),
     "deep": Study("standin-0.1", GCNII(48, 256), Adam(lr=0.01), UNTIL_BEST),
     "gcnii": Study("standin-0.03", GCNII(32, 128), Adam(lr=0.01), UNTIL_BEST),
@@ -128,8 +141,8 @@ def learn(name: str, options: argparse.Namespace) -> None:
         for precision in options.precisions:
             path = options.folder / f"{name}-{precision}-{seed}"
             study, kind = STUDIES[name], precision
-            if precision == "nudged":
-                optimizer = replace(study.optimizer, lr=study.optimizer.lr * 1.0001)
+            if precision in CONTROLS:
+                optimizer = replace(study.optimizer, lr=CONTROLS[precision](study.optimizer.lr))
                 study, kind = replace(study, optimizer=optimizer), "float32"
             run = train(study, options.folder, path, seed=seed, precision=kind)
             best, goal = run.best, goal or 1.03 * run.best.val_loss

@@ -170,7 +170,7 @@ fn round_among(
     let in_units = in_units(nodes, parameters);
     let is_exact = |at: usize, node: &OpNode| {
         let has_units = in_units[at] || node.inputs.iter().any(|input| in_units[input.0]);
-        node.layer == head || at < forward && scored[at] && widest[at] != Precision::Int16 || has_units
+        node.layer == head || at < forward && scored[at] || has_units
     };
     let is_open = |at: usize| learned[at] && widest[at] != Precision::Float32;
     let may_round = |at: usize, node: &OpNode| {

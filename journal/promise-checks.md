@@ -24,6 +24,36 @@ which also says how to repeat it. Every node is its own process, and every machi
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
 
+## The seventeenth check
+
+It made the runs that the sixteenth had left out. No record had a wrong bit, a lost epoch or a passed cap. All but `thousand` had clients.
+Up to three runs shared four cores, at a load of 25 to 290 on 32.
+
+| `--scenario`, seed | build | faults | minutes | dealt | epochs | calls | verdict |
+|---|---|---|---|---|---|---|---|
+| thousand 4810002, on 4 cores | 119a9460 | none was reached | 2.9 | 0 | 4 | none | **broken**: starved |
+| backed-up 4810003, Slurm | 119a9460 | the list's, and a read-only backup | 6.6 | 11 | 260 | 2,540 | held |
+| backed-up 4810004, Ray | 119a9460 | blackouts, lost machines, no `train` | 7.5 | 8 | 275 | 2,622 | held |
+| quarter 4810005 | 119a9460 | kills, cuts, damaged frames, disks, blackouts | 14.9 | 14 | 88 | 6,489 | **broken**: two slow epochs |
+| relayed 4810006 | 119a9460 | uplinks and links cut, one of two racks lost | 6.2 | 12 | 235 | 1,658 | held |
+| relayed-int8 4810007 | 119a9460 | uplinks and links cut, 8 flipped bits | 4.9 | 8 | 133 | 2,747 | held |
+| backed-up 4810008 | 119a9460 | no `train`, no etcd, 15 flipped bits | 3.8 | 8 | 266 | 1,598 | **broken**: the backup's lag |
+| triplets 4810009, Ray | 119a9460 | both holders of epoch 0 drained and destroyed | 4.1 | 2 | 204 | 1,632 | held |
+| quarter 4810010 | 119a9460 | 32 flipped bits, a notice | 14.7 | 5 | 96 | 3,238 | held |
+
+- **The backup's lag.** While `train` is attached, every `status --join` says that the backup is the whole run behind, since an unknown epoch counts as 0. That was found by reading a record, in 2,656 of 2,656 calls.
+  The checker has asked about it since 4810006, so the verdicts on 4810001, 4810003 and 4810004 leave it out.
+- **1,000 nodes on four cores** took 28 s an epoch, so only four of the six that were due came in 240 s. One node was also silent while it started, and its machine was replaced.
+- **The two slow epochs** were 15 and 45, which both evaluate. They took 23 and 27 s where 8 s was usual, and the checker allows 10 s more than that. No node was held away in either.
+  Other audits shared the cores, which is the likely cause, but a record cannot show that work moved. The limit was left as it is.
+- **The reference could not keep up with `quarter`,** at 38 s an epoch, and was ended after 16. Until a run on one node had taken its place, the checker called all later bits wrong for want of anything to compare.
+  That run has the reference's hashes and losses for those 16 epochs, and the audited run's for all 88. `quarter` now starts such a run by itself. Its nodes reached 283 MB under caps of 322 and 324.
+- **Flipped bits.** Of 32 in `quarter`, 21 were caught and 11 were harmless. Of 23 in small jobs, 9 were caught and 14 were harmless. One, in a sender's graph, was first laid to the machine that received the sums,
+  and 0.1 s later to the right one. It has no test, since it depends on which node speaks first.
+- **A spare from the other rack** raised the bytes between racks from at most 14.6 MB an epoch to 28.5, where the plan says 16.0 at most. The run kept that placement for up to 104 epochs, until another fault moved it.
+
+The tests that P228 to P244 name were run on 119a9460 too, but for P239's, and passed.
+
 ## The sixteenth check, up to 5d87a9c0
 
 It followed racks and relays, spread epochs, the backup, growing, planning with no `train`, and coded totals. No record had a wrong bit, a lost epoch, a passed cap or a late stall.

@@ -399,3 +399,13 @@ def test_a_destroyed_epoch_excuses_only_its_own_absence(tmp_path, stderr, asked,
     notes = [*FREEZE, {"time": -10, "note": "destroyed", "epochs": [0]}]
     broken = broken_by(tmp_path, [call(-2, code=1, stderr=stderr, asked=asked)], notes)
     assert ("a healthy run answers" not in broken) == is_excused
+
+
+@pytest.mark.parametrize(("behind", "is_true"), [(0, True), (1, True), (None, True), (2, False)])
+def test_a_backup_is_not_said_to_lack_an_epoch_that_was_read_from_it(
+    tmp_path: Path, behind: int | None, is_true: bool
+) -> None:
+    notes = [*FREEZE, {"time": -50, "note": "backed_up", "epoch": 1}]
+    told = status(23, 2, "training", backup={"epochs_behind": behind})
+    expected = set() if is_true else {"status tells the backup's lag"}
+    assert broken_by(tmp_path, [told], notes) == expected

@@ -188,3 +188,16 @@ def test_python_goes_on_from_the_newest_good_copy_of_large_embeddings(
     assert [it.weights_sha256 for it in again] == [it.weights_sha256 for it in history]
     assert [a.seconds == b.seconds for a, b in zip(again, history, strict=True)] == [1, 1, 0]
     lab.stratum("verify", URL, "--backup")
+
+
+@pytest.mark.xfail(strict=True, reason="machines are not told what `train` has copied")
+def test_a_machine_does_not_call_a_current_backup_behind(lab: Lab) -> None:
+    job = job_with(lab, lab.fresh("backup")).update(**grid(2, 1, machines=2, **MANUAL))
+    underway = Underway(lab, job)
+    join(lab, job, underway.train, "ab")
+    underway.save_more()
+    copied = wait_until("the backup", lambda: status(lab, job.run)["backup"]["epoch"])
+    underway.save_more()
+    agent = next(it for it in job.run.events("service_started") if it["role"] == "agent")
+    told = status(lab, job.run.folder / "credentials", "--join", agent["address"])
+    assert (told["backup"]["epochs_behind"] or 0) <= told["epoch"] - copied

@@ -20,9 +20,9 @@ def _breach(bed: Testbed, what: str) -> None:
     bed.notebook.write("breach", promise="the backup follows the run", what=what)
 
 
-def check_backup(bed: Testbed) -> None:
-    """While the run trains."""
-    goal, path = bed.saved_epoch(), bed.folder / "export.safetensors"
+def check_backup(bed: Testbed, ahead: int = 0) -> None:
+    """While the run trains. It must get `ahead` epochs beyond the last that was announced."""
+    goal, path = bed.saved_epoch() + ahead, bed.folder / "export.safetensors"
     if not wait_for(lambda: _backed_up(bed) >= goal, CATCH_UP_SECONDS):
         _breach(bed, f"epoch {goal} was not backed up in {CATCH_UP_SECONDS} s")
 
@@ -32,6 +32,7 @@ def check_backup(bed: Testbed) -> None:
         if bed.stratum("export", bed.folder / "backup", path, "--epoch", epoch).returncode:
             return False
         bed.notebook.write("kept", epoch=epoch, weights_sha256=weights_sha256(load_file(path)))
+        bed.notebook.write("backed_up", epoch=epoch)
         return True
 
     if not wait_for(exports, CATCH_UP_SECONDS):

@@ -8,6 +8,7 @@ from math import inf
 from pathlib import Path
 
 from . import ledgers, stalls
+from .backups import CATCH_UP_SECONDS
 from .copies import REPAIR_SECONDS
 from .departures import KEPT
 from .ledgers import LEDGER_SECONDS
@@ -349,6 +350,16 @@ def state_is_true(record: Calls) -> Breaches:
             yield call, f"said `{state}` of a run that went on without `train`"
 
 
+def backup_lag_is_true(record: Calls) -> Breaches:
+    """`status` does not count an epoch as lacking that was read from the backup well before."""
+    read = Highest((note["time"], note["epoch"]) for note in record.notes["backed_up"])
+    for call in record.states:
+        behind = (call["reply"].get("backup") or {}).get("epochs_behind")
+        known = read.before(call["called"] - CATCH_UP_SECONDS)
+        if behind and call.get("epoch") and call["epoch"] - behind < known:
+            yield call, f"put the backup at epoch {call['epoch'] - behind}, when it had {known}"
+
+
 def _goes_on_alone(record: Calls, call: dict) -> bool:
     """Whether epochs were committed well after the call, before anyone typed `train` again."""
     notes, since = record.notes["train"], call["called"]
@@ -387,6 +398,7 @@ PROMISES = {
     "only lost epochs are called lost": losses_are_true,
     "verify vouches for the latest epoch": verify_is_current,
     "status tells the true state": state_is_true,
+    "status tells the backup's lag": backup_lag_is_true,
 }
 
 

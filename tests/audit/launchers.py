@@ -4,6 +4,7 @@ The scheduler's head is on the switch, where no cut reaches it. The cluster has 
 than the job asks for. The desk's disk is Slurm's shared file system.
 """
 
+import json
 import os
 import secrets
 import shlex
@@ -40,6 +41,11 @@ if "stratum._ray" in sys.orig_argv:
     import ray
     ray.init = functools.partial(ray.init, _node_ip_address={address!r})
 """
+LIST_NODES = """import json, ray, sys
+ray.init(_node_ip_address=sys.argv[1], log_to_driver=False)
+print(json.dumps({it["NodeManagerAddress"]: it["NodeID"] for it in ray.nodes() if it["Alive"]}))
+"""
+RAY = Path(sys.executable).with_name("ray")
 
 
 class ScheduledBed(BedWithClients):
@@ -55,7 +61,6 @@ class ScheduledBed(BedWithClients):
         super().__init__(*place)
         #: Where each of the run's agents last listened.
         self._agents: dict[str, str] = {}
-        sh("ip", "link", "set", "lo", "up")
         for folder in (Path(SCRATCH), STATE):
             folder.mkdir(0o700)
         hosts = [f"192.0.2.{n + 2} {self.host_prefix}{n}\n" for n in range(MOST_MACHINES)]
@@ -117,7 +122,7 @@ class RayBed(ScheduledBed):
 
     def _ray(self, address: str, *options: str) -> list:
         place = (f"--node-ip-address={address}", "--object-store-memory=80000000")
-        return [Path(sys.executable).with_name("ray"), "start", "--block", *place, *options]
+        return [RAY, "start", "--block", *place, *options]
 
     def _start_head(self) -> subprocess.Popen:
         (site := self.folder / "site").mkdir()
@@ -145,6 +150,15 @@ class RayBed(ScheduledBed):
         options = (f"--address={SWITCH}:6379", f"--num-cpus={cores}", "--memory=4000000000")
         return self._ray(machine.address, *options)
 
+    def drain(self, machine: Machine, seconds: float) -> None:
+        """Tells Ray that the machine is about to be pre-empted."""
+        nodes = json.loads(
+            sh(*self.desk.inside(sys.executable, "-c", LIST_NODES, self.desk.address))
+        )
+        why = ("--reason=DRAIN_NODE_REASON_PREEMPTION", "--reason-message=audit")
+        which = (f"--address={SWITCH}:6379", f"--node-id={nodes[machine.address]}")
+        sh(RAY, "drain-node", *which, *why, f"--deadline-remaining-seconds={seconds}")
+
     def start(self, machine: Machine, *options: str) -> None:
         if machine is self.desk and not machine.processes("scheduler"):
             self._await_ray(machine.inside(*self._daemon(machine)))
@@ -157,7 +171,7 @@ class SlurmBed(ScheduledBed):
     unsuited = (
         *(kind for kind in ScheduledBed.unsuited if kind != "preempt_job"),
         *("lose_desk", "desk_back_without_train", "second_train", "no_train_and_lost_machine"),
-        *("old_desk", "blackout_and_late_holder"),
+        *("old_desk", "blackout_and_late_holder", "lose_machines_that_ray_drains"),
     )
 
     def _start_head(self) -> subprocess.Popen:

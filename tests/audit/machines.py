@@ -22,7 +22,8 @@ RELEASE_SECONDS = 10
 # Nothing reaches the device unless a program asks for it, for as long as the kernel allows.
 MOUNT_OPTIONS = "loop,data=writeback,noauto_da_alloc,commit=600"
 # Slow links stay full, so faults land mid-exchange, and the reference can keep up with the run.
-LINK = ("rate", "150mbit", "burst", "128kb", "latency", "50ms")
+LINK_MBIT = 150
+LINK_QUEUE = ("burst", "128kb", "latency", "50ms")
 ETCD_FILES = "member/*/*"
 #: The first words of a command of Ray's or Slurm's.
 SCHEDULER = re.compile(
@@ -48,6 +49,7 @@ def send(processes: list[psutil.Process], number: signal.Signals) -> None:
 def lay_network() -> None:
     """Makes the switch that all machines plug into."""
     sh("mount", "-t", "tmpfs", "tmpfs", "/run")
+    sh("ip", "link", "set", "lo", "up")
     sh("ip", "link", "add", "switch", "up", "type", "bridge")
     sh("ip", "address", "add", f"{SWITCH}/24", "dev", "switch")
 
@@ -133,7 +135,7 @@ class Disk:
 class Machine:
     """A host with one address and one disk."""
 
-    def __init__(self, name: str, number: int, folder: Path):
+    def __init__(self, name: str, number: int, folder: Path, link_mbit: int = LINK_MBIT):
         self.host, self.address = name, f"192.0.2.{number}"
         #: What the run calls it, which a scheduler may change.
         self.name = name
@@ -146,7 +148,8 @@ class Machine:
         sh("ip", "link", "set", name, "master", "switch", "up")
         inside = f"addr add {self.address}/24 dev eth0\nlink set eth0 up\nlink set lo up"
         sh("ip", "-n", name, "-batch", "-", stdin=inside)
-        sh("tc", "-n", name, "qdisc", "add", "dev", "eth0", "root", "tbf", *LINK)
+        link = ("tbf", "rate", f"{link_mbit}mbit", *LINK_QUEUE)
+        sh("tc", "-n", name, "qdisc", "add", "dev", "eth0", "root", *link)
         self._namespace = os.stat(f"/run/netns/{name}").st_ino
 
     def remove(self) -> None:

@@ -8,13 +8,15 @@ import signal
 import subprocess
 import threading
 import time
+import tomllib
 from collections.abc import Callable
 from pathlib import Path
 
 import psutil
+import tomli_w
 
 from . import ledgers
-from .machines import ETCD_FILES, Machine, role_of
+from .machines import ETCD_FILES, Machine, role_of, send
 from .testbed import Testbed
 
 #: How far the reference may run ahead of the cluster.
@@ -41,20 +43,35 @@ class Tail:
 
 
 class Reference:
-    """`stratum reference` on the same job, kept just ahead of the run."""
+    """`stratum reference` on the same job, kept just ahead of the run.
 
-    def __init__(self, binary: Path, job: Path, run: Path):
+    It cannot keep up on a large graph. There, one node that no fault strikes takes its place.
+    """
+
+    def __init__(self, binary: Path, job: Path, run: Path, is_large: bool = False):
         self.log = run / "events.jsonl"
         self.epoch = 0
         self._tail = Tail(self.log)
-        command = ["env", "RAYON_NUM_THREADS=3", binary, "reference", job, "--run", run]
+        verb = ["train", _on_one_node(job, run)] if is_large else ["reference", job, "--run", run]
+        command = ["env", "RAYON_NUM_THREADS=3", binary, *verb]
         self.process = subprocess.Popen(command, stderr=subprocess.DEVNULL, start_new_session=True)
 
     def keep_ahead_of(self, epoch: int) -> None:
         for event in map(json.loads, self._tail.new_lines()):
             self.epoch = event["epoch"] if event["event"] == "epoch_saved" else self.epoch
         far_ahead = self.epoch > epoch + REFERENCE_LEAD_EPOCHS
-        self.process.send_signal(signal.SIGSTOP if far_ahead else signal.SIGCONT)
+        if self.process.poll() is None:
+            leader = psutil.Process(self.process.pid)
+            send([leader, *leader.children(True)], signal.SIGSTOP if far_ahead else signal.SIGCONT)
+
+
+def _on_one_node(job: Path, run: Path) -> Path:
+    """Writes the job beside itself, for one emulated machine."""
+    cluster = {"nodes": 1, "machines": 1, "copies": 1, "memory": "8GB"}
+    tables = tomllib.loads(job.read_text()) | {"run": str(run), "cluster": cluster}
+    tables["plan"] = {"threads": 2}
+    (path := job.with_name("one-node.toml")).write_text(tomli_w.dumps(tables))
+    return path
 
 
 class Observer:

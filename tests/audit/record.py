@@ -14,6 +14,7 @@ run on real machines.
 | | and perhaps `save_every`, `has_long_epochs` and `launcher` |
 | `fault` | `id`, `kind`, `machines`, `nodes`, `stall` (must, may, never), `slows` |
 | `harm` | `what` the present fault goes on to do to a `machine` that it had not announced |
+| `flip` | the `node` and `machine`, and the `place`, `word` and `bit` of its memory |
 | `struck` | `id`: the fault, which was announced just before, has taken hold |
 | `healed` | `id` |
 | `lifted` | `id`: the healing, which began at `healed`, is done |
@@ -43,6 +44,7 @@ run on real machines.
 | `command` | `name`, `code`, `expected`, `output` |
 | `export` | `epoch`, `weights_sha256` |
 | `kept` | the same, for an old epoch that was asked for by number |
+| `backed_up` | `epoch` that was just exported from the backup |
 | `initial` | the `weights_sha256` of the reference's epoch 0 |
 | `prediction` | `epoch`, its `weights`, and the `sha256` of what a run with no fault predicts |
 | `held` | `id`: from now on the fault keeps a worker away |

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass, field
 
+from .machines import LINK_MBIT
+
 CAP_BYTES = 400_000_000
 SPILL_BYTES = 100_000_000
 
@@ -18,6 +20,9 @@ class Scenario:
     staleness: int = 0
     batches_per_epoch: int = 1
     vertices: int = 8_000
+    #: In place of a generated graph, the stand-in at this scale.
+    standin_scale: float = 0
+    link_mbit: int = LINK_MBIT
     layers: int = 8
     width: int = 64
     dropout: float = 0.2
@@ -77,6 +82,8 @@ THRIFTY = {"dropout": 0.0, "plan": {"delta_coding": True}, "cluster": {"link_rat
 #: The same, and each rack adds up its partial sums before they leave it.
 RELAYED = THRIFTY | {"plan": {"delta_coding": True, "relays": True}}
 
+BACKED_UP = {"training": {"backup": "backup"}}
+
 #: What lets a job take on more machines, and expect a gain of them on capped links.
 GROWING = {
     "plan": {"partitions": None, "use_all_nodes": True},
@@ -112,6 +119,9 @@ SCENARIOS = {
     "thrifty-soak": Scenario(4, 2, machines=4, spares=1, tls=True, keeps_elders=True, **THRIFTY),
     "thrifty-tight": Scenario(4, 2, machines=4, staleness=1, tight=True, **THRIFTY),
     "relayed": Scenario(5, 2, machines=5, spares=1, racks=2, tls=True, **RELAYED),
+    "relayed-soak": Scenario(
+        4, 2, machines=4, spares=1, racks=2, tls=True, keeps_elders=True, **RELAYED, **BACKED_UP
+    ),
     "relayed-int8": Scenario(6, 1, machines=6, spares=3, racks=3, precision="int8", **RELAYED),
     "int8": Scenario(3, 2, machines=3, spares=1, staleness=1, precision="int8", tls=True),
     "int16": Scenario(4, 2, machines=4, spares=1, precision="int16", tight=True, **THRIFTY),
@@ -124,7 +134,7 @@ SCENARIOS = {
         precision="int16",
         training={"layer_precision": {"convs.1": "int8", "convs.2": "int8", "convs.5": "float32"}},
     ),
-    "backed-up": Scenario(3, 2, machines=3, spares=1, training={"backup": "backup"}),
+    "backed-up": Scenario(3, 2, machines=3, spares=1, **BACKED_UP),
     "growing": Scenario(4, 1, machines=4, vertices=20_000, layers=3, **GROWING),
     "counted": Scenario(3, 2, machines=3, spares=1, cluster={"count_on_machines": True}),
     "sparing": Scenario(3, 2, machines=3, spares=1, vertices=2_000, save_every=3),
@@ -147,6 +157,19 @@ SCENARIOS = {
     ),
     "thousand": Scenario(
         25, 40, machines=20, spares=1, vertices=2_000, layers=40, width=8, has_long_epochs=True
+    ),
+    "quarter": Scenario(
+        3,
+        2,
+        machines=3,
+        spares=1,
+        standin_scale=0.25,
+        layers=4,
+        width=80,
+        link_mbit=2_000,
+        cap_bytes=2_000_000_000,
+        tight=True,
+        has_long_epochs=True,
     ),
     "small": Scenario(3, 2, machines=3, vertices=2_000),
 }

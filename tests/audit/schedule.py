@@ -76,7 +76,9 @@ class Audit:
         self.note("setup", seed=self.seed, launcher=bed.launcher, **limits)
         observer, reference = (
             Observer(bed),
-            Reference(bed.binary, bed.job, bed.folder / "reference"),
+            Reference(
+                bed.binary, bed.job, bed.folder / "reference", bed.scenario.standin_scale > 0
+            ),
         )
         observer.every(0.5, lambda: reference.keep_ahead_of(bed.saved_epoch()))
         observer.watch_run()

@@ -53,6 +53,14 @@ class Strike:
         one = self.worker()
         return one, self.choose([m for m in self.free() if m is not one and self.bed.nodes(m)])
 
+    def rack(self) -> list[Machine]:
+        """The machines of one in which nodes run. The desk is in none."""
+        bed = self.bed
+        if bed.scenario.racks < 2:
+            raise NoTarget
+        rack = bed.racks[self.worker().host]
+        return [machine for machine in bed.machines if bed.racks[machine.host] == rack]
+
     def announce(self, stall: str, *machines: Machine, nodes=None, slows=False) -> None:
         self.taken.extend(machines)
         everyone = [node for machine in machines for node in self.bed.nodes(machine)]

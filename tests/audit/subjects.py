@@ -1,6 +1,8 @@
 """What an audited job trains on, and the model that is traced from torch."""
 
 import dataclasses
+import sys
+import tempfile
 import tomllib
 from pathlib import Path
 
@@ -10,14 +12,18 @@ from .machines import sh
 from .scenarios import Scenario
 
 FEATURES, CLASSES, EDGES_PER_VERTEX = 32, 8, 12
+STANDIN = Path(__file__).parents[2] / "benchmarks" / "standin.py"
 
 
 def prepare(binary: Path, dataset: Path, scenario: Scenario, seed: int) -> Scenario:
     """Writes the dataset unless it is there, and returns the scenario with its model ready."""
     traced = dataset.with_name("traced.toml")
     if not dataset.exists():
-        make = _generate_links if scenario.predicts_links else generate
-        make(binary, dataset, scenario.vertices, seed)
+        if scenario.standin_scale:
+            _import_standin(binary, dataset, scenario.standin_scale, seed)
+        else:
+            make = _generate_links if scenario.predicts_links else generate
+            make(binary, dataset, scenario.vertices, seed)
         if scenario.is_traced:
             _trace(dataset, traced, seed)
     if scenario.is_traced:
@@ -29,6 +35,12 @@ def generate(binary: Path, dataset: Path, vertices: int, seed: int) -> None:
     sizes = ("--vertices", vertices, "--edges", EDGES_PER_VERTEX * vertices)
     sizes += ("--features", FEATURES, "--classes", CLASSES)
     sh(binary, "generate", dataset, *sizes, "--seed", seed)
+
+
+def _import_standin(binary: Path, dataset: Path, scale: float, seed: int) -> None:
+    with tempfile.TemporaryDirectory(dir=dataset.parent) as source:
+        sh(sys.executable, STANDIN, source, "--scale", scale, "--seed", seed)
+        sh(binary, "import", source, dataset)
 
 
 def _generate_links(binary: Path, dataset: Path, vertices: int, seed: int) -> None:

@@ -49,7 +49,7 @@ class Testbed:
         self.environment = os.environ | environment
         self.notebook = Notebook(folder)
         lay_network()
-        self.desk = Machine("desk", 1, folder)
+        self.desk = Machine("desk", 1, folder, scenario.link_mbit)
         self.run = self.desk.disk.folder / "run"
         self.job = folder / "job.toml"
         self.credentials = folder / "credentials"
@@ -94,7 +94,7 @@ class Testbed:
         filled = [self.racks.get(machine.host) for machine in self.machines]
         racks = (f"r{number}" for number in range(self.scenario.racks or 1))
         self.racks[host] = min(racks, key=filled.count)
-        self.machines.append(Machine(host, self._bought + 1, self.folder))
+        self.machines.append(Machine(host, self._bought + 1, self.folder, self.scenario.link_mbit))
         return self.machines[-1]
 
     def start(self, machine: Machine, *options: str) -> None:

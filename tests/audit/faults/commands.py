@@ -4,9 +4,11 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from ..backups import check_backup
 from ..clients import CALL_SECONDS, BedWithClients
 from ..machines import send
-from ..strike import frozen, powered_off
+from ..stalls import EPOCHS_THAT_PROVE_RECOVERY
+from ..strike import NoTarget, frozen, powered_off
 from ..testbed import wait_for
 from .kinds import fault
 
@@ -125,4 +127,32 @@ def desk_back_without_train(strike):
     bed.export()
     bed.expect("status with no train", True, "status", bed.run)
     time.sleep(ASKING_SECONDS)
+    bed.start(bed.desk)
+
+
+@fault(alone=True, aimed=True, needs_clients=True)
+def freeze_etcd_and_cut_machine(strike):
+    """All machines but one can tell the latest epoch without etcd, whichever of them is asked."""
+    bed, victim = strike.bed, strike.worker()
+    strike.announce("may", *bed.machines)
+    members = [process for m in (bed.desk, *bed.machines) for process in m.processes("etcd")]
+    with frozen(members), victim.unplugged(strike.table):
+        for machine in (machine for machine in bed.machines if machine is not victim):
+            call = bed.clients.call(bed.clients.laptop, "export", join=machine)
+            if call["code"] != 0:
+                what = f"{machine.name} gave no latest epoch: {call['stderr']!r}"
+                bed.notebook.write("breach", promise="all but one know without etcd", what=what)
+        yield
+
+
+@fault(alone=True, aimed=True, kills_elders=True, needs_clients=True)
+def no_train_for_the_backup(strike):
+    """The machines keep the backup up while `train` is away."""
+    bed = strike.bed
+    if "backup" not in bed.scenario.training:
+        raise NoTarget
+    strike.announce("never", bed.desk)
+    _end_train(bed, strike.choose([signal.SIGKILL, signal.SIGTERM]))
+    check_backup(bed, ahead=EPOCHS_THAT_PROVE_RECOVERY)
+    yield
     bed.start(bed.desk)

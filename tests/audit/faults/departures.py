@@ -177,11 +177,7 @@ def restart_agents_in_turn(strike):
 @fault(alone=True, aimed=True, kills_elders=True)
 def lose_machines_of_a_rack(strike):
     """With no notice. Nobody may have to type anything, and no kept epoch may be lost."""
-    bed = strike.bed
-    if bed.scenario.racks < 3:
-        raise NoTarget
-    rack = bed.racks[strike.worker().host]
-    lost = [machine for machine in bed.machines if bed.racks[machine.host] == rack]
+    lost = strike.rack()
     strike.announce("must", *lost)
     with destroyed(strike, *lost):
         await_epochs(strike)

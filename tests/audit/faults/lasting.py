@@ -9,8 +9,8 @@ from .kinds import fault
 PATIENCE_SECONDS = 120
 
 
-def await_epochs(strike: Strike) -> None:
-    goal = strike.bed.saved_epoch() + EPOCHS_THAT_PROVE_RECOVERY * strike.bed.scenario.save_every
+def await_epochs(strike: Strike, saves: int = EPOCHS_THAT_PROVE_RECOVERY) -> None:
+    goal = strike.bed.saved_epoch() + saves * strike.bed.scenario.save_every
     if not wait_for(lambda: strike.bed.saved_epoch() >= goal, PATIENCE_SECONDS):
         what = f"{strike.kind} was not got round in {PATIENCE_SECONDS} s"
         strike.bed.notebook.write("breach", promise="carries on by itself", what=what)

@@ -1,9 +1,13 @@
 """Faults of Ray and Slurm themselves."""
 
+import time
+
 import psutil
 
+from ..copies import whole_epochs
+from ..departures import NOTICE_SECONDS
 from ..machines import sh
-from ..strike import frozen, powered_off
+from ..strike import destroyed, frozen, powered_off
 from .kinds import fault
 from .lasting import await_epochs
 
@@ -35,4 +39,16 @@ def lose_batch_host(strike):
     strike.announce("must", host)
     with powered_off(strike, host):
         await_epochs(strike)
+        yield
+
+
+@fault(alone=True, aimed=True, needs_scheduler=True)
+def lose_machines_that_ray_drains(strike):
+    """Both holders of epoch 0, which is exported at the end, go when their notice runs out."""
+    leavers = [machine for machine in strike.bed.machines if 0 in whole_epochs(machine)][:2]
+    strike.announce("may", *leavers)
+    for machine in leavers:
+        strike.bed.drain(machine, NOTICE_SECONDS)
+    time.sleep(NOTICE_SECONDS)
+    with destroyed(strike, *leavers):
         yield

@@ -74,6 +74,16 @@ def split_before_the_desk(strike):
 
 
 @fault(alone=True, aimed=True)
+def split_at_an_uplink(strike):
+    """A rack hears only itself, so its relays hold sums that cannot leave."""
+    away = strike.rack()
+    strike.announce("must", *away)
+    with _split(strike, away, "stays"):
+        _note_sides(strike, away, "stays")
+        yield
+
+
+@fault(alone=True, aimed=True)
 def split_by_turns(strike):
     """Workers cross over one by one as they are replaced, until most of an old lineup has met."""
     bed, away = strike.bed, [strike.worker()]

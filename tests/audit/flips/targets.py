@@ -75,7 +75,11 @@ class Memory:
 
     def pick(self, target: str, before: "Memory", shards: list[Path], chance) -> Word:
         """One word of that kind. `shards` are the reference's, of the epochs that it may be at."""
-        (marked,) = np.nonzero(self._marks(target, before, shards).ravel())
+        return self.choose(self._marks(target, before, shards), chance)
+
+    def choose(self, marks: np.ndarray, chance: random.Random) -> Word:
+        """One of the words that are marked."""
+        (marked,) = np.nonzero(marks.ravel())
         if not marked.size:
             raise Missed
         page, word = divmod(int(chance.choice(marked)), PAGE_WORDS)

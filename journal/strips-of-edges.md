@@ -78,3 +78,20 @@ It is a function of one score and its label, so a vertex still finds its whole g
 ## Tracing
 
 `Job.save` of SAGE with LayerNorm, 48 x 256, took 23.3 processor seconds on that host and takes 20.4, with less work for each operator. The goal of 10 is missed. Two thirds are the 13 traced calls, which could only run side by side in forked processes.
+
+Turning Python's collector off took it from 18.9 to 17.1 processor seconds, and its peak from 1.05 to 1.30 GB, in one run each. That was not kept.
+
+## Whole epochs, in turns
+
+The table in [the manual](../docs/models.md#against-pyg) has the same engine as "now" above, with each family timed in PyG and then in Stratum, on 4 cores of a host of 32 whose load was about 100.
+HGT's 1.6x and the MLP decoder's 2.7x there are mostly PyG's doing: its epochs took 1.2 and 0.53 s, against 0.57 and 0.29 above. Neither counts as twice as fast until a quiet host says so.
+
+A profile of the slow families gave these leads, none of which has been tried:
+
+| family | share of Stratum's own samples | in |
+|---|---|---|
+| `to_hetero`, R-GCN with 4 types | 6%, 8% | filling batches: a relation's sum walks all edges, and gives a run even to a list that has none of its type |
+| `to_hetero` | 3% | finding the rows of zeros that products skip |
+| HGT | 5% | GELU's scalar `erfcf` |
+
+Most other samples are in kernels that share one symbol, and were not told apart.

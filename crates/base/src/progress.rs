@@ -160,12 +160,18 @@ pub struct OtherThreads {
     gauges: BTreeMap<PathBuf, Gauge>,
     notes_found: u64,
     follows_children: bool,
+    ignored: Vec<PathBuf>,
 }
 
 impl OtherThreads {
     /// Also follows the first thread of each process that descends from this one, which is where a program starts up.
     pub fn and_children() -> Self {
         Self { follows_children: true, ..Self::default() }
+    }
+
+    /// Follows only the threads that start from now on. Those that are there already have their own rounds to make.
+    pub fn from_now_on() -> Self {
+        Self { ignored: siblings_of(&Gauge::of_this_thread().folder), ..Self::default() }
     }
 
     /// Whether the work of any has moved since the last call.
@@ -185,7 +191,7 @@ impl OtherThreads {
                 folders.push(first);
             }
         }
-        for folder in folders.into_iter().filter(|folder| *folder != own) {
+        for folder in folders.into_iter().filter(|folder| *folder != own && !self.ignored.contains(folder)) {
             let mut gauge = before.remove(&folder).unwrap_or_else(|| Gauge::of(folder.clone()));
             have_moved |= gauge.look().0 == Pace::Moving;
             self.gauges.insert(folder, gauge);

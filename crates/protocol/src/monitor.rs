@@ -167,7 +167,7 @@ impl Monitor {
 
     /// The machines have done their part, so only the submitter's own work can move. Returns the stall, if it does not.
     pub fn await_submitter(&mut self, now: Time) -> Option<Event> {
-        let is_news = self.still_for(now) >= STANDSTILL && !self.told.stalled;
+        let is_news = now >= self.moved_at + STANDSTILL && !self.told.stalled;
         self.told.stalled |= is_news;
         let reason = "no work moves in this command, which waits for the nodes' results, a disk or a dataset";
         is_news.then(|| Event::Stalled(Stall::new(Cause::Process, reason)))
@@ -464,7 +464,7 @@ impl Monitor {
     fn tell_stall(&mut self, now: Time, events: &mut Vec<Event>) {
         let is_restarting = self.running.is_some()
             && !self.is_resumed()
-            && self.run.as_ref().is_some_and(|run| run.phase != Phase::Finishing);
+            && self.run.as_ref().is_some_and(|run| !matches!(run.phase, Phase::Finishing | Phase::Finished));
         self.restarting_since = is_restarting.then(|| self.restarting_since.unwrap_or(now));
         let obstacle = self.obstacle().map(|it| self.translate(it));
         let lasting = Stall::merge(self.lasting_causes().into_iter().chain(obstacle.clone()).collect());

@@ -533,3 +533,29 @@ fn a_machine_that_has_just_come_back_is_no_cut_for_one_that_awaits_its_shard() {
     };
     assert_eq!([false, true].map(cause_with), [Some(Cause::Network), Some(Cause::Process)]);
 }
+
+/// A monitor that has heard busy machines for [`STALL_DEADLINE`], whose pass was over before it was seen to run.
+fn after_a_brief_pass() -> (Monitor, Time, Vec<Event>) {
+    let pass = RunSpec { goal: Goal::Predict(SAVED), ..spec() };
+    let mut monitor = Monitor::new(Time::ZERO, pass, Told { anything: true, epoch: SAVED, stalled: false });
+    let heartbeat = Heartbeat { records: records(), ..in_phase(Phase::Finished) };
+    let (mut now, mut events) = (Time::ZERO, Vec::new());
+    while now < STALL_DEADLINE {
+        now += HEARTBEAT;
+        spec().machines.iter().for_each(|machine| monitor.hear(now, machine, heartbeat.clone()));
+        events.extend(monitor.poll(now));
+    }
+    (monitor, now, events)
+}
+
+#[test]
+fn a_pass_that_was_never_seen_to_run_is_no_restart() {
+    let (.., events) = after_a_brief_pass();
+    assert!(matches!(events.last(), Some(Event::Finished(_))), "{events:?}");
+}
+
+#[test]
+fn work_on_machines_that_have_done_their_part_hides_no_command_that_hangs() {
+    let (mut monitor, now, _) = after_a_brief_pass();
+    assert!(matches!(monitor.await_submitter(now), Some(Event::Stalled(_))));
+}

@@ -26,6 +26,9 @@ use crate::parts::Rows;
 use crate::session::Session;
 use crate::train::failure;
 
+/// Why a check fails whose errand the machines have given up.
+pub const LOST_TOUCH: &str = "the machines lost touch with this command, and trained on";
+
 /// A run's folder and its last assignment, whose job names the dataset where it is now.
 pub fn find_run(
     run: &Path,
@@ -181,7 +184,7 @@ impl Session<'_> {
             self.heed_training()?;
             self.pump()?;
             if self.assignment().resumes.is_none() {
-                ensure!(self.log.is_none(), "the machines lost touch with this command, and trained on");
+                ensure!(self.log.is_none(), LOST_TOUCH);
                 self.issue(pass.clone())?;
             }
             match self.ending.clone() {

@@ -11,7 +11,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use stratum_agent::Options;
 use stratum_agent::supervisor::{Ending, supervise};
@@ -41,6 +41,7 @@ use stratum_wire::{Credentials, Listener};
 use crate::ids::Ids;
 use crate::initial::InitialShards;
 use crate::losses::Losses;
+use crate::pass::LOST_TOUCH;
 use crate::recall::Recall;
 use crate::restore::{Estate, Restorer};
 use crate::split::Split;
@@ -566,9 +567,11 @@ impl<'a> Session<'a> {
         &mut self,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let thread = std::thread::spawn(work);
         let mut own_work = OwnWork::new(self.clock.now());
+        let thread = std::thread::spawn(work);
+        let pauses_training = self.log.is_some() && self.errand().is_some();
         while !thread.is_finished() {
+            ensure!(!pauses_training || self.errand().is_some(), LOST_TOUCH);
             self.heed_user()?;
             self.heed_training()?;
             self.pump()?;

@@ -147,9 +147,9 @@ pub struct OwnWork {
 }
 
 impl OwnWork {
-    /// The work begins.
+    /// The work is about to begin, on threads of its own.
     pub fn new(now: Time) -> Self {
-        Self { threads: OtherThreads::default(), began: now, looked_at: now }
+        Self { threads: OtherThreads::from_now_on(), began: now, looked_at: now }
     }
 
     /// The stall to tell now, if there is a new one.

@@ -72,3 +72,7 @@ One host has neither the memory nor the disk for such a graph, and its processes
 Windows share one budget, but none goes below two packets of 64 KiB, and TLS has 256 KiB of its own for each link. So that memory still grows with the partitions.
 On one host, 100 partitions took 2.1 to 2.6 s an epoch with the smaller windows, and 2.1 to 2.4 s before.
 With only the silences bounded and their hosts looked up in a map, the longest turn still took 277 ms on a busy host, since each lost machine searched all others for a spare.
+
+## The second try
+
+It asks the second question again, on 128 machines and three spares, with fewer vertices of higher degree, packed mirrors, bounded communities and two copies in the store.

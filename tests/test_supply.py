@@ -90,6 +90,7 @@ def test_no_vertexs_features_are_on_two_machines(lab):
     site.train.wait_for("an epoch", site.job.run.latest_epoch)
     rows = [np.fromfile(site.features(name), np.float32, 8000 * 256) for name in MACHINES]
     assert sum(it.reshape(8000, 256).any(1) for it in rows).max() == 1
+    assert not any(site.features(name).with_name("mirrors.bin").exists() for name in MACHINES)
 
 
 def forge_labels(cache: Path) -> None:

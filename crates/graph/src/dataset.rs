@@ -14,6 +14,7 @@ use stratum_base::{BadInput, TileId, bad_input, private, progress};
 use crate::adjacency::{Adjacency, INDEX_FILE, index_bytes};
 use crate::hidden::recover;
 use crate::meta::{MANIFEST_FILE, MAX_MANIFEST_BYTES, Manifest};
+use crate::mirror_rows::{MIRRORS_FILE, MirrorRows};
 use crate::names::{FromStart, NAME_FILES, NAME_LIST_FILE};
 use crate::summary::{SUMMARY_FILE, Summary};
 use crate::table::{DataFile, Folder, STACK_ROWS, Table, checksum, open_at_once, salted};
@@ -63,6 +64,8 @@ pub struct Dataset {
     adjacencies: Vec<Adjacency>,
     manifest: File,
     index: DataFile,
+    /// Only a partial copy has these.
+    pub(crate) mirror_rows: Option<MirrorRows>,
     pub(crate) lists_names: bool,
     pub(crate) needs_seal: bool,
     /// Those that it has of the files that are only ever read from start to end.
@@ -107,6 +110,7 @@ impl Dataset {
                 .chain([NAME_LIST_FILE, SUMMARY_FILE, PART_DIGESTS_FILE])
                 .filter_map(open_whole)
                 .collect::<Result<_>>()?,
+            mirror_rows: folder.open(MIRRORS_FILE).ok().map(MirrorRows),
             name_digests: Default::default(),
             summary: Default::default(),
             lists_names,
@@ -270,17 +274,25 @@ impl Dataset {
         file.read_at(data.start, into)?;
 
         let mut stored = [0u32; STACK_ROWS];
-        for (skipped, block) in (0..).step_by(STACK_ROWS).zip(into.chunks(STACK_ROWS * row_bytes)) {
+        for (skipped, block) in (0..).step_by(STACK_ROWS).zip(into.chunks_mut(STACK_ROWS * row_bytes)) {
             let stored = &mut stored[..block.len() / row_bytes];
             file.read_at(checksums.start + 4 * u64::from(skipped), stored)?;
-            for ((row, &stored), id) in block.chunks(row_bytes).zip(&*stored).zip(rows.start + skipped..) {
-                if self.row_checksum(id, row) != stored {
+            for ((row, &stored), id) in block.chunks_mut(row_bytes).zip(&*stored).zip(rows.start + skipped..)
+            {
+                if self.row_checksum(id, row) != stored && !self.read_mirror_row(table, id, row) {
                     return Err(file.corrupt(format_args!("row {id} is missing or fails its checksum")));
                 }
                 self.check_range(table, id, row)?;
             }
         }
         Ok(())
+    }
+
+    /// Reads a row that its table lacks, and returns whether it was there and intact.
+    fn read_mirror_row(&self, table: Table, id: u32, row: &mut [u8]) -> bool {
+        let mut stored = [0; 4];
+        self.mirror_rows.as_ref().is_some_and(|it| it.read(&self.meta, table, id, &mut [row, &mut stored]))
+            && self.row_checksum(id, row) == u32::from_ne_bytes(stored)
     }
 
     pub(crate) fn check_range(&self, table: Table, id: u32, row: &[u8]) -> Result<()> {

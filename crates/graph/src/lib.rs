@@ -13,6 +13,7 @@ mod import;
 #[cfg(test)]
 mod large_offsets;
 mod meta;
+mod mirror_rows;
 mod names;
 mod order;
 mod pairs;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use stratum_base::TileId;
 
 use crate::adjacency::{block_offset, index_bytes};
+use crate::mirror_rows::MirrorRows;
 use crate::table::{STACK_ROWS, Table};
 use crate::tags::TAG_BYTES;
 use crate::{Direction, PairEnd, Pairs};
@@ -218,12 +219,21 @@ impl Meta {
     /// About the disk that a partial copy takes for some tiles, their edges in each direction, and some single
     /// vertices. Each stretch of a file wastes a block on average.
     pub fn copy_bytes(&self, tiles: u64, edges: u64, vertices: u64) -> u64 {
-        let (rows, stretches) = (tiles * self.tile_rows as u64 + vertices, tiles + vertices);
-        let in_file = |entry_bytes: u64| {
+        let in_file = |entry_bytes: u64, rows: u64, stretches: u64| {
             (rows * entry_bytes + stretches * BLOCK_BYTES).min(self.vertices * entry_bytes + BLOCK_BYTES)
         };
-        let tables =
-            Table::ALL.map(|table| in_file(table.row_bytes(self)) + in_file(4) + in_file(TAG_BYTES as u64));
+        let tables = Table::ALL.map(|table| {
+            let rows = tiles * self.tile_rows as u64 + if table == Table::Ranking { vertices } else { 0 };
+            [table.row_bytes(self), 4, TAG_BYTES as u64]
+                .map(|it| in_file(it, rows, tiles))
+                .iter()
+                .sum::<u64>()
+        });
+        let mirrors = if vertices == 0 {
+            0
+        } else {
+            MirrorRows::bytes(self, vertices.min(self.vertices)) + BLOCK_BYTES
+        };
         let lists = block_offset(self, tiles as u32, edges) + tiles * BLOCK_BYTES;
         let lists = lists.min(block_offset(self, self.tiles(), self.edges) + BLOCK_BYTES);
         let lists = lists + u64::from(self.tiles()) * TAG_BYTES as u64 + BLOCK_BYTES;
@@ -236,7 +246,7 @@ impl Meta {
                 + (tiles + 1) * BLOCK_BYTES
                 + u64::from(self.tiles()) * TAG_BYTES as u64
         });
-        tables.iter().sum::<u64>() + lists * Direction::stored(self).len() as u64 + headers + pairs
+        tables.iter().sum::<u64>() + lists * Direction::stored(self).len() as u64 + headers + pairs + mirrors
     }
 
     /// The pieces in which the ranking of vertices by degree is read.

@@ -12,7 +12,7 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytemuck::pod_read_unaligned;
@@ -24,9 +24,10 @@ use stratum_base::{Corrupt, TileId};
 use crate::adjacency::{Adjacency, INDEX_FILE, block_files};
 use crate::digests::PartDigest;
 use crate::meta::{BLOCK_BYTES, MANIFEST_FILE, Manifest};
+use crate::mirror_rows::{self, MIRRORS_FILE, MirrorRows};
 use crate::pairs::PAIRS_FILE;
 use crate::table::{Checksum, STACK_ROWS, Table, checksum};
-use crate::tags::{OpenFiles, Tags, Units};
+use crate::tags::{OpenFiles, TAG_BYTES, Tags, Units};
 use crate::{DIGESTS_FILE, Dataset, Digests, Direction, Meta, TileEdges};
 
 /// The files that every copy has whole.
@@ -114,9 +115,7 @@ impl Part {
 
     /// What a mirror of a vertex needs.
     pub fn vertex(id: u32) -> impl Iterator<Item = Self> {
-        [Table::Vertices, Table::Features, Table::Labels]
-            .into_iter()
-            .map(move |table| Self(Kind::Rows(table, id..id + 1)))
+        mirror_rows::TABLES.into_iter().map(move |table| Self(Kind::Rows(table, id..id + 1)))
     }
 
     /// What [`Dataset::hubs`] reads to find the `count` vertices of greatest degree.
@@ -469,8 +468,7 @@ impl PartialCopy {
         let is_missing = |part: &Part| {
             part.clone().in_pieces(&self.dataset).iter().any(|piece| {
                 bytes.clear();
-                let (name, numbers) = piece.tagged(&self.dataset);
-                self.tags.are_absent(&name, numbers) || self.read(piece, &mut bytes).is_err()
+                self.read(piece, &mut bytes).is_err()
             })
         };
         parts.into_iter().filter(is_missing).collect()
@@ -478,15 +476,68 @@ impl PartialCopy {
 
     fn read(&self, part: &Part, onto: &mut Vec<u8>) -> Result<()> {
         let start = onto.len();
-        part.read(&self.dataset, onto)?;
+        let is_tagged = if let Some((packed, offset)) = self.packed_at(part) {
+            let end = start + part.bytes(&self.dataset) as usize;
+            onto.resize(end + TAG_BYTES, 0);
+            packed.0.read_exact_at(&mut onto[start..], offset)?;
+            let (tag, bytes) = (onto.split_off(end), &onto[start..]);
+            part.is_intact(&self.dataset, bytes) && tag == self.tags_of(part, bytes)
+        } else {
+            let (name, numbers) = part.tagged(&self.dataset);
+            !self.tags.are_absent(&name, numbers) && {
+                part.read(&self.dataset, onto)?;
+                part.with_units(&self.dataset, &onto[start..], |it| self.tags.matches(it))
+            }
+        };
         let forged = || Corrupt(format!("{:?} of {} was not fetched by this run", part.0, part.file_name()));
-        ensure!(part.with_units(&self.dataset, &onto[start..], |it| self.tags.matches(it)), forged());
+        ensure!(is_tagged, forged());
         if self.is_audited
             && let Some(digests) = self.digests()
         {
             digests.check_part(&self.dataset, part, &onto[start..])?;
         }
         Ok(())
+    }
+
+    fn tags_of(&self, part: &Part, bytes: &[u8]) -> Vec<u8> {
+        part.with_units(&self.dataset, bytes, |it| self.tags.compute(it))
+    }
+
+    /// Where a mirror's row belongs, unless its table has a checksum for it. A reader would then take that row.
+    fn packed_at(&self, part: &Part) -> Option<(&MirrorRows, u64)> {
+        let (meta, packed) = (self.dataset.meta(), self.dataset.mirror_rows.as_ref()?);
+        let (table, rows) = part.rows().filter(|(_, rows)| rows.len() == 1 && part.unit(meta) != *part)?;
+        let mut checksum = [0u32];
+        self.dataset.table_file(table).read_at(table.spans(meta, &rows)[1].start, &mut checksum).ok()?;
+        (checksum == [0]).then(|| Some((packed, packed.offset(meta, table, rows.start)?)))?
+    }
+
+    /// Makes room to pack these vertices' rows too. It serves those who open the copy afterwards.
+    pub fn add_mirrors(&self, mirrors: &[u32]) -> Result<()> {
+        self.pack_mirrors(|held| [held, mirrors].concat())
+    }
+
+    /// Frees the disk of all packed rows but these vertices'.
+    pub fn keep_mirrors(&self, mirrors: Vec<u32>) -> Result<()> {
+        self.pack_mirrors(|_| mirrors)
+    }
+
+    fn pack_mirrors(&self, choose: impl FnOnce(&[u32]) -> Vec<u32>) -> Result<()> {
+        let (meta, old) = (self.dataset.meta(), self.dataset.mirror_rows.as_ref());
+        let held = old.map_or(Some(Vec::new()), |it| it.ids(meta, &self.tags));
+        let mut ids = choose(held.as_deref().unwrap_or_default());
+        ids.sort_unstable();
+        ids.dedup();
+        if held.is_some_and(|held| held == ids) {
+            return Ok(());
+        }
+        let path = self.dataset.folder().join(MIRRORS_FILE);
+        let draft = path.with_extension("new");
+        _ = fs::remove_file(&draft);
+        File::create_new(&draft)
+            .and_then(|file| MirrorRows::create(file, meta, &self.tags, &ids, old))
+            .and_then(|()| fs::rename(&draft, &path))
+            .context(Unwritable(path))
     }
 
     /// Fetches, checks and stores one of [`batches`].
@@ -498,6 +549,12 @@ impl PartialCopy {
             return self.fetch_in_pieces(part, origin);
         }
         Part::each_of(dataset, batch, &origin.parts(dataset, batch)?, |part, bytes| {
+            if let Some((_, offset)) = self.packed_at(part) {
+                let field = [bytes, &self.tags_of(part, bytes)].concat();
+                let stored =
+                    self.for_writing(MIRRORS_FILE).and_then(|file| file.write_all_at(&field, offset));
+                return stored.with_context(|| Unwritable(dataset.folder().join(MIRRORS_FILE)));
+            }
             part.with_units(dataset, bytes, |it| self.tags.write(it))
                 .with_context(|| self.unwritable(part))?;
             self.store(part, bytes)
@@ -515,10 +572,7 @@ impl PartialCopy {
                 bytes = origin.parts(dataset, std::slice::from_ref(&piece))?;
                 ensure!(bytes.len() as u64 == piece.bytes(dataset), part.damaged());
                 self.store(&piece, &bytes)?;
-                tags.push((
-                    piece.tagged(dataset),
-                    piece.with_units(dataset, &bytes, |it| self.tags.compute(it)),
-                ));
+                tags.push((piece.tagged(dataset), self.tags_of(&piece, &bytes)));
             }
             checksum.update(&bytes);
         }
@@ -532,10 +586,13 @@ impl PartialCopy {
         Unwritable(self.dataset.folder().join(part.file_name()))
     }
 
+    fn for_writing(&self, name: &str) -> std::io::Result<Arc<File>> {
+        self.written.get(name, || File::options().write(true).open(self.dataset.folder().join(name)))
+    }
+
     fn store(&self, part: &Part, mut bytes: &[u8]) -> Result<()> {
-        let open = || File::options().write(true).open(self.dataset.folder().join(part.file_name()));
         let mut write = || {
-            let file = self.written.get(part.file_name(), open)?;
+            let file = self.for_writing(part.file_name())?;
             part.spans(&self.dataset).into_iter().try_for_each(|span| {
                 let piece;
                 (piece, bytes) = bytes.split_at((span.end - span.start) as usize);

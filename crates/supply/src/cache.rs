@@ -88,6 +88,8 @@ impl TileCache {
         self.fetch_tiles(&copy, &fetcher, shares, tiles)?;
         self.fetch(&copy, &fetcher, &[(&shares.holders[0][0], Part::ranking(meta, shares.hubs).collect())])?;
         let mirrors = [&copy.hubs_next_to(tiles, shares.hub_degree)?[..], &key.2].concat();
+        copy.add_mirrors(&mirrors)?;
+        let copy = self.reopen(&fetcher)?;
         self.fetch_all(
             &copy,
             &fetcher,
@@ -144,6 +146,7 @@ impl TileCache {
         let tiles = partitions.iter().flat_map(|&partition| shares.tiles_of(partition));
         let mirrors = filled.values().flat_map(|check| check.mirrors.iter().copied());
         let parts = tiles.flat_map(|tile| Part::tile(copy.dataset().meta(), tile));
+        copy.keep_mirrors(mirrors.clone().collect())?;
         Ok(copy.keep_only(parts.chain(mirrors.flat_map(Part::vertex)))?)
     }
 

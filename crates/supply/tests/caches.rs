@@ -234,3 +234,31 @@ fn a_cache_takes_no_more_disk_than_a_plan_charges_for_it() {
         assert!((charged / 4..=charged).contains(&taken), "{taken} of {charged}");
     }
 }
+
+#[test]
+fn scattered_mirrors_take_little_more_disk_than_their_rows_and_are_repaired() {
+    let mut site = Site::new(2, 1);
+    site.fill_all();
+    let (before_bytes, mirrors) = (site.caches["m0"].disk_bytes(), (15_200..30_000).step_by(16));
+    site.shares.listed = vec![mirrors.clone().collect(), Vec::new()];
+    let folder = site.folder.path().join("m0");
+    let rows = |dataset: &Dataset| {
+        let mut row = [0.0; 64];
+        Result::<Vec<_>>::from_iter(
+            mirrors.clone().map(|id| dataset.read_features(id..id + 1, &mut row).map(|()| row)),
+        )
+        .ok()
+    };
+    site.fill_all();
+    let more_bytes = site.caches["m0"].disk_bytes() - before_bytes;
+    assert!(more_bytes < mirrors.len() as u64 * 64 * 4 * 3 / 2, "{more_bytes}");
+
+    // The first is in the index, and the second in a row.
+    for offset in [35 * 64, 100_000] {
+        let file = fs::File::options().write(true).open(folder.join("mirrors.bin")).unwrap();
+        file.write_all_at(&[1; 400], offset).unwrap();
+        assert_eq!(rows(&Dataset::open(&folder).unwrap()), None);
+        site.fill_all();
+        assert_eq!(rows(&Dataset::open(&folder).unwrap()), rows(&site.dataset));
+    }
+}

@@ -170,6 +170,19 @@ impl Links {
         Ok(graph)
     }
 
+    pub fn held(Lists { links, heads, .. }: Lists) -> Self {
+        let mut graph = Self::new(Place::Held(links), heads.len());
+        graph.add(&heads);
+        graph
+    }
+
+    /// Afterwards chance alone would link two vertices with the product of their volumes. Returns the sum of all.
+    pub fn scale_volumes(&mut self) -> f64 {
+        let scale = self.volumes.iter().map(|&it| f64::from(it)).sum::<f64>().sqrt() as f32;
+        self.volumes.iter_mut().filter(|it| **it > 0.0).for_each(|it| *it /= scale);
+        scale.into()
+    }
+
     fn new(lists: Place, vertices: usize) -> Self {
         let mut offsets = Vec::with_capacity(vertices + 1);
         offsets.push(0);
@@ -298,11 +311,8 @@ impl Links {
             records.into_flattened()
         };
         if self.is_held() {
-            let Lists { links, heads, .. } =
-                Lists::of(&(0..count), self.with_window(&(0..self.vertices()), records_of)?, count);
-            let mut graph = Self::new(Place::Held(links), heads.len());
-            graph.add(&heads);
-            return Ok(graph);
+            let records = self.with_window(&(0..self.vertices()), records_of)?;
+            return Ok(Self::held(Lists::of(&(0..count), records, count)));
         }
 
         let mut loads = vec![0u32; count as usize];
@@ -348,4 +358,24 @@ impl Links {
         coarse.volumes.iter_mut().zip(volumes).for_each(|(volume, sum)| *volume = sum as f32);
         Ok((coarse, clusters))
     }
+}
+
+#[test]
+fn a_sweep_keeps_the_order_of_what_was_noted_and_of_what_was_written() -> Result<()> {
+    const VERTICES: u32 = 1 << 20;
+    crate::tasks::with_steps(|steps| {
+        let mut lists = Lists::default();
+        for vertex in 0..VERTICES {
+            lists.links.push(Link { to: vertex ^ 1, weight: 1.0 });
+            lists.end_list();
+        }
+        let graph = Links::written_to(steps, &steps.run(TITLE, &[lists], Lists::write)?.files)?;
+        assert!(!graph.is_held());
+        let (is_wanted, mut found) = (|&it: &u32| it >> 17 & 1 == 1 || it.is_multiple_of(100), Vec::new());
+        graph.sweep(steps, 0..VERTICES, (&mut (), &mut found), |window, (), found| {
+            found.extend(window.vertices.filter(is_wanted))
+        })?;
+        assert!(found.into_iter().eq((0..VERTICES).filter(is_wanted)));
+        Ok(())
+    })
 }

@@ -15,33 +15,52 @@ const BATCHES: u32 = 32;
 /// (journal/large-run.md).
 const MANY_LINKS: u64 = 1 << 27;
 const FEW_BATCHES: u32 = 4;
+/// Such a graph's communities have at most about so many links, as each is one worker's task. Modularity alone would merge
+/// them into a handful, however large the graph.
+const COMMUNITY_LINKS: u64 = 1 << 25;
 const MERGING_PASSES: u32 = 4;
 const REFINING_PASSES: u32 = 12;
 /// Passes end early when fewer than one vertex in this many moves.
 const SETTLED: u64 = 200;
 
-/// The batches in each pass over a graph, and over the graphs of its clusters.
-pub(super) fn batches_for(graph: &Links) -> u32 {
-    if graph.link_count() < MANY_LINKS { BATCHES } else { FEW_BATCHES }
+/// How a graph is clustered, and the graphs of its clusters.
+#[derive(Clone, Copy)]
+pub(super) struct Rules {
+    /// In each pass.
+    batches: u32,
+    /// No vertex joins a cluster that would then have more.
+    most_volume: f64,
+}
+
+impl Rules {
+    /// For a graph with so many links and this total volume.
+    pub fn new(links: u64, volume: f64) -> Self {
+        match links < MANY_LINKS {
+            true => Self { batches: BATCHES, most_volume: f64::INFINITY },
+            false => {
+                Self { batches: FEW_BATCHES, most_volume: volume * COMMUNITY_LINKS as f64 / links as f64 }
+            }
+        }
+    }
 }
 
 /// The community of each vertex, as a number below the number of vertices.
-pub(super) fn communities(steps: &Steps, graph: &Links, batches: u32) -> Result<Vec<u32>> {
+pub(super) fn communities(steps: &Steps, graph: &Links, rules: Rules) -> Result<Vec<u32>> {
     let mut cluster_of: Vec<u32> = (0..graph.vertices()).collect();
-    if improve(steps, graph, &mut cluster_of, 1.0, [MERGING_PASSES, batches])? == 0 {
+    if improve(steps, graph, &mut cluster_of, 1.0, MERGING_PASSES, rules)? == 0 {
         return Ok(cluster_of);
     }
     let (coarse, clusters) = graph.contract(steps, &cluster_of)?;
     if coarse.vertices() == graph.vertices() {
         return Ok(cluster_of);
     }
-    let merged = communities(steps, &coarse, batches)?;
+    let merged = communities(steps, &coarse, rules)?;
     drop(coarse);
     let mut merged_into: Vec<u32> = (0..graph.vertices()).collect();
     clusters.iter().zip(merged).for_each(|(&own, into)| merged_into[own as usize] = clusters[into as usize]);
     cluster_of.iter_mut().for_each(|cluster| *cluster = merged_into[*cluster as usize]);
     drop((merged_into, clusters));
-    improve(steps, graph, &mut cluster_of, 1.0, [REFINING_PASSES, batches])?;
+    improve(steps, graph, &mut cluster_of, 1.0, REFINING_PASSES, rules)?;
     Ok(cluster_of)
 }
 
@@ -54,15 +73,22 @@ pub(super) fn places(
     graph: &Links,
     cluster_of: &[u32],
     resolution: f32,
-    batches: u32,
+    rules: Rules,
 ) -> Result<Vec<u32>> {
     let spread = |rank: u32, count: u32| ((u64::from(rank) << 32) / u64::from(count)) as u32;
     let (coarse, clusters) = graph.contract(steps, cluster_of)?;
     let mut order: Vec<u32> = (0..coarse.vertices()).collect();
     if coarse.link_count() > 0 && resolution > f32::EPSILON {
         let mut parent_of = order.clone();
-        improve(steps, &coarse, &mut parent_of, resolution / 2.0, [MERGING_PASSES, batches])?;
-        let parent_places = places(steps, &coarse, &parent_of, resolution / 2.0, batches)?;
+        improve(
+            steps,
+            &coarse,
+            &mut parent_of,
+            resolution / 2.0,
+            MERGING_PASSES,
+            Rules { most_volume: f64::INFINITY, ..rules },
+        )?;
+        let parent_places = places(steps, &coarse, &parent_of, resolution / 2.0, rules)?;
         order.sort_unstable_by_key(|&child| (parent_places[parent_of[child as usize] as usize], child));
     }
     let mut places = Vec::from_iter((0..graph.vertices()).map(|cluster| spread(cluster, graph.vertices())));
@@ -78,9 +104,11 @@ fn improve(
     graph: &Links,
     cluster_of: &mut [u32],
     resolution: f32,
-    [passes, batches]: [u32; 2],
+    passes: u32,
+    Rules { batches, most_volume }: Rules,
 ) -> Result<u64> {
-    let mut state = Clusters { volumes: vec![0.0; cluster_of.len()], cluster_of, resolution, graph };
+    let mut state =
+        Clusters { volumes: vec![0.0; cluster_of.len()], cluster_of, resolution, most_volume, graph };
     for (&cluster, &volume) in state.cluster_of.iter().zip(&graph.volumes) {
         state.volumes[cluster as usize] += f64::from(volume);
     }
@@ -121,6 +149,7 @@ struct Clusters<'a> {
     cluster_of: &'a mut [u32],
     volumes: Vec<f64>,
     resolution: f32,
+    most_volume: f64,
 }
 
 impl Clusters<'_> {
@@ -160,20 +189,24 @@ impl Clusters<'_> {
         sums.drain(|Link { to, weight }| {
             let gain = weight - by_chance(self.volumes[to as usize]);
             let wins_tie = || best != NONE && scramble(to ^ vertex) > scramble(best ^ vertex);
-            if gain >= most && to != own && (gain > most || wins_tie()) {
+            if gain >= most && to != own && self.has_room(to, vertex) && (gain > most || wins_tie()) {
                 (most, best) = (gain, to);
             }
         });
         (best != NONE).then_some(best)
     }
 
-    /// Makes each move unless its cluster has since mostly left, or two vertices would swap places for ever. Returns how
+    fn has_room(&self, cluster: u32, vertex: u32) -> bool {
+        self.volumes[cluster as usize] + f64::from(self.graph.volumes[vertex as usize]) <= self.most_volume
+    }
+
+    /// Makes each move unless its cluster has since filled up or mostly left, or two vertices would swap places for ever. Returns how
     /// many were made.
     fn apply(&mut self, moves: &[Move], seen_volumes: &mut Vec<f64>) -> u64 {
         seen_volumes.extend(moves.iter().map(|&[_, to]| self.volumes[to as usize]));
         let mut made = 0;
         for (&[vertex, to], seen) in moves.iter().zip(seen_volumes.drain(..)) {
-            if self.volumes[to as usize] >= seen / 2.0 {
+            if self.volumes[to as usize] >= seen / 2.0 && self.has_room(to, vertex) {
                 let from = std::mem::replace(&mut self.cluster_of[vertex as usize], to);
                 let volume = f64::from(self.graph.volumes[vertex as usize]);
                 self.volumes[from as usize] -= volume;
@@ -183,4 +216,27 @@ impl Clusters<'_> {
         }
         made
     }
+}
+
+#[test]
+fn a_large_graph_without_communities_is_not_merged_into_a_handful() -> Result<()> {
+    const VERTICES: u32 = 4096;
+    let mut lists = super::links::Lists::default();
+    for vertex in 0..VERTICES {
+        let is_linked =
+            |&to: &u32| to != vertex && scramble(vertex.min(to) << 16 | vertex.max(to)).is_multiple_of(128);
+        lists.links.extend((0..VERTICES).filter(is_linked).map(|to| Link { to, weight: 1.0 }));
+        lists.end_list();
+    }
+    let mut graph = Links::held(lists);
+    let volume = graph.scale_volumes();
+    let largest = |links: u64| {
+        let found = crate::tasks::with_steps(|steps| communities(steps, &graph, Rules::new(links, volume)))?;
+        let mut sizes = vec![0; VERTICES as usize];
+        found.iter().for_each(|&community| sizes[community as usize] += 1);
+        anyhow::Ok(sizes.into_iter().max())
+    };
+    assert!(largest(graph.link_count())? > Some(VERTICES / 16));
+    assert!(largest(128 * COMMUNITY_LINKS)? < Some(VERTICES / 100));
+    Ok(())
 }

@@ -113,12 +113,9 @@ struct Communities {
 
 impl Communities {
     fn of(steps: &Steps, mut graph: Links, limits: Limits) -> Result<Self> {
-        // Chance alone would now link two vertices with the product of their volumes.
-        let scale = graph.volumes.iter().map(|&it| f64::from(it)).sum::<f64>().sqrt() as f32;
-        graph.volumes.iter_mut().filter(|it| **it > 0.0).for_each(|it| *it /= scale);
-        let batches = louvain::batches_for(&graph);
-        let mut community_of = louvain::communities(steps, &graph, batches)?;
-        let places = louvain::places(steps, &graph, &community_of, 1.0, batches)?;
+        let rules = louvain::Rules::new(graph.link_count(), graph.scale_volumes());
+        let mut community_of = louvain::communities(steps, &graph, rules)?;
+        let places = louvain::places(steps, &graph, &community_of, 1.0, rules)?;
 
         let mut sizes = vec![0; community_of.len()];
         community_of.iter().for_each(|&community| sizes[community as usize] += 1);

@@ -367,3 +367,26 @@ impl Write for Output<'_> {
         Ok(())
     }
 }
+
+/// Gives a test the steps of an import on one host.
+#[cfg(test)]
+pub(crate) fn with_steps<T: Send>(run: impl FnOnce(&Steps) -> Result<T> + Send) -> Result<T> {
+    let (folder, options) = (tempfile::tempdir()?, crate::Options::default());
+    Workspace::build(&folder.path().join("dataset"), &options, &|| Ok(None), |it| run(&it.steps()))
+}
+
+#[test]
+fn an_import_goes_on_when_it_cannot_remove_what_has_served() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    with_steps(|steps| {
+        let steps =
+            Steps { store: Arc::new(FolderStore::new(folder.path(), Sharing::Alone)), ..steps.clone() };
+        let results = steps.prepared(|before, last| {
+            steps.store.put(&before.folder, b"a file is not removed as a folder is")?;
+            assert!(steps.store.remove(&before.folder).is_err());
+            last.run("counting", &[7], |&task, _| Ok(task))
+        })?;
+        assert_eq!(results.notes, [7]);
+        Ok(())
+    })
+}

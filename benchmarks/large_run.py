@@ -9,7 +9,7 @@ and the others train or are spares. CREDENTIALS is the `credentials` of any run 
 
 Destroy a machine once the first epoch is saved. The last epoch is trained again on another plan,
 and the benchmark fails if its bits differ. The first host prints the results as lines of JSON.
-At its default size it has not yet run to the end; see journal/large-run.md.
+docs/halvard.md has those of its default size.
 """
 
 import argparse
@@ -28,13 +28,17 @@ from runs import BINARY, events, saved_epochs, stratum, write_job
 MILESTONES = ("epoch_saved", "stalled", "resumed", "replanned", "recomputed")
 
 
-def timed(*arguments: object) -> dict:
-    """Runs a command with its output on stderr. A failure ends the benchmark."""
+def timed(*arguments: object, tries: int = 1) -> dict:
+    """Runs a command with its output on stderr. Failing every try ends the benchmark."""
     began = time.time()
-    process = subprocess.Popen([BINARY, *map(str, arguments)], stdout=sys.stderr)
-    _, status, usage = os.wait4(process.pid, 0)
-    if status != 0:
-        sys.exit(f"stratum {arguments[0]} has failed")
+    for _ in range(tries):
+        process = subprocess.Popen([BINARY, *map(str, arguments)], stdout=sys.stderr)
+        _, status, usage = os.wait4(process.pid, 0)
+        if status == 0:
+            break
+        print(f"stratum {arguments[0]} has failed", file=sys.stderr, flush=True)
+    else:
+        sys.exit(1)
     return {
         "seconds": round(time.time() - began, 1),
         "core_seconds": round(usage.ru_utime + usage.ru_stime),
@@ -45,9 +49,9 @@ def timed(*arguments: object) -> dict:
 def generate(options: argparse.Namespace) -> None:
     vertices, role = options.vertices, "--worker" if options.position else "--share"
     recipe = ["--vertices", vertices, "--edges", int(options.draws * vertices), "--hubs", 0]
-    recipe += ["--features", options.features, "--classes", 32]
+    recipe += ["--features", options.features, "--classes", 32, "--mixing", options.mixing]
     limits = ["--memory", options.import_memory, "--scratch", options.folder]
-    cost = timed("generate", options.dataset, *recipe, *limits, role)
+    cost = timed("generate", options.dataset, *recipe, *limits, role, tries=4)
     if options.position == 0:
         print(json.dumps(cost | json.loads(stratum("describe", options.dataset))), flush=True)
 
@@ -81,14 +85,15 @@ def main() -> None:
         parser.add_argument(f"--{path}", type=Path, required=True)
     parser.add_argument("--only", choices=["generate", "train"])
     parser.add_argument("--machines", type=int, default=128)
-    parser.add_argument("--vertices", type=int, default=140_000_000)
-    parser.add_argument("--draws", type=float, default=38, help="edges a vertex, with repeats")
+    parser.add_argument("--vertices", type=int, default=32_000_000)
+    parser.add_argument("--draws", type=float, default=220, help="edges a vertex, with repeats")
     parser.add_argument("--features", type=int, default=4)
-    parser.add_argument("--import-memory", default="13GB")
+    parser.add_argument("--import-memory", default="7GB")
+    parser.add_argument("--mixing", type=float, default=0.03)
     add_job_options(parser)
-    settings = [("training", "precision", "int8"), ("cluster", "memory", "12GB")]
+    settings = [("training", "precision", "int8"), ("cluster", "memory", "7GB")]
     settings += [("plan", "use_all_nodes", True), ("plan", "replan", False)]
-    parser.set_defaults(layers=48, width=128, epochs=2, set=settings)
+    parser.set_defaults(layers=48, width=16, epochs=2, set=settings)
     options = parser.parse_args()
 
     options.folder.mkdir(parents=True, exist_ok=True)

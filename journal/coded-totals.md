@@ -122,3 +122,34 @@ and in coded runs it waited only 6 to 9 s for links. Four of today's five runs r
 ## The question for 32 machines
 
 How does the main job scale from 11 to 32 machines of 4 cores, against bare TCP and against 075f0b3, and does the planner foresee it? One host has the cores of only eight such machines.
+
+## 32 machines
+
+119a9460 on virtual machines of 4 cores (AMD EPYC), in float32 from new weights, with four nodes of 2 GB offered on each. Each row is one call of `benchmarks/across_machines.py`, and **there was time for only one turn**.
+The last two ran at the same time on different machines, with one submitter. No run replanned, and all had the same hash for epoch 3.
+
+| machines | build | plan | sums coded | promised s | epochs from the second, s | first save, s after the agents joined | GB between machines, last epoch | mean link, MB/s | bare TCP before, after |
+|---|---|---|---|---|---|---|---|---|---|
+| 32 | 119a9460 | 31 x 2 | all | 71.8 | 45.3, 43.1, 45.5 | 70 | 133 | 97 | 149, 153 |
+| 32 | 075f0b3 | 32 x 2 | none | 32.6 | 63.3, 49.9 | 71 | 191 | 105 | 128, 158 |
+| 11 | 119a9460 | 11 x 4 | none | 93.1 | 67.5, 69.3 | 100 | 139 | 185 | 208, 198 |
+| 16 | 119a9460 | 16 x 4 | all | 78.0 | 54.7, 61.0, 105.2 | 69 | 120 | about 130 in epochs 2 and 3 | lost |
+
+We do not know why the last epoch on 16 machines was so slow. Its mean partition waited 74 s for links. The run finished, but our time limit then ended the script before it printed the bare rates.
+
+| core-seconds an epoch, in that order | user space | kernel | idle | stolen | steal as a share of the work: since boot, when planning | then, in training |
+|---|---|---|---|---|---|---|
+| 32 | 1,357 | 965 | 2,947 | 452 | 45% | 19% |
+| 32, 075f0b3 | 1,214 | 1,393 | 3,923 | 720 | | 28% |
+| 11 | 991 | 802 | 987 | 192 | 25% | 11% |
+| 16 | 1,227 | 864 | 2,187 | 436 | 25% | 21% |
+
+**From 11 machines to 32 an epoch is 1.53 times as fast, which is an efficiency of 53%.** Bytes are no longer the reason: the added memory holds four times the mirrors and all references, so that 32 machines send less than 11.
+But bare TCP carried a quarter less for each machine, and the job used 64% of that where it had used 91%. Cores and links were thus idle together, as they would be if each exchange waited for the machine whose host was stealing most.
+On 32 machines the build is 1.27 times as fast as 075f0b3 by the means, and 1.16 in epoch 3, with 30% fewer bytes.
+
+**Wrong guess: steal since boot tells the steal to come.** The promises were 61% and 36% too long on 32 and 11 machines. The 32 had worked for only 13 core-seconds each, and the 11 had just been through a larger job.
+So the planner now believes no steal above 15%, which is about the middle of what training has met. Worked out from these plans' recorded terms, and not by planning again, the promises would have been about 45 s and 85 s.
+The second still misses the aim of 20%. The bound is fitted to these runs, and no later one has tried it.
+
+**The price of coding stays.** On 11 machines its plans took 115 more core-seconds in user space, which is 2.6 s of each core, and the plan for 16 machines priced it at 2.4 s. Uncoded's lead of 3 to 4% is too small to fit anything to.

@@ -36,6 +36,9 @@ const PREEMPTING: f64 = 0.5;
 /// many times over for each doubling of the machines (journal/coded-totals.md).
 const STEAL_PER_DOUBLING: f64 = 1.15;
 
+/// No more steal than this is believed. Machines that have hardly worked yet show over twice what they then lose.
+const MOST_STEAL: f64 = 0.15;
+
 /// A batch's seconds, and what they go on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Time {
@@ -315,7 +318,8 @@ impl Layout<'_> {
         // The kernel and any tunnel carry the bytes on the same cores.
         let exchanges = work.exchanges.iter().sum::<f64>();
         let carried_bytes = worst.exchanged_bytes + RAMP.1 * worst.exchanged_bytes.min(RAMP.0 * exchanges);
-        let stolen = STEAL_PER_DOUBLING * f64::from(self.placement.machines).log2() * self.placement.steal;
+        let steal = self.placement.steal.min(MOST_STEAL);
+        let stolen = STEAL_PER_DOUBLING * f64::from(self.placement.machines).log2() * steal;
         let processing = (passing + carried_bytes * shared.carried_byte) * (1.0 + stolen);
         let together =
             (exchanging.powf(OVERLAP_NORM) + processing.powf(OVERLAP_NORM)).powf(1.0 / OVERLAP_NORM);

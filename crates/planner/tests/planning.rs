@@ -256,6 +256,17 @@ fn stolen_cores_slow_many_machines_more_than_few() {
 }
 
 #[test]
+fn the_steal_of_new_machines_is_not_taken_to_last() {
+    let job = job("cluster.nodes = 32; cluster.machines = 32; plan.partitions = 32; cluster.memory = '60GB'");
+    let model = Model::new(&job.model, STAND_IN.features, STAND_IN.classes).unwrap();
+    let [own, at_work, new] = [0.0, 0.19, 0.45].map(|steal| {
+        let resources = Resources::imagined(&job, Hardware { steal, ..HARDWARE });
+        imagine(&job, &model, &STAND_IN, &resources).unwrap().epoch_seconds
+    });
+    assert!(own < at_work && new <= at_work, "{own} {at_work} {new}");
+}
+
+#[test]
 fn emulated_machines_links_take_no_time() {
     let job = job("cluster.nodes = 4; cluster.machines = 4; plan.partitions = 4");
     let (_folder, dataset) = power_law(0.5);

@@ -102,13 +102,7 @@ fn run_flipping(
     victim: usize,
     bits: impl Fn(u32) -> u32,
 ) -> Result<()> {
-    let mesh = &Mesh {
-        me: Partition(0),
-        racks: Default::default(),
-        replicas: vec![None],
-        previous: None,
-        next: None,
-    };
+    let mesh = &Mesh::alone();
     let (replicas, mut stash) = (Replicas { mesh, workers: &cell.workers, generation }, Vec::new());
     let mut numbers = 0..;
     for whole in [&cell.program.forward, &cell.program.backward] {

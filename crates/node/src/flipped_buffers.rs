@@ -250,13 +250,7 @@ fn noted_cell(folder: &Path, graph: InMemoryGraph, lines: &str, model: ModelMake
 
 /// Runs the first `batch`, or else an evaluation. Returns the digest of all its sums, and of the areas under curves.
 fn run(cell: &Cell, memory: &mut Memory, batch: Option<u64>) -> Result<u64> {
-    let mesh = &Mesh {
-        me: Partition(0),
-        racks: Default::default(),
-        replicas: vec![None],
-        previous: None,
-        next: None,
-    };
+    let mesh = &Mesh::alone();
     let (replicas, Cell { program, setup, .. }) =
         (Replicas { mesh, workers: &cell.workers, generation: &generation() }, cell);
     cell.workers.each().for_each(|mut it| it.workspace.has_sums = false);
@@ -389,13 +383,7 @@ fn no_bit_that_flips_while_a_mean_is_finished_changes_it_unseen() -> Result<()> 
     let (cell, _) = noted_cell(folder.path(), InMemoryGraph::awkward(0), "kind = 'gcn'", Model::for_job)?;
     let mut sums =
         Sums::new(&cell.setup.model, 0..0, &Layout { tally_blocks: width, ..cell.layout.clone() })?;
-    let mesh = &Mesh {
-        me: Partition(0),
-        racks: Default::default(),
-        replicas: vec![None],
-        previous: None,
-        next: None,
-    };
+    let mesh = &Mesh::alone();
     let (known, row) = (Guarded::new(Means::new()), vec![0.7; width]);
     assert_all_caught("a mean", Strike::Flip, || {
         let replicas = Replicas { mesh, workers: &cell.workers, generation: &generation() };

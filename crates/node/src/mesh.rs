@@ -118,6 +118,12 @@ pub(crate) struct Mesh {
 }
 
 impl Mesh {
+    /// That of a plan's only node.
+    #[cfg(test)]
+    pub fn alone() -> Self {
+        Self { me: Partition(0), racks: Racks::default(), replicas: vec![None], previous: None, next: None }
+    }
+
     /// Starts the thread that opens the links, and keeps them connected until the generation ends.
     pub fn open(
         cell: &Cell,

@@ -71,6 +71,14 @@ pub(crate) struct Memory {
     pub sorter: Sorter,
 }
 
+/// This process's limit on its address space.
+fn cap_bytes() -> u64 {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: the call only fills `limit`. If it fails, no memory counts as spare.
+    unsafe { libc::getrlimit(libc::RLIMIT_AS, &mut limit) };
+    limit.rlim_cur
+}
+
 impl Cell {
     pub fn load(mut setup: Setup) -> Result<(Self, Memory)> {
         ensure!(stratum_kernels::computes_known_bits(), WRONG_ARITHMETIC);
@@ -87,10 +95,10 @@ impl Cell {
         let program = Program::compile(model, &tape, layers.clone(), &plan.stash);
         drop(tape);
         let held = MirrorWidths::of(dataset.meta(), &program);
-        let part = Part::load(dataset, plan, listed, partition, held)?;
-        let meta = part.dataset.meta();
+        let meta = &dataset.meta().clone();
         let workload = Workload { meta, model, training, optimizer: &setup.optimizer, tls: setup.tls };
         let demand = workload.demand(plan, setup.node, &program);
+        let part = Part::load(dataset, plan, listed, partition, held, demand.loading_threads(cap_bytes()))?;
         let layout = demand.layout();
 
         let has_tables = !model.tables_of(layers.clone()).is_empty();
@@ -160,7 +168,7 @@ impl Cell {
             let twin = Links::new(&self.setup.model, self.part.dataset.meta(), training)?;
             ensure_intact(twin.as_ref() == Some(&decoder.links), "the job")?;
         }
-        self.part.verify()?;
+        self.part.verify(&self.workers)?;
         memory.objective.verify()
     }
 

@@ -41,6 +41,11 @@ impl Delegation {
         words.extend_from_slice(bytemuck::cast_slice(attr));
     }
 
+    /// Adds the edges to `later` destinations.
+    pub fn append(&mut self, later: Self) {
+        self.by_site.iter_mut().zip(later.by_site).for_each(|(words, more)| words.extend(more));
+    }
+
     /// Frees what room is left over, and returns the number of edges.
     pub fn close(&mut self) -> usize {
         self.by_site.iter_mut().for_each(Vec::shrink_to_fit);

@@ -12,6 +12,7 @@ mod collective;
 pub mod control;
 mod decoder;
 mod delegation;
+mod digests;
 mod exchange;
 mod fetch;
 #[cfg(test)]

@@ -6,19 +6,25 @@
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 use std::ops::Range;
+use std::sync::mpsc::sync_channel;
+use std::thread;
 
 use anyhow::{Result, ensure};
 use stratum_base::{Corrupt, Partition, TileId, progress};
 use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
 use stratum_model::rows::{Rows, Stored};
-use stratum_plan::{ListedMirrors, MirrorWidths, Plan};
-use xxhash_rust::xxh3::Xxh3Default;
+use stratum_plan::{ListedMirrors, MirrorWidths, Plan, STACK_BYTES};
 
 use crate::collective::Replicas;
 use crate::delegation::Delegation;
+use crate::digests::PartialDigest;
 use crate::rack_mirrors::RackMirrors;
 use crate::routes::Routes;
 use crate::sites::Sites;
+use crate::workers::Workers;
+
+/// So many vertices' records are one piece of a partition's digest.
+const PIECE_VERTICES: usize = 16 << 10;
 
 /// The vertices of a partition, and their records.
 pub(crate) struct Part {
@@ -49,12 +55,14 @@ pub(crate) struct Part {
 
 impl Part {
     /// Reads a partition's tiles. Fails if there is more than the plan counted, as the budget rests on that.
+    /// So many `threads` build its routes.
     pub fn load(
         dataset: Dataset,
         plan: &Plan,
         listed: ListedMirrors,
         me: Partition,
         held: MirrorWidths,
+        threads: usize,
     ) -> Result<Self> {
         let (sites, counts) = (Sites::new(&dataset, plan, &listed)?, &plan.counts[me.index()]);
         let directions = &[Direction::In, Direction::Out][..if dataset.meta().symmetric { 1 } else { 2 }];
@@ -96,16 +104,16 @@ impl Part {
         part.read_mirrors(&mut rows[1], Dataset::read_labels)?;
         (part.vertices, [part.mirror_features, part.mirror_labels]) = (vertices, rows);
         for (&direction, flow) in directions.iter().zip([counts.forward, counts.backward]) {
-            part.routes.push(Routes::build(&part, &sites, direction, &flow)?);
+            part.routes.push(Routes::build(&part, &sites, direction, &flow, threads)?);
         }
-        part.checksum = part.measure();
+        part.checksum = part.partial_digest(0, 1);
         Ok(part)
     }
 
     /// Sends each replica the edges that are delegated to it, and adopts theirs unless it already has.
     pub fn swap_edges(&mut self, replicas: Replicas, plan: &Plan) -> Result<()> {
         for way in 0..self.routes.len() {
-            self.verify()?;
+            self.verify(replicas.workers)?;
             let mut adopted = self.routes[way].swap_edges(replicas)?;
             if !self.routes[way].is_whole() {
                 let meta = self.dataset.meta();
@@ -114,7 +122,7 @@ impl Part {
                     let owner = plan.owners[meta.tile_of(id).index()];
                     self.owned_row(id).map_or_else(|| self.mirror_row(owner, id), |row| row as u32)
                 });
-                self.change(|part| {
+                self.change(replicas.workers, |part| {
                     progress::bounded(|| part.routes[way].adopt(part.dataset.meta(), &adopted))
                 })?;
             }
@@ -127,21 +135,21 @@ impl Part {
         for way in 0..self.routes.len() {
             let told = self.routes[way].tell_relays(self, replicas)?;
             if self.routes[way].lacks_relayed() {
-                self.change(|part| progress::bounded(|| part.routes[way].relay(&told)))?;
+                self.change(replicas.workers, |part| progress::bounded(|| part.routes[way].relay(&told)))?;
             }
         }
         let agreed =
             RackMirrors::agree(self, replicas, |id| plan.owners[self.dataset.meta().tile_of(id).index()])?;
-        self.change(|part| {
+        self.change(replicas.workers, |part| {
             part.rack_mirrors = agreed;
             Ok(())
         })
     }
 
     /// Verifies it first, since the next checksum would hide a bit that has flipped.
-    fn change(&mut self, change: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
-        self.verify()?;
-        change(self).map(|()| self.checksum = self.measure())
+    fn change(&mut self, workers: &Workers, change: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        self.verify(workers)?;
+        change(self).map(|()| self.checksum = self.measure(workers))
     }
 
     /// Where the mirrors of one partition's vertices are in `mirrors`.
@@ -162,21 +170,28 @@ impl Part {
     }
 
     /// Fails if a bit of the graph has flipped since it was loaded.
-    pub fn verify(&self) -> Result<()> {
-        ensure!(self.measure() == self.checksum, Corrupt("the graph changed in memory".into()));
+    pub fn verify(&self, workers: &Workers) -> Result<()> {
+        ensure!(self.measure(workers) == self.checksum, Corrupt("the graph changed in memory".into()));
         Ok(())
     }
 
-    fn measure(&self) -> u64 {
-        let mut hasher = Xxh3Default::new();
+    fn measure(&self, workers: &Workers) -> u64 {
+        let threads = self.vertices.len().div_ceil(PIECE_VERTICES).clamp(1, workers.wakers.len());
+        workers.add_up(threads, |thread| self.partial_digest(thread, threads))
+    }
+
+    fn partial_digest(&self, thread: usize, threads: usize) -> u64 {
+        let mut hasher = PartialDigest::new(thread, threads);
         let records = |v: &Vertex| {
             [v.original_id, v.in_degree, v.out_degree, v.self_loops, v.split.into(), v.kind.into()]
         };
-        self.vertices.iter().flat_map(records).fold(0u32, u32::wrapping_add).hash(&mut hasher);
+        for vertices in self.vertices.chunks(PIECE_VERTICES) {
+            hasher.add_piece(|| vertices.iter().flat_map(records).fold(0, u32::wrapping_add).to_le_bytes());
+        }
         (&self.tiles, &self.first_ranks, &self.mirrors, &self.first_mirrors).hash(&mut hasher);
         (&self.mirrored, &self.mirrored_rows, &self.rack_mirrors).hash(&mut hasher);
         for rows in [&self.mirror_features, &self.mirror_labels] {
-            hasher.update(bytemuck::cast_slice(rows));
+            hasher.write(bytemuck::cast_slice(rows));
         }
         progress::bounded(|| self.routes.iter().for_each(|routes| routes.hash(&mut hasher)));
         hasher.finish()
@@ -227,12 +242,64 @@ impl Part {
         mut visit: impl FnMut(u32, &TileEdges, Range<usize>),
     ) -> Result<()> {
         let mut edges = TileEdges::default();
-        for &tile in &self.tiles {
-            self.dataset.read_edges(tile, direction, &mut edges)?;
-            let vertices = self.dataset.meta().tile_range(tile).enumerate();
-            progress::bounded(|| vertices.for_each(|(row, vertex)| visit(vertex, &edges, edges.span(row))));
-        }
+        self.tiles.iter().try_for_each(|&tile| self.each_list_of(tile, direction, &mut edges, &mut visit))
+    }
+
+    fn each_list_of(
+        &self,
+        tile: TileId,
+        direction: Direction,
+        edges: &mut TileEdges,
+        mut visit: impl FnMut(u32, &TileEdges, Range<usize>),
+    ) -> Result<()> {
+        self.dataset.read_edges(tile, direction, edges)?;
+        let vertices = self.dataset.meta().tile_range(tile).enumerate();
+        progress::bounded(|| vertices.for_each(|(row, vertex)| visit(vertex, edges, edges.span(row))));
         Ok(())
+    }
+
+    /// Like [`Part::each_list`], on so many `threads`, which take the tiles in turn, each with a `visitor` of its own.
+    /// The caller's adds to the `whole`. Any other fills an `empty` piece, which the caller must then `append`.
+    pub fn fold_lists<T: Send, V: FnMut(&mut T, u32, &TileEdges, Range<usize>)>(
+        &self,
+        (direction, threads): (Direction, usize),
+        mut whole: T,
+        (empty, append): (impl Fn() -> T + Sync, impl Fn(&mut T, T)),
+        visitor: impl Fn() -> V + Sync,
+    ) -> Result<T> {
+        let reader = || {
+            let (mut visit, mut room) = (visitor(), TileEdges::default());
+            move |into: &mut T, tile| {
+                self.each_list_of(tile, direction, &mut room, |id, edges, span| visit(into, id, edges, span))
+            }
+        };
+        let (reader, empty) = (&reader, &empty);
+        thread::scope(|scope| {
+            let (mut others, mut handles) = (Vec::new(), Vec::new());
+            for first in 1..threads.min(self.tiles.len()) {
+                let (sender, pieces) = sync_channel(0);
+                let work = move || {
+                    let mut read = reader();
+                    self.tiles[first..].iter().step_by(threads).all(|&tile| {
+                        let mut piece = empty();
+                        sender.send(read(&mut piece, tile).map(|()| piece)).is_ok()
+                    })
+                };
+                let builder = thread::Builder::new().stack_size(STACK_BYTES);
+                handles.push(builder.spawn_scoped(scope, || progress::watched(work))?);
+                others.push(pieces);
+            }
+            let mut read = reader();
+            for (number, &tile) in self.tiles.iter().enumerate() {
+                match (number % threads).checked_sub(1) {
+                    None => read(&mut whole, tile)?,
+                    Some(other) => append(&mut whole, others[other].recv()??),
+                }
+            }
+            // Only then can other threads have their stacks.
+            handles.into_iter().for_each(|it| _ = it.join().expect("a panic ends the process"));
+            Ok(whole)
+        })
     }
 
     fn mirror_row(&self, owner: Partition, vertex: u32) -> u32 {

@@ -105,6 +105,15 @@ impl Lists {
         self.attrs.copy_within(terms.start * features..terms.end * features, to * features);
     }
 
+    fn append(&mut self, later: Self) {
+        let before = self.sources.len() as u64;
+        self.offsets.extend(later.offsets[1..].iter().map(|end| before + end));
+        self.sources.extend(later.sources);
+        self.weights.iter_mut().zip(later.weights).for_each(|(weights, more)| weights.extend(more));
+        self.types.iter_mut().zip(later.types).for_each(|(types, more)| types.extend(more));
+        self.attrs.extend(later.attrs);
+    }
+
     fn end_list(&mut self) {
         self.offsets.push(self.sources.len() as u64);
     }
@@ -139,7 +148,7 @@ impl Lists {
 }
 
 /// A partial sum that another partition sends: an owned row or a relay's remote list, and whether the sum is wide.
-#[derive(Clone, Copy, Hash, bytemuck::NoUninit)]
+#[derive(Clone, Copy, bytemuck::NoUninit, bytemuck::ByteHash)]
 #[repr(transparent)]
 pub(crate) struct Awaited(u32);
 
@@ -201,11 +210,18 @@ struct Relaying {
 }
 
 impl Routes {
-    /// The sums in which vertices gather from their neighbours in `direction`.
-    pub fn build(part: &Part, sites: &Sites, direction: Direction, planned: &Flow) -> Result<Self> {
-        let (local, awaited, mut delegation) = gathered(part, sites, direction, planned)?;
+    /// The sums in which vertices gather from their neighbours in `direction`. They do not depend on the `threads`.
+    pub fn build(
+        part: &Part,
+        sites: &Sites,
+        direction: Direction,
+        planned: &Flow,
+        threads: usize,
+    ) -> Result<Self> {
+        let Gathered { local, awaited, mut delegation } =
+            gathered(part, sites, (direction, threads), planned)?;
         let opposite = if direction == Direction::In { Direction::Out } else { Direction::In };
-        let (remote, positions) = scattered(part, sites, opposite, planned)?;
+        let (remote, positions) = scattered(part, sites, (opposite, threads), planned)?;
 
         let rows_in = awaited.iter().map(Vec::len).sum();
         let found = [local.sources.len() - local.len(), remote.sources.len(), delegation.close(), rows_in];
@@ -403,13 +419,13 @@ impl Hash for Routes {
         (
             &self.longest,
             &self.first_lists,
+            &self.awaited,
             &self.first_awaited,
             &self.delegation,
             &self.positions,
             &self.relaying,
         )
             .hash(hasher);
-        self.awaited.iter().for_each(|sums| hasher.write(bytemuck::cast_slice(sums)));
     }
 }
 
@@ -421,28 +437,53 @@ fn longest(local: &Lists, remote: &Lists) -> Vec<List> {
     long.iter().take(MOST_LONG_LISTS).map(|&(_, list)| list).collect()
 }
 
+/// What some owned vertices need as destinations.
+struct Gathered {
+    local: Lists,
+    awaited: Vec<Vec<Awaited>>,
+    delegation: Delegation,
+}
+
+impl Gathered {
+    fn append(&mut self, later: Self) {
+        self.local.append(later.local);
+        self.awaited.iter_mut().zip(later.awaited).for_each(|(sums, more)| sums.extend(more));
+        self.delegation.append(later.delegation);
+    }
+}
+
 /// Goes through the owned vertices as destinations.
-fn gathered(
-    part: &Part,
-    sites: &Sites,
-    direction: Direction,
-    planned: &Flow,
-) -> Result<(Lists, Vec<Vec<Awaited>>, Delegation)> {
+fn gathered(part: &Part, sites: &Sites, reading: (Direction, usize), planned: &Flow) -> Result<Gathered> {
     let rows = part.owned_rows();
     ensure!(planned.relayed_rows == 0 || planned.rows_out <= MOST_ROWS, "a relay can send {MOST_ROWS} sums");
     ensure!(rows as u64 <= MOST_ROWS, "a partition has {rows} vertices, and can have {MOST_ROWS}");
-    let mut local = Lists::with_capacity(part.dataset.meta(), rows, rows + planned.local_edges as usize);
-    let mut awaited = vec![Vec::<Awaited>::new(); sites.partitions()];
+    let with_capacity = |lists, terms| Gathered {
+        local: Lists::with_capacity(part.dataset.meta(), lists, terms),
+        awaited: vec![Vec::new(); sites.partitions()],
+        delegation: Delegation::new(part.dataset.meta(), sites.partitions()),
+    };
+    let whole = with_capacity(rows, rows + planned.local_edges as usize);
+    let held = Held::new(sites, part.me, &part.mirrors, part.first_mirror_row() as u32);
+    let pieces = (|| with_capacity(part.tile_rows, 0), Gathered::append);
+    let mut whole = part.fold_lists(reading, whole, pieces, || gatherer(part, sites, &held))?;
+    whole.awaited.iter_mut().for_each(Vec::shrink_to_fit);
+    Ok(whole)
+}
+
+/// Takes in one destination at a time, with where its edges are in its tile's.
+fn gatherer<'a>(
+    part: &'a Part,
+    sites: &'a Sites,
+    held: &'a Held,
+) -> impl FnMut(&mut Gathered, u32, &TileEdges, Range<usize>) {
     let senders = Vec::from_iter(
         (0..sites.partitions() as u32).map(|site| sites.racks.relay(Partition(site), part.me).index()),
     );
     let mut terms_from = vec![0; sites.partitions()];
-    let mut delegation = Delegation::new(part.dataset.meta(), sites.partitions());
     let mut cover = Cover::new(sites.partitions(), sites.racks);
-    let held = Held::new(sites, part.me, &part.mirrors, part.first_mirror_row() as u32);
     // Where in a vertex's list the edges are that other partitions sum.
     let mut far = Vec::<u32>::new();
-    part.each_list(direction, |vertex, edges, span| {
+    move |Gathered { local, awaited, delegation }, vertex, edges, span| {
         let (row, sources) = (sites.row(vertex), &edges.neighbours[span.clone()]);
         if sources.contains(&vertex) {
             let loops = span.clone().filter(|&edge| edges.neighbours[edge] == vertex);
@@ -473,15 +514,22 @@ fn gathered(
         local.push(Term { source: row, weight: 1.0, edge_type: EVERY_TYPE });
         local.attrs.resize(local.sources.len() * part.dataset.meta().edge_features, 0.0);
         local.end_list();
-    })?;
-    awaited.iter_mut().for_each(Vec::shrink_to_fit);
-    Ok((local, awaited, delegation))
+    }
 }
 
 /// Goes through the owned vertices as sources for other partitions' vertices. Returns each list's position too.
-fn scattered(part: &Part, sites: &Sites, direction: Direction, planned: &Flow) -> Result<(Lists, Vec<u32>)> {
-    let mut terms = Vec::with_capacity(planned.remote_edges as usize);
-    each_scattered(part, sites, direction, |term, _, _| terms.push(term))?;
+fn scattered(
+    part: &Part,
+    sites: &Sites,
+    reading: (Direction, usize),
+    planned: &Flow,
+) -> Result<(Lists, Vec<u32>)> {
+    let whole = Vec::with_capacity(planned.remote_edges as usize);
+    let mut terms = part.fold_lists(reading, whole, (Vec::new, Vec::extend), || {
+        |terms: &mut Vec<_>, vertex, edges: &TileEdges, span| {
+            each_scattered(part, sites, (vertex, edges, span), |term, _| terms.push(term))
+        }
+    })?;
     let key = |&(position, term): &(u32, Term)| {
         let [high, low] = [[position, term.source], [term.edge_type.into(), term.weight.to_bits()]]
             .map(|[high, low]| u64::from(high) << 32 | u64::from(low));
@@ -502,29 +550,31 @@ fn scattered(part: &Part, sites: &Sites, direction: Direction, planned: &Flow) -
         // Features are too large to sort, so they are read again. Equal terms come one after another.
         remote.attrs.resize(terms.len() * meta.edge_features, 0.0);
         let mut last = None;
-        each_scattered(part, sites, direction, |term, edges, edge| {
-            let next = last.filter(|&at: &usize| key(&terms[at]) == key(&term)).map(|at| at + 1);
-            let at =
-                *last.insert(next.unwrap_or_else(|| terms.partition_point(|other| key(other) < key(&term))));
-            remote.attrs[at * meta.edge_features..][..meta.edge_features].copy_from_slice(edges.attr(edge));
+        part.each_list(reading.0, |vertex, edges, span| {
+            each_scattered(part, sites, (vertex, edges, span), |term, edge| {
+                let next = last.filter(|&at: &usize| key(&terms[at]) == key(&term)).map(|at| at + 1);
+                let at = *last
+                    .insert(next.unwrap_or_else(|| terms.partition_point(|other| key(other) < key(&term))));
+                remote.attrs[at * meta.edge_features..][..meta.edge_features]
+                    .copy_from_slice(edges.attr(edge));
+            })
         })?;
     }
     Ok((remote, positions))
 }
 
-/// Visits each edge that can only be summed here, for another partition: its destination's position, its term, and its place in a tile.
+/// Visits each edge from a vertex that can only be summed here, for another partition: its destination's position, its
+/// term, and its place in the tile.
 fn each_scattered(
     part: &Part,
     sites: &Sites,
-    direction: Direction,
-    mut visit: impl FnMut((u32, Term), &TileEdges, usize),
-) -> Result<()> {
-    part.each_list(direction, |vertex, edges, span| {
-        for edge in if sites.is_listed(vertex) { 0..0 } else { span } {
-            let destination = edges.neighbours[edge];
-            if sites.owner(destination) != part.me && !sites.is_hub_end(vertex, destination) {
-                visit((sites.position(destination), Term::of(edges, edge, sites.row(vertex))), edges, edge);
-            }
+    (vertex, edges, span): (u32, &TileEdges, Range<usize>),
+    mut visit: impl FnMut((u32, Term), usize),
+) {
+    for edge in if sites.is_listed(vertex) { 0..0 } else { span } {
+        let destination = edges.neighbours[edge];
+        if sites.owner(destination) != part.me && !sites.is_hub_end(vertex, destination) {
+            visit((sites.position(destination), Term::of(edges, edge, sites.row(vertex))), edge);
         }
-    })
+    }
 }

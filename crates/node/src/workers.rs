@@ -1,6 +1,6 @@
 //! A node's threads, each with buffers of a fixed size. However many peers there are, these are all.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -152,6 +152,17 @@ impl Workers {
         });
         progress::note();
         generation.check()
+    }
+
+    /// The wrapping sum of so many `terms`, which are made side by side. It needs no generation.
+    pub fn add_up(&self, terms: usize, term: impl Fn(usize) -> u64 + Sync) -> u64 {
+        let sum = AtomicU64::new(0);
+        let add = &|number| _ = sum.fetch_add(term(number), Ordering::Relaxed);
+        self.pool.in_place_scope(|scope| {
+            (1..terms).for_each(|number| scope.spawn(move |_| add(number)));
+            add(0);
+        });
+        sum.into_inner()
     }
 
     /// Has half of the threads each `take_in` another's workspace, and so on until only the first is left.

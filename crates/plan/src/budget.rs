@@ -628,6 +628,22 @@ impl Demand<'_> {
         4 * edges * delegated_edge_words(self.meta) as u64
     }
 
+    /// How many threads may build the routes of a node with this cap. The budget counts only one. Each further one
+    /// needs room for a tile and its lists, which the matrices have yet to take. The heap may keep the room of its
+    /// smaller arrays, so the cap must have that to spare.
+    pub fn loading_threads(&self, cap_bytes: u64) -> usize {
+        let (layout, edge_bytes) = (self.layout(), self.meta.edge_bytes());
+        let matrices =
+            layout.matrices.iter().map(|(&shape, &count)| (4 * count * layout.words(shape)) as u64);
+        let unused = matrices.sum::<u64>().saturating_sub(self.loading_bytes());
+        let spare = cap_bytes.saturating_sub(self.budget().memory_bytes());
+        let kept = (256 << 10) * (12 + 2 * u64::from(self.partitions));
+        // An edge as it is read, as it awaits a site, and in two tiles' lists. All of those grow by doubling.
+        let each_edge = 2 * (edge_bytes + 28 + 2 * (16 + edge_bytes + self.delegated_bytes(1)));
+        let needed = (self.largest_tile_edges + self.meta.tile_rows as u64) * each_edge;
+        self.threads.min(1 + (unused / needed).min(spare / kept) as usize)
+    }
+
     fn loading_bytes(&self) -> u64 {
         let counts = self.counts;
         let flows = [counts.forward, counts.backward].map(|flow| {

@@ -8,7 +8,8 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::isa::{prefetch, vectorized};
+use crate::isa::{Isa, Kernel, Vector, prefetch, vectorized};
+use crate::lanes::{LANES, Lanes, Words};
 
 /// How many sums share a block, and so their bins.
 pub const BLOCK_SUMS: usize = 64;
@@ -212,43 +213,76 @@ pub fn shares_at_once(room: usize, words: usize) -> usize {
     room.checked_div(words).filter(|&shares| shares >= FEWEST).map_or(0, |shares| shares.min(MOST))
 }
 
+/// How far apart shares of so many `words` are best kept. At a power of two, the lines that are added together would
+/// all compete for the same few places in the caches.
+pub fn share_stride(words: usize) -> usize {
+    words + BLOCK_SUMS
+}
+
 /// Does what [`add`] does for each of some `shares`, and fetches a block only once. They must fill the blocks, of
 /// which none is [apart](add_apart). Returns their [checksum](crate::checksum::words), as it was after their use.
 pub fn add_shares<'a>(blocks: &mut [Block], shares: impl Iterator<Item = &'a [f32]> + Clone) -> u32 {
-    const LANES: usize = 16;
-    let mut lanes = [0u32; LANES];
-    vectorized! {
-        for (at, block) in blocks.iter_mut().enumerate() {
-            let lines = shares.clone().map(#[inline(always)] |share| &share.as_chunks::<BLOCK_SUMS>().0[at]);
-            let mut most = [0; LANES];
-            prefetch((&raw const *block).wrapping_add(BLOCKS_AHEAD), 1);
-            for line in lines.clone() {
-                for part in line.as_chunks::<LANES>().0 {
-                    most = std::array::from_fn(|i| most[i].max(part[i].abs().to_bits()));
-                }
-            }
-            block.raise(level_for(most.into_iter().fold(0, u32::max)));
-            let slices = slices(block.level);
-            for first in (0..BLOCK_SUMS).step_by(LANES) {
-                let [mut high, mut low] = [[0i64; LANES]; 2];
+    let mut checksum = 0;
+    Isa::chosen().run(AddShares { blocks, shares, checksum: &mut checksum });
+    checksum
+}
+
+struct AddShares<'a, S> {
+    blocks: &'a mut [Block],
+    shares: S,
+    checksum: &'a mut u32,
+}
+
+impl<'s, S: Iterator<Item = &'s [f32]> + Clone> Kernel for AddShares<'_, S> {
+    #[inline(always)]
+    fn run<V: Vector>(self) {
+        let Self { blocks, shares, checksum } = self;
+        let registers = bytemuck::cast_ref::<[f32; BLOCK_SUMS], [Words; BLOCK_SUMS / LANES]>;
+        // Given plain loops, the compiler would vectorise them across the shares, with a gather for each column.
+        // SAFETY: these are the kernel's own lanes.
+        unsafe {
+            let mut all = V::Lanes::splat(0);
+            for (at, block) in blocks.iter_mut().enumerate() {
+                let lines = shares.clone().map(
+                    #[inline(always)]
+                    |share| &share.as_chunks::<BLOCK_SUMS>().0[at],
+                );
+                let mut most = V::Lanes::splat(0);
+                prefetch((&raw const *block).wrapping_add(BLOCKS_AHEAD), 1);
                 for line in lines.clone() {
-                    prefetch(line.as_ptr().wrapping_add(BLOCKS_AHEAD * BLOCK_SUMS + first), LANES);
-                    let part: [f32; LANES] = line.as_chunks().0[first / LANES];
-                    for (i, x) in part.into_iter().enumerate() {
-                        let more = slices(x);
-                        (high[i], low[i]) = (high[i].wrapping_add(more[0]), low[i].wrapping_add(more[1]));
+                    for words in registers(line) {
+                        most = most.greater(V::Lanes::load(words).and(V::Lanes::splat(u32::MAX >> 1)));
                     }
                 }
-                block.add_steps(first, (0..LANES).map(#[inline(always)] |i| [high[i], low[i]]));
-            }
-            for line in lines {
-                for part in std::hint::black_box(line).as_chunks::<LANES>().0 {
-                    lanes = std::array::from_fn(|i| lanes[i].wrapping_add(part[i].to_bits()));
+                block.raise(level_for(most.words().into_iter().fold(0, u32::max)));
+                let slices = slices(block.level);
+                for first in (0..BLOCK_SUMS).step_by(LANES) {
+                    let [mut high, mut low] = [[0i64; LANES]; 2];
+                    for line in lines.clone() {
+                        prefetch(line.as_ptr().wrapping_add(BLOCKS_AHEAD * BLOCK_SUMS + first), LANES);
+                        let part: [f32; LANES] = line.as_chunks().0[first / LANES];
+                        for (i, x) in part.into_iter().enumerate() {
+                            let more = slices(x);
+                            (high[i], low[i]) = (high[i].wrapping_add(more[0]), low[i].wrapping_add(more[1]));
+                        }
+                    }
+                    block.add_steps(
+                        first,
+                        (0..LANES).map(
+                            #[inline(always)]
+                            |i| [high[i], low[i]],
+                        ),
+                    );
+                }
+                for line in lines {
+                    for words in registers(std::hint::black_box(line)) {
+                        all = all.add(V::Lanes::load(words));
+                    }
                 }
             }
+            *checksum = all.words().into_iter().fold(0, u32::wrapping_add);
         }
     }
-    lanes.into_iter().fold(0, u32::wrapping_add)
 }
 
 /// Like [`add`], and no sum loses digits because its neighbour is larger.

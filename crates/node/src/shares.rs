@@ -36,10 +36,17 @@ impl Shares {
         binned::shares_at_once(self.room.len(), words.iter().sum())
     }
 
+    /// The words from one tile's shares to the next's. They have a gap if there is room for it.
+    fn stride(&self, words: &[usize]) -> usize {
+        let close = words.iter().sum();
+        let apart = binned::share_stride(close);
+        if apart * self.most_tiles(words) <= self.room.len() { apart } else { close }
+    }
+
     /// Room for each of the next tile's shares, which is empty if they are to be binned at once.
     pub fn next(&mut self, words: &[usize]) -> Vec<&mut [f32]> {
-        let each = usize::from(self.most_tiles(words) > 0);
-        split(&mut self.room[self.tiles * words.iter().sum::<usize>()..], words.iter().map(|it| it * each))
+        let (each, first) = (usize::from(self.most_tiles(words) > 0), self.tiles * self.stride(words));
+        split(&mut self.room[first..], words.iter().map(|it| it * each))
     }
 
     /// Takes in that those have been filled, with this `checksum`. If no more would fit, all are binned.
@@ -50,10 +57,10 @@ impl Shares {
 
     /// Adds all that wait to each instruction's `sums`.
     pub fn bin(&mut self, words: &[usize], sums: Vec<&mut [binned::Block]>) -> Result<()> {
-        let (step, mut first, mut found) = (words.iter().sum::<usize>(), 0, 0u32);
+        let (room, step, mut first, mut found) = (&self.room[..], self.stride(words), 0, 0u32);
         for (&words, sums) in words.iter().zip(sums).filter(|(words, _)| **words > 0) {
             progress::note();
-            let shares = (0..self.tiles).map(|tile| &self.room[tile * step + first..][..words]);
+            let shares = (0..self.tiles).map(move |tile| &room[tile * step + first..][..words]);
             found = found.wrapping_add(binned::add_shares(sums, shares));
             first += words;
         }
@@ -61,4 +68,27 @@ impl Shares {
         self.clear();
         ensure_intact(found == due, "a tile's share of a gradient")
     }
+}
+
+#[test]
+fn shares_add_up_alike_with_gaps_and_without() -> Result<()> {
+    use bytemuck::Zeroable;
+    let words = [128, 0, 64];
+    for stride in [192, binned::share_stride(192)] {
+        let mut shares = Shares::new(4 * stride)?;
+        let [mut found, mut due] = [[binned::Block::zeroed(); 3]; 2];
+        assert_eq!(shares.stride(&words), stride);
+        for tile in 0..8 {
+            let terms = Vec::from_iter((0..192).map(|at| (at * tile) as f32 - 99.5));
+            shares.next(&words).into_iter().flatten().zip(&terms).for_each(|(word, &term)| *word = term);
+            shares.push(
+                &words,
+                stratum_kernels::checksum::words(&terms),
+                split(&mut found, [2, 0, 1].into_iter()),
+            )?;
+            binned::add(&mut due, &terms);
+        }
+        assert_eq!(bytemuck::bytes_of(&found), bytemuck::bytes_of(&due));
+    }
+    Ok(())
 }

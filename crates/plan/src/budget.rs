@@ -375,7 +375,9 @@ impl Demand<'_> {
         let (threads, owned_words) = (self.threads, counts.tiles as usize * tile_rows * width);
         let most_share_words = owned_words / threads / MATRIX_WORDS_A_SHARE_WORD;
         let shares = steps().map(|step| step.nodes().map(|node| share_words(node, model)).sum());
-        let share_words = shares.map(|words| words * binned::shares_at_once(most_share_words, words)).max();
+        let share_words = shares
+            .map(|words| binned::share_stride(words) * binned::shares_at_once(most_share_words, words))
+            .max();
         let is_banded = exchanges().any(|it| it.width > SWEEP_COLUMNS && !it.types.operand.is_rounded());
         let banded_rounds = if is_banded { counts.tiles as usize / round_tiles } else { 0 };
         let clipped = self.optimizer.clip_grad_norm.is_some();

@@ -111,7 +111,7 @@ fn main() -> std::io::Result<()> {
         _ = quantized::add_gradient(&mut out, &positive, &w, WIDTH, false)
     });
     let list = Vec::from_iter((0..WIDTH as u32).map(|i| i * 77 % WIDTH as u32));
-    let (sources, mut sum) = (Sources::new(&rows, &list), [0; WIDTH]);
+    let (sources, mut sum) = (Sources { rows: &rows, list: &list }, [0; WIDTH]);
     for (name, degree) in [("int8 gather", 16), ("int8 gather for hubs", 1 << 20)] {
         let scale = Scale::holding(1.0).for_rounded(Eight, degree);
         time(name, tile, || {

@@ -7,7 +7,6 @@ use crate::isa::{Isa, Kernel, Prefetcher, Vector};
 use crate::lanes::{LANES, Lanes, Words};
 use crate::quantized::{Bits, Entry, with_entry};
 use crate::random::Stream;
-use crate::skew::Skew;
 
 /// How far ahead the rows of a matrix are asked for.
 const WORDS_AHEAD: usize = 2048;
@@ -118,17 +117,6 @@ pub enum Buffer<'a> {
     Write(&'a mut [f32]),
     /// They are written and not read again soon, so they may go past the caches.
     Stream(&'a mut [f32]),
-    /// They are written in another order, by one [`Op::Store`], and the chain has no other use for them.
-    Skewed {
-        /// The rows.
-        words: &'a mut [f32],
-        /// Their matrix's order.
-        skew: Skew,
-        /// Where they begin in it.
-        first_row: usize,
-        /// Whether they may go past the caches.
-        streams: bool,
-    },
 }
 
 /// Takes `rows` of `columns` through `chain`, where each operation has the position of its buffer.
@@ -144,16 +132,7 @@ fn run_on(isa: Isa, chain: &[(Op, usize)], buffers: &mut [Buffer], rows: usize, 
     assert!(totals.count() <= 1, "a chain has one register for totals");
     let mut links = Vec::from_iter(chain.iter().map(|&(op, at)| Link::new(op, buffers, at, rows, columns)));
     isa.run(Chain { links: &mut links, rows, columns });
-    // Columns that went to each other's places would have the right checksum.
-    let is_misplaced = |link: &Link, at: usize| match buffers.get(at) {
-        Some(&Buffer::Skewed { skew, first_row, .. }) => (skew, first_row) != (link.skew, link.first_row),
-        _ => false,
-    };
-    links
-        .iter()
-        .zip(chain)
-        .map(|(link, &(_, at))| link.checksum() ^ u32::from(is_misplaced(link, at)))
-        .collect()
+    links.iter().map(Link::checksum).collect()
 }
 
 /// An operation at work.
@@ -170,13 +149,11 @@ struct Link {
     streams: bool,
     /// Whether its rows come from memory, and are asked for ahead.
     fetches: bool,
-    skew: Skew,
-    first_row: usize,
 }
 
 impl Link {
     fn new(op: Op, buffers: &mut [Buffer], at: usize, rows: usize, columns: usize) -> Self {
-        let mut link = Self {
+        let link = Self {
             lane_sums: [0; LANES],
             op,
             start: std::ptr::null_mut(),
@@ -184,19 +161,12 @@ impl Link {
             sum: 0,
             streams: false,
             fetches: false,
-            skew: Skew::default(),
-            first_row: 0,
         };
         let Some(layout) = op.layout() else { return link };
         let (start, words) = match &mut buffers[at] {
             Buffer::Read(_) if op.writes() => panic!("{op:?} has a buffer that it may not write"),
             Buffer::Read(words) => (words.as_ptr().cast_mut(), words.len()),
             Buffer::Write(words) | Buffer::Stream(words) => (words.as_mut_ptr(), words.len()),
-            Buffer::Skewed { words, skew, first_row, .. } => {
-                assert!(op == Op::Store && skew.fits(columns), "{op:?} cannot have {skew:?}");
-                (link.skew, link.first_row) = (*skew, *first_row);
-                (words.as_mut_ptr(), words.len())
-            }
         };
         let stride = match layout {
             Layout::Floats => columns,
@@ -212,8 +182,7 @@ impl Link {
             start: start.cast(),
             stride,
             fetches: layout == Layout::Floats && matches!(buffers[at], Buffer::Read(_)),
-            streams: is_in_lines
-                && matches!(buffers[at], Buffer::Stream(_) | Buffer::Skewed { streams: true, .. }),
+            streams: is_in_lines && matches!(buffers[at], Buffer::Stream(_)),
             ..link
         }
     }
@@ -430,14 +399,12 @@ unsafe fn run_piece<L: Lanes, const N: usize, const SHORT: bool>(
                     let mut sum = L::load(&link.lane_sums);
                     unrolled!(i => sum = sum.add(L::select(used, a[i], zero)));
                     link.lane_sums = sum.words();
-                    let moved = link.skew.place(link.first_row + row, 0);
-                    let to = |i: usize| start.add((column + i * LANES) ^ moved);
                     if SHORT {
                         a[0].store_some(floats, used);
                     } else if link.streams {
-                        unrolled!(i => a[i].stream(to(i)));
+                        unrolled!(i => a[i].stream(floats.add(i * LANES)));
                     } else {
-                        unrolled!(i => to(i).cast::<Words>().write(a[i].words()));
+                        unrolled!(i => floats.add(i * LANES).cast::<Words>().write(a[i].words()));
                     }
                 }
             }
@@ -488,22 +455,6 @@ mod tests {
             Op::Peak => entries::peaks(x, a),
             Op::Sum => entries::sum_groups(x, a),
             Op::Store => x.copy_from_slice(a),
-        }
-    }
-
-    #[test]
-    fn every_instruction_set_stores_skewed_rows_with_their_checksum() {
-        for (isa, columns) in Isa::all().flat_map(|isa| [128, 256, 384, 512].map(|columns| (isa, columns))) {
-            let (plain, skew) =
-                (test_numbers(1, 600 * columns), Skew::for_width(columns).expect("it has one"));
-            for streams in [false, true] {
-                let mut out = crate::Pages::<f32>::new(plain.len()).expect("there is room");
-                let skewed = Buffer::Skewed { words: &mut out, skew, first_row: 700, streams };
-                let chain = [(Op::Load, 0), (Op::Store, 1)];
-                let checksums = run_on(isa, &chain, &mut [Buffer::Read(&plain), skewed], 600, columns);
-                assert!(out[..] == skew.copy(&plain, columns, 700), "{isa:?} {columns}");
-                assert_eq!(checksums, [crate::checksum::words(&plain); 2]);
-            }
         }
     }
 

@@ -9,7 +9,6 @@ use crate::checksum::{CHECKED_AT_ONCE, Halves};
 use crate::isa::{Isa, Kernel, Prefetcher, Vector, prefetch, vectorized};
 use crate::packing::Wanted;
 use crate::quantized::Bits;
-use crate::skew::Skew;
 
 /// A term's magnitude is under 2 to this power, in units of its scale.
 pub(crate) const TERM_BITS: u32 = 25;
@@ -34,9 +33,6 @@ pub const SWEEP_COLUMNS: usize = 64;
 
 /// How many lists ahead a sweep asks for the total.
 const TOTALS_AHEAD: usize = 3;
-
-/// How many edges ahead it asks for the lists themselves.
-const LISTED_AHEAD: usize = 3 * MOST_EDGES_AHEAD;
 
 /// The words in a cache line.
 const LINE_WORDS: usize = 16;
@@ -152,16 +148,9 @@ pub struct Sources<'a> {
     pub rows: &'a [f32],
     /// Row numbers. Sums take consecutive ranges of this, so rows past a range's end are prefetched.
     pub list: &'a [u32],
-    /// The order of the matrix's columns. Rounded rows have no other than the default.
-    pub skew: Skew,
 }
 
-impl<'a> Sources<'a> {
-    /// For rows whose columns are in order.
-    pub fn new(rows: &'a [f32], list: &'a [u32]) -> Self {
-        Self { rows, list, skew: Skew::default() }
-    }
-
+impl Sources<'_> {
     /// Sets `sum` to that of the rows that `terms` lists, which are at most [`NARROW_TERMS`], and to zero where it is
     /// not `wanted`. Returns its checksum.
     pub fn sum(self, sum: &mut [i32], terms: Range<usize>, scale: Scale, wanted: Wanted) -> i64 {
@@ -274,7 +263,6 @@ impl<'l, L: FnMut(usize) -> SweptList<'l>> Sweep<'_, L> {
                 loop {
                     let terms = left.start..left.end.min(left.start + NARROW_TERMS);
                     left.start = terms.end;
-                    prefetch(sources.list.as_ptr().wrapping_add(terms.start + LISTED_AHEAD), terms.len());
                     let terms = Gather { sources, terms, multiplier: scale.factor(), skipped: () };
                     Sum { terms, sum, wanted, checksum: &mut checksum }.make_some::<V>(columns.clone());
                     if let Some(wide) = &mut wide {
@@ -371,21 +359,14 @@ struct Gather<'a, S> {
 impl<V: Vector, S: Skipped> Terms<V> for Gather<'_, S> {
     #[inline(always)]
     fn columns<const N: usize>(&self, sum: &[i32], columns: Range<usize>) -> [V; N] {
-        let (Sources { rows, list, skew }, width, prefetcher) =
-            (self.sources, sum.len(), Prefetcher::chosen());
+        let (Sources { rows, list }, width, prefetcher) = (self.sources, sum.len(), Prefetcher::chosen());
         let (ahead, count) =
             ((prefetcher.words_ahead() / (N * V::LANES)).min(MOST_EDGES_AHEAD), columns.len());
-        // A skew moves these columns as a whole, and if they are several sweeps', those among themselves.
-        let is_whole =
-            N.is_power_of_two() && count == N * V::LANES && columns.start.is_multiple_of(N * V::LANES);
-        assert!(is_whole || (skew == Skew::default() && count.div_ceil(V::LANES) == N));
-        let within = |row: u32| skew.place(row as usize, 0) & (N * V::LANES - 1);
-        let start = |row: u32| row as usize * width + (skew.place(row as usize, columns.start) ^ within(row));
         let later = |term: usize| {
             let row = list[term.min(list.len() - 1)];
-            (!self.skipped.has(row)).then(|| rows.as_ptr().wrapping_add(start(row)))
+            (!self.skipped.has(row)).then(|| rows.as_ptr().wrapping_add(row as usize * width + columns.start))
         };
-        // SAFETY: these are the kernel's own registers, and by that assertion they lie within a row's columns.
+        // SAFETY: these are the kernel's own registers.
         unsafe {
             let (mut sums, multiplier) = ([V::splat(0.0); N], V::splat(self.multiplier));
             for term in self.terms.clone() {
@@ -401,11 +382,9 @@ impl<V: Vector, S: Skipped> Terms<V> for Gather<'_, S> {
                 if let Some(near) = later(term + EDGES_TO_LIFT).filter(|_| S::STRIDE == 1) {
                     prefetcher.lift(near, N * V::LANES);
                 }
-                let (row, within) = (&rows[start(list[term])..][..count], within(list[term]));
+                let row = &rows[list[term] as usize * width + columns.start..][..count];
                 for (i, sum) in sums.iter_mut().enumerate() {
-                    let from = row.as_ptr().add((i * V::LANES) ^ within);
-                    let x = if i + 1 < N { V::load(from) } else { V::load_first(from, count - i * V::LANES) };
-                    *sum = sum.add_rounded(x, multiplier);
+                    *sum = sum.add_rounded(register::<V, N>(row, i), multiplier);
                 }
             }
             sums
@@ -609,35 +588,14 @@ mod tests {
             let plain: Vec<i32> = (0..width).map(|c| list[5..68].iter().map(|s| term(s, c)).sum()).collect();
             for isa in Isa::all() {
                 let (mut sum, mut checksum) = (vec![-1; width], 0);
-                let terms =
-                    Gather { sources: Sources::new(&rows, &list), terms: 5..68, multiplier, skipped: () };
+                let terms = Gather {
+                    sources: Sources { rows: &rows, list: &list },
+                    terms: 5..68,
+                    multiplier,
+                    skipped: (),
+                };
                 isa.run(Sum { terms, sum: &mut sum, wanted: None, checksum: &mut checksum });
                 assert_eq!((checksum, &sum), (checksum::narrow(&plain), &plain), "{isa:?}");
-            }
-        }
-    }
-
-    #[test]
-    fn every_instruction_set_sums_and_sweeps_skewed_rows_as_it_does_plain_ones() {
-        let (list, scale) = (Vec::from_iter((0..60).map(|i| i * 35)), Scale::holding(1.0));
-        for width in [128, 256, 384, 512] {
-            let (plain, skew) = (test_numbers(3, 2100 * width), Skew::for_width(width).expect("it has one"));
-            let (rows, mut due) = (skew.copy(&plain, width, 0), vec![0; width]);
-            Sources::new(&plain, &list).sum(&mut due, 0..60, scale, None);
-            assert_ne!(rows, plain);
-            for isa in Isa::all() {
-                let (sources, mut sum, mut totals) =
-                    (Sources { rows: &rows, list: &list, skew }, vec![-1; width], vec![-1; width]);
-                let terms = Gather { sources, terms: 0..60, multiplier: scale.factor(), skipped: () };
-                isa.run(Sum { terms, sum: &mut sum, wanted: None, checksum: &mut 0 });
-                for columns in Sources::sweeps(width) {
-                    let (list_of, swept) = (
-                        |_| SweptList { terms: 0..60, scale, wanted: None, wide: None },
-                        &mut Swept::default(),
-                    );
-                    isa.run(Sweep { sources, totals: &mut totals, width, columns, list_of, swept });
-                }
-                assert_eq!([&sum, &totals], [&due; 2], "{isa:?} {width}");
             }
         }
     }
@@ -670,7 +628,7 @@ mod tests {
                     wanted: (at >= 2).then_some(&bits),
                     wide: wide.next().filter(|_| at >= 3),
                 };
-                let sources = Sources::new(&rows, &list);
+                let sources = Sources { rows: &rows, list: &list };
                 isa.run(Sweep { sources, totals: &mut totals, width, columns, list_of, swept });
                 left.checksum -= swept.checksum;
                 left.replaced = left.replaced.wrapping_sub(swept.replaced);
@@ -686,9 +644,9 @@ mod tests {
         let peaks = Vec::from_iter((0..20).map(|row| [0.0, 0.0, 1.0, 0.0, 1e-44][row % 5]));
         let read = Vec::from_iter(list[5..68].iter().copied().filter(|&row| peaks[row as usize] > 0.0));
         let (rows, scale, mut plain) = (test_numbers(3, 20 * width), Scale::holding(1.0), vec![0; width]);
-        let due = Sources::new(&rows, &read).sum(&mut plain, 0..read.len(), scale, None);
+        let due = Sources { rows: &rows, list: &read }.sum(&mut plain, 0..read.len(), scale, None);
         for isa in Isa::all() {
-            let (sources, mut sum, mut checksum) = (Sources::new(&rows, &list), vec![-1; width], 0);
+            let (sources, mut sum, mut checksum) = (Sources { rows: &rows, list: &list }, vec![-1; width], 0);
             let terms = Gather { sources, terms: 5..68, multiplier: scale.factor(), skipped: &peaks[..] };
             isa.run(Sum { terms, sum: &mut sum, wanted: None, checksum: &mut checksum });
             assert_eq!((checksum, &sum), (due, &plain), "{isa:?}");
@@ -738,7 +696,7 @@ mod tests {
     fn the_longest_narrow_sum_of_the_largest_terms_fits() {
         for peak in [0.0, 1e-44, 1e-30, 1.0f32.next_down(), 3e30] {
             let (scale, mut sum) = (Scale::holding(peak), [0.0]);
-            let sources = Sources::new(std::slice::from_ref(&peak), &[0; NARROW_TERMS]);
+            let sources = Sources { rows: &[peak], list: &[0; NARROW_TERMS] };
             sources.sum(bytemuck::cast_slice_mut(&mut sum), 0..NARROW_TERMS, scale, None);
             finish(&mut sum, None, &[scale], None);
             assert!((sum[0] - 63.0 * peak).abs() <= 1e-5 * peak + 1e-36, "{peak} gave {sum:?}");

@@ -30,7 +30,7 @@ fn fingerprint() -> [u32; 5] {
     dense::product(&mut product, x, &packed, WIDTH);
 
     let mut sum = [0; WIDTH];
-    Sources::new(&product, &[3, 1, 4, 1, 5, 9]).sum(&mut sum, 0..6, Scale::holding(8.0), None);
+    Sources { rows: &product, list: &[3, 1, 4, 1, 5, 9] }.sum(&mut sum, 0..6, Scale::holding(8.0), None);
 
     let mut blocks = [binned::Block::zeroed(); 2];
     product.chunks(WIDTH).for_each(|row| binned::add(&mut blocks, row));
@@ -64,7 +64,7 @@ fn bytes(weights: &[f32]) -> u32 {
     quantized::pack(&mut packed, weights, WIDTH, false);
     quantized::product(&mut product, &rows, &packed, WIDTH);
     quantized::add_gradient(&mut gradient, &rows, &product, WIDTH, false);
-    Sources::new(&rows, &[3, 1, 4, 0, 5, 9]).sum_rounded(
+    Sources { rows: &rows, list: &[3, 1, 4, 0, 5, 9] }.sum_rounded(
         Eight,
         &mut sum,
         0..6,

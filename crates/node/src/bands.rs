@@ -132,7 +132,7 @@ impl<'a, 'o> Bands<'a, 'o> {
 
     fn sweep(&self, round: &mut Summed, wide: &mut [i64], columns: Range<usize>) {
         let (exchange, width) = (self.exchange, self.exchange.width);
-        let sources = exchange.sources(&exchange.routes().local);
+        let sources = Sources { rows: exchange.x, list: &exchange.routes().local.sources };
         let mut wide = wide[round.wide.clone()].chunks_exact_mut(width);
         let blocks = round.rows.rows.chunks_mut(round.rows.block_words).zip(&mut round.replaced);
         for ((rows, replaced), tile) in blocks.zip(round.round * exchange.round_tiles..) {

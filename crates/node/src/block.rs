@@ -202,11 +202,9 @@ impl<'a> Block<'a> {
     }
 
     /// Takes the strip through a chain. If it `streams`, what the pass does not read goes past the caches.
-    /// The block begins at the matrices' `first_row`.
     pub fn run_chain<'b>(
         &mut self,
         chain: &Chain,
-        first_row: usize,
         streams: bool,
         constants: impl Fn(Operand) -> &'b [f32],
     ) -> Result<()> {
@@ -231,13 +229,7 @@ impl<'a> Block<'a> {
                 (if streams { Buffer::Stream } else { Buffer::Write }, block.words(&self.strip));
             buffers[position] = match &mut block.held {
                 Held::Shared(rows, _) => Buffer::Read(&rows[words]),
-                Held::Exclusive(rows, _) => match chain.skewed.filter(|it| it.0 == block.slot) {
-                    Some((_, skew)) => {
-                        let first_row = first_row + self.strip.start;
-                        Buffer::Skewed { words: &mut rows[words], skew, first_row, streams }
-                    }
-                    None => lend(&mut rows[words]),
-                },
+                Held::Exclusive(rows, _) => lend(&mut rows[words]),
             };
         }
         let checksums = fused::run(&chain.links, &mut buffers, self.strip.len(), chain.columns);
@@ -316,7 +308,6 @@ fn a_chain_catches_a_flip_in_scratch_in_a_matrix_that_it_reads_and_in_one_that_i
         links: vec![(Load, 0), (Multiply, 1), (Store, 2)],
         operands,
         unread: vec![1],
-        skewed: None,
     };
     let checksum = checksum::words(&ones);
     for (victim, word) in (0..4).flat_map(|victim| (0..COLUMNS).map(move |word| (victim, word))) {
@@ -328,7 +319,7 @@ fn a_chain_catches_a_flip_in_scratch_in_a_matrix_that_it_reads_and_in_one_that_i
         let mut block = Block::new(0, refs.collect(), vec![scratch], &step);
         block.open_strip(0..1);
         let outcome = (block.write(Place::Scratch(0), |_, _| Ok(checksum)))
-            .and_then(|()| block.run_chain(&chain, 0, true, |_| &[]))
+            .and_then(|()| block.run_chain(&chain, true, |_| &[]))
             .and_then(|()| block.close_strip())
             .and_then(|()| block.close());
         assert_eq!(outcome.is_err(), victim < 3, "{victim} {word}");

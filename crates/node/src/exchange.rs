@@ -16,7 +16,7 @@ use bytemuck::Pod;
 use stratum_base::{Partition, lock};
 use stratum_kernels::neighbours::Scale;
 use stratum_kernels::packing::Wanted;
-use stratum_kernels::{Skew, checksum, scaled};
+use stratum_kernels::{checksum, scaled};
 use stratum_model::{Edges, Types};
 
 use crate::all_to_all::{FrameId, Made, Turns};
@@ -30,7 +30,7 @@ use crate::part::Part;
 use crate::pool::Matrix;
 use crate::references::References;
 use crate::routes::{Awaited, List, Lists, Routes};
-use crate::seals::{Blocks, Checksum, Checksummed, ensure_intact};
+use crate::seals::{Blocks, Checksum, Checksummed};
 use crate::workers::{FrameBuffers, Workspace};
 
 /// The rows in a round of scales, for each of up to eight partitions. They take a byte each, and for fewer it does not
@@ -101,8 +101,6 @@ pub(crate) struct Exchange<'a> {
     pub x: &'a [f32],
     /// The words in each of its rows.
     pub x_words: usize,
-    /// The order of their columns.
-    pub skew: Skew,
     /// The greatest magnitude in each row of `x`, or with attention in each head's part of it.
     pub peaks: &'a [f32],
     /// Whether most rows of `x` are all zero, as gradients are until a loss has reached them.
@@ -193,8 +191,6 @@ impl Exchange<'_> {
         let to_mirrors = totals.to_mirrors(mirrors, &of_totals, arrived);
         self.replicas.all_to_all(&Vec::from_iter(sums.into_iter().chain(to_mirrors)))?;
         self.compare_digests()?;
-        let is_known = self.skew == Skew::default() || Some(self.skew) == Skew::for_width(self.width);
-        ensure_intact(is_known, "the order of a matrix's columns")?;
         kept.iter_mut().for_each(|it| it.wanted.keep(self));
         told_wanted.verify("the columns that neighbours want")?;
         [own_scales, told_scales]

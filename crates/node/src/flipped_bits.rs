@@ -32,7 +32,7 @@ fn lone_cell(folder: &Path, kind: &str, stash: Stash) -> Result<(Cell, Memory)> 
 }
 
 /// The same, for a job that has these lines under `[model]`.
-pub(crate) fn cell_for(folder: &Path, lines: &str, stash: Stash) -> Result<(Cell, Memory)> {
+fn cell_for(folder: &Path, lines: &str, stash: Stash) -> Result<(Cell, Memory)> {
     cell_on(folder, &InMemoryGraph::awkward(0), (lines, Model::for_job), stash)
 }
 

@@ -2,8 +2,8 @@
 //!
 //! A value that only the next links of its chain read is never written.
 
+use stratum_kernels::entries;
 use stratum_kernels::fused::{self, Layout};
-use stratum_kernels::{Skew, entries};
 use stratum_model::rows::Context;
 use stratum_model::{Op, OpNode, Param, Type, Unary};
 use stratum_plan::{Instruction, Place, Routine, Step, Work};
@@ -40,13 +40,11 @@ pub(crate) struct Chain {
     pub operands: Vec<Operand>,
     /// The slots that it writes and the pass never reads.
     pub unread: Vec<usize>,
-    /// The slot that it writes in another order, if any.
-    pub skewed: Option<(usize, Skew)>,
 }
 
 impl Chain {
     fn new(columns: usize) -> Self {
-        Self { columns, links: Vec::new(), operands: Vec::new(), unread: Vec::new(), skewed: None }
+        Self { columns, links: Vec::new(), operands: Vec::new(), unread: Vec::new() }
     }
 
     /// Whether a row can go on through `links`, piece by piece, as if whole strips went through each in turn.
@@ -76,56 +74,15 @@ impl Chain {
     }
 }
 
-/// The tasks of a pass on owned rows, and on mirrors, given the step that is `next`.
-pub(crate) fn tasks(
-    routine: &Routine,
-    step: &Step,
-    next: Option<&Step>,
-    context: &Context,
-) -> [Vec<Task>; 2] {
-    let mut both = [false, true].map(|on_mirrors| {
+/// The tasks of a pass on owned rows, and on mirrors.
+pub(crate) fn tasks(routine: &Routine, step: &Step, context: &Context) -> [Vec<Task>; 2] {
+    [false, true].map(|on_mirrors| {
         let numbered = step.instructions.iter().enumerate();
         let instructions = Vec::from_iter(numbered.filter(|(_, it)| it.on_mirrors || !on_mirrors));
         let mut tasks = Fuser { routine, step, context }.cut(&instructions);
         drop_dead_stores(&mut tasks, step);
         tasks
-    });
-    if let Some((slot, skew)) = next.and_then(wanted_skew)
-        && let [Some(owned), Some(mirrors)] = both.each_mut().map(|tasks| last_store(tasks, step, slot))
-    {
-        [owned.skewed, mirrors.skewed] = [Some((slot, skew)); 2];
-    }
-    both
-}
-
-/// The order in which some tasks leave a slot's columns.
-pub(crate) fn skew_of(tasks: &[Task], slot: usize) -> Skew {
-    let skewed =
-        tasks.iter().find_map(|task| if let Task::Chain(chain) = task { chain.skewed } else { None });
-    skewed.filter(|it| it.0 == slot).map_or(Skew::default(), |it| it.1)
-}
-
-/// The slot whose rows a step simply sums, and the order that it would like them in, unless anything else reads them.
-fn wanted_skew(step: &Step) -> Option<(usize, Skew)> {
-    let (node, slot) = (step.exchange()?, step.read().next()?);
-    let is_plain =
-        matches!(node.op, Op::Aggregate(edges) if edges.are_plain()) && !node.types.operand.is_rounded();
-    let is_only_use = step.release.contains(&slot) && step.read().skip(1).all(|other| other != slot);
-    Skew::for_width(node.width).filter(|_| is_plain && is_only_use).map(|skew| (slot, skew))
-}
-
-/// The last task that uses a slot, if it is a chain that does nothing but store there.
-fn last_store<'t>(tasks: &'t mut [Task], step: &Step, slot: usize) -> Option<&'t mut Chain> {
-    let uses =
-        |chain: &Chain| Vec::from_iter(chain.places().filter(|it| it.2 == Place::Slot(slot)).map(|it| it.1));
-    let last = tasks.iter_mut().rfind(|task| match task {
-        Task::Alone(at) | Task::Round(at) => {
-            step.instructions[*at].places().any(|it| it == Place::Slot(slot))
-        }
-        Task::Chain(chain) => !uses(chain).is_empty(),
-    });
-    let Task::Chain(chain) = last? else { return None };
-    (uses(chain) == [fused::Op::Store]).then_some(chain)
+    })
 }
 
 /// Takes out the writes to scratch that nothing reads, and notes the slots that nothing reads.
@@ -276,23 +233,4 @@ impl Fuser<'_> {
 
 fn node_of(instruction: &Instruction) -> Option<&OpNode> {
     if let Work::Compute(node) = &instruction.work { Some(node) } else { None }
-}
-
-#[test]
-fn only_rows_that_nothing_else_reads_are_skewed_for_their_exchange() -> anyhow::Result<()> {
-    for (kind, width, due) in [("gcnii", 256, [3, 3]), ("gcnii", 100, [0, 0]), ("sage", 256, [0, 3])] {
-        let (folder, lines) = (tempfile::tempdir()?, format!("kind = '{kind}'\nhidden_channels = {width}"));
-        let (cell, memory) = crate::flipped_bits::cell_for(folder.path(), &lines, stratum_plan::Stash::Keep)?;
-        let (weights, packed, objective) = (memory.state.weights(0)?, &memory.packed, &memory.objective);
-        let context = Context { weights, packed, objective, seed: 0, batch: Some(0), predicts: false };
-        let found = [&cell.program.forward, &cell.program.backward].map(|routine| {
-            let is_skewed = |pair: &&[Step]| {
-                let [owned, _] = tasks(routine, &pair[0], Some(&pair[1]), &context);
-                pair[0].written().any(|slot| skew_of(&owned, slot) != Skew::default())
-            };
-            routine.steps.windows(2).filter(|pair| pair[0].is_pass()).filter(is_skewed).count()
-        });
-        assert_eq!(found, due, "{kind} {width}");
-    }
-    Ok(())
 }

@@ -223,12 +223,6 @@ impl Exchange<'_> {
         checksum
     }
 
-    /// The rows of `x` that some lists name.
-    #[inline]
-    pub fn sources<'s>(&'s self, lists: &'s Lists) -> Sources<'s> {
-        Sources { rows: self.x, list: &lists.sources, skew: self.skew }
-    }
-
     /// Sets `sum`, and returns its checksum. A plain sum stays in registers until it has that.
     fn narrow_sum(
         &self,
@@ -238,7 +232,7 @@ impl Exchange<'_> {
         request: Request,
         ahead: &mut Ahead,
     ) -> i64 {
-        let (sources, scale) = (self.sources(lists), request.scales[0]);
+        let (sources, scale) = (Sources { rows: self.x, list: &lists.sources }, request.scales[0]);
         match self.types.operand.bits() {
             _ if !self.is_plain() => self.sum_in_batches(sum, lists, terms, ahead),
             // A term that is not finite would overflow its bits. Its scale alone makes the result NaN.

@@ -285,7 +285,7 @@ impl<'a> Pass<'a> {
         let original_ids = || vertices.iter().map(|vertex| vertex.original_id);
         let ids = Vec::from_iter(original_ids());
         let streams = self.part.used_rows() * chain.columns >= LEAST_STREAMED_WORDS;
-        block.run_chain(chain, block.index * self.part.tile_rows, streams, |operand| match operand {
+        block.run_chain(chain, streams, |operand| match operand {
             Operand::Weights(param) => &self.context.weights[param],
             Operand::OriginalIds => bytemuck::cast_slice(&ids),
             Operand::None | Operand::Place(_) => &[],

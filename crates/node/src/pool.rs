@@ -8,8 +8,8 @@ use std::thread;
 
 use anyhow::Result;
 use stratum_base::lock;
+use stratum_kernels::Pages;
 use stratum_kernels::checksum::Seal;
-use stratum_kernels::{Pages, Skew};
 use stratum_plan::{Layout, STACK_BYTES, Shape};
 
 use crate::part::Part;
@@ -50,8 +50,6 @@ pub(crate) struct Matrix {
     pub seals: Vec<Seal>,
     /// Whether an exchange has read it since its seals were last checked.
     pub unchecked: bool,
-    /// The order of its columns. It has another than the default only on its way from a pass to an exchange.
-    pub skew: Skew,
     has_mirrors: bool,
     extent: Extent,
     home: Free,
@@ -111,16 +109,7 @@ impl Pool {
         let used_rows = if has_mirrors { self.extent.used_rows } else { self.extent.first_mirror_row };
         let extent = Extent { used_rows, ..self.extent };
         let seals = seals.unwrap_or_else(|| vec![0; extent.used_rows.div_ceil(extent.tile_rows)]);
-        Some(Matrix {
-            width,
-            rows,
-            seals,
-            unchecked: false,
-            skew: Skew::default(),
-            has_mirrors,
-            extent,
-            home: self.free.clone(),
-        })
+        Some(Matrix { width, rows, seals, unchecked: false, has_mirrors, extent, home: self.free.clone() })
     }
 }
 

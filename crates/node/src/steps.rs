@@ -7,7 +7,6 @@
 use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
-use stratum_kernels::Skew;
 use stratum_model::formula::{Bound, Program};
 use stratum_model::rows::Context;
 use stratum_model::{Op, OpNode, Packed, State, Weights};
@@ -58,11 +57,6 @@ pub(crate) struct Steps<'a> {
 
 type Slots = [Option<Matrix>];
 
-/// The order of the columns that an exchange sums.
-fn skew_for(exchange: &Step, slots: &Slots) -> Skew {
-    exchange.read().find_map(|slot| slots[slot].as_ref()).expect("it has an input").skew
-}
-
 impl<'a> Steps<'a> {
     /// `slots` holds the routine's inbound and stashed matrices, and is left with its results.
     pub fn take(&self, slots: &mut Slots, memory: &mut Memory, timeline: &Timeline) -> Result<()> {
@@ -74,11 +68,10 @@ impl<'a> Steps<'a> {
         while let Some(step) = steps.next() {
             ensure!(self.acquire(step, slots), "the budget lacks a matrix");
             let fused = steps.next_if(|next| self.can_fuse(step, next, memory) && self.acquire(next, slots));
-            let next = steps.peek().copied();
             let outcome = match (fused, step.exchange()) {
-                (Some(pass), _) => self.pass(Some(step), pass, next, slots, memory),
+                (Some(pass), _) => self.pass(Some(step), pass, slots, memory),
                 (None, Some(node)) => self.exchange_alone(node, step, slots, memory),
-                (None, None) if step.is_pass() => self.pass(None, step, next, slots, memory),
+                (None, None) if step.is_pass() => self.pass(None, step, slots, memory),
                 (None, None) if run.routine.fetched_words(step).is_some() => {
                     self.return_messages(step, slots, memory)
                 }
@@ -143,8 +136,8 @@ impl<'a> Steps<'a> {
             && self.cell.part.mirrored_rows.len() * node.words() <= memory.hub_sums.len()
     }
 
-    /// `inputs` are the instruction's, of which the first has this `skew`.
-    fn exchange<'x>(&'x self, node: &OpNode, inputs: &[&'x [f32]], skew: Skew) -> Exchange<'x> {
+    /// `inputs` are the instruction's.
+    fn exchange<'x>(&'x self, node: &OpNode, inputs: &[&'x [f32]]) -> Exchange<'x> {
         let (replicas, Cell { part, layout, references, .. }) = (self.replicas, self.cell);
         let edges = node.op.edges().expect("an exchange follows edges");
         Exchange {
@@ -156,7 +149,6 @@ impl<'a> Steps<'a> {
             types: node.types,
             x: inputs[0],
             x_words: node.types.operand.words(node.width >> usize::from(node.op.is_maximum())),
-            skew,
             peaks: inputs[inputs.len() - 1],
             is_sparse: stratum_kernels::neighbours::is_sparse(inputs[inputs.len() - 1]),
             wanted: match (&node.op, inputs) {
@@ -182,8 +174,7 @@ impl<'a> Steps<'a> {
         let mut out = slots[output].take().expect("it was acquired");
         let inputs =
             Vec::from_iter(step.read().flat_map(|slot| &slots[slot]).map(|m| Columns(&m.rows, m.width)));
-        let exchange =
-            self.exchange(node, &Vec::from_iter(inputs.iter().map(|input| input.0)), skew_for(step, slots));
+        let exchange = self.exchange(node, &Vec::from_iter(inputs.iter().map(|input| input.0)));
         match (&node.op, &inputs[1..]) {
             (Op::Aggregate(_), _) => exchange.run(&mut out, scales, told)?,
             (Op::Messages(_), _) => self.with_formula(node, state, packed, |bound| {
@@ -280,11 +271,9 @@ impl<'a> Steps<'a> {
         &self,
         exchange: Option<&Step>,
         step: &Step,
-        next: Option<&Step>,
         slots: &mut Slots,
         memory: &mut Memory,
     ) -> Result<()> {
-        let skew = exchange.map(|exchange| skew_for(exchange, slots)).unwrap_or_default();
         let (Cell { setup, part, spill, .. }, run) = (self.cell, self.run);
         let Memory { state, objective, sums, means, packed, scales, hub_sums, told, sorter, .. } = memory;
         let weights = run.weights(state)?;
@@ -295,7 +284,7 @@ impl<'a> Steps<'a> {
         };
         let (seed, predicts) = (setup.training.seed, run.prediction.is_some());
         let context = Context { weights, packed, objective, seed, batch: run.batch, predicts };
-        let tasks = fusing::tasks(run.routine, step, next, &context);
+        let tasks = fusing::tasks(run.routine, step, &context);
         let pass = Pass {
             part,
             step,
@@ -311,7 +300,6 @@ impl<'a> Steps<'a> {
         };
         let (mut read, mut sum) = (vec![&[][..]; slots.len()], None);
         for (slot, matrix) in slots.iter_mut().enumerate().filter_map(|(slot, m)| Some((slot, m.as_mut()?))) {
-            matrix.skew = fusing::skew_of(&tasks[0], slot);
             if exchange.is_some_and(|exchange| exchange.written().any(|written| written == slot)) {
                 sum = Some((slot, matrix));
             } else if step.written().any(|written| written == slot) {
@@ -328,13 +316,13 @@ impl<'a> Steps<'a> {
         if let Some((exchange, node)) = exchange.and_then(|step| Some((step, step.exchange()?))) {
             let inputs = Vec::from_iter(exchange.read().map(|slot| read[slot]));
             let (slot, out) = sum.expect("it was acquired");
-            self.fuse(&self.exchange(node, &inputs, skew), &pass, slot, out, scales, [told, hub_sums])?;
+            self.fuse(&self.exchange(node, &inputs), &pass, slot, out, scales, [told, hub_sums])?;
         } else {
             pass.run(self.replicas, 0..part.blocks())?;
         }
         pass.collect(self.replicas, sums)?;
         means.read()?;
-        ensure_intact(tasks == fusing::tasks(run.routine, step, next, &context), "a pass's tasks")?;
+        ensure_intact(tasks == fusing::tasks(run.routine, step, &context), "a pass's tasks")?;
         packed.verify()
     }
 

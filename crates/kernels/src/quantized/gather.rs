@@ -48,7 +48,7 @@ impl Sources<'_> {
 impl Terms<'_> {
     /// [`Terms::add_to`], if the rows are rounded.
     pub fn add_rounded_to(self, bits: Bits, sum: &mut [i32], rows: &[f32], scale: Scale) {
-        let sources = Sources::new(rows, self.sources);
+        let sources = Sources { rows, list: self.sources };
         Gather::<true>::new(bits, sources, sum.len(), self.sources.len(), self.factors, scale)
             .add(Isa::chosen(), sum);
     }
@@ -87,7 +87,7 @@ impl<'a, const SCALED: bool> Gather<'a, SCALED> {
     #[inline(always)]
     fn new(
         bits: Bits,
-        Sources { rows, list, .. }: Sources<'a>,
+        Sources { rows, list }: Sources<'a>,
         width: usize,
         end: usize,
         factors: &'a [f32],
@@ -397,7 +397,7 @@ mod tests {
                     }
                     Vec::from_iter(sums.into_iter().map(|sum| i32::try_from(sum).unwrap()))
                 };
-                let (sources, sum) = (Sources::new(&rows, &list), &mut vec![-1; width]);
+                let (sources, sum) = (Sources { rows: &rows, list: &list }, &mut vec![-1; width]);
                 let wanted = Vec::from_iter(factors.iter().map(|x| x.to_bits()));
                 for (count, wanted) in [(63, None), (63, Some(&wanted[..])), (2, Some(&wanted)), (0, None)] {
                     let counts = |t, c: usize| {
@@ -422,7 +422,7 @@ mod tests {
             let (mut row, mut sum) = (vec![0.0; bits.row_words(32)], [0; 32]);
             bits.quantize(&mut row, &[peak; 32], 32);
             let scale = Scale::holding(bits.bound(&row)).for_rounded(bits, 1 << power);
-            Sources::new(&row, &[0; 63]).sum_rounded(bits, &mut sum, 0..63, scale, None);
+            Sources { rows: &row, list: &[0; 63] }.sum_rounded(bits, &mut sum, 0..63, scale, None);
             let error = (sum[0] as f32 * scale.unit() / peak - 63.0).abs();
             assert!(error < if bits == Bits::Eight { 0.5 } else { 0.004 }, "{bits:?} {peak} {power}");
         }

@@ -79,6 +79,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [gathers-at-full-size](gathers-at-full-size.md): a profile of the whole job, the floor of the gathers, and prefetching and threads that gave nothing.
 - [second-round-of-speed](second-round-of-speed.md): passes, scales and hand-offs, timed together on a quiet host.
 - [memory-is-the-limit](memory-is-the-limit.md): what holds 32 cores back, and sums in bands and sweeps, which move fewer bytes.
+- [cache-sets](cache-sets.md): binning shares in whole registers, a skewed matrix that showed no gain, and a large node's serial parts.
 - [program-size](program-size.md): why the program must stay small, and the builds that were tried.
 - [waiting](waiting.md): what an epoch on separate machines waits for, with the latest comparison.
 - [exchange as a flow](exchange-as-a-flow.md): why links and cores are idle together, and the legs of an all-to-all.

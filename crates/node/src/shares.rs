@@ -73,18 +73,18 @@ impl Shares {
 #[test]
 fn shares_add_up_alike_with_gaps_and_without() -> Result<()> {
     use bytemuck::Zeroable;
-    let words = [128, 0, 64];
-    for stride in [192, binned::share_stride(192)] {
+    let words = [256, 0, 64];
+    for stride in [320, binned::share_stride(320)] {
         let mut shares = Shares::new(4 * stride)?;
-        let [mut found, mut due] = [[binned::Block::zeroed(); 3]; 2];
+        let [mut found, mut due] = [[binned::Block::zeroed(); 5]; 2];
         assert_eq!(shares.stride(&words), stride);
         for tile in 0..8 {
-            let terms = Vec::from_iter((0..192).map(|at| (at * tile) as f32 - 99.5));
+            let terms = Vec::from_iter((0..320).map(|at| (at * tile) as f32 - 99.5));
             shares.next(&words).into_iter().flatten().zip(&terms).for_each(|(word, &term)| *word = term);
             shares.push(
                 &words,
                 stratum_kernels::checksum::words(&terms),
-                split(&mut found, [2, 0, 1].into_iter()),
+                split(&mut found, [4, 0, 1].into_iter()),
             )?;
             binned::add(&mut due, &terms);
         }

@@ -52,3 +52,14 @@ A plan with no hubs also no longer reads all edges to look for them.
 Routes are still built by one thread, at about 2 s for the whole stand-in in one node.
 
 **A trap.** An incremental release build inlines no small function across crates. Its profile blames `Partition::index`.
+
+## Planning's timeline
+
+`stratum plan` for the main job takes about 20 core-seconds. On 4 cores of a shared host, in seconds:
+
+| format 1's summary | the search | counting | listing mirrors | counting again | freeing programs |
+|---|---|---|---|---|---|
+| 0.6 | 2.4 | 0.5 | 1.7 | 0.4 | 0.2 |
+
+Fitting moves and estimating splits side by side gave the same plan in 6.8, 6.5 and 6.7 s, against 6.8, 7.6 and 6.3. That shows no gain, and more cores were not tried.
+Freeing the programs in the background too gave 6.6, 5.9 and 6.1. It was dropped, since a refusal plans many jobs, whose programs could then pile up.

@@ -202,7 +202,10 @@ impl Routine {
         let mut peak = self.count(&held);
         for step in &self.steps {
             held.extend(&step.acquire);
-            peak = most([peak, self.count(&held)]);
+            for shape in step.acquire.iter().map(|&slot| self.slots[slot]) {
+                let most = peak.entry(shape).or_default();
+                *most = held.iter().filter(|&&slot| self.slots[slot] == shape).count().max(*most);
+            }
             held.retain(|slot| !step.release.contains(slot));
         }
         peak

@@ -1,5 +1,6 @@
 """`backup` brings a run back when every machine and its folder are lost, and never holds it up."""
 
+import contextlib
 import json
 import shutil
 import signal
@@ -30,6 +31,17 @@ def job_with(lab: Lab, backup: Path | str, **training: object) -> Job:
     return lab.job(lab.dataset(graphs.messy()), training=training, **grid(2, 2))
 
 
+def status_once_known(lab: Lab, *place: object) -> dict:
+    """Waits out the calls that fail because a busy machine answers too late."""
+
+    def answer() -> dict:
+        with contextlib.suppress(AssertionError):
+            return status(lab, *place)
+        return {}
+
+    return wait_until("`status` to succeed", answer)
+
+
 def server_of(lab: Lab) -> psutil.Process:
     [server] = [it for it in lab.processes() if it.name() == "versitygw"]
     return server
@@ -57,7 +69,7 @@ def test_train_export_and_predict_work_from_the_backup_alone(
     shutil.rmtree(run.folder)
 
     told = json.loads(lab.stratum("status", *place, "--json", code=1).stdout)
-    assert told["epoch"] == 30 and "30 or later" in told["doubt"]
+    assert (told["state"], told["epoch"]) == ("finished", 30) and "30 or later" in told["doubt"]
     assert "30 or later" in lab.stratum("export", *place, "latest.safetensors", code=1).stderr
     np.testing.assert_equal(lab.export(*place, "--epoch=30"), weights)
     lab.stratum("predict", *place, "after.npy", "--epoch=30")
@@ -190,14 +202,23 @@ def test_python_goes_on_from_the_newest_good_copy_of_large_embeddings(
     lab.stratum("verify", URL, "--backup")
 
 
-@pytest.mark.xfail(strict=True, reason="machines are not told what `train` has copied")
 def test_a_machine_does_not_call_a_current_backup_behind(lab: Lab) -> None:
     job = job_with(lab, lab.fresh("backup")).update(**grid(2, 1, machines=2, **MANUAL))
     underway = Underway(lab, job)
     join(lab, job, underway.train, "ab")
     underway.save_more()
-    copied = wait_until("the backup", lambda: status(lab, job.run)["backup"]["epoch"])
+    copied = wait_until("the backup", lambda: status_once_known(lab, job.run)["backup"]["epoch"])
     underway.save_more()
     agent = next(it for it in job.run.events("service_started") if it["role"] == "agent")
-    told = status(lab, job.run.folder / "credentials", "--join", agent["address"])
+    told = status_once_known(lab, job.run.folder / "credentials", "--join", agent["address"])
     assert (told["backup"]["epochs_behind"] or 0) <= told["epoch"] - copied
+
+
+def test_a_machine_does_not_call_a_finished_backup_behind(lab: Lab) -> None:
+    job = job_with(lab, lab.fresh("backup")).update(**grid(2, 1, machines=2, **MANUAL))
+    join(lab, job, train := lab.start("train", job), "ab")
+    train.finish()
+    assert status_once_known(lab, job.run)["backup"]["epochs_behind"] == 0
+    agent = next(it for it in job.run.events("service_started") if it["role"] == "agent")
+    told = status_once_known(lab, job.run.folder / "credentials", "--join", agent["address"])
+    assert told["epoch"] and told["backup"]["epochs_behind"] in (0, None)

@@ -103,8 +103,8 @@ pub struct BackupLag {
     /// What it has.
     #[serde(flatten)]
     pub progress: Progress,
-    /// How many epochs would be redone if only the backup were left.
-    pub epochs_behind: Epoch,
+    /// How many epochs would be redone if only the backup were left. It is unknown without word from its keeper.
+    pub epochs_behind: Option<Epoch>,
 }
 
 /// The best epoch, as its `epoch_saved` event has it.
@@ -164,7 +164,9 @@ pub fn status(place: &Place) -> Result<Status> {
     let has_ended = latest.zip(job.as_ref()).is_some_and(|(latest, job)| latest.ends(&training(job)));
     let wrong = archive.verdicts().require_trusted(archive.saved.epoch()).err();
     let (state, stall) = match state(&archive, has_ended)? {
-        // Only those who know the latest epoch know that the run is over.
+        // A backup that has its job's last epoch shows that this job is over.
+        finished @ (State::Finished, _) if archive.backup().is_some() && wrong.is_none() => finished,
+        // Of the others, only those who know the latest epoch know that the run is over.
         (State::Finished | State::Stopped | State::Training, _)
             if !archive.saved.is_latest() && archive.follower.is_none() =>
         {
@@ -271,13 +273,19 @@ fn backup_lag(archive: &Archive, job: &Job) -> Option<BackupLag> {
     let location = job.training.backup.clone().filter(|_| archive.backup().is_none())?;
     let elected = archive.answers.run().and_then(|run| archive.holders.get(&run.coordinator.as_ref()?.0));
     let theirs = ask_at_once::<_, Progress>(elected.map(|it| ((), it.clone())), Query::Backup, PROMPT).next();
+    // `stratum train` tells only the run's folder what it copies, and machines that go on without it tell nobody.
+    let is_left_to_machines = job.cluster.launcher.outlives_the_command()
+        && archive.follower.is_none()
+        && archive.log.ending.is_none();
+    let is_known = (archive.is_home && !is_left_to_machines)
+        || theirs.as_ref().is_some_and(|((), it)| it.epoch.is_some());
     let known = [archive.folder.read(BACKUP).unwrap_or_default(), theirs.map(|((), it)| it)];
     let mut progress = Progress { location: location.clone(), ..Progress::default() };
     for later in known.into_iter().flatten().filter(|it| it.location == location) {
         progress = Progress { epoch: later.epoch.or(progress.epoch), ..later };
     }
     Some(BackupLag {
-        epochs_behind: archive.saved.epoch().saturating_sub(progress.epoch.unwrap_or(0)),
+        epochs_behind: is_known.then(|| archive.saved.epoch().saturating_sub(progress.epoch.unwrap_or(0))),
         progress,
     })
 }

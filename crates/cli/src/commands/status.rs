@@ -36,13 +36,14 @@ fn in_words(status: Status) -> String {
     }
     lines.extend(status.slow.iter().map(ToString::to_string));
     if let Some(BackupLag { progress, epochs_behind }) = status.backup {
-        let has =
-            progress.epoch.map_or("no epoch that is known here".into(), |epoch| format!("epoch {epoch}"));
+        let lag = match (progress.epoch, epochs_behind) {
+            (Some(epoch), Some(behind)) => format!("has epoch {epoch}, and is {behind} behind"),
+            (None, Some(behind)) => format!("has no epoch that is known here, and is {behind} behind"),
+            (Some(epoch), None) => format!("has epoch {epoch} or later, and its lag is not known here"),
+            (None, None) => "has a lag that is not known here".into(),
+        };
         let trouble = progress.error.map_or(String::new(), |error| format!(": {error}"));
-        lines.push(format!(
-            "the backup at {} has {has}, and is {epochs_behind} behind{trouble}",
-            progress.location
-        ));
+        lines.push(format!("the backup at {} {lag}{trouble}", progress.location));
     }
     if status.emulated {
         lines.push("its machines are emulated, so its copies share one physical host".into());

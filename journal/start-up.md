@@ -61,5 +61,6 @@ Routes are still built by one thread, at about 2 s for the whole stand-in in one
 |---|---|---|---|---|---|
 | 0.6 | 2.4 | 0.5 | 1.7 | 0.4 | 0.2 |
 
-Fitting moves and estimating splits side by side gave the same plan in 6.8, 6.5 and 6.7 s, against 6.8, 7.6 and 6.3. That shows no gain, and more cores were not tried.
+Fitting moves and estimating splits side by side gave the same plan in 6.8, 6.5 and 6.7 s, against 6.8, 7.6 and 6.3. That shows no gain.
+Nor did 32 cores: the main job began 17.6, 12.8 and 11.9 s after the command, against 17.2, 10.6 and 10.3 on another day. So that change, bcf0c180, was taken out again.
 Freeing the programs in the background too gave 6.6, 5.9 and 6.1. It was dropped, since a refusal plans many jobs, whose programs could then pile up.

@@ -202,10 +202,7 @@ impl Routine {
         let mut peak = self.count(&held);
         for step in &self.steps {
             held.extend(&step.acquire);
-            for shape in step.acquire.iter().map(|&slot| self.slots[slot]) {
-                let most = peak.entry(shape).or_default();
-                *most = held.iter().filter(|&&slot| self.slots[slot] == shape).count().max(*most);
-            }
+            peak = most([peak, self.count(&held)]);
             held.retain(|slot| !step.release.contains(slot));
         }
         peak

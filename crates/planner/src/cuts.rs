@@ -1,7 +1,7 @@
 //! Cuts the layers into stages and chooses how each stashes, for one split and one placement.
 
 use std::cell::OnceCell;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -175,21 +175,16 @@ impl<'a> Cutter<'a> {
             [cut.stages[stage].excess, cut.stages[stage].time.alone.seconds].map(f64::to_bits)
         };
         givers.sort_by_key(|stage| std::cmp::Reverse(burden(stage)));
-        let mut moves = Vec::new();
+        let (mut best, mut least) = (None, cut.badness());
         for giver in givers.into_iter().take(GIVERS) {
             for taker in (0..lengths.len()).filter(|&taker| taker != giver) {
                 let mut moved = lengths.clone();
                 moved[giver] -= 1;
                 moved[taker] += 1;
-                moves.push(moved);
-            }
-        }
-        self.fit_all(moves.iter().flat_map(|moved| stages_of(moved)));
-        let (mut best, mut least) = (None, cut.badness());
-        for moved in &moves {
-            let tried = self.cut(moved);
-            if tried.badness() < (least.0, least.1 * (1.0 - 1e-9)) {
-                (least, best) = (tried.badness(), Some(tried));
+                let tried = self.cut(&moved);
+                if tried.badness() < (least.0, least.1 * (1.0 - 1e-9)) {
+                    (least, best) = (tried.badness(), Some(tried));
+                }
             }
         }
         best
@@ -212,34 +207,25 @@ impl<'a> Cutter<'a> {
 
     /// Fits stages of these numbers of layers.
     pub fn cut(&mut self, lengths: &[usize]) -> Cut {
-        self.fit_all(stages_of(lengths));
-        Cut::new(self.layout, stages_of(lengths).map(|stage| self.known[&stage].clone()).collect())
-    }
-
-    /// Fits those of some stages that are new, side by side.
-    fn fit_all(&mut self, stages: impl Iterator<Item = (usize, Range<usize>)>) {
-        let new: HashSet<_> = stages.filter(|stage| !self.known.contains_key(stage)).collect();
+        let mut end = 0;
+        let next = |length: &usize| {
+            end += length;
+            end - length..end
+        };
+        let stages = Vec::from_iter(lengths.iter().map(next).enumerate());
+        let new = Vec::from_iter(stages.iter().filter(|&stage| !self.known.contains_key(stage)).cloned());
         let layout = self.layout;
         let fitted = |(stage, layers): (usize, Range<usize>)| {
             ((stage, layers.clone()), Arc::new(fit(layout, stage, layers)))
         };
         self.known.par_extend(new.into_par_iter().map(fitted));
+        Cut::new(layout, stages.iter().map(|stage| self.known[stage].clone()).collect())
     }
 
     fn fitted(&mut self, stage: usize, layers: Range<usize>) -> Arc<Fitted> {
         let entry = self.known.entry((stage, layers.clone()));
         entry.or_insert_with(|| Arc::new(fit(self.layout, stage, layers))).clone()
     }
-}
-
-/// Each stage's number and layers, given how many each has.
-fn stages_of(lengths: &[usize]) -> impl Iterator<Item = (usize, Range<usize>)> {
-    let mut end = 0;
-    let next = move |length: &usize| {
-        end += length;
-        end - length..end
-    };
-    lengths.iter().map(next).enumerate()
 }
 
 /// The fastest way to stash that fits, or else the one that comes closest.

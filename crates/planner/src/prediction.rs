@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
-use rayon::prelude::*;
 use serde::Serialize;
 use stratum_base::{ByteSize, Partition, Room, Stage};
 use stratum_job::{Job, KeepEpochs, Precision};
@@ -169,9 +168,9 @@ pub struct Narrower {
 impl Planned {
     pub(crate) fn new(search: &Search, winner: &Candidate, others: &[Candidate]) -> Result<Self> {
         let mut prediction = Prediction::new(winner, others, search.resources);
-        let narrower = Vec::from_iter(search.job.training.precision.narrower()).into_par_iter();
-        prediction.narrower =
-            narrower.filter_map(|it| in_precision(search, winner, it).transpose()).collect::<Result<_>>()?;
+        for precision in search.job.training.precision.narrower() {
+            prediction.narrower.extend(in_precision(search, winner, precision)?);
+        }
         if winner.is_paced_by_links() {
             let seconds = |precision| {
                 prediction.narrower.iter().find(|it| it.precision == precision).map(|it| it.epoch_seconds)

@@ -143,16 +143,8 @@ impl<'a> Search<'a> {
                 if self.job.training.staleness == 0 { LASTING_STRAIN[0] } else { LASTING_STRAIN[1] };
             Ok((bounds.fold(f64::INFINITY, f64::min) * strain.powf(lasting), grid))
         };
-        // Many grids share a split. It is estimated first, or each thread that wants it meanwhile would do so too.
-        let grids = grids::worth_trying(self);
-        HashSet::<u32>::from_iter(grids.iter().map(|grid| grid.partitions)).into_par_iter().try_for_each(
-            |partitions| {
-                let estimate =
-                    |degree| self.graph.split(&Sizes::even(partitions), degree, Care::Rough).map(drop);
-                self.hub_degrees(partitions).into_par_iter().try_for_each(estimate)
-            },
-        )?;
-        let mut grids: Vec<_> = grids.into_par_iter().map(bounded).collect::<Result<_>>()?;
+        let mut grids: Vec<_> =
+            grids::worth_trying(self).into_par_iter().map(bounded).collect::<Result<_>>()?;
         grids.sort_by(|a, b| b.0.total_cmp(&a.0));
         Ok(grids)
     }

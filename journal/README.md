@@ -80,6 +80,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [second-round-of-speed](second-round-of-speed.md): passes, scales and hand-offs, timed together on a quiet host.
 - [memory-is-the-limit](memory-is-the-limit.md): what holds 32 cores back, and sums in bands and sweeps, which move fewer bytes.
 - [cache-sets](cache-sets.md): binning shares in whole registers, a skewed matrix that showed no gain, and a large node's serial parts.
+- [against-the-release](against-the-release.md): the main job against two earlier builds and PyG, and one node from 1 to 32 cores.
 - [program-size](program-size.md): why the program must stay small, and the builds that were tried.
 - [waiting](waiting.md): what an epoch on separate machines waits for, with the latest comparison.
 - [exchange as a flow](exchange-as-a-flow.md): why links and cores are idle together, and the legs of an all-to-all.

@@ -22,7 +22,7 @@ That run does not settle it. Its 33 threads shared six cores' caches, and the sk
 
 ## A large node's serial parts
 
-A partition's digest is now a sum over numbered pieces, which the threads share. Threads also take tiles in turn to build the routes, as many as the cap has room for. Sorting the remote edges and finding mirrors stay serial. Neither change was timed.
+A partition's digest is now a sum over numbered pieces, which the threads share. Threads also take tiles in turn to build the routes, as many as the cap has room for. Sorting the remote edges and finding mirrors stay serial. Neither change was timed by itself. [Another page](against-the-release.md) times a build that has both.
 
 ## Not built
 

@@ -42,7 +42,8 @@ One large column usually harms two layers, its own and the next one's sum. So th
 
 ## Attention and maxima
 
-They stay as in int8. An error in a score is a factor in a weight, scores may grow to any size, and the guard does not measure such magnification. A maximum travels as keys, which rounded rows do not shorten. Neither was tried in 16 bits.
+They stay as in int8. An error in a score is a factor in a weight, scores may grow to any size, and the guard does not measure such magnification. A maximum travels as keys, which rounded rows do not shorten. Maxima were not tried in 16 bits.
+Rows of 16 bits before attention's scores were tried in 77546154 and taken out again, for that magnification. The trial's figures were lost.
 
 ## A leaner int8
 
@@ -56,3 +57,7 @@ A difference keeps its row's step, and its prediction is a least-squares fit to 
 | 0.5 | 3.6, 0.56% | 6.9, 0.87% | 5.1, 0.72% | 6.4, 0.91% |
 
 Differences save a third to a half without dropout, and a dropout of 0.1 already takes nearly all of that. The rotation, here without random signs, gathers a positive row's mean in one column and fills in its zeros, so it costs bits at equal error.
+
+## Two changes to the kernels
+
+Bytes are multiplied on AVX2 without moving signs (1e242aae), and sums are coded in fewer instructions (689a5f99). Both keep their bits. No timing of either was kept, so no gain is claimed.

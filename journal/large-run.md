@@ -76,3 +76,6 @@ With only the silences bounded and their hosts looked up in a map, the longest t
 ## The second try
 
 It asks the second question again, on 128 machines and three spares, with fewer vertices of higher degree, packed mirrors, bounded communities and two copies in the store.
+
+**It has no result.** The host that drove it was shut down, and its records were lost. The machines' budget fell by about 260 core-hours meanwhile, which left too little for a third try.
+So the second question is still open. Packed mirrors (a90611b1) and bounded communities (929892ac) answer two of the failures above, but only small tests show that they work.

@@ -24,6 +24,34 @@ which also says how to repeat it. Every node is its own process, and every machi
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
 
+## The eighteenth check
+
+It ran on the release candidate, bcf0c180. No record had a wrong bit, a lost epoch or a passed cap. No seed was repeated, and the audit was not changed.
+Each run had cores of its own. The load was 6 to 55 on 32 cores, and about 90 and 155 in the two runs of 1,000 nodes.
+
+| `--scenario`, seed | build | cores | faults | minutes | dealt | epochs | calls | verdict |
+|---|---|---|---|---|---|---|---|---|
+| thousand 4910002 | bcf0c180 | 26 | a node, a machine's link, its power | 1.9 | 4 | 53 | no clients | held |
+| thousand 4910006 | bcf0c180 | 26 | the same | 2.5 | 5 | 58 | 3,373 | held |
+| quarter 4910003 | bcf0c180 | 14 | the list's | 11.2 | 26 | 208 | 2,799 | held |
+| grid 4910004, Ray | bcf0c180 | 6 | the usual | 7.8 | 26 | 992 | 3,212 | held |
+| threads 4910005, Slurm | bcf0c180 | 6 | the list's | 7.9 | 14 | 824 | 3,129 | **broken**: P63, P65, P66 |
+
+**Slurm's run broke three promises,** each when the batch script's host was struck. None was mended. The first two ways are new, and both need a host that has no node. A spare had taken its nodes after a cut.
+
+- **The log and the terminal were silent for 42 and 47 s (P66).** The host lost power twice with neither a node nor the coordinator, so nothing stalled and no witness stepped in. Nobody wrote the log until Slurm queued the job again.
+  The checker also calls these two late stalls. But the disks show a commit at least every 0.6 s, and `status` said `training`, with rising epochs.
+- **A stall of 8.0 s never reached the terminal (P65).** That time the host had the coordinator. A witness logged `stalled` after 7.7 s, and another `resumed` 8 ms later.
+  By reading, `tell_untold_stalls` prints a witness's stall only if it still stands when the log is next read.
+- **Twelve epochs were committed in a logged stall (P63),** and nine calls gave them. The host was cut off for 30 s, and the others went on with a spare. That is K15, and the stall said that they might be training.
+
+In the other runs:
+
+- **1,000 nodes** took 1.5 s an epoch on 26 cores, and 1.9 s with clients. The slowest timed stall report took 5.0 s. Under Ray it took 5.5 s, and in `quarter` 4.9 s.
+- **`quarter`'s nodes** reached 283 MB under a cap of 322. Of 16 flipped bits, 7 were caught with their machine named, and the rest changed no saved epoch.
+
+The rows' own tests and the bugs' scripts were not run for this check, and the documents were not read again for new promises.
+
 ## The seventeenth check
 
 It made the runs that the sixteenth had left out. No record had a wrong bit, a lost epoch or a passed cap. All but `thousand` had clients.

@@ -37,12 +37,14 @@ Each run had cores of its own. The load was 6 to 55 on 32 cores, and about 90 an
 | grid 4910004, Ray | bcf0c180 | 6 | the usual | 7.8 | 26 | 992 | 3,212 | held |
 | threads 4910005, Slurm | bcf0c180 | 6 | the list's | 7.9 | 14 | 824 | 3,129 | **broken**: P63, P65, P66 |
 
-**Slurm's run broke three promises,** each when the batch script's host was struck. None was mended. The first two ways are new, and both need a host that has no node. A spare had taken its nodes after a cut.
+**Slurm's run broke three promises,** each when the batch script's host was struck. The first two ways are new, and both need a host that has no node. A spare had taken its nodes after a cut.
 
 - **The log and the terminal were silent for 42 and 47 s (P66).** The host lost power twice with neither a node nor the coordinator, so nothing stalled and no witness stepped in. Nobody wrote the log until Slurm queued the job again.
   The checker also calls these two late stalls. But the disks show a commit at least every 0.6 s, and `status` said `training`, with rising epochs.
+  It stays, with a test that is expected to fail. Mending it takes a second writer of epochs in the log.
 - **A stall of 8.0 s never reached the terminal (P65).** That time the host had the coordinator. A witness logged `stalled` after 7.7 s, and another `resumed` 8 ms later.
   By reading, `tell_untold_stalls` prints a witness's stall only if it still stands when the log is next read.
+  It was mended after the check: the follower now prints the latest witnessed stall that lies beyond what it had read. A test that freezes the follower across such a stall failed before and passes since.
 - **Twelve epochs were committed in a logged stall (P63),** and nine calls gave them. The host was cut off for 30 s, and the others went on with a spare. That is K15, and the stall said that they might be training.
 
 In the other runs:

@@ -150,32 +150,67 @@ def test_its_loss_in_the_middle_of_a_line_is_logged_after_the_whole_line(
     assert_no_epoch_inside_a_stall(run)
 
 
-def test_a_stall_that_a_machine_has_logged_is_ended_without_the_command(isolated, short_folder):
-    lab, _ = isolated, SlurmSite(isolated, short_folder, machines=3)
+def patient_run(lab, folder) -> tuple[Underway, psutil.Process]:
+    """One that replaces no machine, and the command in its batch job."""
+    SlurmSite(lab, folder, machines=3)
     cluster = {"launcher": "slurm", "scratch": "scratch", "replace_after_seconds": 600}
     underway = Underway(
         lab, lab.job(lab.dataset(graphs.messy()), **grid(3, 1, machines=3, **cluster))
     )
     underway.save_more()
-    run, batch = (
-        underway.run,
-        [it for it in lab.processes() if "SLURM_JOB_ID" in it.info["environ"]],
-    )
+    batch = [it for it in lab.processes() if "SLURM_JOB_ID" in it.info["environ"]]
     [command] = [it for it in batch if words_of(it)[1:2] == ["train"]]
+    return underway, command
+
+
+def witnessed(underway: Underway) -> list[str]:
+    return [event["event"] for event in underway.run.events() if "witness" in event]
+
+
+def stall_without(command: psutil.Process, underway: Underway) -> None:
+    """Returns once machines have logged the stall and its end. The command stays frozen."""
     node = psutil.Process(underway.pids(node=2)[0])
-
-    def witnessed() -> list[str]:
-        return [event["event"] for event in run.events() if "witness" in event]
-
     send([command, node], signal.SIGSTOP)
-    wait_until("the stall", witnessed, seconds=30)
+    wait_until("the stall", lambda: witnessed(underway), seconds=30)
     node.resume()
-    wait_until("its end", lambda: witnessed()[:2] == ["stalled", "resumed"], seconds=30)
-    goal = status(lab, run)["epoch"] + 10
+    wait_until("its end", lambda: witnessed(underway)[:2] == ["stalled", "resumed"], seconds=30)
+
+
+def test_a_stall_that_a_machine_has_logged_is_ended_without_the_command(isolated, short_folder):
+    underway, command = patient_run(isolated, short_folder)
+    run = underway.run
+    stall_without(command, underway)
+    goal = status(isolated, run)["epoch"] + 10
     command.resume()
     wait_until("more epochs", lambda: run.latest_epoch() >= goal)
-    assert witnessed()[:2] == ["stalled", "resumed"]
+    assert witnessed(underway)[:2] == ["stalled", "resumed"]
     assert_no_epoch_inside_a_stall(run)
+
+
+def test_a_stall_that_ends_before_the_login_machine_looks_is_told_there(isolated, short_folder):
+    underway, command = patient_run(isolated, short_folder)
+    terminal = underway.train.log
+    wait_until("the job's state", lambda: " is running" in terminal.read_text())
+    [follower] = [
+        it
+        for it in isolated.processes()
+        if words_of(it)[1:2] == ["train"] and "SLURM_JOB_ID" not in it.info["environ"]
+    ]
+    follower.suspend()
+    before = len(terminal.read_text())
+    stall_without(command, underway)
+    follower.resume()
+    wait_until("the stall's line", lambda: "stalled: " in terminal.read_text()[before:], seconds=10)
+
+
+@pytest.mark.xfail(reason="only the batch job's command logs epochs", strict=True)
+def test_epochs_are_logged_without_the_command(isolated, short_folder):
+    underway, command = patient_run(isolated, short_folder)
+    run = underway.run
+    command.suspend()
+    goal = status(isolated, run)["epoch"] + 10
+    wait_until("more epochs", lambda: status(isolated, run)["epoch"] >= goal)
+    wait_until("their lines", lambda: run.latest_epoch() >= goal, seconds=10)
 
 
 def watchdogs(lab) -> dict[psutil.Process, str]:

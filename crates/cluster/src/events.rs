@@ -205,6 +205,8 @@ pub struct LogState {
     pub stall: Option<Stall>,
     /// Whether that is a machine's word, and so may not be ended when the stall is.
     pub is_witnessed: bool,
+    /// The latest stall that a machine has logged, even if it has ended, and how long the log was after it.
+    pub last_witnessed: Option<(Stall, u64)>,
     /// The event that ended the run, unless it has been started again since.
     pub ending: Option<Event>,
     /// The latest epoch that was trained again.
@@ -236,7 +238,11 @@ impl LogState {
             state.bytes += line.len() as u64;
             if let Ok(event) = serde_json::from_slice(&line) {
                 state.take(&event);
-                state.is_witnessed |= matches!(event, Event::Stalled { .. }) && witnessed(&line).is_some();
+                if let Event::Stalled { stall, .. } = &event
+                    && witnessed(&line).is_some()
+                {
+                    (state.is_witnessed, state.last_witnessed) = (true, Some((stall.clone(), state.bytes)));
+                }
                 if matches!(event, Event::EpochSaved { .. } | Event::Resumed { .. }) {
                     state.progress_bytes = state.bytes;
                 }

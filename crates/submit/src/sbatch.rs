@@ -312,8 +312,8 @@ fn tell_untold_stalls(
         let is_same = logged_bytes() == bytes;
         if !is_same || !is_running.load(Ordering::Relaxed) {
             let log = (!is_same && !is_told && grew.elapsed() >= LATE).then(|| LogState::read(&events).ok());
-            let witnessed = log.flatten().filter(|log| log.is_witnessed).and_then(|log| log.stall);
-            witnessed.inspect(|stall| tell(&stall.reason));
+            let witnessed = log.flatten().and_then(|log| log.last_witnessed);
+            witnessed.filter(|(_, end)| *end > bytes).inspect(|(stall, _)| tell(&stall.reason));
             (bytes, grew, is_told) = (logged_bytes(), Instant::now(), false);
             due = grew + SILENCE;
         } else if !is_told && Instant::now() >= due {

@@ -24,6 +24,33 @@ which also says how to repeat it. Every node is its own process, and every machi
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
 
+## The nineteenth check
+
+It ran on 5d0b02b6, which has the fix that followed the eighteenth. No record had a wrong bit, a lost epoch, a passed cap or a late stall. No seed was repeated, and the audit was not changed.
+All runs had clients. Each short run had cores of its own, but for a soak that could use any. The load was 3 to 57 on 32 cores, and up to 83 with 1,000 nodes.
+The eighteenth check's soak, seed 4910001, was lost with its host, so it has no verdict.
+
+| `--scenario`, seed | build | cores | faults | minutes | dealt | epochs | calls | verdict |
+|---|---|---|---|---|---|---|---|---|
+| backed-up 5010002 | 5d0b02b6 | 6 | the list's | 5.9 | 15 | 913 | 2,242 | **broken**: P236 |
+| threads 5010003, Slurm | 5d0b02b6 | 6 | the list's | 8.9 | 16 | 554 | 3,520 | held |
+| grid 5010004, Ray | 5d0b02b6 | 6 | the usual | 8.7 | 32 | 634 | 3,543 | held |
+| quarter 5010005 | 5d0b02b6 | 14 | the list's | 11.2 | 23 | 194 | 2,118 | held |
+| thousand 5010006 | 5d0b02b6 | 26 | a node, a machine's link, its power | 3.2 | 5 | 49 | 4,289 | held |
+
+**After a blackout, `status` twice called a current backup 749 epochs behind (P236).** Both calls came within 0.1 s of a new `train`, and the next, 0.5 s later, gave the true lag of 0.
+By reading, `backup.json` is written without a sync, so a loss of power can take it, and `backup_lag` then counts the unknown epoch as 0 where it should give `null`.
+The known issue covered only machines that had gone on without `train`, and now has this way too. It was not mended, and has no test.
+
+In the other runs:
+
+- **Slurm's run does not clear the eighteenth's findings.** The batch script's host was lost three times, but always had nodes, and it was never cut off.
+  Each of those stalls was in the log after at most 8.0 s, and on the terminal after 8.2 s. Twice the others then trained on unlogged, for 20 and 34 s, which the checker allows after a witness's `resumed`.
+- **1,000 nodes** took 2.8 s an epoch in the median, where the eighteenth check had 1.9 s. The cause was not looked for. The slowest timed stall report took 4.8 s. Under Ray it took 6.1 s, and in `quarter` 5.5 s.
+- **`quarter`'s nodes** reached 283 MB under a cap of 322. Of 16 flipped bits, 6 were caught with their machine named, and the rest changed no saved epoch.
+
+The bugs' scripts were not run for this check, and the documents were not read again for new promises.
+
 ## The eighteenth check
 
 It ran on the release candidate, bcf0c180. No record had a wrong bit, a lost epoch or a passed cap. No seed was repeated, and the audit was not changed.

@@ -222,3 +222,12 @@ def test_a_machine_does_not_call_a_finished_backup_behind(lab: Lab) -> None:
     agent = next(it for it in job.run.events("service_started") if it["role"] == "agent")
     told = status_once_known(lab, job.run.folder / "credentials", "--join", agent["address"])
     assert told["epoch"] and told["backup"]["epochs_behind"] in (0, None)
+
+
+def test_the_lag_is_unknown_once_a_power_cut_has_emptied_the_word_of_it(lab: Lab) -> None:
+    run = lab.train(job := job_with(lab, lab.fresh("backup")))
+    assert status(lab, run)["backup"]["epochs_behind"] == 0
+    (run.folder / "backup.json").write_bytes(b"")
+    assert status(lab, run)["backup"]["epochs_behind"] is None
+    lab.train(job)
+    assert status(lab, run)["backup"]["epochs_behind"] == 0

@@ -277,9 +277,11 @@ fn backup_lag(archive: &Archive, job: &Job) -> Option<BackupLag> {
     let is_left_to_machines = job.cluster.launcher.outlives_the_command()
         && archive.follower.is_none()
         && archive.log.ending.is_none();
-    let is_known = (archive.is_home && !is_left_to_machines)
+    // The file is not synced, so a power cut can take it.
+    let filed = archive.folder.read::<Progress>(BACKUP).unwrap_or_default();
+    let is_known = (archive.is_home && !is_left_to_machines && filed.is_some())
         || theirs.as_ref().is_some_and(|((), it)| it.epoch.is_some());
-    let known = [archive.folder.read(BACKUP).unwrap_or_default(), theirs.map(|((), it)| it)];
+    let known = [filed, theirs.map(|((), it)| it)];
     let mut progress = Progress { location: location.clone(), ..Progress::default() };
     for later in known.into_iter().flatten().filter(|it| it.location == location) {
         progress = Progress { epoch: later.epoch.or(progress.epoch), ..later };

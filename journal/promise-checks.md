@@ -26,17 +26,23 @@ The last column also counts what the bugs' scripts and the project's own admissi
 
 ## The nineteenth check
 
-It ran on 5d0b02b6, which has the fix that followed the eighteenth. No record had a wrong bit, a lost epoch, a passed cap or a late stall. No seed was repeated, and the audit was not changed.
-All runs had clients. Each short run had cores of its own, but for a soak that could use any. The load was 3 to 57 on 32 cores, and up to 83 with 1,000 nodes.
+It ran on 5d0b02b6, which has the fix that followed the eighteenth. No record had a wrong bit, a lost epoch or a passed cap. No seed was repeated, and the audit was not changed.
+All runs had clients. Each short run had cores of its own, but for a soak that could use any. The load was 2 to 74 on 32 cores, and up to 83 with 1,000 nodes.
 The eighteenth check's soak, seed 4910001, was lost with its host, so it has no verdict.
 
 | `--scenario`, seed | build | cores | faults | minutes | dealt | epochs | calls | verdict |
 |---|---|---|---|---|---|---|---|---|
+| relayed-soak 5010001 | 5d0b02b6 | any | the usual | 90.7 | 331 | 8,334 | 17,391 | **broken**: P66 |
 | backed-up 5010002 | 5d0b02b6 | 6 | the list's | 5.9 | 15 | 913 | 2,242 | **broken**: P236 |
 | threads 5010003, Slurm | 5d0b02b6 | 6 | the list's | 8.9 | 16 | 554 | 3,520 | held |
 | grid 5010004, Ray | 5d0b02b6 | 6 | the usual | 8.7 | 32 | 634 | 3,543 | held |
 | quarter 5010005 | 5d0b02b6 | 14 | the list's | 11.2 | 23 | 194 | 2,118 | held |
 | thousand 5010006 | 5d0b02b6 | 26 | a node, a machine's link, its power | 3.2 | 5 | 49 | 4,289 | held |
+
+**The soak once saved nothing for 15.2 s, and told no stall (P66).** The switch had capped one machine's link for 18 s, and the last 10.2 s of the gap came after the cap was lifted.
+No disk shows a commit between epochs 1358 and 1359, and `status` said `training` throughout. Epochs took 0.3 s soon after, and the other eight such faults were followed by one in 0.7 s in the median.
+The likely cause is a connection that waited out TCP's backoff, but the record has no sockets' state, so it cannot show whether work moved. The test suite shared the host then, at a load of 34.
+It was not mended, and has no test.
 
 **After a blackout, `status` twice called a current backup 749 epochs behind (P236).** Both calls came within 0.1 s of a new `train`, and the next, 0.5 s later, gave the true lag of 0.
 By reading, `backup.json` is written without a sync, so a loss of power can take it, and `backup_lag` then counts the unknown epoch as 0 where it should give `null`.
@@ -44,6 +50,8 @@ The known issue covered only machines that had gone on without `train`, and now 
 
 In the other runs:
 
+- **Three of the soak's crawling nodes were reported after 10.1 to 10.2 s.** The checker passes them, as an epoch was saved 6 s into each fault, and the stall came 4 s after that. No other kind of fault took over 7.2 s there.
+- **Nothing outgrew the check in the soak,** but `train` rose steadily from 58 threads to 69 and from 56 descriptors to 66, while eight machines were lost and replaced. It may keep some for each machine that it has known.
 - **Slurm's run does not clear the eighteenth's findings.** The batch script's host was lost three times, but always had nodes, and it was never cut off.
   Each of those stalls was in the log after at most 8.0 s, and on the terminal after 8.2 s. Twice the others then trained on unlogged, for 20 and 34 s, which the checker allows after a witness's `resumed`.
 - **1,000 nodes** took 2.8 s an epoch in the median, where the eighteenth check had 1.9 s. The cause was not looked for. The slowest timed stall report took 4.8 s. Under Ray it took 6.1 s, and in `quarter` 5.5 s.

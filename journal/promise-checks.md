@@ -44,9 +44,14 @@ No disk shows a commit between epochs 1358 and 1359, and `status` said `training
 The likely cause is a connection that waited out TCP's backoff, but the record has no sockets' state, so it cannot show whether work moved. The test suite shared the host then, at a load of 34.
 It was not mended, and has no test.
 
+The code's author then dealt that fault alone 52 times on 8b2d9fc1 (seeds 5020001 to 5020005), and read the sockets about twice a second. The next epoch came at most 2.3 s after healing, so the pause did not recur.
+The soak's standstill check did not fire, which suggests that work trickled. One lead: in the slowest case, two connections from agents' ports were still paced at 0.4 and 0.6 Mbit/s, 1.9 s after the cap had gone.
+Agents fetch shards over such connections, but so do clients, and the sockets do not show whose these were.
+
 **After a blackout, `status` twice called a current backup 749 epochs behind (P236).** Both calls came within 0.1 s of a new `train`, and the next, 0.5 s later, gave the true lag of 0.
 By reading, `backup.json` is written without a sync, so a loss of power can take it, and `backup_lag` then counts the unknown epoch as 0 where it should give `null`.
-The known issue covered only machines that had gone on without `train`, and now has this way too. It was not mended, and has no test.
+8b2d9fc1 gives `null` without that file, with a test that failed before. The code's author ran the seed again on it: with the same five kinds of fault it held through 15 faults and 897 epochs,
+and with the usual ones through 26 faults and 649 epochs. Nobody else has checked that fix.
 
 In the other runs:
 

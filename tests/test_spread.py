@@ -1,5 +1,6 @@
 """Learned embeddings stay with their owners and their partners, through losses and new plans."""
 
+import os
 import shutil
 import signal
 from collections import Counter
@@ -33,7 +34,9 @@ def with_table(lab: Lab, **tables) -> Job:
 
 def rows_on(store: Path, epoch: int) -> list[int]:
     """The vertices of which a machine's disk has rows, read without Stratum."""
-    files = (safe_open(it, "np") for it in store.glob(f"**/epochs/{epoch:06}/*.safetensors"))
+    # A live store renames its drafts, which `os.walk` allows and `**` does not.
+    folders = (Path(it, "epochs", f"{epoch:06}") for it, _, _ in os.walk(store))
+    files = (safe_open(it, "np") for folder in folders for it in folder.glob("*.safetensors"))
     return [row for it in files if "__ids__" in list(it.keys()) for row in it.get_tensor("__ids__")]
 
 

@@ -1,4 +1,4 @@
-//! Folders that other users of a machine can neither read nor have prepared.
+//! The modes of all that Stratum makes, and folders that other users of a machine can neither read nor have prepared.
 //!
 //! Scratch folders have predictable names in places where anyone may write, such as `/var/tmp`. Whoever makes one
 //! first owns it, and can then read or replace all that is put there. So owners are checked, not only modes.
@@ -22,15 +22,66 @@ const ROOT: u32 = 0;
 /// As in Linux.
 const MOST_LINKS: u32 = 40;
 
-/// Creates a folder, and any missing parents, for this user alone. One that exists is closed to others.
-///
-/// It fails with `PermissionDenied` and a [`BadInput`] inside if [`check_owner`] does.
+/// Who may read something that Stratum makes. `docs/security.md` says which is for what.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// This user alone.
+    Owner,
+    /// Whoever the umask allows, for results that the user has named.
+    Umask,
+}
+
+impl Access {
+    /// The mode to create a file with.
+    pub fn file_mode(self) -> u32 {
+        self.folder_mode() & 0o666
+    }
+
+    /// The mode to create a folder with.
+    pub fn folder_mode(self) -> u32 {
+        match self {
+            Self::Owner => OWNER_ONLY,
+            Self::Umask => 0o777,
+        }
+    }
+
+    /// Creates one folder, inside one that has been [adopted](Self::adopt).
+    pub fn create_inner(self, folder: &Path) -> io::Result<()> {
+        DirBuilder::new().mode(self.folder_mode()).create(folder)
+    }
+
+    /// Takes a folder to write in, and creates it and any missing parents. One that exists keeps its mode.
+    ///
+    /// It fails with `PermissionDenied` and a [`BadInput`] inside if [`check_owner`] does.
+    pub fn adopt(self, folder: &Path) -> io::Result<()> {
+        let denied = |refusal| io::Error::new(ErrorKind::PermissionDenied, refusal);
+        // Before, so that nothing is made in a stranger's folder; and after, in case one was faster.
+        check_owner(folder).map_err(denied)?;
+        DirBuilder::new().recursive(true).mode(self.folder_mode()).create(folder)?;
+        check_owner(folder).map_err(denied)
+    }
+}
+
+/// What the umask leaves of `mode` for a new file in `folder`. A draft, which is private, gets that once it is whole.
+pub fn masked(mode: u32, folder: &Path) -> io::Result<Permissions> {
+    Ok(draft_with(mode, folder)?.as_file().metadata()?.permissions())
+}
+
+/// A private file with a random name in `folder`, which goes when it is dropped.
+pub fn draft_in(folder: &Path) -> io::Result<tempfile::NamedTempFile> {
+    draft_with(Access::Owner.file_mode(), folder)
+}
+
+fn draft_with(mode: u32, folder: &Path) -> io::Result<tempfile::NamedTempFile> {
+    tempfile::Builder::new()
+        .prefix(".stratum-draft-")
+        .permissions(Permissions::from_mode(mode))
+        .tempfile_in(folder)
+}
+
+/// [Adopts](Access::adopt) a folder for this user alone. One that exists is closed to others.
 pub fn create(folder: &Path) -> io::Result<()> {
-    let denied = |refusal| io::Error::new(ErrorKind::PermissionDenied, refusal);
-    // Before, so that nothing is made in a stranger's folder; and after, in case one was faster.
-    check_owner(folder).map_err(denied)?;
-    DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(folder)?;
-    check_owner(folder).map_err(denied)?;
+    Access::Owner.adopt(folder)?;
     if fs::metadata(folder)?.mode() & 0o077 != 0 {
         fs::set_permissions(folder, Permissions::from_mode(OWNER_ONLY))?;
     }

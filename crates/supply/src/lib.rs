@@ -34,7 +34,7 @@ pub use genuine::{Genuine, Source, check_for_fetching, check_genuine, hold_genui
 pub use objects::{Upload, open_tables};
 pub use request::{Network, Request, Sources, Unavailable};
 pub use shares::Shares;
-pub use task_store::open_store;
+pub use task_store::{open_store, open_store_for};
 
 /// How much of a remote dataset a command reads itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -8,6 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 use stratum_base::Corrupt;
+use stratum_base::private::Access;
 use stratum_graph::{Draft, FolderStore, Sharing, Store};
 
 use crate::bucket::{Bucket, REQUEST_BYTES, REQUESTS_AT_ONCE};
@@ -16,12 +17,17 @@ use crate::objects::uploaded_piece_bytes;
 /// A longer result is sent in parts of this size.
 const DRAFT_BYTES: usize = 8 << 20;
 
-/// A bucket's prefix, or a folder whose files are synced.
+/// A bucket's prefix, or a folder whose files are synced and are for this user alone.
 pub fn open_store(location: &str) -> Result<Arc<dyn Store>> {
+    open_store_for(Access::Owner, location)
+}
+
+/// The same, with this `access` to what is made in a folder.
+pub fn open_store_for(access: Access, location: &str) -> Result<Arc<dyn Store>> {
     if stratum_base::is_url(location) {
         return Ok(Arc::new(Bucket::open(location)?));
     }
-    Ok(Arc::new(FolderStore::new(location.as_ref(), Sharing::Leader)))
+    Ok(Arc::new(FolderStore::new(location.as_ref(), Sharing::Leader).with_access(access)))
 }
 
 impl std::fmt::Debug for Bucket {
@@ -100,6 +106,11 @@ impl Store for Bucket {
     fn remove(&self, folder: &str) -> Result<()> {
         let all = self.store.list(Some(&self.path(folder)?)).map_ok(|object| object.location);
         self.wait(self.store.delete_stream(all.boxed()).map(if_found).map_ok(drop).try_collect())
+    }
+
+    fn remove_file(&self, name: &str) -> Result<()> {
+        let path = self.path(name)?;
+        self.wait(async { if_found(self.store.delete(&path).await) }).map(drop)
     }
 
     fn begin_upload(&self, name: &str, _: &str) -> Result<String> {

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use stratum_base::Corrupt;
+use stratum_base::private::{self, Access};
 use tempfile::NamedTempFile;
 
 use super::Sharing;
@@ -26,6 +27,8 @@ pub trait Store: Send + Sync + std::fmt::Debug {
     fn list(&self, folder: &str) -> Result<Vec<String>>;
     /// Removes a folder with all in it, if it exists.
     fn remove(&self, folder: &str) -> Result<()>;
+    /// Removes one file, if it exists.
+    fn remove_file(&self, name: &str) -> Result<()>;
 
     /// Begins one of the dataset's files, which may lie in `folder` until it is complete. Returns the upload's id.
     fn begin_upload(&self, name: &str, folder: &str) -> Result<String>;
@@ -60,6 +63,7 @@ pub trait Draft: Write {
 pub struct FolderStore {
     root: PathBuf,
     sharing: Sharing,
+    access: Access,
 }
 
 struct FolderDraft<'a> {
@@ -71,7 +75,12 @@ struct FolderDraft<'a> {
 impl FolderStore {
     /// Its files are synced unless one process is [alone](Sharing::Alone) in it.
     pub fn new(root: &Path, sharing: Sharing) -> Self {
-        Self { root: root.into(), sharing }
+        Self { root: root.into(), sharing, access: Access::Owner }
+    }
+
+    /// The same store, with another `access` to what it makes than this user's alone.
+    pub fn with_access(self, access: Access) -> Self {
+        Self { access, ..self }
     }
 
     /// Makes the folder that a file is to lie in. No worker brings back the outermost, which goes when an import ends.
@@ -80,7 +89,7 @@ impl FolderStore {
         for (depth, part) in Path::new(name).parent().into_iter().flatten().enumerate() {
             folder.push(part);
             if (depth > 0 || self.sharing != Sharing::Worker) && !folder.exists() {
-                unless(ErrorKind::AlreadyExists, fs::create_dir(&folder))?;
+                unless(ErrorKind::AlreadyExists, self.access.create_inner(&folder))?;
             }
         }
         Ok(folder)
@@ -136,9 +145,15 @@ impl Store for FolderStore {
         Ok(())
     }
 
+    fn remove_file(&self, name: &str) -> Result<()> {
+        Ok(unless(ErrorKind::NotFound, fs::remove_file(self.root.join(name))).map(drop)?)
+    }
+
     fn begin_upload(&self, name: &str, folder: &str) -> Result<String> {
         let folder = self.folder_for(&format!("{folder}/{name}"))?;
-        let file = tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(folder)?;
+        let file = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(Access::Umask.file_mode()))
+            .tempfile_in(folder)?;
         Ok(file.keep()?.1.strip_prefix(&self.root)?.to_string_lossy().into())
     }
 
@@ -170,6 +185,11 @@ impl Write for FolderDraft<'_> {
 impl Draft for FolderDraft<'_> {
     fn finish(self: Box<Self>) -> Result<()> {
         let file = self.file.into_inner()?;
+        if self.store.access != Access::Owner {
+            let permissions = private::masked(self.store.access.file_mode(), &self.path.with_file_name(""))?;
+            // Some file systems have no permissions.
+            let _ = file.as_file().set_permissions(permissions);
+        }
         self.store.sync(file.as_file())?;
         Ok(file.into_temp_path().persist(self.path)?)
     }

@@ -66,16 +66,22 @@ pub fn machine_store(
     Ok((mirror::mirrored(dir, mirror).with_context(failed)?, lock))
 }
 
-/// Removes the epochs that the run no longer keeps from a store that no coordinator looks after, if it has `latest`.
+/// Removes the [surplus](stratum_protocol::Keeping::review) from a store that no coordinator looks after.
 pub fn prune(store: &Store<Folder>, latest: &Record) -> io::Result<()> {
-    if !store.manifest(latest.epoch).is_ok_and(|it| it.weights_sha256 == latest.weights_sha256) {
+    let (held, keeping) = (store.list()?, latest.keeping());
+    let is_good = |&epoch: &u64| {
+        store
+            .manifest(epoch)
+            .is_ok_and(|it| epoch != latest.epoch || it.weights_sha256 == latest.weights_sha256)
+    };
+    if held.iter().all(|&epoch| keeping.keeps(epoch)) {
         return Ok(());
     }
-    store
-        .epochs()
-        .into_iter()
-        .filter(|&epoch| !latest.keeps(epoch))
-        .try_for_each(|epoch| store.discard(epoch))
+    let labels =
+        Vec::from_iter(held.iter().filter(|&&it| !keeping.keeps(it)).filter_map(|&it| store.label_of(it)));
+    let matters = labels.iter().map(|it| it.epoch).chain([latest.epoch]).chain(keeping.best);
+    let surplus = keeping.review(&labels, &held, &matters.filter(is_good).collect()).surplus;
+    surplus.into_iter().try_for_each(|epoch| store.discard(epoch))
 }
 
 impl Folder {

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Machine, Training};
+use crate::keeping::oldest_kept;
+use crate::{Epoch, Keeping, Machine, Training};
 
 /// What evaluation found.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -149,14 +150,18 @@ impl Unchecked {
 }
 
 impl Record {
-    /// The record of the next epoch that is saved after `previous`, or of epoch 0.
-    pub fn after(
-        previous: Option<&Record>,
+    /// The record of the next epoch that is saved after the `earlier` ones, or of epoch 0.
+    ///
+    /// They come in order, and `keep_epochs` counts back over them.
+    pub fn after<'a>(
+        earlier: impl IntoIterator<Item = &'a Record, IntoIter: DoubleEndedIterator + Clone>,
         training: &Training,
         weights_sha256: String,
         machines: Vec<Machine>,
         facts: Facts,
     ) -> Self {
+        let earlier = earlier.into_iter();
+        let previous = earlier.clone().next_back();
         let epoch = previous.map_or(0, |previous| training.cadence.next_saved(previous.epoch));
         let skipped = previous.map_or(0, |previous| epoch - previous.epoch - 1);
         let least = |so_far: Option<(Epoch, f64)>, loss: Option<f64>| {
@@ -168,7 +173,8 @@ impl Record {
         let best = least(previous.and_then(|previous| previous.best), loss);
         let scheduled_loss = loss.filter(|_| training.cadence.schedules_evaluation(epoch));
         let best_scheduled = least(previous.and_then(|previous| previous.best_scheduled), scheduled_loss);
-        let kept_from = training.kept_from(epoch).max(previous.map_or(0, |previous| previous.kept_from));
+        let kept_from = oldest_kept(training.keep, earlier.map(|it| it.epoch).chain([epoch]));
+        let kept_from = kept_from.max(previous.map_or(0, |previous| previous.kept_from));
         let unchecked = previous.and_then(|previous| Unchecked::after(previous, training));
         Self { epoch, skipped, weights_sha256, machines, facts, best, best_scheduled, kept_from, unchecked }
     }
@@ -188,12 +194,19 @@ impl Record {
         self.best.map(|(epoch, _)| epoch)
     }
 
-    /// Whether `epoch` must stay while this is the latest saved epoch.
+    /// What must stay while this is the latest saved epoch.
+    pub fn keeping(&self) -> Keeping {
+        Keeping {
+            latest: self.epoch,
+            from: self.kept_from,
+            best: self.best_epoch(),
+            unchecked: self.unchecked,
+        }
+    }
+
+    /// Whether `epoch` must.
     pub fn keeps(&self, epoch: Epoch) -> bool {
-        epoch == 0
-            || epoch >= self.kept_from
-            || Some(epoch) == self.best_epoch()
-            || self.unchecked.is_some_and(|it| it.needs(epoch))
+        self.keeping().keeps(epoch)
     }
 
     /// Whether training ends here, by count or for want of progress. Only an evaluation can show that.
@@ -276,6 +289,11 @@ impl CommitLog {
     /// The remembered records from `epoch` on.
     pub fn since(&self, epoch: Epoch) -> &[Record] {
         &self.0[self.0.partition_point(|record| record.epoch < epoch)..]
+    }
+
+    /// The remembered records up to `epoch`, and its own.
+    pub fn up_to(&self, epoch: Epoch) -> &[Record] {
+        &self.0[..self.0.partition_point(|record| record.epoch <= epoch)]
     }
 
     /// One message's worth of records from `epoch` on.

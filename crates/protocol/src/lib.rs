@@ -12,6 +12,7 @@
 //! | which epoch a command is told is the latest | `saved.rs` |
 //! | which epoch a run resumes from | `coordinator/base.rs` |
 //! | where its copies go | `pieces.rs`, `coordinator/replication.rs` |
+//! | which epochs are kept | `keeping.rs` |
 //! | when a checkpoint is removed | `coordinator/removal.rs` |
 //! | when nodes start again, and when a machine is replaced | `coordinator/generation.rs` |
 //! | which spare takes over, and how it gets ready | `coordinator/spares.rs` |
@@ -29,6 +30,7 @@ mod commit_log;
 pub mod coordinator;
 pub mod etcd_members;
 mod failure_detector;
+mod keeping;
 mod leeway;
 mod message;
 pub mod monitor;
@@ -47,6 +49,7 @@ pub use clock::Clock;
 pub use commit_log::{CommitLog, Facts, Record, Scores, Unchecked};
 pub use coordinator::Coordinator;
 pub use failure_detector::FailureDetector;
+pub use keeping::{Keeping, Review};
 pub use leeway::{Leeway, Resizing};
 pub use message::*;
 pub use pieces::{Layout, Origin, Pieces, Share, Spread};

@@ -123,13 +123,6 @@ pub struct Training {
     pub inherited: Epoch,
 }
 
-impl Training {
-    /// The oldest of the latest epochs that stay once `epoch` is saved.
-    pub fn kept_from(&self, epoch: Epoch) -> Epoch {
-        self.keep.map_or(0, |keep| self.cadence.saved_before(epoch, keep.saturating_sub(1)))
-    }
-}
-
 /// The option by which the user gives a [`Leave`].
 pub const REDO: &str = "--redo-lost-epochs";
 

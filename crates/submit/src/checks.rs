@@ -99,7 +99,7 @@ mod tests {
         let (training, mut log) = (Training { cadence, keep, ..Training::default() }, CommitLog::default());
         while log.next_epoch() <= latest {
             log.extend(&[Record::after(
-                log.latest(),
+                log.since(0),
                 &training,
                 String::new(),
                 Vec::new(),

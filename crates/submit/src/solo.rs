@@ -87,7 +87,7 @@ pub fn train_alone(
         };
         let weights_sha256 = store_epoch(&store, epoch, &model, &reference)?;
         let holders = vec![REFERENCE_MACHINE.into()];
-        let record = Record::after(commit_log.latest(), &training, weights_sha256, holders, facts);
+        let record = Record::after(commit_log.since(0), &training, weights_sha256, holders, facts);
         store.record(std::slice::from_ref(&record))?;
         store.label(&record)?;
         disk::prune(&store, &record)?;

@@ -13,6 +13,7 @@ use stratum_base::timeouts::{HEARTBEAT, IDLE_CONNECTION, LATE, RECONNECT, SILENC
 use stratum_base::{NodeId, lock, progress};
 use stratum_protocol::Machine;
 use stratum_protocol::agent::Wanted;
+use stratum_protocol::store::is_verdict;
 use stratum_wire::{Credentials, Link};
 
 use super::turns::{Turn, Turns};
@@ -26,6 +27,8 @@ const FAILED: u64 = 2;
 const WORKING: u64 = 3;
 /// In place of `WORKING` while the work moves, as then so does that of whoever waits for it.
 const MOVING: u64 = 4;
+/// An empty frame with one of these tags comes before `FAILED`, if the failure is a [verdict](is_verdict).
+const VERDICTS: [(u64, ErrorKind); 2] = [(5, ErrorKind::NotFound), (6, ErrorKind::InvalidData)];
 
 /// What can be asked. Answers are JSON, except for shards, tiles, predictions, parts, traces and filler.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -145,7 +148,11 @@ pub(super) fn serve(
             match bytes
                 .and_then(|mut it| it.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut chunk).map(|_| it))
             {
-                Err(error) => return link.send_unless(FAILED, error.to_string().as_bytes(), gives_up),
+                Err(error) => {
+                    let verdict = VERDICTS.iter().find(|(_, kind)| *kind == error.kind());
+                    verdict.map_or(Ok(()), |&(tag, _)| link.send_unless(tag, &[], gives_up))?;
+                    return link.send_unless(FAILED, error.to_string().as_bytes(), gives_up);
+                }
                 Ok(_) if chunk.is_empty() => break link.send_unless(END, &[], gives_up)?,
                 Ok(rest) => bytes = Ok(rest),
             }
@@ -188,6 +195,8 @@ fn is_trickle(error: &io::Error) -> bool {
 }
 
 /// Asks queries. Links are reused, since short epochs would otherwise use up the host's ports.
+///
+/// An error is a [verdict](is_verdict) only if the server's was.
 pub struct Client {
     credentials: Credentials,
     /// The only machine that may answer, if there is one.
@@ -252,7 +261,8 @@ impl Client {
         } else if outcome.is_ok() {
             lock(&self.awaited).remove(&address);
         }
-        outcome?.map_err(io::Error::other)
+        // A frame that was damaged on its way says nothing of what the server has.
+        outcome.map_err(|error| if is_verdict(&error) { io::Error::other(error) } else { error })?
     }
 
     /// The inner error is the server's refusal, which is a sign of life like any answer.
@@ -262,7 +272,7 @@ impl Client {
         address: SocketAddr,
         query: &Query,
         sink: &mut impl Write,
-    ) -> io::Result<Result<(), String>> {
+    ) -> io::Result<io::Result<()>> {
         let query = serde_json::to_vec(&self.addressee.iter().fold(query.clone(), Query::to))?;
         lock(&self.awaited).entry(address).or_insert_with(Instant::now);
         // When the present chunk's worth began to come, and how much of it has.
@@ -288,10 +298,15 @@ impl Client {
         let reused = self.take_idle(address).filter(|_| attempt != Attempt::Second).map(begin);
         let reused = reused.filter(|begun| begun.as_ref().err().is_none_or(is_trickle));
         let (mut frame, link) = reused.unwrap_or_else(|| self.connect(attempt, address).and_then(begin))?;
+        let mut verdict = None;
         while frame.0 != END {
+            verdict = verdict.or(VERDICTS.iter().find(|(tag, _)| *tag == frame.0));
             lock(&self.awaited).remove(&address);
             match frame {
-                (FAILED, why) => return Ok(Err(String::from_utf8_lossy(&why).into())),
+                (FAILED, why) => {
+                    let kind = verdict.map_or(ErrorKind::Other, |&(_, kind)| kind);
+                    return Ok(Err(io::Error::new(kind, String::from_utf8_lossy(&why))));
+                }
                 (MOVING, _) => progress::note(),
                 (_, bytes) => {
                     // A short answer may be of a request that fails for ever.
@@ -322,8 +337,7 @@ impl Client {
 
     /// The answer, parsed.
     pub fn json<T: DeserializeOwned>(&self, address: SocketAddr, query: &Query) -> io::Result<T> {
-        serde_json::from_slice(&self.bytes(address, query)?)
-            .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
+        serde_json::from_slice(&self.bytes(address, query)?).map_err(io::Error::other)
     }
 
     /// A server that was sending a moment ago is not waited for as long as one that may be starting.
@@ -383,6 +397,23 @@ mod tests {
             anyhow::ensure!(was_heard, "half of the frame has come, and is no sign of life");
             Ok(())
         })
+    }
+
+    #[test]
+    fn a_verdict_crosses_the_wire_and_no_other_failure_becomes_one() -> anyhow::Result<()> {
+        use ErrorKind::{InvalidData, NotFound, Other, PermissionDenied};
+        let folder = tempfile::tempdir()?;
+        let credentials = Credentials::create(&folder.path().join("credentials"))?;
+        let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), credentials.clone())?;
+        let (address, client) = (listener.local_addr(), Client::new(credentials));
+        let _server = super::super::Server::start(listener, drop, |query| match query {
+            Query::Filler(at @ ..3) => Err([NotFound, InvalidData, PermissionDenied][at as usize].into()),
+            _ => json_answer(&"no number"),
+        });
+        let kinds =
+            [0, 1, 2, 3].map(|at| client.json::<u8>(address, &Query::Filler(at)).map_err(|it| it.kind()));
+        assert_eq!(kinds, [NotFound, InvalidData, Other, Other].map(Err));
+        Ok(())
     }
 
     /// As TCP may after a cut, where a new connection would be fast.

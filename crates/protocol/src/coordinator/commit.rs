@@ -49,7 +49,8 @@ impl Coordinator {
                 (Some(previous), Some((sum, holders)))
                     if !has_gap && training.cadence.next_saved(previous.epoch) == epoch =>
                 {
-                    let record = Record::after(Some(previous), training, sum, holders, facts);
+                    let earlier = self.commit_log.since(0).iter().chain(&records);
+                    let record = Record::after(earlier, training, sum, holders, facts);
                     records.push(record.checked_up_to(self.checked));
                 }
                 _ => has_gap = true,

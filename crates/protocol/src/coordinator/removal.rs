@@ -8,27 +8,9 @@ use std::collections::BTreeSet;
 
 use super::Coordinator;
 use super::replication::Holder;
+use crate::keeping::oldest_kept;
 use crate::store::LocalState;
-use crate::{Epoch, Goal, Heartbeat, Machine, Phase, Pieces, Share, Unchecked};
-
-/// Which epochs stay.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Keeping {
-    /// The saved epoch that has all its copies right now, and so makes older ones needless.
-    safe: Epoch,
-    from: Epoch,
-    best: Option<Epoch>,
-    unchecked: Option<Unchecked>,
-}
-
-impl Keeping {
-    pub(super) fn keeps(self, epoch: Epoch) -> bool {
-        epoch == 0
-            || epoch >= self.from
-            || Some(epoch) == self.best
-            || self.unchecked.is_some_and(|it| it.needs(epoch))
-    }
-}
+use crate::{Epoch, Goal, Heartbeat, Keeping, Machine, Phase, Pieces, Share};
 
 impl Coordinator {
     /// Tells the machines what they may remove of `epoch`.
@@ -66,7 +48,7 @@ impl Coordinator {
             let pieces = self.pieces(epoch);
             let keepers = (0..pieces.holders.len()).map(|piece| self.keepers(epoch, piece, &pieces));
             let Some(keepers) = keepers.collect::<Option<Vec<_>>>() else { return Vec::new() };
-            let is_superseded = keeping.is_some_and(|keeping| epoch < keeping.safe);
+            let is_superseded = keeping.is_some_and(|keeping| epoch < keeping.latest);
             let surplus = |(machine, it): Holder| {
                 let goes = |&piece: &usize| {
                     is_superseded && keepers.get(piece).is_some_and(|it| !it.contains(&machine))
@@ -92,7 +74,7 @@ impl Coordinator {
     /// The machines that may remove their local shards of `epoch`. Those of the latest and the best go only if they are bad.
     fn removable_local(&self, epoch: Epoch, keeping: Option<Keeping>) -> Vec<Machine> {
         let is_needless = |it: &Keeping| !it.keeps(epoch) || self.copies_of(epoch) >= self.spec.copies;
-        let Some(Keeping { safe, best, .. }) = keeping.filter(is_needless) else { return Vec::new() };
+        let Some(Keeping { latest: safe, best, .. }) = keeping.filter(is_needless) else { return Vec::new() };
         let goes = |state: &LocalState| {
             (epoch < safe && Some(epoch) != best) || (epoch <= safe && *state == LocalState::Damaged)
         };
@@ -100,25 +82,27 @@ impl Coordinator {
         chosen.map(|(machine, _)| machine.clone()).collect()
     }
 
-    /// Which epochs stay, or `None` if all do because the latest lacks a copy.
+    /// Which epochs stay, or `None` if all do because the latest lacks a copy. Its `latest` has all its copies right now.
     pub(super) fn keeping(&self) -> Option<Keeping> {
         let saved = self.run.saved.filter(|_| !matches!(self.spec.goal, Goal::Predict(_)))?;
         let safe = if matches!(self.run.phase, Phase::Running { .. }) { self.released() } else { saved };
         let is_redoing = self.run.rollback.is_some() && safe < saved && self.has_every_record();
         let record = self.commit_log.get(saved).or(self.commit_log.latest().filter(|_| is_redoing))?;
-        let asked = match self.spec.goal {
-            Goal::Train(training) => training.kept_from(safe),
-            _ => 0,
-        };
+        let keep = if let Goal::Train(training) = self.spec.goal { training.keep } else { None };
         // A lower `keep_epochs` comes into force with the next record, for which a full disk has no room.
         let lacks_room = self.detector.present().any(|(_, it)| it.stored.error.is_some());
         let from = match () {
-            _ if safe < saved => asked.min(record.kept_from),
-            _ if lacks_room => asked.max(record.kept_from),
+            // The records of the epochs that are being redone may be forgotten.
+            _ if safe < saved => {
+                oldest_kept(keep, self.stored_epochs().range(..=safe).copied()).min(record.kept_from)
+            }
+            _ if lacks_room => {
+                oldest_kept(keep, self.commit_log.up_to(safe).iter().map(|it| it.epoch)).max(record.kept_from)
+            }
             _ => record.kept_from,
         };
         (self.copies_of(safe) >= self.spec.copies).then(|| Keeping {
-            safe,
+            latest: safe,
             from,
             best: record.best_epoch(),
             unchecked: record.unchecked.filter(|_| !lacks_room),

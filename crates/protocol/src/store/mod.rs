@@ -10,11 +10,12 @@
 //! local/epochs/, local/incoming/       the same for the shards of the machine's own nodes, where it gets no copy
 //! ```
 //!
-//! Everything is checksummed, and whatever fails its check counts as absent. An error of reading is no such verdict.
+//! Everything is checksummed, and a read has one of the four outcomes of [`Reading`].
 //! A shard may be larger than the machine's memory, so it is only ever read, written and sent a piece at a time.
 
 mod local;
 mod log_file;
+mod reading;
 mod shares;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use self::local::LOCAL;
 pub use self::local::{LOCAL_FOLDER, LocalShards, LocalState, local_shard_path};
 use self::log_file::Condition;
+pub use self::reading::{Reading, is_verdict};
 use crate::{CommitLog, Epoch, Record, Share};
 
 const LOG_FILE: &str = "ledger";
@@ -198,11 +200,6 @@ impl Contents {
     }
 }
 
-/// Whether an error from [`Store::check`] proves the copy bad. Any other may pass.
-pub fn is_verdict(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound)
-}
-
 /// A machine's durable state. Calls about different epochs or files may run at the same time.
 #[derive(Clone, Debug)]
 pub struct Store<D>(pub D);
@@ -236,14 +233,14 @@ impl<D: Disk> Store<D> {
             ..Contents::default()
         };
         for epoch in epochs.unwrap_or_default().into_iter().rev() {
-            match if budget_bytes > 0 { self.check(epoch) } else { self.manifest(epoch) } {
-                Ok(manifest) => {
+            match self.read_copy(epoch, budget_bytes > 0) {
+                Reading::Found(manifest) => {
                     budget_bytes = budget_bytes.saturating_sub(manifest.bytes());
                     contents.add(manifest);
                 }
-                Err(error) if !is_verdict(&error) => drop(contents.unreadable.insert(epoch)),
-                Err(_) if self.list().is_ok_and(|epochs| !epochs.contains(&epoch)) => {}
-                Err(_) => {
+                Reading::Absent => {}
+                Reading::Unreadable(_) => drop(contents.unreadable.insert(epoch)),
+                Reading::Damaged(_) => {
                     contents.damaged.insert(epoch);
                     self.good_part(epoch).into_iter().for_each(|good| contents.add(good));
                 }
@@ -378,6 +375,22 @@ impl<D: Disk> Store<D> {
     /// A piece of one of a copy's shards. Only who reads them all can check them.
     pub fn piece_of_shard(&self, epoch: Epoch, stage: usize, offset: u64) -> io::Result<Vec<u8>> {
         self.0.read_part(&shard_path(epoch, stage), offset, PIECE_BYTES)
+    }
+
+    /// Judges a copy by its manifest, and by its shards too if it is to be read `through`.
+    ///
+    /// It is absent only if it has no folder.
+    pub fn read_copy(&self, epoch: Epoch, through: bool) -> Reading<Manifest> {
+        match if through { self.check(epoch) } else { self.manifest(epoch) } {
+            Err(flaw) if is_verdict(&flaw) => match self.list() {
+                Ok(epochs) if epochs.contains(&epoch) => {
+                    Reading::Damaged(io::Error::new(ErrorKind::InvalidData, flaw))
+                }
+                Ok(_) => Reading::Absent,
+                Err(error) => Reading::Unreadable(error),
+            },
+            outcome => Reading::of(outcome),
+        }
     }
 
     /// Reads a copy through.

@@ -4,9 +4,7 @@
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::Engine;
@@ -18,8 +16,8 @@ use stratum_job::EtcdSpec;
 use stratum_protocol::etcd_members::Member;
 use stratum_protocol::{AssignmentId, Machine};
 use stratum_wire::{Credentials, etcd_knock};
-use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig, parse_pem};
 
+use super::access::{Logins, Pems, read};
 use crate::process::within;
 
 /// Which etcd to use, and the run's corner of it.
@@ -60,7 +58,7 @@ impl Target {
 }
 
 /// etcd is there, and will not serve this client until the user has changed something.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub(super) enum Denied {
     #[error(
         "TLS with etcd has failed ({0}); name its authority as `ca`, and a certificate that it takes as `cert` and `key`"
@@ -75,6 +73,12 @@ pub(super) enum Denied {
 
 /// Refuses a site's etcd whose files cannot be read here, or that turns the run away. One that is silent is waited for.
 pub fn check_site(spec: &EtcdSpec) -> Result<()> {
+    let has_certificates = spec.ca.is_some() || spec.cert.is_some();
+    if let Some(plain) = spec.endpoints.iter().find(|it| has_certificates && it.starts_with("http://")) {
+        stratum_base::bad_input!(
+            "[cluster.etcd]: {plain} has no TLS, so `ca` and `cert` would be unused; write https://, or leave them out"
+        );
+    }
     let target =
         Target { spec: spec.clone(), prefix: "/stratum/".into(), knock: None, cluster: Default::default() };
     let endpoints = spec.endpoints.len();
@@ -115,33 +119,24 @@ pub enum Guard {
 /// A client. It stays with a member until that one fails to answer.
 pub struct Etcd {
     target: Target,
+    /// What `http` was made from.
+    pems: Pems,
     http: ureq::Agent,
     /// Counts up to the next member at each failure.
     turn: usize,
     /// From the last login.
     token: Option<String>,
+    logins: Logins,
 }
 
 impl Etcd {
     /// Reads the certificates, and connects to nothing yet.
     pub fn new(target: Target) -> Result<Self> {
-        let spec = &target.spec;
-        let identity = spec.cert.as_deref().zip(spec.key.as_deref()).map(|(cert, key)| -> Result<_> {
-            Ok(ClientCert::new_with_certs(&certificates(cert)?, PrivateKey::from_pem(&read(key)?)?))
-        });
-        #[allow(deprecated, reason = "as in `wire`: the successor, aws-lc, is a far longer build")]
-        let mut provider = rustls::crypto::ring::default_provider();
-        provider.secure_random = target.knock.as_deref().map_or(provider.secure_random, etcd_knock::random);
-        let tls = TlsConfig::builder()
-            .unversioned_rustls_crypto_provider(Arc::new(provider))
-            .root_certs(RootCerts::new_with_certs(
-                &spec.ca.as_deref().map_or_else(|| Ok(system_roots()), certificates)?,
-            ))
-            .client_cert(identity.transpose()?);
-        let config = ureq::Agent::config_builder().tls_config(tls.build()).proxy(None);
-        let http = config.timeout_global(Some(ETCD_REQUEST)).http_status_as_error(false).build().into();
-        spec.password_file.as_deref().map(read).transpose()?;
-        Ok(Self { target, http, turn: fastrand::usize(..1 << 16), token: None })
+        let pems = Pems::read(&target.spec)?;
+        let http = pems.client(target.knock.as_deref())?;
+        target.spec.password_file.as_deref().map(read).transpose()?;
+        let turn = fastrand::usize(..1 << 16);
+        Ok(Self { target, pems, http, turn, token: None, logins: Logins::default() })
     }
 
     /// Makes `client` one of `target`, and keeps its connections if only the members have changed.
@@ -165,25 +160,51 @@ impl Etcd {
     /// Calls a method of the v3 API, such as `lease/grant`.
     pub fn call(&mut self, method: &str, request: &Value) -> Result<Value> {
         // Tokens expire, and an etcd that has lost its data asks for none. A request that is denied has done nothing.
-        let answer =
-            self.post(method, request).or_else(|error| match (error.downcast_ref(), &self.target.spec) {
+        let answer = self.post(method, request, ETCD_REQUEST).or_else(|error| {
+            match (error.downcast_ref(), &self.target.spec) {
                 (Some(Denied::User(_)), EtcdSpec { user: Some(name), password_file: Some(file), .. }) => {
                     let login =
                         json!({ "name": name, "password": String::from_utf8(read(file)?)?.lines().next() });
-                    self.token = None;
-                    self.token = self.post("auth/authenticate", &login)?["token"].as_str().map(Into::into);
-                    self.post(method, request)
+                    self.post_after(login, method, request)
                 }
                 _ => Err(error),
-            });
-        answer.inspect_err(|_| self.turn += 1)
+            }
+        });
+        if answer.is_err() {
+            self.turn += 1;
+            // Files that are half written leave the old ones in use.
+            _ = self.take_renewed_certificates();
+        }
+        answer
     }
 
-    fn post(&self, method: &str, request: &Value) -> Result<Value> {
+    fn post_after(&mut self, login: Value, method: &str, request: &Value) -> Result<Value> {
+        let patience = self.logins.patience(Instant::now(), &login)?;
+        self.token = None;
+        let answer = self.post("auth/authenticate", &login, patience).and_then(|answer| {
+            self.token = answer["token"].as_str().map(Into::into);
+            self.post(method, request, ETCD_REQUEST)
+        });
+        self.logins.note(Instant::now(), login, answer.as_ref().err());
+        answer
+    }
+
+    fn take_renewed_certificates(&mut self) -> Result<()> {
+        if !self.is_bundled()
+            && let pems = Pems::read(&self.target.spec)?
+            && pems != self.pems
+        {
+            (self.http, self.pems) = (pems.client(None)?, pems);
+        }
+        Ok(())
+    }
+
+    fn post(&self, method: &str, request: &Value, patience: Duration) -> Result<Value> {
         let endpoints = &self.target.spec.endpoints;
         ensure!(!endpoints.is_empty(), "etcd has no members");
         let url = format!("{}/v3/{method}", endpoints[self.turn % endpoints.len()].trim_end_matches('/'));
-        let post = self.token.iter().fold(self.http.post(&url), |post, it| post.header("Authorization", it));
+        let post = self.http.post(&url).config().timeout_global(Some(patience)).build();
+        let post = self.token.iter().fold(post, |post, it| post.header("Authorization", it));
         let mut response = match post.send(request.to_string()) {
             Err(ureq::Error::Io(error)) if error.kind() == ErrorKind::InvalidData && !self.is_bundled() => {
                 bail!(Denied::Certificate(error.to_string()))
@@ -290,24 +311,6 @@ impl Etcd {
 
 fn decode(field: &Value) -> Result<String> {
     Ok(String::from_utf8(BASE64_STANDARD.decode(field.as_str().unwrap_or_default())?)?)
-}
-
-fn read(path: &Path) -> Result<Vec<u8>> {
-    stratum_base::input::read_plain(path).with_context(|| format!("cannot read {}", path.display()))
-}
-
-fn system_roots() -> Vec<Certificate<'static>> {
-    let found = rustls_native_certs::load_native_certs().certs;
-    found.iter().map(|it| Certificate::from_der(it).to_owned()).collect()
-}
-
-fn certificates(path: &Path) -> Result<Vec<Certificate<'static>>> {
-    let pem = read(path)?;
-    let items = parse_pem(&pem).collect::<Result<Vec<_>, _>>()?;
-    Ok(items
-        .into_iter()
-        .filter_map(|item| if let PemItem::Certificate(cert) = item { Some(cert) } else { None })
-        .collect())
 }
 
 #[test]

@@ -11,6 +11,7 @@
 //!
 //! Each agent, and the submitter, is a [`Participant`]: it holds a lease, and may run a member of the bundled etcd.
 
+mod access;
 mod client;
 mod fence;
 mod lease;

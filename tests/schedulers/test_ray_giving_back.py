@@ -83,6 +83,23 @@ def test_a_collector_leaves_a_run_that_trains_and_the_checks_that_are_due(lab, s
     assert [it["epoch"] for it in job.run.events("recomputed")] == [290]
 
 
+def test_a_collector_completes_the_backup(lab, site, job):
+    train = lab.start("train", job.update(training={"epochs": 300, "backup": "backup"}))
+    train.wait_for("a copy", lambda: any(lab.folder.glob("backup/*/epochs/*/manifest.json")))
+    (node := psutil.Process(job.run.events("node_started")[-1]["pid"])).suspend()
+    train.kill()
+    train.wait()
+    # The machines cannot get any further with it.
+    away = (lab.folder / "backup").rename(lab.fresh("away"))
+    node.resume()
+    wait_until("the end", lambda: status(lab, job.run)["state"] == "finished")
+    shutil.rmtree(lab.folder / "backup", ignore_errors=True)
+    away.rename(lab.folder / "backup")
+    lab.stratum("collect", job.run)
+    assert site.reserved_machines() == 0
+    lab.stratum("export", "backup", "weights", "--epoch", 300)
+
+
 def test_a_collector_gives_way_to_the_user(lab, site, job):
     finish_unattended(lab, job, 300)
     (python := lab.fresh("python")).write_text(f"#!/bin/sh\ntouch {python}.ran\nexec sleep 1000\n")

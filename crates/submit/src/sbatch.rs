@@ -194,7 +194,9 @@ fn lock_file(folder: &RunFolder, name: &str) -> Result<File> {
     folder.create()?;
     disk::create_private(&folder.path(SLURM))?;
     let path = folder.path(SLURM).join(name);
-    open_own(&path, File::options().write(true).create(true)).with_context(|| path.display().to_string())
+    // NFS gives a shared lock only to a reader, and an exclusive one only to a writer.
+    open_own(&path, File::options().read(true).write(true).create(true))
+        .with_context(|| path.display().to_string())
 }
 
 /// Runs `stratum verify --recompute` in a batch job, with further `options`.
@@ -341,10 +343,16 @@ fn tell_untold_stalls(
     }
 }
 
-/// The id of this user's job of that name, if one is waiting or running.
+/// The id of this user's job of that name, if one is waiting or running, be it in a hidden partition.
 fn queued_as(folder: &RunFolder, name: &str) -> Result<Option<String>> {
-    let ids =
-        ask(on_cluster_of(folder, "squeue").args(["--me", "--noheader", "--format=%i", "--name", name]))?;
+    let ids = ask(on_cluster_of(folder, "squeue").args([
+        "--me",
+        "--all",
+        "--noheader",
+        "--format=%i",
+        "--name",
+        name,
+    ]))?;
     Ok(ids.lines().next().map(String::from))
 }
 
@@ -367,7 +375,9 @@ fn follow(id: &str, folder: &RunFolder, is_running: &AtomicBool, user: &User) ->
         }
         match state {
             State::Ended(0) => return Ok(()),
-            State::Ended(code) => return Err(relay.failure(id, code)),
+            State::Ended(code) => {
+                return relay.pass_on_the_rest(log, user).and(Err(relay.failure(id, code, folder)));
+            }
             // A job that is being requeued may pass through such a state.
             State::Struck(end) if end != last_state => last_state = end,
             State::Struck(end) => bail!("Slurm job {id} ended as {end}; the same command resumes the run"),
@@ -478,8 +488,22 @@ impl Relay {
         Ok(())
     }
 
+    /// The same once the job has ended. NFS shows what another host has written only to whoever opens it afresh.
+    fn pass_on_the_rest(&mut self, path: &Path, user: &User) -> Result<()> {
+        path.parent().into_iter().for_each(|folder| _ = fs::read_dir(folder));
+        _ = stratum_base::input::open_plain(path);
+        self.pass_on(path, user)
+    }
+
     /// The job's error, as the same kind of failure.
-    fn failure(&self, id: &str, code: i32) -> anyhow::Error {
+    fn failure(&self, id: &str, code: i32, folder: &RunFolder) -> anyhow::Error {
+        if self.log.is_none() {
+            let folder = folder.0.display();
+            return anyhow!(BadInput(format!(
+                "Slurm job {id} failed, and could not write its log to {folder}. That must be on a file system that the \
+                 compute machines share"
+            )));
+        }
         let (opening, message) =
             self.error.as_ref().and_then(|error| error.split_once(": ")).unwrap_or_default();
         let message = format!("Slurm job {id} failed. {}", message.trim());
@@ -517,4 +541,14 @@ fn only_options_that_choose_machines_are_taken_from_a_runs_folder() {
         assert_eq!(kept(planted), "", "{planted}");
     }
     assert_eq!(kept("--exclusive run/notes.txt"), "--exclusive");
+}
+
+#[test]
+fn a_file_to_lock_is_open_for_both_kinds_of_lock_on_nfs() -> Result<()> {
+    use std::io::{Read, Write};
+
+    let run = tempfile::tempdir()?;
+    let mut file = lock_file(&RunFolder(run.path().into()), "lock")?;
+    assert_eq!((file.read(&mut [0])?, file.write(&[0])?), (0, 1));
+    Ok(())
 }

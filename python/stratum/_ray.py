@@ -13,6 +13,7 @@ import contextlib
 import ctypes
 import functools
 import json
+import math
 import os
 import queue
 import random
@@ -61,12 +62,15 @@ PIECE_BYTES = 4 << 20
 LOOK_SECONDS = 30
 # A run stays on its machines for a minute, for a script that waits for its end and then uses them.
 LOOKS_AT_THE_END = 3
+LONGEST_NOTICE_SECONDS = 86_400
+# A machine that comes back to a drained host leaves it this long before the end, or sooner.
+LAST_NOTICE_SECONDS = 300
 # Of the other machines, by one that restarts. All may do so at once.
 MOST_ASKED = 32
 MOST_LIST_BYTES = 16 << 20
 # Ray knows a host by whatever address or name it was started with. That also names a folder.
 HOST = re.compile(r"[\w:][\w.:%-]{0,252}", re.ASCII)
-STORED_FILE = re.compile(r"ledger|epochs/(\d+)/(manifest|record|stage-\d+\.safetensors)")
+STORED_FILE = re.compile(r"ledger|(?:local/)?epochs/(\d+)/(manifest|record|stage-\d+\.safetensors)")
 
 
 @dataclass
@@ -81,6 +85,7 @@ class Request:
     cores: int | None
     memory_bytes: int | None
     binary: str
+    version: str
     credentials: str
     # Has a folder for each host that has served the run, which names the reservations that it was
     # seen in, and takes what is fetched from it later.
@@ -119,6 +124,36 @@ class Search:
         return epoch not in self.held and (epoch >= self.kept_from or epoch in (0, self.best))
 
 
+class Drain:
+    """When the machine on a host that Ray drains has notice.
+
+    It hands over at once, as nobody knows how long that takes. But Ray moves a bundle only when its
+    host has ended. So if that is far off, the machine serves again until a second, last notice.
+    """
+
+    def __init__(self) -> None:
+        self.deadline: float | None = None
+        self.began: float | None = None
+        self.last_notice_seconds: float | None = None
+        self.is_back = False
+
+    def hear(self, deadline_ms: int | None) -> None:
+        """Ray gives None for a host that it does not drain, and 0 for a drain with no deadline."""
+        if deadline_ms is not None:
+            self.deadline = deadline_ms / 1000 or math.inf
+
+    def notice(self, now: float, has_agent: bool) -> float | None:
+        """The seconds that the machine has left, if it is to be away."""
+        if self.deadline is None:
+            return None
+        left, self.began = self.deadline - now, self.began or now
+        if self.last_notice_seconds is None and not has_agent:
+            self.last_notice_seconds = max(LAST_NOTICE_SECONDS, 4 * (now - self.began))
+        if (last := self.last_notice_seconds) is not None:
+            self.is_back = left > (last if self.is_back else 2 * last)
+        return None if self.is_back else min(max(left, 0), LONGEST_NOTICE_SECONDS)
+
+
 class Machine:
     """The actor that holds a machine, and keeps its agent running until that is dismissed.
 
@@ -141,8 +176,10 @@ class Machine:
         self.address: str | None = None
         self.trouble: str | None = None
         self.agent: subprocess.Popen[str] | None = None
-        self.is_wanted = threading.Event()
+        # The first is cleared by a dismissal, and the second by a drain.
+        self.is_wanted, self.may_serve = threading.Event(), threading.Event()
         self.is_wanted.set()
+        self.may_serve.set()
         threading.Thread(target=self._keep_agent, daemon=True).start()
         if request.lasting:
             threading.Thread(target=self._keep_hosts, args=(group,), daemon=True).start()
@@ -151,7 +188,8 @@ class Machine:
     def introduce(self) -> dict[str, Any]:
         """When this machine began, and where its agent listens or why it has none."""
         began = {"born": self.born, "is_reborn": self.is_reborn, "ip": self.ip}
-        return began | {"address": self.address, "trouble": self.trouble}
+        agent = {"version": self.request.version, "address": self.address, "trouble": self.trouble}
+        return began | agent
 
     def attend(self, command: str, submitter: str) -> dict[str, Any]:
         """The same. A new command gets an agent, even if the last one has dismissed it."""
@@ -171,19 +209,25 @@ class Machine:
 
     def _pass_on_warning(self) -> None:
         """Gives the agent notice once Ray drains this host, as it does before a pre-emption."""
-        here, warned = ray.get_runtime_context().get_node_id(), None
+        here, drain = ray.get_runtime_context().get_node_id(), Drain()
         while True:
             with contextlib.suppress(Exception):  # The head may be away for a while.
-                agent = self.agent
-                if agent and agent != warned and here in ray_state.state.get_draining_nodes():
-                    (warned := agent).terminate()
+                drain.hear(ray_state.state.get_draining_nodes().get(here))
+            agent = self.agent if self.agent and self.agent.poll() is None else None
+            if (seconds := drain.notice(time.time(), has_agent=bool(agent))) is None:
+                self.may_serve.set()
+            else:
+                self.may_serve.clear()
+                with contextlib.suppress(OSError):  # It has just ended.
+                    if agent:
+                        print(seconds, file=agent.stdin, flush=True)
             time.sleep(1)
 
     def _keep_agent(self) -> None:
         while self.is_wanted.wait():
             try:
+                self.may_serve.wait()
                 self._run_agent()
-                self.is_wanted.clear()
             except Exception as error:
                 self.trouble = str(error)
                 time.sleep(1)
@@ -203,11 +247,13 @@ class Machine:
                 _program(request.binary),
                 *("agent", "--exit-when-done", "--join", join, "--name", self.name),
                 *("--dir", str(folder), "--credentials", credentials, "--advertise", self.ip),
+                "--notice-on-stdin",
                 *(["--ports", request.ports] if request.ports else []),
                 *(["--rack", self.rack] if self.rack else []),
             ]
             self.agent = agent = subprocess.Popen(
                 command,
+                stdin=subprocess.PIPE,
                 stderr=subprocess.PIPE,
                 text=True,
                 errors="replace",
@@ -219,6 +265,8 @@ class Machine:
                     print(line, end="", file=sys.stderr)
                 if found := re.search(r"listens at (\S+),", line):
                     self.address, self.trouble = found[1], None
+                elif line.strip() == f"machine {self.name} is dismissed":
+                    self.is_wanted.clear()
                 elif self.address is None:
                     self.trouble = line.strip()
             if agent.wait() != 0:
@@ -413,7 +461,7 @@ def _look_here(request: Request, groups: set[str]) -> tuple[dict[str, list[str]]
 
     stores = {}
     for store in own(request.run_id):
-        files = [*store.glob("epochs/*/*"), *store.glob("ledger")]
+        files = [*store.glob("epochs/*/*"), *store.glob("local/epochs/*/*"), *store.glob("ledger")]
         stores[store.parent.name] = [str(file.relative_to(store)) for file in files]
     return stores, set[str]().union(*(_read_list(it) for it in own("*.hosts") if it.stem in groups))
 
@@ -588,6 +636,11 @@ class Reservation:
         submitter = f"{request.host}:{request.port}"
         asked = {name: it.attend.remote(self.command, submitter) for name, it in actors.items()}
         self.members = _answers(asked, 1)
+        for name in [
+            name for name, it in self.members.items() if it.get("version") != request.version
+        ]:
+            self._replace(actors[name])
+            del self.members[name]
         agents = {name: it["address"] for name, it in self.members.items() if it["address"]}
         self.say("agents", json.dumps({"agents": agents}, sort_keys=True))
         for name, member in self.members.items():
@@ -604,6 +657,15 @@ class Reservation:
             self.has_started = True
             if self.is_new:
                 _print(f"Ray has reserved {count} machines as {request.reservation}")
+
+    def _replace(self, actor: Any) -> None:
+        """Ends an actor of another version. The next starts on its host, and so with its disk."""
+        why = "the run's machines have agents of another version of Stratum"
+        if self.request.collect_into:
+            self.say("version", f"{why}, which are started again")
+            ray.kill(actor)
+        else:
+            self.say("version", json.dumps({"failure": f"{why}; run `stratum train` first"}))
 
     def _start_actor(self, index: int, name: str) -> Any:
         request = self.request

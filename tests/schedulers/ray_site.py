@@ -48,7 +48,7 @@ class RaySite:
         )
         return int(self.lab.run(sys.executable, "-c", script).stdout.split()[-1])
 
-    def drain(self, ip: str) -> None:
+    def drain(self, ip: str, seconds: int = 30) -> None:
         """Tells Ray that a worker is about to be pre-empted."""
         script = (
             "import ray; ray.init();"
@@ -57,7 +57,7 @@ class RaySite:
         node = self.lab.run(sys.executable, "-c", script).stdout.split()[-1]
         why = "--reason=DRAIN_NODE_REASON_PREEMPTION", "--reason-message=test"
         command = Path(sys.executable).with_name("ray"), "drain-node", f"--address={ADDRESS}"
-        self.lab.run(*command, f"--node-id={node}", *why, "--deadline-remaining-seconds=30")
+        self.lab.run(*command, f"--node-id={node}", *why, f"--deadline-remaining-seconds={seconds}")
 
     def cut_power(self, ip: str) -> None:
         """Kills all that runs on a worker, and waits until it is gone."""

@@ -39,10 +39,14 @@ def munged(folder: Path) -> list[str]:
 
 
 class SlurmSite:
-    """Machines m1, m2, ..., on which jobs of the partition `urgent` preempt all others."""
+    """Machines m1, m2, ..., on which jobs of the partition `urgent` preempt all others.
+
+    Each has a disk of its own at `local`, and so has the login machine, which is the lab.
+    """
 
     def __init__(self, lab: Lab, folder: Path, machines: int):
-        self.lab = lab
+        self.lab, self.local = lab, folder / "local"
+        self.local.mkdir()
         numbers = range(1, machines + 1)
         lines = [
             f"NodeName=m{n} NodeHostname=m{n} NodeAddr=127.0.0.1 Port={7000 + n}" for n in numbers
@@ -56,7 +60,9 @@ class SlurmSite:
         munge.wait_for("it listened", (folder / "munge.socket").exists)
         lab.spawn("slurmctld", "-D")
         for number in numbers:
-            lab.spawn("slurmd", "-D", "-N", f"m{number}")
+            (disk := folder / f"disk-m{number}").mkdir()
+            script = f"mount --bind {disk} {self.local} && exec slurmd -D -N m{number}"
+            lab.spawn("unshare", "--mount", "--propagation=slave", "sh", "-c", script)
         wait_until(
             "idle machines",
             lambda: self.ask("sinfo", "-hN", "-pusual", "-o%T").count("idle") == machines,

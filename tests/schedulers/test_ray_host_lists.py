@@ -63,6 +63,14 @@ class Cluster:
         return found["hosts"]
 
 
+def test_local_shards_are_fetched_too(tmp_path, monkeypatch):
+    cluster, shard = Cluster(tmp_path, monkeypatch), "local/epochs/000007/stage-0.safetensors"
+    (cluster.disk / "run" / shard).parent.mkdir(parents=True)
+    (cluster.disk / "run" / shard).write_text("weights")
+    cluster.absent()
+    assert (cluster.hosts / "10.0.0.2" / shard).read_text() == "weights"
+
+
 @pytest.mark.parametrize("hosts", [("gpu-1.lab", "gpu_2"), ("::1", "FE80::2%eth0")])
 def test_hosts_are_read_and_missed_whatever_ray_calls_them(tmp_path, monkeypatch, hosts):
     cluster = Cluster(tmp_path, monkeypatch, *hosts)

@@ -10,6 +10,7 @@ mod counting;
 mod discovery;
 mod leader;
 mod nodes;
+mod notice;
 mod outbox;
 pub mod planner;
 mod probe;
@@ -51,8 +52,8 @@ use self::witness::Witness;
 /// What wakes the loop.
 enum Input {
     Message(Received),
-    /// The machine is about to be taken away.
-    Notice,
+    /// The machine is about to be taken away, and the agent has this long.
+    Notice(Duration),
     /// etcd has answered.
     Etcd,
     /// Another process has been asked the way, perhaps in vain.
@@ -126,9 +127,9 @@ impl Loop {
                 }
                 Message::Heartbeat(_) => {}
             },
-            Input::Notice => {
+            Input::Notice(span) => {
                 let AgentContext { options, etcd, name, .. } = &*self.context;
-                self.agent.on_notice(now, options.hand_over(), options.mirror.is_some());
+                self.agent.on_notice(now, span, options.mirror.is_some());
                 if self.agent.is_leaving() && !std::mem::replace(&mut etcd.state().is_leaving, true) {
                     println!("machine {name} has notice, and hands over what it holds");
                 }
@@ -301,7 +302,12 @@ impl Loop {
         }
         let dismisses =
             |(_, follow): &(Time, Follow)| follow.done && follow.assignment == self.agent.assignment();
-        Ok(!(self.context.options.exit_when_done && self.submitters.values().any(dismisses)))
+        let is_dismissed = self.context.options.exit_when_done && self.submitters.values().any(dismisses);
+        if is_dismissed {
+            // Ray's actor starts every agent again that has not said this.
+            println!("machine {} is dismissed", self.context.name);
+        }
+        Ok(!is_dismissed)
     }
 
     /// A new etcd syncs its files many times before it answers, which on a busy disk takes long and is no stall.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use rustix::process::Resource;
 use serde::{Deserialize, Serialize};
-use stratum_base::timeouts::{HAND_OVER, LATE, RECONNECT, SILENCE};
+use stratum_base::timeouts::{LATE, RECONNECT};
 use stratum_base::{BadInput, Rack, bad_input};
 use stratum_cluster::assignment::ASSIGNMENT_FILE;
 use stratum_cluster::disk::{self, Folder};
@@ -28,8 +28,8 @@ use crate::context::{AgentContext, NAME_FILE, ROSTER_FILE};
 use crate::discovery::Discovery;
 use crate::leader::CoordinatorProcess;
 use crate::nodes::Nodes;
+use crate::notice::{Ending, SIGNALLED, read_spans};
 use crate::outbox::Outbox;
-use crate::supervisor::Ending;
 use crate::{Input, Loop, serve};
 
 /// How to run an agent.
@@ -53,8 +53,11 @@ pub struct Options {
     pub port: Option<u16>,
     /// The ports that the agent and its children may listen on. Left out: any.
     pub ports: Option<Ports>,
-    /// How long the machine stays after SIGTERM. Left out: 30 s.
+    /// How long the machine stays after SIGTERM. Left out: until its Slurm job's end, or else 30 s.
     pub notice: Option<Duration>,
+    /// Whether a line on the supervisor's stdin is a notice of so many seconds.
+    #[serde(skip)]
+    pub notice_on_stdin: bool,
     /// Whether to exit once the submitter is done, instead of staying to serve copies and later orders.
     pub exit_when_done: bool,
     /// Whether the machine is emulated by the submitter, and so lives and dies with it.
@@ -67,18 +70,13 @@ impl Options {
         !self.emulated
     }
 
-    /// How much of a notice the agent uses.
-    pub(crate) fn hand_over(&self) -> Duration {
-        self.notice.map_or(HAND_OVER, |notice| notice.saturating_sub(SILENCE))
-    }
-
     /// The run's folder, if the mirror is in one, as under Slurm.
     pub(crate) fn run_folder(&self) -> Option<RunFolder> {
         Some(RunFolder(self.mirror.as_deref()?.ancestors().nth(2)?.into()))
     }
 }
 
-/// Runs an agent under its supervisor, to which it writes on stdout. A line on stdin is a notice.
+/// Runs an agent under its supervisor, to which it writes on stdout. A line on stdin has the seconds left of a notice.
 pub fn run(options: Options, ending: Ending) -> Result<()> {
     exit_on_panic();
     // The supervisor's cap is not for the nodes, which may be larger.
@@ -124,15 +122,13 @@ pub fn run(options: Options, ending: Ending) -> Result<()> {
         stratum_cluster::process::background("log", move || super::run_log::mark_unlogged_epochs(&context));
     }
     let from_stdin = input.clone();
-    stratum_cluster::process::background("stdin", move || {
-        std::io::stdin().lines().map_while(Result::ok).try_for_each(|_| from_stdin.send(Input::Notice).ok())
-    });
+    read_spans(move |span| _ = from_stdin.send(Input::Notice(span)));
     let deliver = move |message| drop(input.send(Input::Message(message)));
     let _server = Server::start(listener, deliver, move |query| serve::answer(&context, query));
-    let mut clock = Clock::default();
+    let (mut clock, mut has_told) = (Clock::default(), false);
     while !ending.must_stop() && state.turn(clock.now(), clock.take_gap())? {
-        if ending.has_notice() {
-            state.take(clock.now(), Input::Notice);
+        if ending.has_notice() && !std::mem::replace(&mut has_told, true) {
+            println!("{SIGNALLED}");
         }
         gather(&inputs).into_iter().for_each(|input| state.take(clock.now(), input));
     }

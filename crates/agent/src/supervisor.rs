@@ -7,7 +7,6 @@
 
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -24,44 +23,10 @@ use stratum_protocol::Time;
 use stratum_wire::Credentials;
 
 use crate::Options;
+pub use crate::notice::Ending;
+use crate::notice::{SIGNALLED, Term};
 
 const EXIT_CODE_OF_BAD_INPUT: i32 = BadInput::EXIT_CODE as i32;
-
-/// The two ways to be told to end.
-#[derive(Clone, Copy, Debug)]
-pub struct Ending<'a> {
-    /// Hand the checkpoints over first.
-    pub notice: &'a AtomicBool,
-    /// End at once.
-    pub stop: &'a AtomicBool,
-}
-
-impl Ending<'_> {
-    pub(crate) fn has_notice(self) -> bool {
-        self.notice.load(Ordering::Relaxed)
-    }
-
-    pub(crate) fn must_stop(self) -> bool {
-        self.stop.load(Ordering::Relaxed)
-    }
-}
-
-/// Tells when to end: at once if told to, or when a notice runs out.
-struct Term<'a> {
-    ending: Ending<'a>,
-    hand_over: Duration,
-    clock: Clock,
-    last_moment: Option<Time>,
-}
-
-impl Term<'_> {
-    fn is_over(&mut self) -> bool {
-        let now = self.clock.now();
-        let has_run_out = self.ending.has_notice()
-            && now >= *self.last_moment.get_or_insert(now + self.hand_over + 2 * HEARTBEAT);
-        self.ending.must_stop() || has_run_out
-    }
-}
 
 /// What an agent says when it goes before its notice has served its purpose.
 pub(crate) fn unfinished_hand_over(dir: &Path) -> String {
@@ -77,9 +42,8 @@ pub fn supervise(options: &Options, ending: Ending, note: &dyn Fn(String)) -> Re
         limit_self(Resource::Data, Some(CAP_BYTES))?;
     }
     let mut last_complaint = String::new();
-    let mut term =
-        Term { ending, hand_over: options.hand_over(), clock: Clock::default(), last_moment: None };
-    while let Some(exit) = one_life(options, &mut term, note)? {
+    let (mut term, mut clock) = (Term::new(options, ending), Clock::default());
+    while let Some(exit) = one_life(options, &mut term, &mut clock, note)? {
         match exit.code {
             Some(0) => return Ok(()),
             Some(EXIT_CODE_OF_BAD_INPUT) => return Err(BadInput(format!("the agent {}", exit.how)).into()),
@@ -91,17 +55,22 @@ pub fn supervise(options: &Options, ending: Ending, note: &dyn Fn(String)) -> Re
         last_complaint = exit.how;
         std::thread::sleep(HEARTBEAT);
     }
-    if ending.has_notice() && options.mirror.is_none() {
+    if term.left(clock.now()).is_some() && options.mirror.is_none() {
         note(format!("the agent {}", unfinished_hand_over(&options.dir)));
     }
     Ok(())
 }
 
 /// How the agent ended, or `None` if we were told to stop.
-fn one_life(options: &Options, term: &mut Term, note: &dyn Fn(String)) -> Result<Option<Exit>> {
+fn one_life(
+    options: &Options,
+    term: &mut Term,
+    clock: &mut Clock,
+    note: &dyn Fn(String),
+) -> Result<Option<Exit>> {
     // With a mirror, a notice is only for the sake of nodes that run.
-    let is_pointless = |term: &Term| options.mirror.is_some() && term.ending.has_notice();
-    if term.is_over() || is_pointless(term) {
+    let is_pointless = |left: Option<Duration>| options.mirror.is_some() && left.is_some();
+    if term.is_over(clock.now()) || is_pointless(term.left(clock.now())) {
         return Ok(None);
     }
     if !options.emulated {
@@ -121,20 +90,25 @@ fn one_life(options: &Options, term: &mut Term, note: &dyn Fn(String)) -> Result
     let exit = 'life: loop {
         for output in gather(&outputs) {
             match output {
+                Output::Line(line) if line == SIGNALLED => term.on_signal(clock.now()),
                 Output::Line(line) => match line.parse() {
-                    Ok(seconds) => deadline = term.clock.now() + Duration::from_secs(seconds),
+                    Ok(seconds) => deadline = clock.now() + Duration::from_secs(seconds),
                     Err(_) => note(line),
                 },
                 Output::Exit(exit) => break 'life Some(exit),
             }
         }
-        if term.ending.has_notice() && !std::mem::replace(&mut knows_of_notice, true) {
+        let left = term.left(clock.now());
+        if let Some(left) = left
+            && !std::mem::replace(&mut knows_of_notice, true)
+        {
+            note(format!("the agent has notice, and ends within {:.0} s", left.as_secs_f64()));
             // A signal would be the agent's second, if the first went to all of the machine's processes.
-            agent.tell(&"notice");
+            agent.tell(&left.as_secs_f64());
         }
-        if term.is_over() || (deadline == Time::MAX && is_pointless(term)) {
+        if term.is_over(clock.now()) || (deadline == Time::MAX && is_pointless(left)) {
             break None;
-        } else if term.clock.now() >= deadline {
+        } else if clock.now() >= deadline {
             break Some(Exit { code: None, killed: true, how: "froze".into() });
         }
     };

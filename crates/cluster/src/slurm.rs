@@ -1,10 +1,13 @@
 //! Asking Slurm, and finding out whether a process has outlived its job. Commands and agents both need that.
 
 use std::process::Command;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use stratum_base::BadInput;
+use stratum_base::timeouts::PROMPT;
 
+use crate::process::within;
 use crate::run_folder::RunFolder;
 
 /// Whether this process is part of a Slurm job.
@@ -40,6 +43,17 @@ pub type Start = (String, String);
 /// The start that this process belongs to.
 pub fn own_start() -> Option<Start> {
     Some((std::env::var("SLURM_JOB_ID").ok()?, std::env::var("SLURM_RESTART_COUNT").unwrap_or("0".into())))
+}
+
+/// How long this process's job has left, if it runs and Slurm says. A pre-emption moves its end to that of the grace time,
+/// which `squeue`'s own `TimeLeft` does not show.
+pub fn time_left() -> Option<Duration> {
+    let ((id, _), mut squeue) = (own_start()?, Command::new("squeue"));
+    squeue.args(["--noheader", "--states=running", "--Format=JobID:40,EndTime:40", "--job", &id]);
+    squeue.env("SLURM_TIME_FORMAT", "%s");
+    let answer = within(PROMPT, move || ask(&mut squeue))?.ok()?;
+    let (_, end) = answer.lines().filter_map(|line| line.split_once(' ')).find(|(job, _)| *job == id)?;
+    Some(Duration::from_secs(end.trim().parse().ok()?).saturating_sub(SystemTime::UNIX_EPOCH.elapsed().ok()?))
 }
 
 /// Tells the command that last ran the run to end, if Slurm says that its job has. Returns whether it did.

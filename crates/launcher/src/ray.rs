@@ -39,6 +39,7 @@ fn start(site: &Site, machines: &[Machine]) -> Result<(Process, Receiver<Output>
         "cores": site.cluster.cores,
         "memory_bytes": site.cluster.machine_memory,
         "binary": executable(),
+        "version": env!("CARGO_PKG_VERSION"),
         "credentials": absolute(site.credentials())?,
         "hosts": absolute(site.folder.path(RAY))?,
         "collect_into": site.needs_collector.then(|| absolute(&site.folder.0)).transpose()?,

@@ -56,6 +56,9 @@ pub struct Args {
     /// How long the machine stays after SIGTERM. The agent exits 5 s sooner at the latest [default: 30]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(10..=86_400))]
     notice: Option<u64>,
+    /// Take a line on stdin as a notice of so many seconds.
+    #[arg(long, hide = true)]
+    notice_on_stdin: bool,
     /// Exit once `stratum train` has finished or is stopped, instead of staying to serve the saved epochs.
     #[arg(long)]
     exit_when_done: bool,
@@ -88,6 +91,7 @@ pub fn run(args: Args) -> Result<()> {
         port,
         ports,
         notice: args.notice.map(Duration::from_secs),
+        notice_on_stdin: args.notice_on_stdin,
         exit_when_done,
         emulated: false,
     };

@@ -1,0 +1,80 @@
+"""Slurm as sites set it up: hidden partitions, a grace time, and disks that only one host sees."""
+
+import os
+import re
+import shutil
+
+import numpy as np
+import pytest
+
+import graphs
+from harness import Lab, grid, wait_until
+from schedulers.slurm_site import SlurmSite
+
+pytestmark = pytest.mark.skipif(not shutil.which("slurmctld"), reason="needs slurm-wlm and munge")
+
+NOBODY = 65534
+
+
+@pytest.fixture
+def site(isolated, short_folder):
+    return SlurmSite(isolated, short_folder, machines=2)
+
+
+def job_on(lab: Lab, site: SlurmSite, **tables):
+    cluster = grid(2, 1, launcher="slurm", scratch=str(site.local / "scratch"))
+    return lab.job(lab.dataset(graphs.messy()), **cluster, **tables)
+
+
+def test_a_job_in_a_hidden_partition_is_found_again(lab, site, short_folder):
+    """Root sees every partition, so another user trains."""
+    site.ask("scontrol", "update", "PartitionName=usual", "Hidden=YES", "State=DOWN")
+    short_folder.chmod(0o755)
+    (home := short_folder / "home").mkdir()
+    shutil.copy(lab.binary.with_name("stratum-etcd"), home)
+    binary, job = shutil.copy(lab.binary, home), job_on(Lab(lab.binary, home), site)
+    for path in [home, *home.rglob("*")]:
+        os.chown(path, NOBODY, NOBODY)
+    user = "setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups", "env", "-C", home
+    first = lab.spawn(*user, binary, "train", job)
+    first.wait_for("the queue", lambda: "pending" in first.log.read_text())
+    second = lab.spawn(*user, binary, "train", job.update(optimizer={"lr": 0.5}))
+    wait_until("an answer", lambda: "Slurm job" in second.log.read_text())
+    assert site.ask("squeue", "--all", "-h", "-o%i") == "1"
+    assert "with another job" in second.finish(code=2)
+
+
+def test_a_notice_lasts_for_the_grace_time(lab, site):
+    site.ask("scontrol", "update", "PartitionName=usual", "GraceTime=600")
+    train = lab.start("train", job := job_on(lab, site).update(cluster={"launcher": "manual"}))
+    agent = f"{lab.binary} agent --join {train.join_address()} --dir disk --mirror mirror"
+    script = f"srun {agent} --credentials {job.run.folder}/credentials"
+    (said := lab.fresh("said")).touch()
+    site.ask("sbatch", f"--error={said}", "--time=60", "--wrap", script)
+    wait_until("the agent", lambda: "listens at" in said.read_text())
+    site.ask("sbatch", "--partition=urgent", "--nodes=2", "--wrap=true")
+    seconds = wait_until("its notice", lambda: re.search(r"ends within (\d+) s", said.read_text()))
+    assert 500 < int(seconds[1]) <= 595
+
+
+def test_a_runs_folder_that_only_the_login_machine_sees_is_named(lab, site):
+    job = job_on(lab, site, run=str(site.local / "run"))
+    assert "that the compute machines share" in lab.stratum("train", job, code=2).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it lands on a compute machine")
+def test_so_is_a_backup(lab, site):
+    job = job_on(lab, site, training={"backup": str(site.local / "backup")})
+    assert "that the compute machines share" in lab.stratum("train", job, code=2).stderr
+    assert not job.run.events("epoch_saved") and not list(site.local.parent.glob("disk-*/backup"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they land on a compute machine")
+def test_results_reach_the_login_machines_own_disk(lab, site):
+    run = lab.train(job_on(lab, site, training={"backup": "backup"}))
+    lab.stratum("predict", run, "--parts", parts := site.local / "scores")
+    assert sum(len(np.load(it)) for it in parts.glob("parts/*.npy")) == 400
+    assert sorted(it.name for it in parts.iterdir()) == ["parts", "parts.json"]
+    assert not [*site.local.parent.glob("disk-*/scores"), *run.folder.rglob("*.npy")]
+    lab.stratum("predict", "backup", site.local / "logits.npy", "--epoch", 6)
+    assert np.load(site.local / "logits.npy").shape == (400, graphs.CLASSES)

@@ -145,7 +145,8 @@ def test_a_run_of_an_early_version_does_not_adopt_other_ids_by_resuming(lab):
     (run.folder / ".names.json.spare").unlink()
     strip(dataset)
     rename(dataset, "ids.txt", range(COUNT, 0, -1))
-    lab.train(job.update(training={"epochs": 2}))
+    resumed = lab.stratum("train", job.update(training={"epochs": 2}), code=2)
+    assert "another ids.txt" in resumed.stderr
     refusal = lab.stratum("predict", run, "scores", "--pairs", asked, code=2).stderr
     assert "another ids.txt" in refusal
 

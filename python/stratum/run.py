@@ -7,7 +7,7 @@ import json
 import os
 import tempfile
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
@@ -256,19 +256,19 @@ class Run:
         return [*flags(options | {"signature": signature}), *self._choose(epoch)]
 
     def _signature_on(self, location: str) -> str | None:
-        """That of the job's module on another graph, if it asks for the graph's size."""
-        if not hasattr(self.model, "named_parameters"):
+        """That of the job's module on another graph, which may have other sizes or arrays."""
+        program = self._trained_operations()
+        if not (program and hasattr(self.model, "named_parameters")):
             return None
-        from stratum.tracing import inputs, model
+        from stratum.tracing import copying, inputs, model
 
+        other = json.loads(execute("describe", location))
+        meta = copying.as_begun(self.model, self._recorded("dataset") | kinds_of(program), program)
         with contextlib.suppress(BadInputError):
-            if self._trained_operations().get("asks_for_size"):
-                other = json.loads(execute("describe", location))
-                sizes = {it: other[it] for it in ("vertices", "edges")}
-                meta = self._recorded("dataset") | kinds_of(self._trained_operations())
-                graph = replace(inputs.GraphShape.of(meta), **sizes)
-                return model.signature(self.model, graph)
-        return None
+            other = model.with_kinds(self.model, location, other)
+            if ("kinds" in other) == ("kinds" in meta):
+                return model.signature(self.model, inputs.GraphShape.of(meta).on(other))
+        return "none"
 
     def _classes(self) -> list[str]:
         """The names of the classes that it was trained on, if it has recorded any."""

@@ -6,29 +6,55 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use stratum_base::TileId;
 use stratum_graph::{Dataset, EDGE_TYPES_FILE, NODE_TYPES_FILE, Vertex};
+use stratum_supply::Need;
+
+/// Opens as much of a dataset as holds its kinds.
+pub fn open(location: &str) -> Result<Dataset> {
+    let has_pairs = stratum_supply::meta(location)?.pairs.is_some();
+    stratum_supply::open(location, if has_pairs { Need::Everything } else { Need::Structure })
+}
+
+/// A tile's vertices, each with its kind. Beside pairs, the labels hold that.
+pub fn of_tile(dataset: &Dataset, tile: TileId) -> Result<Vec<(Vertex, u32)>> {
+    let ids = dataset.meta().tile_range(tile);
+    let mut vertices = vec![Vertex::default(); ids.len()];
+    dataset.read_vertices(ids, &mut vertices)?;
+    let kinds = match dataset.meta().pairs {
+        Some(_) => Vec::from_iter(dataset.read_candidates(tile)?.iter().map(|it| it.kind)),
+        None => Vec::from_iter(vertices.iter().map(|it| u32::from(it.kind))),
+    };
+    Ok(vertices.into_iter().zip(kinds).collect())
+}
+
+/// Visits every vertex, with its tile and its kind.
+pub fn each_kind(dataset: &Dataset, mut visit: impl FnMut(TileId, Vertex, u32)) -> Result<()> {
+    for tile in (0..dataset.meta().tiles()).map(TileId) {
+        of_tile(dataset, tile)?.into_iter().for_each(|(vertex, kind)| visit(tile, vertex, kind));
+    }
+    Ok(())
+}
+
+/// The kinds of the pairs' heads and tails.
+pub fn paired(dataset: &Dataset) -> Result<BTreeSet<[u32; 2]>> {
+    let (meta, mut ends, mut paired) = (dataset.meta(), Vec::new(), BTreeSet::new());
+    for tile in (0..meta.tiles()).map(TileId).filter(|_| meta.pairs.is_some()) {
+        let (own, first) = (dataset.read_candidates(tile)?, meta.tile_range(tile).start);
+        dataset.read_pairs(tile, &mut ends)?;
+        let heads = ends.iter().filter(|end| !end.is_tail());
+        paired.extend(heads.map(|end| [own[(end.vertex - first) as usize].kind, end.answer().kind]));
+    }
+    Ok(paired)
+}
 
 /// Each kind's name, size, and first and last original id. Also which kinds have labels, and which are paired.
 pub fn describe(dataset: &Dataset) -> Result<Value> {
-    let (meta, mut ends) = (dataset.meta(), Vec::new());
-    let (mut spans, mut labelled, mut paired) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
-    for tile in (0..meta.tiles()).map(TileId) {
-        let ids = meta.tile_range(tile);
-        let mut vertices = vec![Vertex::default(); ids.len()];
-        dataset.read_vertices(ids.clone(), &mut vertices)?;
-        let mut kinds = Vec::from_iter(vertices.iter().map(|it| u32::from(it.kind)));
-        if meta.pairs.is_some() {
-            kinds = dataset.read_candidates(tile)?.iter().map(|it| it.kind).collect();
-            dataset.read_pairs(tile, &mut ends)?;
-            let heads = ends.iter().filter(|end| !end.is_tail());
-            paired.extend(heads.map(|end| [kinds[(end.vertex - ids.start) as usize], end.answer().kind]));
-        }
-        for (&Vertex { original_id: id, split, .. }, kind) in vertices.iter().zip(kinds) {
-            spans.resize(spans.len().max(kind as usize + 1), [0, u32::MAX, 0]);
-            let [size, first, last] = spans[kind as usize];
-            spans[kind as usize] = [size + 1, first.min(id), last.max(id)];
-            labelled.extend((split != 0).then_some(kind));
-        }
-    }
+    let (mut spans, mut labelled) = (Vec::new(), BTreeSet::new());
+    each_kind(dataset, |_, Vertex { original_id: id, split, .. }, kind| {
+        spans.resize(spans.len().max(kind as usize + 1), [0, u32::MAX, 0]);
+        let [size, first, last] = spans[kind as usize];
+        spans[kind as usize] = [size + 1, first.min(id), last.max(id)];
+        labelled.extend((split != 0).then_some(kind));
+    })?;
     let names = |file| {
         let mut names = Vec::new();
         dataset.each_name(file, |_, name| names.push(name)).map(|_| names)
@@ -37,7 +63,7 @@ pub fn describe(dataset: &Dataset) -> Result<Value> {
         "names": names(NODE_TYPES_FILE)?,
         "spans": spans,
         "labelled": labelled,
-        "paired": paired,
+        "paired": paired(dataset)?,
         "edge_types": names(EDGE_TYPES_FILE)?,
         "columns": dataset.columns()?,
     }))

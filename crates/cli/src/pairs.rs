@@ -15,6 +15,8 @@ use stratum_graph::{Dataset, IDS_FILE, PAIR_TYPES_FILE, Vertex};
 use stratum_kernels::scoring;
 use stratum_model::{Model, links, shard};
 
+use crate::kinds::{each_kind, paired};
+
 /// One line of the user's file.
 struct Question {
     line: String,
@@ -173,6 +175,29 @@ impl<'a> Questions<'a> {
         if let Some(Question { line, .. }) = self.all.iter().find(|it| unseen.contains(&it.pair_type)) {
             bad_input!(
                 "no training pair has the type of {line:?}, so the model has learned nothing about it"
+            );
+        }
+        Ok(())
+    }
+
+    /// For a module that takes the graph kind by kind, and so has rows only of the kinds that are paired. Refuses a pair
+    /// of others, or if its decoder `is_ordered`, one that is written the other way round.
+    pub fn check_kinds(&self, is_ordered: bool) -> Result<()> {
+        let mut kinds =
+            HashMap::<u32, u32>::from_iter(self.all.iter().flat_map(|it| &it.vertices).map(|&id| (id, 0)));
+        each_kind(self.dataset, |_, vertex, kind| {
+            _ = kinds.entry(vertex.original_id).and_modify(|it| *it = kind)
+        })?;
+        let paired = paired(self.dataset)?;
+        for Question { line, vertices, .. } in &self.all {
+            let [head, tail] = [0, 1].map(|end| kinds[&vertices[end]]);
+            let has_rows = |kind| paired.iter().any(|pair| pair.contains(&kind));
+            if paired.contains(&[head, tail]) || (!is_ordered && has_rows(head) && has_rows(tail)) {
+                continue;
+            }
+            let advice = if paired.contains(&[tail, head]) { "; write it the other way round" } else { "" };
+            bad_input!(
+                "the module has no score for {line:?}, since no pair of the dataset joins those kinds{advice}"
             );
         }
         Ok(())

@@ -70,6 +70,12 @@ pub struct Columns {
     pub x: Vec<Span>,
     /// Those of edges.
     pub edge_attr: Vec<Span>,
+    /// The types of edge that the source gave weights. The others got ones. It is only said if some type has all ones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub weighted: Option<Vec<String>>,
+    /// The kinds of vertex that had a `node_id` which does not count their rows.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub renumbered: Vec<String>,
 }
 
 /// Some neighbouring features.

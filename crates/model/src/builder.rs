@@ -32,6 +32,8 @@ impl Builder {
             decoder: None,
             scorer: Vec::new(),
             kinds: serde::de::IgnoredAny,
+            edition: serde::de::IgnoredAny,
+            aliases: Default::default(),
             signature: String::new(),
             draws: Default::default(),
             keeps_its_graph: false,

@@ -145,6 +145,12 @@ pub struct Model {
     /// What the tracer knew of the dataset's kinds of vertex, which only it reads.
     #[serde(default, skip_serializing)]
     pub kinds: serde::de::IgnoredAny,
+    /// Which edition of the tracer wrote it, which only that reads too.
+    #[serde(default, skip_serializing)]
+    pub edition: serde::de::IgnoredAny,
+    /// The further keys that shared parameters have in the module's `state_dict`, each with the parameter's name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub aliases: BTreeMap<String, String>,
 }
 
 impl Model {

@@ -3,6 +3,8 @@
 //! The new graph needs its own plan, tiles and machines, which is all that a run is. So it gets a run of no
 //! epochs that starts from the trained weights, inside the trained run's folder, for as long as it takes.
 
+mod fit;
+
 use std::fs;
 use std::path::Path;
 
@@ -12,7 +14,8 @@ use stratum_cluster::assignment::Assignment;
 use stratum_job::{ClusterSpec, Job, Launcher, ModelSpec, TrainingSpec};
 use stratum_protocol::Epoch;
 
-use crate::names::check_new_graph;
+use self::fit::check_new_graph;
+pub use self::fit::is_traced_by_kind;
 use crate::pass::{located, open_run};
 use crate::sbatch;
 use crate::{Question, User, predict, train};

@@ -23,8 +23,8 @@ use stratum_protocol::{Epoch, Goal};
 use stratum_supply::Need;
 
 use crate::User;
-use crate::names::check_same_names;
-use crate::new_graph::predict_on;
+use crate::names::check_names;
+use crate::new_graph::{is_traced_by_kind, predict_on};
 use crate::parts::Parts;
 use crate::pass::{borrow_machines, find_run};
 use crate::sbatch;
@@ -49,17 +49,15 @@ pub struct Question {
     pub signature: Option<String>,
 }
 
-/// A run's dataset, which is at `given` if it has moved, and the width of its model's output.
-pub fn open_dataset(run: &Path, given: Option<String>) -> Result<(Dataset, stratum_model::Model)> {
-    open_dataset_for(Need::Everything, run, given)
+/// A run's dataset, which is at `given` if it has moved, its model, and whether that takes the graph kind by kind.
+pub fn open_dataset(run: &Path, given: Option<String>) -> Result<(Dataset, stratum_model::Model, bool)> {
+    let (dataset, subject) = open_dataset_for(Need::Everything, run, given)?;
+    let by_kind = is_traced_by_kind(&RunFolder(run.into()), &subject);
+    Ok((dataset, subject.model, by_kind))
 }
 
-/// The same, with no more of a bucket than a `need`.
-pub(crate) fn open_dataset_for(
-    need: Need,
-    run: &Path,
-    given: Option<String>,
-) -> Result<(Dataset, stratum_model::Model)> {
+/// The dataset and the run's subject, with no more of a bucket than a `need`.
+pub(crate) fn open_dataset_for(need: Need, run: &Path, given: Option<String>) -> Result<(Dataset, Subject)> {
     let (folder, Assignment { subject, .. }) = find_run(run, given, &|| Ok(()))?;
     let dataset = stratum_supply::open(&subject.job.dataset, need)?;
     ensure!(
@@ -67,8 +65,8 @@ pub(crate) fn open_dataset_for(
         "{} is no longer the run's dataset",
         subject.job.dataset
     );
-    check_same_names(&folder, &dataset)?;
-    Ok((dataset, subject.model))
+    check_names(&folder, &dataset)?;
+    Ok((dataset, subject))
 }
 
 /// Writes each vertex's output or embedding, and returns the epoch whose weights gave them.

@@ -35,6 +35,8 @@ class GraphShape:
     has_pair_types: bool = False
     # If the module takes the graph kind by kind.
     kinds: Kinds | None = None
+    # Those of the labels and masks that no vertex has. Only an argument with no default gets them.
+    absent: tuple[str, ...] = ()
 
     @classmethod
     def of(cls, meta: Mapping[str, Any]) -> "GraphShape":
@@ -56,13 +58,37 @@ class GraphShape:
             meta.get("edge_features", 0),
             "has_unequal_loops" in meta,
             "leaves_poles" in meta,
-            "has_kinds" in meta or "kinds" in meta or len(pairs.get("kinds", ())) > 1,
+            _has_node_type(meta),
             bool(pairs.get("types")),
             Kinds.of(meta) if "kinds" in meta else None,
+            _absent(meta),
+        )
+
+    def on(self, meta: Mapping[str, Any]) -> "GraphShape":
+        """The same task, on the new graph that `meta` describes."""
+        return replace(
+            self,
+            vertices=meta["vertices"],
+            edges=meta["edges"],
+            weighted=meta["weighted"],
+            typed=meta["edge_types"] > 0,
+            edge_features=meta.get("edge_features", 0),
+            has_node_type=_has_node_type(meta),
+            kinds=self.kinds and self.kinds.on(meta),
+            absent=_absent(meta),
         )
 
     def larger(self) -> "GraphShape":
         return replace(self, vertices=self.vertices + 7, edges=self.edges + 11)
+
+
+def _has_node_type(meta: Mapping[str, Any]) -> bool:
+    return "has_kinds" in meta or "kinds" in meta or len(meta.get("pairs", {}).get("kinds", ())) > 1
+
+
+def _absent(meta: Mapping[str, Any]) -> tuple[str, ...]:
+    splits = zip(LABELS, ("train", "train", "val", "test"), strict=True)
+    return tuple(name for name, split in splits if "pairs" in meta or not meta[split])
 
 
 def traced_inputs(t: Tensors, graph: GraphShape) -> dict[str, Traced]:

@@ -9,7 +9,7 @@ import inspect
 import itertools
 import json
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -82,6 +82,10 @@ class Kinds:
             names, sizes, [*filter(None, relations)], columns, found["labelled"], found["paired"]
         )
 
+    def on(self, meta: Mapping[str, Any]) -> "Kinds":
+        """Those of the new graph that `meta` describes, for the same module and task."""
+        return replace(Kinds.of(meta), sizes=self.sizes, labelled=self.labelled, paired=self.paired)
+
     def ends(self) -> NDArray[np.int64]:
         """The kinds of each relation's sources, and then those of its targets."""
         return np.array([[self.names.index(it[end]) for it in self.relations] for end in (0, 2)])
@@ -91,7 +95,7 @@ class Kinds:
         share, distinct = max(vertices // len(self.sizes), 2), sorted({*self.sizes})
         return [share + distinct.index(it) for it in self.sizes]
 
-    def apart(self, inputs: Mapping[str, Any]) -> dict[str, Any]:
+    def apart(self, inputs: Mapping[str, Any], absent: tuple[str, ...]) -> dict[str, Any]:
         """The dictionaries, and a `HeteroData` of the same."""
         from torch_geometric.data import HeteroData
 
@@ -109,7 +113,7 @@ class Kinds:
             data[kind].node_id = data[kind].n_id = torch.arange(count)
             if kind in self.columns["x"]:
                 data[kind].x = _lasting(inputs["x"][is_its][:, self.columns["x"][kind]])
-            for name in inputs.keys() & LABELS if number in self.labelled else ():
+            for name in (inputs.keys() & LABELS) - {*absent} if number in self.labelled else ():
                 data[kind][name] = _lasting(inputs[name][is_its])
         for number, (relation, kinds) in enumerate(zip(self.relations, self.ends().T, strict=True)):
             is_its = inputs["edge_type"] == number

@@ -231,7 +231,8 @@ def with_kinds(module: Module, dataset: PathLike, meta: dict[str, Any]) -> dict[
     """`meta`, with what a module that takes the graph kind by kind needs to know."""
     with _explained(module):
         meta = meta | kinds.describe(module, dataset, meta)
-        GraphShape.of(meta)
+        if "kinds" in meta:
+            kinds.Kinds.of(meta)
     return meta
 
 

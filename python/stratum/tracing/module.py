@@ -220,13 +220,19 @@ def call_with(
     extras: dict[str, Any] | None = None,
     offer: Offer | None = None,
     kinds: Kinds | None = None,
+    absent: tuple[str, ...] = (),
 ) -> Any:
     """Gives `forward` what it names. One that takes `data` gets a PyG `Data`, with `extras` too.
 
     Their `adj_t` is also given by name. With `kinds`, it gets the graph kind by kind.
     """
     extras = {"adj_t": _matrix(inputs)} if extras is None else extras
-    given = kinds.apart(inputs) if kinds else inputs
+    given = kinds.apart(inputs, absent) if kinds else inputs
+    required = inspect.signature(module.forward).parameters.values()
+    left_out = {*absent} - {
+        it.name.removesuffix("_dict") for it in required if it.default is it.empty
+    }
+    given = {name: it for name, it in given.items() if name.removesuffix("_dict") not in left_out}
     if kinds and is_made_by_to_hetero(module):
         given = {name.removesuffix("_dict"): it for name, it in given.items()}
     with adjacency.unpacked(module), outside.watched():
@@ -380,7 +386,7 @@ def record(
             for kind in range(len(graph.kinds.names) if graph.kinds else 0):
                 t.kind(kind)
             with recorder.recording():
-                output = call_with(module, inputs, extras, offer, graph.kinds)
+                output = call_with(module, inputs, extras, offer, graph.kinds, graph.absent)
             value, score = _output(recorder, output, graph)
             reached = frozenset(name for name, bit in bits.items() if bit & output.reaches)
             results.append(

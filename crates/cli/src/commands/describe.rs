@@ -27,9 +27,7 @@ pub struct Args {
 /// Runs the command.
 pub fn run(Args { dataset, learned_pairs, kinds }: Args) -> Result<()> {
     if kinds {
-        let need =
-            if stratum_supply::meta(&dataset)?.pairs.is_some() { Need::Everything } else { Need::Structure };
-        return print(crate::kinds::describe(&stratum_supply::open(&dataset, need)?)?.to_string());
+        return print(crate::kinds::describe(&crate::kinds::open(&dataset)?)?.to_string());
     }
     let meta = match learned_pairs {
         Some(out) => {

@@ -102,7 +102,7 @@ fn write_rows(run: &Path, out: &Path, question: Question) -> Result<u64> {
 
 /// Checks the questions, has the cluster make the embeddings, and answers from those.
 fn answer(Args { run, pairs, top, .. }: &Args, asked: &Path, out: &Path, question: Question) -> Result<u64> {
-    let (dataset, model) = open_dataset(run, question.dataset.clone())?;
+    let (dataset, model, by_kind) = open_dataset(run, question.dataset.clone())?;
     let questions = Questions::read(asked, if pairs.is_some() { 2 } else { 1 }, &dataset)?;
     let scratch = scratch_beside(out)?;
     let [rows, weights] = ["rows.npy", "weights.safetensors"].map(|name| scratch.path().join(name));
@@ -111,6 +111,9 @@ fn answer(Args { run, pairs, top, .. }: &Args, asked: &Path, out: &Path, questio
     let own = OwnDecoder::of(&model, &weights)?;
     if !relations.is_empty() || own.is_some() {
         questions.check_types_are_trained()?;
+    }
+    if by_kind && pairs.is_some() {
+        questions.check_kinds(own.is_some())?;
     }
     write_rows(run, &rows, Question { epoch: Some(epoch), ..question })?;
     // Partners are chosen by the dataset's vertices and pairs.

@@ -1,17 +1,21 @@
 //! `stratum sample`, with which Python makes a small graph that is like the user's.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use bytemuck::cast_slice;
 use stratum_base::TileId;
-use stratum_graph::{Direction, Meta, TileEdges, Vertex};
+use stratum_graph::{Dataset, Direction, TileEdges};
 use stratum_supply::Need;
+
+use crate::kinds;
 
 /// The vertices come from this many places, since a tile is one community and often one class.
 const PLACES: u32 = 16;
-const MOST_EDGES_A_VERTEX: usize = 12;
+/// A type of edge that the vertices have none of gets up to so many of others'.
+const EDGES_OF_A_RARE_TYPE: usize = 64;
 /// A hub's tile may be larger than memory, and is then passed over.
 const MOST_EDGE_BYTES_A_TILE: u64 = 16 << 20;
 
@@ -25,62 +29,131 @@ pub struct Args {
     /// The most vertices to take.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     vertices: u32,
+    /// The most edges to take into each.
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u32).range(1..))]
+    edges: u32,
+    /// Search the whole graph for so many vertices of each kind.
+    #[arg(long)]
+    every_kind: bool,
+    /// Search it for edges of each type too.
+    #[arg(long, requires = "every_kind")]
+    every_type: bool,
 }
 
-/// Tiles from all over the graph, that hold at least so many vertices if it has them.
-fn chosen_tiles(meta: &Meta, vertices: u32) -> Vec<TileId> {
-    let count = (vertices.div_ceil(meta.tile_rows as u32) + 1).max(PLACES).min(meta.tiles());
-    let place = |at: u32| u64::from(at) * u64::from(meta.tiles()) / u64::from(count);
-    (0..count).map(|at| TileId(place(at) as u32)).collect()
+/// At most `count` places from all over a list of that `length`.
+fn spread(length: usize, count: usize) -> impl Iterator<Item = usize> {
+    let count = count.min(length);
+    (0..count).map(move |at| at * length / count)
+}
+
+/// The dataset, and tiles from all over it that hold enough vertices if it has them.
+fn chosen_tiles(args: &Args) -> Result<(Dataset, Vec<TileId>)> {
+    let meta = stratum_supply::meta(&args.dataset)?;
+    let count = (args.vertices.div_ceil(meta.tile_rows as u32) + 1).max(PLACES) as usize;
+    if !args.every_kind {
+        let tiles = Vec::from_iter(spread(meta.tiles() as usize, count).map(|at| TileId(at as u32)));
+        return Ok((
+            stratum_supply::open(&args.dataset, Need::Tiles(&tiles, MOST_EDGE_BYTES_A_TILE))?,
+            tiles,
+        ));
+    }
+    let (dataset, mut by_kind) = (kinds::open(&args.dataset)?, BTreeMap::<u32, Vec<TileId>>::new());
+    kinds::each_kind(&dataset, |tile, _, kind| {
+        let tiles = by_kind.entry(kind).or_default();
+        tiles.extend((tiles.last() != Some(&tile)).then_some(tile));
+    })?;
+    let tiles =
+        BTreeSet::from_iter(by_kind.values().flat_map(|all| spread(all.len(), count).map(|at| all[at])));
+    Ok((dataset, tiles.into_iter().collect()))
+}
+
+#[derive(Default)]
+struct Edges {
+    ends: Vec<u32>,
+    weights: Vec<f32>,
+    types: Vec<u16>,
+    attrs: Vec<f32>,
+}
+
+impl Edges {
+    fn push(&mut self, lists: &TileEdges, edge: usize, target: u32) {
+        self.ends.extend([lists.neighbours[edge], target]);
+        self.weights.extend(lists.weights.get(edge));
+        self.types.extend(lists.types.get(edge));
+        self.attrs.extend(lists.attr(edge));
+    }
+
+    /// Adds some of each type that it lacks, from the first of the `tiles` that has any.
+    fn add_rare_types(&mut self, dataset: &Dataset, tiles: impl Iterator<Item = TileId>) -> Result<()> {
+        let (mut seen, mut lists) = (BTreeSet::from_iter(self.types.clone()), TileEdges::default());
+        for tile in tiles {
+            if seen.len() >= dataset.meta().edge_types as usize {
+                break;
+            }
+            dataset.read_edges(tile, Direction::In, &mut lists)?;
+            let mut taken = BTreeMap::<u16, usize>::new();
+            for (row, id) in dataset.meta().tile_range(tile).enumerate() {
+                for edge in lists.span(row).filter(|&edge| !seen.contains(&lists.types[edge])) {
+                    let count = taken.entry(lists.types[edge]).or_default();
+                    *count += 1;
+                    if *count <= EDGES_OF_A_RARE_TYPE {
+                        self.push(&lists, edge, id);
+                    }
+                }
+            }
+            seen.extend(taken.into_keys());
+        }
+        Ok(())
+    }
 }
 
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
-    let mut tiles = chosen_tiles(&stratum_supply::meta(&args.dataset)?, args.vertices);
-    let dataset = stratum_supply::open(&args.dataset, Need::Tiles(&tiles, MOST_EDGE_BYTES_A_TILE))?;
-    tiles.retain(|&tile| dataset.tile_edge_bytes(tile) <= MOST_EDGE_BYTES_A_TILE);
-    let meta = dataset.meta();
-    let all = Vec::from_iter(tiles.iter().flat_map(|&tile| meta.tile_range(tile)));
-    let count = all.len().min(args.vertices as usize);
-    let ids = Vec::from_iter((0..count).map(|at| all[at * all.len() / count]));
+    let (dataset, mut tiles) = chosen_tiles(&args)?;
+    let (meta, fits) =
+        (dataset.meta(), |&tile: &TileId| dataset.tile_edge_bytes(tile) <= MOST_EDGE_BYTES_A_TILE);
+    tiles.retain(fits);
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for &tile in &tiles {
+        for (id, (vertex, kind)) in meta.tile_range(tile).zip(kinds::of_tile(&dataset, tile)?) {
+            groups.entry(args.every_kind.then_some(kind)).or_default().push((id, (vertex.split, kind)));
+        }
+    }
+    let chosen = groups.values().flat_map(|all| spread(all.len(), args.vertices as usize).map(|at| all[at]));
+    let (ids, (splits, kinds)): (Vec<u32>, (Vec<u8>, Vec<u32>)) =
+        BTreeMap::from_iter(chosen).into_iter().unzip();
 
-    let (mut x, mut y) = (vec![0.0; count * meta.features], vec![0.0; count * meta.labels.width()]);
-    let mut vertices = vec![Vertex::default(); count];
+    let (mut x, mut y) = (vec![0.0; ids.len() * meta.features], vec![0.0; ids.len() * meta.labels.width()]);
     for (at, &id) in ids.iter().enumerate() {
-        dataset.read_vertices(id..id + 1, &mut vertices[at..=at])?;
         dataset.read_labels(id..id + 1, &mut y[at * meta.labels.width()..][..meta.labels.width()])?;
         if meta.features > 0 {
             dataset.read_features(id..id + 1, &mut x[at * meta.features..][..meta.features])?;
         }
     }
 
-    let (mut lists, mut ends) = (TileEdges::default(), Vec::<u32>::new());
-    let (mut weights, mut types, mut attrs) = (Vec::<f32>::new(), Vec::<u16>::new(), Vec::<f32>::new());
+    let (mut lists, mut edges) = (TileEdges::default(), Edges::default());
     for &tile in &tiles {
         dataset.read_edges(tile, Direction::In, &mut lists)?;
         for (row, id) in meta.tile_range(tile).enumerate().filter(|(_, id)| ids.binary_search(id).is_ok()) {
             let span = lists.span(row);
-            for edge in span.clone().step_by(span.len().div_ceil(MOST_EDGES_A_VERTEX).max(1)) {
-                ends.extend([lists.neighbours[edge], id]);
-                weights.extend(lists.weights.get(edge));
-                types.extend(lists.types.get(edge));
-                attrs.extend(lists.attr(edge));
-            }
+            let step = span.len().div_ceil(args.edges as usize).max(1);
+            span.step_by(step).for_each(|edge| edges.push(&lists, edge, id));
         }
     }
+    if args.every_type {
+        edges.add_rare_types(&dataset, (0..meta.tiles()).map(TileId).filter(fits))?;
+    }
 
-    let splits = Vec::from_iter(vertices.iter().map(|vertex| vertex.split));
-    let kinds = Vec::from_iter(vertices.iter().map(|vertex| vertex.kind));
     let files = [
-        ("kinds", &kinds[..]),
+        ("kinds", cast_slice(&kinds)),
         ("ids", cast_slice(&ids)),
         ("splits", &splits[..]),
         ("x", cast_slice(&x)),
         ("y", cast_slice(&y)),
-        ("ends", cast_slice(&ends)),
-        ("edge_weight", cast_slice(&weights)),
-        ("edge_type", cast_slice(&types)),
-        ("edge_attr", cast_slice(&attrs)),
+        ("ends", cast_slice(&edges.ends)),
+        ("edge_weight", cast_slice(&edges.weights)),
+        ("edge_type", cast_slice(&edges.types)),
+        ("edge_attr", cast_slice(&edges.attrs)),
     ];
     Ok(files.into_iter().try_for_each(|(name, bytes)| fs::write(args.out.join(name), bytes))?)
 }

@@ -181,7 +181,10 @@ fn open_given(path: &Path, model: &Model, job: &Job) -> Result<TensorFile> {
             Ok(())
         })?;
     }
-    let is_used = |tensor: &&Tensor| model.parameters.iter().any(|parameter| parameter.name == tensor.name);
+    let is_used = |tensor: &&Tensor| {
+        model.aliases.contains_key(&tensor.name)
+            || model.parameters.iter().any(|parameter| parameter.name == tensor.name)
+    };
     if let Some(unused) = file.tensors.iter().find(|tensor| parts.is_none() && !is_used(tensor)) {
         bad_input!("the model has no {}: remove it, or check `num_layers`", unused.name);
     }

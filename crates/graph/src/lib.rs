@@ -44,7 +44,7 @@ pub use source::{
     DrawnSplit, OpenStorage, Quotes, Role, SimilarNames, Storage, StoredFile, TableFile, Tables, TextFormat,
     UnknownEnds,
 };
-pub use tasks::{Draft, Ended, FolderStore, Sharing, Store};
+pub use tasks::{Draft, Ended, FolderStore, Inaccessible, Sharing, Store};
 pub use workspace::Progress;
 
 #[cfg(target_endian = "big")]

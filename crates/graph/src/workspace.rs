@@ -19,7 +19,7 @@ use crate::hidden::{BUILT, Hidden, check_replaceable, resolve};
 use crate::names::{self, NAME_FILES, NAME_LIST_FILE, NameList};
 use crate::sorter::SOURCE_CHANGED;
 use crate::tasks::{
-    Attempt, Blob, Ended, FolderStore, LEADER_POLL, Sharing, Steps, Store, TASKS_FOLDER, Upload,
+    Attempt, Blob, Ended, FolderStore, Inaccessible, LEADER_POLL, Sharing, Steps, Store, TASKS_FOLDER, Upload,
 };
 
 /// The memory that justifies one more thread. A thread uses up to a third of it; the rest is left for the
@@ -91,7 +91,11 @@ impl<'a> Workspace<'a> {
         stamp: &SourceStamp,
         build: impl FnOnce(&mut Self) -> Result<T> + Send,
     ) -> Result<T> {
-        let (destination, source) = (resolve(destination)?, stamp()?);
+        // Before any work is done, a source that is out of reach is most likely misnamed.
+        let misnamed = |error: anyhow::Error| {
+            error.downcast().map_or_else(|it| it, |Inaccessible(why)| BadInput(why).into())
+        };
+        let (destination, source) = (resolve(destination)?, stamp().map_err(misnamed)?);
         let identity = source.as_ref().map(|source| identity(options, source)).transpose()?;
         if identity.is_none() && options.sharing != Sharing::Alone {
             bad_input!("workers cannot share a source that is a pipe; save it to a file first");

@@ -5,27 +5,25 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::ops::Range;
-use std::sync::OnceLock;
-use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::AmazonS3;
 use object_store::path::Path;
 use object_store::{
-    BackoffConfig, Error, OBJECT_STORE_COALESCE_DEFAULT, ObjectStoreExt, RetryConfig, coalesce_ranges,
+    Error, OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, RetryConfig, coalesce_ranges,
 };
 use stratum_base::{BadInput, bad_input};
 use stratum_graph::partial::{Origin, Part, data_files};
-use stratum_graph::{Dataset, Meta};
+use stratum_graph::{Dataset, Inaccessible, Meta};
 use tokio::runtime::Runtime;
+
+use crate::profile::{is_plain_name, settings};
+use crate::transport::{Connector, reason, repeated};
 
 /// The client joins ranges up to 1 MiB apart into one request, so a call can hold that much for each range.
 const RANGES_PER_CALL: usize = 64;
 const PIECE_BYTES: u64 = 16 << 20;
-/// Longer than the 30 s for which the client awaits an answer, so that a request which gets none is made again.
-const RETRY_FOR: Duration = Duration::from_secs(35);
-const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// One connection to S3 carries under 100 MB/s, so a longer range than this is fetched over several.
 pub(crate) const REQUEST_BYTES: u64 = 2 << 20;
 pub(crate) const REQUESTS_AT_ONCE: usize = 8;
@@ -33,9 +31,8 @@ pub(crate) const CHECK_ACCESS: &str = "check your permissions, and AWS_PROFILE o
 
 pub(crate) struct Bucket {
     pub url: String,
+    /// It tries each request once, so all go through [`repeated`].
     pub store: AmazonS3,
-    settings: AmazonS3Builder,
-    writer: OnceLock<AmazonS3>,
     pub prefix: Path,
     pub runtime: Runtime,
 }
@@ -46,30 +43,36 @@ impl Bucket {
             bad_input!("cannot use the URL {url:?}; give a folder, or a bucket as in \"s3://bucket/prefix\"")
         };
         let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-        let builder = crate::profile::settings()?.with_bucket_name(bucket).with_allow_http(true);
-        let backoff = BackoffConfig { max_backoff: LONGEST_PAUSE, ..BackoffConfig::default() };
+        // Ceph puts a tenant and a colon before the name.
+        if bucket.is_empty() || !bucket.split(':').all(is_plain_name) {
+            bad_input!(
+                "{bucket:?} in {url} is no bucket's name; that has only letters, digits, dots and hyphens"
+            );
+        }
         let settings =
-            builder.with_retry(RetryConfig { backoff, max_retries: 1000, retry_timeout: RETRY_FOR });
+            settings()?.with_bucket_name(bucket).with_allow_http(true).with_http_connector(Connector);
         Ok(Self {
             url: url.to_owned(),
             store: settings
-                .clone()
+                .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
                 .build()
                 .map_err(|error| BadInput(format!("cannot use {url}: {error}; check the AWS_* variables")))?,
-            settings,
-            writer: OnceLock::new(),
             prefix: key(prefix)?,
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
         })
     }
 
-    /// The client for writing what will be read in ranges. A server may compress an object that has no type, and must then
-    /// unpack megabytes for each range.
-    pub fn writer(&self) -> &AmazonS3 {
-        self.writer.get_or_init(|| {
-            let settings = self.settings.clone().with_credentials(self.store.credentials().clone());
-            crate::profile::sending_binary(settings).build().expect("these settings have made a client")
-        })
+    /// The answer to one request.
+    pub fn ask<T, F: Future<Output = Result<T, Error>>>(&self, request: impl Fn() -> F) -> Result<T, Error> {
+        self.runtime.block_on(repeated(request))
+    }
+
+    /// Words the failure of an attempt to `act` on one of its objects.
+    pub fn cannot<'a>(&'a self, act: &'a str, name: &'a str) -> impl Fn(Error) -> anyhow::Error + 'a {
+        move |error| {
+            let place = format!("{}/{name}", self.url.trim_end_matches('/'));
+            Inaccessible(format!("cannot {act} {}: {}", place.trim_end_matches('/'), reason(&error))).into()
+        }
     }
 
     /// The dataset's description, and the digest of that. Failing to get it is the user's to fix.
@@ -87,13 +90,13 @@ impl Bucket {
     /// Refuses a dataset of which an object is missing or has another length, as after a broken upload.
     pub fn check_lengths(&self, meta: &Meta) -> Result<()> {
         for (name, expected) in data_files(meta) {
-            let length = self.length(name).map_err(|error| match is_denied(&error) {
-                true => BadInput(format!(
+            let length = self.length(&self.path(name)?).map_err(|error| match error {
+                Error::PermissionDenied { .. } => BadInput(format!(
                     "access to {}/{name} is denied (403), or it is missing; {CHECK_ACCESS}",
                     self.url
                 ))
                 .into(),
-                false => error,
+                error => self.cannot("get", name)(error),
             });
             match length? {
                 Some(found) if found == expected => {}
@@ -122,17 +125,24 @@ impl Bucket {
         Ok(true)
     }
 
-    /// Whoever may not list a bucket is refused what is not there.
+    /// An object's length, if there is one. Only those who may not list a bucket are refused what is not there.
     pub fn length_if_readable(&self, name: &str) -> Result<Option<u64>> {
-        self.length(name).or_else(|error| if is_denied(&error) { Ok(None) } else { Err(error) })
+        let path = self.path(name)?;
+        let found = match self.length(&path) {
+            Err(denial @ Error::PermissionDenied { .. }) => {
+                match self.ask(async || self.store.list_with_delimiter(Some(&self.prefix)).await) {
+                    Ok(listed) if listed.objects.iter().any(|it| it.location == path) => Err(denial),
+                    Ok(_) | Err(Error::PermissionDenied { .. }) => Ok(None),
+                    Err(error) => Err(error),
+                }
+            }
+            found => found,
+        };
+        found.map_err(self.cannot("get", name))
     }
 
-    fn length(&self, name: &str) -> Result<Option<u64>> {
-        match self.runtime.block_on(self.store.head(&self.path(name)?)) {
-            Ok(object) => Ok(Some(object.size)),
-            Err(Error::NotFound { .. }) => Ok(None),
-            Err(error) => Err(error).with_context(|| format!("cannot get {}/{name}", self.url)),
-        }
+    fn length(&self, path: &Path) -> Result<Option<u64>, Error> {
+        if_found(self.ask(async || self.store.head(path).await).map(|it| it.size))
     }
 
     async fn range(&self, name: &str, range: Range<u64>) -> Result<Vec<u8>> {
@@ -145,8 +155,9 @@ impl Bucket {
 
     /// All of a range, in one request. A server answers with less if the object ends within it.
     pub async fn piece(&self, name: &str, range: Range<u64>) -> Result<Vec<u8>> {
-        let bytes = self.store.get_range(&self.path(name)?, range.clone()).await;
-        let bytes = bytes.with_context(|| format!("cannot get {}/{name}", self.url))?;
+        let path = self.path(name)?;
+        let bytes = repeated(|| self.store.get_range(&path, range.clone())).await;
+        let bytes = bytes.map_err(self.cannot("get", name))?;
         ensure!(bytes.len() as u64 == range.end - range.start, self.damaged(format!("{name} is cut short")));
         Ok(bytes.into())
     }
@@ -163,8 +174,11 @@ fn key(path: &str) -> Result<Path, BadInput> {
         .map_err(|error| BadInput(format!("{path:?} cannot be in a bucket ({error}); choose another name")))
 }
 
-fn is_denied(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Error::PermissionDenied { .. }))
+/// Tells an object that is absent from one that cannot be had.
+pub(crate) fn if_found<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
+    outcome
+        .map(Some)
+        .or_else(|error| if matches!(error, Error::NotFound { .. }) { Ok(None) } else { Err(error) })
 }
 
 /// A range for each request.
@@ -178,8 +192,8 @@ pub(crate) fn pieces(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
 impl Origin for Bucket {
     fn header_file(&self, name: &str) -> Result<Vec<u8>> {
         let path = self.path(name)?;
-        let bytes = self.runtime.block_on(async { self.store.get(&path).await?.bytes().await });
-        Ok(bytes.with_context(|| format!("cannot get {}/{name}", self.url))?.into())
+        let bytes = self.ask(async || self.store.get(&path).await?.bytes().await);
+        Ok(bytes.map_err(self.cannot("get", name))?.into())
     }
 
     fn parts(&self, copy: &Dataset, parts: &[Part]) -> Result<Vec<u8>> {

@@ -20,6 +20,7 @@ mod profile;
 mod request;
 mod shares;
 mod task_store;
+mod transport;
 
 use std::path::Path;
 

@@ -1,19 +1,19 @@
 //! What import needs of buckets: to read tables from them, and to put a dataset into one.
 
 use std::fs::{self, File};
-use std::io::Read;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, WriteMultipart};
-use stratum_base::{BadInput, bad_input};
-use stratum_graph::{MANIFEST_FILE, Storage, Store, StoredFile};
+use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
+use stratum_base::bad_input;
+use stratum_graph::{Inaccessible, MANIFEST_FILE, Storage, Store, StoredFile};
 
-use crate::bucket::{Bucket, CHECK_ACCESS, REQUESTS_AT_ONCE, pieces};
+use crate::bucket::{Bucket, CHECK_ACCESS, REQUESTS_AT_ONCE, if_found, pieces};
+use crate::transport::reason;
 
 /// Ranges that lie closer than this take one request.
 const NEAR_BYTES: u64 = 1 << 18;
@@ -32,14 +32,10 @@ pub(crate) fn uploaded_piece_bytes(object_bytes: u64) -> u64 {
 
 impl Bucket {
     pub fn check_vacant(&self) -> Result<()> {
-        if self.length_if_readable(MANIFEST_FILE).map_err(|error| self.refusal(error))?.is_some() {
+        if self.length_if_readable(MANIFEST_FILE)?.is_some() {
             bad_input!("{} holds a dataset already; name a new prefix, or delete that one", self.url);
         }
         Ok(())
-    }
-
-    fn refusal(&self, error: impl std::fmt::Display) -> BadInput {
-        BadInput(format!("cannot read {}: {error:#}; {CHECK_ACCESS}", self.url))
     }
 }
 
@@ -50,14 +46,20 @@ impl Storage for Bucket {
             bytes: it.size,
             version: format!("{} {:?}", it.last_modified, it.e_tag),
         };
-        let listing = async {
-            // Some writers mark a folder with an empty object of its name.
-            match self.store.head(&self.prefix).await {
-                Ok(object) if object.size > 0 && !self.prefix.as_ref().is_empty() => Ok(vec![file(object)]),
-                _ => self.store.list(Some(&self.prefix)).map_ok(file).try_collect().await,
+        let listing = async || {
+            if !self.prefix.as_ref().is_empty() {
+                match if_found(self.store.head(&self.prefix).await) {
+                    // Some writers mark a folder with an empty object of its name.
+                    Ok(Some(object)) if object.size > 0 => return Ok(vec![file(object)]),
+                    Ok(_) | Err(Error::PermissionDenied { .. }) => {}
+                    Err(error) => return Err(error),
+                }
             }
+            self.store.list(Some(&self.prefix)).map_ok(file).try_collect().await
         };
-        Ok(self.runtime.block_on(listing).map_err(|error| self.refusal(error))?)
+        let failure =
+            |error| Inaccessible(format!("cannot read {}: {}; {CHECK_ACCESS}", self.url, reason(&error)));
+        Ok(self.ask(listing).map_err(failure)?)
     }
 
     fn copy(&self, name: &Path, ranges: &[Range<u64>], into: &File) -> Result<()> {
@@ -70,9 +72,8 @@ impl Storage for Bucket {
                 _ => joined.push(range.clone()),
             }
         }
-        let copy = |piece: Range<u64>| async move {
-            anyhow::Ok((piece.start, self.piece(name, piece).await.map_err(|it| self.refusal(it))?))
-        };
+        let copy =
+            |piece: Range<u64>| async move { anyhow::Ok((piece.start, self.piece(name, piece).await?)) };
         let fetched =
             stream::iter(joined.into_iter().flat_map(pieces)).map(copy).buffer_unordered(REQUESTS_AT_ONCE);
         self.runtime.block_on(
@@ -88,11 +89,13 @@ impl Upload {
     /// Refuses a prefix that has a dataset or cannot be written to, before any work is done.
     pub fn to(url: &str) -> Result<Self> {
         let upload = Self(Bucket::open(url)?.into());
-        upload.0.check_vacant()?;
-        let (Bucket { store, runtime, .. }, trial) = (&*upload.0, upload.0.path(".importing")?);
-        if let Err(error) = runtime.block_on(store.put(&trial, "".into())) {
+        if let Err(error) =
+            upload.0.check_vacant().and_then(|()| upload.0.put_whole(".importing", Vec::new()))
+        {
+            anyhow::ensure!(error.is::<Inaccessible>(), error);
             bad_input!("cannot write to {url}: {error}; {CHECK_ACCESS}");
         }
+        let (Bucket { store, runtime, .. }, trial) = (&*upload.0, upload.0.path(".importing")?);
         // Whoever may not delete leaves an empty object, which does no harm.
         _ = runtime.block_on(store.delete(&trial));
         Ok(upload)
@@ -105,10 +108,7 @@ impl Upload {
 
     /// Copies a dataset, until `go_on` fails. The manifest comes last, so that the prefix has all of a dataset or none.
     pub fn copy(&self, dataset: &Path, go_on: &dyn Fn() -> Result<()>) -> Result<()> {
-        let put = |name: &str| {
-            let copied = self.0.runtime.block_on(self.put(dataset, name, go_on));
-            copied.with_context(|| format!("cannot write {}/{name}", self.0.url))
-        };
+        let put = |name: &str| self.put(dataset, name, go_on);
         self.0.check_vacant()?;
         for entry in fs::read_dir(dataset)? {
             let name = entry?.file_name();
@@ -119,31 +119,22 @@ impl Upload {
         put(MANIFEST_FILE)
     }
 
-    async fn put(&self, folder: &Path, name: &str, go_on: &dyn Fn() -> Result<()>) -> Result<()> {
-        let (store, path, file) = (&self.0.store, self.0.path(name)?, File::open(folder.join(name))?);
+    fn put(&self, folder: &Path, name: &str, go_on: &dyn Fn() -> Result<()>) -> Result<()> {
+        let (bucket, file) = (&self.0, File::open(folder.join(name))?);
         let bytes = file.metadata()?.len();
         let piece_bytes = uploaded_piece_bytes(bytes);
-        let next_piece = || {
-            let mut piece = Vec::with_capacity(piece_bytes.min(bytes) as usize);
-            (&file).take(piece_bytes).read_to_end(&mut piece)?;
+        let piece = |number: u64| {
+            let mut piece = vec![0; piece_bytes.min(bytes - number * piece_bytes) as usize];
+            file.read_exact_at(&mut piece, number * piece_bytes)?;
             go_on().map(|()| piece)
         };
         if bytes <= piece_bytes {
-            return Ok(store.put(&path, next_piece()?.into()).await.map(drop)?);
+            return bucket.put_whole(name, piece(0)?);
         }
-        let mut object =
-            WriteMultipart::new_with_chunk_size(store.put_multipart(&path).await?, piece_bytes as usize);
-        let send = async {
-            for _ in 0..bytes.div_ceil(piece_bytes) {
-                object.wait_for_capacity(REQUESTS_AT_ONCE).await?;
-                object.put(next_piece()?.into());
-            }
-            anyhow::Ok(())
-        };
-        if let Err(error) = send.await {
-            _ = object.abort().await;
-            return Err(error);
-        }
-        Ok(object.finish().await.map(drop)?)
+        let upload = [name, &bucket.begin_upload(name, "")?];
+        let send = async |number| bucket.put_part(upload, number as usize, piece(number)?).await;
+        let sent = stream::iter(0..bytes.div_ceil(piece_bytes)).map(&send).buffered(REQUESTS_AT_ONCE);
+        let tags = bucket.runtime.block_on(sent.try_collect());
+        tags.and_then(|tags| bucket.complete(upload, tags)).inspect_err(|_| bucket.abort(upload))
     }
 }

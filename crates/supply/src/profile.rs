@@ -3,12 +3,14 @@
 use std::collections::HashMap;
 use std::env;
 use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use configparser::ini::Ini;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
-use object_store::{ClientOptions, HeaderMap, HeaderValue};
-use stratum_base::{BadInput, bad_input};
+use object_store::CredentialProvider;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key, AwsCredential};
+use stratum_base::{BadInput, bad_input, lock};
 
 const PLACE: [(&str, Key); 2] = [("region", Key::Region), ("endpoint_url", Key::Endpoint)];
 /// These belong together, so they all come from the variables or all from the profile.
@@ -17,8 +19,18 @@ const KEYS: [(&str, Key); 3] = [
     ("aws_secret_access_key", Key::SecretAccessKey),
     ("aws_session_token", Key::Token),
 ];
+/// Keys that are renewed in the profile are used after this long at most.
+const READ_KEYS_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) fn settings() -> Result<AmazonS3Builder> {
+    let builder = read_settings()?;
+    Ok(match keys_of(&builder).filter(|_| keys_of(&AmazonS3Builder::from_env()).is_none()) {
+        Some(keys) => builder.with_credentials(Arc::new(ProfileKeys((Instant::now(), keys).into()))),
+        None => builder,
+    })
+}
+
+fn read_settings() -> Result<AmazonS3Builder> {
     let (mut builder, chosen) =
         (AmazonS3Builder::from_env(), env::var("AWS_PROFILE").ok().filter(|it| !it.is_empty()));
     let name = chosen.as_deref().unwrap_or("default");
@@ -37,22 +49,72 @@ pub(crate) fn settings() -> Result<AmazonS3Builder> {
             builder = builder.with_config(key, value);
         }
     }
-    Ok(builder)
+    check(&builder).map(|()| builder)
 }
 
-/// The same `settings` for a client that declares all it sends as binary, which no other option does for an object's parts.
-pub(crate) fn sending_binary(settings: AmazonS3Builder) -> AmazonS3Builder {
-    let mut headers = HeaderMap::new();
-    headers.insert("content-type", HeaderValue::from_static("application/octet-stream"));
-    let mut options = ClientOptions::new().with_default_headers(headers);
-    for name in env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
-        if let Ok(key @ Key::Client(option)) = name.to_lowercase().parse()
-            && let Some(value) = settings.get_config_value(&key)
-        {
-            options = options.with_config(option, value);
+/// Refuses what no request can be made of, since the client would panic at it. No value is shown, as any may be secret.
+fn check(settings: &AmazonS3Builder) -> Result<()> {
+    let is_wrong =
+        |key, is_right: fn(&str) -> bool| settings.get_config_value(&key).is_some_and(|it| !is_right(&it));
+    for (variable, key) in [("AWS_ENDPOINT_URL", Key::Endpoint), ("AWS_ENDPOINT_URL_S3", Key::S3Endpoint)] {
+        if is_wrong(key, is_endpoint) {
+            bad_input!(
+                "{variable}, or endpoint_url in ~/.aws, is no server's address; write it as http://host:port or https://host"
+            );
         }
     }
-    settings.with_client_options(options.with_allow_http(true))
+    if is_wrong(Key::Region, is_plain_name) {
+        bad_input!("AWS_REGION, or region in ~/.aws, is no region's name; write it as in us-east-1");
+    }
+    for (setting, key) in KEYS {
+        if is_wrong(key, |it| !it.contains(char::is_control))
+            || key != Key::SecretAccessKey && is_wrong(key, str::is_ascii)
+        {
+            bad_input!(
+                "{}, or {setting} in ~/.aws, has a line end or another character that no key has; remove that",
+                setting.to_uppercase()
+            );
+        }
+    }
+    Ok(())
+}
+
+fn is_endpoint(text: &str) -> bool {
+    let is_bare =
+        |it: url::Url| it.query().is_none() && it.fragment().is_none() && !it.authority().contains('@');
+    text.parse::<http::Uri>().is_ok_and(|it| matches!(it.scheme_str(), Some("http" | "https")))
+        && text.parse().is_ok_and(is_bare)
+}
+
+/// Whether it can stand in an address as it is.
+pub(crate) fn is_plain_name(text: &str) -> bool {
+    text.bytes().all(|it| it.is_ascii_alphanumeric() || b"-._".contains(&it))
+}
+
+fn keys_of(settings: &AmazonS3Builder) -> Option<Arc<AwsCredential>> {
+    let [key_id, secret_key, token] = KEYS.map(|(_, key)| settings.get_config_value(&key));
+    Some(Arc::new(AwsCredential { key_id: key_id?, secret_key: secret_key?, token }))
+}
+
+/// The profile's keys, and when they were read.
+#[derive(Debug)]
+struct ProfileKeys(Mutex<(Instant, Arc<AwsCredential>)>);
+
+#[async_trait::async_trait]
+impl CredentialProvider for ProfileKeys {
+    type Credential = AwsCredential;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+        let (read_at, keys) = &mut *lock(&self.0);
+        if read_at.elapsed() >= READ_KEYS_EVERY {
+            *read_at = Instant::now();
+            // A file that is being written has none for a moment.
+            if let Some(renewed) = read_settings().ok().as_ref().and_then(keys_of) {
+                *keys = renewed;
+            }
+        }
+        Ok(keys.clone())
+    }
 }
 
 fn section(variable: &str, file: &str, name: &str) -> Result<HashMap<String, Option<String>>> {

@@ -3,19 +3,22 @@
 use std::io::{self, Write};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::multipart::{MultipartStore, PartId};
-use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use stratum_base::Corrupt;
 use stratum_base::private::Access;
 use stratum_graph::{Draft, FolderStore, Sharing, Store};
 
-use crate::bucket::{Bucket, REQUEST_BYTES, REQUESTS_AT_ONCE};
+use crate::bucket::{Bucket, REQUEST_BYTES, REQUESTS_AT_ONCE, if_found};
 use crate::objects::uploaded_piece_bytes;
+use crate::transport::repeated;
 
-/// A longer result is sent in parts of this size.
-const DRAFT_BYTES: usize = 8 << 20;
+/// A longer result is sent in parts. They double after each thousand, so that the 10,000 which S3 allows hold 8 TB.
+fn draft_part_bytes(number: usize) -> usize {
+    8 << 20 << (number / 1000)
+}
 
 /// A bucket's prefix, or a folder whose files are synced and are for this user alone.
 pub fn open_store(location: &str) -> Result<Arc<dyn Store>> {
@@ -37,20 +40,39 @@ impl std::fmt::Debug for Bucket {
 }
 
 impl Bucket {
-    fn wait<T, E: Into<anyhow::Error>>(&self, request: impl Future<Output = Result<T, E>>) -> Result<T> {
-        self.runtime.block_on(request).map_err(Into::into).with_context(|| format!("cannot use {}", self.url))
+    pub(crate) fn complete(&self, [name, id]: [&str; 2], tags: Vec<String>) -> Result<()> {
+        let (path, parts) =
+            (self.path(name)?, Vec::from_iter(tags.into_iter().map(|content_id| PartId { content_id })));
+        let completed =
+            self.ask(async || self.store.complete_multipart(&path, &id.into(), parts.clone()).await);
+        completed.map(drop).map_err(self.cannot("write", name))
     }
 
-    fn complete(&self, [name, id]: [&str; 2], tags: Vec<String>) -> Result<()> {
-        let parts = tags.into_iter().map(|content_id| PartId { content_id }).collect();
-        self.wait(self.store.complete_multipart(&self.path(name)?, &id.into(), parts)).map(drop)
+    pub(crate) fn put_whole(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        let (path, bytes) = (self.path(name)?, PutPayload::from(bytes));
+        self.ask(async || self.store.put(&path, bytes.clone()).await)
+            .map(drop)
+            .map_err(self.cannot("write", name))
     }
-}
 
-fn if_found<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
-    outcome
-        .map(Some)
-        .or_else(|error| if matches!(error, Error::NotFound { .. }) { Ok(None) } else { Err(error) })
+    pub(crate) async fn put_part(
+        &self,
+        [name, id]: [&str; 2],
+        number: usize,
+        bytes: Vec<u8>,
+    ) -> Result<String> {
+        let (path, bytes) = (self.path(name)?, PutPayload::from(bytes));
+        let part =
+            repeated(async || self.store.put_part(&path, &id.into(), number, bytes.clone()).await).await;
+        Ok(part.map_err(self.cannot("write", name))?.content_id)
+    }
+
+    /// It is tried once, since an upload that stays only takes room.
+    pub(crate) fn abort(&self, [name, id]: [&str; 2]) {
+        if let Ok(path) = self.path(name) {
+            _ = self.runtime.block_on(self.store.abort_multipart(&path, &id.into()));
+        }
+    }
 }
 
 impl Store for Bucket {
@@ -65,18 +87,20 @@ impl Store for Bucket {
     }
 
     fn claim(&self, name: &str) -> Result<bool> {
-        match self.wait(self.store.put_opts(&self.path(name)?, "".into(), PutMode::Create.into())) {
-            Err(error) if matches!(error.downcast_ref(), Some(Error::AlreadyExists { .. })) => Ok(false),
-            outcome => outcome.map(|_| true),
+        let path = self.path(name)?;
+        match self.ask(async || self.store.put_opts(&path, "".into(), PutMode::Create.into()).await) {
+            Err(Error::AlreadyExists { .. }) => Ok(false),
+            outcome => outcome.map(|_| true).map_err(self.cannot("write", name)),
         }
     }
 
     fn get(&self, names: &[String]) -> Result<Vec<Option<Vec<u8>>>> {
         let get = async |name: &String| {
-            let Some(object) = if_found(self.store.get(&self.path(name)?).await)? else { return Ok(None) };
-            anyhow::Ok(Some(Vec::from(object.bytes().await?)))
+            let path = self.path(name)?;
+            let found = if_found(repeated(async || self.store.get(&path).await?.bytes().await).await);
+            anyhow::Ok(found.map_err(self.cannot("get", name))?.map(Vec::from))
         };
-        self.wait(stream::iter(names).map(&get).buffered(4 * REQUESTS_AT_ONCE).try_collect())
+        self.runtime.block_on(stream::iter(names).map(&get).buffered(4 * REQUESTS_AT_ONCE).try_collect())
     }
 
     fn read(&self, reads: Vec<(&str, u64, &mut [u8])>) -> Result<()> {
@@ -84,8 +108,9 @@ impl Store for Bucket {
             let pieces =
                 (offset..).step_by(REQUEST_BYTES as usize).zip(into.chunks_mut(REQUEST_BYTES as usize));
             pieces.map(move |(start, into)| async move {
-                let found = self.store.get_range(&self.path(name)?, start..start + into.len() as u64).await;
-                let bytes = if_found(found)?.unwrap_or_default();
+                let (path, range) = (self.path(name)?, start..start + into.len() as u64);
+                let found = repeated(async || self.store.get_range(&path, range.clone()).await).await;
+                let bytes = if_found(found).map_err(self.cannot("get", name))?.unwrap_or_default();
                 ensure!(bytes.len() == into.len(), Corrupt(format!("{name} is lost; import again")));
                 into.copy_from_slice(&bytes);
                 Ok(())
@@ -94,31 +119,38 @@ impl Store for Bucket {
         // Where all workers read the same objects, they would else all ask one server at a time.
         let mut requests = Vec::from_iter(requests);
         fastrand::shuffle(&mut requests);
-        self.wait(stream::iter(requests).buffer_unordered(REQUESTS_AT_ONCE).try_collect())
+        self.runtime.block_on(stream::iter(requests).buffer_unordered(REQUESTS_AT_ONCE).try_collect())
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>> {
-        let found = self.wait(self.store.list_with_delimiter(Some(&self.path(folder)?)))?;
+        let path = self.path(folder)?;
+        let found = self.ask(async || self.store.list_with_delimiter(Some(&path)).await);
+        let found = found.map_err(self.cannot("list", folder))?;
         let paths = found.objects.iter().map(|object| &object.location).chain(&found.common_prefixes);
         Ok(paths.filter_map(|path| path.filename()).map(Into::into).collect())
     }
 
     fn remove(&self, folder: &str) -> Result<()> {
-        let all = self.store.list(Some(&self.path(folder)?)).map_ok(|object| object.location);
-        self.wait(self.store.delete_stream(all.boxed()).map(if_found).map_ok(drop).try_collect())
+        let path = self.path(folder)?;
+        let remove = async || {
+            let all = self.store.list(Some(&path)).map_ok(|object| object.location);
+            self.store.delete_stream(all.boxed()).map(if_found).map_ok(drop).try_collect().await
+        };
+        self.ask(remove).map_err(self.cannot("remove", folder))
     }
 
     fn remove_file(&self, name: &str) -> Result<()> {
         let path = self.path(name)?;
-        self.wait(async { if_found(self.store.delete(&path).await) }).map(drop)
+        if_found(self.ask(|| self.store.delete(&path))).map(drop).map_err(self.cannot("remove", name))
     }
 
     fn begin_upload(&self, name: &str, _: &str) -> Result<String> {
-        self.wait(self.store.create_multipart(&self.path(name)?))
+        let path = self.path(name)?;
+        self.ask(async || self.store.create_multipart(&path).await).map_err(self.cannot("write", name))
     }
 
-    fn upload_part(&self, [name, id]: [&str; 2], number: usize, _: u64, bytes: Vec<u8>) -> Result<String> {
-        Ok(self.wait(self.writer().put_part(&self.path(name)?, &id.into(), number, bytes.into()))?.content_id)
+    fn upload_part(&self, upload: [&str; 2], number: usize, _: u64, bytes: Vec<u8>) -> Result<String> {
+        self.runtime.block_on(self.put_part(upload, number, bytes))
     }
 
     fn complete_upload(&self, upload: [&str; 2], tags: Vec<String>) -> Result<()> {
@@ -159,10 +191,10 @@ impl ObjectDraft<'_> {
 
 impl Write for ObjectDraft<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.unsent.len() == DRAFT_BYTES {
+        if self.unsent.len() == draft_part_bytes(self.tags.len()) {
             self.send_part().map_err(io::Error::other)?;
         }
-        self.unsent.write(&bytes[..bytes.len().min(DRAFT_BYTES - self.unsent.len())])
+        self.unsent.write(&bytes[..bytes.len().min(draft_part_bytes(self.tags.len()) - self.unsent.len())])
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -174,8 +206,7 @@ impl Draft for ObjectDraft<'_> {
     fn finish(mut self: Box<Self>) -> Result<()> {
         let bucket = self.bucket;
         let Some(id) = self.id.clone() else {
-            let whole = std::mem::take(&mut self.unsent).into();
-            return bucket.wait(bucket.writer().put(&bucket.path(&self.name)?, whole)).map(drop);
+            return bucket.put_whole(&self.name, std::mem::take(&mut self.unsent));
         };
         self.send_part()?;
         bucket.complete([&self.name, &id], std::mem::take(&mut self.tags)).map(|()| self.id = None)
@@ -184,8 +215,13 @@ impl Draft for ObjectDraft<'_> {
 
 impl Drop for ObjectDraft<'_> {
     fn drop(&mut self) {
-        if let (Some(id), Ok(path)) = (&self.id, self.bucket.path(&self.name)) {
-            _ = self.bucket.wait(self.bucket.store.abort_multipart(&path, id));
+        if let Some(id) = &self.id {
+            self.bucket.abort([&self.name, id]);
         }
     }
+}
+
+#[test]
+fn a_draft_can_be_as_large_as_any_object() {
+    assert!((0..10_000).map(draft_part_bytes).sum::<usize>() > 5 << 40 && draft_part_bytes(9_999) <= 5 << 30);
 }

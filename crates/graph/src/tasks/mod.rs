@@ -28,7 +28,7 @@ pub use attempt::{Ended, Sharing};
 pub(crate) use blob::{Blob, ReadAt};
 use claims::Claims;
 pub(crate) use shuffle::{Bucket, group_by};
-pub use store::{Draft, FolderStore, Store};
+pub use store::{Draft, FolderStore, Inaccessible, Store};
 pub(crate) use uploads::Upload;
 
 use crate::workspace::Workspace;

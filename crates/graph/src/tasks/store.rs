@@ -13,6 +13,11 @@ use tempfile::NamedTempFile;
 use super::Sharing;
 use crate::hidden::BUILT;
 
+/// A bucket has refused a request, or has not answered. That says nothing of what it holds.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Inaccessible(pub String);
+
 /// Files that appear whole or not at all. Their names are relative paths.
 pub trait Store: Send + Sync + std::fmt::Debug {
     /// Begins a file, which replaces any of that name once it is finished.

@@ -2,16 +2,17 @@
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
-use stratum_base::timeouts::STALL_DEADLINE;
+use stratum_base::BadInput;
+use stratum_cluster::disk::{scratch_in, store_at};
 use stratum_cluster::net::{Query, ShardFile};
 use stratum_model::shard::{ShardBytes, Snapshot};
-use stratum_protocol::agent::Wanted;
 use stratum_protocol::store::Manifest;
 use stratum_protocol::{Epoch, Layout, Machine, Pieces, Share};
 
-use crate::export::{require_kept, saved_record};
+use crate::export::{fetch_latest, require_kept, saved_record};
 use crate::{Archive, Holder, Place};
 
 /// One shard, and who has it.
@@ -36,13 +37,36 @@ impl ShardBytes for HeldShard {
 }
 
 impl HeldShard {
-    /// All those of `epoch`, or of the latest saved one.
-    pub fn all(place: &Place, epoch: Option<Epoch>) -> Result<Vec<Self>> {
+    /// Does `work` on all those of `epoch`, or of the latest saved one.
+    ///
+    /// A run with short epochs may remove its latest meanwhile. The work is then done again, on a copy of a later one.
+    pub fn work_on<T>(
+        place: &Place,
+        epoch: Option<Epoch>,
+        mut work: impl FnMut(Vec<Self>) -> Result<T>,
+    ) -> Result<T> {
         let archive = Archive::open(place)?;
-        let epoch = epoch.map_or_else(|| archive.latest(), Ok)?;
-        let record = saved_record(&archive, epoch)?;
+        let chosen = epoch.map_or_else(|| archive.latest(), Ok)?;
+        Self::all(&archive, chosen).and_then(&mut work).or_else(|error| {
+            let later = Archive::open(place)?;
+            match require_kept(&later, chosen) {
+                Err(_) if epoch.is_none() => {}
+                Err(removed) if !error.is::<BadInput>() => return Err(removed),
+                _ => return Err(error),
+            }
+            let scratch = scratch_in(&place.run, ".weights-")?;
+            let Manifest { epoch, shards, .. } = fetch_latest(place, &later, &store_at(scratch.path()))?;
+            later.verdicts().require_trusted(epoch)?;
+            let holders = vec![("this host".into(), Holder::Folder(scratch.path().into()))];
+            work((0..shards.len()).map(|number| Self { epoch, number, holders: holders.clone() }).collect())
+        })
+    }
+
+    /// Each holder first reads its copy through. Only the manifest vouches for all of a shard, with its tensors' names.
+    fn all(archive: &Archive, epoch: Epoch) -> Result<Vec<Self>> {
+        let record = saved_record(archive, epoch)?;
         archive.verdicts().require_trusted(epoch)?;
-        let copies = archive.ask_patiently::<Manifest>(Query::Epoch(Wanted::Manifest(epoch)), STALL_DEADLINE);
+        let copies = archive.ask_patiently::<Manifest>(Query::SoundCopy(epoch), Duration::MAX);
         let copies = Vec::from_iter(copies.filter(|(_, it)| it.weights_sha256 == record.weights_sha256));
         // Whole copies may be of two plans too.
         let layout = |it: &Manifest| it.layout().unwrap_or_else(|| Layout::of(&it.shards));
@@ -52,7 +76,7 @@ impl HeldShard {
         let holders = copies.iter().map(|(name, _)| (name.clone(), archive.holders[name].clone()));
         let pieces = Pieces::best(holders.zip(shares.iter().map(Some)));
         if pieces.copies() == 0 {
-            require_kept(&archive, epoch)?;
+            require_kept(archive, epoch)?;
             bail!("the machines that answer do not have all of epoch {epoch}; see `stratum verify`");
         }
         Ok(pieces

@@ -1,18 +1,27 @@
 //! One part of a table with a row for each vertex, which the machine that has those rows writes to a folder or a bucket.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use stratum_base::private::Access;
+use stratum_graph::Store;
 use stratum_model::shard::{ShardBytes, TableRows};
+use stratum_protocol::Epoch;
 
 /// The folder of the parts.
 pub const PARTS: &str = "parts";
 
 /// A folder that is there until all parts are, and the file in it that has the command's token.
 pub const UNFINISHED: [&str; 2] = ["unfinished", "unfinished/stratum-parts"];
+
+/// The file that says that all is there.
+pub const INDEX: &str = "parts.json";
 
 /// A `.npy` header is padded to this, which leaves room for any shape.
 pub const NPY_HEADER_BYTES: usize = 128;
@@ -26,7 +35,90 @@ pub fn npy_header(rows: u64, width: usize) -> Vec<u8> {
     [MAGIC, &(text_bytes as u16).to_le_bytes(), text.as_bytes()].concat()
 }
 
-/// Where a part goes. Whoever writes it returns its vertices, in ascending order, as little-endian `u32`s.
+/// The contents of [`INDEX`].
+#[derive(Default, Serialize, Deserialize)]
+pub struct Index {
+    /// Whose rows they are.
+    pub epoch: Epoch,
+    /// The [stems](Part::stem) of each table's parts.
+    pub tables: BTreeMap<String, Vec<String>>,
+    /// Of each file that the command has written, or has had written.
+    pub sha256: BTreeMap<String, String>,
+}
+
+/// A location, as the command that has left its token there fills it.
+///
+/// Another command may start it afresh at any moment, and a file that is on its way cannot be called back.
+pub struct Filling {
+    /// The location's files.
+    pub store: Arc<dyn Store>,
+    location: String,
+    token: String,
+}
+
+impl Filling {
+    /// The location of `part`.
+    pub fn of(Part { location, token, .. }: &Part) -> Result<Self> {
+        let store = stratum_supply::open_store_for(Access::Umask, location)?;
+        Ok(Self { store, location: location.clone(), token: token.clone() })
+    }
+
+    /// Takes it from whoever has filled it so far.
+    pub fn take_over(&self) -> Result<()> {
+        self.reopen(&self.token)
+    }
+
+    /// In this order, a command that is about to finish either loses its index or finds that its token is gone.
+    fn reopen(&self, token: &str) -> Result<()> {
+        self.store.put(UNFINISHED[1], token.as_bytes()).and_then(|()| self.store.remove_file(INDEX))
+    }
+
+    fn check_token(&self) -> Result<()> {
+        let is_ours = self.store.get_one(UNFINISHED[1])?.is_some_and(|token| token == self.token.as_bytes());
+        ensure!(
+            is_ours,
+            "{} is not the one that the command has begun to fill, or another command has written there since",
+            self.location
+        );
+        Ok(())
+    }
+
+    /// Writes a file, and returns its SHA-256. If it may have replaced another command's, that one's work is void too.
+    pub fn write(
+        &self,
+        name: &str,
+        fill: impl FnOnce(&mut dyn FnMut(&[u8]) -> io::Result<()>) -> Result<()>,
+    ) -> Result<String> {
+        self.check_token()?;
+        let (mut draft, mut hash) = (self.store.create(name)?, Sha256::new());
+        fill(&mut |bytes| draft.write_all(bytes).map(|()| hash.update(bytes)))?;
+        self.check_token()?;
+        let (sha256, outcome) = (format!("{:x}", hash.finalize()), draft.finish());
+        if let Err(overtaken) = self.check_token() {
+            let index = self.store.get_one(INDEX)?.and_then(|it| serde_json::from_slice::<Index>(&it).ok());
+            if index.is_none_or(|index| index.sha256.get(name) != Some(&sha256)) {
+                self.reopen("")?;
+            }
+            return Err(overtaken);
+        }
+        outcome.map(|()| sha256)
+    }
+
+    /// Says that all is there.
+    pub fn finish(&self, index: &Index) -> Result<()> {
+        self.write(INDEX, |add| Ok(add(&serde_json::to_vec(index)?)?))?;
+        self.store.remove(UNFINISHED[0])
+    }
+}
+
+/// What the writer of a part returns: the file's SHA-256 in hexadecimal, and its vertices as little-endian `u32`s.
+pub fn read_receipt(receipt: &[u8]) -> Result<(String, impl Iterator<Item = usize>)> {
+    let (sha256, vertices) = receipt.split_at_checked(64).context("a part's receipt is cut short")?;
+    let vertices = vertices.as_chunks().0.iter().map(|&it| u32::from_le_bytes(it) as usize);
+    Ok((String::from_utf8_lossy(sha256).into(), vertices))
+}
+
+/// Where a part goes. Whoever writes it returns a [receipt](read_receipt).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Part {
     /// The folder, or the bucket's prefix.
@@ -71,19 +163,38 @@ impl Part {
         [rows, width]: [usize; 2],
         fill: impl FnOnce(&mut dyn FnMut(u32, &[u8]) -> io::Result<()>) -> Result<()>,
     ) -> Result<Vec<u8>> {
-        let (store, mut vertices) = (stratum_supply::open_store(&self.location)?, Vec::new());
-        let check_token = || {
-            let is_ours = store.get_one(UNFINISHED[1])?.is_some_and(|token| token == self.token.as_bytes());
-            ensure!(is_ours, "{} is not the one that the command has begun to fill", self.location);
-            Ok(())
-        };
-        check_token()?;
-        let mut draft = store.create(&format!("{}.npy", self.stem()))?;
-        draft.write_all(&npy_header(rows as u64, width))?;
-        fill(&mut |vertex, row| {
-            vertices.extend(vertex.to_le_bytes());
-            draft.write_all(row)
+        let mut vertices = Vec::new();
+        let sha256 = Filling::of(self)?.write(&format!("{}.npy", self.stem()), |add| {
+            add(&npy_header(rows as u64, width))?;
+            fill(&mut |vertex, row| {
+                vertices.extend(vertex.to_le_bytes());
+                add(row)
+            })
         })?;
-        check_token().and_then(|()| draft.finish()).map(|()| vertices)
+        Ok([sha256.into_bytes(), vertices].concat())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_location_that_is_begun_afresh_loses_its_index_and_takes_nothing_of_the_earlier_command() -> Result<()>
+    {
+        let folder = tempfile::tempdir()?;
+        let begin = |token: &str| {
+            let part =
+                Part { location: folder.path().to_string_lossy().into(), token: token.into(), number: 0 };
+            Filling::of(&part).and_then(|it| it.take_over().map(|()| it))
+        };
+        let first = begin("first")?;
+        first.write(INDEX, |add| Ok(add(b"{}")?))?;
+        let second = begin("second")?;
+        assert!(first.write("ids", |_| Ok(())).is_err() && first.finish(&Index::default()).is_err());
+        assert_eq!(second.store.list("")?, [UNFINISHED[0]]);
+        second.finish(&Index::default())?;
+        assert_eq!(second.store.list("")?, [INDEX]);
+        Ok(())
     }
 }

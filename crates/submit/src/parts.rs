@@ -4,7 +4,7 @@
 //! parts/00000.npy        some rows of one table, in the source's order of vertices
 //! parts/00000.ids.txt    their vertices' ids, one a line
 //! weights.safetensors    of an export: the parameters that are no tables
-//! parts.json             the epoch, and the parts of each table. It is written last.
+//! parts.json             the epoch, the parts of each table, and each file's hash. It is written last.
 //! ```
 //!
 //! Only the command has the user's ids. So a machine tells it which vertices it has written, at 4 bytes each.
@@ -12,19 +12,19 @@
 use std::collections::BTreeMap;
 use std::fs::{File, OpenOptions};
 use std::hash::{BuildHasher, RandomState};
-use std::io::{self, BufRead, Seek, Write};
+use std::io::{BufRead, BufReader, Seek, Write};
 use std::ops::Range;
 use std::path::Path;
-use std::sync::{Arc, Mutex, Once};
+use std::sync::{Mutex, Once};
 
 use anyhow::{Context, Result, ensure};
-use serde_json::json;
 use stratum_archive::{HeldShard, Place};
+use stratum_base::private::Access;
 use stratum_base::{BadInput, bad_input, is_url, lock, warn};
 use stratum_cluster::disk;
 use stratum_cluster::net::Query;
-use stratum_cluster::parts::{PARTS, Part, UNFINISHED};
-use stratum_graph::{Dataset, IDS_FILE, Store};
+use stratum_cluster::parts::{Filling, Index, PARTS, Part, UNFINISHED, read_receipt};
+use stratum_graph::{Dataset, IDS_FILE};
 use stratum_protocol::{Epoch, Machine};
 use stratum_supply::Need;
 use tempfile::TempDir;
@@ -34,6 +34,8 @@ use crate::predict::open_dataset_for;
 
 /// How much of each part's ids is held before it is added to a scratch file.
 const BUFFER_BYTES: usize = 64 << 10;
+
+const WEIGHTS: &str = "weights.safetensors";
 
 /// The rows of one part.
 pub(crate) trait Rows: Sync {
@@ -47,9 +49,9 @@ pub(crate) trait Rows: Sync {
 
 /// A folder or a prefix that is being filled.
 pub(crate) struct Parts {
-    store: Arc<dyn Store>,
+    filling: Filling,
     next: Part,
-    tables: BTreeMap<String, Vec<String>>,
+    index: Index,
     dataset: Dataset,
     scratch: TempDir,
 }
@@ -60,18 +62,24 @@ impl Parts {
         let (dataset, _) = open_dataset_for(Need::StructureBelow(0), run, dataset)?;
         let location = located(location.to_string_lossy().into())?;
         let refuse = |why: String| BadInput(format!("cannot write parts to {location}: {why}"));
-        if !is_url(&location) && !Path::new(&location).is_dir() {
-            disk::create_private(location.as_ref()).map_err(|error| refuse(error.to_string()))?;
+        if !is_url(&location) {
+            Access::Umask.adopt(location.as_ref()).map_err(|error| refuse(error.to_string()))?;
         }
-        let (store, token) =
-            (stratum_supply::open_store(&location)?, RandomState::new().hash_one(0).to_string());
-        if !store.list("")?.is_empty() && store.get_one(UNFINISHED[1])?.is_none() {
+        let token = RandomState::new().hash_one(0).to_string();
+        let next = Part { location: location.clone(), token, number: 0 };
+        let filling = Filling::of(&next)?;
+        if !filling.store.list("")?.is_empty() && filling.store.get_one(UNFINISHED[1])?.is_none() {
             bad_input!("{location} is not empty; name a new folder or prefix for the parts");
         }
-        store.put(UNFINISHED[1], token.as_bytes()).map_err(|error| refuse(format!("{error:#}")))?;
-        store.remove(PARTS)?;
-        let (next, scratch) = (Part { location, token, number: 0 }, disk::scratch_in(run, ".parts-")?);
-        Ok(Self { store, next, tables: BTreeMap::new(), dataset, scratch })
+        filling.take_over().map_err(|error| refuse(format!("{error:#}")))?;
+        filling.store.remove_file(WEIGHTS).and_then(|()| filling.store.remove(PARTS))?;
+        Ok(Self {
+            filling,
+            next,
+            index: Index::default(),
+            dataset,
+            scratch: disk::scratch_in(run, ".parts-")?,
+        })
     }
 
     /// Adds a table that has a row for each of `vertices`. All machines write at once, each one part at a time.
@@ -79,6 +87,7 @@ impl Parts {
         ensure!(parts.len() < u16::MAX.into(), "{name} would have too many parts");
         let part = |at: usize| Part { number: self.next.number + at, ..self.next.clone() };
         let (owners, warning) = (Mutex::new(vec![u16::MAX; vertices.len()]), Once::new());
+        let hashes = Mutex::new(Vec::new());
         let write = |at: usize| {
             let (rows, part) = (&parts[at], part(at));
             let written = rows.write_there(&part).or_else(|why| {
@@ -87,8 +96,9 @@ impl Parts {
                 });
                 rows.write_here(&part, self.scratch.path())
             })?;
-            let mut owners = lock(&owners);
-            written.as_chunks().0.iter().map(|&it| u32::from_le_bytes(it) as usize).try_for_each(|vertex| {
+            let ((sha256, mut written), mut owners) = (read_receipt(&written)?, lock(&owners));
+            lock(&hashes).push((format!("{}.npy", part.stem()), sha256));
+            written.try_for_each(|vertex| {
                 let owner = owners.get_mut(vertex.wrapping_sub(vertices.start)).filter(|it| **it == u16::MAX);
                 owner
                     .map(|owner| *owner = at as u16)
@@ -106,12 +116,13 @@ impl Parts {
         ensure!(!owners.contains(&u16::MAX), "the machines left out some rows of {name}");
         self.write_ids(vertices.start, &owners, &stems)?;
         self.next.number += parts.len();
-        self.tables.insert(name.into(), stems);
+        self.index.sha256.extend(lock(&hashes).drain(..));
+        self.index.tables.insert(name.into(), stems);
         Ok(())
     }
 
     /// Deals the ids from that of vertex `first` on to the parts that are their `owners`.
-    fn write_ids(&self, first: usize, owners: &[u16], stems: &[String]) -> Result<()> {
+    fn write_ids(&mut self, first: usize, owners: &[u16], stems: &[String]) -> Result<()> {
         let (scratch, mut buffers) =
             (disk::scratch_in(self.scratch.path(), "ids")?, vec![Vec::new(); stems.len()]);
         let flush = |part: usize, buffer: &mut Vec<u8>| {
@@ -138,17 +149,21 @@ impl Parts {
         })
     }
 
-    fn add_file(&self, name: &str, mut file: File) -> Result<()> {
-        let mut draft = self.store.create(name)?;
-        file.rewind().and_then(|()| io::copy(&mut file, &mut draft))?;
-        draft.finish()
+    fn add_file(&mut self, name: &str, mut file: File) -> Result<()> {
+        let mut file = file.rewind().map(|()| BufReader::with_capacity(BUFFER_BYTES, file))?;
+        let sha256 = self.filling.write(name, |add| {
+            while let taken @ 1.. = file.fill_buf().and_then(|piece| add(piece).map(|()| piece.len()))? {
+                file.consume(taken);
+            }
+            Ok(())
+        })?;
+        self.index.sha256.insert(name.into(), sha256);
+        Ok(())
     }
 
     /// Says that all is there.
     pub fn finish(self, epoch: Epoch) -> Result<()> {
-        self.store
-            .put("parts.json", &serde_json::to_vec(&json!({ "epoch": epoch, "tables": self.tables }))?)?;
-        self.store.remove(UNFINISHED[0])
+        self.filling.finish(&Index { epoch, ..self.index })
     }
 }
 
@@ -180,9 +195,15 @@ pub fn export_parts(
     epoch: Option<Epoch>,
     dataset: Option<String>,
 ) -> Result<Epoch> {
-    let mut parts = Parts::begin(location, run, dataset)?;
-    let (mut shards, mut loads) =
-        (HeldShard::all(&Place { run: run.into(), join: None }, epoch)?, BTreeMap::new());
+    let begin = || Parts::begin(location, run, dataset.clone());
+    let mut begun = Some(begin()?);
+    HeldShard::work_on(&Place { run: run.into(), join: None }, epoch, |shards| {
+        export_shards(begun.take().map_or_else(begin, Ok)?, shards)
+    })
+}
+
+fn export_shards(mut parts: Parts, mut shards: Vec<HeldShard>) -> Result<Epoch> {
+    let mut loads = BTreeMap::new();
     for HeldShard { holders, .. } in &mut shards {
         holders.sort_by_key(|(machine, _)| loads.get(machine).copied());
         *loads.entry(holders[0].0.clone()).or_insert(0) += 1;

@@ -47,6 +47,8 @@ pub enum Query {
     Backup,
     /// The store's contents, with this many bytes of the newest copies read through.
     Contents(usize),
+    /// The manifest of what is good of the store's copy of an epoch, which is read through.
+    SoundCopy(stratum_protocol::Epoch),
     /// The epochs that have a folder in the store.
     Epochs,
     /// The store's records from this epoch on, or the first of many.

@@ -13,7 +13,7 @@ mod units;
 use serde::{Deserialize, Serialize};
 
 pub use cadence::Cadence;
-pub use process::{lock, peak_resident_bytes, say, warn, without_warnings};
+pub use process::{lock, memory_limits, peak_resident_bytes, say, warn, without_warnings};
 pub use rack::Rack;
 pub use units::{ByteRate, ByteSize};
 

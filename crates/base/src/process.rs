@@ -42,3 +42,10 @@ pub fn peak_resident_bytes() -> io::Result<u64> {
     let kib = kib.and_then(|kib| kib.parse::<u64>().ok());
     kib.map(|kib| 1024 * kib).ok_or_else(|| io::Error::other("the kernel reports no peak size"))
 }
+
+/// The hard limits that the user's shell has put on the memory of a process, in bytes and by name.
+pub fn memory_limits() -> impl Iterator<Item = (u64, &'static str)> {
+    use rustix::process::{Resource, getrlimit};
+    let limits = [(Resource::As, "ulimit -v"), (Resource::Data, "ulimit -d")].into_iter();
+    limits.filter_map(|(resource, name)| Some((getrlimit(resource).maximum?, name)))
+}

@@ -73,3 +73,6 @@ pub const SCHEDULER_PATIENCE: Duration = Duration::from_secs(60);
 /// After a machine has been waited for and no spare has come, the run waits this many times as long again
 /// before it shrinks onto the survivors.
 pub const SHRINK_PATIENCE: u32 = 2;
+
+/// How long a command that trains nothing waits for a stall to end, before it gives up.
+pub const ERRAND_STALL: Duration = Duration::from_secs(600);

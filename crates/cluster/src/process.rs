@@ -128,10 +128,15 @@ pub fn take_precedence() -> i32 {
     if unix::setpriority_process(None, usual - 10).is_ok() { usual } else { usual + 5 }
 }
 
-/// Makes a command start with this niceness.
+/// Makes a command start with this niceness, or with its parent's if a `renice` has taken that beyond it.
 pub fn be_nice(command: &mut Command, niceness: i32) {
     // SAFETY: between fork and exec the closure makes one system call.
-    unsafe { command.pre_exec(move || Ok(unix::setpriority_process(None, niceness)?)) };
+    unsafe { command.pre_exec(move || unix::setpriority_process(None, niceness).or(Ok(()))) };
+}
+
+/// Asks for SIGTERM when the thread that started this process ends.
+pub fn end_with_parent() {
+    let _ = unix::set_parent_process_death_signal(Some(Signal::TERM));
 }
 
 /// The protocol's clock, which skips pauses, driven by this machine's.

@@ -118,7 +118,18 @@ pub struct Resources {
 impl Resources {
     /// The job's machines, emulated on this host and named `m0`, `m1` and so on. They share the run's disk.
     pub fn local(job: &Job, run_disk: Disk) -> Result<Self> {
-        Ok(Self::emulated(job, Hardware::probe(&job.run)?.on(run_disk)))
+        let mut local = Self::emulated(job, Hardware::probe(&job.run)?.on(run_disk));
+        if let Some((limit_bytes, name)) = stratum_base::memory_limits().min() {
+            if let Some(cap) = job.cluster.memory.filter(|cap| cap.0 > limit_bytes) {
+                let limit = ByteSize(limit_bytes);
+                let reason = format!(
+                    "a node may use {cap}, and `{name}` allows {limit}. Raise that, or lower `memory`"
+                );
+                return Err(stratum_base::Refused(reason).into());
+            }
+            local.cap_bytes = local.cap_bytes.min(limit_bytes);
+        }
+        Ok(local)
     }
 
     /// The job's machines, emulated on `host`.

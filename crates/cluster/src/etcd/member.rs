@@ -12,8 +12,8 @@ use std::sync::mpsc::{self, Receiver};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use stratum_base::lock;
 use stratum_base::timeouts::{ETCD_REQUEST, HEARTBEAT, POLL, REPLACE_AFTER};
+use stratum_base::{ByteSize, bad_input, lock};
 use stratum_job::{ClusterSpec, Launcher};
 use stratum_protocol::Time;
 use stratum_protocol::etcd_members::Member;
@@ -35,7 +35,10 @@ const FLAGS: &str = "--client-cert-auth --peer-client-cert-auth --peer-skip-clie
     --max-wals=2 --max-snapshots=1 --snapshot-count=2000 --snapshot-catchup-entries=200 \
     --auto-compaction-mode=periodic --auto-compaction-retention=10s --max-txn-ops=100000 \
     --heartbeat-interval=100 --election-timeout=500 --strict-reconfig-check=false --socket-reuse-port \
-    --log-level=fatal";
+    --log-level=fatal --quota-backend-bytes=900000000";
+
+/// A member maps its quota and a tenth more, or 10 GiB if it is given none, and Go reserves the rest.
+const ADDRESS_SPACE: ByteSize = ByteSize(3_000_000_000);
 
 /// Go lets its heap grow to twice what is live before it collects, but not beyond this limit while it can help it.
 const GO_SETTINGS: [(&str, &str); 2] = [("GOMAXPROCS", "2"), ("GOMEMLIMIT", "256MiB")];
@@ -51,6 +54,11 @@ fn binary() -> Result<PathBuf> {
     );
     rustix::fs::access(&path, rustix::fs::Access::EXEC_OK)
         .with_context(|| format!("cannot run the etcd at {}", path.display()))?;
+    let limit =
+        ByteSize(rustix::process::getrlimit(rustix::process::Resource::As).maximum.unwrap_or(u64::MAX));
+    if limit.0 < ADDRESS_SPACE.0 {
+        bad_input!("etcd needs {ADDRESS_SPACE} of address space, and `ulimit -v` allows {limit}; raise that");
+    }
     Ok(path)
 }
 

@@ -305,7 +305,7 @@ def move_to_closed_ports(site: Site, request) -> list[socket.socket]:
     return ports
 
 
-def test_status_gives_no_epoch_while_a_new_train_waits_for_machines_that_are_all_down(lab, request):
+def test_status_is_in_doubt_while_a_new_train_waits_for_machines_that_are_all_down(lab, request):
     site = Site(lab)
     roster = site.run.folder / "roster.json"
     wait_until("the roster", lambda: all(f'"{name}"' in roster.read_text() for name in "abc"))
@@ -320,11 +320,13 @@ def test_status_gives_no_epoch_while_a_new_train_waits_for_machines_that_are_all
     Underway(lab, site.underway.job).wait_for(
         "the stall", lambda: site.run.events("stalled")[earlier:]
     )
-    told = status(lab, site.run)
-    assert told.items() >= {"state": "stalled", "epoch": None, "best": None}.items()
+    # Newcomers may have replaced them all, and be training out of this host's sight.
+    told = status_in_doubt(lab, site.run)
+    assert told["state"] == "stalled"
     assert f"it is {site.run.latest_epoch()} or later" in told["doubt"]
-    assert "at least epoch" in lab.stratum("status", site.run).stdout
-    assert stratum.Run(site.run.folder, "", None).status()["epoch"] is None
+    assert "at least epoch" in lab.stratum("status", site.run, code=1).stdout
+    with pytest.raises(stratum.StratumError, match="cannot be reached"):
+        stratum.Run(site.run.folder, "", None).status()
     assert "cannot be reached" in refusal(lab, "export", site.run)
 
     # What listens and does not answer could be an agent that trains on with newcomers.

@@ -39,10 +39,7 @@ def test_the_log_goes_on_beside_a_holder_of_its_lock_that_is_frozen(lab):
         underway.conclude()
 
 
-SILENT_TOO = pytest.mark.xfail(strict=True, reason="nothing but the log is left to go by")
-
-
-@pytest.mark.parametrize("fault", ["hang", "fail", pytest.param("silent", marks=SILENT_TOO)])
+@pytest.mark.parametrize("fault", ["hang", "fail", "silent"])
 def test_stores_that_cannot_be_read_do_not_take_the_answer_back_to_the_log(lab, fault):
     underway = under_way(lab)
     underway.train.send_signal(signal.SIGSTOP)
@@ -56,7 +53,10 @@ def test_stores_that_cannot_be_read_do_not_take_the_answer_back_to_the_log(lab, 
         lab.environment |= {"LD_PRELOAD": str(lab.folder / "fail.so")}
     else:
         hang_reads(lab, "/machines/").touch()
-    assert status(lab, run)["epoch"] >= given
+    if fault == "silent":
+        assert "is not known" in lab.stratum("status", run, code=1).stderr
+    else:
+        assert status(lab, run)["epoch"] >= given
 
 
 def test_a_job_file_that_hangs_holds_no_check_up(lab):

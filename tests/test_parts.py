@@ -62,11 +62,13 @@ def test_parts_have_the_rows_of_the_whole_even_beside_a_bad_copy(lab):
 
     spoil("m1")
     assert_is_the_export(run.export_parts(lab.fresh("parts")).location, weights)
-    good = shutil.copytree(job.run.folder / "machines/m2/epochs", lab.fresh("good"))
-    spoil("m2")
+    others = [job.run.folder / f"machines/{name}/epochs" for name in ("m0", "m2")]
+    good = {epochs: shutil.copytree(epochs, lab.fresh("good")) for epochs in others}
+    spoil("m[02]")
     assert "stratum verify" in lab.stratum("export", job.run, "--parts", "again", code=1).stderr
     assert not (lab.folder / "again/parts.json").exists()
-    shutil.copytree(good, job.run.folder / "machines/m2/epochs", dirs_exist_ok=True)
+    for epochs, copy in good.items():
+        shutil.copytree(copy, epochs, dirs_exist_ok=True)
     assert_is_the_export(run.export_parts(lab.folder / "again").location, weights)
 
 

@@ -35,10 +35,7 @@ def replace(site: Site, lost: str, newcomer: str) -> None:
     await_copies(site, newcomer)
 
 
-UNKNOWN = pytest.mark.xfail(strict=True, reason="the run's folder knows of no newcomer")
-
-
-@pytest.mark.parametrize("lost", ["ab", pytest.param("abc", marks=UNKNOWN)])
+@pytest.mark.parametrize("lost", ["ab", "abc"])
 @pytest.mark.skipif(not shutil.which("nft"), reason="a firewall needs nftables")
 def test_status_vouches_for_no_stall_while_unknown_newcomers_train(lab, request, lost):
     site = Site(lab, copies=3)

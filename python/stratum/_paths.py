@@ -18,7 +18,7 @@ def is_url(given: PathLike) -> bool:
 
 def located(given: PathLike) -> str:
     """A URL, or a path that stays good if the working directory changes."""
-    return _restored(given) if is_url(given) else os.fspath(Path(given).absolute())
+    return _restored(given) if is_url(given) else os.fspath(local(given, "path").absolute())
 
 
 def local(given: PathLike, name: str) -> Path:
@@ -28,7 +28,9 @@ def local(given: PathLike, name: str) -> Path:
             f"`{name}` is the URL {_restored(given)}: give a local path, and copy the files to or "
             "from there. Only tables, a job's `dataset` and a `new_graph` may be in a bucket"
         )
-    return Path(given)
+    path = Path(given)
+    # As in a job file.
+    return path.expanduser() if path.parts[:1] == ("~",) else path
 
 
 def _restored(given: PathLike) -> str:

@@ -2,10 +2,13 @@
 
 import dataclasses
 import json
+import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Self
+
+from stratum._command import warn
 
 Event = dict[str, Any]
 
@@ -80,4 +83,20 @@ class EventLog:
                 if not line.endswith(b"\n"):
                     return
                 self._read_bytes += len(line)
-                yield json.loads(line)
+                if (event := _parse(line)) is None:
+                    warn(f"a damaged line of {self._path} is left out")
+                else:
+                    yield event
+
+
+def _parse(line: bytes) -> Event | None:
+    """What a line says, unless it is damaged. Those of older releases have no checksum."""
+    text = line.rstrip()
+    ending, bits = line[len(text) :], zlib.crc32(text) << 1 | 1
+    checksum = bytes(b" \t"[bits >> bit & 1] for bit in range(33))
+    if ending.startswith(b"\t") and not ending.startswith(checksum):
+        return None
+    try:
+        return dict(json.loads(line))
+    except (TypeError, ValueError):
+        return None

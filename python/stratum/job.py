@@ -209,7 +209,7 @@ class Job:
         tables = {
             "dataset": self._dataset_location(),
             "dataset_seal": self.dataset_seal,
-            "run": Path(self.run),
+            "run": local(self.run, "run"),
             "model": model.table(path) | {"decoder": self.decoder},
             "optimizer": optimizer,
             "training": (_OWN_DECODER if has_decoder else {}) | _plain(self.training) | backup,
@@ -256,11 +256,11 @@ class Job:
         model, optimizer = self._learning(from_run)
         write = functools.partial(self._write, model, optimizer)
         with (
-            drafted(write, Path(self.run)) as (job_file, on_poll),
+            drafted(write, local(self.run, "run")) as (job_file, on_poll),
             self._watched(on_epoch, model) as watched,
         ):
             watcher = Watcher(self.training.epochs, progress, watched, on_stall)
-            watcher.follow(Path(self.run), on_poll, "train", job_file, *options)
+            watcher.follow(local(self.run, "run"), on_poll, "train", job_file, *options)
         return self.open()
 
     def _watched(self, on_epoch: Any, traced: Any) -> contextlib.AbstractContextManager[Any]:
@@ -284,7 +284,7 @@ class Job:
 
     def open(self) -> Run:
         """The job's run as it is now, which another process may be training."""
-        return Run(Path(self.run).absolute(), self._dataset_location(), self.model)
+        return Run(local(self.run, "run").absolute(), self._dataset_location(), self.model)
 
     def _dataset_location(self) -> PathLike:
         """A bucket's URL, or a path that stays good if the working directory changes."""
@@ -304,5 +304,5 @@ def _plain(value: Any) -> Any:
     if isinstance(value, list | tuple):
         return [_plain(item) for item in value]
     if isinstance(value, os.PathLike):
-        return located(value) if is_url(value) else os.path.abspath(value)
+        return located(value)
     return value.tolist() if hasattr(value, "tolist") else value

@@ -24,6 +24,8 @@ from stratum.events import Epoch, Event, EventLog
 from stratum.models import built_in
 from stratum.parts import Parts
 
+_ATTEMPTS = 20
+
 Which = int | Literal["latest", "best"]
 # How a tab within an id is written in a file of questions or answers.
 _TAB = "\N{SYMBOL FOR HORIZONTAL TABULATION}"
@@ -130,7 +132,6 @@ class Run:
         """The run's `state`, its latest `epoch`, its `best`, and who is `unreachable`.
 
         It raises `StratumError` if machines that cannot be reached may be saving later epochs.
-        While `train` waits for machines that are all down, `epoch` is None, and `doubt` says why.
         """
         return dict(json.loads(execute("status", self.path, "--json")))
 
@@ -150,7 +151,7 @@ class Run:
 
     def export(self, out: PathLike, epoch: Which = "latest") -> None:
         """Writes an epoch's `state_dict` as safetensors. Epoch 0 is the initial weights."""
-        execute("export", self.path, out, *self._choose(epoch))
+        self._export(epoch, out)
         for listener in list(export_listeners):
             listener(self, out)
 
@@ -160,7 +161,7 @@ class Run:
         The other parameters go to `weights.safetensors` there.
         """
         options = flags({"parts": os.fspath(location), "dataset": located(self.dataset)})
-        execute("export", self.path, *self._choose(epoch), *options)
+        self._export(epoch, *options)
         return Parts(location)
 
     def weights(self, epoch: Which = "latest") -> dict[str, NDArray[np.float32]]:
@@ -182,8 +183,8 @@ class Run:
         from stratum import pyg
         from stratum.tracing import copying
 
-        epoch = self._number(epoch)
-        state = {name: torch.tensor(array) for name, array in self.weights(epoch).items()}
+        epoch, weights = self._read(epoch, self.weights)
+        state = {name: torch.tensor(array) for name, array in weights.items()}
         dataset, job = self._recorded("dataset"), self._recorded("job")
         dataset |= kinds_of(self._operations(job))
         if "pairs" in dataset:
@@ -352,6 +353,26 @@ class Run:
         if epoch == "latest":
             return int(self._known_status()["epoch"])
         return self.best.epoch if epoch == "best" else epoch
+
+    def _read(self, epoch: Which, read: Callable[[int], Any]) -> tuple[int, Any]:
+        """An epoch's number and what `read` gives for it, anew if the run moves on meanwhile."""
+        number = self._number(epoch)
+        for _ in range(_ATTEMPTS):
+            try:
+                return number, read(number)
+            except BadInputError:
+                if number == (number := self._number(epoch)):
+                    raise
+        raise StratumError("the run removes epochs faster than they are read: raise `keep_epochs`")
+
+    def _export(self, epoch: Which, *arguments: PathLike) -> None:
+        def export(epoch: Which) -> None:
+            execute("export", self.path, *arguments, *self._choose(epoch))
+
+        if epoch == "best":
+            self._read(epoch, export)
+        else:
+            export(epoch)
 
     def _choose(self, epoch: Which) -> list[str]:
         if epoch == "latest":

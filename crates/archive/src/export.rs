@@ -149,8 +149,11 @@ pub(super) fn fetch(
     }
     // A disk that hangs is waited for only once no other has the epoch. Several take ever longer turns, as one may be merely slow.
     while let Some((holder, waited)) = hung.pop_front() {
+        if waited >= STORE_SCAN {
+            continue;
+        }
         warn(format_args!("waiting for the disk of {holder}, which hangs"));
-        let patience = if hung.is_empty() { Duration::MAX } else { 2 * waited };
+        let patience = if hung.is_empty() { STORE_SCAN } else { 2 * waited };
         if let Some(outcome) = try_holder(holder, patience, &mut unread, &mut hung) {
             return outcome;
         }
@@ -222,7 +225,7 @@ fn fetch_from_former_hosts(
     let fetched = folder.stores().into_iter().filter(|(_, path)| path.starts_with(&hosts));
     let fetched = BTreeMap::from_iter(fetched.map(|(name, path)| (name, Holder::Folder(path))));
     for name in fetched.keys() {
-        match download(&fetched, record, Source::Copies(vec![name.clone()]), store, Duration::MAX) {
+        match download(&fetched, record, Source::Copies(vec![name.clone()]), store, STORE_SCAN) {
             Err(error) if error.is::<Unread>() => drop(unread.insert(name.clone())),
             Err(error) if error.is::<Corrupt>() => *has_bad_copy = true,
             outcome => return outcome.map(Some),

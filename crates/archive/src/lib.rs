@@ -20,7 +20,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use serde::de::DeserializeOwned;
-use stratum_base::timeouts::{HEARTBEAT, LATE, PROMPT, STALL_DEADLINE};
+use stratum_base::progress::unless_hung;
+use stratum_base::timeouts::{HEARTBEAT, LATE, PROMPT, STALL_DEADLINE, STORE_SCAN};
 use stratum_base::{BadInput, bad_input};
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::disk::{Folder, store_at};
@@ -51,6 +52,9 @@ const FEW: usize = 3;
 
 /// By then the agents of a run that is well have heard the coordinator.
 const WORD_OF_THE_COORDINATOR: Duration = HEARTBEAT.saturating_mul(3);
+
+/// What is said of machines at whose addresses a handshake fails.
+pub const ALIEN: &str = "may run another version of Stratum or have other credentials";
 
 /// Where to find a run.
 #[derive(Clone, Debug)]
@@ -153,6 +157,8 @@ impl Archive {
             archive.judge();
         }
         archive.read_own_stores();
+        archive.saved =
+            Saved::new(archive.saved.epoch(), archive.saved.is_latest() && !archive.rests_on_hearsay());
         Ok(archive)
     }
 
@@ -341,7 +347,8 @@ impl Archive {
                 let (name, store, sender) = (name.clone(), store_at(dir), sender.clone());
                 unread.insert(name.clone());
                 background("read", move || {
-                    sender.send((name, last_recorded(&store, from, is_in_use))).is_ok()
+                    let read = unless_hung(STORE_SCAN, move || last_recorded(&store, from, is_in_use));
+                    sender.send((name, read.unwrap_or((from, false)))).is_ok()
                 });
             }
         }
@@ -357,13 +364,24 @@ impl Archive {
         let heartbeats = asks.then(|| self.call_announced_agents(|name| unread.contains(name), LATE).ok());
         last = last.max(read_for(PROMPT, &mut unread));
         if let Some(heartbeats) = heartbeats.flatten().filter(|_| !unread.is_empty()) {
-            last = heartbeats.map(|(_, it)| it.stored.synced.saturating_sub(1)).fold(last, Epoch::max);
+            for (name, heartbeat) in heartbeats {
+                last = last.max(heartbeat.stored.synced.saturating_sub(1));
+                unread.remove(&name);
+            }
         }
-        // The log of a command that trains has all that it has announced.
         let may_hide_one = self.keeps_stores_in_folder()
-            && !is_in_use
             && unread.len() >= self.assignment.as_ref().map_or(1, |it| it.spec.copies);
         self.saved = Saved::new(last, self.saved.is_latest() && !may_hide_one);
+    }
+
+    /// Whether nothing tells of the latest epoch but a line of an older log, in which a bit may have flipped.
+    fn rests_on_hearsay(&self) -> bool {
+        let epoch = self.saved.epoch();
+        self.log.is_unchecked
+            && self.log.told.epoch == epoch
+            && self
+                .record_covering(epoch, if self.follower.is_some() { PROMPT } else { STORE_SCAN })
+                .is_none()
     }
 
     /// The latest saved epoch, if that can be known.
@@ -380,15 +398,25 @@ impl Archive {
                 self.saved.epoch()
             );
         }
+        if self.silent.is_empty() && self.rests_on_hearsay() {
+            return format!(
+                "the latest saved epoch is not known, as {} tells of epoch {} and no store has its record. If that \
+                 line is damaged, remove it",
+                self.folder.path(EVENTS).display(),
+                self.saved.epoch()
+            );
+        }
         let lags = !self.answers.heartbeats.is_empty() && !self.answers.any_has_caught_up();
         if self.keeps_stores_in_folder() {
             return format!(
-                "the latest saved epoch is not known, as {} gives errors of reading",
+                "the latest saved epoch is not known, as {} gives errors of reading, or hangs",
                 self.folder.0.display()
             );
         }
+        let alien = Vec::from_iter(self.silent.iter().filter(|it| self.calls.alien.contains(it)));
         let reasons = [
             (!self.silent.is_empty()).then(|| format!("{} cannot be reached", listed(&self.silent))),
+            (!alien.is_empty()).then(|| format!("{} {ALIEN}", listed(alien))),
             (lags || self.silent.is_empty())
                 .then(|| "the machines that answer have not caught up with the run".into()),
         ];
@@ -462,8 +490,17 @@ impl Archive {
         query: Query,
         patience: Duration,
     ) -> impl Iterator<Item = (Machine, T)> {
+        self.ask_some_patiently(self.holders.clone(), query, patience)
+    }
+
+    fn ask_some_patiently<T: DeserializeOwned + Send + 'static>(
+        &self,
+        holders: BTreeMap<Machine, Holder>,
+        query: Query,
+        patience: Duration,
+    ) -> impl Iterator<Item = (Machine, T)> {
         let is_hung = |(name, _): &(Machine, Holder)| self.answers.heartbeats.get(name).is_some_and(hangs);
-        let (hung, sound): (Vec<_>, Vec<_>) = self.holders.clone().into_iter().partition(is_hung);
+        let (hung, sound): (Vec<_>, Vec<_>) = holders.into_iter().partition(is_hung);
         let hung = ask_at_once(hung, query.clone(), patience.min(PROMPT));
         let mut sound = ask_at_once(sound, query, patience.min(HEARTBEAT));
         let prompt = BTreeMap::from_iter(sound.by_ref());

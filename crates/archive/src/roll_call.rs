@@ -24,6 +24,8 @@ pub(crate) struct Calls {
     pub awaited: BTreeSet<Machine>,
     /// Those whose host has said that nothing listens there.
     pub down: BTreeSet<Machine>,
+    /// Those at whose address something listens, and breaks the handshake off.
+    pub alien: BTreeSet<Machine>,
     /// Where they all listen.
     pub roster: Roster,
 }
@@ -31,6 +33,7 @@ pub(crate) struct Calls {
 enum Reply {
     Roster(Roster),
     Down(Machine),
+    Alien(Machine),
     /// With the times at which it was asked for and came.
     Heartbeat(Machine, Option<Box<Heartbeat>>, Range<Duration>),
 }
@@ -68,6 +71,7 @@ impl RollCall {
             match reply {
                 Reply::Roster(roster) => drop(calls.roster.merge(roster.contacts())),
                 Reply::Down(machine) => drop(calls.down.insert(machine)),
+                Reply::Alien(machine) => drop(calls.alien.insert(machine)),
                 Reply::Heartbeat(machine, heartbeat, wait) => {
                     calls.awaited.remove(&machine);
                     answers.hear(&machine, heartbeat.map(|it| *it), wait);
@@ -96,8 +100,10 @@ impl RollCall {
             loop {
                 let (asked, heartbeat) =
                     (began.elapsed(), client.json::<Box<Heartbeat>>(address, &Query::Heartbeat.to(&machine)));
-                if heartbeat.as_ref().is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused) {
-                    replies.send(Reply::Down(machine.clone()))?;
+                match heartbeat.as_ref().map_err(std::io::Error::kind) {
+                    Err(ErrorKind::ConnectionRefused) => replies.send(Reply::Down(machine.clone()))?,
+                    Err(ErrorKind::ConnectionAborted) => replies.send(Reply::Alien(machine.clone()))?,
+                    _ => {}
                 }
                 // An agent listens a moment before it has read its disk.
                 let heartbeat = heartbeat.ok().filter(|it| it.incarnation.agent != 0);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use serde_json::Value;
 use stratum_base::NodeId;
@@ -20,11 +20,12 @@ use stratum_planner::Forecast;
 use stratum_protocol::monitor::Monitor;
 use stratum_protocol::stragglers::Slow;
 use stratum_protocol::{
-    AssignmentId, Cause, Epoch, Facts, Goal, Heartbeat, Machine, Phase, Record, Remedy, RunSpec, Stall,
+    AssignmentId, Cause, Epoch, Facts, Goal, Heartbeat, Machine, NodesState, Phase, Record, Remedy, RunSpec,
+    Stall,
 };
 
 use crate::backup::Progress;
-use crate::{Archive, PROMPT, Place, ask_at_once};
+use crate::{Archive, FEW, PROMPT, Place, ask_at_once};
 
 /// What a run is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -86,9 +87,9 @@ pub struct Status {
     /// Whether there is anything to tell but the doubt.
     #[serde(skip)]
     pub is_worth_telling: bool,
-    /// Whether the state is certain in spite of the doubt.
+    /// What was measured in `epoch`, if its record can be read. The log may lack it.
     #[serde(skip)]
-    is_vouched_for: bool,
+    pub latest: Option<Facts>,
     /// Whether `epoch` may be from an old disk, and only the stall is to be relied on.
     #[serde(skip)]
     is_only_a_stall: bool,
@@ -124,7 +125,7 @@ pub struct Best {
 impl Status {
     /// For a program, which may go by the exit code alone. So a call that succeeds gives the latest epoch, or none.
     pub fn to_json(&self) -> Result<String> {
-        if self.doubt.is_none() || (self.require_known().is_err() && !self.is_only_a_stall) {
+        if self.doubt.is_none() || !self.is_only_a_stall {
             return Ok(serde_json::to_string(self)?);
         }
         let mut json = serde_json::to_value(Self { best: None, is_best_known: false, ..self.clone() })?;
@@ -134,10 +135,7 @@ impl Status {
 
     /// Fails unless this is how the run is known to stand.
     pub fn require_known(&self) -> Result<()> {
-        self.doubt
-            .as_ref()
-            .filter(|_| !self.is_vouched_for)
-            .map_or(Ok(()), |doubt| bail!("{doubt}; try again, or --join another machine"))
+        self.doubt.as_ref().map_or(Ok(()), |doubt| bail!("{doubt}; try again, or --join another machine"))
     }
 }
 
@@ -161,7 +159,8 @@ pub fn status(place: &Place) -> Result<Status> {
     // Without its record, an epoch that is the best could be taken for none.
     let lacks_record =
         latest.as_ref().map_or(archive.saved.epoch() > 0, |it| it.best_epoch().is_some() && best.is_none());
-    let has_ended = latest.zip(job.as_ref()).is_some_and(|(latest, job)| latest.ends(&training(job)));
+    let has_ended =
+        latest.as_ref().zip(job.as_ref()).is_some_and(|(latest, job)| latest.ends(&training(job)));
     let wrong = archive.verdicts().require_trusted(archive.saved.epoch()).err();
     let (state, stall) = match state(&archive, has_ended)? {
         // A backup that has its job's last epoch shows that this job is over.
@@ -216,7 +215,7 @@ pub fn status(place: &Place) -> Result<Status> {
         emulated: is_local && archive.folder.has_cluster_machines(),
         is_worth_telling: has_grounds || is_only_a_stall,
         is_only_a_stall,
-        is_vouched_for: state == State::Stalled && waits_for_dead_machines(&archive),
+        latest: latest.map(|it| it.facts),
         is_best_known: !lacks_record,
         doubt,
     })
@@ -243,7 +242,7 @@ fn awaiting_first_job(place: &Place) -> Option<Status> {
         stall: Some(stall),
         emulated: false,
         is_worth_telling: true,
-        is_vouched_for: false,
+        latest: None,
         is_only_a_stall: false,
     })
 }
@@ -334,14 +333,6 @@ fn is_worth_telling(archive: &Archive) -> bool {
     }
 }
 
-/// Whether a `train` that has just been started has yet to meet any machine, and each one's host says that its agent is
-/// not running. Only a firewall that rejects calls looks the same.
-fn waits_for_dead_machines(Archive { follower, log, answers, calls, silent, .. }: &Archive) -> bool {
-    follower.is_some_and(|began| log.progress_bytes <= began)
-        && answers.heartbeats.is_empty()
-        && silent.iter().all(|machine| calls.down.contains(machine))
-}
-
 /// The state, and why it is stalled or has failed. `has_ended` says whether the latest epoch is the job's last.
 fn state(archive: &Archive, has_ended: bool) -> Result<(State, Option<Stall>)> {
     let Archive { log, follower, .. } = archive;
@@ -361,7 +352,9 @@ fn state(archive: &Archive, has_ended: bool) -> Result<(State, Option<Stall>)> {
     }
     let trains =
         |it: &&Assignment| matches!(it.standing().spec.goal, Goal::Train(_)) && archive.backup().is_none();
-    let Some(assignment) = archive.assignment.as_ref().filter(trains) else { return Ok(at_rest()) };
+    let filed = archive.assignment.as_ref().filter(trains);
+    let unstopped = if filed.is_none() { outdated_assignment(archive)? } else { None };
+    let Some(assignment) = filed.or(unstopped.as_ref().filter(trains)) else { return Ok(at_rest()) };
     // Until Slurm finds that the command's host is lost, the job holds its other machines.
     let may_be_orphaned = assignment.subject.job.cluster.launcher == Launcher::Slurm && log.ending.is_none();
     let heartbeats = match archive.is_whole {
@@ -389,6 +382,22 @@ fn state(archive: &Archive, has_ended: bool) -> Result<(State, Option<Stall>)> {
         (_, Some(stall)) => (State::Stalled, Some(stall)),
         (_, None) => (State::Training, None),
     })
+}
+
+/// What machines follow that have not heard the folder's assignment, as when they were out of reach of a Ctrl-C.
+fn outdated_assignment(archive: &Archive) -> Result<Option<Assignment>> {
+    let Some(ours) = archive.assignment.as_ref().filter(|_| !archive.is_whole) else { return Ok(None) };
+    let heartbeats = &archive.answers.heartbeats;
+    let has_spread = heartbeats.values().any(|it| it.assignment >= ours.spec.id);
+    let lags =
+        |it: &&Heartbeat| it.assignment < ours.spec.id && (!has_spread || it.nodes == NodesState::Running);
+    let Some(theirs) = heartbeats.values().filter(lags).map(|it| it.assignment).max() else {
+        return Ok(None);
+    };
+    let asked = heartbeats.iter().filter(|(_, it)| it.assignment == theirs).take(FEW);
+    let asked = asked.filter_map(|(name, _)| Some(((), archive.holders.get(name)?.clone())));
+    let answer = ask_at_once(asked, Query::Assignment, PROMPT).next();
+    Ok(answer.context("the machines do not say whether they have stopped; try again")?.1)
 }
 
 /// The state of a run that a command follows. Its log is believed while it grows. When it does not, the command may be
@@ -449,5 +458,6 @@ fn seconds_left(archive: &Archive, job: &Job) -> Option<f64> {
         (Forecast::new(&job.training), archive.folder.read::<Value>(PLAN).ok().flatten().unwrap_or_default());
     let [link, epoch] = ["link_seconds", "epoch_seconds"].map(|key| plan[key].as_f64());
     forecast.planned(link.zip(epoch).map_or(0.0, |(link, epoch)| link / epoch));
+    archive.log.check_seconds.inspect(|&seconds| forecast.checked(archive.state.checked(), seconds));
     archive.log.recent.iter().map(|&(epoch, seconds)| forecast.saved(epoch, seconds)).last()
 }

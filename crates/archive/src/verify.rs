@@ -54,7 +54,7 @@ pub struct Verification {
 /// Checks every copy of every epoch that the run keeps. The run may be training meanwhile.
 pub fn verify(place: &Place) -> Result<Verification> {
     for _ in 0..ATTEMPTS {
-        if let Some(found) = read_through(&Archive::open(place)?)? {
+        if let Some(found) = read_through(place, &Archive::open(place)?)? {
             return Ok(found);
         }
     }
@@ -62,13 +62,16 @@ pub fn verify(place: &Place) -> Result<Verification> {
 }
 
 /// Gives nothing if the run has removed the latest epoch before it was read, and no later one was read in its place.
-fn read_through(archive: &Archive) -> Result<Option<Verification>> {
+fn read_through(place: &Place, archive: &Archive) -> Result<Option<Verification>> {
     let contents = archive.ask_all::<Contents>(Query::Contents(usize::MAX), Duration::MAX);
     if archive.backup().is_some() {
         return Ok(Some(of_backup(archive, &contents)));
     }
     // Epochs that were removed while the copies were being read are no loss.
-    let afterwards = BTreeMap::from_iter(archive.ask_patiently::<Contents>(Query::Contents(0), STORE_SCAN));
+    let mut answered = archive.holders.clone();
+    answered.retain(|name, _| contents.contains_key(name));
+    let afterwards =
+        BTreeMap::from_iter(archive.ask_some_patiently::<Contents>(answered, Query::Contents(0), STORE_SCAN));
     let commit_log =
         longest(&afterwards).into_iter().chain(longest(&contents)).max_by_key(|log| log.next_epoch());
     let commit_log = commit_log.context("no machine of the run answers")?;
@@ -83,7 +86,12 @@ fn read_through(archive: &Archive) -> Result<Option<Verification>> {
         .iter()
         .map(|record| examine(record, &contents, |it| promise.holders.contains(it)));
     let is_due = |it: &Finding| it.epoch <= saved && keeps(it.epoch);
-    let stands_in = |it: &Finding| it.epoch >= saved && !keeps(saved) && promise.lacking(it) == 0;
+    // An epoch that is committed may not be saved yet.
+    let saved_by_now =
+        if keeps(saved) { saved } else { Archive::open_until(place, |_| true)?.saved.epoch().max(saved) };
+    let stands_in = |it: &Finding| {
+        (saved..=saved_by_now).contains(&it.epoch) && !keeps(saved) && promise.lacking(it) == 0
+    };
     let findings = Vec::from_iter(examined.filter(|it| is_due(it) || stands_in(it)));
 
     let (mut problems, mut unchecked) =

@@ -2,18 +2,16 @@
 //!
 //! The Python API picks its exception class from the exit code and from the message's opening words.
 
-use std::process::ExitCode;
-
 use stratum_base::{BadInput, Corrupt, Diverged, Refused, say};
 
 /// The end of `stratum --help`.
 pub const EXIT_CODES: &str = "Exit codes: 0 done, 2 bad input, 3 plan refused, 1 anything else.";
 
 /// Tells the user about `error`, and returns the code to exit with.
-pub fn report(error: &anyhow::Error) -> ExitCode {
+pub fn report(error: &anyhow::Error) -> u8 {
     let (opening, code) = classify(error);
     say(format_args!("{opening}: {error:#}"));
-    ExitCode::from(code)
+    code
 }
 
 fn classify(error: &anyhow::Error) -> (&'static str, u8) {

@@ -10,6 +10,7 @@ mod kinds;
 mod output;
 mod pairs;
 mod progress;
+mod python;
 mod signals;
 
 use std::process::ExitCode;
@@ -40,12 +41,13 @@ fn parse() -> anyhow::Result<Cli> {
 
 /// Runs the command that the arguments name. Each program has its own way to import.
 pub fn main(import: Import) -> ExitCode {
+    let is_pythons = python::tie_to_caller();
+    let _ = signals::keep_exit_codes();
     // Where a sandbox forbids this, a job that needs more is refused by the limit that stays.
     let _ = stratum_launcher::lift_open_files_limit();
     let outcome = parse().and_then(|cli| cli.command.run(import));
     stratum_supply::release_drafts();
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => failure::report(&error),
-    }
+    let code = outcome.map_or_else(|error| failure::report(&error), |()| 0);
+    is_pythons.then(|| python::tell_exit_code(code));
+    code.into()
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use stratum_base::{lock, say};
 use stratum_job::TrainingSpec;
 use stratum_planner::{Forecast, duration};
@@ -19,6 +19,7 @@ use stratum_protocol::{CommitLog, Record, Scores, listed};
 use stratum_submit::{News, User};
 
 use crate::output::print;
+use crate::signals;
 
 /// Without a terminal there is no bar, but a line at most this often.
 const LINE_EVERY: Duration = Duration::from_secs(1);
@@ -99,6 +100,10 @@ impl Progress {
         signal_hook::flag::register_conditional_shutdown(SIGINT, 1, stop.clone())?;
         signal_hook::flag::register(SIGINT, stop.clone())?;
         signal_hook::flag::register(SIGTERM, leave.clone())?;
+        // A terminal that is closed must not leave the log unfinished. Under `nohup` it ends nothing.
+        if !signals::is_ignored(SIGHUP) {
+            signal_hook::flag::register(SIGHUP, leave.clone())?;
+        }
         let outcome = command(&User { tell: &|news| self.tell(news), stop: &stop, leave: &leave });
         self.terminal.flush();
         outcome
@@ -107,6 +112,7 @@ impl Progress {
     fn tell(&self, news: News) {
         match news {
             News::Note(text) => self.say(&text),
+            News::Checked(epoch, took) => lock(&self.recent).forecast.checked(epoch, took.as_secs_f64()),
             News::Planned(prediction) => {
                 lock(&self.recent).forecast.planned(prediction.link_seconds / prediction.epoch_seconds);
                 self.say(&prediction.headline());

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 /// A flag that Ctrl-C and `kill` raise, in place of ending the process.
@@ -28,4 +28,17 @@ pub fn notice_and_stop() -> io::Result<[Arc<AtomicBool>; 2]> {
         }
     })?;
     Ok(flags)
+}
+
+/// Whether this process was started with `signal` ignored.
+pub fn is_ignored(signal: i32) -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask =
+        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    mask.is_some_and(|mask| mask >> (signal - 1) & 1 == 1)
+}
+
+/// Has the kernel keep the exit codes of children, which it does not for a process that inherits SIGCHLD as ignored.
+pub fn keep_exit_codes() -> io::Result<()> {
+    if is_ignored(SIGCHLD) { signal_hook::flag::register(SIGCHLD, Arc::default()).map(drop) } else { Ok(()) }
 }

@@ -3,6 +3,7 @@
 //! The command that follows the run writes it. Under Slurm a *witness*, which is a machine or the login host, may add a stall
 //! and its end while that command is silent. Each adds its lines as a [`Claim`], so that none can hold up or cut another's.
 
+mod checksum;
 mod claims;
 
 use std::collections::{HashMap, VecDeque};
@@ -20,6 +21,7 @@ use stratum_protocol::monitor::{self, Told};
 use stratum_protocol::stragglers::Slow;
 use stratum_protocol::{Epoch, Facts, Machine, Record, Remedy, Scores, Stall};
 
+pub use self::checksum::parse_line;
 pub use self::claims::merge_claims;
 use self::claims::{Claim, read_from, whole_lines};
 use crate::net::{Part, Service, Started};
@@ -152,13 +154,13 @@ impl<E: Serialize> Line<E> {
     }
 
     fn to_bytes(&self) -> Vec<u8> {
-        [serde_json::to_vec(self).expect("events are plain data"), vec![b'\n']].concat()
+        checksum::line_of(&serde_json::to_vec(self).expect("events are plain data"))
     }
 }
 
 /// What a witness has written on this line, if it is a witness's.
 fn witnessed(line: &[u8]) -> Option<Event> {
-    let Line { event, witness, .. } = serde_json::from_slice(line.strip_suffix(b"\n")?).ok()?;
+    let Line { event, witness, .. } = parse_line(line.strip_suffix(b"\n")?)?;
     witness.and(Some(event))
 }
 
@@ -197,6 +199,8 @@ pub fn scores(scores: stratum_model::Scores) -> Scores {
 pub struct LogState {
     /// For a monitor to go on from.
     pub told: Told,
+    /// Whether its last epoch is from a line without a checksum. That forbids going back, but proves nothing.
+    pub is_unchecked: bool,
     /// The latest epochs of the present plan, each with its seconds.
     pub recent: VecDeque<(Epoch, f64)>,
     /// The machines that the present stall has offered to redo lost epochs without.
@@ -211,6 +215,8 @@ pub struct LogState {
     pub ending: Option<Event>,
     /// The latest epoch that was trained again.
     pub recomputed: Option<Recomputed>,
+    /// How long after the epoch or the check before it that was.
+    pub check_seconds: Option<f64>,
     /// When its last line was written, in Unix seconds. A write that a full disk refuses changes the file's own time.
     pub last_time: Option<f64>,
     /// How long the log was after its last word of progress.
@@ -234,10 +240,21 @@ impl LogState {
                 return Err(io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display())));
             }
         };
+        let mut worked_until = None;
         while log.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
             state.bytes += line.len() as u64;
-            if let Ok(event) = serde_json::from_slice(&line) {
+            if let Some(Line { time, event, .. }) = parse_line(&line) {
                 state.take(&event);
+                match event {
+                    Event::EpochSaved { .. } => {
+                        (state.is_unchecked, worked_until) = (checksum::check(&line).is_none(), Some(time));
+                    }
+                    Event::Resumed { .. } => worked_until = Some(time),
+                    Event::Recomputed(_) => {
+                        state.check_seconds = worked_until.replace(time).map(|it| time - it)
+                    }
+                    _ => {}
+                }
                 if let Event::Stalled { stall, .. } = &event
                     && witnessed(&line).is_some()
                 {
@@ -487,6 +504,19 @@ mod tests {
         assert_eq!(LogState::read(&path)?.told.epoch, 2);
         assert_eq!(std::fs::read_to_string(&path)?.lines().count(), 2);
         Ok(())
+    }
+
+    #[test]
+    fn no_flipped_bit_makes_a_line_say_anything_else() {
+        let (facts, weights_sha256, machines) = Default::default();
+        let event = Event::EpochSaved { epoch: 12, facts, weights_sha256, machines };
+        let good = Line::now(&event, None).to_bytes();
+        assert_eq!(parse_line(&good), Some(event.clone()));
+        for bit in 0..8 * good.len() {
+            let mut bad = good.clone();
+            bad[bit / 8] ^= 1 << (bit % 8);
+            assert!(parse_line::<Event>(&bad).is_none_or(|read| read == event), "bit {bit}");
+        }
     }
 
     /// A run's folder under Slurm, and its log.

@@ -25,6 +25,8 @@ pub struct Forecast {
     evaluation_share: f64,
     /// The share of an epoch that goes on waiting for links, and so follows the bytes.
     link_share: f64,
+    /// The last epoch that `recompute_every` has trained again, and the seconds that this took.
+    last_check: Option<(u64, f64)>,
 }
 
 impl Forecast {
@@ -39,12 +41,18 @@ impl Forecast {
             plain_seconds: 0.0,
             evaluation_share,
             link_share: 0.0,
+            last_check: None,
         }
     }
 
     /// Takes note that the nodes start on a plan that is expected to wait for links for this share of an epoch.
     pub fn planned(&mut self, link_share: f64) {
         (self.seen, self.link_share) = (0, link_share);
+    }
+
+    /// Takes note of what the check of an epoch took.
+    pub fn checked(&mut self, epoch: u64, seconds: f64) {
+        self.last_check = Some((epoch, seconds));
     }
 
     /// Takes note of what an epoch took, and returns the seconds left after it.
@@ -69,7 +77,10 @@ impl Forecast {
             _ => epochs.div_ceil(eval_every) - epoch / eval_every,
         };
         let plain_epochs = epochs.saturating_sub(epoch) as f64 + self.evaluation_share * evaluations as f64;
+        let (checked, check_seconds) = self.last_check.unwrap_or((epoch, self.plain_seconds));
+        let checks_up_to = |epoch: u64| epoch.checked_div(self.training.recompute_every).unwrap_or(0);
         self.plain_seconds * plain_epochs * (1.0 - self.link_share * (1.0 - self.bytes_to_come(epoch)))
+            + check_seconds * checks_up_to(epochs).saturating_sub(checks_up_to(checked)) as f64
     }
 
     /// What the epochs after this one will send on average, over what it sent.
@@ -103,6 +114,16 @@ mod tests {
                 assert!((told - left).abs() <= 0.1 * left, "{told} for {left} after epoch {epoch}");
             }
         }
+    }
+
+    #[test]
+    fn the_checks_that_are_yet_to_be_made_count() {
+        let training =
+            TrainingSpec { epochs: 20, eval_every: 0, recompute_every: 2, ..TrainingSpec::default() };
+        let mut forecast = Forecast::new(&training);
+        assert_eq!(forecast.saved(2, 6.0), 18.0 * 6.0 + 9.0 * 6.0);
+        forecast.checked(2, 13.0);
+        assert_eq!(forecast.saved(10, 6.0), 10.0 * 6.0 + 9.0 * 13.0);
     }
 
     #[test]

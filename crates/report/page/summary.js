@@ -48,11 +48,16 @@ function showAlert(text) {
   Object.assign(byId("alert"), { textContent: text, hidden: !text });
 }
 
-/** Over the latest epochs, by the clock, so that stalls count against it. */
+/**
+ * Over the latest epochs, by the clock, so that stalls count against it. Epochs that were inherited or logged late
+ * have their lines within a moment, so it is never faster than their own seconds allow.
+ */
 function epochsPerHour({ epoch, time, seconds }) {
   const count = Math.min(time.length, 100);
   const epochs = epoch.at(-1) - epoch.at(-count) + 1;
-  return count ? (3600 * epochs) / (time.at(-1) - time.at(-count) + seconds.at(-count)) : null;
+  const byClock = (time.at(-1) - time.at(-count) + seconds.at(-count)) / epochs;
+  const byWork = seconds.slice(-count).reduce((sum, each) => sum + each, 0) / count;
+  return count ? 3600 / Math.max(byClock, byWork) : null;
 }
 
 /** For each that the run has, a label, a value and a note. */

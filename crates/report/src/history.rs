@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
+use stratum_cluster::events::parse_line;
 use stratum_cluster::run_folder::EVENTS;
 use stratum_protocol::stragglers::Slow;
 use stratum_protocol::{Cause, Epoch, Facts, Stall};
@@ -137,7 +138,7 @@ impl History {
         log.seek(SeekFrom::Start(self.read_bytes))?;
         while log.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
             // Events of other kinds do not parse.
-            serde_json::from_slice(&line).into_iter().for_each(|line| self.take(line));
+            parse_line(&line).into_iter().for_each(|line| self.take(line));
             self.read_bytes += line.len() as u64;
             line.clear();
         }

@@ -57,6 +57,9 @@ impl Snapshot<'_> {
             )?;
         }
         metrics.gauge("target_epochs", "The job's last epoch", status.epochs.map(|epochs| epochs as f64))?;
+        // The log is behind if the run has gone on without its command.
+        let is_behind = epochs.last().map_or(0, |saved| saved.epoch) < status.epoch;
+        let unlogged = status.latest.as_ref().filter(|_| is_behind);
         let saved_at = epochs.last().map(|saved| saved.time);
         metrics.gauge("last_saved_timestamp_seconds", "When the latest epoch was saved", saved_at)?;
         metrics.counter("stalls_total", "Stalls so far", self.history.outages.len() as f64)?;
@@ -68,7 +71,8 @@ impl Snapshot<'_> {
         )?;
         SCALARS.iter().try_for_each(|scalar| {
             let help = format!("{}, in the latest epoch that has one", scalar.meaning);
-            let latest = epochs.iter().rev().find_map(|saved| (scalar.of)(&self.as_now(&saved.facts)));
+            let mut newest_first = unlogged.into_iter().chain(epochs.iter().rev().map(|saved| &saved.facts));
+            let latest = newest_first.find_map(|facts| (scalar.of)(&self.as_now(facts)));
             metrics.gauge(&format!("epoch_{}", scalar.name), &help, latest)
         })
     }

@@ -68,6 +68,7 @@ impl Snapshot<'_> {
     pub(crate) fn data(&self, live: bool) -> Value {
         let epochs = &self.history.epochs;
         let norms = || epochs.iter().map(|it| &it.facts.grad_norms).filter(|norms| !norms.is_empty());
+        let latest = epochs[epochs.len().saturating_sub(LISTED_EPOCHS)..].iter();
         // Only these tables: the rest of a job may name buckets and hosts, and pages get passed around.
         let job = json!(self.job);
         json!({
@@ -83,7 +84,7 @@ impl Snapshot<'_> {
             "curves": self.curves(),
             "others": self.others,
             "grad_norms": { "first": norms().next(), "latest": norms().next_back() },
-            "latest": epochs[epochs.len().saturating_sub(LISTED_EPOCHS)..],
+            "latest": Vec::from_iter(latest.map(|it| Saved { facts: self.as_now(&it.facts), ..it.clone() })),
             "outages": self.history.outages,
             "remarks": self.history.remarks,
             "stalled_seconds": self.stalled_seconds(),

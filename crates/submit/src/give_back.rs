@@ -163,9 +163,11 @@ pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery
 
 fn stop_and_collect(folder: &RunFolder, earlier: &Job, recovery: &Recovery, user: &User) -> Result<()> {
     user.note("the job names another launcher, so the run's machines are stopped and collected from first");
+    let earlier = &crate::places::distrust(earlier, folder, user);
     let mut session = Session::open(earlier, None, folder.clone(), user)?;
     session.given_up.clone_from(&recovery.gone);
-    if let Some(theirs) = session.find_cluster(earlier, false)?.assignment {
+    if let Some(mut theirs) = session.find_cluster(earlier, false)?.assignment {
+        crate::places::relocate(&mut theirs, earlier);
         session.follow(theirs)?;
         session.rest(SILENCE)?;
         session.give_back_machines()?;

@@ -18,6 +18,7 @@ mod new_graph;
 mod newcomers;
 mod parts;
 mod pass;
+mod places;
 mod predict;
 mod probe;
 mod recall;
@@ -45,6 +46,7 @@ use stratum_protocol::monitor::Event;
 pub use self::elected::plan_for_agent;
 pub use self::machines::check_machines;
 pub use self::parts::export_parts;
+pub use self::places::remember_places;
 pub use self::predict::{Question, open_dataset, predict};
 pub use self::recompute::recompute;
 pub use self::solo::train_alone;
@@ -58,6 +60,8 @@ pub enum News<'a> {
     Note(String),
     /// The plan that is about to run.
     Planned(&'a Prediction),
+    /// `recompute_every` has trained an epoch again, which took so long.
+    Checked(stratum_protocol::Epoch, std::time::Duration),
     /// Something that has happened to the run.
     Event(&'a Event),
 }

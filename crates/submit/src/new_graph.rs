@@ -35,7 +35,7 @@ pub(super) fn predict_on(
     let [graph, weights] = ["model.json", "weights.safetensors"].map(|name| scratch.path().join(name));
     fs::write(&graph, serde_json::to_vec(&trained.model.for_new_graph())?)?;
     let epoch = export(&Place { run: run.into(), join: None }, &weights, question.epoch)?;
-    let Job { cluster, training, .. } = &trained.job;
+    let Job { cluster, training, .. } = &crate::places::distrust(&trained.job, &folder, user);
     let rounds = stratum_model::rounds_results(training, trained.dataset.labels);
     let (precision, layer_precision) =
         if rounds { (training.precision, training.layer_precision.clone()) } else { Default::default() };

@@ -7,24 +7,29 @@
 use std::io::{Seek, Write};
 use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result, bail, ensure};
-use stratum_base::timeouts::{HEARTBEAT, RECONNECT, REPLACE_AFTER};
+use stratum_base::timeouts::{ERRAND_STALL, HEARTBEAT, RECONNECT, REPLACE_AFTER};
 use stratum_base::{NodeId, bad_input};
 use stratum_cluster::assignment::{Assignment, Subject};
 use stratum_cluster::net::{Client, Query};
 use stratum_cluster::parts::Part;
 use stratum_cluster::run_folder::{ASSIGNMENT, RunFolder};
-use stratum_job::{Job, Launcher};
+use stratum_job::Launcher;
+use stratum_planner::{Findings, Move, Running, replan};
 use stratum_protocol::monitor::Event;
-use stratum_protocol::{Cause, Goal, Machine};
+use stratum_protocol::{Cause, Goal, Machine, listed};
 
 use crate::User;
+use crate::counting::need_to_plan;
 use crate::machines::emulated_machines;
 use crate::parts::Rows;
+use crate::places;
+use crate::scout::Scout;
 use crate::session::Session;
 use crate::train::failure;
+use crate::watched::Watched;
 
 /// Why a check fails whose errand the machines have given up.
 pub const LOST_TOUCH: &str = "the machines lost touch with this command, and trained on";
@@ -36,6 +41,13 @@ pub fn find_run(
     go_on: &dyn Fn() -> Result<()>,
 ) -> Result<(RunFolder, Assignment)> {
     let (folder, mut assignment) = open_run(run)?;
+    if dataset.is_none() && !places::may_open_dataset(&assignment.subject.job, &folder) {
+        bad_input!(
+            "the run's folder says that its dataset is at {}, and you have trained on none there; if you trust that \
+             address, name it with --dataset",
+            assignment.subject.job.dataset
+        );
+    }
     assignment.subject.job.dataset = find_dataset(&assignment.subject, dataset, go_on)?;
     Ok((folder, assignment))
 }
@@ -70,7 +82,7 @@ pub fn borrow_machines<'a>(
     checked: Option<stratum_supply::Genuine>,
     user: &'a User<'a>,
 ) -> Result<(Session<'a>, Assignment)> {
-    let job: Job = assignment.subject.job.clone();
+    let job = places::distrust(&assignment.subject.job, &folder, user);
     stratum_cluster::etcd::check_program(&job.cluster)?;
     let mut session = Session::open(&job, checked, folder, user)?;
     if job.cluster.launcher == Launcher::Local {
@@ -88,7 +100,7 @@ pub fn borrow_machines<'a>(
             session.readdress(&mut assignment);
         }
     }
-    assignment.subject.job.dataset = job.dataset.clone();
+    places::relocate(&mut assignment, &job);
     (assignment.spec.goal, assignment.task, assignment.resumes) = (Goal::Rest, None, None);
     Ok((session, assignment))
 }
@@ -125,7 +137,7 @@ fn find_dataset(
         None if job.cluster.launcher == Launcher::Local => job.dataset.clone(),
         None => return Ok(job.dataset.clone()),
     };
-    match stratum_supply::open_while(&location, super::counting::need_to_plan(job), go_on) {
+    match stratum_supply::open_while(&location, need_to_plan(job), go_on) {
         Ok(found) if found.meta().trains_like(dataset) => Ok(location),
         Ok(_) => {
             bad_input!(
@@ -178,6 +190,7 @@ impl Rows for (NodeResult, usize) {
 impl Session<'_> {
     /// Sends the machines on the errand of a `pass`, and waits until the nodes have done it.
     pub fn run_pass(&mut self, pass: &Assignment) -> Result<()> {
+        let mut pass = pass.clone();
         self.issue(pass.clone())?;
         loop {
             self.heed_user()?;
@@ -187,6 +200,15 @@ impl Session<'_> {
                 ensure!(self.log.is_none(), LOST_TOUCH);
                 self.issue(pass.clone())?;
             }
+            if self.log.is_none() && self.ending.is_none() && !self.overdue().is_empty() {
+                pass = self.on_survivors(pass)?;
+                self.issue(pass.clone())?;
+            }
+            ensure!(
+                self.stalled_since.is_none_or(|since| self.clock.now() < since + ERRAND_STALL),
+                "the stall has lasted {} minutes; mend its cause, and run the command again",
+                ERRAND_STALL.as_secs() / 60
+            );
             match self.ending.clone() {
                 // The run's folder may have a good copy of what the machines have just found to be bad.
                 Some(Event::Failed(stall))
@@ -199,6 +221,36 @@ impl Session<'_> {
                 None => {}
             }
         }
+    }
+
+    /// The same `pass`, planned without the machines that are overdue and have no spare. The run keeps its own plan.
+    fn on_survivors(&mut self, pass: Assignment) -> Result<Assignment> {
+        let (running, lost) = (Arc::new(self.as_placed()), self.overdue().to_vec());
+        let without = format!("the work cannot be done without {}", listed(&lost));
+        let job = &pass.subject.job;
+        let (location, need) = (job.dataset.clone(), need_to_plan(job));
+        let dataset =
+            self.meanwhile(move || stratum_supply::open(&location, need)).context(without.clone())?;
+        ensure!(
+            dataset.meta().trains_like(&pass.subject.dataset),
+            "{without}, as the run's dataset has changed"
+        );
+        let dataset = self.graph(job, dataset);
+        let alive = self.statuses.keys().filter(|it| !lost.contains(it));
+        let alive = alive.filter_map(|it| Some((it.clone(), self.address_of(it).ok()?))).collect();
+        let (client, windows, probes) = (self.client.clone(), mpsc::channel().1, mpsc::channel().0);
+        let mut scout = Scout { client, alive, running: running.clone(), windows, probes };
+        let search = move || {
+            let Assignment { subject: Subject { job, model, .. }, plan, resources, .. } = &*running;
+            let running = Running { job, model, dataset: &*dataset, plan, resources, epochs_left: 0 };
+            replan(running, &scout.survey(Findings::default()), &mut scout)?.context("no other plan fits")
+        };
+        let Move { planned, resources, reason, .. } = self.meanwhile(search).context(without)?;
+        self.user.note(format!("replanned for this command: {reason}"));
+        let moved = Assignment::new(pass.subject, &planned, resources, pass.spec.goal);
+        let mut moved = Assignment { task: pass.task, resumes: pass.resumes, ..moved };
+        self.name_others(&mut moved);
+        Ok(moved)
     }
 
     /// Fails if an errand is held up while the machines could be training. That mends what an errand can only wait for.

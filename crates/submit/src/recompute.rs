@@ -22,7 +22,6 @@ use stratum_model::shard::Snapshot;
 use stratum_node::control::Task;
 use stratum_protocol::{Epoch, Goal, Record};
 
-use crate::User;
 use crate::checks::{Agenda, Checks};
 use crate::counting::{ClusterGraph, need_to_plan};
 use crate::machines::plan;
@@ -30,6 +29,7 @@ use crate::pass::{borrow_machines, find_run};
 use crate::sbatch;
 use crate::session::Session;
 use crate::watched::Watched;
+use crate::{News, User};
 
 const DIFFERED_ONCE: &str = "the epoch came out otherwise once, and the attempt that would decide failed";
 
@@ -129,7 +129,9 @@ impl Session<'_> {
         let Agenda { records, mut missed } = checks.agenda(monitor.commit_log(), is_held);
         ensure!(!records.is_empty(), "the machines have not told of their epochs");
         for record in records {
+            let began = std::time::Instant::now();
             let verdict = self.recompute(&original, dataset, &record, other.clone())?;
+            (self.user.tell)(News::Checked(record.epoch, began.elapsed()));
             checks.settle(record.epoch);
             self.tell_missed(
                 &Vec::from_iter(missed.extract_if(.., |due| *due <= record.epoch)),

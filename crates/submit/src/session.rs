@@ -15,9 +15,10 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use stratum_agent::Options;
 use stratum_agent::supervisor::{Ending, supervise};
+use stratum_archive::ALIEN;
 use stratum_base::progress::{self, Pace};
 use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE};
-use stratum_base::{BadInput, lock};
+use stratum_base::{BadInput, lock, warn};
 use stratum_cluster::assignment::{Assignment, Cluster, Subject};
 use stratum_cluster::disk;
 use stratum_cluster::etcd::{self, Identity, Participant, SUBMITTER};
@@ -26,11 +27,11 @@ use stratum_cluster::net::{
     Answer, Caller, Client, Contact, Directory, Follow, Interface, MemberAddresses, Message, PortWatch,
     Query, Received, Roster, Sender, Server, ShardFile, Status, bytes_answer, json_answer, resolve,
 };
-use stratum_cluster::process::{Clock, gather, location};
+use stratum_cluster::process::{Clock, background, gather, location};
 use stratum_cluster::run_folder::{ASSIGNMENT, CREDENTIALS, ETCD, EVENTS, IDS, PLACEMENT, ROSTER, RunFolder};
 use stratum_cluster::run_state::{Filing, FolderState};
 use stratum_cluster::verdicts::{Recomputed, Verdicts};
-use stratum_job::{ClusterSpec, Job, Launcher, Ports};
+use stratum_job::{ClusterSpec, EtcdSpec, Job, Launcher, Ports};
 use stratum_launcher::{FormerHosts, Launch, Shutdown};
 use stratum_protocol::etcd_members::{self, Host};
 use stratum_protocol::monitor::{Event, Monitor, Told};
@@ -132,6 +133,8 @@ pub struct Session<'a> {
     agents_last: bool,
     credentials: Credentials,
     ports: Option<Ports>,
+    /// The only etcd of a site's that this command may log in to.
+    site_etcd: Option<EtcdSpec>,
     pub(crate) offer: Arc<Mutex<Offer>>,
     launch: Option<Launch>,
     sender: Sender,
@@ -206,6 +209,7 @@ impl<'a> Session<'a> {
             placed: folder.read(PLACEMENT)?.unwrap_or_default(),
             launch: None,
             ports: job.cluster.ports.clone(),
+            site_etcd: job.cluster.etcd.clone(),
             user,
             folder,
             contact,
@@ -387,6 +391,11 @@ impl<'a> Session<'a> {
 
     /// Follows an assignment as it is.
     pub fn follow(&mut self, assignment: Assignment) -> Result<()> {
+        let theirs = &assignment.subject.job.cluster.etcd;
+        ensure!(
+            theirs.is_none() || *theirs == self.site_etcd,
+            BadInput("the machines use a [cluster.etcd] that the job does not name; put it back".into())
+        );
         self.join_etcd()?.follow(&assignment);
         let (now, id, spec, told) =
             (self.clock.now(), assignment.spec.id, assignment.spec.clone(), self.told());
@@ -537,8 +546,26 @@ impl<'a> Session<'a> {
             && self.statuses.values().all(|status| status.heartbeat.assignment == AssignmentId::default());
         let is_busy = is_busy || self.restorer.is_held_up();
         if let Some(stall) = self.muster.poll(now, &heard, &absent, is_busy, is_missed) {
+            self.warn_of_aliens(
+                absent.into_iter().map(|it| (it.clone(), roster.contacts()[it].address)).collect(),
+            );
             self.tell_own_stall(stall);
         }
+    }
+
+    /// Calls a few machines that are not heard. One that cannot talk to this build looks as if it were away.
+    fn warn_of_aliens(&self, absent: Vec<(Machine, SocketAddr)>) {
+        let client = Client::new(self.credentials.clone());
+        background("aliens", move || {
+            let is_alien = |(_, address): &(_, _)| {
+                client
+                    .bytes(*address, &Query::Heartbeat)
+                    .is_err_and(|it| it.kind() == ErrorKind::ConnectionAborted)
+            };
+            if let Some((machine, _)) = absent.into_iter().take(3).find(is_alien) {
+                warn(format_args!("machine {machine} {ALIEN}, as it breaks off every call"));
+            }
+        });
     }
 
     /// Tells of what keeps the command from issuing an assignment, which no monitor sees.

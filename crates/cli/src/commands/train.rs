@@ -1,13 +1,19 @@
 //! `stratum train`.
 
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 
-use anyhow::Result;
-use stratum_job::Job;
+use anyhow::{Result, anyhow};
+use stratum_cluster::run_folder::{ROSTER, RunFolder};
+use stratum_job::{Job, Launcher};
 use stratum_report::tensorboard;
 use stratum_submit::Recovery;
 
 use crate::progress::Progress;
+
+/// The Python API knows these opening words.
+const NOT_STOPPED: &str = "The machines are not known to have stopped, and may go on training. To stop them, run this \
+    again and interrupt it once it has reached them";
 
 /// Starts the cluster and trains. The same command resumes the run.
 #[derive(clap::Args)]
@@ -36,11 +42,32 @@ pub struct Args {
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
     let job = Job::load(&args.job)?;
+    stratum_submit::remember_places(&job);
     let progress = Progress::new(&job.training)?;
     let Args { redo_lost_epochs: redo_lost, redo_up_to, new_etcd, gone, from, .. } = args;
     let recovery = Recovery { redo_lost, redo_up_to, new_etcd, gone, from };
-    let train = || progress.show(|user| stratum_submit::train(&job, recovery, user));
+    let train = || {
+        progress.show(|user| {
+            stratum_submit::train(&job, recovery, user).map_err(|error| {
+                match user.stop.load(Ordering::Relaxed) && may_go_on(&job) {
+                    true => anyhow!("{error:#}. {NOT_STOPPED}"),
+                    false => error,
+                }
+            })
+        })
+    };
     let commit_log = tensorboard::record_during(&job.run, train)?;
     progress.finish(&commit_log);
     Ok(())
+}
+
+/// Whether the run has machines that no command has seen stop. A Ctrl-C may come at any moment, and in any cut.
+fn may_go_on(job: &Job) -> bool {
+    let (folder, job) = (RunFolder(job.run.clone()), job.clone());
+    let look = move || match job.cluster.launcher {
+        Launcher::Local => false,
+        Launcher::Slurm => folder.follower().is_some(),
+        _ => folder.path(ROSTER).exists() && folder.may_be_training(&job).unwrap_or(true),
+    };
+    stratum_cluster::process::within(stratum_base::timeouts::PROMPT, look).unwrap_or(true)
 }

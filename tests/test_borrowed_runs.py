@@ -1,0 +1,52 @@
+"""Someone else's run folder names nothing that is read or called, and takes no results."""
+
+import os
+import select
+import shutil
+import socket
+
+import pytest
+
+import graphs
+from harness import grid
+from test_foreign_runs import edit_assignment
+
+
+@pytest.fixture
+def run(lab):
+    return lab.train(lab.job(lab.dataset(graphs.messy()), training={"epochs": 1}, **grid(1, 1)))
+
+
+def test_no_address_or_path_is_taken_from_a_copy(lab, run):
+    (token := lab.folder / "token").write_text("secret\n")
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        url = f"http://127.0.0.1:{server.getsockname()[1]}"
+
+        def plant(assignment: dict) -> None:
+            job = assignment["subject"]["job"]
+            job["cluster"]["etcd"] = {"endpoints": [url], "user": "a", "password_file": str(token)}
+            job["dataset"], assignment["spec"]["site_etcd"] = f"{url}/data", True
+
+        edit_assignment(run, plant)
+        copy = shutil.copytree(run.folder, lab.fresh("downloaded"))
+        [dataset] = lab.folder.glob("dataset-*")
+
+        def said(*arguments, code: int = 0) -> str:
+            command = lab.start(*arguments)
+            while command.poll() is None:
+                assert not select.select([server], [], [], 0.1)[0], "the address was called"
+            return command.finish(code)
+
+        assert "`cluster.etcd`" in said("predict", copy, "a.npy", "--dataset", dataset)
+        assert "`cluster.etcd`" in said("verify", run, "--recompute=1", "--dataset", dataset)
+        assert "--dataset" in said("predict", copy, "a.npy", code=2)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="giving a folder away takes root")
+def test_parts_follow_the_umask_and_go_to_no_strangers_folder(lab, run):
+    theirs = lab.planted("scores")
+    assert "another user" in lab.stratum("export", run, "--parts", theirs, code=2).stderr
+    assert not any(theirs.iterdir())
+    lab.run("sh", "-c", 'umask 002; exec "$@"', "-", lab.binary, "predict", run, "--parts=ours")
+    made = [lab.folder / "ours", *lab.folder.glob("ours/**/*")]
+    assert {it.stat().st_mode & 0o777 for it in made} == {0o775, 0o664}

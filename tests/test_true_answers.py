@@ -1,0 +1,126 @@
+"""A command that succeeds has given a whole and true answer."""
+
+import json
+import re
+import shutil
+import signal
+
+import numpy as np
+import pytest
+from safetensors.numpy import load_file
+
+import graphs
+import stratum
+from faults import Underway, status
+from harness import grid, wait_until
+from sites import Site
+from stratum._command import Command, execute
+from test_foreign_runs import edit_assignment
+
+
+@pytest.fixture
+def job(lab):
+    return lab.job(lab.dataset(graphs.messy()), **grid(1, 1))
+
+
+def test_a_flipped_bit_in_the_log_invents_no_epoch(lab, job):
+    log = lab.train(job).folder / "events.jsonl"
+    damaged = log.read_text().replace('"epoch_saved","epoch":6', '"epoch_saved","epoch":7')
+    log.write_text(re.sub(',"crc32":"\\w+"', "", damaged))
+    assert "no store has its record" in lab.stratum("status", job.run, code=1).stderr
+    log.write_text(damaged)
+    assert status(lab, job.run)["epoch"] == 6
+    lab.train(job.update(training={"epochs": 8}))
+    with pytest.warns(stratum.StratumWarning, match="damaged line"):
+        history = stratum.Run(job.run.folder, "", None).history
+    assert [it.epoch for it in history] == list(range(1, 9))
+
+
+def test_the_metrics_of_a_run_whose_log_is_behind_are_the_latest(lab, job):
+    run = lab.reference(job)
+    loss, log = run.events("epoch_saved")[-1]["loss"], run.folder / "events.jsonl"
+    log.write_text(log.read_text().splitlines(keepends=True)[0])
+    metrics = lab.stratum("report", run, "--metrics").stdout
+    assert float(re.search(r"^stratum_epoch_loss\S* (\S+)", metrics, re.MULTILINE)[1]) == loss
+
+
+def test_the_page_lists_no_score_under_another_metrics_name(lab, job):
+    lab.train(job.update(training={"metric": "accuracy"}))
+    lab.stratum("report", lab.train(job.update(training={"metric": "macro_f1", "epochs": 8})))
+    page = (job.run.folder / "report.html").read_text()
+    data = json.loads(re.search(r'id="data"[^>]*>(.*?)</script>', page, re.DOTALL)[1])
+    assert [it["epoch"] for it in data["latest"] if it.get("val_score") is not None] == [8]
+
+
+def test_a_terminal_that_is_closed_in_a_stall_ends_the_log(lab, job):
+    lab.prefix = ["env", "--default-signal=HUP"]
+    underway = Underway(lab, job)
+    underway.save_more()
+    underway.send(underway.pids("node"), signal.SIGSTOP)
+    underway.wait_for("the stall", lambda: job.run.events("stalled"))
+    underway.train.send_signal(signal.SIGHUP)
+    underway.train.finish(code=1)
+    assert job.run.events()[-1]["event"] == "stopped"
+
+
+def test_a_ctrl_c_that_no_machine_hears_is_not_taken_for_a_stop(lab):
+    site = Site(lab)
+    site.underway.train.terminate()
+    site.underway.train.finish(code=1)
+    for agent in (agents := [it for it in lab.processes() if "agent" in it.cmdline()]):
+        agent.suspend()
+    attaching = lab.start("train", site.underway.job)
+    attaching.join_address()
+    attaching.send_signal(signal.SIGINT)
+    assert "may go on training" in attaching.finish(code=1)
+    for agent in agents:
+        agent.resume()
+
+    def stop_unheard(assignment: dict) -> None:
+        assignment["spec"] |= {"id": assignment["spec"]["id"] + (1 << 30), "goal": "Rest"}
+
+    edit_assignment(site.run, stop_unheard)
+
+    def state() -> str:
+        said = lab.start("status", site.run).finish(code=None)
+        assert not said.startswith("stopped")
+        return said
+
+    wait_until("the machines' own word", lambda: state().startswith("training"))
+
+
+def test_python_knows_how_a_command_ended_where_sigchld_is_ignored(lab):
+    earlier = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    try:
+        execute("generate", lab.folder / "small", "--vertices=500")
+        with pytest.raises(stratum.BadInputError, match=r"join`$"):
+            execute("status", lab.folder / "nothing")
+        with Command("generate", lab.folder / "large", "--vertices=3000000") as command:
+            command._process.kill()
+            with pytest.raises(stratum.StratumError):
+                command.output()
+    finally:
+        signal.signal(signal.SIGCHLD, earlier)
+
+
+def test_python_reads_no_part_that_its_index_does_not_vouch_for(lab, job):
+    run = stratum.Run(lab.train(job).folder, job.tables["dataset"], None)
+    parts = run.predict_parts(lab.folder / "parts")
+    [(_, rows)] = parts.read()
+    np.save(lab.folder / "late.npy", -rows)
+    shutil.move(lab.folder / "late.npy", lab.folder / "parts/parts/00000.npy")
+    with pytest.raises(stratum.CorruptError):
+        list(parts.read())
+
+
+def test_parts_lack_no_tensor_whose_name_has_rotted_in_one_copy(lab, job):
+    run = lab.train(job.update(model={"embeddings": "learned"}))
+    names = lab.export(run).keys()
+    for shard in run.folder.glob("machines/*/epochs/000006/*.safetensors"):
+        sound = shard.read_bytes()
+        shard.write_bytes(sound.replace(b"weights.0.head.bias", b"veights.0.head.bias"))
+        lab.stratum("export", run, "--parts", parts := lab.fresh("parts"))
+        assert (
+            load_file(parts / "weights.safetensors") | stratum.Parts(parts).tables
+        ).keys() == names
+        shard.write_bytes(sound)

@@ -34,3 +34,5 @@ With `train` suspended while its machines went on, `status` gave epoch 3 after 2
 `test_stores_that_cannot_be_read_do_not_take_the_answer_back_to_the_log` fails without that (seen).
 
 **Where it ends.** If those agents are silent too, only the log is left, which the same test pins. To refuse then would fail every `status` on a login machine that has a slow file system and no way to the agents.
+
+**Settled.** That refusal was taken after all, as exit code 0 must mean the latest epoch. `status` still prints what it knows, with "at least", and exits with 1.

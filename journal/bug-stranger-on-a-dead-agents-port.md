@@ -16,3 +16,5 @@ the dead agents' addresses. It then listens at one itself, and demands the doubt
 
 **Still open.** If newcomers replaced every machine while no `train` ran, all the hosts that the run's folder knows refuse calls, just as when the run is dead. A new `train` that reaches no newcomer
 logs a stall, and `status` tells it with exit code 0. Its `epoch` is `null`, so no old epoch passes for the latest. The case `abc` of that test shows it, and is expected to fail.
+
+**Settled.** The exception for hosts that all refuse is gone. `status` prints the stall and exits with 1, which is true in both cases, and `abc` passes.

@@ -1,8 +1,11 @@
-"""No command waits for ever for a machine that it can do without."""
+"""No command waits for ever for a machine that it can do without, or fails as a run moves on."""
 
 import numpy as np
 
+import stratum
 from sites import Site
+from test_answers import job as job
+from test_answers import shim as shim
 from test_hung_files import hang_reads
 
 
@@ -23,3 +26,22 @@ def test_verify_names_a_machine_whose_disk_hangs(lab):
     site.underway.interrupt()
     hang_reads(lab, "kept/second/epochs/000000/stage").touch()
     assert "kept/second does not answer" in lab.stratum("verify", site.run).stdout
+
+
+def test_parts_go_on_to_a_later_epoch_if_theirs_is_removed(lab, job, shim):
+    run = lab.train(job.update(training={"eval_every": 0}))
+    (gate := lab.fresh("gate")).touch()
+    held = shim | {"GATE": str(gate), "WAITS": str(waits := lab.fresh("waits"))}
+    export = lab.start("export", run, "--parts", "parts", env=held)
+    export.wait_for("its first read", waits.exists)
+    lab.train(job.update(training={"epochs": 12}))
+    gate.unlink()
+    assert "wrote epoch 12" in export.finish()
+
+
+def test_python_chooses_the_best_epoch_again_if_it_is_removed(lab, job, monkeypatch):
+    run = stratum.Run(lab.train(job).folder, "", None)
+    right, outdated = run.best, [run.history[0]]
+    chosen = property(lambda _: outdated.pop() if outdated else right)
+    monkeypatch.setattr(stratum.Run, "best", chosen)
+    np.testing.assert_equal(run.weights("best"), run.weights(right.epoch))

@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import signal
+import sys
 
 import numpy as np
 import pytest
@@ -16,6 +17,8 @@ from harness import grid, wait_until
 from sites import Site
 from stratum._command import Command, execute
 from test_foreign_runs import edit_assignment
+from test_report import figure
+from test_report import page as page
 
 
 @pytest.fixture
@@ -124,3 +127,51 @@ def test_parts_lack_no_tensor_whose_name_has_rotted_in_one_copy(lab, job):
             load_file(parts / "weights.safetensors") | stratum.Parts(parts).tables
         ).keys() == names
         shard.write_bytes(sound)
+
+
+def test_an_export_takes_each_shard_from_a_copy_in_which_it_is_good(lab, job):
+    run = lab.train(job.update(model={"embeddings": "learned"}, **grid(2, 1)))
+    weights = lab.export(run)
+    for number in range(2):
+        (run.folder / f"machines/m{number}/epochs/000006/stage-{number}.safetensors").write_text("")
+    np.testing.assert_equal(lab.export(run), weights)
+
+
+def test_runs_of_one_name_are_told_apart_on_the_page(lab, job):
+    for parent in "ab":
+        lab.stratum("reference", job, "--run", f"{parent}/seed0")
+    lab.stratum("report", "a/seed0", "--compare", "b/seed0")
+    assert '"name":"b/seed0"' in (lab.folder / "a/seed0/report.html").read_text()
+
+
+def test_a_schedulers_settings_are_not_ignored_in_silence(lab, job):
+    said = lab.stratum("train", job.update(cluster={"sbatch": ["--time=1"]})).stderr
+    assert "warning: `cluster.sbatch` is not used" in said
+
+
+def test_epochs_that_were_logged_at_once_do_not_flatter_the_pace(lab, job, page):
+    run = lab.reference(job)
+    lines = [json.dumps(it | {"seconds": 60}) + "\n" for it in run.events("epoch_saved")]
+    (run.folder / "events.jsonl").write_text("".join(lines))
+    page.goto("file://" + lab.stratum("report", run).stdout.strip())
+    assert float(figure(page, "Epochs an hour").inner_text()) == 60
+
+
+def test_python_passes_on_the_warnings_of_a_command_that_it_stops(lab, monkeypatch):
+    script = """
+import signal, sys
+signal.signal(signal.SIGINT, lambda *_: sys.exit("warning: the backup is empty"))
+open(sys.argv[1], "w")
+while True:
+    pass
+"""
+    monkeypatch.setenv("STRATUM_BIN", sys.executable)
+    ready = lab.folder / "ready"
+    with pytest.warns(stratum.StratumWarning, match="backup"), Command("-c", script, ready):
+        wait_until("the command", ready.exists)
+
+
+def test_layers_that_add_up_only_by_overflowing_are_refused(lab, job):
+    sizes = [2**63 - 1, 2**63 - 1, 6]
+    job.update(**grid(1, 3, {"layers_per_stage": sizes}))
+    assert "must share" in lab.stratum("plan", job, code=2).stderr

@@ -1,5 +1,6 @@
 """What the user's shell and Python bring with them is met, or refused by name."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -11,6 +12,7 @@ import pytest
 
 import graphs
 import stratum
+from faults import Underway
 from harness import grid
 from stratum._command import Command
 
@@ -63,3 +65,20 @@ def test_python_finds_the_binary_wherever_pip_has_put_it(lab):
     ask = "from stratum._command import binary; print(binary())"
     env = {"PYTHONPATH": str(site), "STRATUM_BIN": ""}
     assert lab.run(sys.executable, "-c", ask, env=env).stdout.strip() == os.path.realpath(binary)
+
+
+def test_pip_can_tell_this_release_from_the_earlier_ones(lab):
+    version = lab.stratum("--version").stdout.split()[1]
+    assert tuple(map(int, version.split("."))) > (0, 1, 0)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can drop a capability")
+def test_a_node_starts_after_a_renice(lab):
+    lab.prefix = ["setpriv", "--bounding-set=-sys_nice", "--inh-caps=-sys_nice"]
+    underway = Underway(lab, lab.job(lab.dataset(graphs.messy()), **grid(1, 1)))
+    underway.save_more()
+    for thread in [thread for process in lab.processes() for thread in process.threads()]:
+        with contextlib.suppress(ProcessLookupError):
+            os.setpriority(os.PRIO_PROCESS, thread.id, 19)
+    underway.stall_after(underway.pids("node"))
+    assert len(underway.run.events("node_started")) > 1

@@ -20,7 +20,7 @@ use stratum_launcher::search_ray_hosts;
 use stratum_model::shard::Snapshot;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
 use stratum_protocol::store::{Contents, Manifest, Store, shard_path};
-use stratum_protocol::{CommitLog, Epoch, Machine, Pieces, Record, Share, Source, listed};
+use stratum_protocol::{CommitLog, Epoch, Machine, Pieces, Record, Source, listed};
 
 use crate::{Archive, Holder, PROMPT, Place, ask_at_once};
 
@@ -165,7 +165,8 @@ pub(super) fn fetch(
     }
     // The run may have removed it meanwhile.
     require_kept(Archive::open_until(place, |_| true).as_ref().unwrap_or(archive), epoch)?;
-    if let Some(manifest) = fetch_from_former_hosts(archive, &record, store, &mut unread, &mut has_bad_copy)?
+    if let Some(manifest) =
+        fetch_from_former_hosts(archive, &contents, &record, store, &mut unread, &mut has_bad_copy)?
     {
         return Ok(manifest);
     }
@@ -192,19 +193,24 @@ pub(super) fn rebuild<'a>(
             .map(|(at, (name, holder, it))| (Machine::from(&*format!("{name} {at}")), holder, it)),
     );
     let shares = found.iter().filter_map(|(name, _, it)| Some((name.clone(), it.copy_of(record)?)));
-    let shares = Pieces::best(shares.filter(|(_, share)| !share.is_none_or(Share::is_whole)));
+    let shares = Pieces::best(shares.filter(|(_, share)| share.is_some()));
     let local = found.iter().filter_map(|(name, _, it)| Some((name, it.local.get(&record.epoch)?)));
-    let Some(source) = shares.source().or_else(|| Source::from_local(local)) else { return Ok(None) };
+    let sources = [shares.source(), Source::from_local(local)];
     let holders = found.into_iter().map(|(name, holder, _)| (name, holder.clone())).collect();
-    match download(&holders, record, source, store, STALL_DEADLINE) {
-        Err(error) if error.is::<Corrupt>() || error.is::<Unread>() || error.is::<Hung>() => Ok(None),
-        outcome => outcome.map(Some),
+    for source in sources.into_iter().flatten() {
+        match download(&holders, record, source, store, STALL_DEADLINE) {
+            Err(error) if error.is::<Corrupt>() || error.is::<Unread>() || error.is::<Hung>() => {}
+            outcome => return outcome.map(Some),
+        }
     }
+    Ok(None)
 }
 
-/// Ray may have taken a host from the run with its copy on it. Those that cannot be read are added to `unread`.
+/// Ray may have taken a host from the run with its copy on it, or with what the holders' `contents` lack.
+/// Those that cannot be read are added to `unread`.
 fn fetch_from_former_hosts(
     archive: &Archive,
+    contents: &[(Machine, Contents)],
     record: &Record,
     store: &Store<Folder>,
     unread: &mut BTreeSet<Machine>,
@@ -231,7 +237,9 @@ fn fetch_from_former_hosts(
             outcome => return outcome.map(Some),
         }
     }
-    Ok(None)
+    let theirs = Vec::from_iter(ask_at_once::<_, Contents>(fetched.clone(), Query::Contents(0), STORE_SCAN));
+    let ours = contents.iter().map(|(name, it)| (name, &archive.holders[name], it));
+    rebuild(record, ours.chain(theirs.iter().map(|(name, it)| (name, &fetched[name], it))), store)
 }
 
 /// The record of `epoch`, or of the latest saved one, if the run still keeps it.

@@ -4,15 +4,15 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use stratum_base::BadInput;
-use stratum_cluster::disk::{scratch_in, store_at};
+use stratum_cluster::disk::{Folder, scratch_in, store_at};
 use stratum_cluster::net::{Query, ShardFile};
 use stratum_model::shard::{ShardBytes, Snapshot};
-use stratum_protocol::store::Manifest;
+use stratum_protocol::store::{Manifest, Store};
 use stratum_protocol::{Epoch, Layout, Machine, Pieces, Share};
 
-use crate::export::{fetch_latest, require_kept, saved_record};
+use crate::export::{fetch, fetch_latest, require_kept, saved_record};
 use crate::{Archive, Holder, Place};
 
 /// One shard, and who has it.
@@ -39,6 +39,7 @@ impl ShardBytes for HeldShard {
 impl HeldShard {
     /// Does `work` on all those of `epoch`, or of the latest saved one.
     ///
+    /// If the holders' copies lack a shard, the epoch is put together here, as for any export.
     /// A run with short epochs may remove its latest meanwhile. The work is then done again, on a copy of a later one.
     pub fn work_on<T>(
         place: &Place,
@@ -47,23 +48,29 @@ impl HeldShard {
     ) -> Result<T> {
         let archive = Archive::open(place)?;
         let chosen = epoch.map_or_else(|| archive.latest(), Ok)?;
-        Self::all(&archive, chosen).and_then(&mut work).or_else(|error| {
-            let later = Archive::open(place)?;
-            match require_kept(&later, chosen) {
-                Err(_) if epoch.is_none() => {}
-                Err(removed) if !error.is::<BadInput>() => return Err(removed),
-                _ => return Err(error),
-            }
+        let here = |get: &dyn Fn(&Store<Folder>) -> Result<Manifest>, work: &mut dyn FnMut(_) -> _| {
             let scratch = scratch_in(&place.run, ".weights-")?;
-            let Manifest { epoch, shards, .. } = fetch_latest(place, &later, &store_at(scratch.path()))?;
-            later.verdicts().require_trusted(epoch)?;
+            let Manifest { epoch, shards, .. } = get(&store_at(scratch.path()))?;
+            archive.verdicts().require_trusted(epoch)?;
             let holders = vec![("this host".into(), Holder::Folder(scratch.path().into()))];
             work((0..shards.len()).map(|number| Self { epoch, number, holders: holders.clone() }).collect())
+        };
+        let outcome = Self::all(&archive, chosen).and_then(|shards| match shards {
+            Some(shards) => work(shards),
+            None => here(&|store| fetch(place, &archive, chosen, store), &mut work),
+        });
+        outcome.or_else(|error| {
+            let later = Archive::open(place)?;
+            match require_kept(&later, chosen) {
+                Err(_) if epoch.is_none() => here(&|store| fetch_latest(place, &later, store), &mut work),
+                Err(removed) if !error.is::<BadInput>() => Err(removed),
+                _ => Err(error),
+            }
         })
     }
 
     /// Each holder first reads its copy through. Only the manifest vouches for all of a shard, with its tensors' names.
-    fn all(archive: &Archive, epoch: Epoch) -> Result<Vec<Self>> {
+    fn all(archive: &Archive, epoch: Epoch) -> Result<Option<Vec<Self>>> {
         let record = saved_record(archive, epoch)?;
         archive.verdicts().require_trusted(epoch)?;
         let copies = archive.ask_patiently::<Manifest>(Query::SoundCopy(epoch), Duration::MAX);
@@ -75,16 +82,10 @@ impl HeldShard {
         );
         let holders = copies.iter().map(|(name, _)| (name.clone(), archive.holders[name].clone()));
         let pieces = Pieces::best(holders.zip(shares.iter().map(Some)));
-        if pieces.copies() == 0 {
-            require_kept(archive, epoch)?;
-            bail!("the machines that answer do not have all of epoch {epoch}; see `stratum verify`");
-        }
-        Ok(pieces
-            .holders
-            .into_iter()
-            .zip(0..)
-            .map(|(holders, number)| Self { epoch, number, holders })
-            .collect())
+        let is_whole = pieces.copies() > 0;
+        let shards =
+            pieces.holders.into_iter().zip(0..).map(|(holders, number)| Self { epoch, number, holders });
+        Ok(is_whole.then(|| shards.collect()))
     }
 
     /// The weights in an epoch's `shards`. Nothing is read until it is used.

@@ -43,7 +43,7 @@ pub(crate) fn check_pins(search: &Search) -> Result<()> {
         let inner = each.get(1..each.len().saturating_sub(1)).unwrap_or_default();
         if each.is_empty()
             || each.len() != stages as usize
-            || each.iter().sum::<usize>() + 2 != layers
+            || each.iter().copied().try_fold(2, usize::checked_add) != Some(layers)
             || inner.contains(&0)
         {
             bad_input!(

@@ -49,7 +49,11 @@ impl Snapshot<'_> {
 
     /// Has the page draw another run's curves beside this one's.
     pub fn compare_with(&mut self, other: &Snapshot) {
-        self.others.push(json!({ "name": other.name(), "metric": other.metric(), "curves": other.curves() }));
+        // The runs of a sweep may differ only in the folders above them.
+        let above = self.run.0.ancestors().skip(1).find_map(|common| other.run.0.strip_prefix(common).ok());
+        let is_taken = other.name() == self.name() || self.others.iter().any(|it| it["name"] == other.name());
+        let name = above.filter(|_| is_taken).map_or(other.name(), |path| path.to_string_lossy().into());
+        self.others.push(json!({ "name": name, "metric": other.metric(), "curves": other.curves() }));
     }
 
     fn curves(&self) -> BTreeMap<&'static str, Vec<Option<f64>>> {

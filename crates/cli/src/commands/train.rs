@@ -43,6 +43,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let job = Job::load(&args.job)?;
     stratum_submit::remember_places(&job);
+    warn_of_unused(&job);
     let progress = Progress::new(&job.training)?;
     let Args { redo_lost_epochs: redo_lost, redo_up_to, new_etcd, gone, from, .. } = args;
     let recovery = Recovery { redo_lost, redo_up_to, new_etcd, gone, from };
@@ -70,4 +71,19 @@ fn may_go_on(job: &Job) -> bool {
         _ => folder.path(ROSTER).exists() && folder.may_be_training(&job).unwrap_or(true),
     };
     stratum_cluster::process::within(stratum_base::timeouts::PROMPT, look).unwrap_or(true)
+}
+
+/// A job with a scheduler's settings and no launcher would train on the login machine, in silence.
+fn warn_of_unused(Job { cluster, .. }: &Job) {
+    let given = [
+        ("sbatch", !cluster.sbatch.is_empty()),
+        ("scratch", cluster.scratch.is_some()),
+        ("listen", cluster.listen.is_some()),
+    ];
+    for (key, _) in given.into_iter().filter(|&(_, is_given)| is_given && cluster.launcher == Launcher::Local)
+    {
+        stratum_base::warn(format_args!(
+            "`cluster.{key}` is not used, as the machines are emulated here; name a `launcher`"
+        ));
+    }
 }

@@ -112,16 +112,15 @@ class Request:
 
 @dataclass
 class Search:
-    """The epochs to look for on hosts that have left the run: those that are kept, and not held."""
+    """The epochs to look for on hosts that have left the run."""
 
-    held: list[int]
-    kept_from: int
-    best: int | None
+    # The first and the last of each stretch of them.
+    epochs: Sequence[Sequence[int]]
     # The hosts that the user has just given up.
     gone: Sequence[str] = ()
 
     def wants(self, epoch: int) -> bool:
-        return epoch not in self.held and (epoch >= self.kept_from or epoch in (0, self.best))
+        return any(first <= epoch <= last for first, last in self.epochs)
 
 
 class Drain:
@@ -451,19 +450,35 @@ def _oldest_agent(request: Request, newcomer: str) -> str | None:
     return min(living, key=lambda it: it["born"])["address"] if living else None
 
 
-def _look_here(request: Request, groups: set[str]) -> tuple[dict[str, list[str]], set[str]]:
+def _look_here(request: Request, groups: set[str]) -> tuple[dict[str, list[str] | None], set[str]]:
     """The files of the run's stores on this host, by the address under which each was made, and the
-    hosts that are noted here as having served in those reservations."""
+    hosts that are noted here as having served in those reservations. A store that cannot be read
+    has None."""
 
     def own(pattern: str) -> list[Path]:
         found = Path(request.scratch).glob(f"*/{pattern}")
         return [it for it in found if it.lstat().st_uid == it.parent.lstat().st_uid == os.geteuid()]
 
-    stores = {}
+    stores: dict[str, list[str] | None] = {}
     for store in own(request.run_id):
-        files = [*store.glob("epochs/*/*"), *store.glob("local/epochs/*/*"), *store.glob("ledger")]
-        stores[store.parent.name] = [str(file.relative_to(store)) for file in files]
+        try:
+            stores[store.parent.name] = [str(file.relative_to(store)) for file in _files_in(store)]
+        except OSError:
+            stores[store.parent.name] = None
     return stores, set[str]().union(*(_read_list(it) for it in own("*.hosts") if it.stem in groups))
+
+
+def _files_in(store: Path) -> list[Path]:
+    """Unlike `glob`, it does not take a folder that cannot be read for an empty one."""
+
+    def entries(folder: Path) -> list[Path]:
+        try:
+            return list(folder.iterdir())
+        except (FileNotFoundError, NotADirectoryError):
+            return []
+
+    epochs = entries(store / "epochs") + entries(store / "local/epochs")
+    return entries(store) + [file for epoch in epochs for file in entries(epoch)]
 
 
 def _piece(path: Path, offset: int) -> bytes:
@@ -529,11 +544,11 @@ def _search(request: Request, search: Search, members: set[str]) -> dict[str, li
     for node, (stores, noted) in answers.items():
         entries |= noted
         for host in filter(HOST.fullmatch, stores.keys() - read):
-            try:
-                _fetch(request, search, node, host, stores[host])
-                read.add(host)
-            except (OSError, ray.exceptions.RayError):
-                unread.add(host)
+            unread.add(host)
+            with contextlib.suppress(OSError, ray.exceptions.RayError):
+                if (files := stores[host]) is not None:
+                    _fetch(request, search, node, host, files)
+                    read.add(host)
     entries |= (remembered := _hosts_at_head(request))
     served = set(filter(HOST.fullmatch, served | {it.partition("@")[0] for it in entries}))
     absent = (served - {nodes[node] for node in answers} | unread) - read

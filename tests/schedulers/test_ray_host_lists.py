@@ -14,7 +14,7 @@ pytest.importorskip("ray")
 
 from stratum import _ray
 
-ANYTHING = _ray.Search(held=[], kept_from=0, best=None)
+ANYTHING = _ray.Search(epochs=[(0, 2**64 - 1)])
 
 
 class Head(dict):
@@ -69,6 +69,12 @@ def test_local_shards_are_fetched_too(tmp_path, monkeypatch):
     (cluster.disk / "run" / shard).write_text("weights")
     cluster.absent()
     assert (cluster.hosts / "10.0.0.2" / shard).read_text() == "weights"
+
+
+def test_a_store_that_cannot_be_listed_is_not_taken_for_an_empty_one(tmp_path, monkeypatch):
+    cluster = Cluster(tmp_path, monkeypatch)
+    (cluster.disk / "run/epochs").symlink_to("epochs")
+    assert cluster.absent() == ["10.0.0.2", "10.0.0.3"]
 
 
 @pytest.mark.parametrize("hosts", [("gpu-1.lab", "gpu_2"), ("::1", "FE80::2%eth0")])

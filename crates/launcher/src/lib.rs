@@ -59,25 +59,23 @@ enum Report {
     Failure(String),
 }
 
-/// The epochs to look for: those that are kept, and not `held`.
+/// The epochs to look for on former hosts.
 #[derive(Serialize)]
 pub struct Search {
-    held: BTreeSet<Epoch>,
-    kept_from: Epoch,
-    best: Option<Epoch>,
+    /// The first and the last of each stretch of them.
+    epochs: Vec<(Epoch, Epoch)>,
     /// The hosts that the user has just given up. No search misses them from now on, unless they serve again.
     gone: Vec<String>,
 }
 
 impl Search {
-    /// With no `latest` record, any epoch may be a kept one.
-    pub fn new(held: BTreeSet<Epoch>, latest: Option<&Record>, gone: Vec<String>) -> Self {
-        Self {
-            held,
-            kept_from: latest.map_or(0, |it| it.kept_from),
-            best: latest.and_then(Record::best_epoch),
-            gone,
-        }
+    /// For those that are kept, and not `held`. With no `latest` record, any epoch may be a kept one.
+    pub fn new(held: &BTreeSet<Epoch>, latest: Option<&Record>, gone: Vec<String>) -> Self {
+        let unknown = held.last().copied().max(latest.map(|it| it.epoch)).map_or(0, |last| last + 1);
+        let is_wanted = |epoch: &Epoch| !held.contains(epoch) && latest.is_none_or(|it| it.keeps(*epoch));
+        let wanted = Vec::from_iter((0..unknown).filter(is_wanted));
+        let stretches = wanted.chunk_by(|one, next| one + 1 == *next).map(|it| (it[0], it[it.len() - 1]));
+        Self { epochs: stretches.chain([(unknown, Epoch::MAX)]).collect(), gone }
     }
 }
 
@@ -117,11 +115,8 @@ impl FormerHosts {
 /// For a command that has no machines: fetches what Ray's hosts have of `epoch` into the run's folder, and returns
 /// those that cannot be read.
 pub fn search_ray_hosts(cluster: &ClusterSpec, folder: &RunFolder, epoch: Epoch) -> Result<Vec<String>> {
-    let held = BTreeSet::from_iter((epoch > 0).then_some(0));
-    ray::search_hosts(
-        &Site::without_agents(cluster, folder),
-        &Search { held, kept_from: Epoch::MAX, best: Some(epoch), gone: Vec::new() },
-    )
+    let search = Search { epochs: vec![(epoch, epoch)], gone: Vec::new() };
+    ray::search_hosts(&Site::without_agents(cluster, folder), &search)
 }
 
 /// Likewise: releases the reservation of machines that have been collected, if it is still there.
@@ -281,4 +276,13 @@ impl Launch {
         self.handle.stop.store(true, Ordering::Relaxed);
         self.threads.into_iter().for_each(|thread| drop(thread.join()));
     }
+}
+
+#[test]
+fn a_search_is_for_all_that_is_kept_or_may_be_and_is_not_held() {
+    let first = Record::after(None, &Default::default(), "w".into(), Vec::new(), Default::default());
+    let (held, latest) = ([8].into(), Record { epoch: 9, kept_from: 6, ..first });
+    let epochs = |latest| Search::new(&held, latest, Vec::new()).epochs;
+    assert_eq!(epochs(Some(&latest)), [(0, 0), (6, 7), (9, 9), (10, Epoch::MAX)]);
+    assert_eq!(epochs(None), [(0, 7), (9, Epoch::MAX)]);
 }

@@ -59,10 +59,10 @@ impl Session<'_> {
         if launcher == Launcher::Ray || (launcher == Launcher::Manual && ends_agents) {
             self.files.flush()?;
             self.folder.write_durably(DISMISSED, &self.folder.assignment()?.map(|it| it.spec.id))?;
+            // Nobody should look for the run on those machines from here on, even if this command is cut short.
+            self.retire_etcd()?;
         }
         if launcher == Launcher::Ray {
-            // Nobody should look for the run on Ray's machines from here on, even if this command is cut short.
-            self.retire_etcd()?;
             self.forget_roster()?;
             disk::remove(&self.folder.path(RAY))?;
         }
@@ -100,7 +100,7 @@ impl Session<'_> {
                 Ok(collected)
             };
             let first = run()?;
-            let search = Search::new(first.epochs.clone(), first.latest.as_ref(), gone.clone());
+            let search = Search::new(&first.epochs, first.latest.as_ref(), gone.clone());
             let absent = if first.missing.is_empty() { None } else { former_hosts.search(search) };
             let Some(absent) = absent else { return Ok(first) };
             let mut second = run()?;

@@ -53,22 +53,11 @@ def test_a_writer_that_is_cut_off_alone_may_name_both_sides(
     assert ("no healthy node blamed" not in found) == is_excused
 
 
-@pytest.mark.parametrize(
-    ("writer", "commits", "is_silent"),
-    [({"witness": "m1"}, True, False), ({"witness": "m1"}, False, True), ({}, True, True)],
-)
-def test_a_run_without_its_writer_must_still_save(tmp_path, writer, commits, is_silent):
-    notes = [*fault(), *(committed(2, 28, "m1", "m2") if commits else [])]
-    notes.sort(key=lambda note: note["time"])
-    found = breaches_of(tmp_path, [STALL, RESUME | writer, saved(2, 35)], notes)
-    assert (NOT_SILENT in found) == is_silent
-
-
-@pytest.mark.parametrize(("back_at", "is_silent"), [(70, False), (140, True)])
-def test_its_log_must_get_a_writer_again(tmp_path, back_at, is_silent):
-    commits = [note for at in range(25, back_at, 5) for note in committed(at, at, "m1", "m2")]
-    notes = sorted([*fault(), *commits], key=lambda note: note["time"])
-    found = breaches_of(tmp_path, [STALL, RESUME | {"witness": "m1"}, saved(2, back_at)], notes)
+@pytest.mark.parametrize("writer", [{"witness": "m1"}, {}])
+@pytest.mark.parametrize(("logged_at", "is_silent"), [(29, False), (35, True)])
+def test_epochs_must_be_logged_whoever_writes_the_log(tmp_path, writer, logged_at, is_silent):
+    notes = sorted([*fault(), *committed(2, 28, "m1", "m2")], key=lambda note: note["time"])
+    found = breaches_of(tmp_path, [STALL, RESUME | writer, saved(2, logged_at) | writer], notes)
     assert (NOT_SILENT in found) == is_silent
 
 

@@ -9,8 +9,6 @@ from .record import Fault, Record
 REPORT_SECONDS = 10
 #: A new command first reads its dataset, starts its launcher and plans, which is work that moves.
 STARTING_SECONDS = 30
-#: The audit's Slurm gives a host up after 30 s, and a watchdog looks every 10 s.
-REQUEUE_SECONDS = 60
 #: More than the nodes can have had in hand when a fault struck.
 EPOCHS_THAT_PROVE_RECOVERY = 6
 #: Faults that take the log's writer, so that nothing can be told while they last.
@@ -134,7 +132,6 @@ def never_silent(record: Record) -> Iterator[str]:
     marks = record.seen("epoch_saved", "stalled", "resumed") + record.notes["train"]
     finishes = [event["time"] for event in record.seen("finished")]
     marks.sort(key=lambda mark: mark["time"])
-    marks = sorted([*marks, *_saved_unlogged(record, marks)], key=lambda mark: mark["time"])
     allowed = REPORT_SECONDS + record.usual_seconds() * record.setup.get("has_long_epochs", 0)
     for before, after in pairwise(marks) if record.faults else []:
         if before.get("running") and (seconds := after["time"] - before["time"]) > STARTING_SECONDS:
@@ -149,21 +146,6 @@ def never_silent(record: Record) -> Iterator[str]:
         seconds = until - max([before["time"], *first_began, *slowed_until])
         if seconds > allowed:
             yield f"{seconds:.1f} s with no epoch and no stall, until {after['time']:.1f}"
-
-
-def _saved_unlogged(record: Record, marks: list[dict]) -> Iterator[dict]:
-    """Once a witness has ended a stall, only the disks show epochs, until a writer must be back."""
-    spells = [
-        (before["time"], min(after["time"], before["time"] + REQUEUE_SECONDS))
-        for before, after in pairwise(marks)
-        if before.get("event") == "resumed" and "witness" in before
-    ]
-    latest = 0
-    for note in record.notes["ledger"]:
-        if (epoch := max(line[0] for line in note["lines"])) > latest:
-            latest = epoch
-            if any(since < note["time"] < until for since, until in spells):
-                yield {"time": note["time"], "event": "epoch_saved"}
 
 
 def causes_true(record: Record) -> Iterator[str]:

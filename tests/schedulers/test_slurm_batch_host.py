@@ -203,7 +203,6 @@ def test_a_stall_that_ends_before_the_login_machine_looks_is_told_there(isolated
     wait_until("the stall's line", lambda: "stalled: " in terminal.read_text()[before:], seconds=10)
 
 
-@pytest.mark.xfail(reason="only the batch job's command logs epochs", strict=True)
 def test_epochs_are_logged_without_the_command(isolated, short_folder):
     underway, command = patient_run(isolated, short_folder)
     run = underway.run
@@ -211,6 +210,10 @@ def test_epochs_are_logged_without_the_command(isolated, short_folder):
     goal = status(isolated, run)["epoch"] + 10
     wait_until("more epochs", lambda: status(isolated, run)["epoch"] >= goal)
     wait_until("their lines", lambda: run.latest_epoch() >= goal, seconds=10)
+    wait_until("the terminal", lambda: f"saved epoch {goal}\n" in underway.train.log.read_text())
+    command.resume()
+    underway.wait_for("its own lines", lambda: "witness" not in run.events("epoch_saved")[-1])
+    underway.conclude()
 
 
 def watchdogs(lab) -> dict[psutil.Process, str]:

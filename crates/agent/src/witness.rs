@@ -1,15 +1,20 @@
 //! Under Slurm the command that writes the log is on one of the run's own machines, and cannot tell of that one's loss.
-//! All of them see the run's folder, so another does.
+//! All of them see the run's folder, so another does, and logs the epochs that are saved meanwhile.
 
+use std::path::Path;
 use std::thread::JoinHandle;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use stratum_archive::status::log_untold_stall;
+use stratum_archive::{Place, record_of};
 use stratum_base::lock;
 use stratum_base::timeouts::{LATE, SCHEDULER_POLL, SILENCE};
+use stratum_cluster::disk::store_at;
+use stratum_cluster::events::{Event, add_witnessed};
 use stratum_cluster::process::background;
+use stratum_cluster::run_folder::RunFolder;
 use stratum_job::Launcher;
-use stratum_protocol::{Epoch, NodesState, Time};
+use stratum_protocol::{Epoch, Machine, NodesState, Time};
 
 use crate::context::AgentContext;
 
@@ -27,6 +32,10 @@ pub struct Witness {
     /// When to look, unless the command is heard first. `None` until it has shown that it keeps the log.
     due: Option<Time>,
     look: Option<JoinHandle<Result<()>>>,
+    /// Logs epochs, apart so that it delays no stall.
+    logging: Option<JoinHandle<Result<()>>>,
+    /// The latest saved epoch at the last turn.
+    saved_before: Option<Epoch>,
     /// How many turns it has had since the command was last heard.
     turns: usize,
     /// The latest saved epoch, and when it was first heard of.
@@ -56,7 +65,7 @@ impl Witness {
         takes_turn
     }
 
-    /// Looks for a stall to log, on another thread, if that is due.
+    /// Looks for a stall or epochs to log, on other threads, if that is due.
     pub fn poll(&mut self, now: Time, context: &AgentContext) {
         let saved = lock(&context.heartbeat).saved;
         if !self.takes_turn(now, saved) {
@@ -71,11 +80,49 @@ impl Witness {
         let slot =
             heartbeat.run.map_or(Some(0), |run| run.placement.iter().position(|it| *it == context.name));
         let is_called = slot.is_some_and(|slot| is_called(slot, self.turns));
+        let has_saved = std::mem::replace(&mut self.saved_before, saved) < saved && self.turns > 1;
         if let Some(folder) = context.options.run_folder().filter(|_| is_slurms && is_called) {
+            if let Some(saved) = saved.filter(|_| self.logging.as_ref().is_none_or(JoinHandle::is_finished)) {
+                let (folder, name, store) = (folder.clone(), context.name.clone(), context.dir.clone());
+                let log = move || log_epochs(&folder, &name, &store, saved, has_saved && are_running);
+                self.logging = Some(background("witness", log));
+            }
             let name = context.name.clone();
             self.look = Some(background("witness", move || log_untold_stall(&folder, &name, are_running)));
         }
     }
+}
+
+/// Logs the epochs up to `saved` from the records in the `witness`'s `store`.
+///
+/// A command that is cut off logs a stall that is none. That is ended here, if the witness sees that the run `goes_on`.
+fn log_epochs(
+    folder: &RunFolder,
+    witness: &Machine,
+    store: &Path,
+    saved: Epoch,
+    goes_on: bool,
+) -> Result<()> {
+    record_of(&Place { run: folder.0.clone(), join: None }, saved)?;
+    add_witnessed(folder, witness, |seen| {
+        if seen.ending.is_some() || (seen.told.stalled && (seen.is_witnessed || !goes_on)) {
+            return Ok(Vec::new());
+        }
+        let (mut logged, mut events) = (seen.told.epoch, Vec::new());
+        while logged < saved {
+            let page = store_at(store).records_from(logged + 1)?;
+            ensure!(page.first().is_some_and(|it| it.epoch <= saved), "the records end at epoch {logged}");
+            for record in page.iter().filter(|it| it.epoch <= saved) {
+                ensure!(record.first_epoch() <= logged + 1, "the record after epoch {logged} is lacking");
+                events.push(Event::saved(record));
+                logged = record.epoch;
+            }
+        }
+        if seen.told.stalled && !events.is_empty() {
+            events.insert(0, Event::Resumed { epoch: seen.told.epoch });
+        }
+        Ok(events)
+    })
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! `events.jsonl`: what a run tells, one JSON object a line.
 //!
-//! The command that follows the run writes it. Under Slurm a *witness*, which is a machine or the login host, may add a stall
-//! and its end while that command is silent. Each adds its lines as a [`Claim`], so that none can hold up or cut another's.
+//! The command that follows the run writes it. Under Slurm a *witness*, which is a machine or the login host, may add epochs,
+//! stalls and their ends while that command is silent. Each adds its lines as a [`Claim`], so that none can hold up or cut another's.
 
 mod checksum;
 mod claims;
@@ -164,19 +164,30 @@ fn witnessed(line: &[u8]) -> Option<Event> {
     witness.and(Some(event))
 }
 
+/// What witnesses have added to the log at `path` after its first `read_bytes`, which then cover that too.
+pub fn witnessed_since(path: &Path, read_bytes: &mut u64) -> io::Result<Vec<Event>> {
+    let added = if path.try_exists()? { read_from(path, *read_bytes)? } else { None };
+    let lines = whole_lines(added.as_deref().unwrap_or_default());
+    *read_bytes += lines.len() as u64;
+    Ok(lines.split_inclusive(|&byte| byte == b'\n').filter_map(witnessed).collect())
+}
+
 /// Adds what a `witness` finds that the log lacks, unless another line gets there first.
-pub fn add_witnessed(
+pub fn add_witnessed<E: IntoIterator<Item = Event>>(
     folder: &RunFolder,
     witness: &Machine,
-    find_untold: impl FnOnce(&LogState) -> Result<Option<Event>>,
+    find_untold: impl FnOnce(&LogState) -> Result<E>,
 ) -> Result<()> {
     let path = folder.path(EVENTS);
     ensure!(path.exists() && folder.path(SLURM).exists(), "the run has no log that takes a witness's lines");
     merge_claims(&path)?;
     let seen = LogState::read(&path)?;
-    let Some(event) = find_untold(&seen)? else { return Ok(()) };
-    let line = Line::now(event, Some(witness.clone())).to_bytes();
-    Claim::new(seen.bytes, line, seen.unfinished_bytes).append_to(&path)?;
+    let line = |event| Line::now(event, Some(witness.clone())).to_bytes();
+    let lines = Vec::from_iter(find_untold(&seen)?.into_iter().flat_map(line));
+    if lines.is_empty() {
+        return Ok(());
+    }
+    Claim::new(seen.bytes, lines, seen.unfinished_bytes).append_to(&path)?;
     Ok(claims::open(&path)?.sync_data()?)
 }
 
@@ -209,8 +220,6 @@ pub struct LogState {
     pub stall: Option<Stall>,
     /// Whether that is a machine's word, and so may not be ended when the stall is.
     pub is_witnessed: bool,
-    /// The latest stall that a machine has logged, even if it has ended, and how long the log was after it.
-    pub last_witnessed: Option<(Stall, u64)>,
     /// The event that ended the run, unless it has been started again since.
     pub ending: Option<Event>,
     /// The latest epoch that was trained again.
@@ -255,11 +264,7 @@ impl LogState {
                     }
                     _ => {}
                 }
-                if let Event::Stalled { stall, .. } = &event
-                    && witnessed(&line).is_some()
-                {
-                    (state.is_witnessed, state.last_witnessed) = (true, Some((stall.clone(), state.bytes)));
-                }
+                state.is_witnessed |= matches!(event, Event::Stalled { .. }) && witnessed(&line).is_some();
                 if matches!(event, Event::EpochSaved { .. } | Event::Resumed { .. }) {
                     state.progress_bytes = state.bytes;
                 }
@@ -268,6 +273,10 @@ impl LogState {
             line.clear();
         }
         state.unfinished_bytes = line.len();
+        // A witness's epoch is no sign that the command would tell of a stall.
+        if matches!(witnessed(&last), Some(Event::EpochSaved { .. })) {
+            last.clear();
+        }
         state.last_time =
             serde_json::from_slice::<serde_json::Value>(&last).ok().and_then(|it| it["time"].as_f64());
         Ok(state)
@@ -349,6 +358,8 @@ struct Written {
     epoch: Epoch,
     /// Whether they have a witness's stall that nothing has ended.
     owes_resumed: bool,
+    /// The last epoch that a witness has logged. The command may have yet to hear of it.
+    witnessed_epoch: Option<Epoch>,
 }
 
 /// A try at adding the first `taken_bytes` of the unwritten lines.
@@ -364,6 +375,13 @@ impl Written {
     /// stall, which must end before anything is saved.
     fn admit(&mut self, line: &[u8]) -> Vec<u8> {
         let Ok(Line { time, event, .. }) = serde_json::from_slice(line) else { return line.into() };
+        let line = match (&event, self.witnessed_epoch) {
+            (&Event::EpochSaved { epoch, .. }, Some(logged)) if epoch <= logged => return Vec::new(),
+            (&Event::Resumed { epoch }, Some(logged)) if epoch < logged => {
+                &Line { time, event: Event::Resumed { epoch: logged }, witness: None }.to_bytes()
+            }
+            _ => line,
+        };
         let mut lines = Vec::new();
         if self.owes_resumed && matches!(event, Event::EpochSaved { .. } | Event::Finished { .. }) {
             let resumed = Line { time, event: Event::Resumed { epoch: self.epoch }, witness: None };
@@ -405,8 +423,11 @@ impl Tail {
         };
         let theirs = whole_lines(&added);
         written.bytes += theirs.len() as u64;
-        if let Some(event) = theirs.split_inclusive(|&byte| byte == b'\n').filter_map(witnessed).next_back() {
+        for event in theirs.split_inclusive(|&byte| byte == b'\n').filter_map(witnessed) {
             written.owes_resumed = matches!(event, Event::Stalled { .. });
+            if let Event::EpochSaved { epoch, .. } = event {
+                (written.epoch, written.witnessed_epoch) = (epoch, Some(epoch));
+            }
         }
         let (own, mut after) = (lock(&self.unwritten).clone(), *written);
         let lines = own.split_inclusive(|&byte| byte == b'\n').flat_map(|line| after.admit(line)).collect();
@@ -426,7 +447,7 @@ impl Log {
             folder.sync_all().map(|()| due.iter().for_each(|()| drop(synced.sync_data())))
         });
         let written =
-            (Written { bytes: state.bytes, epoch: state.told.epoch, owes_resumed: false }, None).into();
+            (Written { bytes: state.bytes, epoch: state.told.epoch, ..Written::default() }, None).into();
         let tail = Tail { path: path.into(), file, written, unwritten: Mutex::default(), syncs };
         Ok(Self { tail: Arc::new(tail), state })
     }
@@ -517,6 +538,24 @@ mod tests {
             bad[bit / 8] ^= 1 << (bit % 8);
             assert!(parse_line::<Event>(&bad).is_none_or(|read| read == event), "bit {bit}");
         }
+    }
+
+    #[test]
+    fn an_epoch_that_a_witness_has_logged_is_not_logged_again() -> Result<()> {
+        let saved = |epoch| {
+            let (facts, weights_sha256, machines) = Default::default();
+            Event::EpochSaved { epoch, facts, weights_sha256, machines }
+        };
+        let (_scratch, folder, path) = shared_log()?;
+        let mut log = Log::open(&path)?;
+        add_witnessed(&folder, &"m1".into(), |_| Ok([saved(1), saved(2)]))?;
+        [saved(1), Event::Resumed { epoch: 1 }, saved(2), saved(3)].iter().for_each(|it| log.add(it));
+        log.flush()?;
+        let text = std::fs::read(&path)?;
+        let events = Vec::<Event>::from_iter(text.split_inclusive(|&it| it == b'\n').filter_map(parse_line));
+        assert_eq!(events, [saved(1), saved(2), Event::Resumed { epoch: 2 }, saved(3)]);
+        assert_eq!(witnessed_since(&path, &mut 0)?, [saved(1), saved(2)]);
+        Ok(())
     }
 
     /// A run's folder under Slurm, and its log.

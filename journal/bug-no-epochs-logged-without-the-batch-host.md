@@ -1,0 +1,16 @@
+# Under Slurm, no epochs were logged while the batch host was away
+
+**Found by** the audit under Slurm, with seed 4910005.
+
+**How it showed.** The log and the terminal were silent for 42 and 47 s, though the other machines trained on. A batch host that was only cut off logged a stall
+that nobody ended.
+
+**Cause.** Other machines logged only stalls of their own, and the ends of those.
+
+**Fix.** A machine that has not heard the command for 5 s also logs the epochs that `status` would give, every 3 s. It ends the command's stall once it has seen an
+epoch saved between two of its turns. The command passes over epochs that a witness has logged, and the login machine shows all witnesses' lines.
+The audit no longer forgives 60 s without them.
+
+**Test.** `tests/schedulers/test_slurm_batch_host.py::test_epochs_are_logged_without_the_command`, and `an_epoch_that_a_witness_has_logged_is_not_logged_again`.
+
+**What is left.** A command that is cut off still logs its stall first, since a cut and a loss sound alike to it.

@@ -69,7 +69,6 @@ def test_so_is_a_backup(lab, site):
     assert not job.run.events("epoch_saved") and not list(site.local.parent.glob("disk-*/backup"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they land on a compute machine")
 def test_results_reach_the_login_machines_own_disk(lab, site):
     run = lab.train(job_on(lab, site, training={"backup": "backup"}))
     lab.stratum("predict", run, "--parts", parts := site.local / "scores")

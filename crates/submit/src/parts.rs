@@ -56,23 +56,28 @@ pub(crate) struct Parts {
     scratch: TempDir,
 }
 
+/// Leaves `token` at `location`, unless that has anything but what an earlier attempt has left. Gives its first part too.
+pub(crate) fn claim(location: &str, token: String) -> Result<(Filling, Part)> {
+    let refuse = |why: String| BadInput(format!("cannot write parts to {location}: {why}"));
+    if !is_url(location) {
+        Access::Umask.adopt(location.as_ref()).map_err(|error| refuse(error.to_string()))?;
+    }
+    let next = Part { location: location.into(), token, number: 0 };
+    let filling = Filling::of(&next)?;
+    if !filling.store.list("")?.is_empty() && filling.store.get_one(UNFINISHED[1])?.is_none() {
+        bad_input!("{location} is not empty; name a new folder or prefix for the parts");
+    }
+    filling.take_over().map_err(|error| refuse(format!("{error:#}")))?;
+    filling.store.remove_file(WEIGHTS).and_then(|()| filling.store.remove(PARTS))?;
+    Ok((filling, next))
+}
+
 impl Parts {
-    /// Refuses a `location` that has anything but what an earlier attempt has left.
+    /// [Claims](claim) `location`.
     pub fn begin(location: &Path, run: &Path, dataset: Option<String>) -> Result<Self> {
         let (dataset, _) = open_dataset_for(Need::StructureBelow(0), run, dataset)?;
         let location = located(location.to_string_lossy().into())?;
-        let refuse = |why: String| BadInput(format!("cannot write parts to {location}: {why}"));
-        if !is_url(&location) {
-            Access::Umask.adopt(location.as_ref()).map_err(|error| refuse(error.to_string()))?;
-        }
-        let token = RandomState::new().hash_one(0).to_string();
-        let next = Part { location: location.clone(), token, number: 0 };
-        let filling = Filling::of(&next)?;
-        if !filling.store.list("")?.is_empty() && filling.store.get_one(UNFINISHED[1])?.is_none() {
-            bad_input!("{location} is not empty; name a new folder or prefix for the parts");
-        }
-        filling.take_over().map_err(|error| refuse(format!("{error:#}")))?;
-        filling.store.remove_file(WEIGHTS).and_then(|()| filling.store.remove(PARTS))?;
+        let (filling, next) = claim(&location, RandomState::new().hash_one(0).to_string())?;
         Ok(Self {
             filling,
             next,

@@ -109,7 +109,8 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
         Ok(())
     };
     if in_parts {
-        let parts = Parts::begin(out, run, Some(job.dataset))?;
+        let parts =
+            Parts::begin(&sbatch::parts::destination(out, &RunFolder(run.into()))?, run, Some(job.dataset))?;
         pass(Box::new(|session| write_parts(session, embeddings, parts, epoch)))?;
     } else {
         disk::replace_durably(out, |draft| {

@@ -3,6 +3,8 @@
 //! A batch job may start days later, and again whenever it is requeued. So it reads its own copy of the job and
 //! writes its result under `RUN/slurm/`, which all machines see, and it is followed only by the request that made it.
 
+pub mod parts;
+
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
@@ -18,11 +20,11 @@ use serde::Serialize;
 use sha2::{Digest, Sha256};
 use stratum_archive::Place;
 use stratum_archive::status;
-use stratum_base::timeouts::{HEARTBEAT, LATE, POLL, SCHEDULER_POLL, SILENCE, STANDSTILL};
+use stratum_base::timeouts::{HEARTBEAT, POLL, SCHEDULER_POLL, SILENCE, STANDSTILL};
 use stratum_base::{BadInput, Corrupt, Diverged, Refused, bad_input};
 use stratum_cluster::assignment::Subject;
 use stratum_cluster::disk;
-use stratum_cluster::events::{LogState, merge_claims};
+use stratum_cluster::events::{Event, LogState, merge_claims, witnessed_since};
 use stratum_cluster::process::executable;
 use stratum_cluster::run_folder::{CREDENTIALS, EVENTS, RunFolder, SLURM, open_own};
 use stratum_cluster::slurm::{
@@ -97,11 +99,15 @@ fn part_harmless(words: &[String]) -> (Vec<String>, Vec<&String>) {
 ///
 /// One of a single machine, such as a notebook's, counts as a login machine, unless it was submitted from here.
 pub fn is_needed(cluster: &ClusterSpec) -> bool {
-    let var = |name| std::env::var(name).unwrap_or_default();
-    let is_own =
-        [TRAIN, PREDICT, VERIFY].iter().any(|verb| var("SLURM_JOB_NAME").starts_with(&job_name(verb, "")));
-    let is_login = var("SLURM_JOB_NUM_NODES") == "1" && machines_with_spares(cluster) > 1 && !is_own;
+    let is_alone = std::env::var("SLURM_JOB_NUM_NODES").is_ok_and(|count| count == "1");
+    let is_login = is_alone && machines_with_spares(cluster) > 1 && !was_submitted();
     cluster.launcher == Launcher::Slurm && (!is_in_allocation() || is_login)
+}
+
+/// Whether this command runs in a batch job that another has submitted, and so has its paths from another host.
+pub fn was_submitted() -> bool {
+    let name = std::env::var("SLURM_JOB_NAME").unwrap_or_default();
+    [TRAIN, PREDICT, VERIFY].iter().any(|verb| name.starts_with(&job_name(verb, "")))
 }
 
 fn job_name(verb: &str, run_id: impl std::fmt::Display) -> String {
@@ -155,11 +161,12 @@ pub fn predict(
 ) -> Result<()> {
     let key = key_of(&(epoch, embeddings, in_parts, std::path::absolute(out)?.as_os_str().as_bytes()))?;
     let rows = folder.path(SLURM).join(format!("{key}.npy"));
+    let location = || crate::pass::located(out.to_string_lossy().into());
     let prepare = || {
         let options = [format!("--epoch={epoch}"), format!("--dataset={}", job.dataset)];
         let options = options.into_iter().chain(embeddings.then(|| "--embeddings".into()));
         let target = match in_parts {
-            true => format!("--parts={}", crate::pass::located(out.to_string_lossy().into())?).into(),
+            true => parts::mark(&location()?, folder).and(Ok(format!("--parts={}", location()?).into()))?,
             false => rows.clone(),
         };
         Ok([&folder.0, &target].into_iter().map(OsString::from).chain(options.map(OsString::from)).collect())
@@ -172,7 +179,7 @@ pub fn predict(
         )
     };
     if in_parts {
-        return submit().map(drop);
+        return submit().and_then(|()| parts::deliver(&location()?, folder));
     }
     // Several commands may follow one job, and the last of them removes its rows.
     let followers = lock_file(folder, &format!("{key}.lock"))?;
@@ -296,7 +303,7 @@ fn tell_untold_stalls(
         ));
     };
     let (mut bytes, mut grew, mut is_told) = (logged_bytes(), Instant::now(), false);
-    let (mut due, mut ran) = (grew + SILENCE, None);
+    let (mut due, mut ran, mut read_bytes) = (grew + SILENCE, None, bytes);
     loop {
         if is_running.load(Ordering::Relaxed) {
             ran = Some(Instant::now());
@@ -313,9 +320,19 @@ fn tell_untold_stalls(
         let _ = merge_claims(&events);
         let is_same = logged_bytes() == bytes;
         if !is_same || !is_running.load(Ordering::Relaxed) {
-            let log = (!is_same && !is_told && grew.elapsed() >= LATE).then(|| LogState::read(&events).ok());
-            let witnessed = log.flatten().and_then(|log| log.last_witnessed);
-            witnessed.filter(|(_, end)| *end > bytes).inspect(|(stall, _)| tell(&stall.reason));
+            for event in witnessed_since(&events, &mut read_bytes).unwrap_or_default() {
+                match event {
+                    // This host has told those that it has logged.
+                    Event::Stalled { stall, .. } if !is_told && stall.slurm_job.is_none() => {
+                        tell(&stall.reason)
+                    }
+                    Event::Resumed { epoch } => user.note(format!("resumed after epoch {epoch}")),
+                    Event::EpochSaved { epoch, .. } => {
+                        user.note(format!("the machines have saved epoch {epoch}"))
+                    }
+                    _ => {}
+                }
+            }
             (bytes, grew, is_told) = (logged_bytes(), Instant::now(), false);
             due = grew + SILENCE;
         } else if !is_told && Instant::now() >= due {
@@ -369,15 +386,21 @@ fn follow(id: &str, folder: &RunFolder, is_running: &AtomicBool, user: &User) ->
         if Instant::now() >= due {
             (state, due) = (state_of(id, folder)?, Instant::now() + SCHEDULER_POLL);
         }
+        if matches!(state, State::Ended(_)) {
+            // NFS shows what another host has written only to whoever opens it afresh.
+            _ = (
+                fs::read_dir(&folder.0),
+                fs::read_dir(folder.path(SLURM)),
+                stratum_base::input::open_plain(log),
+            );
+        }
         relay.pass_on(log, user)?;
         if let State::Queued(state) = &state {
             is_running.store(state.starts_with("running"), Ordering::Relaxed);
         }
         match state {
             State::Ended(0) => return Ok(()),
-            State::Ended(code) => {
-                return relay.pass_on_the_rest(log, user).and(Err(relay.failure(id, code, folder)));
-            }
+            State::Ended(code) => return Err(relay.failure(id, code, folder)),
             // A job that is being requeued may pass through such a state.
             State::Struck(end) if end != last_state => last_state = end,
             State::Struck(end) => bail!("Slurm job {id} ended as {end}; the same command resumes the run"),
@@ -486,13 +509,6 @@ impl Relay {
             user.note(line.trim_end());
         }
         Ok(())
-    }
-
-    /// The same once the job has ended. NFS shows what another host has written only to whoever opens it afresh.
-    fn pass_on_the_rest(&mut self, path: &Path, user: &User) -> Result<()> {
-        path.parent().into_iter().for_each(|folder| _ = fs::read_dir(folder));
-        _ = stratum_base::input::open_plain(path);
-        self.pass_on(path, user)
     }
 
     /// The job's error, as the same kind of failure.

@@ -10,7 +10,7 @@ use stratum_archive::{Place, export, latest_saved};
 use stratum_base::{bad_input, say};
 use stratum_cluster::disk::{replace_durably, scratch_in};
 use stratum_cluster::run_folder::RunFolder;
-use stratum_job::TrainingSpec;
+use stratum_job::{Launcher, TrainingSpec};
 use stratum_model::{RELATIONS, shard};
 use stratum_submit::{Question, open_dataset, predict};
 use tempfile::TempDir;
@@ -82,9 +82,13 @@ pub fn run(mut args: Args) -> Result<()> {
 
 /// A run's folder with the wanted epoch of a backup, for as long as the command takes.
 fn restore(Args { run, epoch, .. }: &Args, out: &Path) -> Result<TempDir> {
-    let (epoch, scratch) =
-        (latest_saved(&Place { run: run.clone(), join: None }, *epoch)?.epoch, scratch_beside(out)?);
-    Backup::open(&run.to_string_lossy())?.restore(&RunFolder(scratch.path().into()), |it| it == epoch)?;
+    let epoch = latest_saved(&Place { run: run.clone(), join: None }, *epoch)?.epoch;
+    let backup = Backup::open(&run.to_string_lossy())?;
+    // Slurm's machines have written the backup, so they see its folder, and need not see that of the result.
+    let is_slurms = backup.description()?.assignment.subject.job.cluster.launcher == Launcher::Slurm;
+    let within = is_slurms.then(|| scratch_in(run, ".predict-").ok()).flatten();
+    let scratch = within.map_or_else(|| scratch_beside(out), Ok)?;
+    backup.restore(&RunFolder(scratch.path().into()), |it| it == epoch)?;
     Ok(scratch)
 }
 

@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Any, Literal
 import tomli_w
 
 from stratum._command import PathLike, execute, flags
-from stratum._job_file import drafted
+from stratum._job_file import drafted, relative_to
 from stratum._paths import is_url, local, located
 from stratum._progress import Watcher
 from stratum.errors import BadInputError
@@ -131,9 +131,16 @@ class Job:
         """Writes the job file, for `stratum train` or a scheduler's script.
 
         A module goes beside it, as `NAME.model.json` and `NAME.initial.safetensors`. If another
-        file has such a name, it is left as it is, and the new one's name gets a number.
+        file has such a name, it is left as it is, and the new one's name gets a number. A relative
+        `dataset`, `run` or `backup` is given from the file, so a copied project has its own.
         """
-        return self._writer()(path)
+        file = self._writer()(path)
+        file.write_text(relative_to(file, file.read_text(), self._relative_keys()))
+        return file
+
+    def _relative_keys(self) -> list[str]:
+        places = {"dataset": self.dataset, "run": self.run, "backup": self.training.backup}
+        return [key for key, it in places.items() if it and not (is_url(it) or os.path.isabs(it))]
 
     def _writer(self, from_run: PathLike | None = None) -> Callable[[PathLike], Path]:
         """Traces the model now, for any number of job files."""
@@ -256,7 +263,7 @@ class Job:
         model, optimizer = self._learning(from_run)
         write = functools.partial(self._write, model, optimizer)
         with (
-            drafted(write, local(self.run, "run")) as (job_file, on_poll),
+            drafted(write, local(self.run, "run"), self._relative_keys()) as (job_file, on_poll),
             self._watched(on_epoch, model) as watched,
         ):
             watcher = Watcher(self.training.epochs, progress, watched, on_stall)
@@ -278,7 +285,10 @@ class Job:
 
     def reference(self, run: PathLike, *, from_run: PathLike | None = None) -> Run:
         """Trains in one plain process, into `run`. A cluster gives exactly the same weights."""
-        with drafted(self._writer(from_run), local(run, "run")) as (job_file, _):
+        with drafted(self._writer(from_run), local(run, "run"), self._relative_keys()) as (
+            job_file,
+            _,
+        ):
             execute("reference", job_file, "--run", run, *_from_flag(from_run))
         return Run(Path(run).absolute(), self._dataset_location(), self.model)
 

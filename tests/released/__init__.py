@@ -1,1 +1,1 @@
-"""Datasets and runs that release 0.1.0 stored, which every later build must open whole."""
+"""Datasets, runs and backups that releases stored, which every later build must open whole."""

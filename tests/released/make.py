@@ -22,7 +22,7 @@ from torch_geometric.nn import GraphSAGE
 
 import graphs
 import stratum
-from harness import SMALL_JOB, Job, Lab, grid
+from harness import SMALL_JOB, Job, Lab, Run, grid
 
 ARCHIVE = Path(__file__).with_name("stored.tar.xz")
 EPOCHS, MORE_EPOCHS = 4, 3
@@ -55,13 +55,14 @@ def interrupt(lab: Lab, job: Job, number: signal.Signals) -> None:
     train.finish(None)
 
 
-def note_results(lab: Lab, job: Job) -> None:
+def note_results(lab: Lab, job: Job, *options: str) -> None:
     """Asks a copy of the run, so that the run itself stays as it was left."""
     name = job.run.folder.name
     shutil.copytree(job.run, asked := lab.folder / "asked")
     epoch = json.loads(lab.stratum("status", asked, "--json").stdout)["epoch"]
     lab.stratum("predict", asked, f"{name}.npy")
-    reference = lab.reference(job.update(training={"epochs": epoch + MORE_EPOCHS}))
+    job.update(training={"epochs": epoch + MORE_EPOCHS})
+    lab.stratum("reference", job, "--run", reference := Run(lab.fresh("reference")), *options)
     results = {"epoch": epoch, "history": reference.history()}
     (lab.folder / f"{name}.json").write_text(json.dumps(results))
     shutil.rmtree(asked)

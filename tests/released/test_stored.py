@@ -3,6 +3,7 @@
 import hashlib
 import json
 import re
+import shutil
 import tarfile
 from pathlib import Path
 
@@ -12,11 +13,16 @@ import pytest
 from harness import Lab, Run
 
 RUNS = ["float32", "int8", "stale", "embeddings", "traced", "interrupted", "crashed"]
+BACKED_UP = [
+    f"backups/{it}" for it in ("float32", "embeddings", "restored", "successor", "crashed")
+]
+RUNS += [*BACKED_UP, "backups/int8", "backups/int16", "backups/traced"]
 
 
 def unpack(lab: Lab, name: str) -> tuple[Run, int, list[tuple]]:
     """The run, its latest epoch, and the history that the release gives it to its job's end."""
-    with tarfile.open(Path(__file__).with_name("stored.tar.xz")) as archive:
+    stem, _, name = name.rpartition("/")
+    with tarfile.open(Path(__file__).with_name(f"{stem or 'stored'}.tar.xz")) as archive:
         wanted = {name, "classes", "pairs"}
         members = [it for it in archive if re.split("[./]", it.name[2:])[0] in wanted]
         archive.extractall(lab.folder, members, filter="tar")
@@ -34,6 +40,7 @@ def test_it_verifies_exports_and_predicts(lab: Lab, name: str) -> None:
     assert digest.hexdigest() == history[epoch - 1][1]
     assert lab.export(run, "--epoch", 0).keys() == weights.keys()
 
+    name = run.folder.name
     dataset = "pairs" if name == "embeddings" else "classes"
     lab.stratum("predict", run, "now.npy", "--dataset", dataset)
     now, then = (np.load(lab.folder / f"{stem}.npy") for stem in ("now", name))
@@ -43,6 +50,21 @@ def test_it_verifies_exports_and_predicts(lab: Lab, name: str) -> None:
 @pytest.mark.parametrize("name", RUNS)
 def test_it_goes_on(lab: Lab, name: str) -> None:
     run, epoch, history = unpack(lab, name)
-    lab.stratum("train", f"{name}.toml")
+    lab.stratum("train", f"{run.folder}.toml")
     assert run.events("resumed")[-1]["epoch"] == epoch
     assert [it[:3] for it in run.history()] == [it[:3] for it in history]
+    if name in BACKED_UP:
+        backup = Run(run.folder.with_suffix(".backup"))
+        lab.stratum("verify", backup)
+        np.testing.assert_equal(lab.export(backup, "--epoch", history[-1][0]), lab.export(run))
+
+
+@pytest.mark.parametrize("name", BACKED_UP)
+def test_it_goes_on_from_its_backup_alone(lab: Lab, name: str) -> None:
+    run, _, history = unpack(lab, name)
+    shutil.rmtree(run)
+    lab.stratum("verify", backup := run.folder.with_suffix(".backup"))
+    lab.stratum("train", f"{run.folder}.toml", code=2)
+    lab.stratum("train", f"{run.folder}.toml", "--redo-lost-epochs")
+    assert [it[:3] for it in run.history()] == [it[:3] for it in history]
+    np.testing.assert_equal(lab.export(Run(backup), "--epoch", history[-1][0]), lab.export(run))

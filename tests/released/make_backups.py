@@ -1,0 +1,60 @@
+"""Makes `backups.tar.xz`, as `make` does its archive, but with the release that brought backups:
+
+STRATUM_BIN=RELEASE/.venv/bin/stratum PYTHONPATH=RELEASE/python:tests \
+    python -m released.make_backups /var/tmp/stored
+"""
+
+import os
+import shutil
+import signal
+import sys
+import tarfile
+from pathlib import Path
+
+import numpy as np
+
+import graphs
+from harness import Lab
+
+from .make import EPOCHS, built_in, interrupt, note_results, traced, without_keys
+
+ARCHIVE = Path(__file__).with_name("backups.tar.xz")
+
+
+def main(folder: Path) -> None:
+    folder.mkdir()
+    os.chdir(folder)
+    lab, graph = Lab(Path(os.environ["STRATUM_BIN"]), folder), graphs.messy()
+    edges = graph["edge_index"]
+    pairs = {"num_nodes": np.array(400), "edge_index": edges, "train_edge_index": edges[:, ::5]}
+    for name, arrays in {"classes": graph, "pairs": pairs}.items():
+        lab.stratum("import", source := lab.source(arrays), name)
+        shutil.rmtree(source)
+
+    def backed_up(name: str, dataset: str = "classes", **training: object):
+        return built_in(lab, name, dataset, training={"backup": f"{name}.backup"} | training)
+
+    jobs = [
+        backed_up("float32"),
+        backed_up("embeddings", "pairs", eval_every=0),
+        restored := backed_up("restored"),
+        built_in(lab, "int8", training={"precision": "int8"}),
+        built_in(lab, "int16", training={"precision": "int16"}),
+        traced(lab, "traced"),
+    ]
+    for job in jobs:
+        lab.train(job)
+    shutil.rmtree(restored.run)
+    lab.stratum("train", restored.update(training={"epochs": EPOCHS + 2}), "--redo-lost-epochs")
+    successor = backed_up("successor", epochs=EPOCHS + 2).update(optimizer={"lr": 0.001})
+    lab.stratum("train", successor, "--from", "float32")
+    interrupt(lab, crashed := backed_up("crashed", batches_per_epoch=200), signal.SIGKILL)
+    for job in [*jobs, crashed]:
+        note_results(lab, job)
+    note_results(lab, successor, "--from", "float32")
+    with tarfile.open(ARCHIVE, "w:xz") as archive:
+        archive.add(folder, ".", filter=without_keys)
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]))

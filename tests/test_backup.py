@@ -170,7 +170,7 @@ def test_another_run_never_writes_to_it(lab: Lab) -> None:
     assert "`training.seed`" in lab.stratum("train", other, "--redo-lost-epochs", code=2).stderr
     lab.train(other.update(training={"backup": None}))
     other.update(training={"backup": str(files), "epochs": 22})
-    assert "belongs to another run" in lab.stratum("train", other).stderr
+    assert "belongs to another run" in lab.stratum("train", other, code=2).stderr
     assert {it: it.read_bytes() for it in files.rglob("*") if it.is_file()} == before
     for wrong in ("gs://bucket", "", f"{other.run.folder}/inside", other.path):
         other.update(training={"backup": str(wrong)})
@@ -224,10 +224,10 @@ def test_a_machine_does_not_call_a_finished_backup_behind(lab: Lab) -> None:
     assert told["epoch"] and told["backup"]["epochs_behind"] in (0, None)
 
 
-def test_the_lag_is_unknown_once_a_power_cut_has_emptied_the_word_of_it(lab: Lab) -> None:
+def test_the_lag_is_known_though_a_power_cut_has_emptied_the_word_of_it(lab: Lab) -> None:
     run = lab.train(job := job_with(lab, lab.fresh("backup")))
     assert status(lab, run)["backup"]["epochs_behind"] == 0
     (run.folder / "backup.json").write_bytes(b"")
-    assert status(lab, run)["backup"]["epochs_behind"] is None
+    assert status(lab, run)["backup"]["epochs_behind"] == 0
     lab.train(job)
     assert status(lab, run)["backup"]["epochs_behind"] == 0

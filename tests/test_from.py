@@ -23,6 +23,14 @@ def reference_from(lab, job: Job, old: Job) -> Run:
     return run
 
 
+def take_over_and_stop(lab, new: Job, old: Job) -> None:
+    """Leaves what a command does that is killed as soon as it has the epochs."""
+    lab.stratum("train", new, "--from", old.run)
+    for name in ("assignment.json", ".assignment.json.spare", "events.jsonl"):
+        (new.run.folder / name).unlink()
+    shutil.rmtree(new.run.folder / "machines")
+
+
 def contents(run: Run) -> dict:
     return {path: path.read_bytes() for path in run.folder.rglob("*") if path.is_file()}
 
@@ -55,9 +63,8 @@ def test_inherited_epochs_are_never_trained_again(lab, precisions):
     old = lab.job(lab.dataset(graphs.messy()), training=training, **grid(2, 1))
     lab.train(old)
     new = successor(lab, old, 6, training={"precision": precisions[1]}, optimizer=LOWER)
-    # The first command is refused once it has taken the epochs over.
-    lab.stratum("train", new.update(cluster={"memory": "1MB"}), "--from", old.run, code=3)
-    lab.train(new.update(cluster={"memory": None}, training={"recompute_every": 2}))
+    take_over_and_stop(lab, new, old)
+    lab.train(new.update(training={"recompute_every": 2}))
     assert not status(lab, new.run).get("reason")
     lab.train(old.update(training={"epochs": 7}))
     lab.stratum("train", new.update(training={"epochs": 8}), "--from", old.run)
@@ -77,9 +84,8 @@ def test_epochs_that_were_taken_over_belong_to_the_job_that_took_them(lab):
     old = lab.job(lab.dataset(graphs.messy()), **grid(2, 1))
     lab.train(old)
     new = successor(lab, old, 8, optimizer={"lr": 0.003})
-    # The first command is refused once it has taken the epochs over.
-    lab.stratum("train", new.update(cluster={"memory": "1MB"}), "--from", old.run, code=3)
-    new.update(cluster={"memory": None}, optimizer={"lr": 0.02})
+    take_over_and_stop(lab, new, old)
+    new.update(optimizer={"lr": 0.02})
     assert "`optimizer.lr`" in lab.stratum("train", new, code=2).stderr
 
 

@@ -159,6 +159,28 @@ impl Collection {
     }
 }
 
+/// Mends what has rotted in the stores of a run whose machines keep theirs in its `folder`, and so are not collected from.
+pub fn mend_kept(folder: &RunFolder) -> Result<()> {
+    let holders =
+        Vec::from_iter(folder.stores().into_iter().map(|(name, path)| (name, Holder::Folder(path))));
+    for store in folder.kept().map(|(_, path)| store_at(path)) {
+        let Contents { commit_log, commit_log_intact, damaged, .. } = store.survey(usize::MAX);
+        if damaged.is_empty() && commit_log_intact {
+            continue;
+        }
+        let survey = |(name, holder): &(Machine, Holder)| {
+            Some((name.clone(), holder.clone(), holder.json(&Query::Contents(0)).ok()?))
+        };
+        let answers = Answers::from_iter(holders.iter().filter_map(survey));
+        complete_records(&answers, &commit_log, &store)?;
+        let record = |&epoch: &Epoch| answers.iter().find_map(|(.., it)| it.commit_log.get(epoch));
+        for record in damaged.iter().filter_map(record) {
+            copy_once(record, &answers, &store, &mut BTreeSet::new())?;
+        }
+    }
+    Ok(())
+}
+
 /// Takes in what comes until `due`, and returns whether more may. Folders go first, as they cost no traffic.
 fn take_answers(
     inquiry: &Receiver<(Machine, Holder, Contents)>,
@@ -177,27 +199,36 @@ fn take_answers(
     }
 }
 
-/// Whether both `stores` now have a good copy. The holders that have `failed`, by their place, are tried last.
+/// Whether both `stores` now have a good copy.
 fn copy_twice(
     record: &Record,
     answers: &Answers,
     stores: &[Store<Folder>; 2],
     failed: &mut BTreeSet<usize>,
 ) -> Result<bool> {
+    let [first, second] = stores;
+    let from_first = || fetch(record, &Holder::Folder(first.0.root.clone()), second);
+    Ok(copy_once(record, answers, first, failed)? && (is_good(second, record) || from_first()?))
+}
+
+/// Whether `store` now has one. The holders that have `failed`, by their place, are tried last.
+fn copy_once(
+    record: &Record,
+    answers: &Answers,
+    store: &Store<Folder>,
+    failed: &mut BTreeSet<usize>,
+) -> Result<bool> {
     let has =
         |at: &usize| answers[*at].2.copy_of(record).is_some_and(|share| share.is_none_or(Share::is_whole));
     let mut holders = Vec::from_iter((0..answers.len()).filter(has));
     holders.sort_by_key(|at| failed.contains(at));
-    let [first, second] = stores;
-    let mut has_first = is_good(first, record);
+    let mut has_it = is_good(store, record);
     for at in holders {
-        has_first = has_first || fetch(record, &answers[at].1, first)?;
-        failed.extend((!has_first).then_some(at));
+        has_it = has_it || fetch(record, &answers[at].1, store)?;
+        failed.extend((!has_it).then_some(at));
     }
     let found = answers.iter().map(|(name, holder, contents)| (name, holder, contents));
-    has_first = has_first || (rebuild(record, found, first)?.is_some() && is_good(first, record));
-    let from_first = || fetch(record, &Holder::Folder(first.0.root.clone()), second);
-    Ok(has_first && (is_good(second, record) || from_first()?))
+    Ok(has_it || (rebuild(record, found, store)?.is_some() && is_good(store, record)))
 }
 
 /// Reads a copy through, off the disk.

@@ -26,6 +26,7 @@ use stratum_base::{BadInput, bad_input};
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::disk::{Folder, store_at};
 use stratum_cluster::events::LogState;
+use stratum_cluster::identity::Filling;
 use stratum_cluster::net::{Client, Directory, Query, Roster, answer_from_store, resolve};
 use stratum_cluster::process::background;
 use stratum_cluster::run_folder::{ASSIGNMENT, CREDENTIALS, EVENTS, JOB, MACHINES, ROSTER, RunFolder};
@@ -42,7 +43,7 @@ use self::backup::{Backup, is_backup};
 pub use self::export::export;
 pub use self::export::{digest_of, latest_saved, record_of};
 pub use self::in_place::HeldShard;
-pub use self::keep::{Collected, Collection, records_from};
+pub use self::keep::{Collected, Collection, mend_kept, records_from};
 pub use self::predecessor::Predecessor;
 use self::roll_call::{Calls, RollCall};
 pub use self::verify::{Finding, Verification, verify};
@@ -141,7 +142,20 @@ impl Archive {
             let holders = [("the backup".into(), Holder::Backup(backup.into()))].into();
             return Ok(Self { holders, assignment: Some(assignment), saved, ..archive });
         }
+        match archive.folder.filling() {
+            // That command brings all of its epochs at once, and until then may have a stall to tell of.
+            Ok(Some(Filling::From(_))) if archive.follower.is_some() => {}
+            Ok(Some(filling)) => bail!(filling.refusal(&archive.folder)),
+            Err(error) if archive.assignment.is_none() => return Err(error),
+            _ => {}
+        }
         let roster = match archive.folder.read::<Roster>(ROSTER) {
+            _ if archive.is_whole
+                && place.join.is_none()
+                && !archive.folder.path(CREDENTIALS).try_exists()? =>
+            {
+                None
+            }
             _ if archive.keeps_stores_in_folder() => None,
             Err(_) if place.join.is_some() => None,
             read => read?,

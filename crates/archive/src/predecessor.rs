@@ -2,16 +2,20 @@
 //!
 //! Saved epochs never change, on any machine that may yet come back. So another history needs a run of its own.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use stratum_base::{bad_input, warn};
+use stratum_base::timeouts::STALL_DEADLINE;
+use stratum_base::{BadInput, Corrupt, bad_input, warn};
 use stratum_cluster::assignment::{Inherited, Subject, training};
 use stratum_cluster::disk::Folder;
+use stratum_cluster::net::Query;
+use stratum_cluster::run_folder::NAMES;
 use stratum_protocol::store::Store;
 use stratum_protocol::{Epoch, Record};
 
-use crate::export::{fetch, saved_record};
+use crate::export::{fetch, require_kept, saved_record};
 use crate::{Archive, Place, records_from};
 
 /// The run that another goes on from.
@@ -20,6 +24,8 @@ pub struct Predecessor {
     archive: Archive,
     /// The record of the last epoch that is taken over.
     last: Record,
+    /// Whether the new job has nothing left to train.
+    is_at_its_end: bool,
 }
 
 impl Predecessor {
@@ -35,17 +41,19 @@ impl Predecessor {
         };
         subject.check_goes_on_from(&theirs.standing().subject, run)?;
         let epoch = epoch.or(archive.verdicts().first_wrong().map(|wrong| wrong.base));
-        ensure!(epoch.is_some() || archive.saved.is_latest(), "{}. Try again", archive.doubt());
+        // Who names a backup means its newest epoch.
+        let is_known = epoch.is_some() || archive.saved.is_latest() || archive.backup().is_some();
+        ensure!(is_known, "{}. Try again", archive.doubt());
         let last = saved_record(&archive, epoch.unwrap_or(archive.saved.epoch()))?;
         archive.verdicts().require_trusted(last.epoch)?;
-        if last.ends(&training(&subject.job)) {
-            warn(format_args!(
-                "the job ends at epoch {}, since `epochs` and `patience` count those of {} too; raise them to train on",
-                last.epoch,
-                run.display()
-            ));
-        }
-        Ok(Self { place, archive, last })
+        Ok(Self { place, archive, is_at_its_end: last.ends(&training(&subject.job)), last })
+    }
+
+    /// Its `names.json`.
+    pub fn names(&self) -> Result<Option<serde_json::Value>> {
+        self.archive
+            .backup()
+            .map_or_else(|| self.archive.folder.read(NAMES), |it| Ok(it.description()?.names))
     }
 
     /// What the new run remembers of it.
@@ -56,22 +64,41 @@ impl Predecessor {
 
     /// Fills an empty `store` with the epochs that are still kept, and with the records of all, which are `told`.
     pub fn copy_into(&self, store: &Store<Folder>, mut told: impl FnMut(&Record)) -> Result<()> {
-        let copy = |epoch| fetch(&self.place, &self.archive, epoch, store).map(drop);
-        let mut last = self.last.clone();
-        copy(last.epoch)?;
+        let (mut last, holders) = (self.last.clone(), self.archive.holders.len());
+        if self.is_at_its_end {
+            warn(format_args!(
+                "the job ends at epoch {}, since `epochs` and `patience` count those of {} too; raise them to train on",
+                last.epoch,
+                self.place.run.display()
+            ));
+        }
+        fetch(&self.place, &self.archive, last.epoch, store)?;
+        // Only an epoch that the old run is known to lack is left out.
+        let copy = |epoch| match fetch(&self.place, &self.archive, epoch, store) {
+            Ok(_) => Ok(true),
+            Err(error) => {
+                let held = self.archive.ask_all::<BTreeSet<Epoch>>(Query::Epochs, STALL_DEADLINE);
+                let is_nowhere = self.archive.silent.is_empty()
+                    && held.values().filter(|it| !it.contains(&epoch)).count() == holders;
+                if !(is_nowhere || error.is::<Corrupt>() || error.is::<BadInput>()) {
+                    return Err(error.context(format!("cannot take over epoch {epoch}")));
+                }
+                warn(format_args!("the new run lacks epoch {epoch}: {error:#}"));
+                Ok(false)
+            }
+        };
         // Later epochs may have pushed older ones off the disks.
-        let mut oldest = last.clone();
-        while let Some(before) = oldest.first_epoch().checked_sub(1).filter(|&it| it >= last.kept_from)
-            && copy(before).is_ok()
+        let (mut oldest, mut first) = (last.epoch, last.first_epoch());
+        while let Some(before) = first.checked_sub(1).filter(|&it| it >= last.kept_from)
+            && require_kept(&self.archive, before).is_ok()
         {
-            oldest = saved_record(&self.archive, before)?;
+            oldest = if copy(before)? { before } else { oldest };
+            first = saved_record(&self.archive, before)?.first_epoch();
         }
-        (last.kept_from, last.unchecked) = (oldest.epoch, None);
-        let older = [Some(0), last.best_epoch()].into_iter().flatten().filter(|&epoch| epoch < oldest.epoch);
-        for epoch in older {
-            copy(epoch)
-                .unwrap_or_else(|error| warn(format_args!("the new run lacks epoch {epoch}: {error:#}")));
+        for epoch in [Some(0), last.best_epoch()].into_iter().flatten().filter(|&epoch| epoch < first) {
+            copy(epoch)?;
         }
+        (last.kept_from, last.unchecked) = (oldest, None);
         let mut next = 0;
         while next < last.first_epoch() {
             let page = records_from(self.archive.holders.values(), next);

@@ -12,7 +12,7 @@ use stratum_cluster::events::{Event, LogState, add_witnessed};
 use stratum_cluster::net::Query;
 use stratum_cluster::process::unix_time;
 use stratum_cluster::run_folder::{
-    ASSIGNMENT, BACKUP, EVENTS, JOB, KEPT, MACHINES, PLACEMENT, PLAN, RunFolder, SLOW,
+    ASSIGNMENT, EVENTS, JOB, KEPT, MACHINES, PLACEMENT, PLAN, RunFolder, SLOW,
 };
 use stratum_job::{Job, Launcher};
 use stratum_launcher::queue::{held_by_slurm, wait_for_job};
@@ -24,7 +24,7 @@ use stratum_protocol::{
     Stall,
 };
 
-use crate::backup::Progress;
+pub use crate::backup::BackupLag;
 use crate::{Archive, FEW, PROMPT, Place, ask_at_once};
 
 /// What a run is doing.
@@ -39,10 +39,12 @@ pub enum State {
     Finished,
     /// It is not running. `stratum train` resumes it.
     Stopped,
+    /// Only its backup was asked, which cannot tell.
+    Unknown,
 }
 
 impl State {
-    /// Every state.
+    /// Every state of a run.
     pub const ALL: [Self; 4] = [Self::Training, Self::Stalled, Self::Finished, Self::Stopped];
 
     /// Its name, for people and for programs.
@@ -52,6 +54,7 @@ impl State {
             Self::Stalled => "stalled",
             Self::Finished => "finished",
             Self::Stopped => "stopped",
+            Self::Unknown => "unknown",
         }
     }
 }
@@ -96,16 +99,6 @@ pub struct Status {
     /// What `reason` tells of, if that is more than a remark.
     #[serde(skip)]
     pub stall: Option<Stall>,
-}
-
-/// A backup, as whoever keeps it has last seen it. The bucket is not asked, as it may hang.
-#[derive(Clone, Debug, Serialize)]
-pub struct BackupLag {
-    /// What it has.
-    #[serde(flatten)]
-    pub progress: Progress,
-    /// How many epochs would be redone if only the backup were left. It is unknown without word from its keeper.
-    pub epochs_behind: Option<Epoch>,
 }
 
 /// The best epoch, as its `epoch_saved` event has it.
@@ -165,6 +158,9 @@ pub fn status(place: &Place) -> Result<Status> {
     let (state, stall) = match state(&archive, has_ended)? {
         // A backup that has its job's last epoch shows that this job is over.
         finished @ (State::Finished, _) if archive.backup().is_some() && wrong.is_none() => finished,
+        _ if archive.backup().is_some() => {
+            (State::Unknown, wrong.map(|wrong| Stall::new(Cause::Corrupt, wrong.to_string())))
+        }
         // Of the others, only those who know the latest epoch know that the run is over.
         (State::Finished | State::Stopped | State::Training, _)
             if !archive.saved.is_latest() && archive.follower.is_none() =>
@@ -207,7 +203,7 @@ pub fn status(place: &Place) -> Result<Status> {
             .filter(|_| state == State::Training)
             .and_then(|_| archive.folder.read(SLOW).ok()?)
             .unwrap_or_default(),
-        backup: job.as_ref().and_then(|job| backup_lag(&archive, job)),
+        backup: job.as_ref().and_then(|job| crate::backup::lag(&archive, job)),
         seconds_left: job.and_then(|job| seconds_left(&archive, &job)),
         unreachable: stall.as_ref().map(|stall| stall.unreachable.clone()).unwrap_or_default(),
         reason: stall.as_ref().map(Stall::to_string).or(remark),
@@ -265,29 +261,6 @@ pub fn log_untold_stall(folder: &RunFolder, witness: &Machine, are_running: bool
             }
             _ => None,
         })
-    })
-}
-
-fn backup_lag(archive: &Archive, job: &Job) -> Option<BackupLag> {
-    let location = job.training.backup.clone().filter(|_| archive.backup().is_none())?;
-    let elected = archive.answers.run().and_then(|run| archive.holders.get(&run.coordinator.as_ref()?.0));
-    let theirs = ask_at_once::<_, Progress>(elected.map(|it| ((), it.clone())), Query::Backup, PROMPT).next();
-    // `stratum train` tells only the run's folder what it copies, and machines that go on without it tell nobody.
-    let is_left_to_machines = job.cluster.launcher.outlives_the_command()
-        && archive.follower.is_none()
-        && archive.log.ending.is_none();
-    // The file is not synced, so a power cut can take it.
-    let filed = archive.folder.read::<Progress>(BACKUP).unwrap_or_default();
-    let is_known = (archive.is_home && !is_left_to_machines && filed.is_some())
-        || theirs.as_ref().is_some_and(|((), it)| it.epoch.is_some());
-    let known = [filed, theirs.map(|((), it)| it)];
-    let mut progress = Progress { location: location.clone(), ..Progress::default() };
-    for later in known.into_iter().flatten().filter(|it| it.location == location) {
-        progress = Progress { epoch: later.epoch.or(progress.epoch), ..later };
-    }
-    Some(BackupLag {
-        epochs_behind: is_known.then(|| archive.saved.epoch().saturating_sub(progress.epoch.unwrap_or(0))),
-        progress,
     })
 }
 

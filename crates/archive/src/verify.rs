@@ -63,10 +63,10 @@ pub fn verify(place: &Place) -> Result<Verification> {
 
 /// Gives nothing if the run has removed the latest epoch before it was read, and no later one was read in its place.
 fn read_through(place: &Place, archive: &Archive) -> Result<Option<Verification>> {
-    let contents = archive.ask_all::<Contents>(Query::Contents(usize::MAX), Duration::MAX);
-    if archive.backup().is_some() {
-        return Ok(Some(of_backup(archive, &contents)));
+    if let Some(backup) = archive.backup() {
+        return backup.verify();
     }
+    let contents = archive.ask_all::<Contents>(Query::Contents(usize::MAX), Duration::MAX);
     // Epochs that were removed while the copies were being read are no loss.
     let mut answered = archive.holders.clone();
     answered.retain(|name, _| contents.contains_key(name));
@@ -152,27 +152,6 @@ fn read_through(place: &Place, archive: &Archive) -> Result<Option<Verification>
     let has_read_latest = findings.last().is_some_and(|last| last.epoch >= saved);
     let is_final = has_read_latest || !problems.is_empty() || !unchecked.is_empty();
     Ok(is_final.then_some(Verification { findings, silent, problems, is_corrupt, first_wrong, unchecked }))
-}
-
-/// A backup may lag and skip epochs, so only what it has is held to its records.
-fn of_backup(archive: &Archive, contents: &BTreeMap<Machine, Contents>) -> Verification {
-    let records = contents.values().flat_map(|it| it.commit_log.since(0));
-    let findings = Vec::from_iter(records.map(|record| examine(record, contents, |_| true)));
-    let (bad, unread): (Vec<_>, Vec<_>) =
-        findings.iter().filter(|it| it.good.is_empty()).partition(|it| !it.bad.is_empty());
-    let mut problems =
-        Vec::from_iter(bad.iter().map(|it| format!("epoch {} is corrupt in the backup", it.epoch)));
-    problems.extend(archive.verdicts().require_trusted(archive.saved.epoch()).err().map(|it| it.to_string()));
-    let unchecked = unread.iter().map(|it| format!("epoch {} gives errors of reading", it.epoch)).collect();
-    let first_wrong = archive.verdicts().first_wrong().map(|wrong| wrong.epoch);
-    Verification {
-        findings,
-        silent: Vec::new(),
-        is_corrupt: !problems.is_empty(),
-        problems,
-        first_wrong,
-        unchecked,
-    }
 }
 
 /// The copies that each kept epoch must have.

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use stratum_base::{ByteSize, NodeId, Room, bad_input};
 use stratum_graph::Meta;
-use stratum_job::{BestBy, ClusterSpec, Job, KeepEpochs, ModelSpec, TrainingSpec};
+use stratum_job::{BestBy, ClusterSpec, Job, KeepEpochs, ModelSpec, OptimizerKind, TrainingSpec};
 use stratum_model::{Model, Optimizer, Tape, shard};
 use stratum_node::control::Task;
 use stratum_plan::{Plan, Program, Workload};
@@ -20,6 +20,7 @@ use stratum_protocol::store::Checksum;
 use stratum_protocol::{AssignmentId, Epoch, Goal, Leeway, Machine, RunSpec, RunState, Training};
 
 use crate::arithmetic::Arithmetic;
+use crate::identity::RunId;
 use crate::net::MemberAddresses;
 use crate::verdicts::Verdicts;
 
@@ -46,6 +47,9 @@ pub struct Subject {
     /// Set if the run went on from another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub inherited: Option<Inherited>,
+    /// The run that trains it. Earlier builds did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<RunId>,
 }
 
 /// The epochs that a run took over. They may be of other settings, so it never trains them again.
@@ -128,6 +132,7 @@ impl Subject {
             initial,
             arithmetic: None,
             inherited: None,
+            id: None,
         })
     }
 
@@ -164,10 +169,29 @@ impl Subject {
             )
         };
         essence(&self.job) == essence(&other.job)
+            && self.id.as_ref().zip(other.id.as_ref()).is_none_or(|(a, b)| a == b)
     }
 
     /// Refuses to go on from `earlier`'s epochs if any of them would have come out differently.
     pub fn check_resumes(&self, earlier: &Self) -> Result<()> {
+        let changes = self.changes_since(earlier);
+        if !changes.is_empty() {
+            bad_input!(
+                "the run in {} was begun with another job: {}. Change that back, or name a new `run`, which \
+                 `--from` can begin with this one's epochs",
+                self.job.run.display(),
+                changes.join("; ")
+            );
+        }
+        self.arithmetic.as_ref().map_or(Ok(()), |now| now.require_same(earlier, &self.job.run))
+    }
+
+    /// Whether it gives the epochs that `earlier` does, on the same build.
+    pub fn has_epochs_of(&self, earlier: &Self) -> bool {
+        self.changes_since(earlier).is_empty()
+    }
+
+    fn changes_since(&self, earlier: &Self) -> Vec<String> {
         let mut changes = Vec::new();
         differences("", &earlier.identity(), &self.identity(), &mut changes);
         let Model { keeps_its_graph, asks_for_size, two_digits, .. } = earlier.model;
@@ -192,15 +216,12 @@ impl Subject {
                     .into(),
             );
         }
-        if !changes.is_empty() {
-            bad_input!(
-                "the run in {} was begun with another job: {}. Change that back, or name a new `run`, which \
-                 `--from` can begin with this one's epochs",
-                self.job.run.display(),
-                changes.join("; ")
-            );
+        let [was, is] =
+            [earlier, self].map(|it| it.inherited.as_ref().map(|it| (it.epoch, &it.weights_sha256)));
+        if changes.is_empty() && was != is {
+            changes.push("it has other first epochs".into());
         }
-        self.arithmetic.as_ref().map_or(Ok(()), |now| now.require_same(earlier, &self.job.run))
+        changes
     }
 
     /// Refuses to go on from the `old` subject of `run` unless its state and its best epoch mean the same to this one.
@@ -226,12 +247,17 @@ impl Subject {
     /// [`Self::identity`], without the precision, the first weights, and what only says how far a step goes.
     fn what_carries_over(&self) -> Value {
         let (mut all, optimizer) = (self.identity(), &self.job.optimizer);
-        (all["training"]["precision"], all["model"]["initial_weights_for"]) = Default::default();
+        (all["training"]["precision"], all["training"]["layer_precision"]) = Default::default();
+        all["model"]["initial_weights_for"] = Value::Null;
+        let is_rmsprop = optimizer.kind == OptimizerKind::RmsProp;
         all["optimizer"] = json!({
             "kind": optimizer.kind,
             "predict_weights": optimizer.predict_weights,
             "adamw.params": optimizer.adamw.iter().flat_map(|it| &it.params).collect::<BTreeSet<_>>(),
             "moments (by momentum and amsgrad)": Optimizer::moments(optimizer),
+            // Either gives RMSprop both of their moments.
+            "momentum (whether any)": is_rmsprop && optimizer.each_group().any(|it| it.momentum != 0.0),
+            "centered": is_rmsprop && optimizer.each_group().any(|it| it.centered == Some(true)),
         });
         all
     }
@@ -247,8 +273,21 @@ impl Subject {
         ours == theirs && (is_told_apart || new.nodes == old.nodes)
     }
 
+    /// Takes from the run's `earlier` subject what no job file says.
+    ///
+    /// A run that has inherited its epochs never used first weights, so it keeps those that it has on record.
+    pub fn carry_on(&mut self, earlier: &Self) {
+        self.inherited.clone_from(&earlier.inherited);
+        self.keep_record_of_import(earlier);
+        if self.inherited.is_some() && self.initial != earlier.initial && self.has_model_of(earlier) {
+            (self.initial, self.model) = (earlier.initial, earlier.model.clone());
+            self.job.model.initial_weights_for.clone_from(&earlier.job.model.initial_weights_for);
+            self.arithmetic = Some(Arithmetic::of(self));
+        }
+    }
+
     /// Goes on with what import had done when the run began. No weight depends on it, but what a new graph needs does.
-    pub fn keep_record_of_import(&mut self, earlier: &Self) {
+    fn keep_record_of_import(&mut self, earlier: &Self) {
         if !self.dataset.trains_like(&earlier.dataset) {
             return;
         }

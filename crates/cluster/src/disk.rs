@@ -21,6 +21,7 @@ use stratum_protocol::{Location, Record};
 
 use self::mirror::Mirror;
 use self::remote::Export;
+use crate::held::pinned;
 
 /// A folder, as a [`Disk`].
 #[derive(Clone, Debug)]
@@ -97,7 +98,7 @@ impl Folder {
 
     /// Makes a change to `path`, given the folder, here and then in the mirror. Local shards are to cause no traffic.
     fn change(&self, path: &str, change: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
-        change(&self.root)?;
+        change(&pinned(&self.root))?;
         let mirror = self.mirror.as_ref().filter(|_| !Path::new(path).starts_with(LOCAL_FOLDER));
         mirror.map_or(Ok(()), |mirror| mirror.change(&change))
     }
@@ -131,7 +132,7 @@ impl Disk for Folder {
         if is_special(&self.path(path)) {
             return Ok(Vec::new());
         }
-        let mut file = File::open(self.path(path))?;
+        let mut file = File::open(pinned(&self.path(path)))?;
         let length = file.metadata()?.len().saturating_sub(offset).min(most_bytes as u64);
         let mut bytes = Vec::with_capacity(length as usize);
         if length > 0 {
@@ -181,7 +182,7 @@ impl Disk for Folder {
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
-        fs::read_dir(self.path(path))?
+        fs::read_dir(pinned(&self.path(path)))?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect()
     }
@@ -203,13 +204,14 @@ pub fn ranges_of(file: &File, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
 
 /// Removes a file or a folder, if it is there.
 pub fn remove(path: &Path) -> io::Result<()> {
+    let path = &pinned(path);
     let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
     removed.or_else(|error| unless(ErrorKind::NotFound, error))
 }
 
 /// Creates a folder that is for this user alone, so that its name survives a loss of power.
 pub fn create_private(path: &Path) -> io::Result<()> {
-    let path = &std::path::absolute(path)?;
+    let path = &std::path::absolute(pinned(path))?;
     let missing: Vec<_> = path.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
     private::create(path)?;
     missing.into_iter().try_for_each(sync_name)
@@ -226,7 +228,7 @@ pub fn scratch_in(parent: &Path, prefix: &str) -> io::Result<tempfile::TempDir> 
 /// Only the user can read it, or what a crash leaves of it.
 pub fn replace(path: &Path, fill: impl FnOnce(&Path) -> anyhow::Result<()>) -> anyhow::Result<()> {
     use ErrorKind::{NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
-    let path = &std::path::absolute(path)?;
+    let (named, path) = (std::path::absolute(path)?, &std::path::absolute(pinned(path))?);
     let new_file = |mode| {
         let mut builder = tempfile::Builder::new();
         builder.prefix(".stratum-draft-").permissions(Permissions::from_mode(mode));
@@ -240,7 +242,7 @@ pub fn replace(path: &Path, fill: impl FnOnce(&Path) -> anyhow::Result<()>) -> a
         {
             return Err(BadInput(format!(
                 "cannot write {}: its folder is missing or read-only",
-                path.display()
+                named.display()
             ))
             .into());
         }
@@ -259,7 +261,8 @@ pub fn replace(path: &Path, fill: impl FnOnce(&Path) -> anyhow::Result<()>) -> a
 pub fn replace_durably(path: &Path, fill: impl FnOnce(&Path) -> anyhow::Result<()>) -> anyhow::Result<()> {
     replace(path, |draft| fill(draft).and_then(|()| Ok(File::open(draft)?.sync_all()?)))?;
     // A user may export to a file system that cannot sync a folder.
-    Ok(sync_name(&std::path::absolute(path)?).or_else(|error| unless(ErrorKind::InvalidInput, error))?)
+    Ok(sync_name(&std::path::absolute(pinned(path))?)
+        .or_else(|error| unless(ErrorKind::InvalidInput, error))?)
 }
 
 /// Syncs the folder that holds `path`, which is absolute.

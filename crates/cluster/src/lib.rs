@@ -14,6 +14,8 @@ pub mod assignment;
 pub mod disk;
 pub mod etcd;
 pub mod events;
+pub mod held;
+pub mod identity;
 mod locks;
 pub mod net;
 pub mod parts;

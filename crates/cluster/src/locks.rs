@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail};
 use stratum_base::timeouts::{POLL, PROMPT, SCHEDULER_POLL, STORE_SCAN};
 use stratum_base::{input, warn};
 
+use crate::held::hold;
 use crate::process::background;
 use crate::run_folder::{COLLECTING, EVENTS, LOCK, RunFolder, TRAINING, open_own};
 use crate::slurm::dismiss_outlived;
@@ -17,6 +18,7 @@ impl RunFolder {
     /// Creates the folder if need be, and becomes its only writer until the file is dropped.
     pub fn lock(&self) -> Result<File> {
         self.create()?;
+        hold(&self.0).map_err(|error| self.unwritable(error))?;
         let file = self.open_lock(LOCK)?;
         let (started, mut patience) = (Instant::now(), PROMPT);
         let links = |found: std::io::Result<fs::Metadata>| found.ok().map(|it| it.nlink());
@@ -66,6 +68,7 @@ impl RunFolder {
     /// end the process.
     pub fn lock_until_wanted(&self, give_way: impl FnOnce() + Send + 'static) -> Result<File> {
         self.check_is_ours()?;
+        hold(&self.0)?;
         let (sign, lock) = (self.open_lock(COLLECTING)?, self.open_lock(LOCK)?);
         sign.try_lock().context("another command collects the run")?;
         sign.set_len(0)?;

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! events.jsonl      what happened
+//! identity.json     which run this is, and where it is still getting its first epochs from
 //! job.json          the job, with every default filled in
 //! dataset.json      what its dataset says of itself: sizes, fingerprint, and what import did to the source
 //! names.json        what its columns and types are called, which a new graph must agree with
@@ -32,21 +33,26 @@ use std::io::ErrorKind;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_base::{BadInput, Corrupt, bad_input, input, private};
 use stratum_job::{Job, Launcher};
 use stratum_planner::Disk;
 use stratum_protocol::Machine;
+use stratum_protocol::store::Reading;
 use stratum_wire::Credentials;
 
 use crate::assignment::{ASSIGNMENT_FILE, Assignment, Subject};
 use crate::disk::{self, store_at};
+use crate::held::pinned;
+use crate::identity::Identity;
 use crate::sealed_json::{has_seal, seal, unseal};
 
 /// The log of events.
 pub const EVENTS: &str = "events.jsonl";
+/// Which run it holds.
+pub const IDENTITY: &str = "identity.json";
 /// The job.
 pub const JOB: &str = "job.json";
 /// The dataset's description.
@@ -120,8 +126,21 @@ impl RunFolder {
             _ => &[KEPT],
         };
         // What a plan leaves over is for these, so they do not count against a later one.
-        let small =
-            [ETCD, CREDENTIALS, EVENTS, JOB, DATASET, PLAN, NODES, TRACE, ASSIGNMENT, IDS, NAMES, ROSTER];
+        let small = [
+            ETCD,
+            CREDENTIALS,
+            EVENTS,
+            JOB,
+            DATASET,
+            PLAN,
+            NODES,
+            TRACE,
+            ASSIGNMENT,
+            IDS,
+            IDENTITY,
+            NAMES,
+            ROSTER,
+        ];
         let spares = small.map(|name| self.path(format!(".{name}.spare")));
         let own = Vec::from_iter(own.iter().chain(&small).map(|name| self.path(name)).chain(spares));
         disk::measure(&self.0, &own).with_context(|| format!("measuring the disk of {}", self.0.display()))
@@ -158,12 +177,18 @@ impl RunFolder {
         self.machines().iter().any(|name| name.as_str() != REFERENCE_MACHINE)
     }
 
+    /// Whether a command has made it a run's folder, or a reference's.
+    pub fn is_a_run(&self) -> bool {
+        matches!(self.read::<Job>(JOB), Ok(Some(_)))
+            || Credentials::load(&self.path(CREDENTIALS)).is_ok()
+            || matches!(self.read::<Identity>(IDENTITY), Ok(Some(_)))
+            || matches!(self.assignment(), Ok(Some(_)))
+    }
+
     /// Fails unless the folder is this user's, and is a run or has nothing in it that could be lost.
     pub fn check_is_ours(&self) -> Result<()> {
         private::check_owner(&self.0)?;
-        let is_a_run = matches!(self.read::<Job>(JOB), Ok(Some(_)))
-            || Credentials::load(&self.path(CREDENTIALS)).is_ok()
-            || matches!(self.assignment(), Ok(Some(_)));
+        let is_a_run = self.is_a_run();
         let mut entries = fs::read_dir(&self.0).into_iter().flatten().flatten();
         if let Some(other) = entries.find(|entry| !is_a_run && !may_precede_a_run(entry)) {
             bad_input!(
@@ -254,7 +279,7 @@ impl RunFolder {
 
     /// Removes all that a run has before it begins. The caller holds the lock, which goes last.
     pub fn remove_unbegun(&self) -> Result<()> {
-        [EVENTS, JOB, TRAINING, LOCK].into_iter().try_for_each(|name| self.remove(name))
+        [EVENTS, JOB, IDENTITY, TRAINING, LOCK].into_iter().try_for_each(|name| self.remove(name))
     }
 
     /// What the agents were last given. Emulated machines have it too, should this folder's file be lost.
@@ -278,7 +303,7 @@ impl RunFolder {
     pub fn subject(&self) -> Result<Option<Subject>> {
         let path = self.path(KEPT).join(SALVAGED);
         match self.assignment()? {
-            None if path.exists() => (store_at(self.path(KEPT)).load(SALVAGED).map(Some))
+            None if path.try_exists()? => (store_at(self.path(KEPT)).load(SALVAGED).map(Some))
                 .with_context(|| format!("cannot read {}; name a new `run`", path.display())),
             found => Ok(found.map(|it| it.subject)),
         }
@@ -289,14 +314,24 @@ impl RunFolder {
         if matches!(own, Ok(Some(_))) {
             return own;
         }
-        let from_machine = |name: Machine| store_at(self.machine(name.as_str())).load(ASSIGNMENT_FILE).ok();
-        let theirs = self.machines().into_iter().filter_map(from_machine);
-        theirs.max_by_key(|it: &Assignment| it.spec.id).map_or(own, |found| Ok(Some(found)))
+        let (mut theirs, mut unread) = (Vec::<Assignment>::new(), None);
+        for name in self.machines() {
+            let store = store_at(self.machine(name.as_str()));
+            match Reading::of(store.load(ASSIGNMENT_FILE)).if_good() {
+                Ok(found) => theirs.extend(found),
+                Err(error) => unread = Some(anyhow!("cannot read {}: {error}", store.0.root.display())),
+            }
+        }
+        match (theirs.into_iter().max_by_key(|it| it.spec.id), unread) {
+            (None, Some(error)) => own.and(Err(error)),
+            (found, _) => found.map_or(own, |found| Ok(Some(found))),
+        }
     }
 }
 
 /// Opens a file of a run's folder, but never through a link, which could lead to any of the user's files.
 pub fn open_own(path: &Path, options: &mut fs::OpenOptions) -> std::io::Result<File> {
+    let path = &pinned(path);
     input::check_plain(path)?;
     options.custom_flags(libc::O_NOFOLLOW).open(path)
 }
@@ -308,7 +343,7 @@ fn spare_of(path: &Path) -> PathBuf {
 
 /// One copy of a file. Without a checksum it is believed only if it `may_be_old`.
 fn read_json<T: DeserializeOwned>(path: &Path, may_be_old: impl FnOnce() -> bool) -> Result<Option<T>> {
-    let bytes = match input::read_plain(path) {
+    let bytes = match input::read_plain(&pinned(path)) {
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
             return Ok(None);
         }

@@ -1,13 +1,15 @@
 //! Reads a job file, and turns whatever is wrong with it into a message that names the line and the fix.
 
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::Result;
 use stratum_base::{BadInput, bad_input, require_local};
 use toml::de::DeTable;
 
 use crate::{EtcdSpec, Job, TrainingSpec};
+
+const LEFT_BY_PYTHON: &str = "# Written by stratum.Job";
 
 const TABLES: [&str; 5] = ["model", "optimizer", "training", "cluster", "plan"];
 
@@ -18,20 +20,19 @@ impl Job {
             .and_then(std::io::read_to_string)
             .map_err(|error| BadInput(format!("cannot read the job file {}: {error}", path.display())))?;
         let mut job = Job::parse(&text, &path.display().to_string())?;
-        job.resolve_paths(std::path::absolute(path)?.parent().unwrap_or(Path::new("/")));
+        job.resolve_paths(std::path::absolute(path)?.parent().unwrap_or(Path::new("/")))?;
         if job.run.is_file() {
             bad_input!("{}: `run` is the file {}; name a folder", path.display(), job.run.display());
         }
-        if job
-            .training
-            .backup
-            .as_ref()
-            .map(Path::new)
-            .is_some_and(|it| it.starts_with(&job.run) || it.is_file())
-        {
+        // Python leaves its file beside the run. If it is now beside another that Python has made, both were copied or renamed.
+        let made_by_python = |run: &Path| run.join("job/job.toml").canonicalize().ok();
+        let beside = made_by_python(&path.with_extension("")).filter(|_| text.starts_with(LEFT_BY_PYTHON));
+        if beside.zip(made_by_python(&job.run)).is_some_and(|(beside, named)| beside != named) {
             bad_input!(
-                "{}: `training.backup` must be a bucket, or a folder outside the run's own",
-                path.display()
+                "{} lies beside the run {}, but its `run` is {}; correct that, and any other path in it",
+                path.display(),
+                path.with_extension("").display(),
+                job.run.display()
             );
         }
         Ok(job)
@@ -63,21 +64,30 @@ impl Job {
         Ok(toml::to_string(&Job { training, ..self.clone() })?)
     }
 
-    fn resolve_paths(&mut self, folder: &Path) {
+    fn resolve_paths(&mut self, folder: &Path) -> Result<(), BadInput> {
         let resolve = |path: &Path| {
             let at_home = path.strip_prefix("~").ok().zip(std::env::home_dir());
             let whole = at_home.map_or_else(|| folder.join(path), |(rest, home)| home.join(rest));
-            whole.components().collect::<PathBuf>()
+            // So a place has one spelling, from whichever folder a job file names it.
+            let mut plain = PathBuf::new();
+            for step in whole.components() {
+                if step == Component::ParentDir && plain.file_name().is_some() && !plain.is_symlink() {
+                    plain.pop();
+                } else {
+                    plain.push(step);
+                }
+            }
+            plain.into_os_string().into_string().map_err(|path| {
+                BadInput(format!("the name of {} is not UTF-8, as a job's paths must be", path.display()))
+            })
         };
         if !self.reads_a_bucket() {
-            self.dataset = resolve(Path::new(&self.dataset)).to_string_lossy().into_owned();
+            self.dataset = resolve(Path::new(&self.dataset))?;
         }
         if let Some(backup) = self.training.backup.as_mut().filter(|it| !stratum_base::is_url(it)) {
-            *backup = resolve(Path::new(backup)).to_string_lossy().into_owned();
+            *backup = resolve(Path::new(backup))?;
         }
-        for (_, path) in self.local_paths() {
-            *path = resolve(path);
-        }
+        self.local_paths().try_for_each(|(_, path)| resolve(path).map(|whole| *path = whole.into()))
     }
 
     /// Every path but the dataset's and the backup's, which may be URLs, with its key.

@@ -2,24 +2,25 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Epoch, Record};
+use crate::keeping::oldest_kept;
+use crate::{Epoch, Keeping, Record};
 
-/// The older epochs to add to a backup that has `newest` and `backed_up`, of those that the machines have `held`. Those that
-/// a run cannot do without come first.
-pub fn wanted(newest: &Record, held: &BTreeSet<Epoch>, backed_up: &BTreeSet<Epoch>) -> Vec<Epoch> {
-    let lacking =
-        held.range(..newest.epoch).rev().filter(|&&it| newest.keeps(it) && !backed_up.contains(&it));
-    let mut lacking = Vec::from_iter(lacking.copied());
-    lacking.sort_by_key(|&epoch| (Some(epoch) != newest.best_epoch(), epoch != 0));
-    lacking
+/// What a backup must have before the epoch of `record`, since a run that goes on from there cannot make it again.
+pub fn prerequisites(record: &Record, has_inherited: bool) -> Vec<Epoch> {
+    has_inherited
+        .then_some(0)
+        .into_iter()
+        .chain(record.best_epoch())
+        .filter(|&it| it != record.epoch)
+        .collect()
 }
 
-/// The epochs to remove from a backup in which `verified` has been read back.
+/// What stays in a backup that has `good` copies of these epochs, of which `newest` has been read back.
 ///
 /// A backup that lags skips epochs, so the latest `keep` of its own stay, though the run may have dropped them.
-pub fn surplus(verified: &Record, keep: Option<u64>, backed_up: &BTreeSet<Epoch>) -> BTreeSet<Epoch> {
-    let latest_first = backed_up.range(..=verified.epoch).rev().copied();
-    latest_first.skip(keep.map_or(usize::MAX, |it| it as usize)).filter(|&it| !verified.keeps(it)).collect()
+pub fn keeping(newest: &Record, keep: Option<u64>, good: &BTreeSet<Epoch>) -> Keeping {
+    let own = oldest_kept(keep, good.range(..=newest.epoch).copied());
+    Keeping { from: own.min(newest.kept_from), ..newest.keeping() }
 }
 
 #[cfg(test)]
@@ -29,18 +30,31 @@ mod tests {
     /// Of a run that keeps three epochs, and whose best is 4.
     fn record(epoch: Epoch) -> Record {
         let first = Record::after(None, &Default::default(), "w".into(), Vec::new(), Default::default());
-        Record { epoch, kept_from: epoch - 2, best: Some((4, 0.0)), ..first }
+        Record { epoch, kept_from: epoch.saturating_sub(2), best: Some((epoch.min(4), 0.0)), ..first }
+    }
+
+    fn review(keep: Option<u64>, good: &[Epoch]) -> crate::Review {
+        let (good, records) = (good.iter().copied().collect(), Vec::from_iter((0..=21).map(record)));
+        keeping(&record(20), keep, &good).review(&records, &good, &good)
     }
 
     #[test]
     fn the_best_and_the_first_are_copied_before_the_rest() {
-        assert_eq!(wanted(&record(20), &[0, 4, 17, 18, 19, 20, 21].into(), &[19].into()), [4, 0, 18]);
+        assert_eq!(review(Some(1), &[19, 20]).lacking, [4, 0, 18]);
+        assert_eq!(prerequisites(&record(20), true), [0, 4]);
+        assert_eq!(prerequisites(&record(20), false), [4]);
+        assert!(prerequisites(&record(4), false).is_empty());
     }
 
     #[test]
     fn nothing_goes_that_is_kept_or_newer_than_what_was_verified() {
-        let backed_up = [0, 2, 4, 7, 11, 15, 20, 26].into();
-        assert_eq!(surplus(&record(20), Some(3), &backed_up), [2, 7].into());
-        assert_eq!(surplus(&record(20), None, &backed_up), [].into());
+        let backed_up = [0, 2, 4, 7, 11, 15, 20, 26];
+        assert_eq!(review(Some(3), &backed_up).surplus, [2, 7].into());
+        assert_eq!(review(None, &backed_up).surplus, [].into());
+    }
+
+    #[test]
+    fn the_old_best_stays_until_the_new_one_is_there() {
+        assert_eq!(review(Some(1), &[0, 2, 7, 20]).surplus, [7].into());
     }
 }

@@ -1,72 +1,90 @@
-//! The job's `backup`, as `stratum train` deals with it: going back to it, and keeping it up to date.
+//! The job's `backup`, as `stratum train` deals with it: claiming it, going back to it, and keeping it up to date.
 
 use anyhow::{Context, Result};
 use stratum_archive::Place;
 use stratum_archive::backup::{Backup, Keeper, Progress};
-use stratum_base::bad_input;
 use stratum_base::timeouts::PROMPT;
+use stratum_base::{BadInput, bad_input};
 use stratum_cluster::assignment::Subject;
+use stratum_cluster::identity::{Filling, RunId};
 use stratum_cluster::process::within;
-use stratum_cluster::run_folder::{ASSIGNMENT, BACKUP, CREDENTIALS, RunFolder};
+use stratum_cluster::run_folder::{BACKUP, KEPT, RunFolder};
+use stratum_graph::Dataset;
 use stratum_job::Job;
-use stratum_protocol::{Epoch, REDO};
-use stratum_wire::Credentials;
+use stratum_protocol::Epoch;
 
 use crate::User;
+use crate::names::Names;
 
-fn run_id(folder: &RunFolder) -> Option<String> {
-    Credentials::load(&folder.path(CREDENTIALS)).ok().map(|it| it.id())
+/// Refuses a job whose backup can never work, or is another run's. It writes nothing.
+pub fn check(folder: &RunFolder, job: &Job) -> Result<()> {
+    refuse_unless(folder, job, |backup, folder| backup.require_open_to(folder))
 }
 
-/// Refuses a new run whose backup has another's epochs. One that does not answer holds nothing up, and is never
-/// written to if it turns out to have any.
-pub fn check_is_free(folder: &RunFolder, job: &Job) -> Result<()> {
-    let Some(location) = job.training.backup.as_ref().filter(|_| !folder.path(ASSIGNMENT).exists()) else {
-        return Ok(());
-    };
-    let opened = location.clone();
-    match within(PROMPT, move || Backup::open(&opened)) {
-        Some(Ok(backup)) if backup.owner() != run_id(folder).as_deref() => match backup.newest() {
-            Some(epoch) => bad_input!(
-                "{location} is the backup of a run that has saved at least epoch {epoch}, and {} is not that run's \
-                 folder. If that folder and the run's machines are gone for good, add `{REDO}` to go on from the backup. \
-                 For a new run, name another `backup`",
-                folder.0.display()
-            ),
-            None => Ok(()),
-        },
-        Some(Err(error)) if error.is::<stratum_base::BadInput>() => Err(error),
+/// The same, and makes the backup this run's.
+pub fn claim(folder: &RunFolder, job: &Job) -> Result<()> {
+    refuse_unless(folder, job, Backup::claim)
+}
+
+/// A backup that fails or does not answer holds nothing up, and its keeper tries the same again. Nor does any keep a
+/// command from machines that may be training with it already.
+fn refuse_unless(
+    folder: &RunFolder,
+    job: &Job,
+    step: fn(&mut Backup, &RunFolder) -> Result<()>,
+) -> Result<()> {
+    let (Some(location), home) = (job.training.backup.clone(), folder.clone()) else { return Ok(()) };
+    let is_in_use = folder.may_be_training(job)?
+        && folder.subject()?.is_some_and(|it| it.job.training.backup == job.training.backup);
+    match within(PROMPT, move || step(&mut Backup::open(&location)?, &home)) {
+        Some(Err(error)) if error.is::<BadInput>() && !is_in_use => Err(error),
         _ => Ok(()),
     }
 }
 
-/// On the user's word that the machines are gone, takes the backup over and gives its epochs to the folder, after `lock`.
-pub fn go_back(
+/// The backup that the job can go back to, if it has any epoch. It writes nothing.
+pub fn find(
     folder: &RunFolder,
     subject: &mut Subject,
-    lock: impl FnOnce(&Subject) -> Result<()>,
+    dataset: &Dataset,
     user: &User,
-) -> Result<()> {
-    let Some(location) = subject.job.training.backup.clone() else { return Ok(()) };
-    let mut backup =
+) -> Result<Option<Backup>> {
+    let Some(location) = subject.job.training.backup.clone() else { return Ok(None) };
+    let backup =
         Backup::open(&location).context("to go back without the backup, take `backup` out of the job")?;
     if backup.newest().is_none() {
         user.warn(format_args!("{location} holds no saved epoch to go on from"));
-        return Ok(());
+        return Ok(None);
     }
-    let theirs = backup.description()?.assignment.subject;
+    let (description, ours) = (backup.description()?, folder.subject()?);
+    let theirs = description.assignment.subject;
+    if ours.is_none() {
+        subject.carry_on(&theirs);
+    }
     subject.check_resumes(&theirs)?;
-    if folder.subject()?.is_some_and(|ours| ours.inherited != theirs.inherited) {
-        bad_input!(
-            "{location} is the backup of a run with other first epochs; give this one another `backup`"
-        );
+    let has_epochs = ours.is_some() || (folder.filling()?.is_some() && folder.path(KEPT).try_exists()?);
+    if has_epochs && folder.run_id()?.is_some_and(|id| backup.is_of_another(&id)) {
+        bad_input!("{location} belongs to another run; give this one another `backup`");
     }
-    subject.inherited.clone_from(&theirs.inherited);
-    subject.keep_record_of_import(&theirs);
-    lock(subject)?;
+    if ours.is_none() {
+        check_names_of(description.names, dataset, folder)?;
+    }
+    Ok(Some(backup))
+}
+
+/// Refuses a `dataset` with other names than those of the `run` that is gone on from.
+pub fn check_names_of(names: Option<serde_json::Value>, dataset: &Dataset, run: &RunFolder) -> Result<()> {
+    names.map_or(Ok(()), |names| serde_json::from_value::<Names>(names)?.require_same(dataset, run))
+}
+
+/// On the user's word that the machines are gone, takes the backup over and gives its epochs to the locked `folder`.
+pub fn go_back(mut backup: Backup, folder: &RunFolder, user: &User) -> Result<()> {
+    let writer = folder.run_id()?.unwrap_or_else(RunId::random).writer;
+    let id = RunId { run: backup.run().context("it has an epoch")?.into(), writer };
+    folder.identify(Some(id), Some(Filling::Backup(backup.location().into())))?;
     // Machines that are not gone after all must stop pruning first.
-    backup.claim(&Credentials::create(&folder.path(CREDENTIALS))?.id())?;
-    let epoch = backup.restore(folder, |_| true)?;
+    backup.take_over(folder)?;
+    let (epoch, location) = (backup.restore(folder, |_| true)?, backup.location());
     user.note(format!("unless a machine has a later one, the run goes on from epoch {epoch} of {location}"));
     Ok(())
 }
@@ -78,15 +96,17 @@ pub struct Backups {
 }
 
 impl Backups {
-    pub fn start(folder: &RunFolder, job: &Job) -> Self {
-        let keeper = job.training.backup.clone().zip(run_id(folder)).map(|(location, run)| {
-            let filed =
-                folder.read::<Progress>(BACKUP).unwrap_or_default().filter(|it| it.location == location);
-            let known = Progress { location, epoch: filed.and_then(|it| it.epoch), error: None };
-            let (place, home) = (Place { run: folder.0.clone(), join: None }, folder.clone());
-            Keeper::start(place, run, known, folder.path(".backup"), move |it| _ = home.write(BACKUP, it))
-        });
-        Self { keeper, has_warned: false }
+    pub fn start(folder: &RunFolder, job: &Job) -> Result<Self> {
+        let Some(location) = job.training.backup.clone() else {
+            return Ok(Self { keeper: None, has_warned: false });
+        };
+        let RunId { run, writer } = folder.identify(None, None)?;
+        // Machines may have got further since. Until the keeper knows, `status` asks the backup.
+        folder.remove(BACKUP)?;
+        let (place, home) = (Place { run: folder.0.clone(), join: None }, folder.clone());
+        let scratch = folder.path(format!(".backup-{run}"));
+        let keeper = Keeper::start(place, writer, location, scratch, move |it| _ = home.write(BACKUP, it));
+        Ok(Self { keeper: Some(keeper), has_warned: false })
     }
 
     /// Takes note of the latest saved epoch, and warns once of each spell of failures. It never waits.
@@ -99,14 +119,14 @@ impl Backups {
         }
     }
 
-    /// Brings the backup up to the run's end, unless it fails or falls silent.
+    /// Brings the backup up to the run's end, with its marks on wrong epochs, unless it fails or falls silent.
     pub fn finish(self, user: &User, meanwhile: impl Fn()) {
         if let Some(Progress { location, epoch, error: Some(error) }) =
             self.keeper.map(|it| it.finish(meanwhile))
         {
-            let has = epoch.map_or("no epoch".into(), |epoch| format!("epoch {epoch}"));
+            let has = epoch.map_or(String::new(), |epoch| format!("has epoch {epoch}, and "));
             user.warn(format_args!(
-                "the backup at {location} has {has}, and was not completed: {error}. The same command tries again"
+                "the backup at {location} {has}was not completed: {error}. `stratum train` tries again"
             ));
         }
     }

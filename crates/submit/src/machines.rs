@@ -98,8 +98,11 @@ impl Session<'_> {
         let (ours, count) = (self.folder.assignment()?, job.cluster.machine_count());
         let Some(theirs) = self.ask_for_assignment(count)? else {
             // Those that answer are new, and the run's own may be at work elsewhere.
-            let is_unended =
-                |ours: &Assignment| ours.etcd.is_some() && job.cluster.launcher == Launcher::Manual;
+            let is_unended = |ours: &Assignment| {
+                ours.etcd.is_some()
+                    && job.cluster.launcher == Launcher::Manual
+                    && ours.subject.job.cluster.launcher.outlives_the_command()
+            };
             ours.filter(is_unended).inspect(|ours| self.leave_etcd(ours, None));
             return Ok(Found { assignment: None, is_live: false });
         };

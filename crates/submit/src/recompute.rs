@@ -22,6 +22,7 @@ use stratum_model::shard::Snapshot;
 use stratum_node::control::Task;
 use stratum_protocol::{Epoch, Goal, Record};
 
+use crate::backup::Backups;
 use crate::checks::{Agenda, Checks};
 use crate::counting::{ClusterGraph, need_to_plan};
 use crate::machines::plan;
@@ -80,7 +81,8 @@ pub fn recompute(
         None => another_plan(std::slice::from_ref(&assignment), &dataset)?,
     };
     let verdict = session.recompute(&assignment, &dataset, &record, other)?;
-    if session.verdicts.record(verdict) {
+    let is_news = session.verdicts.record(verdict);
+    if is_news {
         session.issue(assignment)?;
         session.file_assignment();
         session.await_uptake()?;
@@ -91,6 +93,9 @@ pub fn recompute(
         session.folder.write(&verdict_file, &verdict)?;
     }
     session.try_to_give_back_machines();
+    if is_news {
+        Backups::start(&session.folder, &job)?.finish(user, || {});
+    }
     Ok(verdict)
 }
 

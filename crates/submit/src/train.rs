@@ -1,20 +1,24 @@
 //! `stratum train`: begin or resume a run, and follow it to its end.
 
-use std::path::{Path, PathBuf};
+mod origin;
+
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use anyhow::{Result, anyhow, ensure};
-use stratum_archive::{Place, Predecessor, record_of};
+use anyhow::{Result, anyhow};
+use stratum_archive::backup::{Backup, check_place};
 use stratum_base::timeouts::{RECONNECT, SILENCE};
-use stratum_base::{Corrupt, Diverged, bad_input, warn};
+use stratum_base::{BadInput, Corrupt, Diverged, Refused, warn};
 use stratum_cluster::arithmetic::Arithmetic;
 use stratum_cluster::assignment::{Assignment, Subject};
-use stratum_cluster::disk::{self, store_at};
+use stratum_cluster::disk::store_at;
 use stratum_cluster::events::{self, Log};
+use stratum_cluster::held;
+use stratum_cluster::identity::{Filling, RunId};
 use stratum_cluster::process::give_back_memory;
 use stratum_cluster::run_folder::{
-    ASSIGNMENT, DATASET, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder, SALVAGED, SLOW, SLURM,
+    ASSIGNMENT, CREDENTIALS, DATASET, EVENTS, JOB, KEPT, PLAN, RunFolder, SLOW, SLURM,
 };
 use stratum_job::{Job, Launcher};
 use stratum_launcher::check_open_files;
@@ -24,7 +28,9 @@ use stratum_planner::{Prediction, Resources};
 use stratum_protocol::monitor::{Event, Told};
 use stratum_protocol::stragglers::Slow;
 use stratum_protocol::{Cause, CommitLog, Epoch, Phase, Stall, Time};
+use stratum_wire::Credentials;
 
+use self::origin::{check_began_from, check_folder, inherit, predecessor};
 use crate::backup::{self, Backups};
 use crate::checks::Checks;
 use crate::counting::{ClusterGraph, need_to_plan};
@@ -70,29 +76,51 @@ fn train_under(
     let folder = RunFolder(job.run.clone());
     job.cluster.machines.map_or(Ok(()), |machines| check_machines(job, machines as usize))?;
     subject.check_initial_weights()?;
-    subject.inherited = folder.subject().ok().flatten().and_then(|earlier| earlier.inherited);
+    folder.check_is_ours()?;
     subject.arithmetic = Some(Arithmetic::of(&subject));
-    check_names(&folder, &dataset)?;
+    let has_begun = folder.subject()?.inspect(|earlier| subject.carry_on(earlier)).is_some();
     check_folder(&folder, &subject)?;
-    if let Some(earlier) = folder.assignment()? {
-        subject.keep_record_of_import(&earlier.subject);
-    }
+    check_names(&folder, &dataset)?;
+    check_place(job)?;
     let is_under_way = job.cluster.launcher != Launcher::Local && folder.path(ASSIGNMENT).exists();
     let check_dataset = || user.check_dataset(&job.dataset, &dataset, Some(job), is_under_way);
     let may_have_a_batch_job = sbatch::is_needed(&job.cluster) && folder.path(SLURM).exists();
     let genuine = if may_have_a_batch_job { None } else { check_dataset()? };
     // A batch job has had the backup's epochs from the command that submitted it.
-    if recovery.redo_lost && recovery.redo_up_to.is_none() && folder.follower().is_none() {
-        backup::go_back(&folder, &mut subject, |subject| claim(watchdog, &folder, subject), user)?;
-    } else {
-        backup::check_is_free(&folder, job)?;
+    let goes_back = recovery.redo_lost && recovery.redo_up_to.is_none() && folder.follower().is_none();
+    let restored = if goes_back { backup::find(&folder, &mut subject, &dataset, user)? } else { None };
+    match folder.filling()?.filter(|_| restored.is_none()) {
+        Some(Filling::From(_)) if recovery.from.is_some() => {}
+        unfinished => unfinished.map_or(Ok(()), |it| Err(it.refusal(&folder)))?,
     }
-    recovery.from.take().map_or(Ok(()), |old| go_on_from(&old, watchdog, &folder, &mut subject, user))?;
+    // A folder that has credentials and no run may be for one whose machines are at work, and only they can tell.
+    let is_new = !has_begun && restored.is_none();
+    let may_attach =
+        is_new && job.cluster.launcher.outlives_the_command() && folder.path(CREDENTIALS).try_exists()?;
+    if restored.is_none() && !may_attach {
+        backup::check(&folder, job)?;
+    }
+    if let Some(old) = recovery.from.take_if(|_| !is_new || folder.path(KEPT).exists()) {
+        check_began_from(&old, &folder, &subject)?;
+    } else if let Some(old) = recovery.from.as_ref().filter(|_| !may_attach) {
+        subject.inherited = Some(predecessor(old, &subject, &dataset)?.inherited());
+    }
     if sbatch::is_needed(&job.cluster) {
+        if restored.is_some() || recovery.from.is_some() {
+            claim(watchdog, &folder, &subject)?;
+        }
+        establish(&folder, &mut subject, restored, &recovery, user)?;
+        backup::claim(&folder, job)?;
+        if let Some(old) = &recovery.from {
+            let (inherited, news) = inherit(old, &folder, &subject, &dataset)?;
+            subject.inherited = Some(inherited);
+            user.note(news);
+        }
         // The job that is submitted runs this command again.
         watchdog.retire();
         let check = || if may_have_a_batch_job { check_dataset().map(drop) } else { Ok(()) };
-        sbatch::train(&subject, &recovery, check, user)?;
+        // Two commands that begin a run together may draw two ids, and still mean one job.
+        sbatch::train(&Subject { id: None, ..subject }, &recovery, check, user)?;
         return Ok(store_at(folder.path(KEPT)).survey(0).commit_log);
     }
     job.cluster.etcd.iter().try_for_each(stratum_cluster::etcd::check_site)?;
@@ -105,6 +133,11 @@ fn train_under(
     });
     let planned = planned.transpose()?;
     claim(watchdog, &folder, &subject)?;
+    let _while_it_trains = held::exit_when_lost(&folder.0);
+    establish(&folder, &mut subject, restored, &recovery, user)?;
+    if !may_attach {
+        backup::claim(&folder, job)?;
+    }
     watchdog.log_for(None);
     leave_earlier_machines(&folder, job, &recovery, user)?;
     // A job that the machines may yet refuse does not replace one that they have accepted.
@@ -126,8 +159,11 @@ fn train_under(
         now.warn_unless_comparable(&earlier.subject);
     }
     // Machines that may not have heard of a wrong epoch are stopped first.
-    if !folder.may_be_training(job)? {
-        state.verdicts(earlier.as_ref()).require_trusted(Epoch::MAX)?;
+    if !folder.may_be_training(job)?
+        && let Err(wrong) = state.verdicts(earlier.as_ref()).require_trusted(Epoch::MAX)
+    {
+        Backups::start(&folder, job)?.finish(user, || watchdog.feed());
+        return Err(wrong.into());
     }
     recovery.redo_lost &= recovery.redo_up_to.is_none_or(|epoch| log.state().told.epoch <= epoch);
     // The log has every saved epoch, unless machines may have gone on when a command left them.
@@ -147,11 +183,9 @@ fn train_under(
     session.losses.gone.extend(recovery.gone.iter().map(|name| name.as_str().into()));
     let replanner = Replanner::new(dataset.clone(), session.client.clone());
     let mut run = Run { session, dataset, replanner, checks, slow: None };
-    if subject.inherited.is_none() {
-        run.session.offer_initial(&subject);
-    }
     match planned {
         Some((mut assignment, prediction)) => {
+            assignment.subject.id = subject.id;
             let machines = emulated_machines(&mut assignment, &run.session.folder);
             user.note(format!(
                 "{} machines are emulated on this host, so the copies of each epoch share one physical disk",
@@ -160,75 +194,39 @@ fn train_under(
             run.session.emulate(job, &machines)?;
             run.begin(assignment, Some(prediction), &recovery)?;
         }
-        None => run.join_real_machines(&mut subject, &recovery)?,
+        None => run.join_real_machines(&mut subject, &recovery, may_attach).inspect_err(|error| {
+            // A `--from` that is refused has not begun.
+            if error.is::<Refused>() || error.is::<BadInput>() {
+                _ = run.session.folder.identify(None, None);
+            }
+        })?,
     }
-    let mut backups = Backups::start(&run.session.folder, job);
+    let mut backups = Backups::start(&run.session.folder, job)?;
     let outcome = run.follow(&mut backups);
     // A log that is still open is of machines that go on, and keep the backup themselves.
     let has_ended = run.session.log.is_none();
     drop(run);
+    if has_ended && job.cluster.launcher == Launcher::Local {
+        let mended = stratum_archive::mend_kept(&RunFolder(job.run.clone()));
+        mended.unwrap_or_else(|error| user.warn(format_args!("cannot mend {KEPT}/: {error:#}")));
+    }
     if has_ended {
         backups.finish(user, || watchdog.feed());
     }
     outcome
 }
 
-/// Begins a new run with the epochs of the `old` one. A run that has so begun is left alone, so that the same command
-/// resumes it.
-fn go_on_from(
-    old: &Path,
-    watchdog: &Watchdog,
+/// Records which run the folder holds and what it waits for, before any epoch comes.
+fn establish(
     folder: &RunFolder,
     subject: &mut Subject,
+    restored: Option<Backup>,
+    recovery: &Recovery,
     user: &User,
 ) -> Result<()> {
-    let has_begun = || [KEPT, ASSIGNMENT].iter().any(|name| folder.path(name).exists());
-    if has_begun() {
-        return check_began_from(old, folder, subject);
-    }
-    let predecessor = Predecessor::open(old, None, subject)?;
-    subject.inherited = Some(predecessor.inherited());
-    claim(watchdog, folder, subject)?;
-    ensure!(!has_begun(), "another `stratum` command has begun this run meanwhile");
-    folder.write_durably(JOB, &subject.job)?;
-    let draft = disk::scratch_in(&folder.0, ".weights-")?;
-    let store = store_at(draft.path());
-    predecessor.copy_into(&store, |_| {})?;
-    store.save(SALVAGED, subject)?;
-    std::fs::rename(draft.path(), folder.path(KEPT))?;
-    std::fs::File::open(&folder.0)?.sync_all()?;
-    user.note(format!("the run goes on after epoch {} of {}", subject.inherited_epoch(), old.display()));
-    Ok(())
-}
-
-/// Fails unless the run began from `old`, which may have been moved or removed since.
-fn check_began_from(old: &Path, folder: &RunFolder, subject: &Subject) -> Result<()> {
-    let place = Place { run: std::path::absolute(old)?, join: None };
-    let did = match &subject.inherited {
-        Some(it) => {
-            Path::new(&it.run) == place.run
-                || record_of(&place, it.epoch).is_ok_and(|found| found.weights_sha256 == it.weights_sha256)
-        }
-        // Earlier builds did not say from where.
-        None => folder.path(KEPT).join(SALVAGED).exists(),
-    };
-    if !did {
-        bad_input!(
-            "the run in {} has begun already, and not from {}; name a new `run`, or leave out --from to resume it",
-            folder.0.display(),
-            old.display()
-        );
-    }
-    Ok(())
-}
-
-/// Fails unless the folder is free, or the run in it is this job's.
-fn check_folder(folder: &RunFolder, subject: &Subject) -> Result<()> {
-    folder.check_is_ours()?;
-    if folder.machine(REFERENCE_MACHINE).exists() {
-        bad_input!("{} holds a reference's results; name another `run`", folder.0.display());
-    }
-    folder.subject()?.map_or(Ok(()), |earlier| subject.check_resumes(&earlier))
+    restored.map_or(Ok(()), |it| backup::go_back(it, folder, user))?;
+    let filling = recovery.from.as_ref().map(|old| Filling::From(old.display().to_string()));
+    folder.identify(None, filling).map(|id| subject.id = Some(id))
 }
 
 /// Locks the folder, and checks it again, as another command may have had it meanwhile.
@@ -249,10 +247,22 @@ impl Run<'_> {
     /// Issues the command's first assignment. The folder says what job this is before any machine hears of it.
     fn begin(
         &mut self,
-        assignment: Assignment,
+        mut assignment: Assignment,
         prediction: Option<Prediction>,
         recovery: &Recovery,
     ) -> Result<()> {
+        if let (Some(old), Some(_)) = (recovery.from.clone(), self.session.folder.filling()?) {
+            let (folder, subject, dataset) =
+                (self.session.folder.clone(), assignment.subject.clone(), self.dataset.clone());
+            let (inherited, news) = self.session.meanwhile(move || {
+                inherit(&old, &folder, &subject, &dataset)
+                    .and_then(|it| folder.identify(None, None).map(|_| it))
+            })?;
+            self.session.user.note(news);
+            assignment.subject.inherited = Some(inherited);
+            assignment.spec.goal = assignment.subject.goal();
+        }
+        self.take_up(&assignment.subject);
         if recovery.redo_lost {
             self.session.give_leave();
         }
@@ -260,6 +270,38 @@ impl Run<'_> {
         self.session.file(JOB, assignment.subject.job.clone());
         self.issue(assignment, prediction)?;
         self.session.files.flush()
+    }
+
+    /// Epochs that were inherited are neither checked nor made again.
+    fn take_up(&mut self, subject: &Subject) {
+        self.checks.settle(self.checks.settled().max(subject.inherited_epoch()));
+        if subject.inherited.is_none() {
+            self.session.offer_initial(subject);
+        }
+    }
+
+    /// For a folder that has had only credentials: makes it that of the machines' run, or of a new one if they have none.
+    fn attach(
+        &mut self,
+        subject: &mut Subject,
+        theirs: Option<&Assignment>,
+        recovery: &Recovery,
+    ) -> Result<()> {
+        let (folder, dataset, from) =
+            (self.session.folder.clone(), self.dataset.clone(), recovery.from.clone());
+        let (mut ours, theirs) = (subject.clone(), theirs.map(|it| it.subject.clone()));
+        *subject = self.session.meanwhile(move || {
+            let Some(theirs) = theirs else {
+                from.map(|old| predecessor(&old, &ours, &dataset)).transpose()?;
+                return backup::claim(&folder, &ours.job).map(|()| ours);
+            };
+            ours.carry_on(&theirs);
+            ours.check_resumes(&theirs)?;
+            from.map_or(Ok(()), |old| check_began_from(&old, &folder, &ours))?;
+            let older = RunId::of_older_run(&Credentials::load(&folder.path(CREDENTIALS))?);
+            folder.identify(theirs.id.or(Some(older)), None).map(|id| Subject { id: Some(id), ..ours })
+        })?;
+        Ok(())
     }
 
     fn issue(&mut self, assignment: Assignment, prediction: Option<Prediction>) -> Result<()> {
@@ -274,15 +316,19 @@ impl Run<'_> {
     }
 
     /// Follows machines that are already at this job, and gives any others a new assignment.
-    fn join_real_machines(&mut self, subject: &mut Subject, recovery: &Recovery) -> Result<()> {
+    fn join_real_machines(
+        &mut self,
+        subject: &mut Subject,
+        recovery: &Recovery,
+        may_attach: bool,
+    ) -> Result<()> {
         let found = self.session.find_cluster(&subject.job, recovery.new_etcd)?;
-        if let Some(theirs) = &found.assignment {
+        if may_attach {
+            self.attach(subject, found.assignment.as_ref(), recovery)?;
+        }
+        if found.assignment.is_some() {
             // A new etcd is founded only once nothing can be training unseen.
             let is_own = self.session.folder.path(ASSIGNMENT).exists();
-            if !is_own {
-                subject.inherited.clone_from(&theirs.subject.inherited);
-                self.checks.settle(self.checks.settled().max(subject.inherited_epoch()));
-            }
             self.session.losses.knows_latest =
                 (self.session.losses.knows_latest && is_own) || recovery.new_etcd;
         }
@@ -306,11 +352,13 @@ impl Run<'_> {
                     .user
                     .note("the machines are already training this job, and are followed from here");
                 self.replanner.take_over(&theirs);
+                self.take_up(subject);
                 // What differs is for this command alone.
                 self.session.follow(Assignment { subject: subject.clone(), ..theirs })?;
                 self.session.file(JOB, subject.job.clone());
                 self.session.file_assignment();
-                return Ok(());
+                // Only a folder that holds the run may keep its backup.
+                return if may_attach { self.session.await_files() } else { Ok(()) };
             }
             Some(mut theirs) if !self.session.can_grow(&theirs)? => {
                 if found.is_live {

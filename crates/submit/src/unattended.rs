@@ -74,7 +74,7 @@ pub fn collect(run: &Path, user: &User) -> Result<()> {
 
 /// Returns once the backup is whole, or has failed and `status` says why. The machines leave it to any command that they hear.
 fn complete_backup(session: &mut Session, job: &Job) -> Result<()> {
-    let (backups, user) = (Backups::start(&session.folder, job), session.user);
+    let (backups, user) = (Backups::start(&session.folder, job)?, session.user);
     std::thread::scope(|scope| {
         let thread = scope.spawn(|| backups.finish(user, || {}));
         while !thread.is_finished() {

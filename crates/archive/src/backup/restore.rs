@@ -1,11 +1,13 @@
 //! Filling a run's folder from its backup. It is then as if the run had been stopped and collected at that epoch.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use stratum_base::{Corrupt, warn};
 use stratum_cluster::assignment::Assignment;
-use stratum_cluster::disk::{self, store_at};
+use stratum_cluster::disk::{self, Folder, store_at};
 use stratum_cluster::run_folder::{ASSIGNMENT, JOB, KEPT, NAMES, RunFolder};
 use stratum_cluster::run_state::{Filing, FolderState};
+use stratum_protocol::backup::prerequisites;
+use stratum_protocol::store::{Reading, Store};
 use stratum_protocol::{Epoch, Goal, RunSpec};
 
 use super::{Backup, Description};
@@ -18,53 +20,65 @@ impl Backup {
     /// The assignment comes last, so a folder that has one has all the rest.
     pub fn restore(&self, folder: &RunFolder, is_wanted: impl Fn(Epoch) -> bool) -> Result<Epoch> {
         let Description { mut assignment, last_check, names } = self.description()?;
-        assignment.subject.job.run.clone_from(&folder.0);
-        let is_new = !folder.path(ASSIGNMENT).exists();
-        if is_new {
+        (assignment.subject.job.run, assignment.subject.id) = (folder.0.clone(), folder.run_id()?);
+        let own = folder.assignment()?;
+        if own.is_none() {
             folder.write_durably(JOB, &assignment.subject.job)?;
         }
-        let (place, store) =
-            (Place { run: self.location.clone().into(), join: None }, store_at(folder.path(KEPT)));
+        let store = store_at(folder.path(KEPT));
+        let newest = self.copy_into(&store, &is_wanted)?;
+        let needed = prerequisites(&self.copy_of(newest)?.1.record, assignment.subject.inherited.is_some());
+        for epoch in needed.into_iter().filter(|&it| is_wanted(it) && store.manifest(it).is_err()) {
+            let which = if epoch == 0 { "first" } else { "best" };
+            warn(format_args!("the run's {which} epoch, {epoch}, is lost unless a machine still has it"));
+        }
+        let filing = match own {
+            // The folder may be an old copy, from before an epoch was found wrong.
+            Some(own) => {
+                let mut verdicts = assignment.verdicts;
+                verdicts.update(&own.verdicts);
+                Filing { assignment: Assignment { verdicts, ..own }, state: folder.state()? }
+            }
+            None => {
+                names.map_or(Ok(()), |names| folder.write_durably(NAMES, &names))?;
+                // Nothing is awaited of the old machines, and nobody has been told of a later epoch from here.
+                let (others, gone, rivals, leave, reported, earlier_slots) = Default::default();
+                let goal = Goal::Rest;
+                let spec =
+                    RunSpec { goal, others, gone, rivals, leave, reported, earlier_slots, ..assignment.spec };
+                let state =
+                    FolderState { has_ended: true, last_check: last_check.filter(|it| it.epoch <= newest) };
+                Filing { assignment: Assignment { spec, etcd: None, ..assignment }, state }
+            }
+        };
+        folder.write_durably(ASSIGNMENT, &filing).map(|()| newest)
+    }
+
+    fn copy_into(&self, store: &Store<Folder>, is_wanted: impl Fn(Epoch) -> bool) -> Result<Epoch> {
+        let place = Place { run: self.location().into(), join: None };
         let (archive, mut newest) = (Archive::open(&place)?, None);
         disk::create_private(&store.0.root)?;
         for epoch in self.epochs().into_iter().rev().filter(|&epoch| is_wanted(epoch)) {
-            match fetch(&place, &archive, epoch, &store) {
-                Err(error) if error.is::<Corrupt>() => {
-                    warn(format_args!("the backup's copy of epoch {epoch} is damaged"))
-                }
-                fetched => newest = newest.or(Some(fetched?.epoch)),
+            let Err(error) = fetch(&place, &archive, epoch, store) else {
+                newest = newest.or(Some(epoch));
+                continue;
+            };
+            let copy = Reading::of(self.check(epoch, &|| Ok(()))).if_good().with_context(|| {
+                format!("epoch {epoch} cannot be restored; try again, or remove the file to go on without it")
+            })?;
+            // The run may have skipped it when it trained that stretch again.
+            let is_of_the_run = self.records_from(epoch)?.first().is_some_and(|it| it.epoch == epoch);
+            match copy.filter(|()| !error.is::<Corrupt>()) {
+                None => warn(format_args!("the backup's copy of epoch {epoch} is damaged")),
+                Some(()) if is_of_the_run => return Err(error),
+                Some(()) => {}
             }
         }
         let newest =
-            newest.with_context(|| Corrupt(format!("the backup at {} has no good copy", self.location)))?;
-        let mut next = store.mend_records(&[])?.next_epoch();
-        while next <= newest {
-            let mut page = self.records_from(next)?;
-            page.retain(|it| it.epoch <= newest);
-            next = page.last().context("the backup has lost a record")?.epoch + 1;
-            store.record(&page)?;
-        }
-        if is_new {
-            names.map_or(Ok(()), |names| folder.write_durably(NAMES, &names))?;
-            // Nothing is awaited of the old machines, and nobody has been told of a later epoch from here.
-            let (others, gone, rivals, leave, reported, earlier_slots) = Default::default();
-            let spec = RunSpec {
-                goal: Goal::Rest,
-                others,
-                gone,
-                rivals,
-                leave,
-                reported,
-                earlier_slots,
-                ..assignment.spec
-            };
-            let state =
-                FolderState { has_ended: true, last_check: last_check.filter(|it| it.epoch <= newest) };
-            folder.write_durably(
-                ASSIGNMENT,
-                &Filing { assignment: Assignment { spec, etcd: None, ..assignment }, state },
-            )?;
-        }
+            newest.with_context(|| Corrupt(format!("the backup at {} has no good copy", self.location())))?;
+        let next = store.mend_records(&[])?.next_epoch();
+        self.walk_records(next, newest, |page| store.record(page))?;
+        ensure!(store.records_from(newest).is_ok(), "the backup has lost the record of epoch {newest}");
         Ok(newest)
     }
 }

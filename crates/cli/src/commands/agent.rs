@@ -8,6 +8,7 @@ use stratum_agent::Options;
 use stratum_agent::supervisor::{Ending, supervise};
 use stratum_agent::watchdog::watch;
 use stratum_base::{Rack, say};
+use stratum_cluster::held;
 use stratum_job::Ports;
 
 use crate::arguments::folder;
@@ -76,6 +77,9 @@ pub fn run(args: Args) -> Result<()> {
     let (Some(join), Some(credentials), Some(dir)) = (args.join, args.credentials, args.dir) else {
         let options: Options = serde_json::from_str(&args.supervised.unwrap_or_default())?;
         let [notice, stop] = if options.takes_notice() { notice_and_stop()? } else { Default::default() };
+        let run_folder = options.dir.ancestors().nth(2).filter(|_| options.emulated);
+        let _while_it_runs =
+            run_folder.map(|it| held::hold(it).map(|()| held::exit_when_lost(it))).transpose()?;
         return stratum_agent::run(options, Ending { notice: &notice, stop: &stop });
     };
     let (credentials, dir) = (absolute(credentials)?, absolute(dir)?);

@@ -1,0 +1,196 @@
+//! What `status` and `verify` say of a backup. Neither calls it current or sound unless a restore would work.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use anyhow::{Result, bail, ensure};
+use serde::Serialize;
+use serde::de::IgnoredAny;
+use stratum_base::is_url;
+use stratum_base::timeouts::PROMPT;
+use stratum_cluster::net::Query;
+use stratum_cluster::process::within;
+use stratum_cluster::run_folder::BACKUP;
+use stratum_job::Job;
+use stratum_protocol::backup::prerequisites;
+use stratum_protocol::store::{Reading, is_verdict};
+use stratum_protocol::{Epoch, Machine};
+
+use super::{Backup, INDEX, Progress, RUN};
+use crate::{Archive, Finding, Verification, ask_at_once};
+
+/// `status` reads a copy through if it is no larger. Of any other it sees that each shard is there to its end.
+const BYTES_AT_A_GLANCE: u64 = 16 << 20;
+
+/// How far a run's backup is behind it.
+#[derive(Clone, Debug, Serialize)]
+pub struct BackupLag {
+    /// What it has.
+    #[serde(flatten)]
+    pub progress: Progress,
+    /// How many epochs would be redone if only the backup were left, if either it or its keeper answers.
+    pub epochs_behind: Option<Epoch>,
+}
+
+/// Asks whoever keeps the backup now, who sees it all the time, and else the backup itself.
+pub(crate) fn lag(archive: &Archive, job: &Job) -> Option<BackupLag> {
+    let location = job.training.backup.clone().filter(|_| archive.backup().is_none())?;
+    let elected = archive.answers.run().and_then(|run| archive.holders.get(&run.coordinator.as_ref()?.0));
+    let theirs = ask_at_once::<_, Progress>(elected.map(|it| ((), it.clone())), Query::Backup, PROMPT).next();
+    let [filed, theirs] = [archive.folder.read(BACKUP).unwrap_or_default(), theirs.map(|((), it)| it)]
+        .map(|word| word.filter(|it: &Progress| it.location == location));
+    let is_kept = (archive.follower.is_some() && filed.is_some())
+        || theirs.as_ref().is_some_and(|it| it.epoch.is_some());
+    let mut progress = Progress { location: location.clone(), ..Progress::default() };
+    for later in filed.into_iter().chain(theirs) {
+        progress = Progress { epoch: later.epoch.or(progress.epoch), ..later };
+    }
+    // What `stratum train` has filed holds unless machines have gone on without it.
+    let is_final = !job.cluster.launcher.outlives_the_command() || archive.log.ending.is_some();
+    let mut is_known = is_kept || (is_final && progress.epoch.is_some());
+    if !is_kept {
+        let id = archive.assignment.as_ref().and_then(|it| it.standing().subject.id.clone());
+        // On another host, the same path may lead elsewhere.
+        let is_the_place = archive.is_home || is_url(&location);
+        match within(PROMPT, move || glance(&location, id.map(|it| it.writer))) {
+            Some(Ok((None, None))) if !is_the_place => {}
+            Some(Ok((epoch, flaw))) => {
+                let loss = progress.epoch.filter(|&had| Some(had) > epoch);
+                let loss =
+                    loss.map(|had| format!("it has lost epoch {had}; `stratum train` copies it again"));
+                (progress.epoch, progress.error, is_known) = (epoch, progress.error.or(flaw).or(loss), true);
+            }
+            Some(Err(error)) => _ = progress.error.get_or_insert(format!("from here, {error:#}")),
+            None => _ = progress.error.get_or_insert("it does not answer here".into()),
+        }
+    }
+    let epochs_behind = is_known.then(|| archive.saved.epoch().saturating_sub(progress.epoch.unwrap_or(0)));
+    Some(BackupLag { progress, epochs_behind })
+}
+
+/// The epoch that a restore would go on from, and the first flaw that it would meet.
+fn glance(location: &str, writer: Option<String>) -> Result<(Option<Epoch>, Option<String>)> {
+    let mut backup = Backup::open(location)?;
+    let is_anothers = |(owner, ours): (&str, &str)| !owner.is_empty() && owner != ours;
+    if backup.owner.as_ref().map(|it| &*it.writer).zip(writer.as_deref()).is_some_and(is_anothers) {
+        return Ok((None, Some("it belongs to another run".into())));
+    }
+    loop {
+        let (listed, seen) = (backup.epochs(), backup.glance());
+        if seen.1.is_none() || backup.refresh().map(|()| backup.epochs())? == listed {
+            return Ok(seen);
+        }
+    }
+}
+
+impl Backup {
+    fn glance(&self) -> (Option<Epoch>, Option<String>) {
+        let has_inherited = match self.newest().map(|_| self.description()) {
+            Some(Ok(description)) => description.assignment.subject.inherited.is_some(),
+            other => return (None, other.and_then(Result::err).map(|error| format!("{error:#}"))),
+        };
+        let mut flaw = None;
+        let mut is_good = |epoch: &Epoch| {
+            let outcome = self.glance_at(*epoch);
+            outcome.map_err(|error| _ = flaw.get_or_insert(lack(*epoch, &error))).is_ok()
+        };
+        let newest = self.epochs().into_iter().rev().find(&mut is_good);
+        self.needs(newest, has_inherited).iter().for_each(|epoch| _ = is_good(epoch));
+        (newest, flaw)
+    }
+
+    fn glance_at(&self, epoch: Epoch) -> io::Result<()> {
+        let (id, copy) = self.copy_of(epoch)?;
+        let shards = &copy.manifest.shards;
+        if shards.iter().map(|it| it.bytes).sum::<u64>() <= BYTES_AT_A_GLANCE {
+            return self.read_through(id, &copy.manifest, &|| Ok(()));
+        }
+        let end = |shard| (self.shard_path(id, shard), shards[shard].bytes.saturating_sub(1), [0]);
+        let mut ends = Vec::from_iter((0..shards.len()).map(end));
+        let reads = ends.iter_mut().map(|(path, offset, byte)| (&**path, *offset, &mut byte[..]));
+        self.files.read(&self.copy_path(id), reads.collect())
+    }
+
+    /// The epochs that a run needs beside `epoch`, to go on from it.
+    fn needs(&self, epoch: Option<Epoch>, has_inherited: bool) -> Vec<Epoch> {
+        let copy = epoch.and_then(|it| self.copy_of(it).ok());
+        copy.map_or(Vec::new(), |(_, it)| prerequisites(&it.record, has_inherited))
+    }
+
+    /// The epochs that it should have. One that the index has passed over is being pruned.
+    fn due(&self, has_inherited: bool) -> BTreeSet<Epoch> {
+        let is_due = |epoch: &Epoch| {
+            self.index.as_ref().is_none_or(|it| it.contains(epoch) || it.last() < Some(epoch))
+        };
+        self.epochs().into_iter().filter(is_due).chain(self.needs(self.newest(), has_inherited)).collect()
+    }
+
+    /// Reads all of it through. Gives nothing if all that it had was pruned meanwhile.
+    pub(crate) fn verify(&self) -> Result<Option<Verification>> {
+        let assignment = self.description()?.assignment;
+        let has_inherited = assignment.subject.inherited.is_some();
+        let checked =
+            Vec::from_iter(self.due(has_inherited).into_iter().map(|it| (it, self.check(it, &|| Ok(())))));
+        let still_due = Self::open(self.location())?.due(has_inherited);
+        let (mut findings, mut problems, mut unchecked) = (Vec::new(), Vec::new(), Vec::new());
+        for (epoch, outcome) in
+            checked.into_iter().filter(|(epoch, it)| it.is_ok() || still_due.contains(epoch))
+        {
+            let here = |is_so: bool| Vec::from_iter(is_so.then(|| Machine::from("the backup")));
+            let (is_good, is_bad) = (outcome.is_ok(), outcome.as_ref().is_err_and(is_verdict));
+            findings.push(Finding { epoch, good: here(is_good), bad: here(is_bad), copies: is_good.into() });
+            if is_bad { &mut problems } else { &mut unchecked }
+                .extend(outcome.err().map(|it| lack(epoch, &it)));
+        }
+        let pages = self.pages()?.into_iter().map(|number| self.page_twins(number));
+        for path in
+            [self.owner_twins(), self.twins(RUN), self.twins(INDEX)].into_iter().chain(pages).flatten()
+        {
+            match Reading::of(self.files.get::<IgnoredAny>(&path)) {
+                Reading::Damaged(error) => problems.push(error.to_string()),
+                Reading::Unreadable(error) => unchecked.push(error.to_string()),
+                Reading::Found(_) | Reading::Absent => {}
+            }
+        }
+        match self.check_history() {
+            Err(error) if error.is::<io::Error>() => unchecked.push(error.to_string()),
+            outcome => problems.extend(outcome.err().map(|gap| gap.to_string())),
+        }
+        let first_wrong = assignment.verdicts.first_wrong().map(|wrong| wrong.epoch);
+        problems.extend(assignment.verdicts.require_trusted(Epoch::MAX).err().map(|it| it.to_string()));
+        let (is_corrupt, silent) = (!problems.is_empty(), Vec::new());
+        let is_final = is_corrupt || findings.last().map(|it| it.epoch) == self.newest();
+        Ok(is_final.then_some(Verification {
+            findings,
+            silent,
+            problems,
+            is_corrupt,
+            first_wrong,
+            unchecked,
+        }))
+    }
+
+    fn check_history(&self) -> Result<()> {
+        let (mut next, mut gap, newest) = (0, None, self.newest().unwrap_or(0));
+        self.walk_records(0, newest, |page| {
+            for record in page {
+                gap = gap.or((record.first_epoch() > next).then(|| (next, record.first_epoch() - 1)));
+                next = record.epoch + 1;
+            }
+            Ok(())
+        })?;
+        if let Some((first, last)) = gap {
+            bail!("the backup has lost the records of epochs {first} to {last}");
+        }
+        ensure!(next > newest, "the backup has lost the records from epoch {next} on");
+        Ok(())
+    }
+}
+
+fn lack(epoch: Epoch, error: &io::Error) -> String {
+    match error.kind() {
+        io::ErrorKind::NotFound => format!("epoch {epoch} is missing from the backup"),
+        _ if is_verdict(error) => format!("epoch {epoch} is corrupt in the backup"),
+        _ => format!("epoch {epoch} gives errors of reading: {error}"),
+    }
+}

@@ -1,0 +1,242 @@
+//! Whose backup it is, and where one may be.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Component, Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
+use stratum_base::{bad_input, is_url, private};
+use stratum_cluster::assignment::Subject;
+use stratum_cluster::disk;
+use stratum_cluster::identity::RunId;
+use stratum_cluster::run_folder::RunFolder;
+use stratum_job::Job;
+use stratum_protocol::REDO;
+use stratum_protocol::store::Reading;
+
+use super::files::{Files, Twins};
+use super::{Backup, Description, EPOCHS, RUN};
+use crate::{Place, record_of};
+
+const OWNER: &str = "stratum-backup.json";
+const OWNER_AGAIN: &str = "owner.json";
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Owner {
+    /// See [`RunId`].
+    #[serde(rename = "first_run")]
+    run: String,
+    #[serde(rename = "run")]
+    pub writer: String,
+    /// The run's folder, which tells it from a copy of itself. Without it, the rest may be out of date: an earlier
+    /// release knew a run by its credentials of the day.
+    home: Option<PathBuf>,
+}
+
+impl Owner {
+    /// It is found by its folder, so that no epoch depends on the file that names it.
+    pub fn read(files: &Files) -> Result<Option<Self>> {
+        let (runs, named) = (runs_in(files)?, Reading::of(files.get::<Self>(OWNER)));
+        let run = match (&named, &runs[..]) {
+            (Reading::Found(Self { run, .. }), _) if is_id(run) => run.clone(),
+            (_, [run, ..]) => run.clone(),
+            (_, []) => return Ok(named.if_good().map(|_| None)?),
+        };
+        let found = files.get_either::<Self>(&twins(&run)).if_good()?.filter(|it| it.run == run);
+        Ok(Some(found.unwrap_or(Self { run, writer: String::new(), home: None })))
+    }
+}
+
+/// The runs that have laid a claim there, or an epoch.
+fn runs_in(files: &Files) -> Result<Vec<String>> {
+    let mut runs = Vec::new();
+    for name in files.store.list("")? {
+        let Some(run) = run_of(&name) else { continue };
+        if files.store.list(&name)?.iter().any(|it| [OWNER_AGAIN, EPOCHS].contains(&&**it)) {
+            runs.push(run.into());
+        }
+    }
+    Ok(runs)
+}
+
+fn is_id(run: &str) -> bool {
+    run.len() == 12 && run.bytes().all(|byte| byte.is_ascii_hexdigit())
+}
+
+fn run_of(folder: &str) -> Option<&str> {
+    folder.strip_prefix("run-").filter(|run| is_id(run))
+}
+
+pub(super) fn path_in(run: &str, name: &str) -> String {
+    format!("run-{run}/{name}")
+}
+
+fn twins(run: &str) -> Twins {
+    [path_in(run, OWNER_AGAIN), OWNER.into()]
+}
+
+/// Whether `path` names a backup. A run's folder is a run's folder, whatever has been put into it.
+pub fn is_backup(path: &Path) -> bool {
+    let is_of_one = |entry: fs::DirEntry| {
+        let name = entry.file_name();
+        name == OWNER || (name.to_str().and_then(run_of).is_some() && entry.path().join(EPOCHS).is_dir())
+    };
+    is_url(&path.to_string_lossy())
+        || (fs::read_dir(path).into_iter().flatten().flatten().any(is_of_one)
+            && !RunFolder(path.into()).is_a_run())
+}
+
+/// Refuses a folder that cannot be the job's `backup`.
+pub fn check_place(job: &Job) -> Result<()> {
+    let Some(location) = job.training.backup.as_ref().filter(|it| !is_url(it)) else { return Ok(()) };
+    let place = resolved(location.as_ref());
+    if place.starts_with(resolved(&job.run)) || place.ancestors().any(Path::is_file) {
+        bad_input!(
+            "`training.backup` must be a bucket, or a folder outside the run's own; {location} is not"
+        );
+    } else if RunFolder(place).is_a_run() {
+        bad_input!("`training.backup` must be a place of its own, and {location} is another run's folder");
+    }
+    Ok(private::check_owner(location.as_ref())?)
+}
+
+/// Where `path` leads, or will once its folders are made.
+fn resolved(path: &Path) -> PathBuf {
+    path.components().fold(PathBuf::new(), |mut so_far, step| {
+        if step == Component::ParentDir {
+            so_far.pop();
+        } else {
+            so_far.push(step);
+        }
+        so_far.canonicalize().unwrap_or(so_far)
+    })
+}
+
+impl Backup {
+    /// The id of the run that began it.
+    pub fn run(&self) -> Option<&str> {
+        self.owner.as_ref().map(|it| &*it.run)
+    }
+
+    pub(super) fn owner_twins(&self) -> Twins {
+        twins(self.run().unwrap_or(""))
+    }
+
+    /// Whether it is known to be of another run than `id`.
+    pub fn is_of_another(&self, id: &RunId) -> bool {
+        self.owner.as_ref().is_some_and(|it| it.home.is_some() && it.run != id.run && it.writer != id.writer)
+    }
+
+    /// Fails unless the run in `folder` may write here.
+    pub fn require_open_to(&self, folder: &RunFolder) -> Result<()> {
+        let Some(owner) = &self.owner else { return Ok(()) };
+        let (location, ours, home) = (self.location(), folder.0.display(), resolved(&folder.0));
+        let (id, subject) = (folder.run_id()?, folder.subject()?);
+        let is_writer = id.as_ref().is_some_and(|it| it.writer == owner.writer);
+        let elsewhere = owner.home.as_ref().filter(|it| resolved(it) != home);
+        match (self.newest(), &subject, elsewhere) {
+            (None, _, Some(theirs)) if !is_writer => bad_input!(
+                "{location} belongs to another run, in {}, which has yet to save an epoch there; name another \
+                 `backup`. If that run is given up, remove its backup",
+                theirs.display()
+            ),
+            (Some(epoch), None, _) => bad_input!(
+                "{location} is the backup of a run that has saved at least epoch {epoch}, and {ours} is not that run's \
+                 folder. If that folder and the run's machines are gone for good, add `{REDO}` to go on from the backup. \
+                 For a new run, name another `backup`"
+            ),
+            (Some(_), Some(subject), _)
+                if !is_writer && (owner.home.is_some() || !self.is_of(folder, subject)?) =>
+            {
+                bad_input!(
+                    "{location} belongs to another run{}; give this one another `backup`",
+                    owner.home.as_ref().map_or(String::new(), |it| format!(", in {}", it.display()))
+                )
+            }
+            (_, Some(subject), Some(theirs))
+                if self.is_in_use_at(theirs, owner) && !folder.may_be_training(&subject.job)? =>
+            {
+                bad_input!(
+                    "{ours} is a copy of the run in {}, and {location} is the backup of that one; give the copy \
+                     another `backup`, or add `{REDO}` to take this one over",
+                    theirs.display()
+                )
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether its epochs are those of the run in `folder`. Where no id can tell, a record does, as it has measured times.
+    fn is_of(&self, folder: &RunFolder, ours: &Subject) -> Result<bool> {
+        let described = self.files.get_either::<Description>(&self.twins(RUN)).if_good()?;
+        let is_alike = described.is_none_or(|it| ours.has_epochs_of(&it.assignment.subject));
+        let newest = self.copies.values().next_back().filter(|_| is_alike);
+        let Some(theirs) = newest.map(|it| &it.record) else { return Ok(false) };
+        match record_of(&Place { run: folder.0.clone(), join: None }, theirs.epoch) {
+            Err(error) if error.is::<stratum_base::BadInput>() => Ok(false),
+            own => own.map(|own| (own.weights_sha256 == theirs.weights_sha256) && own.facts == theirs.facts),
+        }
+    }
+
+    /// Whether the folder `home` still holds the run that writes here. It does not after a move.
+    fn is_in_use_at(&self, home: &Path, owner: &Owner) -> bool {
+        let (folder, place) = (RunFolder(home.into()), |location: &str| resolved(location.as_ref()));
+        let named = folder.subject().ok().flatten().and_then(|it| it.job.training.backup);
+        named.is_some_and(|it| place(&it) == place(self.location()))
+            && matches!(folder.run_id(), Ok(Some(id)) if id.writer == owner.writer)
+    }
+
+    /// Makes it the backup of the run in `folder`, unless it is another's.
+    pub fn claim(&mut self, folder: &RunFolder) -> Result<()> {
+        self.require_open_to(folder)?;
+        self.take_over(folder).map_err(|error| {
+            let kind = error.downcast_ref().map(std::io::Error::kind);
+            if !matches!(kind, Some(ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem)) {
+                return error;
+            }
+            stratum_base::BadInput(format!("cannot write to the backup at {}: {error:#}", self.location()))
+                .into()
+        })
+    }
+
+    /// The same, whoever has had it. The run goes on with its epochs, if it has any.
+    pub fn take_over(&mut self, folder: &RunFolder) -> Result<()> {
+        let RunId { run, writer } = folder.run_id()?.context("the run has no id")?;
+        if !is_url(self.location()) && !Path::new(self.location()).try_exists()? {
+            disk::create_private(self.location().as_ref())?;
+        }
+        let run = self.run().filter(|_| self.newest().is_some()).map_or(run, Into::into);
+        let (paths, owner) = (twins(&run), Owner { run, writer, home: Some(resolved(&folder.0)) });
+        if self.run() != Some(&owner.run) {
+            // Each run lays its claim before it looks for others. So of two, at least one sees the other and gives way.
+            self.files.put(&paths[0], &owner)?;
+            let is_rival = |it: &String| *it != owner.run && Some(&**it) != self.run();
+            if runs_in(&self.files)?.iter().any(is_rival) {
+                self.files.store.remove(&path_in(&owner.run, ""))?;
+                bad_input!("{} belongs to another run; give this one another `backup`", self.location());
+            }
+        }
+        self.files.ensure(&paths, &owner)?;
+        if let Some(unused) = self.run().filter(|&it| it != owner.run) {
+            self.files.store.remove(&path_in(unused, ""))?;
+        }
+        if self.owner.as_ref() == Some(&owner) { Ok(()) } else { self.refresh() }
+    }
+
+    /// Fails unless `writer` may still write here, and mends the files that say so.
+    pub(super) fn confirm(&self, writer: &str) -> Result<()> {
+        match &self.owner {
+            // One that is good and says otherwise is of a run that is taking over this very moment.
+            Some(owner) if owner.writer == writer => twins(&owner.run).iter().try_for_each(|path| {
+                let found = Reading::of(self.files.get::<Owner>(path)).if_good()?;
+                found.map_or_else(|| self.files.put(path, owner), |_| Ok(()))
+            }),
+            Some(_) => bail!("it belongs to another run; give this one another `backup`"),
+            // On a machine, the same path may be a folder on its own disk.
+            None => bail!(
+                "the machines do not see what `stratum train` has begun there, so only that can go on with it"
+            ),
+        }
+    }
+}

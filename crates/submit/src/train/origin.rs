@@ -1,0 +1,86 @@
+//! Which run a job is of: the one in its folder, a new one, or one that goes on `--from` another.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use stratum_archive::{Archive, Place, Predecessor, record_of};
+use stratum_base::{BadInput, bad_input};
+use stratum_cluster::assignment::{Inherited, Subject};
+use stratum_cluster::disk::{self, store_at};
+use stratum_cluster::run_folder::{JOB, KEPT, REFERENCE_MACHINE, RunFolder, SALVAGED};
+use stratum_graph::Dataset;
+use stratum_job::Launcher;
+use stratum_protocol::store::Disk;
+
+use crate::backup::check_names_of;
+use crate::names::record_names;
+
+/// Fails unless the folder is free, or the run in it is this job's.
+pub fn check_folder(folder: &RunFolder, subject: &Subject) -> Result<()> {
+    folder.check_is_ours()?;
+    if folder.machine(REFERENCE_MACHINE).exists() {
+        bad_input!("{} holds a reference's results; name another `run`", folder.0.display());
+    }
+    let Some(earlier) = folder.subject()? else { return Ok(()) };
+    // Under Slurm the epochs are taken over before the job is planned. One that was refused then binds no other.
+    let is_unbegun = earlier.job.cluster.launcher == Launcher::Slurm
+        && folder.assignment()?.is_none()
+        && folder.announced()? == 0;
+    if is_unbegun { subject.check_goes_on_from(&earlier, &folder.0) } else { subject.check_resumes(&earlier) }
+}
+
+/// The `old` run, unless `subject` cannot go on from it with this `dataset`.
+pub fn predecessor(old: &Path, subject: &Subject, dataset: &Dataset) -> Result<Predecessor> {
+    let predecessor = Predecessor::open(old, None, subject)?;
+    check_names_of(predecessor.names()?, dataset, &RunFolder(old.into())).map(|()| predecessor)
+}
+
+/// Gives the locked `folder` the epochs of the `old` run, all at once. Returns them, and what to tell of that.
+pub fn inherit(
+    old: &Path,
+    folder: &RunFolder,
+    subject: &Subject,
+    dataset: &Dataset,
+) -> Result<(Inherited, String)> {
+    let predecessor = predecessor(old, subject, dataset)?;
+    let (inherited, id) = (predecessor.inherited(), subject.id.as_ref().context("the run has no id")?);
+    folder.write_durably(JOB, &subject.job)?;
+    let (draft, home) = (format!(".weights-{}", id.run), store_at(&folder.0).0);
+    let store = store_at(folder.path(&draft));
+    let fill = || {
+        // A command that was killed has left its draft.
+        home.remove(&draft)?;
+        disk::create_private(&store.0.root)?;
+        predecessor.copy_into(&store, |_| {})?;
+        store.save(SALVAGED, &Subject { inherited: Some(inherited.clone()), ..subject.clone() })?;
+        record_names(folder, dataset)?;
+        anyhow::Ok(home.rename(&draft, KEPT).and_then(|()| home.sync(""))?)
+    };
+    fill().inspect_err(|_| _ = home.remove(&draft))?;
+    let news = format!("the run goes on after epoch {} of {}", inherited.epoch, old.display());
+    Ok((inherited, news))
+}
+
+/// Fails unless the run began from `old`, which may have been moved or removed since.
+pub fn check_began_from(old: &Path, folder: &RunFolder, subject: &Subject) -> Result<()> {
+    let place = Place { run: std::path::absolute(old)?, join: None };
+    let did = match &subject.inherited {
+        Some(it) => match record_of(&place, it.epoch) {
+            Ok(found) => found.weights_sha256 == it.weights_sha256,
+            // A run is there, which has not saved that epoch.
+            Err(error) if error.is::<BadInput>() && Archive::open(&place).is_ok() => false,
+            Err(_) => Path::new(&it.run) == place.run,
+        },
+        // Earlier builds did not say from where.
+        None => folder.path(KEPT).join(SALVAGED).try_exists()?,
+    };
+    if !did {
+        bad_input!(
+            "the run in {} has begun already, and not from the one that is in {} now; name a new `run`, or leave out \
+             --from to resume it",
+            folder.0.display(),
+            old.display()
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,11 @@
+# A killed local run waited for its emulated machines
+
+**Found by** the testing of the operator's tools.
+
+**How it showed.** Moved to real machines, it stalled for good on `m0` and `m1`.
+
+**Cause.** The new job's launcher decided whether the old machines might still be training.
+
+**Fix.** The filed assignment's launcher does too.
+
+**Test.** `test_identity.py::test_a_local_run_that_was_killed_moves_to_machines_and_needs_no_old_keys`.

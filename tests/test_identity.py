@@ -1,0 +1,235 @@
+"""No run is taken for another, whatever becomes of its path, its credentials or its command."""
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+from torch_geometric.nn import GraphSAGE
+
+import graphs
+import stratum
+from faults import status
+from harness import Lab, Run, grid, held_port, wait_until
+from sites import MANUAL
+from test_backup import epochs_in, job_with
+from test_backup_damage import HARMS, flip, shard_of, trained
+from test_from import contents, reference_from, successor
+from test_passes import join
+
+
+def test_its_backup_outlives_new_credentials_and_a_move_and_is_no_copys(lab: Lab) -> None:
+    job, backup = trained(lab)
+    shutil.rmtree(job.run.folder / "credentials")
+    lab.train(job.update(training={"epochs": 8}))
+    copy = successor(lab, job, 10)
+    shutil.copytree(job.run, copy.run)
+    assert "is a copy of the run" in lab.stratum("train", copy, code=2).stderr
+    assert epochs_in(backup)[-1] == 8
+    shutil.rmtree(job.run)
+    lab.train(copy)
+    assert epochs_in(backup)[-1] == 10
+
+    lab.stratum("train", job.update(training={"epochs": 11}), "--redo-lost-epochs")
+    assert "belongs to another run" in lab.stratum("train", copy, code=2).stderr
+    assert status(lab, copy.run)["backup"]["error"] == "it belongs to another run"
+
+
+def test_a_restore_that_is_cut_off_passes_for_no_run(lab: Lab) -> None:
+    job, backup = trained(lab)
+    history, sound = job.run.history(), (shard := shard_of(backup, 4)).read_bytes()
+    keys = shutil.move(job.run.folder / "credentials", lab.fresh("keys"))
+    shutil.rmtree(job.run)
+    shutil.copytree(keys, job.run.folder / "credentials")
+    assert "--redo-lost-epochs" in lab.stratum("train", job, code=2).stderr
+
+    HARMS["unreadable"](shard)
+    lab.stratum("train", job, "--redo-lost-epochs", code=1)
+    for command in (["train", job], ["status", job.run], ["export", job.run, "out"]):
+        assert "--redo-lost-epochs" in lab.stratum(*command, code=2).stderr
+    shard.unlink()
+    shard.write_bytes(sound)
+    assert "from epoch 6" in lab.stratum("train", job, "--redo-lost-epochs").stderr
+    assert job.run.history() == history
+
+
+def test_a_backup_that_can_never_work_is_refused(lab: Lab) -> None:
+    first, unused = trained(lab, epochs=0)
+    job = successor(lab, first)
+    (lab.folder / "link").symlink_to(lab.folder)
+    places = {
+        first.run.folder: "another run's folder",
+        unused: "belongs to another run",
+        f"link/{job.run.folder.name}": "outside the run's own",
+        f"{job.path}/below": "outside the run's own",
+    }
+    if os.geteuid() == 0:
+        places[lab.planted("backup")] = "another user"
+    for place, why in places.items():
+        job.update(training={"backup": str(place)})
+        assert why in lab.stratum("train", job, code=2).stderr
+    keys = {"AWS_ACCESS_KEY_ID": "researcher", "AWS_SECRET_ACCESS_KEY": "secret"}
+    with held_port() as address:
+        job.update(training={"backup": "s3://graphs/backup"})
+        refusal = lab.stratum("train", job, code=2, env=keys | {"AWS_ENDPOINT_URL": address})
+    assert "AWS_ENDPOINT_URL" in refusal.stderr and not job.run.folder.exists()
+
+    (odd := lab.folder / os.fsdecode(b"caf\xe9")).mkdir()
+    job.update(run=str(job.run.folder), training={"backup": "backup"})
+    assert "not UTF-8" in lab.start("train", shutil.copy(job, odd)).finish(2)
+
+
+def test_a_run_in_the_jobs_own_folder_leaves_hidden_files_alone(lab: Lab) -> None:
+    (notes := lab.folder / "project/.backup/notes").parent.mkdir(parents=True)
+    notes.write_text("mine")
+    job = job_with(lab, "../backup").update(run=".")
+    lab.stratum("train", shutil.copy(job, lab.folder / "project"))
+    assert notes.read_text() == "mine" and epochs_in(lab.folder / "backup")[-1] == 6
+
+
+def test_a_suspended_train_leaves_a_new_run_of_the_same_path_alone(lab: Lab) -> None:
+    job = lab.job(lab.dataset(graphs.messy()), training={"epochs": 1_000_000}, **grid(2, 1))
+    old = lab.start("train", job)
+    old.wait_for("an epoch", job.run.latest_epoch)
+    old.send_signal(signal.SIGSTOP)
+    moved = Run(job.run.folder.rename(lab.fresh("moved")))
+    agents = {it["pid"] for it in moved.events("service_started") if it["role"] == "agent"}
+    wait_until("its agents to end", lambda: not agents & {it.pid for it in lab.processes()}, 60)
+    shutil.rmtree(job.run, ignore_errors=True)
+    before = contents(lab.train(job.update(model={"alpha": 0.9}, training={"epochs": 3})))
+    old.send_signal(signal.SIGTERM)
+    old.send_signal(signal.SIGCONT)
+    assert "lost" not in old.finish(1)
+    assert contents(job.run) == before
+    lab.export(moved)
+
+
+def test_a_local_run_that_was_killed_moves_to_machines_and_needs_no_old_keys(lab: Lab) -> None:
+    job = lab.job(lab.dataset(graphs.messy()), training={"epochs": 1_000_000}, **grid(2, 1))
+    train = lab.start("train", job)
+    train.wait_for("an epoch", job.run.latest_epoch)
+    lab.close()
+    last = status(lab, job.run)["epoch"] + 2
+    train = lab.start("train", job.update(cluster=MANUAL, training={"epochs": last}))
+    for command in [train, *join(lab, job, train, "ab", "--exit-when-done")]:
+        command.finish()
+    shutil.rmtree(job.run.folder / "credentials")
+    assert status(lab, job.run)["epoch"] == last
+    lab.stratum("verify", job.run)
+
+
+def test_from_takes_all_kept_epochs_or_has_not_begun(lab: Lab) -> None:
+    training = {"keep_epochs": "all", "eval_every": 0}
+    old = lab.job(lab.dataset(graphs.messy()), training=training, **grid(2, 1))
+    lab.train(old)
+    new = successor(lab, old, 8, cluster={"memory": "1MB"})
+    lab.stratum("train", new, "--from", old.run, code=3)
+    assert not new.run.folder.exists()
+
+    layers = {"precision": "int8", "layer_precision": {"convs.0": "int16"}}
+    new.update(cluster={"memory": None}, training=layers)
+    shards = {it: it.read_bytes() for it in old.run.folder.glob("**/000003/*.safetensors")}
+    for shard in shards:
+        HARMS["unreadable"](shard)
+    assert "epoch 3" in lab.stratum("train", new, "--from", old.run, code=1).stderr
+    for command in (["train", new], ["status", new.run]):
+        assert "--from" in lab.stratum(*command, code=2).stderr
+    for shard, sound in shards.items():
+        shard.unlink()
+        shard.write_bytes(sound)
+    lab.stratum("train", new, "--from", old.run)
+    np.testing.assert_equal(*(lab.export(it.run, "--epoch", 1) for it in (old, new)))
+
+    flip(new.run.folder / "kept/epochs/000000/stage-0.safetensors")
+    flip(new.run.folder / "kept/ledger")
+    lab.stratum("verify", lab.train(new))
+
+    shutil.rmtree(old.run)
+    lab.train(old.update(optimizer={"lr": 0.03}))
+    assert "has begun already" in lab.stratum("train", new, "--from", old.run, code=2).stderr
+
+
+def test_errors_of_reading_make_no_run_forget_what_it_inherited(lab: Lab) -> None:
+    strace = shutil.which("strace") or pytest.skip("strace is not installed")
+    old = lab.job(lab.dataset(graphs.messy()), **grid(2, 1))
+    new = successor(lab, old, 7, optimizer={"lr": 0.001})
+    lab.stratum("train", new, "--from", lab.train(old))
+    files = [f"--trace-path={it}" for it in new.run.folder.rglob("*assignment*")]
+    fault = f"--inject=read,pread64:error=EIO:when=1..{len(files)}"
+    lab.spawn(strace, "-o", os.devnull, *files, fault, lab.binary, "train", new).finish(None)
+    assert "taken over" in lab.stratum("verify", new.run, "--recompute", 6, code=2).stderr
+
+
+def test_from_a_backup_goes_on_unless_momentum_is_turned_off(lab: Lab) -> None:
+    old = job_with(lab, backup := lab.fresh("backup"))
+    lab.train(old.update(optimizer={"kind": "rmsprop", "momentum": 0.9, "centered": True}))
+    new = successor(lab, old, 8, training={"backup": None}, optimizer={"momentum": 0.0})
+    assert "momentum" in lab.stratum("train", new, "--from", old.run, code=2).stderr
+    lab.stratum("train", new.update(optimizer={"momentum": 0.5}), "--from", backup)
+    assert new.run.history() == reference_from(lab, new, old).history()
+
+
+def test_a_from_run_is_attached_from_a_new_folder_with_its_own_epochs(lab: Lab) -> None:
+    old = lab.job(lab.dataset(graphs.messy()), **grid(2, 1))
+    lab.train(old)
+    with held_port() as address:
+        new = successor(lab, old, 9, optimizer={"lr": 0.001}, training={"backup": "backup"})
+        train = lab.start(
+            "train", new.update(cluster=MANUAL | {"listen": address}), "--from", old.run
+        )
+        join(lab, new, train, "ab")
+        train.finish()
+        weights, keys = lab.export(new.run), lab.fresh("keys")
+        new.run.folder.rename(keys)
+        shutil.copytree(keys / "credentials", new.run.folder / "credentials")
+        lab.train(old.update(training={"epochs": 12}))
+        assert "warning" not in lab.stratum("train", new, "--from", old.run).stderr
+    np.testing.assert_equal(lab.export(new.run), weights)
+
+
+def test_a_dataset_with_other_ids_is_refused(lab: Lab) -> None:
+    def import_with(prefix: str) -> None:
+        splits = ["train", "val", "test"]
+        rows = [f"{prefix}{it},{it % 2},{splits[it % 3]},{it / 7}" for it in range(60)]
+        edges = [f"{prefix}{it},{prefix}{it * 7 % 60}" for it in range(60)]
+        (lab.folder / "nodes.csv").write_text("\n".join(["id,label,split,mass", *rows]))
+        (lab.folder / "edges.csv").write_text("\n".join(["source,target", *edges]))
+        lab.stratum("import", "nodes.csv", "data", "--edges", "edges.csv")
+
+    import_with("P")
+    lab.train(job := lab.job("data", training={"backup": "backup"}, **grid(2, 1)))
+    import_with("Q")
+    for command in (
+        [job],
+        [successor(lab, job, training={"backup": None}), "--from", job.run],
+        [successor(lab, job), "--redo-lost-epochs"],
+    ):
+        assert "ids.txt" in lab.stratum("train", *command, code=2).stderr
+
+
+def test_pythons_job_files_go_with_their_project(lab: Lab, monkeypatch: pytest.MonkeyPatch) -> None:
+    def job(run: str, epochs: int) -> stratum.Job:
+        torch.manual_seed(epochs)
+        module = GraphSAGE(graphs.FEATURES, 16, 2, graphs.CLASSES)
+        training = stratum.Training(epochs=epochs, backup=f"paper/backups/{run}")
+        return stratum.Job("paper/data", f"paper/runs/{run}", module, training=training)
+
+    monkeypatch.chdir(lab.folder)
+    lab.stratum("import", lab.source(graphs.messy()), "paper/data")
+    job("a", 2).train(progress=False)
+    for epochs in (3, 4):
+        run = job("b", epochs).train(progress=False, from_run="paper/runs/a")
+        assert run.history[-1].epoch == epochs
+    job("b", 6).save("paper/longer.toml")
+    shutil.copytree("paper", "revision")
+    before = contents(Run(Path("paper")))
+    for file in ("runs/b.toml", "longer.toml"):
+        lab.stratum("train", f"revision/{file}")
+    assert epochs_in(Path("revision/backups/b"))[-1] == 6
+    assert contents(Run(Path("paper"))) == before
+
+    shutil.copy("revision/runs/a.toml", "revision/runs/b.toml")
+    assert "lies beside" in lab.stratum("train", "revision/runs/b.toml", code=2).stderr

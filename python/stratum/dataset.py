@@ -62,6 +62,8 @@ class ImportOptions(TypedDict, total=False):
     """The most threads to use."""
     memory: str
     """The most memory to use, such as `"2GB"`. A graph with too many vertices for it is refused."""
+    replace: bool
+    """Replaces even a dataset that another version made, and that this one cannot make again."""
 
 
 class Dataset:

@@ -13,7 +13,7 @@ use rand_pcg::Pcg64Mcg;
 use stratum_base::bad_input;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::import::import_with;
+use crate::import::{SourceState, import_with};
 use crate::meta::{MAX_VERTICES, MAX_WIDTH};
 use crate::sorter::Sorted;
 use crate::source::{Array, ArrayWriter, MASKS, Source};
@@ -55,7 +55,7 @@ pub struct Recipe {
 /// Makes the dataset `destination` from a recipe.
 pub fn generate(recipe: &Recipe, destination: &Path, options: &Options) -> Result<Meta> {
     recipe.check()?;
-    let stamp = || Ok(Some(format!("{recipe:?}")));
+    let stamp = || Ok(Some(SourceState::new(recipe)));
     import_with(destination, &Options { undirected: true, ..*options }, &stamp, |workspace| {
         workspace.make_room_for(recipe.vertices, None)?;
         Population::new(recipe).source(workspace)

@@ -1,21 +1,20 @@
 //! The hidden folder in which a dataset is built. It takes the dataset's name only once it is whole.
 
-use std::ffi::OsStr;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use rustix::fs::{CWD, RenameFlags};
-use stratum_base::{BadInput, bad_input, private};
+use stratum_base::private::{self, Access};
+use stratum_base::{BadInput, bad_input};
 
-use crate::adjacency::{Direction, INDEX_FILE};
 use crate::meta::MANIFEST_FILE;
-use crate::names::{NAME_FILES, NAME_LIST_FILE};
-use crate::pairs::PAIRS_FILE;
-use crate::table::Table;
+use crate::replace::{check_replaceable, dataset_file_names, inherit_access};
 
+/// The file in the hidden folder that is locked. NFS shares the lock of a file among hosts, but not that of a folder.
+const LOCK_FILE: &str = ".lock";
 /// Where in the hidden folder a dataset is built.
 pub(crate) const BUILT: &str = "new";
 /// Where in the hidden folder a dataset waits while it has lost its name, and its successor has not yet taken it.
@@ -26,44 +25,67 @@ const SET_ASIDE: &str = "old";
 /// Others may be able to write beside it. So it is opened once and checked, and from then on used only through that
 /// handle. Even so, nothing is removed from it that an import would not have written.
 pub(crate) struct Hidden {
-    /// Leads to it by way of `_lock`.
+    /// Leads to it by way of `_handle`.
     pub folder: PathBuf,
-    name: PathBuf,
-    destination: PathBuf,
-    _lock: File,
+    pub name: PathBuf,
+    pub destination: PathBuf,
+    /// How many of the folders above it were made for it.
+    new_parents: usize,
+    lock: Option<File>,
+    _handle: File,
 }
 
 impl Hidden {
-    /// Its name, on the destination's file system.
+    /// Its name, beside the destination.
     pub fn name_for(destination: &Path) -> Result<PathBuf> {
-        let base =
-            destination.ancestors().skip(1).find(|folder| folder.exists()).context("it has no parent")?;
-        let name = destination.strip_prefix(base)?.to_string_lossy().replace('/', "-");
-        Ok(base.join(format!(".{name}.importing")))
+        let name = destination.file_name().context("it has no parent")?;
+        Ok(destination.with_file_name(std::ffi::OsString::from_iter([
+            ".".as_ref(),
+            name,
+            ".importing".as_ref(),
+        ])))
     }
 
     /// Makes and locks it, and clears what a killed import left in it, but for its tasks' results.
     pub fn claim(destination: &Path) -> Result<Self> {
         let name = Self::name_for(destination)?;
-        if let Err(error) = DirBuilder::new().mode(0o700).create(&name)
+        let parent = name.parent().context("it has no parent")?;
+        let new_parents = parent.ancestors().take_while(|it| matches!(it.try_exists(), Ok(false))).count();
+        if let Err(error) = fs::create_dir_all(parent)
+            .map_err(io::Error::other)
+            .and_then(|()| Access::Owner.create_inner(&name))
             && error.kind() != io::ErrorKind::AlreadyExists
         {
-            let base = name.parent().unwrap_or(&name).display();
+            let base = parent.display();
             bad_input!("cannot write in {base}: {error}; name a folder that you can write to");
         }
-        let Ok((lock, folder)) = private::open_own(&name) else {
+        let Ok((handle, folder)) = private::open_own(&name) else {
             bad_input!(
                 "{} is in the way, and is no folder of your own; have it removed, or give the dataset another name",
                 name.display()
             );
         };
-        if let Err(fs::TryLockError::WouldBlock) = lock.try_lock() {
+        let lock = File::options()
+            .append(true)
+            .create(true)
+            .custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK)
+            .open(folder.join(LOCK_FILE));
+        let lock = lock.with_context(|| format!("cannot lock {}", name.display()))?;
+        // An import that has just ended has removed the file.
+        if matches!(lock.try_lock(), Err(fs::TryLockError::WouldBlock)) || lock.metadata()?.nlink() == 0 {
             bad_input!(
                 "another import is writing {}; wait for it, or name another folder",
                 destination.display()
             );
         }
-        let hidden = Self { folder, name, destination: destination.into(), _lock: lock };
+        let hidden = Self {
+            folder,
+            name,
+            destination: destination.into(),
+            new_parents,
+            lock: Some(lock),
+            _handle: handle,
+        };
         if let Err(error) = hidden.clear() {
             bad_input!("cannot clear {}: {error}; move what is yours out of it", hidden.name.display());
         }
@@ -78,9 +100,9 @@ impl Hidden {
         }
         File::open(output)?.sync_all()?;
         let parent = destination.parent().context("it has no parent")?;
-        fs::create_dir_all(parent)?;
         check_replaceable(destination)?;
-        if !destination.exists() {
+        inherit_access(output, destination)?;
+        if !destination.try_exists()? {
             fs::rename(output, destination)?;
         } else if rustix::fs::renameat_with(CWD, output, CWD, destination, RenameFlags::EXCHANGE).is_err() {
             exchange_in_steps(output, destination, &self.folder.join(SET_ASIDE))?;
@@ -89,9 +111,9 @@ impl Hidden {
     }
 
     /// Gives a dataset that was set aside its name again, if nothing took its place, and removes the rest.
-    fn clear(&self) -> io::Result<()> {
+    pub fn clear(&self) -> io::Result<()> {
         let aside = self.folder.join(SET_ASIDE);
-        if private::open_own(&aside).is_ok() && !self.destination.exists() {
+        if private::open_own(&aside).is_ok() && !self.destination.try_exists()? {
             fs::rename(&aside, &self.destination)?;
         }
         for entry in fs::read_dir(&self.folder)? {
@@ -100,7 +122,7 @@ impl Hidden {
             if is_dataset && kind.is_dir() {
                 let files = fs::read_dir(&path)?.flatten();
                 files
-                    .filter(|it| is_part_of_a_dataset(&it.file_name()))
+                    .filter(|it| dataset_file_names().any(|name| it.file_name() == name))
                     .try_for_each(|it| fs::remove_file(it.path()))?;
                 fs::remove_dir(path)?;
             } else if is_dataset && kind.is_symlink() || name.as_encoded_bytes().starts_with(b".tmp") {
@@ -114,7 +136,10 @@ impl Hidden {
 impl Drop for Hidden {
     fn drop(&mut self) {
         // What cannot be removed now is removed by the next import to the same place.
-        let _ = self.clear().and_then(|()| fs::remove_dir(&self.name));
+        let _ = self.clear().and_then(|()| fs::remove_file(self.folder.join(LOCK_FILE)));
+        // NFS keeps a file for as long as it is open.
+        self.lock = None;
+        let _ = self.name.ancestors().take(1 + self.new_parents).try_for_each(fs::remove_dir);
     }
 }
 
@@ -139,42 +164,11 @@ fn exchange_in_steps(new: &Path, old: &Path, aside: &Path) -> io::Result<()> {
     [(old, aside), (new, old), (aside, new)].into_iter().try_for_each(|(from, to)| fs::rename(from, to))
 }
 
-/// Only a dataset or an empty folder is ever replaced. Whatever else a dataset's folder holds, such as a run,
-/// would go with it.
-pub(crate) fn check_replaceable(destination: &Path) -> Result<()> {
-    let is_dataset = [MANIFEST_FILE, INDEX_FILE].iter().all(|name| destination.join(name).is_file());
-    let is_empty = fs::read_dir(destination).is_ok_and(|mut entries| entries.next().is_none());
-    if destination.exists() && !is_dataset && !is_empty {
-        bad_input!("{} exists and is not a dataset; name a new folder, or remove it", destination.display());
-    }
-    let mut entries = fs::read_dir(destination).into_iter().flatten().flatten();
-    if let Some(other) = entries.find(|entry| !is_part_of_a_dataset(&entry.file_name())) {
-        bad_input!(
-            "replacing the dataset would also remove {}; move that out of it, or name a new folder",
-            other.path().display()
-        );
-    }
-    Ok(())
-}
-
-fn is_part_of_a_dataset(name: &OsStr) -> bool {
-    let edges = [Direction::In, Direction::Out].map(Direction::file_name);
-    let tables = Table::ALL.map(Table::file_name);
-    let others = [
-        MANIFEST_FILE,
-        INDEX_FILE,
-        PAIRS_FILE,
-        NAME_LIST_FILE,
-        crate::summary::SUMMARY_FILE,
-        crate::PART_DIGESTS_FILE,
-    ];
-    edges.iter().chain(&tables).chain(&others).chain(&NAME_FILES).any(|own| *own == name)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::Options;
+    use crate::adjacency::INDEX_FILE;
     use crate::workspace::Workspace;
 
     fn import(destination: &Path, manifest: &str) -> Result<()> {

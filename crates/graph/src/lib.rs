@@ -18,6 +18,8 @@ mod names;
 mod order;
 mod pairs;
 pub mod partial;
+mod replace;
+mod scratch;
 mod sorter;
 mod source;
 pub mod summary;
@@ -40,12 +42,13 @@ pub use names::{
     NODE_TYPES_FILE, PAIR_TYPES_FILE, Span,
 };
 pub use pairs::{Candidate, PairEnd, Pairs};
+pub use replace::dataset_file_names;
 pub use source::{
     DrawnSplit, OpenStorage, Quotes, Role, SimilarNames, Storage, StoredFile, TableFile, Tables, TextFormat,
     UnknownEnds,
 };
-pub use tasks::{Draft, Ended, FolderStore, Inaccessible, Sharing, Store};
-pub use workspace::Progress;
+pub use tasks::{Draft, Ended, FolderStore, Inaccessible, Prefix, Sharing, Store, UploadGone};
+pub use workspace::{Cancelled, Progress};
 
 #[cfg(target_endian = "big")]
 compile_error!("datasets are little-endian and are read without conversion");

@@ -29,7 +29,7 @@ const MAX_TILE_ROWS: usize = 256;
 /// The unit in which a file system gives a sparse file its space.
 pub(crate) const BLOCK_BYTES: u64 = 4096;
 /// The format that import writes. It has a summary and its parts' digests, which format 1 lacks.
-const FORMAT: u32 = 2;
+pub(crate) const FORMAT: u32 = 2;
 
 /// What is predicted for each vertex.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -290,6 +290,9 @@ pub(crate) struct Manifest {
     /// Whether that list must have a seal. An older dataset's may lack one.
     #[serde(default)]
     pub needs_seal: bool,
+    /// The [`REVISION`](crate::replace::REVISION) of the import that made it.
+    #[serde(default)]
+    revision: u64,
     checksum: u32,
 }
 
@@ -303,6 +306,7 @@ impl Manifest {
             row_salt,
             lists_names: true,
             needs_seal: true,
+            revision: crate::replace::REVISION,
             checksum: crc32fast::hash(&covered) ^ row_salt,
         }
     }
@@ -320,6 +324,11 @@ impl Manifest {
             "it fails its checksum"
         );
         ensure!(expected.meta.is_possible(), "its sizes are impossible");
-        Ok(Self { lists_names: read.lists_names, needs_seal: read.needs_seal, ..expected })
+        Ok(Self {
+            lists_names: read.lists_names,
+            needs_seal: read.needs_seal,
+            revision: read.revision,
+            ..expected
+        })
     }
 }

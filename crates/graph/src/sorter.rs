@@ -5,15 +5,14 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result};
 use bytemuck::{cast_slice, cast_slice_mut};
 
-use crate::tasks::{Bucket, group_by};
+use crate::scratch::ScratchFile;
+use crate::tasks::{Bucket, ReadAt, group_by};
 use crate::workspace::{Workspace, ranges};
 
 pub(crate) const SOURCE_CHANGED: &str = "the source changed while it was being read";
@@ -27,7 +26,7 @@ pub(crate) struct Sorted {
 
 enum Records {
     Held(Vec<u32>),
-    Stored { file: File, piece_records: u64 },
+    Stored { file: ScratchFile, piece_records: u64 },
 }
 
 impl Sorted {
@@ -79,8 +78,8 @@ fn read_sorted(Bucket { rows, words, records }: &Bucket, span: Range<u64>) -> Re
 }
 
 /// Sorts the bucket in pieces, and merges those into a file with room for one piece in memory.
-fn merge(workspace: &Workspace, bucket: &Bucket, piece_records: u64) -> Result<File> {
-    let (pieces, mut file) = (ranges(bucket.count(), piece_records), workspace.edge_file()?);
+fn merge(workspace: &Workspace, bucket: &Bucket, piece_records: u64) -> Result<ScratchFile> {
+    let (pieces, mut file) = (ranges(bucket.count(), piece_records), workspace.scratch_file()?);
     for piece in &pieces {
         file.write_all(cast_slice(&read_sorted(bucket, piece.clone())?))?;
     }
@@ -97,7 +96,8 @@ fn merge(workspace: &Workspace, bucket: &Bucket, piece_records: u64) -> Result<F
         record.extend(buffer.take(bucket.words));
         Ok((!record.is_empty()).then_some(Reverse((record, piece))))
     };
-    let (mut heads, mut merged) = (BinaryHeap::new(), BufWriter::new(workspace.edge_file()?));
+    let (mut heads, mut merged) =
+        (BinaryHeap::new(), BufWriter::with_capacity(1 << 16, workspace.scratch_file()?));
     for piece in 0..count {
         heads.extend(next_of(piece, Vec::new())?);
     }
@@ -108,8 +108,8 @@ fn merge(workspace: &Workspace, bucket: &Bucket, piece_records: u64) -> Result<F
     Ok(merged.into_inner()?)
 }
 
-fn read(file: &File, words: usize, span: Range<u64>) -> Result<Vec<u32>> {
+fn read(file: &ScratchFile, words: usize, span: Range<u64>) -> Result<Vec<u32>> {
     let mut records = vec![0; (span.end - span.start) as usize * words];
-    file.read_exact_at(cast_slice_mut(&mut records), span.start * 4 * words as u64)?;
+    file.fill(cast_slice_mut(&mut records), span.start * 4 * words as u64)?;
     Ok(records)
 }

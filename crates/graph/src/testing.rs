@@ -157,7 +157,9 @@ impl InMemoryGraph {
         let options = Options { task, keep_order: self.keep_order, threads: Some(1), ..Options::default() };
         // The graph is made up, so its leaks and empty classes are none of the user's.
         Workspace::build(folder, &options, &|| Ok(None), |workspace| {
-            without_warnings(|| self.source(workspace).and_then(|source| convert(workspace, source, order)))
+            without_warnings(|| {
+                self.source(workspace).and_then(|source| convert(workspace, source, order.clone()))
+            })
         })?;
         Dataset::open(folder)
     }

@@ -1,26 +1,27 @@
 //! What one process of an import works with: its folders, and threads that together stay within the memory cap.
 
+mod lifecycle;
+
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::sync::Mutex;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rayon::prelude::*;
-use sha2::{Digest, Sha256};
-use stratum_base::{BadInput, ByteSize, Corrupt, bad_input, lock, peak_resident_bytes, private, warn};
+use stratum_base::{ByteSize, bad_input, lock, peak_resident_bytes, warn};
 use tempfile::TempDir;
-use xxhash_rust::xxh3::xxh3_64;
+
+pub use lifecycle::Cancelled;
 
 use crate::Options;
-use crate::hidden::{BUILT, Hidden, check_replaceable, resolve};
+use crate::hidden::BUILT;
+use crate::import::SourceState;
 use crate::names::{self, NAME_FILES, NAME_LIST_FILE, NameList};
-use crate::sorter::SOURCE_CHANGED;
-use crate::tasks::{
-    Attempt, Blob, Ended, FolderStore, Inaccessible, LEADER_POLL, Sharing, Steps, Store, TASKS_FOLDER, Upload,
-};
+use crate::scratch::ScratchFile;
+use crate::tasks::{Attempt, Blob, Ended, Sharing, Steps, TASKS_FOLDER, Upload};
 
 /// The memory that justifies one more thread. A thread uses up to a third of it; the rest is left for the
 /// arrays that have an entry for each vertex.
@@ -42,8 +43,6 @@ const LEAST_TASK_BYTES: u64 = 64 << 10;
 /// A step is cut into this many tasks, unless they would be smaller than the size that follows or larger than memory allows.
 const TASKS_PER_STEP: u64 = 256;
 const SMALL_TASK_BYTES: u64 = 4 << 20;
-/// A worker gives up if there is no import to join for so long.
-const WAIT_FOR_LEADER: Duration = Duration::from_secs(120);
 
 const MAX_THREADS: u64 = 1024;
 
@@ -68,90 +67,28 @@ pub(crate) struct Workspace<'a> {
     /// What to say if the cap is passed, where only trying can tell whether it will be.
     refusal: Mutex<Option<String>>,
     pub attempt: Attempt,
-    /// Has this process's scratch files, and the dataset's small files in [`BUILT`].
+    /// How the source was when the import began, unless it is a pipe.
+    source: Option<SourceState>,
+    /// The folder that this process is to replace, unless the user has allowed that whatever dataset it holds.
+    guarded: Option<PathBuf>,
+    /// Has the dataset's small files in [`BUILT`].
     folder: PathBuf,
-    /// Has those that take the most room.
+    /// Has this process's scratch files.
     scratch: PathBuf,
+    created: Mutex<BTreeMap<String, ScratchFile>>,
     uploads: Mutex<Vec<Upload>>,
     /// The step that was last reported, and how much of it was done.
     reported: Mutex<(String, u64, u64)>,
 }
 
 /// Describes a source and the state of its files, unless it could not be recognised again.
-pub(crate) type SourceStamp<'a> = dyn Fn() -> Result<Option<String>> + 'a;
+pub(crate) type SourceStamp<'a> = dyn Fn() -> Result<Option<SourceState>> + 'a;
 
 impl<'a> Workspace<'a> {
-    /// Runs `build` on the workspace's threads, then gives the files that it wrote the name `destination`.
-    ///
-    /// What a killed import of the same source has done is used again. So is the work of a shared one that was stopped or
-    /// has failed, unless it would only fail again.
-    pub fn build<T: Send>(
-        destination: &Path,
-        options: &'a Options<'a>,
-        stamp: &SourceStamp,
-        build: impl FnOnce(&mut Self) -> Result<T> + Send,
-    ) -> Result<T> {
-        // Before any work is done, a source that is out of reach is most likely misnamed.
-        let misnamed = |error: anyhow::Error| {
-            error.downcast().map_or_else(|it| it, |Inaccessible(why)| BadInput(why).into())
-        };
-        let (destination, source) = (resolve(destination)?, stamp().map_err(misnamed)?);
-        let identity = source.as_ref().map(|source| identity(options, source)).transpose()?;
-        if identity.is_none() && options.sharing != Sharing::Alone {
-            bad_input!("workers cannot share a source that is a pipe; save it to a file first");
-        }
-        if options.sharing == Sharing::Worker {
-            let (attempt, _handle) = find_leader(&destination, options, &identity)?;
-            let scratch = options.scratch.map_or_else(std::env::temp_dir, Into::into);
-            let own = tempfile::tempdir_in(&scratch).map_err(|error| unwritable(&scratch, error))?;
-            let mut workspace = Self::new(options, attempt, [own.path(); 2])?;
-            return workspace.run(build).or_else(|error| workspace.attempt.leave().and(Err(error)));
-        }
-
-        check_replaceable(&destination)?;
-        let hidden = Hidden::claim(&destination)?;
-        let claim_scratch = |folder: &Path| {
-            let folder = fs::canonicalize(folder).map_err(|error| unwritable(folder, error))?;
-            Hidden::claim(&folder.join(format!("{:x}", xxh3_64(destination.as_os_str().as_encoded_bytes()))))
-        };
-        let scratch = options.scratch.map(claim_scratch).transpose()?;
-        let folders = [&*hidden.folder, &scratch.as_ref().unwrap_or(&hidden).folder];
-        let attempt = Attempt::lead(stores(options, folders), identity, Limits::of(options).task_bytes)?;
-        let mut workspace = Self::new(options, attempt, folders)?;
-        let built = workspace.run(build).and_then(|built| {
-            ensure!(
-                stamp()? == source,
-                BadInput(format!("{SOURCE_CHANGED}; import it again once it is complete"))
-            );
-            workspace.report("syncing to disk", 0, 1).map(|()| built)
-        });
-        let is_in_vain = |error: &anyhow::Error| error.is::<BadInput>() || error.is::<Corrupt>();
-        if options.sharing == Sharing::Leader {
-            if built.as_ref().is_err_and(|error| !is_in_vain(error)) {
-                return built;
-            }
-            // A bucket has no lock, so another import may have taken this one's place.
-            workspace.attempt.check_current()?;
-        }
-        let published = built.and_then(|built| {
-            workspace.attempt.end()?;
-            lock(&workspace.uploads).drain(..).try_for_each(|it| it.complete(&*workspace.attempt.home))?;
-            Ok(built)
-        });
-        // This comes before the sync, so that the disk is spared what it has not yet been given.
-        let own = FolderStore::new(folders[1], Sharing::Alone);
-        if let Err(error) = workspace.attempt.remove().and_then(|()| own.remove(TASKS_FOLDER)) {
-            warn(format_args!("cannot remove {TASKS_FOLDER}, which is of no more use: {error:#}"));
-        }
-        let built = published?;
-        hidden.publish().with_context(|| format!("cannot write {}", destination.display()))?;
-        Ok(built)
-    }
-
     fn new(options: &'a Options<'a>, attempt: Attempt, folders: [&Path; 2]) -> Result<Self> {
         let (Limits { memory_bytes, threads, .. }, task_bytes) = (Limits::of(options), attempt.task_bytes());
         let width = threads.min(memory_bytes / 16 / task_bytes.max(1)).max(1) as usize;
-        let ([folder, scratch], (refusal, uploads, reported)) =
+        let ([folder, scratch], (refusal, source, guarded, created, uploads, reported)) =
             (folders.map(PathBuf::from), Default::default());
         fs::create_dir(folder.join(BUILT))?;
         let list_bytes = memory_bytes / 4;
@@ -162,6 +99,9 @@ impl<'a> Workspace<'a> {
             width,
             refusal,
             attempt,
+            source,
+            guarded,
+            created,
             folder,
             scratch,
             uploads,
@@ -173,6 +113,21 @@ impl<'a> Workspace<'a> {
         share_one_malloc_arena();
         let threads = Limits::of(self.options).threads as usize;
         rayon::ThreadPoolBuilder::new().num_threads(threads).build()?.install(|| build(self))
+    }
+
+    /// Refuses a file or a table of the source that has another version than at the start. One that is absent has none.
+    pub fn check_source(&self, path: &Path, version: Option<&String>) -> Result<()> {
+        match &self.source {
+            Some(source) if source.versions.get(path) != version => {
+                Err(crate::import::source_changed().into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Called where the source is read otherwise than before this [revision](crate::replace::REVISION) of import.
+    pub fn differs_since(&self, revision: u64) -> Result<()> {
+        self.guarded.as_ref().map_or(Ok(()), |it| crate::replace::check_made_since(it, revision))
     }
 
     /// The import's sequence of steps.
@@ -244,12 +199,12 @@ impl<'a> Workspace<'a> {
     }
 
     /// A file without a name, which vanishes when it is closed.
-    pub fn scratch_file(&self) -> Result<File> {
-        tempfile::tempfile_in(&self.folder).context("cannot make a scratch file")
+    pub fn scratch_file(&self) -> Result<ScratchFile> {
+        self.unchecked_file().map(ScratchFile::new)
     }
 
-    /// The same for edges that are being sorted, which take the most room.
-    pub fn edge_file(&self) -> Result<File> {
+    /// The same without checksums, for holes, or for a piece of a remote source that a library is about to read.
+    pub fn unchecked_file(&self) -> Result<File> {
         tempfile::tempfile_in(&self.scratch).context("cannot make a scratch file")
     }
 
@@ -262,8 +217,18 @@ impl<'a> Workspace<'a> {
     }
 
     /// Creates one of the dataset's files.
-    pub fn create(&self, name: &str) -> Result<File> {
-        File::create_new(self.output().join(name)).with_context(|| format!("cannot create {name}"))
+    pub fn create(&self, name: &str) -> Result<ScratchFile> {
+        let file =
+            File::create_new(self.output().join(name)).with_context(|| format!("cannot create {name}"))?;
+        Ok(lock(&self.created).entry(name.into()).or_insert(ScratchFile::new(file)).clone())
+    }
+
+    /// Fails unless all of those hold what was written to them.
+    fn check_created(&self) -> Result<()> {
+        lock(&self.created).iter().try_for_each(|(name, file)| {
+            anyhow::ensure!(self.output().join(name).try_exists()?, crate::tasks::damaged(name));
+            file.check(name)
+        })
     }
 
     /// One of the dataset's files of names, if it has been written.
@@ -276,6 +241,7 @@ impl<'a> Workspace<'a> {
         let paths = NAME_FILES.into_iter().map(|name| (name, self.output().join(name)));
         let digest = |(name, path): (&str, _)| Ok((name.into(), names::digest(&File::open(path)?)?));
         let sha256 = paths.filter(|(_, path)| path.exists()).map(digest).collect::<Result<_>>()?;
+        self.check_created()?;
         let seal = names::seal(meta, &sha256);
         self.options.seal.into_iter().for_each(|wanted| _ = wanted.set(seal.clone()));
         let list = NameList { fingerprint: meta.fingerprint.clone(), sha256, seal: Some(seal) };
@@ -373,72 +339,6 @@ impl Limits {
         let threads = (wanted as u64).min(memory_bytes / BYTES_PER_THREAD).clamp(1, MAX_THREADS);
         Self { memory_bytes, threads, task_bytes: (memory_bytes / threads / 16).min(MAX_TASK_BYTES) }
     }
-}
-
-/// A hash of all that an import's tasks depend on: the build, the source and the options.
-fn identity(options: &Options, source: &str) -> Result<String> {
-    let Options {
-        normalize_features,
-        keep_order,
-        undirected,
-        directed,
-        disjoint_train_ratio,
-        ogb_split,
-        task,
-        memory_bytes,
-        is_memory_a_cap,
-        scratch,
-        sharing,
-        threads: _,
-        bucket: _,
-        progress: _,
-        seal: _,
-    } = *options;
-    // One host's results are not synced, so they count only until it restarts.
-    let boot = || fs::read("/proc/sys/kernel/random/boot_id").map_err(|_| Instant::now());
-    let alone = (sharing == Sharing::Alone).then(|| (scratch, boot()));
-    let meaning =
-        (normalize_features, keep_order, undirected, directed, disjoint_train_ratio, ogb_split, task);
-    let build = names::digest(&File::open("/proc/self/exe")?)?;
-    let all = format!("{:?}", (build, source, meaning, memory_bytes, is_memory_a_cap, alone));
-    Ok(format!("{:x}", Sha256::digest(all)))
-}
-
-/// The stores for the dataset's files and for the tasks' results, given the hidden folder and the one for scratch.
-fn stores(options: &Options, folders: [&Path; 2]) -> [Arc<dyn Store>; 2] {
-    let folders = if options.sharing == Sharing::Alone { folders } else { [folders[0]; 2] };
-    folders.map(|folder| {
-        options.bucket.cloned().unwrap_or_else(|| Arc::new(FolderStore::new(folder, options.sharing)))
-    })
-}
-
-/// Waits for a leader's attempt. Its folder is reached through the handle that comes with it.
-fn find_leader(
-    destination: &Path,
-    options: &Options,
-    identity: &Option<String>,
-) -> Result<(Attempt, Option<File>)> {
-    let started = Instant::now();
-    while started.elapsed() < WAIT_FOR_LEADER {
-        let (handle, folder) = private::open_own(&Hidden::name_for(destination)?).ok().unzip();
-        if (folder.is_some() || options.bucket.is_some())
-            && let Some(attempt) =
-                Attempt::join(stores(options, [&*folder.unwrap_or_default(); 2]), identity)?
-        {
-            return Ok((attempt, handle));
-        }
-        let progress = Progress { step: "waiting for an import to join", done: 0.0 };
-        options.progress.map_or(Ok(()), |report| report(progress))?;
-        std::thread::sleep(LEADER_POLL);
-    }
-    bad_input!(
-        "there is no import to join; start one with --share, and give each worker the same build, source, dataset, \
-         options and --memory"
-    )
-}
-
-fn unwritable(folder: &Path, error: io::Error) -> BadInput {
-    BadInput(format!("cannot write to {}: {error}", folder.display()))
 }
 
 /// Cuts `0..count` into ranges of `size`, the last perhaps shorter.

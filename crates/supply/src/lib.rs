@@ -21,6 +21,7 @@ mod request;
 mod shares;
 mod task_store;
 mod transport;
+mod upload;
 
 use std::path::Path;
 
@@ -32,10 +33,11 @@ use bucket::Bucket;
 pub use cache::{EdgeStream, TileCache};
 pub use drafts::release_drafts;
 pub use genuine::{Genuine, Source, check_for_fetching, check_genuine, hold_genuine};
-pub use objects::{Upload, open_tables};
+pub use objects::open_tables;
 pub use request::{Network, Request, Sources, Unavailable};
 pub use shares::Shares;
 pub use task_store::{open_store, open_store_for};
+pub use upload::Upload;
 
 /// How much of a remote dataset a command reads itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

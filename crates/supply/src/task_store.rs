@@ -9,11 +9,11 @@ use object_store::multipart::{MultipartStore, PartId};
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use stratum_base::Corrupt;
 use stratum_base::private::Access;
-use stratum_graph::{Draft, FolderStore, Sharing, Store};
+use stratum_graph::{Draft, FolderStore, Sharing, Store, UploadGone};
 
 use crate::bucket::{Bucket, REQUEST_BYTES, REQUESTS_AT_ONCE, if_found};
-use crate::objects::uploaded_piece_bytes;
 use crate::transport::repeated;
+use crate::upload::uploaded_piece_bytes;
 
 /// A longer result is sent in parts. They double after each thousand, so that the 10,000 which S3 allows hold 8 TB.
 fn draft_part_bytes(number: usize) -> usize {
@@ -45,7 +45,7 @@ impl Bucket {
             (self.path(name)?, Vec::from_iter(tags.into_iter().map(|content_id| PartId { content_id })));
         let completed =
             self.ask(async || self.store.complete_multipart(&path, &id.into(), parts.clone()).await);
-        completed.map(drop).map_err(self.cannot("write", name))
+        completed.map(drop).map_err(|error| self.upload_failure(name, error))
     }
 
     pub(crate) fn put_whole(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
@@ -64,7 +64,17 @@ impl Bucket {
         let (path, bytes) = (self.path(name)?, PutPayload::from(bytes));
         let part =
             repeated(async || self.store.put_part(&path, &id.into(), number, bytes.clone()).await).await;
-        Ok(part.map_err(self.cannot("write", name))?.content_id)
+        Ok(part.map_err(|error| self.upload_failure(name, error))?.content_id)
+    }
+
+    fn upload_failure(&self, name: &str, error: Error) -> anyhow::Error {
+        // An encrypting server gives a part that is sent twice another tag, and then knows only that.
+        let is_gone = ["NoSuchUpload", "InvalidPart"].iter().any(|code| error.to_string().ends_with(code));
+        if is_gone {
+            UploadGone(format!("{}/{name}", self.url)).into()
+        } else {
+            self.cannot("write", name)(error)
+        }
     }
 
     /// It is tried once, since an upload that stays only takes room.
@@ -154,8 +164,15 @@ impl Store for Bucket {
     }
 
     fn complete_upload(&self, upload: [&str; 2], tags: Vec<String>) -> Result<()> {
-        self.check_vacant()?;
-        self.complete(upload, tags)
+        match self.complete(upload, tags) {
+            // The prefix is reserved for this dataset, so an earlier try has completed it.
+            Err(error) if error.is::<UploadGone>() && self.length_if_readable(upload[0])?.is_some() => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    fn read_at_once_bytes(&self) -> usize {
+        REQUESTS_AT_ONCE * REQUEST_BYTES as usize
     }
 
     fn least_part_bytes(&self, file_bytes: u64) -> u64 {

@@ -5,13 +5,13 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::builder::{NonEmptyStringValueParser, PossibleValuesParser, TypedValueParser};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use stratum_base::{BadInput, ByteSize, bad_input, is_url, require_local, say};
 use stratum_graph::{
-    DrawnSplit, Ended, Meta, Options, Progress, Quotes, Role, Sharing, SimilarNames, TableFile, Tables, Task,
-    TextFormat, UnknownEnds,
+    Cancelled, DrawnSplit, Ended, Meta, Options, Prefix, Progress, Quotes, Role, Sharing, SimilarNames,
+    TableFile, Tables, Task, TextFormat, UnknownEnds,
 };
 use stratum_launcher::workers::Workers;
 use stratum_supply::Upload;
@@ -257,6 +257,9 @@ pub struct Limits {
     /// TMPDIR for a worker]
     #[arg(long)]
     scratch: Option<PathBuf>,
+    /// Replace even a dataset that another version of Stratum made, and that this one cannot make again.
+    #[arg(long)]
+    replace: bool,
     /// Let workers on other hosts join in. They must see the source and the dataset's folder or bucket.
     #[arg(long)]
     share: bool,
@@ -331,25 +334,31 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// Runs `make` with a progress bar, lets Ctrl-C stop it cleanly, and says what it made. A dataset for a bucket is made
-/// in a folder first, or only its small files are if workers share it.
+/// in a hidden folder first, or only its small files are if workers share it.
 pub fn make_dataset(
     dataset: &Path,
     limits: &Limits,
     make: impl FnOnce(&Path, Options) -> Result<Meta>,
 ) -> Result<()> {
+    let ctrl_c = std::sync::Arc::default();
+    signal_hook::flag::register(signal_hook::consts::SIGINT, std::sync::Arc::clone(&ctrl_c))?;
     let (started, interrupted) = (Instant::now(), interruption()?);
     let url = dataset.to_string_lossy();
     let upload = is_url(&url).then(|| Upload::to(&url)).transpose()?;
-    let staged = || limits.scratch.clone().unwrap_or_default().join(url.replace([':', '/'], "-"));
+    let steps =
+        url.split('/').filter(|it| !it.is_empty()).map(|it| it.replace('%', "%25").replace('+', "%2B"));
+    let staged = || {
+        limits.scratch.clone().unwrap_or_default().join(Vec::from_iter(steps).join("+").replacen(':', "", 1))
+    };
     let folder = if upload.is_some() { staged() } else { dataset.into() };
     let style = ProgressStyle::with_template("{elapsed:>4} {bar:30} {percent:>3}% {msg}")?;
     let bar = ProgressBar::new(BAR_LENGTH).with_style(style);
     let sharing = limits.sharing();
-    let bucket = upload.as_ref().filter(|_| sharing != Sharing::Alone).map(Upload::store);
-    let outcome =
-        if sharing == Sharing::Alone { "nothing was written" } else { "the same command resumes it" };
     let show = |Progress { step, done }: Progress| {
-        ensure!(!interrupted.load(Ordering::Relaxed), "interrupted; {outcome}");
+        if interrupted.load(Ordering::SeqCst) {
+            ensure!(sharing != Sharing::Alone || !ctrl_c.load(Ordering::SeqCst), Cancelled);
+            bail!("interrupted; the same command resumes it");
+        }
         if bar.message() != step {
             bar.set_message(step.to_owned());
             if bar.is_hidden() {
@@ -371,7 +380,8 @@ pub fn make_dataset(
             seal: Some(&seal),
             scratch: limits.scratch.as_deref(),
             sharing,
-            bucket: bucket.as_ref(),
+            bucket: upload.as_ref().map(|it| it as &dyn Prefix),
+            replace: limits.replace,
             ..usual
         },
     );
@@ -382,17 +392,6 @@ pub fn make_dataset(
         return Ok(());
     }
     let summary = summary(&made?);
-    if let Some(upload) = upload {
-        say(format_args!("copying it to {url}"));
-        let go_on = || {
-            ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
-            Ok(())
-        };
-        let kept =
-            || format!("the dataset is in {}; copy its files to {url}, meta.json last", folder.display());
-        upload.copy(&folder, &go_on).with_context(kept)?;
-        std::fs::remove_dir_all(&folder)?;
-    }
     print(format_args!("{}: {summary}\nseal {}", dataset.display(), seal.into_inner().unwrap_or_default()))?;
     say(format_args!("made in {:.1} s", started.elapsed().as_secs_f64()));
     Ok(())

@@ -23,10 +23,11 @@ use stratum_base::warn;
 
 pub(crate) use census::{Census, Neighbours};
 pub use labels::Task;
+pub(crate) use stamp::{SourceState, source_changed, version_of};
 
 use crate::source::{Source, Tables};
 use crate::workspace::{SourceStamp, Workspace};
-use crate::{Labels, Meta, Preparation, Progress, Sharing, Store, Uneven, Vertex, order};
+use crate::{Labels, Meta, Prefix, Preparation, Progress, Sharing, Store, Uneven, Vertex, order};
 
 /// Is told of an import's progress.
 pub type Observer<'a> = dyn Fn(Progress) -> Result<()> + Sync + 'a;
@@ -54,13 +55,15 @@ pub struct Options<'a> {
     pub memory_bytes: u64,
     /// Whether all of import must fit that memory. A graph whose vertices cannot is then refused.
     pub is_memory_a_cap: bool,
-    /// Where edges are sorted and clustered; by default beside the dataset.
+    /// Where the source is unpacked and its edges are sorted; by default beside the dataset.
     pub scratch: Option<&'a Path>,
     /// Whether other processes share the work. They meet beside the dataset.
     pub sharing: Sharing,
-    /// Where they meet instead. It then gets the dataset's large files, and the destination only the others.
-    pub bucket: Option<&'a Arc<dyn Store>>,
-    /// Called often. An error from it stops the import, and leaves nothing behind unless that is shared.
+    /// Gets the dataset, and is where workers meet. The destination then only says where this process's files lie.
+    pub bucket: Option<&'a dyn Prefix>,
+    /// Replace even a dataset that this build cannot make again.
+    pub replace: bool,
+    /// Called often. An error from it stops the import, whose work is kept unless that is [`Cancelled`](crate::Cancelled).
     pub progress: Option<&'a Observer<'a>>,
     /// Gets the dataset's seal. One that is read from its folder afterwards may be a forger's.
     pub seal: Option<&'a std::sync::OnceLock<String>>,
@@ -83,28 +86,31 @@ impl Default for Options<'_> {
             scratch: None,
             sharing: Sharing::Alone,
             bucket: None,
+            replace: false,
             progress: None,
             seal: None,
         }
     }
 }
 
+impl Options<'_> {
+    /// The bucket in which workers meet, if they do so in one.
+    pub(crate) fn meeting_place(&self) -> Option<Arc<dyn Store>> {
+        self.bucket.filter(|_| self.sharing != Sharing::Alone).map(Prefix::store)
+    }
+}
+
 /// Makes the dataset `destination` from `source`, a folder of `.npy` files, an `.npz` file or an OGB
 /// folder. A dataset that is already there is replaced once the new one is whole.
 pub fn import(source: &Path, destination: &Path, options: &Options) -> Result<Meta> {
-    import_with(destination, options, &|| Ok(stamp::of_arrays(source)), |workspace| {
+    import_with(destination, options, &|| Ok(SourceState::of_arrays(source)), |workspace| {
         Source::open(workspace, source)
     })
 }
 
 /// Like [`import`], from tables. The dataset keeps the vertices' ids in `ids.txt`.
 pub fn import_tables(tables: &Tables, destination: &Path, options: &Options) -> Result<Meta> {
-    let stamp = || {
-        Ok(tables
-            .stamp()?
-            .map(|files| format!("{:?} {files}", Tables { open_storage: None, ..tables.clone() })))
-    };
-    import_with(destination, options, &stamp, |workspace| tables.open(workspace))
+    import_with(destination, options, &|| tables.stamp(), |workspace| tables.open(workspace))
 }
 
 /// Makes a dataset from the source that `open` returns.
@@ -112,7 +118,7 @@ pub(crate) fn import_with(
     destination: &Path,
     options: &Options,
     stamp: &SourceStamp,
-    open: impl FnOnce(&mut Workspace) -> Result<Source> + Send,
+    open: impl Fn(&mut Workspace) -> Result<Source> + Sync,
 ) -> Result<Meta> {
     Workspace::build(destination, options, stamp, |workspace| {
         open(workspace).and_then(|it| convert(workspace, it, None))

@@ -1,15 +1,14 @@
 //! Numeric arrays on disk, read by position and converted from whatever type they are stored in.
 
-use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::marker::PhantomData;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 
+use crate::scratch::ScratchFile;
 use crate::tasks::{Blob, ReadAt};
 use crate::workspace::{Workspace, ranges};
 
@@ -108,7 +107,7 @@ impl Array {
 
     /// A column of zeros, which takes no room.
     pub fn zeros(workspace: &Workspace, place: &str, rows: u64) -> Result<Self> {
-        let file = Arc::new(workspace.scratch_file()?);
+        let file = Arc::new(workspace.unchecked_file()?);
         file.set_len(rows)?;
         Ok(Self {
             place: place.into(),
@@ -154,7 +153,7 @@ impl Array {
                 element.copy_from_slice(&by_column[from..][..element.len()]);
             }
             for (at, piece) in pieces(&mut by_row, down, across, columns) {
-                file.write_all_at(piece, at * size)?;
+                file.write_at(piece, at * size)?;
             }
             Ok(())
         };
@@ -214,7 +213,7 @@ impl Stored for f32 {
 
 /// Builds an [`Array`] in a scratch file, for sources that are not arrays already.
 pub(crate) struct ArrayWriter<T> {
-    file: BufWriter<File>,
+    file: BufWriter<ScratchFile>,
     len: u64,
     element: PhantomData<T>,
 }

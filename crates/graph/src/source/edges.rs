@@ -2,8 +2,7 @@
 //! those are numbered in the order of all rows.
 
 use std::collections::HashMap;
-use std::fs::File;
-use std::io::{self, BufReader, Seek, Write};
+use std::io::{self, BufReader, Write};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -21,6 +20,7 @@ use super::scan::{Reader, Turns, Unit};
 use super::tables::{place, require_somewhere, those_present};
 use super::{Array, Tables};
 use crate::names::{Columns, EDGE_TYPES_FILE};
+use crate::scratch::ScratchFile;
 use crate::tasks::{Blob, Output, ReadAt};
 use crate::workspace::Workspace;
 
@@ -152,7 +152,7 @@ fn read_as_tasks(
     Ok(([section(0), section(1), section(2), Arc::new(types)], blocks))
 }
 
-fn scratch_files<const N: usize>(workspace: &Workspace) -> Result<[File; N]> {
+fn scratch_files<const N: usize>(workspace: &Workspace) -> Result<[ScratchFile; N]> {
     let files = (0..N).map(|_| workspace.scratch_file()).collect::<Result<Vec<_>>>()?;
     Ok(files.try_into().expect("there are that many"))
 }
@@ -177,7 +177,7 @@ impl<'a> EdgeTable<'a> {
     }
 
     /// Writes sources, targets, weights, types and features, as far as there are `files`.
-    fn append(&self, found: &mut Found, files: &mut [File]) -> Result<()> {
+    fn append(&self, found: &mut Found, files: &mut [ScratchFile]) -> Result<()> {
         if self.links.tables.weight_column.is_some() {
             found.weights.resize(found.len(), 1.0);
         }
@@ -224,9 +224,8 @@ impl<'a> EdgeTable<'a> {
                 self.append(&mut found, &mut files).map(|()| true)
             })?;
         }
-        for mut file in files {
-            file.rewind()?;
-            io::copy(&mut BufReader::with_capacity(1 << 18, file), output)?;
+        for file in files {
+            io::copy(&mut BufReader::with_capacity(1 << 18, file.reader()), output)?;
             output.end_section();
         }
         note.linked_totals.sort_unstable();

@@ -1,9 +1,7 @@
 //! Collects the features in some columns of a table, and lays those of several tables side by side.
 
-use std::fs::File;
 use std::io::Write;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::slice;
 use std::sync::Arc;
 
@@ -17,6 +15,7 @@ use super::scan::{Reader, Turns, Unit};
 use super::table::Table;
 use super::{Array, ArrayWriter};
 use crate::names::Span;
+use crate::scratch::ScratchFile;
 use crate::tasks::ReadAt;
 use crate::workspace::Workspace;
 
@@ -65,7 +64,7 @@ pub(super) struct Features {
     pub width: usize,
     /// Whether an empty cell counts as zeros.
     fills: bool,
-    values: Option<(Array, Arc<File>)>,
+    values: Option<(Array, ScratchFile)>,
 }
 
 impl Features {
@@ -77,8 +76,8 @@ impl Features {
         let columns = columns.iter().map(column).collect::<Result<Vec<_>>>()?;
         let (width, place) =
             (columns.iter().map(|it| it.width).sum(), format!("{} (features)", table.path.display()));
-        let file = (width > 0).then(|| workspace.scratch_file().map(Arc::new)).transpose()?;
-        let values = file.map(|file| (Array::in_file::<f32>(&place, file.clone(), 0, width), file));
+        let file = (width > 0).then(|| workspace.scratch_file()).transpose()?;
+        let values = file.map(|file| (Array::in_file::<f32>(&place, Arc::new(file.clone()), 0, width), file));
         Ok(Self { columns, width, fills, values })
     }
 
@@ -160,7 +159,7 @@ impl Features {
     /// Stores the rows from `position` on.
     pub fn write(&self, position: u64, values: &[f32]) -> Result<()> {
         let Some((_, file)) = &self.values else { return Ok(()) };
-        Ok(file.write_all_at(bytemuck::cast_slice(values), 4 * position * self.width as u64)?)
+        Ok(file.write_at(bytemuck::cast_slice(values), 4 * position * self.width as u64)?)
     }
 
     /// `owner` is the table's kind or type.

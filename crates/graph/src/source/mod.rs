@@ -134,7 +134,7 @@ impl Source {
         if ogb::is_in(path) {
             return ogb::open(workspace, path, workspace.options.ogb_split);
         }
-        let mut arrays = npy::Arrays::open(path)?;
+        let mut arrays = npy::Arrays::open(workspace, path)?;
         if workspace.options.ogb_split.is_some() {
             bad_input!("{} is no OGB folder, so its masks are the split; drop --split", path.display());
         }

@@ -6,11 +6,10 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use stratum_base::input::open_plain;
 use stratum_base::{BadInput, bad_input};
 use zip::ZipArchive;
@@ -18,6 +17,9 @@ use zip::result::ZipError;
 
 use super::array::{Array, Element};
 use super::warn_of_unused;
+use crate::import::version_of;
+use crate::scratch::ScratchFile;
+use crate::tasks::ReadAt;
 use crate::workspace::Workspace;
 
 const MAGIC: &[u8] = b"\x93NUMPY";
@@ -31,11 +33,11 @@ pub(crate) enum Arrays<'a> {
 }
 
 impl<'a> Arrays<'a> {
-    pub fn open(path: &'a Path) -> Result<Self> {
+    pub fn open(workspace: &Workspace, path: &'a Path) -> Result<Self> {
         if path.is_dir() {
             return Ok(Self::Folder(path));
         }
-        match ZipArchive::new(open_file(path, open_plain)?) {
+        match ZipArchive::new(open_unchanged(workspace, path)?) {
             Ok(archive) => Ok(Self::Archive(path, archive)),
             Err(error) => bad_input!(
                 "{} is truncated or is not an .npz file ({error}); write it again with numpy.savez, \
@@ -67,17 +69,21 @@ impl<'a> Arrays<'a> {
     /// The array called `name`, if there is one.
     pub fn find(&mut self, workspace: &Workspace, name: &str) -> Result<Option<Array>> {
         let file_name = format!("{name}.npy");
-        let (file, place) = match self {
+        match self {
             Self::Folder(folder) => {
                 let path = folder.join(file_name);
-                (path.exists().then(|| open_file(&path, open_plain)).transpose()?, path.display().to_string())
+                if !is_given(&path) {
+                    return workspace.check_source(&path, None).map(|()| None);
+                }
+                let file = open_unchanged(workspace, &path)?;
+                read_array(workspace, file.metadata()?.len(), file, path.display().to_string()).map(Some)
             }
             Self::Archive(path, archive) => {
                 let place = format!("{}: {name}", path.display());
-                (unpack(workspace, archive, &file_name, &place)?, place)
+                let file = unpack(workspace, archive, &file_name, &place)?;
+                file.map(|file| read_array(workspace, file.bytes(), file, place)).transpose()
             }
-        };
-        file.map(|file| read_array(workspace, file, place)).transpose()
+        }
     }
 
     /// The array called `name`, which the source must have.
@@ -99,13 +105,25 @@ pub(crate) fn open_file(path: &Path, open: fn(&Path) -> io::Result<File>) -> Res
     open(path).map_err(|error| BadInput(format!("cannot open {}: {error}; check the path", path.display())))
 }
 
+fn open_unchanged(workspace: &Workspace, path: &Path) -> Result<File> {
+    let file = open_file(path, open_plain)?;
+    workspace.check_source(path, Some(&version_of(&file.metadata()?))).map(|()| file)
+}
+
+/// Whether a source has an optional file. One that is out of reach, as behind a dangling link, is not absent.
+pub(super) fn is_given(path: &Path) -> bool {
+    !path
+        .symlink_metadata()
+        .is_err_and(|it| matches!(it.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory))
+}
+
 /// Copies a member to a scratch file, where it can be read by position. This also checks its CRC.
 pub(super) fn unpack(
     workspace: &Workspace,
     archive: &mut ZipArchive<File>,
     name: &str,
     place: &str,
-) -> Result<Option<File>> {
+) -> Result<Option<ScratchFile>> {
     let damaged =
         |error: &dyn std::error::Error| BadInput(format!("{place} is damaged ({error}); write it again"));
     let mut member = match archive.by_name(name) {
@@ -125,11 +143,15 @@ pub(super) fn unpack(
     }
 }
 
-fn read_array(workspace: &Workspace, file: File, place: String) -> Result<Array> {
-    let file_bytes = file.metadata()?.len();
+fn read_array(
+    workspace: &Workspace,
+    file_bytes: u64,
+    file: impl ReadAt + 'static,
+    place: String,
+) -> Result<Array> {
     let mut start = vec![0; file_bytes.min(MAX_HEADER_BYTES) as usize];
-    let header = file.read_exact_at(&mut start, 0).ok().and_then(|()| Header::parse(&start));
-    let Some(Header { descr, fortran_order, shape, data_offset }) = header else {
+    file.fill(&mut start, 0).with_context(|| format!("cannot read {place}"))?;
+    let Some(Header { descr, fortran_order, shape, data_offset }) = Header::parse(&start) else {
         bad_input!("{place} is truncated or is not an .npy array of numbers; write it again with numpy.save")
     };
     let Some((element, big_endian)) = parse_descr(descr) else {
@@ -144,6 +166,12 @@ fn read_array(workspace: &Workspace, file: File, place: String) -> Result<Array>
         let found = file_bytes - data_offset;
         bad_input!(
             "{place} is truncated: shape {shape:?} needs {needed} bytes and it has {found}; write or copy it again"
+        );
+    }
+    if let surplus @ 1.. = file_bytes - data_offset - needed {
+        bad_input!(
+            "{place} has {surplus} bytes after its array of shape {shape:?}, as when several are saved to one open file; \
+             join them, and save them as one"
         );
     }
     let must_transpose = fortran_order && shape.len() == 2 && shape.iter().all(|&axis| axis > 1);

@@ -74,11 +74,11 @@ pub(super) fn open(workspace: &Workspace, folder: &Path, split: Option<&str>) ->
     warn_of_unused(&raw, others, &format!("it reads {}", used.join(", ")));
     let (ends, x, y) = if folder.join(ARCHIVE).exists() {
         let (graph, labels) = (folder.join(ARCHIVE), folder.join("raw/node-label.npz"));
-        let mut graph = Arrays::open(&graph)?;
+        let mut graph = Arrays::open(workspace, &graph)?;
         graph.warn_of_others(&["edge_index", "node_feat", "num_nodes_list", "num_edges_list"]);
         let ends = split_edge_index(&graph.get(workspace, "edge_index")?)?;
         let x = Some(require_matrix(graph.get(workspace, "node_feat")?)?);
-        (ends, x, Arrays::open(&labels)?.get(workspace, "node_label")?)
+        (ends, x, Arrays::open(workspace, &labels)?.get(workspace, "node_label")?)
     } else {
         let x = optional("raw/node-feat.csv.gz")?;
         let y = read_matrix(workspace, &folder.join("raw/node-label.csv.gz"))?;

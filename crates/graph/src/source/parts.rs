@@ -13,6 +13,7 @@ use stratum_base::input::{is_special, open_plain, open_text};
 use stratum_base::{BadInput, bad_input, is_url};
 
 use super::npy::open_file;
+use crate::import::{source_changed, version_of};
 use crate::workspace::Workspace;
 
 /// What Hive and Spark call the folder of the rows that lack a value.
@@ -104,6 +105,11 @@ impl Part {
         Ok(found.into_iter().map(part).collect())
     }
 
+    /// Changes whenever one of a table's parts does, comes or goes.
+    pub fn version_of_all(parts: &[Self]) -> String {
+        parts.iter().map(|it| format!("{:?} {} {}\n", it.path, it.bytes, it.version)).collect()
+    }
+
     /// Whether opening it again costs nothing, and gives the same.
     pub fn is_plain_file(&self) -> bool {
         self.storage.is_none() && !is_special(&self.path)
@@ -115,10 +121,10 @@ impl Part {
         workspace: &Workspace,
         ranges: impl IntoIterator<Item = Range<u64>>,
     ) -> Result<File> {
-        let Some((storage, name)) = &self.storage else { return Ok(open_file(&self.path, open_plain)?) };
+        let Some((storage, name)) = &self.storage else { return self.open_as_listed(open_plain) };
         let ranges =
             ranges.into_iter().map(|it| it.start..it.end.min(self.bytes)).filter(|it| !it.is_empty());
-        let file = workspace.scratch_file()?;
+        let file = workspace.unchecked_file()?;
         file.set_len(self.bytes)?;
         storage.copy(name, &Vec::from_iter(ranges), &file)?;
         Ok(file)
@@ -128,8 +134,15 @@ impl Part {
     pub fn open(&self, workspace: &Workspace) -> Result<File> {
         match self.storage {
             Some(_) => self.open_ranges(workspace, Some(0..self.bytes)),
-            None => Ok(open_file(&self.path, open_text)?),
+            None => self.open_as_listed(open_text),
         }
+    }
+
+    fn open_as_listed(&self, open: fn(&Path) -> std::io::Result<File>) -> Result<File> {
+        let file = open_file(&self.path, open)?;
+        let found = file.metadata()?;
+        anyhow::ensure!(!found.is_file() || version_of(&found) == self.version, source_changed());
+        Ok(file)
     }
 }
 
@@ -152,11 +165,7 @@ fn walk(root: &Path, name: &Path, levels: &[Pattern], found: &mut Vec<StoredFile
     let place = Path::new(".").join(&path);
     let about = fs::metadata(&place).map_err(unreadable)?;
     if !about.is_dir() {
-        found.push(StoredFile {
-            name: name.into(),
-            bytes: about.len(),
-            version: format!("{} {}", about.ctime(), about.ctime_nsec()),
-        });
+        found.push(StoredFile { name: name.into(), bytes: about.len(), version: version_of(&about) });
         return Ok(());
     }
     let level = levels.split_first().filter(|it| it.0.as_str() != "**");

@@ -59,14 +59,18 @@ enum Header {
 impl Table {
     /// Opens numbers that have no header.
     pub fn open_matrix(workspace: &Workspace, path: &Path) -> Result<Self> {
-        Self::of_parts(workspace, path, Part::list(path, None)?, &TextFormat::default(), None, "")
+        let parts = Part::list(path, None)?;
+        workspace.check_source(&parts[0].path, Some(&parts[0].version))?;
+        Self::of_parts(workspace, path, parts, &TextFormat::default(), None, "")
     }
 
     /// Opens all that is at `paths` as one of the `tables`.
     pub fn open(workspace: &Workspace, tables: &Tables, paths: &[&Path], role: Role) -> Result<Self> {
         let mut parts = Vec::new();
         for path in paths {
-            parts.extend(Part::list(path, tables.open_storage)?);
+            let own = Part::list(path, tables.open_storage)?;
+            workspace.check_source(path, Some(&Part::version_of_all(&own)))?;
+            parts.extend(own);
         }
         let key_column = if role == Role::Vertices { &tables.id_column } else { &tables.source_column };
         Self::of_parts(workspace, paths[0], parts, &tables.format, Some(role), key_column)

@@ -17,6 +17,7 @@ use super::parts::Part;
 use super::table::Table;
 use super::vertices::Vertices;
 use super::{DrawnSplit, OpenStorage, Role, SimilarNames, Source, TextFormat};
+use crate::import::SourceState;
 use crate::names::{COLUMNS_FILE, Columns};
 use crate::workspace::Workspace;
 
@@ -136,13 +137,17 @@ impl Tables {
     }
 
     /// Says how all parts are now, so that it changes whenever one does. There is none if a table is a pipe.
-    pub fn stamp(&self) -> Result<Option<String>> {
-        let files = self.vertices.iter().chain(&self.edges).chain(&self.pairs);
-        let parts = files.map(|it| Part::list(&it.path, self.open_storage)).collect::<Result<Vec<_>>>()?;
-        let line = |it: &Part| {
-            (!is_special(&it.path)).then(|| format!("{:?} {} {}\n", it.path, it.bytes, it.version))
-        };
-        Ok(parts.iter().flatten().map(line).collect())
+    pub(crate) fn stamp(&self) -> Result<Option<SourceState>> {
+        let mut state = SourceState::new(&Self { open_storage: None, ..self.clone() });
+        for TableFile { path, .. } in self.vertices.iter().chain(&self.edges).chain(&self.pairs) {
+            let parts = Part::list(path, self.open_storage)?;
+            if parts.iter().any(|it| is_special(&it.path)) {
+                return Ok(None);
+            }
+            parts.iter().filter(|it| it.is_plain_file()).for_each(|it| state.watch_mapped_writes(&it.path));
+            state.versions.insert(path.clone(), Part::version_of_all(&parts));
+        }
+        Ok(Some(state))
     }
 
     /// Whether an end that is no vertex becomes one.

@@ -1,6 +1,6 @@
 //! Cuts a CSV or TSV file into records, as data frames and spreadsheets save them.
 
-use std::io::{BufReader, Cursor, Read, Seek};
+use std::io::{BufReader, Cursor, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -278,13 +278,12 @@ fn decompressed(workspace: &Workspace, part: &Part) -> Result<(Text, bool)> {
                 [only] => unpack(workspace, &mut archive, only, &place)?,
                 _ => None,
             };
-        let Some(mut member) = member else {
+        let Some(member) = member else {
             bad_input!(
                 "{place} is a workbook or an archive of several files; save or unpack the table by itself"
             )
         };
-        member.rewind()?;
-        return Ok((Box::new(member), true));
+        return Ok((Box::new(BufReader::with_capacity(HEAD_BYTES as usize, member.reader())), true));
     }
     let whole = Cursor::new(magic.clone()).chain(file);
     let text: Text = match magic[..] {

@@ -185,8 +185,7 @@ impl<'a> Vertices<'a> {
         let names = columns.x.iter().filter_map(|it| Some(qualified(it.owner.as_deref(), it.name.as_ref()?)));
         let feature_names: String = names.map(|name| format!("{name}\n")).collect();
         if !feature_names.is_empty() {
-            let mut file = workspace.create(FEATURE_COLUMNS_FILE)?;
-            file.write_all(feature_names.as_bytes()).and_then(|()| file.sync_all())?;
+            workspace.create(FEATURE_COLUMNS_FILE)?.write_all(feature_names.as_bytes())?;
         }
         let place = |what: &str| place(&tables.vertices, what);
         let mask = |split: u8| {

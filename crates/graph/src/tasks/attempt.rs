@@ -9,13 +9,13 @@ use serde::{Deserialize, Serialize};
 use stratum_base::say;
 
 use super::claims::Ring;
-use super::{Steps, Store};
+use super::{Steps, Store, checked, is_damage};
 use crate::workspace::Workspace;
 
 /// All that tasks make lies in this folder of their store.
 pub(crate) const TASKS_FOLDER: &str = ".import-tasks";
 const PLAN_FOLDER: &str = ".import-tasks/plan";
-const PLAN_FILE: &str = ".import-tasks/plan/plan.json";
+const PLAN_FILE: &str = ".import-tasks/plan/plan";
 
 /// A process's part in an import.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +45,9 @@ struct Plan {
 
 impl Plan {
     fn find(home: &dyn Store) -> Result<Option<Self>> {
-        Ok(home.get_one(PLAN_FILE)?.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
+        let found = checked::get_one(home, PLAN_FILE)
+            .or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) });
+        Ok(found?.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
     }
 }
 
@@ -55,19 +57,28 @@ pub(crate) struct Attempt {
     /// Has the tasks' results. It is often the same.
     store: Arc<dyn Store>,
     plan: Plan,
+    /// Whether another process began it.
+    pub is_resumed: bool,
     steps: Arc<AtomicU32>,
     pub(super) ring: Mutex<Ring>,
 }
 
 impl Attempt {
     fn new([home, store]: [Arc<dyn Store>; 2], plan: Plan) -> Self {
-        Self { home, store, ring: Ring::new(&plan.folder).into(), plan, steps: Arc::default() }
+        Self {
+            home,
+            store,
+            ring: Ring::new(&plan.folder).into(),
+            plan,
+            is_resumed: false,
+            steps: Arc::default(),
+        }
     }
 
     /// The attempt in `home`, if it has this identity.
     pub fn join([home, store]: [Arc<dyn Store>; 2], identity: &Option<String>) -> Result<Option<Self>> {
         let plan = Plan::find(&*home)?.filter(|plan| identity.is_some() && plan.identity == *identity);
-        Ok(plan.map(|plan| Self::new([home, store], plan)))
+        Ok(plan.map(|plan| Self { is_resumed: true, ..Self::new([home, store], plan) }))
     }
 
     /// The same, or else a new one in place of whatever is there.
@@ -79,11 +90,17 @@ impl Attempt {
         let folder = format!("{TASKS_FOLDER}/{:x}", RandomState::new().hash_one(0));
         let attempt = Self::new(stores, Plan { identity, folder, task_bytes });
         attempt.remove()?;
-        attempt.home.put(PLAN_FILE, &serde_json::to_vec(&attempt.plan)?).map(|()| attempt)
+        checked::put(&*attempt.home, PLAN_FILE, &serde_json::to_vec(&attempt.plan)?).map(|()| attempt)
     }
 
-    pub fn folder(&self) -> &str {
-        &self.plan.folder
+    /// Where the dataset's files are joined.
+    pub fn uploads_folder(&self) -> String {
+        format!("{}/uploads", self.plan.folder)
+    }
+
+    /// Has them joined anew.
+    pub fn forget_uploads(&self) -> Result<()> {
+        [&self.store, &self.home].iter().try_for_each(|it| it.remove(&self.uploads_folder()))
     }
 
     pub fn task_bytes(&self) -> u64 {
@@ -119,11 +136,7 @@ impl Attempt {
         })
     }
 
-    /// From now on nobody joins or resumes it.
-    pub fn end(&self) -> Result<()> {
-        self.home.put(PLAN_FILE, b"null")
-    }
-
+    /// From its first step on, nobody joins or resumes it.
     pub fn remove(&self) -> Result<()> {
         self.home.remove(PLAN_FOLDER)?;
         [&self.store, &self.home].iter().try_for_each(|it| it.remove(TASKS_FOLDER))

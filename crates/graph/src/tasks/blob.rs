@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use bytemuck::{Pod, cast_slice_mut};
+use stratum_base::Corrupt;
 
-use super::Store;
+use super::{Store, checked};
 use crate::workspace::ranges;
 
 /// Bytes that any thread may read by position.
@@ -87,7 +88,7 @@ impl Blob {
     }
 
     pub fn reader(&self) -> impl Read + Seek {
-        Reader { blob: self, position: 0 }
+        Reader::new(self.clone(), self.bytes())
     }
 
     fn stretches(&self, span: Range<u64>) -> impl Iterator<Item = (&Arc<str>, Range<u64>)> {
@@ -101,37 +102,50 @@ impl Blob {
 }
 
 impl ReadAt for Blob {
-    fn fill(&self, mut into: &mut [u8], offset: u64) -> Result<()> {
+    fn fill(&self, into: &mut [u8], offset: u64) -> Result<()> {
         let span = offset..offset + into.len() as u64;
         ensure!(span.end <= self.bytes(), "a task's result is shorter than expected");
-        let reads = self.stretches(span).filter(|(_, stretch)| !stretch.is_empty()).map(|(file, stretch)| {
-            let part = into.split_off_mut(..(stretch.end - stretch.start) as usize);
-            (&**file, stretch.start, part.expect("the stretches add up to it"))
-        });
-        self.store.read(reads.collect())
+        checked::read(&*self.store, self.stretches(span).map(|(file, stretch)| (&**file, stretch)), into)
     }
 }
 
-struct Reader<'a> {
-    blob: &'a Blob,
+/// Reads in order what can be read by position.
+pub(crate) struct Reader<T> {
+    whole: T,
+    bytes: u64,
     position: u64,
 }
 
-impl Read for Reader<'_> {
+impl<T> Reader<T> {
+    pub fn new(whole: T, bytes: u64) -> Self {
+        Self { whole, bytes, position: 0 }
+    }
+}
+
+/// Whether an error proves that stored work is damaged, even if it has come through a [`Reader`].
+pub(crate) fn is_damage(error: &anyhow::Error) -> bool {
+    let inner = error.downcast_ref::<io::Error>().and_then(io::Error::get_ref);
+    error.is::<Corrupt>() || inner.is_some_and(|it| it.is::<Corrupt>())
+}
+
+impl<T: ReadAt> Read for Reader<T> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        let count = into.len().min(self.blob.bytes().saturating_sub(self.position) as usize);
-        self.blob.fill(&mut into[..count], self.position).map_err(io::Error::other)?;
+        let count = into.len().min(self.bytes.saturating_sub(self.position) as usize);
+        let wrap = |error: anyhow::Error| {
+            error.downcast::<Corrupt>().map_or_else(io::Error::other, io::Error::other)
+        };
+        self.whole.fill(&mut into[..count], self.position).map_err(wrap)?;
         self.position += count as u64;
         Ok(count)
     }
 }
 
-impl Seek for Reader<'_> {
+impl<T> Seek for Reader<T> {
     fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
         self.position = match to {
             SeekFrom::Start(position) => position,
             SeekFrom::Current(ahead) => self.position.saturating_add_signed(ahead),
-            SeekFrom::End(ahead) => self.blob.bytes().saturating_add_signed(ahead),
+            SeekFrom::End(ahead) => self.bytes.saturating_add_signed(ahead),
         };
         Ok(self.position)
     }

@@ -1,11 +1,12 @@
 //! Import as steps, each a set of tasks that any thread of any host may run, any number of times.
 //!
 //! Every process of an import runs the same program, and so comes to the same steps in the same order. A task's result
-//! depends on the source alone, and appears in the [`Store`] whole or not at all. So an import resumes by running again
+//! depends on the source alone, and is in the [`Store`] whole, with checksums. So an import resumes by running again
 //! and skipping what it finds done, and a worker that is killed, paused or late costs only time.
 
 mod attempt;
 mod blob;
+mod checked;
 mod claims;
 mod shuffle;
 mod store;
@@ -25,10 +26,11 @@ use stratum_base::{lock, warn};
 
 pub(crate) use attempt::{Attempt, TASKS_FOLDER};
 pub use attempt::{Ended, Sharing};
-pub(crate) use blob::{Blob, ReadAt};
+pub(crate) use blob::{Blob, ReadAt, Reader, is_damage};
+pub(crate) use checked::damaged;
 use claims::Claims;
 pub(crate) use shuffle::{Bucket, group_by};
-pub use store::{Draft, FolderStore, Inaccessible, Store};
+pub use store::{Draft, FolderStore, Inaccessible, Prefix, Store, UploadGone};
 pub(crate) use uploads::Upload;
 
 use crate::workspace::Workspace;
@@ -83,7 +85,7 @@ pub(crate) struct Files {
 pub(crate) struct Output<'a> {
     store: &'a dyn Store,
     name: String,
-    draft: Option<Box<dyn Draft + 'a>>,
+    draft: Option<checked::Writer<'a>>,
     bytes: u64,
     ends: Vec<u64>,
 }
@@ -96,7 +98,10 @@ impl<'a> Steps<'a> {
         tasks: &[T],
         work: impl Fn(&T, &mut Output) -> Result<N> + Sync,
     ) -> Result<Results<N>> {
-        self.next().unless_done(|step| step.run(title, tasks, work))
+        let step = self.next();
+        let results = step.unless_done(|step| step.run(title, tasks, work))?;
+        ensure!(results.notes.len() == tasks.len(), damaged(&step.file(DONE)));
+        Ok(results)
     }
 
     /// Runs the next step after some that only prepare for it. Once it is done, those are removed and never run again.
@@ -111,22 +116,6 @@ impl<'a> Steps<'a> {
         let results = step.unless_done(|step| run(&before, step))?;
         self.remove(&before.folder);
         Ok(results)
-    }
-
-    /// Something that all must agree on, though it would come out differently each time.
-    fn decided_by_leader<N: Note>(&self, decide: impl FnOnce() -> Result<N>) -> Result<N> {
-        let name = self.next().file(DONE);
-        loop {
-            if let Some(decision) = self.store.get_one(&name)? {
-                return Ok(postcard::from_bytes(&decision)?);
-            }
-            if self.sharing != Sharing::Worker {
-                let decision = decide()?;
-                return self.store.put(&name, &postcard::to_allocvec(&decision)?).map(|()| decision);
-            }
-            self.workspace.report_again().and_then(|()| self.check_wanted())?;
-            std::thread::sleep(LEADER_POLL);
-        }
     }
 
     /// Gives a task that is too large for memory steps of its own, which no other process sees.
@@ -188,10 +177,10 @@ impl Step<'_> {
             let (name, started) = (format!("{}/out/{task}", self.folder), Instant::now());
             let mut output = Output { store: &**store, name, draft: None, bytes: 0, ends: Vec::new() };
             let note = work(&tasks[task], &mut output)?;
-            output.draft.map_or(Ok(()), Draft::finish)?;
+            output.draft.map_or(Ok(()), checked::Writer::finish)?;
             let receipt = postcard::to_allocvec::<Receipt<N>>(&(output.ends, note))?;
             if *sharing != Sharing::Alone || !is_within_a_task && started.elapsed() > WORTH_RECORDING {
-                store.put(&self.file(task), &receipt)?;
+                checked::put(&**store, &self.file(task), &receipt)?;
             }
             Ok(receipt)
         };
@@ -203,7 +192,9 @@ impl Step<'_> {
 
     /// Whatever fails here does not matter if someone else has finished the step, and removed its inputs.
     fn unless_done<N: Note>(&self, run: impl FnOnce(&Self) -> Result<Results<N>>) -> Result<Results<N>> {
-        let done = || self.steps.store.get_one(&self.file(DONE))?.map(|it| self.results(&it)).transpose();
+        let done = || {
+            checked::get_one(&*self.steps.store, &self.file(DONE))?.map(|it| self.results(&it)).transpose()
+        };
         done()?.map_or_else(|| run(self).or_else(|error| done().ok().flatten().ok_or(error)), Ok)
     }
 
@@ -250,7 +241,7 @@ impl Step<'_> {
         };
         loop {
             self.on_threads(&next, &run)?;
-            if let Some(receipts) = self.steps.store.get_one(&self.file(DONE))? {
+            if let Some(receipts) = checked::get_one(&*self.steps.store, &self.file(DONE))? {
                 return Ok(receipts);
             }
             let pause = lock(&claims).pause();
@@ -287,13 +278,13 @@ impl Step<'_> {
     }
 
     fn receipts(&self, count: usize) -> Result<Vec<Option<Vec<u8>>>> {
-        self.steps.store.get(&Vec::from_iter((0..count).map(|task| self.file(task))))
+        checked::get(&*self.steps.store, &Vec::from_iter((0..count).map(|task| self.file(task))))
     }
 
     fn close(&self, receipts: Vec<Option<Vec<u8>>>) -> Result<Vec<u8>> {
         let all =
             receipts.into_iter().collect::<Option<Vec<_>>>().context("a task's result is gone")?.concat();
-        self.steps.store.put(&self.file(DONE), &all).map(|()| all)
+        checked::put(&*self.steps.store, &self.file(DONE), &all).map(|()| all)
     }
 
     fn results<N: Note>(&self, mut receipts: &[u8]) -> Result<Results<N>> {
@@ -358,7 +349,7 @@ impl Write for Output<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let draft = match &mut self.draft {
             Some(draft) => draft,
-            none => none.insert(self.store.create(&self.name).map_err(io::Error::other)?),
+            none => none.insert(checked::Writer::create(self.store, &self.name).map_err(io::Error::other)?),
         };
         draft.write(bytes).inspect(|&count| self.bytes += count as u64)
     }
@@ -370,7 +361,7 @@ impl Write for Output<'_> {
 
 /// Gives a test the steps of an import on one host.
 #[cfg(test)]
-pub(crate) fn with_steps<T: Send>(run: impl FnOnce(&Steps) -> Result<T> + Send) -> Result<T> {
+pub(crate) fn with_steps<T: Send>(run: impl Fn(&Steps) -> Result<T> + Sync) -> Result<T> {
     let (folder, options) = (tempfile::tempdir()?, crate::Options::default());
     Workspace::build(&folder.path().join("dataset"), &options, &|| Ok(None), |it| run(&it.steps()))
 }

@@ -4,6 +4,7 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use stratum_base::Corrupt;
@@ -17,6 +18,27 @@ use crate::hidden::BUILT;
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Inaccessible(pub String);
+
+/// An upload can no longer be completed, as when its bucket has expired it. A new one may be.
+#[derive(Debug, thiserror::Error)]
+#[error("the unfinished upload of {0} is gone; try again")]
+pub struct UploadGone(pub String);
+
+/// A bucket's prefix that is to get a dataset.
+pub trait Prefix: Send + Sync {
+    /// Where workers meet, and put the dataset's large files.
+    fn store(&self) -> Arc<dyn Store>;
+    /// Keeps it for the dataset with this digest, or refuses if it has another's files. None is written before that.
+    fn reserve(&self, digest: &str) -> Result<()>;
+    /// Completes that dataset with the files of a folder, until `go_on` fails.
+    fn publish(
+        &self,
+        digest: &str,
+        folder: &Path,
+        buffer_bytes: u64,
+        go_on: &dyn Fn() -> Result<()>,
+    ) -> Result<()>;
+}
 
 /// Files that appear whole or not at all. Their names are relative paths.
 pub trait Store: Send + Sync + std::fmt::Debug {
@@ -43,6 +65,11 @@ pub trait Store: Send + Sync + std::fmt::Debug {
     fn complete_upload(&self, upload: [&str; 2], tags: Vec<String>) -> Result<()>;
     /// The least size of the parts of a file of this size.
     fn least_part_bytes(&self, file_bytes: u64) -> u64;
+
+    /// How much one [read](Self::read) must ask for to be fast.
+    fn read_at_once_bytes(&self) -> usize {
+        256 << 10
+    }
 
     /// Writes a whole file.
     fn put(&self, name: &str, bytes: &[u8]) -> Result<()> {
@@ -100,7 +127,7 @@ impl FolderStore {
         Ok(folder)
     }
 
-    /// One host's results are not synced, and so not trusted after it has restarted.
+    /// One host's results are not synced. Their checksums tell if the disk has lost any.
     fn sync(&self, file: &File) -> io::Result<()> {
         if self.sharing == Sharing::Alone { Ok(()) } else { file.sync_data() }
     }
@@ -162,8 +189,9 @@ impl Store for FolderStore {
         Ok(file.keep()?.1.strip_prefix(&self.root)?.to_string_lossy().into())
     }
 
-    fn upload_part(&self, [_, id]: [&str; 2], _: usize, offset: u64, bytes: Vec<u8>) -> Result<String> {
-        let file = File::options().write(true).open(self.root.join(id))?;
+    fn upload_part(&self, [name, id]: [&str; 2], _: usize, offset: u64, bytes: Vec<u8>) -> Result<String> {
+        let file = unless(ErrorKind::NotFound, File::options().write(true).open(self.root.join(id)))?;
+        let file = file.ok_or_else(|| UploadGone(name.into()))?;
         file.write_all_at(&bytes, offset)?;
         Ok(self.sync(&file).map(|()| String::new())?)
     }

@@ -2,9 +2,12 @@
 //!
 //! Parts are equally long and begin at multiples of a page, as buckets and NFS need when several hosts write one file.
 
-use anyhow::Result;
+use std::sync::Arc;
 
-use super::{Blob, Steps, Store};
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::{Blob, LEADER_POLL, Sharing, Steps, Store, UploadGone, checked, damaged};
 use crate::workspace::ranges;
 
 const ALIGNMENT: u64 = 64 << 10;
@@ -16,11 +19,65 @@ pub(crate) struct Upload {
     tags: Vec<String>,
 }
 
+/// One set of uploads, which a leader has begun. Each has steps of its own, so that no part counts for another's.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Round {
+    folder: String,
+    ids: Vec<String>,
+}
+
+impl Round {
+    fn file(steps: &Steps) -> String {
+        format!("{}/round", steps.workspace.attempt.uploads_folder())
+    }
+
+    fn latest(steps: &Steps) -> Result<Option<Self>> {
+        let found = checked::get_one(&*steps.store, &Self::file(steps))?;
+        Ok(found.map(|it| postcard::from_bytes(&it)).transpose()?)
+    }
+
+    fn begin(steps: &Steps, files: &[(&'static str, Blob)]) -> Result<Self> {
+        let attempt = &steps.workspace.attempt;
+        let folder = format!("{}/{:x}", attempt.uploads_folder(), fastrand::u64(..));
+        let ids =
+            files.iter().map(|(name, _)| attempt.home.begin_upload(name, &folder)).collect::<Result<_>>()?;
+        let round = Self { folder, ids };
+        checked::put(&*steps.store, &Self::file(steps), &postcard::to_allocvec(&round)?).map(|()| round)
+    }
+}
+
 impl Upload {
     pub fn all(steps: &Steps, files: &[(&'static str, Blob)]) -> Result<Vec<Self>> {
+        if steps.sharing != Sharing::Worker {
+            // A bucket checks an earlier leader's parts against their tags. A folder's may never have reached its disk.
+            if steps.workspace.options.meeting_place().is_none() {
+                steps.workspace.attempt.forget_uploads()?;
+            }
+            let round = Round::latest(steps)?.map_or_else(|| Round::begin(steps, files), Ok)?;
+            return Self::write(steps, files, &round);
+        }
+        let mut failed = None;
+        loop {
+            if let Some(round) = Round::latest(steps)?.filter(|it| Some(it) != failed.as_ref()) {
+                match Self::write(steps, files, &round) {
+                    Err(error)
+                        if error.is::<UploadGone>() || Round::latest(steps)?.as_ref() != Some(&round) => {}
+                    outcome => return outcome,
+                }
+                failed = Some(round);
+            }
+            steps.workspace.report_again().and_then(|()| steps.check_wanted())?;
+            std::thread::sleep(LEADER_POLL);
+        }
+    }
+
+    fn write(
+        steps: &Steps,
+        files: &[(&'static str, Blob)],
+        Round { folder, ids }: &Round,
+    ) -> Result<Vec<Self>> {
+        let steps = Steps { folder: folder.clone(), count: Arc::default(), ..steps.clone() };
         let (workspace, home) = (steps.workspace, &steps.workspace.attempt.home);
-        let begin = |(name, _): &(&str, _)| home.begin_upload(name, workspace.attempt.folder());
-        let ids: Vec<String> = steps.decided_by_leader(|| files.iter().map(begin).collect())?;
         let mut parts = Vec::new();
         for (file, (_, blob)) in files.iter().enumerate() {
             let part_bytes = workspace.task_bytes_for(blob.bytes()).max(home.least_part_bytes(blob.bytes()));
@@ -29,11 +86,22 @@ impl Upload {
         }
         let written = steps.run("joining files", &parts, |(file, number, span), _| {
             let (name, blob) = &files[*file];
-            home.upload_part([name, &ids[*file]], *number, span.start, blob.read(span.clone())?)
+            let bytes = blob.read(span.clone())?;
+            Ok((crc32fast::hash(&bytes), home.upload_part([name, &ids[*file]], *number, span.start, bytes)?))
         })?;
-        let mut all =
-            Vec::from_iter(files.iter().zip(ids).map(|((name, _), id)| Self { name, id, tags: Vec::new() }));
-        parts.iter().zip(written.notes).for_each(|((file, ..), tag)| all[*file].tags.push(tag));
+        let written = Vec::from_iter(parts.into_iter().zip(written.notes));
+        if workspace.options.meeting_place().is_none() {
+            steps.run("checking files", &written, |((file, _, span), (checksum, _)), _| {
+                let mut bytes = vec![0; span.clone().count()];
+                home.read(vec![(&ids[*file], span.start, &mut bytes)])?;
+                ensure!(crc32fast::hash(&bytes) == *checksum, damaged(&ids[*file]));
+                Ok(())
+            })?;
+        }
+        let begun =
+            |((name, _), id): (&(_, _), &String)| Self { name: *name, id: id.clone(), tags: Vec::new() };
+        let mut all = Vec::from_iter(files.iter().zip(ids).map(begun));
+        written.into_iter().for_each(|((file, ..), (_, tag))| all[file].tags.push(tag));
         Ok(all)
     }
 

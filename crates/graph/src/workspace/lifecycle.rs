@@ -1,0 +1,222 @@
+//! How an import begins, resumes and ends. Its work is kept until the dataset is published, or is known to be of no use.
+
+use std::fs::{self, File, Permissions};
+use std::io;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use sha2::{Digest, Sha256};
+use stratum_base::private::{self, Access};
+use stratum_base::{BadInput, bad_input, lock, say, warn};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{LEAST_CAP_BYTES, Limits, Progress, SourceStamp, Workspace};
+use crate::hidden::{Hidden, resolve};
+use crate::import::{SourceState, source_changed};
+use crate::replace::{check_made_since, check_replaceable};
+use crate::tasks::{
+    Attempt, FolderStore, Inaccessible, LEADER_POLL, Sharing, Store, TASKS_FOLDER, UploadGone, is_damage,
+};
+use crate::{MANIFEST_FILE, NAME_LIST_FILE, Options, names};
+
+/// A worker gives up if there is no import to join for so long.
+const WAIT_FOR_LEADER: Duration = Duration::from_secs(120);
+/// How often one command begins its uploads anew.
+const MOST_NEW_UPLOADS: u32 = 2;
+
+/// The user has stopped an import, and wants nothing of it kept.
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted; nothing was written")]
+pub struct Cancelled;
+
+impl<'a> Workspace<'a> {
+    /// Runs `build` on the workspace's threads, then gives the files that it wrote the name `destination`.
+    ///
+    /// What an earlier import of the same source has done is used again. If that is damaged, `build` runs once more.
+    pub fn build<T: Send>(
+        destination: &Path,
+        options: &'a Options<'a>,
+        stamp: &SourceStamp,
+        build: impl Fn(&mut Self) -> Result<T> + Sync,
+    ) -> Result<T> {
+        // Before any work is done, a source that is out of reach is most likely misnamed.
+        let misnamed = |error: anyhow::Error| {
+            error.downcast().map_or_else(|it| it, |Inaccessible(why)| BadInput(why).into())
+        };
+        let (destination, source) = (resolve(destination)?, stamp().map_err(misnamed)?);
+        let identity = source.as_ref().map(|source| identity(options, source)).transpose()?;
+        if identity.is_none() && options.sharing != Sharing::Alone {
+            bad_input!("workers cannot share a source that is a pipe; save it to a file first");
+        }
+        if options.sharing == Sharing::Worker {
+            let (attempt, _handle) = find_leader(&destination, options, &identity)?;
+            let scratch = options.scratch.map_or_else(std::env::temp_dir, Into::into);
+            let private = Permissions::from_mode(Access::Owner.folder_mode());
+            let own = tempfile::Builder::new().permissions(private).tempdir_in(&scratch);
+            let own = own.map_err(|error| unwritable(&scratch, error))?;
+            let mut workspace = Self { source, ..Self::new(options, attempt, [own.path(); 2])? };
+            return workspace.run(&build).or_else(|error| workspace.attempt.leave().and(Err(error)));
+        }
+
+        let guarded = (!options.replace).then(|| destination.clone());
+        check_replaceable(&destination)?;
+        guarded.iter().try_for_each(|it| check_made_since(it, 0))?;
+        let hidden = Hidden::claim(&destination)?;
+        let claim_scratch = |folder: &Path| {
+            let folder = fs::canonicalize(folder).map_err(|error| unwritable(folder, error))?;
+            Hidden::claim(&folder.join(format!("{:x}", xxh3_64(destination.as_os_str().as_encoded_bytes()))))
+        };
+        let scratch = options.scratch.map(claim_scratch).transpose()?;
+        let folders = [&*hidden.folder, &scratch.as_ref().unwrap_or(&hidden).folder];
+        let mut new_uploads = 0..MOST_NEW_UPLOADS;
+        loop {
+            let attempt =
+                Attempt::lead(stores(options, folders), identity.clone(), Limits::of(options).task_bytes)?;
+            let mut workspace = Self {
+                source: source.clone(),
+                guarded: guarded.clone(),
+                ..Self::new(options, attempt, folders)?
+            };
+            let built = workspace.run(&build).and_then(|built| {
+                ensure!(stamp()? == source, source_changed());
+                Ok(built)
+            });
+            // A source that cannot even be listed now is out of reach, and may be sound.
+            let is_refused = built.as_ref().is_err_and(|error| error.is::<BadInput>() && stamp().is_ok());
+            let error = match built.and_then(|built| workspace.publish(&hidden).map(|()| built)) {
+                Ok(built) => return Ok(built).inspect(|_| workspace.discard()),
+                Err(error) => error,
+            };
+            let is_in_vain = is_refused || is_damage(&error) || error.is::<Cancelled>() || identity.is_none();
+            if options.sharing == Sharing::Leader && (is_in_vain || error.is::<UploadGone>()) {
+                // A bucket has no lock, so another import may have taken this one's place.
+                workspace.attempt.check_current()?;
+            }
+            if error.is::<UploadGone>() && identity.is_some() && new_uploads.next().is_some() {
+                workspace.attempt.forget_uploads()?;
+            } else if is_damage(&error) && workspace.attempt.is_resumed {
+                say("the earlier import's work is damaged, so this one begins anew");
+                workspace.attempt.remove()?;
+            } else if is_in_vain {
+                workspace.discard();
+                return Err(error);
+            } else {
+                let place = match (options.meeting_place(), options.sharing, &scratch) {
+                    (Some(bucket), ..) => format!("{bucket:?}/{TASKS_FOLDER}"),
+                    (None, Sharing::Alone, Some(scratch)) => scratch.name.display().to_string(),
+                    _ => hidden.name.display().to_string(),
+                };
+                say(format_args!(
+                    "the work so far is kept for the same command; to give it up, remove {place}"
+                ));
+                return Err(error);
+            }
+            drop(workspace);
+            hidden.clear()?;
+        }
+    }
+
+    fn publish(&self, hidden: &Hidden) -> Result<()> {
+        self.report(
+            if self.options.bucket.is_some() { "copying it to the bucket" } else { "syncing to disk" },
+            0,
+            1,
+        )?;
+        self.check_created()?;
+        lock(&self.created).clear();
+        let complete = || lock(&self.uploads).drain(..).try_for_each(|it| it.complete(&*self.attempt.home));
+        let Some(bucket) = self.options.bucket else {
+            complete()?;
+            return hidden
+                .publish()
+                .with_context(|| format!("cannot write {}", hidden.destination.display()));
+        };
+        let digest = |name| names::digest(&File::open(self.output().join(name))?);
+        let digest = digest(MANIFEST_FILE)? + &digest(NAME_LIST_FILE)?;
+        bucket.reserve(&digest)?;
+        complete()?;
+        let buffer_bytes = self.options.memory_bytes.saturating_sub(LEAST_CAP_BYTES) / 2;
+        // Some of the dataset is in the bucket by now, and only this import can complete it.
+        let go_on = || match self.report_again() {
+            Err(error) if error.is::<Cancelled>() => anyhow::bail!("interrupted"),
+            outcome => outcome,
+        };
+        bucket.publish(&digest, &self.output(), buffer_bytes, &go_on)
+    }
+
+    /// Removes the tasks' results.
+    fn discard(&self) {
+        let own = FolderStore::new(&self.scratch, Sharing::Alone);
+        if let Err(error) = self.attempt.remove().and_then(|()| own.remove(TASKS_FOLDER)) {
+            warn(format_args!("cannot remove {TASKS_FOLDER}, which is of no more use: {error:#}"));
+        }
+    }
+}
+
+/// A hash of all that an import's tasks depend on: the build, the source and the options.
+fn identity(options: &Options, source: &SourceState) -> Result<String> {
+    let Options {
+        normalize_features,
+        keep_order,
+        undirected,
+        directed,
+        disjoint_train_ratio,
+        ogb_split,
+        task,
+        memory_bytes,
+        is_memory_a_cap,
+        scratch,
+        sharing,
+        threads: _,
+        replace: _,
+        bucket: _,
+        progress: _,
+        seal: _,
+    } = *options;
+    let alone = (sharing == Sharing::Alone).then_some(scratch);
+    let meaning =
+        (normalize_features, keep_order, undirected, directed, disjoint_train_ratio, ogb_split, task);
+    let build = names::digest(&File::open("/proc/self/exe")?)?;
+    let all = format!("{:?}", (build, source, meaning, memory_bytes, is_memory_a_cap, alone));
+    Ok(format!("{:x}", Sha256::digest(all)))
+}
+
+/// The stores for the dataset's files and for the tasks' results, given the hidden folder and the one for scratch.
+fn stores(options: &Options, folders: [&Path; 2]) -> [Arc<dyn Store>; 2] {
+    let folders = if options.sharing == Sharing::Alone { folders } else { [folders[0]; 2] };
+    folders.map(|folder| {
+        options.meeting_place().unwrap_or_else(|| Arc::new(FolderStore::new(folder, options.sharing)))
+    })
+}
+
+/// Waits for a leader's attempt. Its folder is reached through the handle that comes with it.
+fn find_leader(
+    destination: &Path,
+    options: &Options,
+    identity: &Option<String>,
+) -> Result<(Attempt, Option<File>)> {
+    let started = Instant::now();
+    while started.elapsed() < WAIT_FOR_LEADER {
+        let (handle, folder) = private::open_own(&Hidden::name_for(destination)?).ok().unzip();
+        if (folder.is_some() || options.bucket.is_some())
+            && let Some(attempt) =
+                Attempt::join(stores(options, [&*folder.unwrap_or_default(); 2]), identity)?
+        {
+            return Ok((attempt, handle));
+        }
+        let progress = Progress { step: "waiting for an import to join", done: 0.0 };
+        options.progress.map_or(Ok(()), |report| report(progress))?;
+        std::thread::sleep(LEADER_POLL);
+    }
+    bad_input!(
+        "there is no import to join; start one with --share, and give each worker the same build, source, dataset, \
+         options and --memory"
+    )
+}
+
+fn unwritable(folder: &Path, error: io::Error) -> BadInput {
+    BadInput(format!("cannot write to {}: {error}", folder.display()))
+}

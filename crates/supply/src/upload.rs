@@ -1,0 +1,166 @@
+//! Puts a dataset under a bucket's prefix, and overwrites nothing there but an unfinished copy of the same dataset.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::{Error, ObjectStore, PutMode};
+use stratum_base::bad_input;
+use stratum_graph::{Inaccessible, MANIFEST_FILE, Prefix, Store, dataset_file_names};
+
+use crate::bucket::{Bucket, CHECK_ACCESS, REQUESTS_AT_ONCE};
+
+/// Has the digest of the dataset whose files are appearing under the prefix.
+const RESERVATION_FILE: &str = ".import-reservation";
+const TRIAL_FILE: &str = ".importing";
+/// S3 takes an object in up to 10,000 pieces, of at least 5 MiB.
+const MOST_UPLOADED_PIECES: u64 = 10_000;
+const UPLOADED_PIECE_BYTES: u64 = 5 << 20;
+
+pub(crate) fn uploaded_piece_bytes(object_bytes: u64) -> u64 {
+    object_bytes.div_ceil(MOST_UPLOADED_PIECES).max(UPLOADED_PIECE_BYTES)
+}
+
+/// A prefix that holds no dataset, and is to get one. A bucket cannot replace one in a single step.
+pub struct Upload(Arc<Bucket>);
+
+impl Prefix for Upload {
+    fn store(&self) -> Arc<dyn Store> {
+        self.0.clone()
+    }
+
+    fn reserve(&self, digest: &str) -> Result<()> {
+        let (bucket, path) = (&self.0, self.0.path(RESERVATION_FILE)?);
+        self.check_vacant()?;
+        if self.reservation()?.is_none() {
+            match bucket
+                .ask(|| bucket.store.put_opts(&path, digest.to_owned().into(), PutMode::Create.into()))
+            {
+                Ok(_) | Err(Error::AlreadyExists { .. }) => {}
+                // Where no write can be conditional, the last one counts. It is looked at again before each file.
+                Err(error) if error.to_string().ends_with("NotImplemented") => {
+                    bucket.put_whole(RESERVATION_FILE, digest.into())?
+                }
+                Err(error) => return Err(bucket.cannot("write", RESERVATION_FILE)(error)),
+            }
+        }
+        self.check_reserved(digest)
+    }
+
+    /// The manifest comes last, so that the prefix has all of a dataset or none.
+    fn publish(
+        &self,
+        digest: &str,
+        folder: &Path,
+        buffer_bytes: u64,
+        go_on: &dyn Fn() -> Result<()>,
+    ) -> Result<()> {
+        let put = |name: &str| self.put(folder, name, buffer_bytes, [go_on, &|| self.check_reserved(digest)]);
+        for entry in fs::read_dir(folder)? {
+            let name = entry?.file_name();
+            if name != MANIFEST_FILE {
+                put(&name.to_string_lossy())?;
+            }
+        }
+        put(MANIFEST_FILE).map(|()| self.tidy(RESERVATION_FILE))
+    }
+}
+
+impl Upload {
+    /// Refuses a prefix that is taken or cannot be used, before any work is done.
+    pub fn to(url: &str) -> Result<Self> {
+        let upload = Self(Bucket::open(url)?.into());
+        let check = || {
+            upload.check_vacant()?;
+            upload.0.put_whole(TRIAL_FILE, Vec::new())?;
+            // To those who may write but not read, every prefix looks vacant.
+            let read = upload.0.get_one(TRIAL_FILE);
+            upload.tidy(TRIAL_FILE);
+            read
+        };
+        if let Err(error) = check() {
+            ensure!(error.is::<Inaccessible>(), error);
+            bad_input!("cannot write to {url}: {error}; {CHECK_ACCESS}");
+        }
+        Ok(upload)
+    }
+
+    /// Whoever may not delete leaves a small object, which does no harm.
+    fn tidy(&self, name: &str) {
+        _ = self.0.remove_file(name);
+    }
+
+    fn has(&self, name: &str) -> Result<bool> {
+        Ok(self.0.length_if_readable(name)?.is_some())
+    }
+
+    fn reservation(&self) -> Result<Option<Vec<u8>>> {
+        if self.has(RESERVATION_FILE)? { self.0.get_one(RESERVATION_FILE) } else { Ok(None) }
+    }
+
+    fn check_no_dataset(&self) -> Result<()> {
+        if self.has(MANIFEST_FILE)? {
+            bad_input!("{} holds a dataset already; name a new prefix, or delete that one", self.0.url);
+        }
+        Ok(())
+    }
+
+    /// Only under a reservation are objects with a dataset's names known to be an import's.
+    fn check_vacant(&self) -> Result<()> {
+        self.check_no_dataset()?;
+        for name in dataset_file_names() {
+            if self.has(name)? && !self.has(RESERVATION_FILE)? {
+                bad_input!(
+                    "{} holds a {name}, which is the name of a dataset's file; name a new prefix, or move that away",
+                    self.0.url
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn check_reserved(&self, digest: &str) -> Result<()> {
+        let is_ours = self.reservation()?.is_some_and(|it| it == digest.as_bytes());
+        // A reservation goes only after its dataset's manifest has come.
+        self.check_no_dataset()?;
+        if !is_ours {
+            bad_input!(
+                "another import is copying its dataset to {}; name a new prefix, or if that import was given up, delete \
+                 its files and {RESERVATION_FILE}",
+                self.0.url
+            );
+        }
+        Ok(())
+    }
+
+    fn put(
+        &self,
+        folder: &Path,
+        name: &str,
+        buffer_bytes: u64,
+        [go_on, may_commit]: [&dyn Fn() -> Result<()>; 2],
+    ) -> Result<()> {
+        let (bucket, file) = (&self.0, File::open(folder.join(name))?);
+        let bytes = file.metadata()?.len();
+        let piece_bytes = uploaded_piece_bytes(bytes);
+        let piece = |number: u64| {
+            let mut piece = vec![0; piece_bytes.min(bytes - number * piece_bytes) as usize];
+            file.read_exact_at(&mut piece, number * piece_bytes)?;
+            go_on().map(|()| piece)
+        };
+        if bytes <= piece_bytes {
+            may_commit()?;
+            return bucket.put_whole(name, piece(0)?);
+        }
+        let upload = [name, &bucket.begin_upload(name, "")?];
+        let send = async |number| bucket.put_part(upload, number as usize, piece(number)?).await;
+        let at_once = ((buffer_bytes / piece_bytes) as usize).clamp(1, REQUESTS_AT_ONCE);
+        let sent = stream::iter(0..bytes.div_ceil(piece_bytes)).map(&send).buffered(at_once);
+        let tags = bucket.runtime.block_on(sent.try_collect());
+        tags.and_then(|tags| may_commit().and_then(|()| bucket.complete(upload, tags)))
+            .inspect_err(|_| bucket.abort(upload))
+    }
+}

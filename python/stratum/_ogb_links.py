@@ -1,6 +1,7 @@
 """A downloaded `ogbl-*` folder as arrays. Its splits are torch's files, so they are read here."""
 
 import gzip
+import os
 import zipfile
 import zlib
 from pathlib import Path
@@ -85,9 +86,9 @@ class _Raw:
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        files = (it.relative_to(folder).as_posix() for it in folder.rglob("*") if it.is_file())
+        files = (it.relative_to(folder).as_posix() for it in folder.rglob("*") if not it.is_dir())
         self.left = {it.removesuffix(".csv.gz") for it in files} - {"data.npz"}
-        self.archive = np.load(path) if (path := folder / "data.npz").exists() else {}
+        self.archive = np.load(path) if os.path.lexists(path := folder / "data.npz") else {}
         self.left |= set(self.archive)
 
     def take(self, *names: str, dtype: Any = np.float32) -> Any:
@@ -97,7 +98,9 @@ class _Raw:
         self.left.remove(name)
         if name in self.archive:
             return self.archive[name]
-        with gzip.open(self.folder / f"{name}.csv.gz", "rt") as file:
+        if not (path := self.folder / f"{name}.csv.gz").stat().st_size:
+            raise EOFError(f"{path} is empty")
+        with gzip.open(path, "rt") as file:
             return np.loadtxt(file, dtype, delimiter=",", ndmin=2)
 
     def counts(self) -> dict[str, int]:

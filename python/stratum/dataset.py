@@ -19,6 +19,7 @@ from stratum._command import PathLike, execute, flags, warn
 from stratum._edges import with_edge_index
 from stratum._hetero import array_of
 from stratum._paths import local, located
+from stratum._staging import staging_folder
 from stratum.errors import BadInputError, StratumError
 
 _ARRAYS = (
@@ -153,9 +154,7 @@ class Dataset:
         names: Mapping[str, Any],
         options: ImportOptions,
     ) -> Self:
-        # Beside the dataset, since the system's temporary disk is often small.
-        local(path, "path").parent.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(prefix=".stratum-", dir=Path(path).parent) as source:
+        with staging_folder(local(path, "path")) as source:
             for name, array in arrays.items():
                 if array is not None:
                     _save(Path(source, f"{name}.npy"), array)
@@ -229,7 +228,7 @@ class Dataset:
         header: Role | Sequence[Role] = (),
         separator: str | None = None,
         comment: str | None = None,
-        quotes: Literal["enclosing", "literal"] | None = None,
+        quotes: Literal["enclosing", "escaped", "literal"] | None = None,
         decimal_comma: bool = False,
         **options: Unpack[ImportOptions],
     ) -> Self:
@@ -257,7 +256,7 @@ class Dataset:
         columns = {name: given[name] for name in sorted(flagged)}
         columns["draw_split"] = draw_split and ",".join(map(str, draw_split))
         with contextlib.ExitStack() as stack:
-            named = _TableNames(local(path, "path").parent, stack)
+            named = _TableNames(local(path, "path"), stack)
             tables = {"edges": named(edges, "edges"), "pairs": named(pairs, "pairs")}
             return cls._import(named(vertices, "vertices"), path, {**columns, **tables, **options})
 
@@ -385,10 +384,10 @@ def hidden_pairs(location: PathLike, meta: Mapping[str, Any]) -> dict[str, Any]:
 
 
 class _TableNames:
-    """Names tables as the command line does. Frames are saved in `parent` until `stack` closes."""
+    """Names tables as the command line does. Frames are saved by `dataset` until `stack` closes."""
 
-    def __init__(self, parent: Path, stack: contextlib.ExitStack) -> None:
-        self._parent, self._stack = parent, stack
+    def __init__(self, dataset: Path, stack: contextlib.ExitStack) -> None:
+        self._dataset, self._stack = dataset, stack
         # A frame that is both edges and pairs must be one file, for import to hold edges out.
         self._saved: dict[int, Path] = {}
 
@@ -403,9 +402,8 @@ class _TableNames:
         if isinstance(table, str | os.PathLike):
             return table
         if id(table) not in self._saved:
-            self._parent.mkdir(parents=True, exist_ok=True)
-            folder = tempfile.TemporaryDirectory(prefix=".stratum-", dir=self._parent)
-            self._saved[id(table)] = Path(self._stack.enter_context(folder), f"{role}.parquet")
+            folder = self._stack.enter_context(staging_folder(self._dataset))
+            self._saved[id(table)] = folder / f"{role}.parquet"
             _save_frame(self._saved[id(table)], table)
         return self._saved[id(table)]
 

@@ -129,16 +129,21 @@ impl Bucket {
     pub fn length_if_readable(&self, name: &str) -> Result<Option<u64>> {
         let path = self.path(name)?;
         let found = match self.length(&path) {
-            Err(denial @ Error::PermissionDenied { .. }) => {
-                match self.ask(async || self.store.list_with_delimiter(Some(&self.prefix)).await) {
-                    Ok(listed) if listed.objects.iter().any(|it| it.location == path) => Err(denial),
-                    Ok(_) | Err(Error::PermissionDenied { .. }) => Ok(None),
-                    Err(error) => Err(error),
-                }
-            }
+            Err(denial @ Error::PermissionDenied { .. }) => match self.names_at(&self.prefix) {
+                Ok(listed) if listed.iter().any(|it| it == name) => Err(denial),
+                Ok(_) | Err(Error::PermissionDenied { .. }) => Ok(None),
+                Err(error) => Err(error),
+            },
             found => found,
         };
         found.map_err(self.cannot("get", name))
+    }
+
+    /// The names of the objects and folders in a folder.
+    pub fn names_at(&self, folder: &Path) -> Result<Vec<String>, Error> {
+        let found = self.ask(|| self.store.list_with_delimiter(Some(folder)))?;
+        let paths = found.objects.iter().map(|object| &object.location).chain(&found.common_prefixes);
+        Ok(paths.filter_map(|path| path.filename()).map(Into::into).collect())
     }
 
     fn length(&self, path: &Path) -> Result<Option<u64>, Error> {
@@ -168,7 +173,7 @@ impl Bucket {
 }
 
 /// A key as it is written. `Path::from` would escape some of its letters.
-fn key(path: &str) -> Result<Path, BadInput> {
+pub(crate) fn key(path: &str) -> Result<Path, BadInput> {
     let path = Vec::from_iter(path.split('/').filter(|it| !it.is_empty())).join("/");
     Path::parse(&path)
         .map_err(|error| BadInput(format!("{path:?} cannot be in a bucket ({error}); choose another name")))

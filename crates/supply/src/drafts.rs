@@ -18,7 +18,9 @@ use std::sync::{LazyLock, Mutex};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
+use sha2::{Digest, Sha256};
 use stratum_base::{is_url, lock, private};
+use stratum_graph::NAME_LIST_FILE;
 use stratum_graph::partial::PartialCopy;
 use tempfile::TempDir;
 
@@ -35,7 +37,7 @@ static OWN_SECRET: LazyLock<[u8; 8]> = LazyLock::new(|| RandomState::new().hash_
 
 /// One dataset's place in the cache.
 pub(crate) struct Entry {
-    /// Of the dataset's description, since datasets with one fingerprint may differ in their preparation.
+    /// Of the dataset's description and its list of names, since datasets with one fingerprint may differ in both.
     digest: String,
     fingerprint: String,
     cache: PathBuf,
@@ -47,6 +49,9 @@ impl Entry {
     pub fn of(bucket: &Bucket) -> Result<Self> {
         let ((meta, digest), cache) = (bucket.meta()?, cache_folder());
         bucket.check_lengths(&meta)?;
+        let mut digest = Sha256::new_with_prefix(digest);
+        bucket.download(NAME_LIST_FILE, &mut digest)?;
+        let digest = format!("{:x}", digest.finalize());
         private::create(&cache)
             .with_context(|| format!("cannot make {}; set XDG_CACHE_HOME", cache.display()))?;
         let owner = Some(cache.metadata()?).filter(is_private).map(|it| it.uid());

@@ -11,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
 use stratum_graph::{Inaccessible, Storage, StoredFile};
 
-use crate::bucket::{Bucket, CHECK_ACCESS, REQUESTS_AT_ONCE, if_found, pieces};
+use crate::bucket::{Bucket, CHECK_ACCESS, REQUESTS_AT_ONCE, if_found, key, pieces};
 use crate::transport::reason;
 
 /// Ranges that lie closer than this take one request.
@@ -43,6 +43,18 @@ impl Storage for Bucket {
         let failure =
             |error| Inaccessible(format!("cannot read {}: {}; {CHECK_ACCESS}", self.url, reason(&error)));
         Ok(self.ask(listing).map_err(failure)?)
+    }
+
+    fn names_in(&self, folder: &Path) -> Result<Vec<String>> {
+        let Some(within) =
+            Vec::from_iter(folder.iter().map(|it| it.to_string_lossy())).get(2..).map(|it| it.join("/"))
+        else {
+            return Ok(Vec::new());
+        };
+        match self.names_at(&key(&within)?) {
+            Err(Error::PermissionDenied { .. }) => Ok(Vec::new()),
+            names => names.map_err(self.cannot("list the folders above", "")),
+        }
     }
 
     fn copy(&self, name: &Path, ranges: &[Range<u64>], into: &File) -> Result<()> {

@@ -133,11 +133,7 @@ impl Store for Bucket {
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>> {
-        let path = self.path(folder)?;
-        let found = self.ask(async || self.store.list_with_delimiter(Some(&path)).await);
-        let found = found.map_err(self.cannot("list", folder))?;
-        let paths = found.objects.iter().map(|object| &object.location).chain(&found.common_prefixes);
-        Ok(paths.filter_map(|path| path.filename()).map(Into::into).collect())
+        self.names_at(&self.path(folder)?).map_err(self.cannot("list", folder))
     }
 
     fn remove(&self, folder: &str) -> Result<()> {

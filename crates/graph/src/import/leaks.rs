@@ -1,4 +1,4 @@
-//! Warns of validation and test pairs that the model is shown, as messages or as pairs to learn.
+//! Finds the validation and test pairs that the model is shown, as messages or as pairs to learn.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -43,7 +43,42 @@ impl Likeness {
     }
 }
 
-/// It holds as many held-out pairs at once as memory allows.
+/// The [`Edge::unordered`] of the edges that link the ends of a held-out pair, whatever their types and directions.
+pub(super) fn showing_held_out(workspace: &Workspace, source: &Source) -> Result<Vec<u64>> {
+    let (mut shown, mut edges) = (Vec::new(), 0);
+    for (_, list) in source.pair_lists().skip(1) {
+        for held in ranges(list.len(), (workspace.list_bytes / 48).max(1)) {
+            let mut held = Vec::from_iter(list.read(&held, source.vertices())?.iter().map(Edge::unordered));
+            held.retain(|it| shown.binary_search(it).is_err());
+            held.par_sort_unstable();
+            let find = |range: &Range<u64>| {
+                let all = source.read_edges(range)?.map(|it| it.unordered());
+                Ok(Vec::from_iter(all.filter(|it| held.binary_search(it).is_ok())))
+            };
+            workspace.map_in_order(
+                "looking for leaks",
+                &source.edge_tasks(workspace, 48),
+                find,
+                |found| {
+                    edges += found.len();
+                    shown.extend(found);
+                    Ok(())
+                },
+            )?;
+            shown.par_sort_unstable();
+            shown.dedup();
+        }
+    }
+    if edges > 0 {
+        warn(format_args!(
+            "import leaves out {edges} edges of other tables, as they link the ends of pairs that were drawn for validation \
+             or test; to keep them, give the pairs a split of your own"
+        ));
+    }
+    Ok(shown)
+}
+
+/// For the user's own split. It holds as many held-out pairs at once as memory allows.
 pub(super) fn warn_of_leaks(workspace: &Workspace, source: &Source) -> Result<()> {
     let Some(training) = &source.pairs[0] else { return Ok(()) };
     let most_held = workspace.list_bytes / 48;

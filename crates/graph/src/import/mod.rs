@@ -139,11 +139,15 @@ pub(crate) fn convert(
     }
     let pairs = pairs::PairCensus::take(workspace, &source)?;
     let (splits, (labels, has_missing_labels, targets)) = if let Some(pairs) = &pairs {
-        if workspace.options.disjoint_train_ratio.is_some() {
-            workspace.make_room_for(source.vertices(), Some(pairs.counts[0]))?;
-            source.hidden = pairs.hidden(workspace, &source)?;
+        let mut hidden =
+            if source.is_drawn { leaks::showing_held_out(workspace, &source)? } else { Vec::new() };
+        let learned = workspace.options.disjoint_train_ratio.map_or(0, |_| pairs.counts[0]);
+        workspace.make_room_for(source.vertices(), Some(hidden.len() as u64 + learned))?;
+        if learned > 0 {
+            pairs.hide_learned(workspace, &source, &mut hidden)?;
         }
-        if workspace.options.sharing != Sharing::Worker {
+        source.hidden = hidden;
+        if workspace.options.sharing != Sharing::Worker && !source.is_drawn {
             leaks::warn_of_leaks(workspace, &source)?;
         }
         (vec![0; source.vertices() as usize], (Labels::Links, false, false))

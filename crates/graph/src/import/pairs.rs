@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::blocks::{Block, Blocks};
 use super::write::Writer;
+use crate::names::PAIR_TYPES_FILE;
 use crate::pairs::MAX_KINDS;
 use crate::source::{Edge, PAIR_ARRAYS, PairList, Source, read_ids};
 use crate::workspace::Workspace;
@@ -76,20 +77,20 @@ impl PairCensus {
                 "there are no pairs to learn; give train_edge_index some, or raise --disjoint-train-ratio"
             );
         }
-        check_types(&types)?;
-        let types = training.types.as_ref().and(types[0].last()).map_or(0, |last| last + 1);
+        check_types(workspace, source.is_drawn, &types)?;
+        let types = training.types.as_ref().and(types.iter().flatten().max()).map_or(0, |last| last + 1);
         Ok(Some(Self { candidates, degrees, counts, types, kinds }))
     }
 
-    /// The pairs whose edges are kept out of the messages, for [`Source::hidden`].
-    pub fn hidden(&self, workspace: &Workspace, source: &Source) -> Result<Vec<u64>> {
-        let Some(training) = &source.pairs[0] else { return Ok(Vec::new()) };
-        let mut hidden = Vec::with_capacity(self.counts[0] as usize);
+    /// Adds the pairs that are learned to those whose edges are [`hidden`](Source::hidden).
+    pub fn hide_learned(&self, workspace: &Workspace, source: &Source, hidden: &mut Vec<u64>) -> Result<()> {
+        let Some(training) = &source.pairs[0] else { return Ok(()) };
+        hidden.reserve_exact(self.counts[0] as usize);
         each_pair(workspace, source, training, |pair| {
             hidden.extend(is_learned(workspace, pair).then(|| pair.unordered()));
         })?;
         hidden.par_sort_unstable();
-        Ok(hidden)
+        Ok(())
     }
 
     /// Writes the pairs' file, and describes it.
@@ -150,16 +151,30 @@ fn read_kinds(workspace: &Workspace, source: &Source) -> Result<(Vec<Candidate>,
 }
 
 /// Nothing is learned of a type that no training pair has.
-fn check_types([trained, others @ ..]: &[BTreeSet<u32>; 3]) -> Result<()> {
+fn check_types(
+    workspace: &Workspace,
+    is_drawn: bool,
+    [trained, others @ ..]: &[BTreeSet<u32>; 3],
+) -> Result<()> {
+    let names = workspace.written(PAIR_TYPES_FILE);
+    let called = |kind: &u32| {
+        names
+            .as_ref()
+            .and_then(|it| it.lines().nth(*kind as usize))
+            .map_or(kind.to_string(), |it| format!("{it:?}"))
+    };
+    // Only the user's own numbers can differ between the splits.
+    let may_be_misnumbered = !is_drawn && names.is_none();
     for (types, [_, name]) in others.iter().zip(&PAIR_ARRAYS[1..]) {
-        if let Some(unknown) = types.last().filter(|&last| Some(last) > trained.last()) {
+        if let Some(unknown) = types.last().filter(|&last| may_be_misnumbered && Some(last) > trained.last())
+        {
             let last = trained.last().unwrap_or(&0);
             bad_input!(
                 "{name} has the unknown type {unknown}, as train_edge_type ends at {last}; remove those pairs, \
                  or number the types alike in all splits"
             );
         }
-        if let Some(unseen) = types.difference(trained).next() {
+        if let Some(unseen) = types.difference(trained).next().map(called) {
             warn(format_args!(
                 "{name} has type {unseen}, which no training pair has, so its scores mean nothing"
             ));

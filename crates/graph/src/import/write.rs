@@ -64,8 +64,11 @@ impl Writer<'_> {
         if let Some(census) = self.pairs {
             let (blocks, found) = census.write(self)?;
             let symmetric_but_for_features = self.symmetric && !meta.symmetric;
-            pairs =
-                Some(Pairs { symmetric_but_for_features, disjoint: !self.source.hidden.is_empty(), ..found });
+            pairs = Some(Pairs {
+                symmetric_but_for_features,
+                disjoint: workspace.options.disjoint_train_ratio.is_some(),
+                ..found
+            });
             block_files.push((PAIRS_FILE, blocks));
         }
         for (name, blocks) in block_files {

@@ -6,7 +6,7 @@ use std::collections::{HashMap, HashSet};
 use anyhow::Result;
 use stratum_base::bad_input;
 
-use super::labels::within_brackets;
+use super::lists::within_brackets;
 
 /// More names than this that are all whole numbers with a unit, as `12 nM` is, are not taken for classes unasked.
 const MOST_GRADES: usize = 20;

@@ -210,7 +210,7 @@ impl<'a> EdgeTable<'a> {
                 workspace.report_again()?;
                 let mut found = links.convert(&batch, extras, ids)?;
                 note.linked_totals.extend(ids.totals().filter(|it| found.touches(*it)));
-                note.skipped += links.sift(&mut found);
+                note.skipped += links.sift(&mut found, ids);
                 links.number_types(&batch, &mut found, links.own_type.as_ref().map(|_| 0), |name, row| {
                     if numbers.len() > MOST_TYPES {
                         bad_input!("there are over {MOST_TYPES} types; name another --type-column");

@@ -1,13 +1,14 @@
 //! The user's ids of vertices, by which edges and pairs find their ends.
 
 use std::borrow::Cow;
-use std::fs::File;
+use std::collections::BTreeSet;
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::Result;
 use stratum_base::bad_input;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::batch::Column;
 use super::cell::{Cell, whole_part};
@@ -16,6 +17,7 @@ use super::names::check_name;
 use super::table::Table;
 use crate::meta::MAX_VERTICES;
 use crate::names::IDS_FILE;
+use crate::scratch::ScratchFile;
 use crate::workspace::Workspace;
 
 /// What a spreadsheet calls the row of sums below a table.
@@ -24,10 +26,16 @@ const TOTALS: [&str; 5] = ["total", "totals", "grand total", "sum", "average"];
 /// The ids of one table of vertices after another, and then those that only edges or pairs have.
 pub(super) struct Ids {
     map: IdMap,
-    file: BufWriter<File>,
+    file: BufWriter<ScratchFile>,
     kinds: Vec<Kind>,
     /// The kind of each vertex that is in no table.
     unlisted: Vec<u16>,
+    /// A hash of each id, if pairs are drawn.
+    hashes: Option<Vec<u32>>,
+    /// All that has followed the digits of a whole number, such as nothing or `.0`.
+    fractions: BTreeSet<String>,
+    /// Whether an id of over 15 characters has been found under another spelling.
+    has_joined_long_ids: AtomicBool,
 }
 
 /// The ids of a kind, or all of them if there are no kinds.
@@ -46,13 +54,26 @@ struct Kind {
 }
 
 impl Ids {
-    pub fn new(workspace: &Workspace) -> Result<Self> {
+    pub fn new(workspace: &Workspace, are_hashed: bool) -> Result<Self> {
         let file = BufWriter::with_capacity(1 << 16, workspace.create(IDS_FILE)?);
-        Ok(Self { map: IdMap::new(), file, kinds: Vec::new(), unlisted: Vec::new() })
+        Ok(Self {
+            map: IdMap::new(),
+            file,
+            kinds: Vec::new(),
+            unlisted: Vec::new(),
+            hashes: are_hashed.then(Vec::new),
+            fractions: BTreeSet::new(),
+            has_joined_long_ids: false.into(),
+        })
     }
 
     pub fn count(&self) -> u32 {
         self.map.count()
+    }
+
+    /// A number that depends on a vertex's id alone. The ids must be hashed.
+    pub fn hash_of(&self, vertex: u32) -> u32 {
+        self.hashes.as_ref().expect("pairs are drawn")[vertex as usize]
     }
 
     /// Returns the number of the kind, for [`keys_of`].
@@ -98,7 +119,9 @@ impl Ids {
     /// Adds a vertex that [`Self::find`] does not know.
     pub fn add_unlisted(&mut self, kind: Option<&str>, id: &str) -> Result<u32> {
         let Some((kind, id)) = self.within_kind(kind, id) else { return self.refuse(kind, id) };
-        let mut spellings = digits_of(id).into_iter().flat_map(|digits| [format!("{digits}.0"), digits]);
+        let mut spellings = digits_of(id)
+            .into_iter()
+            .flat_map(|digits| self.fractions.iter().map(move |it| format!("{digits}{it}")));
         if let Some(other) = spellings.find(|it| self.find_exactly(kind, it).is_some()) {
             bad_input!(
                 "the ids {other:?} and {id:?} are one number; write them alike, or list them in a table of vertices"
@@ -116,6 +139,15 @@ impl Ids {
         let Some(vertex) = self.map.insert(key) else {
             bad_input!("the id {id:?} was given before; keep one row for each vertex")
         };
+        let digits = whole_part(id);
+        if let Some(fraction) = digits.map(|it| &id[it.len()..]).filter(|it| !self.fractions.contains(*it)) {
+            self.fractions.insert(fraction.into());
+        }
+        if let Some(hashes) = &mut self.hashes {
+            hashes
+                .push(xxh3_64(qualified(self.kinds[kind].name.as_deref(), digits.unwrap_or(id)).as_bytes())
+                    as u32);
+        }
         let prefix = self.kinds[kind].name.iter().flat_map(|name| [name, ":"]);
         prefix.chain([id, "\n"]).try_for_each(|it| self.file.write_all(it.as_bytes()))?;
         Ok(vertex)
@@ -148,7 +180,12 @@ impl Ids {
         let (kind, id) = self.within_kind(kind, id)?;
         self.find_exactly(kind, id).or_else(|| {
             let fraction = self.kinds[kind].fraction.as_ref()?;
-            self.find_exactly(kind, &(digits_of(id)? + fraction))
+            let digits = digits_of(id)?;
+            let found = self.find_exactly(kind, &format!("{digits}{fraction}"))?;
+            if digits.len() > f64::DIGITS as usize {
+                self.has_joined_long_ids.store(true, Relaxed);
+            }
+            Some(found)
         })
     }
 
@@ -188,7 +225,10 @@ impl Ids {
     }
 
     /// Called once all edges and pairs have been read.
-    pub fn finish(mut self) -> Result<()> {
+    pub fn finish(mut self, workspace: &Workspace) -> Result<()> {
+        if self.has_joined_long_ids.into_inner() {
+            workspace.differs_since(1)?;
+        }
         if let Some(kind) =
             self.kinds.iter().find(|it| it.total.as_ref().is_some_and(|total| !total.1.load(Relaxed)))
         {
@@ -212,17 +252,17 @@ pub(super) fn may_be_rounded(id: Cell) -> bool {
     match id {
         Cell::Float(_) | Cell::Double(_) => whole_part(&text).is_none(),
         _ => {
-            (text.contains("e+") || text.contains("E+"))
-                && id.number().is_some()
-                && digits_of(&text).is_none()
+            let has_exponent = (text.contains("e+") || text.contains("E+")) && id.number().is_some();
+            (has_exponent || whole_part(&text).is_some_and(|it| it != text)) && digits_of(&text).is_none()
         }
     }
 }
 
-/// The digits of a whole number, however it is written. A longer one than a float holds may have been rounded.
+/// The digits of a whole number, however it is written. A larger one than a float holds may have been rounded.
 fn digits_of(id: &str) -> Option<String> {
     let digits = whole_part(id).map(String::from).or_else(|| without_exponent(id));
-    digits.filter(|digits| digits.len() <= f64::DIGITS as usize)
+    digits
+        .filter(|digits| digits.parse::<i64>().is_ok_and(|it| it.unsigned_abs() < 1 << f64::MANTISSA_DIGITS))
 }
 
 /// The digits of a whole number as NumPy writes it, with all of them, or as R does where that is shorter, as in `1e+05`.

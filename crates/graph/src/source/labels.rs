@@ -3,6 +3,7 @@
 //! Names are numbered as they appear, which suits classes and nothing else. So names are refused where the task needs
 //! numbers, and also, unless the user says that they are classes, where they look like numbers or like lists.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::slice;
 
@@ -13,6 +14,7 @@ use super::cell::Cell;
 use super::doubts::{
     NAMES_OR_QUANTITIES, check_are_classes, check_are_quantities, check_placeholders, find_list,
 };
+use super::lists::{names_in, within_brackets};
 use super::names::Coding;
 use super::{Array, ArrayWriter, Tables};
 use crate::Task;
@@ -51,6 +53,8 @@ struct Terms<'a> {
     separator: &'a str,
     counts: ArrayWriter<i64>,
     numbers: ArrayWriter<u32>,
+    /// Whether a name has had a separator, a quote or a bracket that might be the list's.
+    has_marks_in_names: bool,
 }
 
 impl<'a> LabelColumns<'a> {
@@ -64,6 +68,7 @@ impl<'a> LabelColumns<'a> {
                 separator,
                 counts: ArrayWriter::new(workspace)?,
                 numbers: ArrayWriter::new(workspace)?,
+                has_marks_in_names: false,
             })
         };
         Ok(Self {
@@ -242,6 +247,13 @@ impl<'a> LabelColumns<'a> {
         let names = self.classes.tally();
         check_placeholders(place, &names, &self.tables.class_names)?;
         if let Some(terms) = self.terms {
+            if terms.has_marks_in_names {
+                self.workspace.differs_since(1)?;
+            }
+            let is_known = |name: &str| names.iter().any(|it| it.0 == name);
+            if let Some((name, _)) = names.iter().find(|it| within_brackets(it.0).is_some_and(is_known)) {
+                bad_input!("{place} have {name:?} as one name and as a list of one; remove its brackets");
+            }
             if let Some((name, separator)) = find_list(&names).filter(|(_, it)| "|;,".contains(*it)) {
                 warn(format_args!(
                     "{place} have {name:?} as one label; if it lists several, give --label-separator '{separator}'"
@@ -272,8 +284,13 @@ impl Terms<'_> {
         }
         let terms = cell.elements().unwrap_or_else(|| {
             let text = cell.text();
-            let parts = within_brackets(&text).unwrap_or(&text).split(self.separator);
-            parts.map(|term| unquoted(term.trim()).into()).collect()
+            let inside = within_brackets(&text);
+            let names = names_in(inside.unwrap_or(&text), self.separator);
+            self.has_marks_in_names |= names
+                .iter()
+                .any(|it| it.contains(self.separator) || matches!(it, Cow::Owned(_)))
+                || inside.is_none() && text.starts_with(['[', '(', '{']) && text.ends_with([']', ')', '}']);
+            names.into_iter().map(Into::into).collect()
         });
         if let Some(term) = terms.iter().find(|term| term.contains("', '")) {
             bad_input!("the label {term:?} is still a list; give --label-separator ','");
@@ -318,18 +335,6 @@ impl Width {
     fn get(&self) -> usize {
         self.0.unwrap_or(1)
     }
-}
-
-/// The inside of a list as Python, PostgreSQL or R prints it.
-pub(super) fn within_brackets(text: &str) -> Option<&str> {
-    let brackets = [("[", "]"), ("{", "}"), ("c(", ")")];
-    let tuple = text.contains(',').then_some(("(", ")"));
-    brackets.into_iter().chain(tuple).find_map(|(open, close)| text.strip_prefix(open)?.strip_suffix(close))
-}
-
-fn unquoted(term: &str) -> &str {
-    let term = term.strip_prefix("np.str_(").and_then(|it| it.strip_suffix(')')).unwrap_or(term);
-    ['\'', '"'].into_iter().find_map(|mark| term.strip_prefix(mark)?.strip_suffix(mark)).unwrap_or(term)
 }
 
 /// The numbers of a list that was saved as text, such as `[0, 1]` or NumPy's `[0. 1.]`.

@@ -110,6 +110,19 @@ impl<'a> Links<'a> {
             table.column_or(&tables.target_column, "--target-column", 1)?,
         ];
         let type_column = those_present(&table, tables.type_column.as_slice(), "--type-column")?.pop();
+        let roles = [("--source-column", Some(ends[0])), ("--target-column", Some(ends[1]))];
+        table.check_distinct(roles.into_iter().chain([("--type-column", type_column)]))?;
+        let others = match role {
+            Role::Edges => vec![
+                ("--weight-column", tables.weight_column.as_slice()),
+                ("--edge-feature-column", &tables.edge_feature_columns),
+            ],
+            _ => vec![("--split-column", std::slice::from_ref(&tables.split_column))],
+        };
+        for (flag, names) in others {
+            let named = those_present(&table, names, flag)?.into_iter().map(|at| (flag, Some(at)));
+            table.check_distinct(roles.into_iter().chain(named))?;
+        }
         let own_type = name.as_ref().map(|name| name.replace(':', "__"));
         let mut named = tables
             .weight_column
@@ -182,7 +195,7 @@ impl<'a> Links<'a> {
                 workspace.room_beside(ids.count().into())?;
             }
             ids.read().expect(UNPOISONED).note_links(|total| found.touches(total));
-            skipped += self.sift(&mut found);
+            skipped += self.sift(&mut found, &ids.read().expect(UNPOISONED));
             self.number_types(&batch, &mut found, own_type, |name, _| type_names.code_type(name))?;
             consume(found)
         })?;
@@ -203,15 +216,20 @@ impl<'a> Links<'a> {
         name.map(|name| type_names.code_type(Cell::Text(name))).transpose()
     }
 
-    /// Leaves out the rows that are held out, and those with an unknown end, whose number it returns.
-    pub fn sift(&self, found: &mut Found) -> usize {
+    /// Draws the split of pairs. Leaves out the edges that are held out, and the rows with an unknown end, whose number it returns.
+    pub fn sift(&self, found: &mut Found, ids: &Ids) -> usize {
         let rows = found.len();
         if found.touches(UNKNOWN) {
             found.retain(|ends| !ends.contains(&UNKNOWN));
         }
         let (skipped, are_edges) = (rows - found.len(), self.table.role == Some(Role::Edges));
-        if let Some(split) = self.tables.drawn_split.filter(|_| self.is_both && are_edges) {
-            found.retain(|ends| matches!(split.of_pair(ends), None | Some(0)));
+        let Some(split) = self.tables.drawn_split else { return skipped };
+        let draw = |ends: [u32; 2]| split.of_pair(ends.map(|it| ids.hash_of(it)));
+        if !are_edges {
+            found.retain(|ends| draw(ends).is_some());
+            found.splits = (0..found.len()).filter_map(|row| draw(found.ends_of(row))).collect();
+        } else if self.is_both {
+            found.retain(|ends| matches!(draw(ends), None | Some(0)));
         }
         skipped
     }
@@ -307,6 +325,11 @@ impl<'a> Links<'a> {
                     "the end {id:?} may have been rounded to another's id; write ids as integers or as text"
                 )
             }
+            None if id.contains(['\0', '\u{feff}']) => {
+                bad_input!(
+                    "the end {id:?} has an unseen character; if the file is not damaged, list the id in a table of vertices"
+                )
+            }
             None if !is_missing => ids.add_unlisted(kind, &id)?,
             None if skips => UNKNOWN,
             None => bad_input!(
@@ -341,10 +364,8 @@ pub(super) fn read_pairs(
             links.warn_of_others(split.as_slice(), "the type column");
         }
         links.scan(workspace, Extras { split, ..Extras::default() }, ids, &mut type_names, |found| {
-            for row in 0..found.len() {
-                let ends @ [head, tail] = found.ends_of(row);
-                let drawn = || tables.drawn_split?.of_pair(ends);
-                let Some(split) = found.splits.get(row).copied().or_else(drawn) else { continue };
+            for (row, &split) in found.splits.iter().enumerate() {
+                let [head, tail] = found.ends_of(row);
                 let fields = [head.into(), tail.into(), found.types.get(row).copied().unwrap_or(0)];
                 let mut fields = columns[3 * usize::from(split)..].iter_mut().zip(fields);
                 fields.try_for_each(|(column, field)| column.extend(&[field]))?;

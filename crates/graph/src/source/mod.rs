@@ -6,10 +6,12 @@ mod cell;
 mod doubts;
 mod edges;
 mod features;
+mod foreign;
 mod id_map;
 mod ids;
 mod labels;
 mod links;
+mod lists;
 mod names;
 mod nesting;
 mod npy;
@@ -67,6 +69,8 @@ pub(crate) struct Source {
     pub y: Array,
     /// As in [`PAIR_ARRAYS`].
     pub pairs: [Option<PairList>; 3],
+    /// Whether import has drawn their split.
+    pub is_drawn: bool,
     /// The sorted [`Edge::unordered`] of the edges that are left out.
     pub hidden: Vec<u64>,
     /// As in [`MASKS`]. A graph without labels has none.
@@ -120,6 +124,7 @@ impl Source {
             node_type: None,
             featureless: false,
             pairs: [None, None, None],
+            is_drawn: false,
             hidden: Vec::new(),
             x,
             y,

@@ -9,7 +9,7 @@ use icu_normalizer::ComposingNormalizerBorrowed as Normalizer;
 use stratum_base::bad_input;
 
 use super::cell::Cell;
-use super::npy::open_file;
+use super::npy::{is_given, open_file};
 use super::{Array, read_ids};
 use crate::names::{
     CLASSES_FILE, COLUMNS_FILE, EDGE_TYPES_FILE, NAME_FILES, NODE_TYPES_FILE, PAIR_TYPES_FILE,
@@ -25,7 +25,7 @@ pub(super) fn take_from(workspace: &Workspace, source: &Path) -> Result<()> {
     for name in NAME_FILES {
         let beside = [EDGE_TYPES_FILE, PAIR_TYPES_FILE].contains(&name).then(|| source.join(name));
         let Some(path) =
-            beside.into_iter().chain([source.join(ALL_NAMES).join(name)]).find(|it| it.is_file())
+            beside.into_iter().chain([source.join(ALL_NAMES).join(name)]).find(|it| is_given(it))
         else {
             continue;
         };

@@ -58,7 +58,13 @@ impl<'a> Arrays<'a> {
                 (path, archive.file_names().flatten().map(String::from).collect())
             }
         };
-        let names = files.iter().filter_map(|file| file.strip_suffix(".npy"));
+        // Such as `edge_weight.npy.gz` or `val_mask.csv`.
+        let is_misnamed = |file: &&str| {
+            file.split_once('.')
+                .is_some_and(|(it, _)| used.contains(&it) && !files.contains(&format!("{it}.npy")))
+        };
+        let names =
+            files.iter().filter_map(|file| file.strip_suffix(".npy").or(Some(&**file).filter(is_misnamed)));
         warn_of_unused(
             path,
             names.filter(|name| !used.contains(name)),

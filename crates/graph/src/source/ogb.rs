@@ -12,7 +12,7 @@ use stratum_base::{bad_input, warn};
 
 use super::batch::Batch;
 use super::cell::Cell;
-use super::npy::Arrays;
+use super::npy::{Arrays, is_given};
 use super::table::Table;
 use super::{
     Array, ArrayWriter, Reverses, Source, ogb_kinds, require_matrix, split_edge_index, warn_of_unused,
@@ -21,7 +21,7 @@ use crate::workspace::Workspace;
 
 const EDGES: &str = "raw/edge.csv.gz";
 const ARCHIVE: &str = "raw/data.npz";
-/// What is read of `raw/` with the edges in an archive, with them in a table, and with either. The counts say nothing new.
+/// What is read of `raw/` with the edges in an archive, with them in a table, and with either.
 const USED: [&[&str]; 3] = [
     &["data.npz", "node-label.npz"],
     &["edge.csv.gz", "node-feat.csv.gz", "node-label.csv.gz"],
@@ -38,7 +38,7 @@ const ADD_INVERSE_EDGE: [(&str, &str, bool); 4] = [
 ];
 
 pub(super) fn is_in(folder: &Path) -> bool {
-    [EDGES, ARCHIVE, ogb_kinds::COUNTS].iter().any(|name| folder.join(name).exists())
+    [EDGES, ARCHIVE, ogb_kinds::COUNTS].iter().any(|name| is_given(&folder.join(name)))
 }
 
 pub(super) fn open(workspace: &Workspace, folder: &Path, split: Option<&str>) -> Result<Source> {
@@ -61,18 +61,18 @@ pub(super) fn open(workspace: &Workspace, folder: &Path, split: Option<&str>) ->
     }
     let optional = |name: &str| {
         Some(folder.join(name))
-            .filter(|path| path.exists())
+            .filter(|path| is_given(path))
             .map(|path| read_matrix(workspace, &path))
             .transpose()
     };
     let (raw, used) =
-        (folder.join("raw"), [USED[usize::from(!folder.join(ARCHIVE).exists())], USED[2]].concat());
+        (folder.join("raw"), [USED[usize::from(!is_given(&folder.join(ARCHIVE)))], USED[2]].concat());
     let files = BTreeSet::from_iter(
         std::fs::read_dir(&raw)?.flatten().map(|it| it.file_name().display().to_string()),
     );
     let others = files.iter().map(String::as_str).filter(|name| !used.contains(name));
     warn_of_unused(&raw, others, &format!("it reads {}", used.join(", ")));
-    let (ends, x, y) = if folder.join(ARCHIVE).exists() {
+    let (ends, x, y) = if is_given(&folder.join(ARCHIVE)) {
         let (graph, labels) = (folder.join(ARCHIVE), folder.join("raw/node-label.npz"));
         let mut graph = Arrays::open(workspace, &graph)?;
         graph.warn_of_others(&["edge_index", "node_feat", "num_nodes_list", "num_edges_list"]);
@@ -87,6 +87,8 @@ pub(super) fn open(workspace: &Workspace, folder: &Path, split: Option<&str>) ->
     // The vertices of ogbn-proteins have no features, and its edges do.
     let (featureless, edge_attr) = (x.is_none(), optional("raw/edge-feat.csv.gz")?);
     let x = x.map_or_else(|| Array::zeros(workspace, "the vertices", y.shape[0]), Ok)?;
+    check_count(workspace, &raw.join("num-node-list.csv.gz"), x.shape[0], &x.place)?;
+    check_count(workspace, &raw.join("num-edge-list.csv.gz"), ends[0].shape[0], &ends[0].place)?;
     let mask = |name| {
         read_mask(workspace, &split.join(format!("{name}.csv.gz")), &(0..x.shape[0]), x.shape[0]).map(Some)
     };
@@ -96,6 +98,20 @@ pub(super) fn open(workspace: &Workspace, folder: &Path, split: Option<&str>) ->
     let reverses = if is_settled { Reverses::None } else { loaders_reverses(folder)? };
     let plain = Source::new(ends, x, y, masks);
     Ok(Source { untyped_labels: true, featureless, edge_attr, edge_weight, reverses, ..plain })
+}
+
+/// Refuses a file at `place` that has another number of `rows` than the download lists for it, if it does.
+pub(super) fn check_count(workspace: &Workspace, list: &Path, rows: u64, place: &str) -> Result<()> {
+    if is_given(list) {
+        let listed = ogb_kinds::read_words(workspace, list)?.concat().join(" and ");
+        if listed.parse() != Ok(rows as f64) {
+            bad_input!(
+                "{place} has {rows} rows, and {} says {listed}; download the dataset again",
+                list.display()
+            );
+        }
+    }
+    Ok(())
 }
 
 /// The edges that OGB's loader adds to those in the files.

@@ -9,7 +9,8 @@ use anyhow::Result;
 use stratum_base::bad_input;
 
 use super::features::{Block, side_by_side};
-use super::ogb::{read_mask, read_matrix, scan, vertex_among};
+use super::npy::is_given;
+use super::ogb::{check_count, read_mask, read_matrix, scan, vertex_among};
 use super::parts::Part;
 use super::{Array, ArrayWriter, Source, warn_of_unused};
 use crate::meta::MAX_VERTICES;
@@ -37,7 +38,7 @@ pub(super) fn open(workspace: &Workspace, folder: &Path, split: &Path) -> Result
     warn_of_unused(&raw, others, "it reads edge, node-feat and node-label");
     let of_kind = |what: &str, (kind, vertices): (&String, &Range<u64>)| {
         let path = raw.join(format!("{what}/{kind}/{what}.csv.gz"));
-        let matrix = path.exists().then(|| read_matrix(workspace, &path)).transpose()?;
+        let matrix = is_given(&path).then(|| read_matrix(workspace, &path)).transpose()?;
         if matrix.as_ref().is_some_and(|it| it.shape[0] != vertices.end - vertices.start) {
             bad_input!("{} needs a row for each {kind}; download the dataset again", path.display());
         }
@@ -127,16 +128,24 @@ fn read_edges(
             )
         };
         let path = raw.join(format!("relations/{}/edge.csv.gz", relation.join("___")));
+        let mut rows = 0;
         scan(
             workspace,
             &path,
             Some(2),
             |end, cell| vertex_among(cell, [sources, targets][end]),
             |ends| {
+                rows += ends.len() as u64 / 2;
                 let mut fields =
                     ends.chunks(2).flat_map(|edge| [edge[0], edge[1], number].into_iter().enumerate());
                 fields.try_for_each(|(at, field)| columns[at].extend(&[field]))
             },
+        )?;
+        check_count(
+            workspace,
+            &path.with_file_name("num-edge-list.csv.gz"),
+            rows,
+            &path.display().to_string(),
         )?;
     }
     write_names(workspace, EDGE_TYPES_FILE, relations.iter().map(|it| it.join("__")))?;
@@ -145,7 +154,7 @@ fn read_edges(
     Ok(([sources?, targets?], types?))
 }
 
-fn read_words(workspace: &Workspace, path: &Path) -> Result<Vec<Vec<String>>> {
+pub(super) fn read_words(workspace: &Workspace, path: &Path) -> Result<Vec<Vec<String>>> {
     let mut words = Vec::new();
     let width = scan(
         workspace,

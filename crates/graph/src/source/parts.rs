@@ -1,8 +1,8 @@
 //! The files of a table: one, or all that a folder, a pattern or a bucket's prefix holds.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -12,14 +12,15 @@ use percent_encoding::percent_decode_str;
 use stratum_base::input::{is_special, open_plain, open_text};
 use stratum_base::{BadInput, bad_input, is_url};
 
+use super::foreign;
 use super::npy::open_file;
 use crate::import::{source_changed, version_of};
 use crate::workspace::Workspace;
 
 /// What Hive and Spark call the folder of the rows that lack a value.
 const NO_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
-/// Beside these logs lie parts that have been replaced, and only the log says which.
-const LOGS: [&str; 2] = ["_delta_log", ".hoodie"];
+/// No file with one of these suffixes is ever empty.
+const PACKED: [&str; 8] = ["gz", "gzip", "bgz", "zst", "zstd", "bz2", "xz", "zip"];
 
 /// Reaches what is at a URL.
 pub type OpenStorage = fn(&str) -> Result<Arc<dyn Storage>>;
@@ -28,6 +29,9 @@ pub type OpenStorage = fn(&str) -> Result<Arc<dyn Storage>>;
 pub trait Storage: Send + Sync {
     /// The objects, in any order.
     fn list(&self) -> Result<Vec<StoredFile>>;
+
+    /// The names in any folder of the same bucket, by its URL, as far as the user may list them.
+    fn names_in(&self, folder: &Path) -> Result<Vec<String>>;
 
     /// Copies ranges of one to the same places in a file.
     fn copy(&self, name: &Path, ranges: &[Range<u64>], into: &File) -> Result<()>;
@@ -73,19 +77,39 @@ impl Part {
             None => walk(root, Path::new(""), &levels, &mut found)?,
         }
         let options = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
-        found.retain(|file| file.name.ancestors().any(|it| pattern.matches_path_with(it, options)));
-        if let Some(log) =
-            LOGS.iter().find(|log| found.iter().any(|it| it.name.iter().any(|name| name == **log)))
-        {
-            bad_input!(
-                "{} has a {log}, so some of its parts may be outdated; export it as plain Parquet",
-                given.display()
-            );
+        let mut folders = BTreeMap::<PathBuf, BTreeSet<String>>::new();
+        for name in found.iter().flat_map(|it| it.name.ancestors()) {
+            if let Some((folder, last)) = name.parent().zip(name.file_name()) {
+                folders.entry(folder.into()).or_default().insert(last.to_string_lossy().into());
+            }
         }
-        // Spark writes an empty file for a part of text that has no rows, and an empty object may mark a folder.
-        let are_several = found.len() > 1;
-        let is_blank = |name: &Path, bytes| bytes == 0 && are_several && !is_called_parquet(name);
-        found.retain(|it| !is_hidden(&it.name) && !is_blank(&it.name, it.bytes));
+        found.retain(|file| file.name.ancestors().any(|it| pattern.matches_path_with(it, options)));
+        let marks_a_folder = |it: &StoredFile| {
+            it.bytes == 0
+                && (folders.contains_key(&it.name) || it.name.to_string_lossy().ends_with("_$folder$"))
+        };
+        found.retain(|it| !is_hidden(&it.name) && !marks_a_folder(it));
+        // One file that is named by itself is the user's choice.
+        if found.iter().any(|it| it.name != Path::new("")) {
+            let real =
+                if storage.is_some() { root.into() } else { Path::new(".").join(root).canonicalize()? };
+            let names_in = |folder: &Path| match (&storage, folder.strip_prefix(&real)) {
+                (Some(_), Ok(inner)) => Ok(folders.get(inner).into_iter().flatten().cloned().collect()),
+                (Some(storage), Err(_)) => storage.names_in(folder),
+                (None, _) => {
+                    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+                    Ok(entries.map(|it| it.file_name().to_string_lossy().into()).collect())
+                }
+            };
+            let paths = Vec::from_iter(found.iter().map(|it| real.join(&it.name)));
+            let are_parquet = paths.iter().any(|it| is_called_parquet(it));
+            foreign::check(
+                &real,
+                paths.iter().filter_map(|it| it.parent()).collect(),
+                are_parquet,
+                &names_in,
+            )?;
+        }
         found.sort_by_cached_key(|it| (with_padded_numbers(&it.name), it.name.clone()));
         if found.is_empty() {
             bad_input!("there is no table at {}; check the path", given.display());
@@ -108,6 +132,15 @@ impl Part {
     /// Changes whenever one of a table's parts does, comes or goes.
     pub fn version_of_all(parts: &[Self]) -> String {
         parts.iter().map(|it| format!("{:?} {} {}\n", it.path, it.bytes, it.version)).collect()
+    }
+
+    /// Whether it is plain text with no bytes, as Spark writes for a part that has no rows.
+    pub fn is_blank(&self) -> bool {
+        let is_packed = self
+            .path
+            .extension()
+            .is_some_and(|it| PACKED.iter().any(|packed| it.eq_ignore_ascii_case(packed)));
+        self.bytes == 0 && !is_packed && !is_called_parquet(&self.path)
     }
 
     /// Whether opening it again costs nothing, and gives the same.

@@ -9,6 +9,8 @@ use std::io::{self, Read};
 pub enum Quotes {
     /// They enclose cells, which may hold anything.
     Enclosing,
+    /// The same, and one within a cell follows a backslash, as Spark and R write it.
+    Escaped,
     /// They are characters like any other.
     Literal,
 }
@@ -28,8 +30,16 @@ pub(super) fn swallows_rows(record: &csv::StringRecord, separator: u8) -> bool {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("the quote that opens a cell on line {0} is not closed")]
-pub(super) struct UnclosedQuote(u64);
+pub(super) enum QuoteError {
+    #[error(
+        "the quote that opens a cell on line {0} is not closed; if the file is not truncated, close it, or add --quotes literal"
+    )]
+    Unclosed(u64),
+    #[error(
+        "a cell on line {0} has a quote after a backslash; add --quotes escaped if that belongs to the cell"
+    )]
+    Escaped(u64),
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Place {
@@ -40,6 +50,8 @@ enum Place {
     Quoted,
     /// After a quote that ends the cell, unless another follows.
     AfterQuote,
+    /// In a quoted cell.
+    AfterBackslash,
 }
 
 /// Passes text on, and fails at a quoted cell that runs over its line and is not closed properly.
@@ -50,11 +62,23 @@ pub(super) struct CheckedQuotes<R> {
     place: Place,
     line: u64,
     opening_line: u64,
+    is_escaped: bool,
+    /// Whether this cell has had a quote after a backslash.
+    seems_escaped: bool,
 }
 
 impl<R> CheckedQuotes<R> {
-    pub fn new(text: R, delimiter: u8, comment: Option<u8>) -> Self {
-        Self { text, delimiter, comment, place: Place::LineStart, line: 1, opening_line: 1 }
+    pub fn new(text: R, delimiter: u8, comment: Option<u8>, is_escaped: bool) -> Self {
+        Self {
+            text,
+            delimiter,
+            comment,
+            place: Place::LineStart,
+            line: 1,
+            opening_line: 1,
+            is_escaped,
+            seems_escaped: false,
+        }
     }
 
     fn advance(&mut self, byte: u8) -> io::Result<()> {
@@ -62,15 +86,22 @@ impl<R> CheckedQuotes<R> {
             (Place::LineStart, _) if Some(byte) == self.comment => Place::Comment,
             (Place::Comment, _) if byte != b'\n' => Place::Comment,
             (Place::LineStart | Place::CellStart, b'"') => {
-                self.opening_line = self.line;
+                (self.opening_line, self.seems_escaped) = (self.line, false);
                 Place::Quoted
             }
-            (Place::Quoted, b'"') => Place::AfterQuote,
-            (Place::Quoted, _) | (Place::AfterQuote, b'"') => Place::Quoted,
+            (Place::AfterBackslash, _) if self.is_escaped => Place::Quoted,
+            (Place::Quoted | Place::AfterBackslash, b'"') => {
+                self.seems_escaped |= self.place == Place::AfterBackslash;
+                Place::AfterQuote
+            }
+            (Place::Quoted | Place::AfterBackslash, b'\\') => Place::AfterBackslash,
+            (Place::Quoted | Place::AfterBackslash, _) | (Place::AfterQuote, b'"') => Place::Quoted,
             (_, b'\r' | b'\n') => Place::LineStart,
             _ if byte == self.delimiter => Place::CellStart,
             // What looked like the closing quote opens a later row's cell.
-            (Place::AfterQuote, _) if self.line > self.opening_line => return Err(self.unclosed()),
+            (Place::AfterQuote, _) if self.seems_escaped || self.line > self.opening_line => {
+                return Err(self.unclosed());
+            }
             _ => Place::Plain,
         };
         self.line += u64::from(byte == b'\n');
@@ -78,19 +109,20 @@ impl<R> CheckedQuotes<R> {
     }
 
     fn unclosed(&self) -> io::Error {
-        io::Error::other(UnclosedQuote(self.opening_line))
+        let error = if self.seems_escaped { QuoteError::Escaped } else { QuoteError::Unclosed };
+        io::Error::other(error(self.opening_line))
     }
 }
 
 impl<R: Read> Read for CheckedQuotes<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let count = self.text.read(buffer)?;
-        if count == 0 && self.place == Place::Quoted {
+        if count == 0 && matches!(self.place, Place::Quoted | Place::AfterBackslash) {
             return Err(self.unclosed());
         }
         let mut text = &buffer[..count];
         // Whole lines without a quote leave nothing open.
-        if !matches!(self.place, Place::Quoted | Place::AfterQuote)
+        if !matches!(self.place, Place::Quoted | Place::AfterQuote | Place::AfterBackslash)
             && !text.contains(&b'"')
             && let Some(last) = text.iter().rposition(|&byte| byte == b'\n')
         {
@@ -110,7 +142,10 @@ mod tests {
     fn quotes_that_swallow_no_rows_are_accepted() {
         for text in ["1,\"two\nlines\"\r\n2,\"\"", "\"a \"\"b\"\"\n\",1\n", "1,5\" disk\n2,\"so\" to speak\n"]
         {
-            assert_eq!(io::read_to_string(CheckedQuotes::new(text.as_bytes(), b',', None)).unwrap(), text);
+            assert_eq!(
+                io::read_to_string(CheckedQuotes::new(text.as_bytes(), b',', None, false)).unwrap(),
+                text
+            );
         }
     }
 }

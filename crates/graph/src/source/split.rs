@@ -25,7 +25,7 @@ impl DrawnSplit {
         })
     }
 
-    /// A pair's repeats and its reverse are in its split, whatever their types.
+    /// From the hashes of its ends' ids. A pair's repeats and its reverse are in its split, whatever their types.
     pub(super) fn of_pair(&self, [a, b]: [u32; 2]) -> Option<u8> {
         self.of([a.min(b), a.max(b)].map(u32::to_le_bytes).as_flattened())
     }

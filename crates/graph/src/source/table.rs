@@ -70,6 +70,14 @@ impl Table {
         for path in paths {
             let own = Part::list(path, tables.open_storage)?;
             workspace.check_source(path, Some(&Part::version_of_all(&own)))?;
+            let has_rows = !own.iter().all(Part::is_blank);
+            let (blank, own): (Vec<_>, _) = own.into_iter().partition(|it| has_rows && it.is_blank());
+            if let Some(first) = blank.first() {
+                let (count, path, first) = (blank.len(), path.display(), first.path.display());
+                warn(format_args!(
+                    "{count} of the parts of {path}, such as {first}, have no bytes and give no {role}"
+                ));
+            }
             parts.extend(own);
         }
         let key_column = if role == Role::Vertices { &tables.id_column } else { &tables.source_column };
@@ -259,6 +267,24 @@ impl Table {
     /// The same for a column that a table without a header has at its `usual` position, unless `name` is another.
     pub fn column_or(&self, name: &str, flag: &str, usual: usize) -> Result<usize> {
         self.column(&if self.is_unplaced(name) { usual.to_string() } else { name.into() }, flag)
+    }
+
+    /// Refuses a column that two options name, each by itself or by default.
+    pub fn check_distinct<'a>(
+        &self,
+        roles: impl IntoIterator<Item = (&'a str, Option<usize>)>,
+    ) -> Result<()> {
+        let mut flags = std::collections::HashMap::new();
+        for (flag, at) in roles.into_iter().filter_map(|(flag, at)| Some((flag, at?))) {
+            if let Some(other) = flags.insert(at, flag).filter(|&it| it != flag) {
+                bad_input!(
+                    "the column {:?} of {} is both the {other} and the {flag}; give each of those options its own column",
+                    self.columns[at],
+                    self.path.display()
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Whether neither a header nor a number says where a column is.

@@ -111,7 +111,11 @@ impl Tables {
         )?;
         require_somewhere(listed.iter(), &self.feature_columns, "--feature-column")?;
 
-        let (mut ids, mut vertices) = (Ids::new(workspace)?, Vertices::new(workspace, self)?);
+        let is_drawn = self.drawn_split.is_some() && !pairs.is_empty();
+        if is_drawn {
+            workspace.differs_since(1)?;
+        }
+        let (mut ids, mut vertices) = (Ids::new(workspace, is_drawn)?, Vertices::new(workspace, self)?);
         for (table, files) in listed.iter().zip(by_kind()) {
             vertices.read(table, files[0].name.as_deref(), &mut ids)?;
         }
@@ -132,8 +136,8 @@ impl Tables {
         edges.iter().chain(&pairs).try_for_each(|it| it.check_header(&ids))?;
         let source = vertices.finish(&ids, ends, &mut columns)?;
         workspace.create(COLUMNS_FILE)?.write_all(&serde_json::to_vec(&columns)?)?;
-        ids.finish()?;
-        Ok(Source { edge_weight, edge_type, edge_attr, pairs: lists, ..source })
+        ids.finish(workspace)?;
+        Ok(Source { edge_weight, edge_type, edge_attr, pairs: lists, is_drawn, ..source })
     }
 
     /// Says how all parts are now, so that it changes whenever one does. There is none if a table is a pipe.

@@ -11,7 +11,7 @@ use stratum_base::{BadInput, bad_input, warn};
 use super::batch::Column;
 use super::npy::unpack;
 use super::parts::Part;
-use super::quotes::{CheckedQuotes, Quotes, UnclosedQuote, swallows_rows};
+use super::quotes::{CheckedQuotes, QuoteError, Quotes, swallows_rows};
 use crate::workspace::Workspace;
 
 /// The separator is looked for within this much of a file.
@@ -100,6 +100,8 @@ pub(super) struct Records {
     decimal_comma: bool,
     separator: u8,
     doubts_quotes: bool,
+    /// The table's role, if a row that repeats its header is refused.
+    doubts_repeats: Option<Role>,
     /// A matrix has no blank rows to skip: its rows are known by their positions.
     is_table: bool,
     /// The columns' names.
@@ -128,6 +130,7 @@ impl Records {
             .read_to_end(&mut head)
             .map_err(|error| unreadable(path, error.into()))?;
         let head = head.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&head);
+        check_is_a_table(path, head)?;
         let head = format.commented_header(head, key_column).filter(|_| has_header).unwrap_or(head);
         if !has_header
             && format.comment.is_none()
@@ -146,8 +149,9 @@ impl Records {
         };
         let (text, is_quoted) =
             (Cursor::new(head.to_vec()).chain(text), format.quotes != Some(Quotes::Literal));
+        let is_escaped = format.quotes == Some(Quotes::Escaped);
         let text: Text = if is_quoted {
-            Box::new(CheckedQuotes::new(text, separator, format.comment))
+            Box::new(CheckedQuotes::new(text, separator, format.comment, is_escaped))
         } else {
             Box::new(text)
         };
@@ -156,6 +160,7 @@ impl Records {
             .delimiter(separator)
             .comment(format.comment)
             .quoting(is_quoted)
+            .escape(is_escaped.then_some(b'\\'))
             .has_headers(false)
             .flexible(true);
         let mut records = Self {
@@ -165,6 +170,7 @@ impl Records {
             was_unpacked,
             decimal_comma: format.decimal_comma,
             doubts_quotes: format.quotes.is_none(),
+            doubts_repeats: role.filter(|it| has_header && !format.header.contains(it)),
             is_table: role.is_some(),
             columns: Vec::new(),
             first: None,
@@ -238,6 +244,7 @@ impl Records {
             }
             return Ok(false);
         }
+        self.check_is_a_row(record)?;
         let mut names = self.columns.len();
         if let Some(count) = &mut self.numbered_rows {
             *count += 1;
@@ -258,9 +265,51 @@ impl Records {
         Ok(true)
     }
 
+    /// Refuses the first line of a second file that was appended to this one.
+    fn check_is_a_row(&self, record: &StringRecord) -> Result<()> {
+        const ADVICE: &str = "as when files are joined; give those as a folder or a pattern instead";
+        if record[0].starts_with('\u{feff}') {
+            bad_input!("{}: it begins with a byte-order mark, {ADVICE}", self.place_of(record));
+        }
+        let is_a_name = |cell: &str| {
+            let is_alike = |name: &str| {
+                let [name, cell] = [name, cell].map(|it| it.trim_start_matches(['#', '%']).trim());
+                name.eq_ignore_ascii_case(cell)
+            };
+            // One column proves little: `ID` is Idaho.
+            self.columns.iter().any(|name| name == cell || record.len() > 1 && is_alike(name))
+        };
+        if let Some(role) = self.doubts_repeats
+            && record.iter().all(is_a_name)
+            && record.get(1) != record.get(0)
+            && record.iter().any(|it| it.contains(char::is_alphabetic))
+        {
+            bad_input!(
+                "{}: it repeats the header, {ADVICE}, or add --header {role} if it is a row",
+                self.place_of(record)
+            );
+        }
+        Ok(())
+    }
+
     fn place_of(&self, record: &StringRecord) -> String {
         format!("{}, line {}", self.path.display(), record.position().map_or(1, csv::Position::line))
     }
+}
+
+/// Refuses by name what would otherwise be read as a table, and wrongly.
+fn check_is_a_table(path: &Path, head: &[u8]) -> Result<()> {
+    if head.get(256..262) == Some(b"\0ustar") {
+        bad_input!("{} is a tar archive; unpack it, and give the table or its folder", path.display());
+    }
+    if head.get(..14).is_some_and(|it| it.eq_ignore_ascii_case(b"%%MatrixMarket")) {
+        bad_input!(
+            "{} is in the Matrix Market format; remove its comments and its line of sizes, and add --undirected if it is \
+             symmetric",
+            path.display()
+        );
+    }
+    Ok(())
 }
 
 /// The text of a part, whose first bytes name its compression; and whether it had to be unpacked whole.
@@ -268,6 +317,9 @@ fn decompressed(workspace: &Workspace, part: &Part) -> Result<(Text, bool)> {
     let (mut file, mut magic, place) = (part.open(workspace)?, Vec::new(), part.path.display().to_string());
     let damaged = |error: std::io::Error| unreadable(&part.path, error.into());
     file.by_ref().take(10).read_to_end(&mut magic).map_err(damaged)?;
+    if magic.is_empty() {
+        bad_input!("{place} is empty; write or download it again");
+    }
     if magic.starts_with(b"PK\x03\x04") {
         let mut archive = zip::ZipArchive::new(file).map_err(|error| damaged(error.into()))?;
         let names =
@@ -288,7 +340,10 @@ fn decompressed(workspace: &Workspace, part: &Part) -> Result<(Text, bool)> {
     let whole = Cursor::new(magic.clone()).chain(file);
     let text: Text = match magic[..] {
         [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(whole)),
-        [0x28, 0xb5, 0x2f, 0xfd, ..] => Box::new(zstd::Decoder::new(whole)?),
+        // The second is a frame to skip, which `pzstd` puts first.
+        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
+            Box::new(zstd::Decoder::new(whole)?)
+        }
         [b'B', b'Z', b'h', _, b'1', b'A', b'Y', ..] => Box::new(bzip2::read::MultiBzDecoder::new(whole)),
         [0xfd, b'7', b'z', b'X', b'Z', ..] => {
             Box::new(lzma_rust2::XzReader::new(BufReader::new(whole), true))
@@ -310,8 +365,8 @@ fn unreadable(path: &Path, error: csv::Error) -> BadInput {
                 pos.as_ref().map_or(1, |it| it.line())
             )
         }
-        csv::ErrorKind::Io(cause) if cause.get_ref().is_some_and(|it| it.is::<UnclosedQuote>()) => {
-            format!("{path}: {cause}; if the file is not truncated, close it, or add --quotes literal")
+        csv::ErrorKind::Io(cause) if cause.get_ref().is_some_and(|it| it.is::<QuoteError>()) => {
+            format!("{path}: {cause}")
         }
         _ => format!("{path} is damaged or truncated ({error}); write it again"),
     })

@@ -65,6 +65,12 @@ impl VertexColumns {
             [] => table.other_columns(&taken, &tables.ignored_columns),
             _ => those_present(table, &tables.feature_columns, "--feature-column")?,
         };
+        let roles = [("--id-column", Some(id)), ("--kind-column", kind), ("--split-column", split)];
+        table
+            .check_distinct(roles.into_iter().chain(labels.iter().map(|&at| ("--label-column", Some(at)))))?;
+        if table.is_unplaced(&tables.id_column) {
+            table.check_distinct([roles[0], ("--feature-column", features.contains(&id).then_some(id))])?;
+        }
         Ok(Self { id, kind, split, labels, taken, features })
     }
 }

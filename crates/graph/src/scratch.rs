@@ -99,7 +99,8 @@ impl ReadAt for ScratchFile {
         for (block, own) in blocks(offset, into.len()).filter(|(_, own)| !own.is_empty()) {
             let before = margin(block * BLOCK_BYTES..offset + own.start as u64)?;
             let after = margin(offset + own.end as u64..end.min((block + 1) * BLOCK_BYTES))?;
-            let sum = checksum(&[&before, &into[own], &after]);
+            let beyond = &ZEROS[before.len() + own.len() + after.len()..];
+            let sum = checksum(&[&before, &into[own], &after, beyond]);
             ensure!(lock(written).checksums.get(block as usize) == Some(&sum), damaged("of this process"));
         }
         Ok(())

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use stratum_base::{ByteSize, bad_input, lock, peak_resident_bytes, warn};
 use tempfile::TempDir;

@@ -156,18 +156,21 @@ impl ParquetFile {
         &self,
         workspace: &Workspace,
         part: &Part,
+        groups: impl Iterator<Item = usize>,
         wanted: &[usize],
         little: u64,
     ) -> Result<u64> {
         let mut most = 0;
-        for (group, &rows) in self.groups.iter().enumerate() {
+        for group in groups {
             let bound = |it: &ColumnChunkMetaData| {
                 (it.uncompressed_size() as u64).saturating_mul(4).saturating_add(COLUMN_READER_BYTES)
             };
             let mut held = self.chunks(group, wanted).map(bound).fold(0, u64::saturating_add);
             if held > little {
                 let file = Arc::new(self.open_group(workspace, part, group, wanted)?);
-                held = guarded(&part.path, || measure_pages(&file, self.chunks(group, wanted), rows))?;
+                held = guarded(&part.path, || {
+                    measure_pages(&file, self.chunks(group, wanted), self.groups[group])
+                })?;
             }
             most = most.max(held);
         }

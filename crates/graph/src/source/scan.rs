@@ -5,7 +5,6 @@ use std::thread;
 
 use anyhow::Result;
 use arrow_array::StringArray;
-use rayon::prelude::*;
 use stratum_base::{bad_input, lock, warn};
 
 use super::batch::{Batch, Column};
@@ -175,13 +174,17 @@ impl Table {
             (rayon::current_num_threads().min(units).max(1) as u64, 4 * workspace.task_bytes);
         let usual = usual.min(4 * THREAD_BYTES);
         let Some(room) = workspace.room_beside(vertices)? else { return Ok((threads as usize, usual)) };
-        let pages = |part: usize| {
+        let pages = |units: &&[Unit]| {
+            let (part, groups) = (units[0].part, units.iter().filter_map(|it| it.group));
             let file = self.parquet_file(workspace, part)?;
             let stored = Vec::from_iter(self.places_in(part, &file.columns, wanted)?.into_iter().flatten());
-            file.page_bytes(workspace, &self.parts[part], &stored, room / threads / 2)
+            file.page_bytes(workspace, &self.parts[part], groups, &stored, room / threads / 2)
         };
-        let parts = (0..self.parts.len()).into_par_iter().filter(|&part| self.layouts[part].groups.is_some());
-        let needed = parts.map(pages).try_reduce(|| 0, |a, b| Ok(a.max(b)))?;
+        // This may read all of the table, so workers share it.
+        let all = self.units();
+        let tasks = Vec::from_iter(Unit::tasks(&all).filter(|it| it[0].group.is_some()));
+        let measured = workspace.steps().run("measuring pages", &tasks, |units, _| pages(units))?;
+        let needed = measured.notes.into_iter().max().unwrap_or(0);
         if needed > room {
             bad_input!(
                 "{} is read a page of every column at a time, which takes {}MB more than there is; raise --memory, \

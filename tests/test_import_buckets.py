@@ -1,0 +1,207 @@
+"""Imports from and to a bucket, while requests fail and other commands use the same prefix."""
+
+import contextlib
+import http.client
+import re
+import shutil
+import sys
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness import PATIENCE_SECONDS
+from test_import_tasks import digests, made, reach
+from test_import_whole import MEASURE
+from test_supply import bucket  # noqa: F401
+from test_tables_as_saved import EDGES, VERTICES, tables, text_of
+
+pytestmark = pytest.mark.parametrize("bucket", ["with metadata"], indirect=True)
+SMALL = ["generate", "--vertices=300"]
+
+
+class Relay(BaseHTTPRequestHandler):
+    """Passes a request on, unless the server's `rule` gives a status, or "drop" for no answer."""
+
+    def relay(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if isinstance(verdict := self.server.rule(self), int):
+            return self.send_error(verdict)
+        with contextlib.closing(http.client.HTTPConnection(self.server.upstream)) as connection:
+            connection.request(self.command, self.path, body, dict(self.headers))
+            answer = (response := connection.getresponse()).read()
+        if verdict != "drop":
+            self.send_response_only(response.status)
+            for name, value in response.getheaders():
+                if name.lower() not in ("transfer-encoding", "connection"):
+                    self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(answer)
+
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = relay
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def proxy(lab, bucket):  # noqa: F811
+    with ThreadingHTTPServer(("127.0.0.1", 0), Relay) as running:
+        running.socket.listen(128)
+        running.upstream = lab.environment["AWS_ENDPOINT_URL"].removeprefix("http://")
+        running.rule, running.folder = lambda _: None, bucket
+        lab.environment["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{running.server_port}"
+        threading.Thread(target=running.serve_forever).start()
+        yield running
+        running.shutdown()
+
+
+@contextlib.contextmanager
+def held_at(lab, proxy, pattern, *command):
+    """Starts a command, whose first request that matches waits until the block ends."""
+    first, goes_on = threading.Lock(), threading.Event()
+
+    def rule(request):
+        if re.search(pattern, request.requestline) and first.acquire(blocking=False):
+            goes_on.wait(PATIENCE_SECONDS)
+
+    proxy.rule = rule
+    (running := lab.start(*command)).wait_for(pattern, first.locked)
+    try:
+        yield running
+    finally:
+        goes_on.set()
+
+
+def test_the_users_objects_are_not_overwritten(lab, proxy):
+    (prefix := proxy.folder / "d").mkdir()
+    (prefix / "labels.bin").write_text("mine")
+    assert "labels.bin" in lab.stratum(*SMALL, "s3://graphs/d", code=2).stderr
+    (prefix / "labels.bin").rename(prefix / "notes.txt")
+    lab.stratum(*SMALL, "s3://graphs/d")
+    assert (prefix / "notes.txt").read_text() == "mine"
+
+
+def test_of_two_imports_to_one_prefix_one_is_refused(lab, proxy):
+    (elsewhere := lab.fresh("host")).mkdir()
+    with held_at(lab, proxy, "PUT .*features.bin", *SMALL, "s3://graphs/d") as first:
+        second = lab.stratum(*SMALL, "s3://graphs/d", "--seed=1", "--scratch", elsewhere, code=2)
+    first.finish()
+    assert "another import" in second.stderr and digests(proxy.folder / "d") == made(lab, *SMALL)
+
+
+def test_like_prefixes_share_no_folder_and_others_cannot_read_it(lab, proxy):
+    with held_at(lab, proxy, r"PUT .*\.bin", *SMALL, "s3://graphs/ppi/v2") as first:
+        assert [it.stat().st_mode & 0o077 for it in lab.folder.glob("*graphs*")] == [0]
+        lab.stratum(*SMALL, "s3://graphs/ppi-v2", "--seed=1")
+    first.finish()
+    assert digests(proxy.folder / "ppi/v2") == made(lab, *SMALL)
+
+
+def test_one_of_two_leaders_makes_the_dataset(lab, proxy):
+    command = [*SMALL, "s3://graphs/d", "--share"]
+    (elsewhere := lab.fresh("host")).mkdir()
+    with contextlib.ExitStack() as later:
+        with held_at(lab, proxy, r"POST .*\?uploads", *command) as first:
+            second = held_at(lab, proxy, "POST .*uploadId", *command, "--scratch", elsewhere)
+            second = later.enter_context(second)
+        first.finish()
+    second.finish(code=None)
+    assert digests(proxy.folder / "d") == made(lab, *SMALL)
+
+
+@pytest.mark.parametrize(
+    "moment", ["PUT .*features.bin.partNumber", "POST .*features.bin.uploadId"]
+)
+def test_a_shared_import_resumes_from_its_last_moments_though_uploads_expire(lab, proxy, moment):
+    command = [*SMALL, "s3://graphs/d", "--share", "--threads=1"]
+    proxy.rule = lambda request: 403 if re.search(moment, request.requestline) else None
+    lab.stratum(*command, code=1)
+    shutil.rmtree(proxy.folder / ".sgwtmp/multipart")
+    proxy.rule = lambda _: None
+    assert "checking edges" not in lab.stratum(*command).stderr
+    assert digests(proxy.folder / "d") == made(lab, *SMALL)
+
+
+def test_each_kind_of_request_may_lose_its_answer(lab, proxy):
+    kinds = [
+        r"PUT .*/0\.0 ",
+        "list-type",
+        r"\?uploads",
+        "partNumber",
+        "POST .*uploadId",
+        "PUT .*reserv",
+    ]
+
+    def rule(request):
+        for kind in kinds:
+            if re.search(kind, request.requestline):
+                kinds.remove(kind)
+                return "drop"
+
+    proxy.rule = rule
+    lab.stratum(*SMALL, "s3://graphs/d", "--share", "--threads=1")
+    assert not kinds and digests(proxy.folder / "d") == made(lab, *SMALL)
+
+
+def test_the_work_outlives_an_outage_of_the_source(lab, proxy):
+    (proxy.folder / "e.csv").write_text(text_of(EDGES))
+    command = ["import", "data", "--edges=s3://graphs/e.csv", "--share"]
+    proxy.rule = lambda _: 400 if (lab.folder / ".data.importing/new/meta.json").exists() else None
+    lab.stratum(*command, code=1)
+    proxy.rule = lambda _: None
+    assert "checking edges" not in lab.stratum(*command).stderr
+
+
+def test_a_log_above_a_prefix_is_found(lab, proxy):
+    for name in ("t/_delta_log/0.json", "t/year=1/part.csv"):
+        (proxy.folder / name).parent.mkdir(parents=True)
+        (proxy.folder / name).write_text(text_of(EDGES))
+    for given in ("t", "t/year=1", "t/year=*/*.csv"):
+        said = lab.stratum("import", "d", f"--edges=s3://graphs/{given}", code=2).stderr
+        assert "Delta Lake" in said
+
+
+def test_an_upload_keeps_the_cap(lab, proxy):
+    recipe = ["--vertices=15000", "--edges=1000", "--features=1000", "--memory=40MB"]
+    done = lab.run(sys.executable, "-c", MEASURE, lab.binary, "generate", "s3://graphs/d", *recipe)
+    assert 1024 * int(done.stdout.split()[-1]) <= 40e6
+
+
+def test_workers_measure_a_tables_pages_between_them(lab, proxy):
+    ids, sent = np.arange(8000), []
+    x = pa.FixedSizeListArray.from_arrays(np.random.default_rng(0).random(256 * 8000, "f4"), 256)
+    pq.write_table(pa.table({"id": ids, "x": x}), path := proxy.folder / "v.parquet")
+    command = [
+        "import",
+        "s3://graphs/v.parquet",
+        "s3://graphs/d",
+        *tables(lab)[1:],
+        "--memory=60MB",
+    ]
+
+    def count(request):
+        if "v.parquet" in request.path and "Range" in request.headers:
+            first, last = map(int, re.findall(r"\d+", request.headers["Range"]))
+            sent.append(last - first)
+
+    with held_at(lab, proxy, "features.bin.partNumber", *command, "--share") as leader:
+        proxy.rule = count
+        reach(lab.start(*command, "--worker"), "joining files")
+    leader.finish()
+    assert 0 < sum(sent) < path.stat().st_size / 2
+
+
+def test_datasets_that_differ_only_in_names_share_no_cache(lab, proxy):
+    for name in ("symbol", "accession"):
+        named = [
+            {key: [f"{name}{it}" for it in table[key]] for key in keys}
+            for table, keys in [(VERTICES, ["id"]), (EDGES, EDGES)]
+        ]
+        lab.stratum("import", *tables(lab, VERTICES | named[0], named[1]), f"s3://graphs/{name}")
+    with held_at(lab, proxy, "GET .*ids.txt", "plan", lab.job("s3://graphs/accession")) as first:
+        lab.stratum("plan", lab.job("s3://graphs/symbol"))
+    first.finish()

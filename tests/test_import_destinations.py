@@ -42,7 +42,7 @@ def test_a_dataset_that_this_build_cannot_make_again_stays(lab):
 
 def test_pairs_that_are_now_drawn_otherwise_replace_no_earlier_builds_dataset(lab):
     def age():
-        about = json.loads((path := lab.folder / "data/meta.json").read_text())
+        about = json.loads((path := lab.folder / "data/names.json").read_text())
         path.write_text(json.dumps({key: it for key, it in about.items() if key != "revision"}))
 
     plain = ["import", "data", "--edges", edges := saved(lab, EDGES)]

@@ -290,9 +290,6 @@ pub(crate) struct Manifest {
     /// Whether that list must have a seal. An older dataset's may lack one.
     #[serde(default)]
     pub needs_seal: bool,
-    /// The [`REVISION`](crate::replace::REVISION) of the import that made it.
-    #[serde(default)]
-    revision: u64,
     checksum: u32,
 }
 
@@ -306,7 +303,6 @@ impl Manifest {
             row_salt,
             lists_names: true,
             needs_seal: true,
-            revision: crate::replace::REVISION,
             checksum: crc32fast::hash(&covered) ^ row_salt,
         }
     }
@@ -324,11 +320,6 @@ impl Manifest {
             "it fails its checksum"
         );
         ensure!(expected.meta.is_possible(), "its sizes are impossible");
-        Ok(Self {
-            lists_names: read.lists_names,
-            needs_seal: read.needs_seal,
-            revision: read.revision,
-            ..expected
-        })
+        Ok(Self { lists_names: read.lists_names, needs_seal: read.needs_seal, ..expected })
     }
 }

@@ -18,7 +18,7 @@ use crate::summary::SUMMARY_FILE;
 use crate::table::Table;
 
 /// Counts the changes by which import makes another dataset of the same format from some source. Where such a change takes
-/// effect, import calls [`differs_since`](crate::workspace::Workspace::differs_since).
+/// effect, import calls [`differs_since`](crate::workspace::Workspace::differs_since). A dataset's list of names has it.
 pub(crate) const REVISION: u64 = 1;
 
 const GROUP_BITS: u32 = 0o070;
@@ -92,9 +92,11 @@ fn own_files(dataset: &Path) -> Result<Vec<&'static str>> {
 /// Refuses to replace a dataset of another format, or from before this [`REVISION`]. A run may need it, and this build
 /// cannot make it again.
 pub(crate) fn check_made_since(dataset: &Path, revision: u64) -> Result<()> {
-    let manifest = unless_absent(&dataset.join(MANIFEST_FILE), input::read_plain)?.unwrap_or_default();
-    let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap_or_default();
-    let made_by = manifest["revision"].as_u64().unwrap_or(0);
+    let read = |name| {
+        let bytes = unless_absent(&dataset.join(name), input::read_plain)?.unwrap_or_default();
+        anyhow::Ok(serde_json::from_slice::<serde_json::Value>(&bytes).unwrap_or_default())
+    };
+    let (manifest, made_by) = (read(MANIFEST_FILE)?, read(NAME_LIST_FILE)?["revision"].as_u64().unwrap_or(0));
     if manifest["format"]
         .as_u64()
         .is_some_and(|it| it != u64::from(FORMAT) || !(revision..=REVISION).contains(&made_by))

@@ -245,6 +245,8 @@ impl<'a> Workspace<'a> {
         let seal = names::seal(meta, &sha256);
         self.options.seal.into_iter().for_each(|wanted| _ = wanted.set(seal.clone()));
         let list = NameList { fingerprint: meta.fingerprint.clone(), sha256, seal: Some(seal) };
+        let mut list = serde_json::to_value(list)?;
+        list["revision"] = crate::replace::REVISION.into();
         let list = serde_json::to_vec_pretty(&list)?;
         Ok(io::Write::write_all(&mut self.create(NAME_LIST_FILE)?, &list)?)
     }

@@ -215,7 +215,8 @@ impl<'a> Questions<'a> {
 
     /// Writes each vertex's `top` partners with their scores, best first. They are of the kinds that the dataset
     /// pairs with the vertex's by that type, and it has none of these pairs, in either order. A decoder
-    /// with reciprocal types, or the user's own, lists only tails.
+    /// with reciprocal types lists only tails. The user's own scores each pair of kinds in the dataset's order, and on a
+    /// directed graph takes a pair's reverse for another.
     pub fn list_partners(&self, scorer: &Scorer, top: usize, out: &mut impl Write) -> Result<()> {
         let (dataset, meta) = (self.dataset, self.dataset.meta());
         let each_tile = |visit: &mut dyn FnMut(TileId, &[Vertex]) -> Result<()>| {
@@ -226,8 +227,9 @@ impl<'a> Questions<'a> {
                     .and_then(|()| visit(tile, &vertices))
             })
         };
-        let is_directed = scorer.own.is_some()
-            || meta.pairs.iter().any(|it| scorer.relations.len() > it.types.max(1) as usize * scorer.width);
+        let is_ordered = scorer.own.is_some() && !links::is_undirected(meta);
+        let is_reciprocal =
+            meta.pairs.iter().any(|it| scorer.relations.len() > it.types.max(1) as usize * scorer.width);
         let mut kind_of = HashMap::<u32, u32>::from_iter(self.all.iter().map(|it| (it.vertices[0], 0)));
         let (mut known, mut paired_kinds, mut ends) = (HashSet::new(), HashSet::new(), Vec::new());
         each_tile(&mut |tile, vertices| {
@@ -238,14 +240,21 @@ impl<'a> Questions<'a> {
                 .for_each(|(it, own)| _ = kind_of.entry(it.original_id).and_modify(|kind| *kind = own.kind));
             dataset.read_pairs(tile, &mut ends)?;
             for ends in ends.chunk_by(|a, b| a.has_query_of(b) && a.is_tail() == b.is_tail()) {
-                if is_directed && ends[0].is_tail() {
+                if is_reciprocal && ends[0].is_tail() {
                     continue;
                 }
                 let (row, pair_type) = ((ends[0].vertex - first) as usize, ends[0].pair_type());
-                paired_kinds.insert((candidates[row].kind, pair_type, ends[0].answer().kind));
+                paired_kinds.insert((
+                    candidates[row].kind,
+                    pair_type,
+                    ends[0].answer().kind,
+                    ends[0].is_tail(),
+                ));
                 let id = vertices[row].original_id;
                 known.extend(
-                    ends.iter().filter(|_| kind_of.contains_key(&id)).map(|end| (id, pair_type, end.partner)),
+                    ends.iter()
+                        .filter(|_| kind_of.contains_key(&id))
+                        .map(|end| (id, pair_type, end.partner, is_ordered && end.is_tail())),
                 );
             }
             Ok(())
@@ -261,16 +270,17 @@ impl<'a> Questions<'a> {
             {
                 let (row, partner) = (row(vertex.original_id)?, vertex.original_id);
                 for ((question, query), best) in self.all.iter().zip(&queries).zip(&mut best) {
-                    let (score, own, pair_type) = (
-                        scorer.score(query, &row, question.pair_type),
-                        question.vertices[0],
-                        question.pair_type,
-                    );
+                    let (own, pair_type) = (question.vertices[0], question.pair_type);
+                    let is_paired = |as_tail: &bool| {
+                        paired_kinds.contains(&(kind_of[&own], pair_type, candidate.kind, *as_tail))
+                    };
+                    let Some(as_tail) = [false, true].into_iter().find(is_paired) else { continue };
+                    let [head, tail] = if as_tail { [&row, query] } else { [query, &row] };
+                    let score = scorer.score(head, tail, pair_type);
                     let place = best.partition_point(|&(other, earlier)| (other, partner) > (score, earlier));
                     if place < top
                         && partner != own
-                        && paired_kinds.contains(&(kind_of[&own], pair_type, candidate.kind))
-                        && !known.contains(&(own, pair_type, id))
+                        && !known.contains(&(own, pair_type, id, is_ordered && as_tail))
                     {
                         best.insert(place, (score, partner));
                         best.truncate(top);

@@ -3,6 +3,7 @@
 //! A number that is raised by hand gets forgotten, and would stop every run for a change that touches few. So the job
 //! is trained for a few steps on a tiny fixed graph, and the weights are hashed.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Read;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -16,7 +17,7 @@ use stratum_graph::testing::InMemoryGraph;
 use stratum_graph::{Labels, Meta};
 use stratum_job::{Job, ModelSpec, OptimizerSpec, Precision, TrainingSpec, WeightDecay};
 use stratum_model::shard::{self, Snapshot};
-use stratum_model::{Init, Model, Op, Reference, Role, Tape, spares_frozen};
+use stratum_model::{Init, Model, Op, Reference, Role, Tape, revisions, spares_frozen};
 use stratum_protocol::{Goal, Training};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -51,6 +52,9 @@ pub struct Arithmetic {
     /// Whether int8 leaves layers exact that no gradient reaches. Nor does a stand-in show that.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     spares_frozen: bool,
+    /// The job's [`revisions`].
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    revisions: BTreeSet<String>,
     /// Lets an agent of the very same build do without the trial.
     #[serde(default)]
     executable: Option<u64>,
@@ -64,7 +68,8 @@ impl Arithmetic {
         let spares_winners = nodes.iter().any(|node| matches!(node.op, Op::Attend(it) if it.only.is_some()));
         let spares_frozen =
             subject.job.training.precision == Precision::Int8 && spares_frozen(&subject.model);
-        Self { spares_winners, spares_frozen, ..Self::try_of(subject).unwrap_or_default() }
+        let revisions = revisions(&subject.model, &subject.job.optimizer);
+        Self { spares_winners, spares_frozen, revisions, ..Self::try_of(subject).unwrap_or_default() }
     }
 
     fn try_of(subject: &Subject) -> Option<Self> {
@@ -147,10 +152,11 @@ impl Arithmetic {
         let differs = match &earlier.arithmetic {
             Some(earlier) => {
                 (self.spares_winners, self.spares_frozen) != (earlier.spares_winners, earlier.spares_frozen)
+                    || self.revisions != earlier.revisions
                     || self.is_comparable_with(earlier) && self.weights_sha256 != earlier.weights_sha256
             }
             // Only built-in models are known to have kept their bits.
-            None => self.spares_frozen || earlier.job.model.graph.is_some(),
+            None => self.spares_frozen || !self.revisions.is_empty() || earlier.job.model.graph.is_some(),
         };
         let had_one_digit = earlier.job.training.precision == Precision::Int8 && !earlier.model.two_digits;
         if differs || had_one_digit {

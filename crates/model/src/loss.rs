@@ -76,16 +76,19 @@ impl Differentiated {
             .map_or_else(|| vec![0.0; output.len()], |gradient| self.compute(gradient, output, label))
     }
 
-    /// The same two for many `scores` that share a `label`: it replaces each by its derivative, and returns their terms' sum.
+    /// The same two for many `scores` that share a `label`: it replaces each by its derivative, and returns the sum of their
+    /// values. A score's value is the mean of its terms.
     pub fn of_scores(&self, scores: &mut [f32], label: f32) -> f64 {
         let labels = vec![label; scores.len()];
         let values = self.values(Value(self.nodes.len() - 1), scores, &labels);
+        let terms = self.nodes[self.terms.0].width;
         match self.gradient {
-            Some(gradient) => scores.copy_from_slice(&values[gradient.0]),
+            Some(gradient) => {
+                scores.iter_mut().zip(&values[gradient.0]).for_each(|(it, sum)| *it = sum / terms as f32)
+            }
             None => scores.fill(0.0),
         }
-        values[self.terms.0].iter().copied().map(f64::from).sum::<f64>()
-            / self.nodes[self.terms.0].width as f64
+        values[self.terms.0].iter().copied().map(f64::from).sum::<f64>() / terms as f64
     }
 
     fn counted(&self, label: &[f32]) -> impl Iterator<Item = bool> {

@@ -107,11 +107,11 @@ impl Optimizer {
     /// How many running averages the rule keeps for each entry.
     pub fn moments(spec: &OptimizerSpec) -> usize {
         match spec.kind {
-            OptimizerKind::Sgd => usize::from(spec.each_group().any(|group| group.momentum != 0.0)),
+            OptimizerKind::Sgd => usize::from(spec.each_group().any(|group| has_momentum(&group))),
             OptimizerKind::Adagrad => 1,
             OptimizerKind::RmsProp => {
                 1 + 2 * usize::from(
-                    spec.each_group().any(|it| it.momentum != 0.0 || it.centered == Some(true)),
+                    spec.each_group().any(|it| has_momentum(&it) || it.centered == Some(true)),
                 )
             }
             OptimizerKind::Adam | OptimizerKind::AdamW | OptimizerKind::RAdam | OptimizerKind::Muon => {
@@ -181,6 +181,12 @@ impl Optimizer {
         }
     }
 
+    /// Whether a schedule takes SGD's or RMSprop's momentum to zero or from it.
+    pub(crate) fn pauses_momentum(spec: &OptimizerSpec) -> bool {
+        matches!(spec.kind, OptimizerKind::Sgd | OptimizerKind::RmsProp)
+            && spec.each_group().any(|group| has_momentum(&group) && momenta(&group).any(|it| it == 0.0))
+    }
+
     /// Applies `batch`'s step to one parameter. `gradient` is scaled by `clip` first.
     ///
     /// Returns what it added to the checksums of `weights` and `moments`.
@@ -228,6 +234,8 @@ impl Optimizer {
             _ => None,
         };
         let (momentum, eps) = (scheduled.unwrap_or(spec.momentum) as f32, spec.eps as f32);
+        // torch then steps by the gradient alone, and keeps its velocity for later.
+        let is_paused = scheduled.unwrap_or(spec.momentum) == 0.0 && has_momentum(spec);
         let alpha = spec.alpha.unwrap_or(0.99);
         let smoothed = |old: f32, new: f32| alpha as f32 * old + (1.0 - alpha) as f32 * new;
         match &mut moments[..Self::moments(spec)] {
@@ -253,16 +261,18 @@ impl Optimizer {
                     let g = slope(g, w);
                     let square = smoothed(square, g * g);
                     let mean = if spec.centered == Some(true) { smoothed(mean, g) } else { 0.0 };
-                    let v = momentum * v + g / ((square - mean * mean).sqrt() + eps);
-                    [w - rate as f32 * v, square, mean, v]
+                    let step = momentum * v + g / ((square - mean * mean).sqrt() + eps);
+                    [w - rate as f32 * step, square, mean, if is_paused { v } else { step }]
                 })
             }
             [] => apply([weights], gradient, |[w], g| [w - rate as f32 * slope(g, w)]),
+            [_] if is_paused => apply([weights], gradient, |[w], g| [w - rate as f32 * slope(g, w)]),
             [velocity] => {
+                let is_first = batch == epochs_without_momentum(spec) * self.batches_per_epoch;
                 let share = (1.0 - spec.dampening) as f32;
                 apply([weights, &mut velocity[param]], gradient, |[w, v], g| {
                     let g = slope(g, w);
-                    let v = if batch == 0 { g } else { momentum * v + share * g };
+                    let v = if is_first { g } else { momentum * v + share * g };
                     [w - rate as f32 * if spec.nesterov { g + momentum * v } else { v }, v]
                 })
             }
@@ -299,6 +309,26 @@ impl Optimizer {
             }
         }
     }
+}
+
+/// Each momentum that a group's schedule lists, or else its own.
+fn momenta(group: &OptimizerSpec) -> impl Iterator<Item = f64> {
+    match &group.schedule {
+        Some(LrSchedule::Listed { momenta, .. }) if !momenta.is_empty() => momenta.iter().copied(),
+        _ => std::slice::from_ref(&group.momentum).iter().copied(),
+    }
+}
+
+fn has_momentum(group: &OptimizerSpec) -> bool {
+    momenta(group).any(|it| it != 0.0)
+}
+
+/// The epochs before the first that has any.
+fn epochs_without_momentum(group: &OptimizerSpec) -> u64 {
+    momenta(group)
+        .position(|it| it != 0.0)
+        .filter(|&at| at > 0)
+        .map_or(0, |at| group.warmup_epochs + at as u64)
 }
 
 fn listed(by_epoch: &[f64], done: u64) -> Option<f64> {

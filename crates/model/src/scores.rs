@@ -77,12 +77,14 @@ impl Objective {
     ///
     /// 1. Exact sums: the loss, the mass, the known labels, and for each regression target its squared error,
     ///    label and squared label.
-    /// 2. For each class or binary label, counts of hits, predicted and actual.
+    /// 2. For each class or binary label, counts of hits, predicted and actual. Then, for each binary label, of the
+    ///    vertices for which it is known.
     fn tally_parts(&self) -> [usize; 2] {
         let outputs = self.labels.outputs();
         match self.labels {
             Labels::Regression(_) => [3 + 3 * outputs, 0],
-            _ => [3, binned::blocks_for(3 * outputs)],
+            Labels::Classes(_) => [3, binned::blocks_for(3 * outputs)],
+            _ => [3, binned::blocks_for(4 * outputs)],
         }
     }
 
@@ -109,7 +111,7 @@ impl Objective {
                 all.iter().zip(sums).for_each(|(terms, sum)| terms.add_to(sum));
             }
             if !counts.is_empty() {
-                binned::add(counts, self.count(&pairs).as_flattened());
+                binned::add(counts, &self.count(&pairs));
             }
         }
         Ok(())
@@ -153,8 +155,8 @@ impl Objective {
         [(x - y) * (x - y), y, y * y]
     }
 
-    /// Each column's hits, predicted and actual among some outputs and their labels.
-    fn count(&self, pairs: &[(&[f32], &[f32])]) -> Vec<[f32; 3]> {
+    /// The second part of a tally, for some outputs and their labels.
+    fn count(&self, pairs: &[(&[f32], &[f32])]) -> Vec<f32> {
         let mut counts = vec![[0.0; 3]; self.labels.outputs()];
         for (output, label) in pairs {
             let best = (0..output.len()).fold(0, |best, i| if output[i] > output[best] { i } else { best });
@@ -168,7 +170,9 @@ impl Objective {
                 counts.iter_mut().zip(found).for_each(|(count, found)| *count += f32::from(found));
             }
         }
-        counts
+        let binary = if let Labels::Classes(_) = self.labels { 0 } else { counts.len() };
+        let known = |column: usize| pairs.iter().filter(|(_, label)| !label[column].is_nan()).count() as f32;
+        counts.into_iter().flatten().chain((0..binary).map(known)).collect()
     }
 
     /// The scores of an epoch, from the tally of all tiles and the areas of all keys.
@@ -212,8 +216,11 @@ impl Objective {
             }
             Metric::F1 => f1(totals()),
             Metric::MacroF1 => {
-                let seen = columns().filter(|[_, predicted, actual]| !classes || predicted + actual > 0.0);
-                mean(seen.map(f1).collect())
+                let seen = columns().enumerate().filter(|(at, [_, predicted, actual])| match classes {
+                    true => predicted + actual > 0.0,
+                    false => binned::value(blocks, 3 * outputs + at) > 0.0,
+                });
+                mean(seen.map(|(_, counts)| f1(counts)).collect())
             }
             Metric::R2 => mean(targets().map(r_squared).collect()),
             other => unreachable!("{other:?} is not counted"),

@@ -191,7 +191,7 @@ impl<'a> Trainer<'a> {
         add_twice(&mut sums.tally[..blocks], |own| {
             (0..part.tiles.len()).try_for_each(|block| objective.add_masses(&part.rows(block), own))
         })?;
-        all_reduce(self.replicas, self.timeline, state.version(), &mut sums.tally)?;
+        all_reduce(self.replicas, self.timeline, state.version(), &mut sums.tally[..blocks])?;
         objective.set_masses(&sums.tally);
         check_sums(&sums.tally)
     }

@@ -11,7 +11,8 @@ use stratum_base::{bad_input, say};
 use stratum_cluster::disk::{replace_durably, scratch_in};
 use stratum_cluster::run_folder::RunFolder;
 use stratum_job::{Launcher, TrainingSpec};
-use stratum_model::{RELATIONS, shard};
+use stratum_model::links::Decoder;
+use stratum_model::shard;
 use stratum_submit::{Question, open_dataset, predict};
 use tempfile::TempDir;
 
@@ -111,7 +112,10 @@ fn answer(Args { run, pairs, top, .. }: &Args, asked: &Path, out: &Path, questio
     let scratch = scratch_beside(out)?;
     let [rows, weights] = ["rows.npy", "weights.safetensors"].map(|name| scratch.path().join(name));
     let epoch = export(&Place { run: run.clone(), join: None }, &weights, question.epoch)?;
-    let relations = shard::read_exported(&weights, RELATIONS)?;
+    let relations = match model.decoder {
+        Some(Decoder::DistMult(param)) => shard::read_exported(&weights, &model.parameters[param.0].name)?,
+        _ => Vec::new(),
+    };
     let own = OwnDecoder::of(&model, &weights)?;
     if !relations.is_empty() || own.is_some() {
         questions.check_types_are_trained()?;

@@ -131,7 +131,7 @@ impl Links {
             (decoding, own),
             |_| true,
             |product| {
-                let Product { kind, negatives, ends, queries, scores } = product;
+                let Product { kind, negatives, ends, queries, scores, .. } = product;
                 let mut own = own.map(|own| {
                     (own.score_answers(ends.iter().copied().flatten()), Returning::new(own, first_vertex))
                 });

@@ -127,6 +127,11 @@ impl Tile {
     }
 }
 
+/// Whether a known pair rules out its reverse too.
+pub fn is_undirected(meta: &Meta) -> bool {
+    meta.symmetric || meta.pairs.as_ref().is_some_and(|it| it.symmetric_but_for_features)
+}
+
 fn is_held_out(end: &PairEnd) -> bool {
     end.split() & (Vertex::VAL | Vertex::TEST) != 0
 }
@@ -170,7 +175,7 @@ impl Links {
             negatives: [training.negatives.unwrap_or(256), training.most_ranked()].map(|it| it as usize),
             is_sampled: Objective::samples_ranks(meta, training),
             most_tile_ends: pairs.most_tile_ends as usize,
-            undirected: meta.symmetric || pairs.symmetric_but_for_features,
+            undirected: is_undirected(meta),
             stream: Stream::new(training.seed).split(Purpose::Links as u64),
             batches_per_epoch: training.batches_per_epoch,
             scale: training.batches_per_epoch as f64 / (2 * meta.train) as f64,
@@ -277,11 +282,14 @@ impl Links {
         mut visit: impl FnMut(Product),
     ) {
         for kind in (0..self.kinds.len()).filter(|&kind| self.kinds[kind] > 0) {
-            let all = ends.chunk_by(|a, b| a.has_query_of(b) && self.relations_of(a) == self.relations_of(b));
+            let all = ends.chunk_by(PairEnd::has_query_of).flat_map(|both| {
+                both.chunk_by(|a, b| self.relations_of(a) == self.relations_of(b))
+                    .map(move |ends| (ends, both))
+            });
             let mut all =
-                all.filter(|ends| ends[0].answer().kind as usize == kind && ends.iter().any(wanted));
+                all.filter(|(ends, _)| ends[0].answer().kind as usize == kind && ends.iter().any(wanted));
             loop {
-                let ends = Vec::from_iter(all.by_ref().take(QUERY_ROWS));
+                let (ends, either_way): (Vec<_>, Vec<_>) = all.by_ref().take(QUERY_ROWS).unzip();
                 if ends.is_empty() {
                     break;
                 }
@@ -295,7 +303,7 @@ impl Links {
                 } else {
                     progress::bounded(|| dense::product(scores, queries, pool.by_column(kind), negatives));
                 }
-                visit(Product { kind, negatives, ends: &ends, queries, scores });
+                visit(Product { kind, negatives, ends: &ends, either_way: &either_way, queries, scores });
             }
         }
     }
@@ -306,6 +314,8 @@ struct Product<'a> {
     kind: usize,
     negatives: usize,
     ends: &'a [&'a [PairEnd]],
+    /// Those, and the ends with which the same vertex asks from the pair's other side.
+    either_way: &'a [&'a [PairEnd]],
     queries: &'a [f32],
     scores: &'a mut [f32],
 }

@@ -56,20 +56,25 @@ impl Links {
             (ends, queries, scores),
             (decoding, own),
             is_held_out,
-            |Product { kind, negatives, ends, queries, scores }| {
+            |Product { kind, negatives, ends, either_way, queries, scores }| {
+                // A reciprocal type is another relation.
+                let known = if own.is_some() { either_way } else { ends };
                 // The loss is that of a pool as large as a batch's.
                 let excess =
                     libm::log(negatives as f64 / self.negatives[0].min(self.kinds[kind] as usize) as f64);
                 let excess = if self.loss == LinkLoss::CrossEntropy { excess } else { 0.0 };
-                for ((ends, query), scores) in
-                    ends.iter().zip(queries.chunks_exact(self.width)).zip(scores.chunks_exact_mut(negatives))
+                for (((ends, known), query), scores) in ends
+                    .iter()
+                    .zip(known)
+                    .zip(queries.chunks_exact(self.width))
+                    .zip(scores.chunks_exact_mut(negatives))
                 {
                     let scored =
                         || ends.iter().filter(|end| is_held_out(end)).map(|end| (end, score(query, end)));
                     // The scores of the known tails, and of the known heads.
                     let known = [false, true].map(|is_tail| {
                         let known =
-                            ends.iter().filter(|end| ranks && (self.undirected || end.is_tail() == is_tail));
+                            known.iter().filter(|end| ranks && (self.undirected || end.is_tail() == is_tail));
                         // One at a time, since `from_iter` would first list every repeat of a pair.
                         let mut slots = BTreeSet::new();
                         for slot in known.filter_map(|end| pool.slot(end.answer())) {

@@ -55,6 +55,18 @@ def test_a_run_exports_and_resumes_without_both_holders_of_its_latest_epoch(lab,
     assert job.run.history()[-1] == lab.reference(job).history()[-1]
 
 
+@pytest.mark.parametrize("name", GRIDS)
+def test_those_of_a_former_host_serve_too(lab, name):
+    """All who have the first stage lie in the run's folder, as the Ray launcher fetches them."""
+    job = finished(lab, GRIDS[name])
+    lose_both_holders(job)
+    (hosts := job.run.folder / "ray").mkdir()
+    for disk in [it.parents[3] for it in local_shards(job) if it.name.startswith("stage-0")]:
+        disk.rename(hosts / disk.name)
+    lab.train(job.update(training={"epochs": 7}))
+    assert job.run.history()[-1] == lab.reference(job).history()[-1]
+
+
 def test_a_bad_local_shard_is_told_of_and_never_used(lab):
     job = finished(lab, grid(4, 1, machines=4))
     weights = exported(lab, job.run)

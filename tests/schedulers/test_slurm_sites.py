@@ -62,7 +62,6 @@ def test_a_runs_folder_that_only_the_login_machine_sees_is_named(lab, site):
     assert "that the compute machines share" in lab.stratum("train", job, code=2).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it lands on a compute machine")
 def test_so_is_a_backup(lab, site):
     job = job_on(lab, site, training={"backup": str(site.local / "backup")})
     assert "that the compute machines share" in lab.stratum("train", job, code=2).stderr

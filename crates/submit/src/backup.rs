@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use stratum_archive::Place;
 use stratum_archive::backup::{Backup, Keeper, Progress};
 use stratum_base::timeouts::PROMPT;
-use stratum_base::{BadInput, bad_input};
+use stratum_base::{BadInput, bad_input, is_url};
 use stratum_cluster::assignment::Subject;
 use stratum_cluster::identity::{Filling, RunId};
 use stratum_cluster::process::within;
@@ -18,7 +18,17 @@ use crate::names::Names;
 
 /// Refuses a job whose backup can never work, or is another run's. It writes nothing.
 pub fn check(folder: &RunFolder, job: &Job) -> Result<()> {
-    refuse_unless(folder, job, |backup, folder| backup.require_open_to(folder))
+    refuse_unless(folder, job, |backup, folder| {
+        // The login machine has claimed it, so this host has another folder of that name.
+        if crate::sbatch::was_submitted() && backup.run().is_none() && !is_url(backup.location()) {
+            bad_input!(
+                "the batch job does not see the backup at {}; name a bucket, or a folder on a file system that the \
+                 compute machines share",
+                backup.location()
+            );
+        }
+        backup.require_open_to(folder)
+    })
 }
 
 /// The same, and makes the backup this run's.

@@ -12,7 +12,7 @@ use std::io;
 use std::thread::JoinHandle;
 
 use anyhow::Result;
-use stratum_archive::{Holder, records_from};
+use stratum_archive::{Holder, complete_local_shards, records_from};
 use stratum_base::timeouts::{SILENCE, STORE_SCAN};
 use stratum_cluster::disk::store_at;
 use stratum_cluster::etcd::SUBMITTER;
@@ -184,6 +184,9 @@ impl Session<'_> {
     fn inquiry(&self, held: BTreeSet<Epoch>, synced: Epoch) -> Inquiry {
         let ahead = self.statuses.iter().filter(|(_, it)| it.heartbeat.stored.synced == synced).take(3);
         let ahead = ahead.filter_map(|(name, _)| self.address_of(name).ok());
+        let agent = |name: &Machine| {
+            Some((name.clone(), Holder::Agent(self.client.to(name), self.address_of(name).ok()?)))
+        };
         let goal = self.restorer.starting.as_ref().map(|spec| spec.goal);
         let knows =
             |it: &Status| it.heartbeat.is_well_led() && it.heartbeat.assignment >= self.restorer.filed;
@@ -206,6 +209,7 @@ impl Session<'_> {
             former_hosts: self.former_hosts(),
             latest: self.monitor.as_ref().and_then(|monitor| monitor.commit_log().latest().cloned()),
             ahead: ahead.map(|address| Holder::Agent(self.client.clone(), address)).collect(),
+            agents: self.statuses.keys().filter_map(agent).collect(),
             base: if let Some(Goal::Predict(epoch)) = goal { Some(epoch) } else { None },
             told: self.log.is_some().then(|| self.told().epoch),
             in_part: shares
@@ -325,6 +329,8 @@ struct Inquiry {
     /// The last record that the submitter has, and some machines that have the last of all.
     latest: Option<Record>,
     ahead: Vec<Holder>,
+    /// All machines that are heard.
+    agents: Vec<(Machine, Holder)>,
     /// The epoch that a pass is to start from.
     base: Option<Epoch>,
     /// The last epoch that the user has been told of, if the command has the log.
@@ -377,7 +383,9 @@ impl Inquiry {
         let stores = Vec::from_iter(paths.iter().cloned().map(Holder::Folder));
         let told = self.told.unwrap_or_else(|| self.folder.announced().unwrap_or(0));
         let mut estate = Estate { stores, latest: self.latest.clone(), ..Estate::default() };
-        let mut unread = BTreeSet::new();
+        let completed =
+            complete_local_shards(&self.folder, &self.agents, |epoch| !self.held.contains(&epoch));
+        let mut unread = BTreeSet::from_iter(completed.err().map(|it| format!("the run's folder ({it:#})")));
         let mut note_error = |path: &std::path::Path, error: io::Error| {
             if !is_verdict(&error) {
                 unread.insert(format!("{} ({error})", path.display()));
@@ -457,6 +465,7 @@ mod tests {
             in_part: Vec::new(),
             latest: None,
             ahead: Vec::new(),
+            agents: Vec::new(),
             base: None,
             told: Some(10),
         }

@@ -40,10 +40,10 @@ def rows_on(store: Path, epoch: int) -> list[int]:
     return [row for it in files if "__ids__" in list(it.keys()) for row in it.get_tensor("__ids__")]
 
 
-def assert_spread(stores: list[Path], epoch: int) -> None:
+def assert_spread(stores: list[Path], epoch: int, holders: int = 2) -> None:
     rows = [rows_on(store, epoch) for store in stores]
     copies = Counter(row for it in rows for row in it)
-    assert (len(copies), min(copies.values())) == (VERTICES, 2)
+    assert (len(copies), min(copies.values())) == (VERTICES, holders)
     assert max(map(len, rows)) < VERTICES
 
 
@@ -61,7 +61,7 @@ def test_either_rack_has_every_row_and_a_run_goes_on_from_one_under_another_plan
     weights = lab.export(lab.train(job))
     first, second = machines_of(job)[:3], machines_of(job)[3:]
     for epoch in (0, 2, 3):
-        assert_spread(first + second, epoch)
+        assert_spread(first + second, epoch, 3 if epoch == 3 else 2)
         for rack in (first, second):
             assert len({row for it in rack for row in rows_on(it, epoch)}) == VERTICES
 

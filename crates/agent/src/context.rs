@@ -1,5 +1,6 @@
 //! What an agent's threads share: who the machine is, its disk, and the way to other machines.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -9,7 +10,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, ensure};
-use stratum_base::lock;
+use stratum_base::timeouts::{LATE, REPLACE_AFTER, SILENCE};
+use stratum_base::{Partition, lock, progress};
 use stratum_cluster::assignment::{ASSIGNMENT_FILE, Assignment};
 use stratum_cluster::disk::Folder;
 use stratum_cluster::etcd::{Participant, SUBMITTER};
@@ -17,11 +19,12 @@ use stratum_cluster::net::{Client, Contact, Interface, Query, Roster, ShardFile}
 use stratum_cluster::process::background;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Wanted};
 use stratum_protocol::store::Store;
-use stratum_protocol::{Heartbeat, Machine, listed};
+use stratum_protocol::{AssignmentId, Heartbeat, Machine, Part, listed};
 use stratum_supply::TileCache;
 use stratum_wire::Credentials;
 
 use crate::Options;
+use crate::checks::Checks;
 use crate::outbox::Outbox;
 use crate::shards::Supplier;
 use crate::turns::Turns;
@@ -46,6 +49,9 @@ pub struct AgentContext {
     pub store: Store<Folder>,
     pub outbox: Outbox,
     pub tile_cache: TileCache,
+    /// The partitions whose tiles have been found whole in it.
+    pub tiles_held: Mutex<BTreeSet<(AssignmentId, Partition)>>,
+    pub checks: Checks,
     /// The machine's folder for this run.
     pub dir: PathBuf,
     /// The folder itself, locked.
@@ -74,12 +80,19 @@ impl AgentContext {
         lock(&self.assignment).clone()
     }
 
-    /// Writes the assignment in force. If that fails, the next agent learns it from another machine.
+    /// Writes the assignment in force. It tries until that succeeds, or another is in force.
     pub fn save_assignment(self: &Arc<Self>) {
         let context = self.clone();
         background("assignment", move || {
-            let _alone = lock(&context.saving);
-            context.store.save(ASSIGNMENT_FILE, &context.assignment())
+            let id = || context.assignment().map(|it| it.spec.id);
+            let save = || {
+                let _alone = lock(&context.saving);
+                context.store.save(ASSIGNMENT_FILE, &context.assignment())
+            };
+            let first = id();
+            while save().is_err() && id() == first {
+                std::thread::sleep(SILENCE);
+            }
         });
     }
 
@@ -97,14 +110,22 @@ impl AgentContext {
         }
     }
 
-    /// Does disk work. With each sign of life it also looks whether an agent of another host has taken the folder.
-    pub fn carry_out(self: &Arc<Self>, task: DiskWork) -> DiskEvent {
+    /// Does disk work, which is progress if it `is_awaited`. With each sign of life it also looks whether an agent of another host has taken the folder.
+    pub fn carry_out(self: &Arc<Self>, task: DiskWork, is_awaited: bool) -> DiskEvent {
         if task == DiskWork::Pulse {
             let is_stranger = |owner: Machine| owner != self.name && Some(owner) != self.stale_name;
             let is_ousted = !self.options.emulated && self.store.load(NAME_FILE).is_ok_and(is_stranger);
             self.is_ousted.store(is_ousted, Ordering::Relaxed);
         }
-        task.run(&self.store, &Supplier(self.clone()))
+        let (context, checked) =
+            (self.clone(), if let DiskWork::Check(epoch) = task { Some(epoch) } else { None });
+        let work = move || task.run(&context.store, &Supplier(context.clone()));
+        let work = move || if is_awaited { progress::watched(work) } else { work() };
+        let is_late = || lock(&self.heartbeat).silence_of(&Part::Disk) >= LATE;
+        match checked {
+            Some(epoch) => self.checks.run(epoch, REPLACE_AFTER, is_late, work),
+            None => work(),
+        }
     }
 
     /// Fails if the folder was wiped or swapped. The next agent then starts from what is really there.

@@ -4,6 +4,7 @@
 //! A [`supervisor`] keeps it alive, and the one that etcd elects also runs the [`coordinator`].
 
 mod backup;
+mod checks;
 mod context;
 pub mod coordinator;
 mod counting;
@@ -17,6 +18,7 @@ mod probe;
 mod run_log;
 mod serve;
 mod shards;
+mod spare_tiles;
 mod start;
 pub mod supervisor;
 mod tiles;
@@ -46,6 +48,7 @@ use self::leader::CoordinatorProcess;
 use self::nodes::Nodes;
 use self::planner::{PlannerProcess, Proposal};
 use self::run_log::RunLog;
+use self::spare_tiles::SpareTiles;
 pub use self::start::{Options, run};
 use self::witness::Witness;
 
@@ -60,8 +63,8 @@ enum Input {
     Discovered(Option<Discovered>),
     Node(nodes::Input),
     Disk(DiskEvent),
-    /// The machine has been measured, perhaps in vain.
-    Room(Option<Room>),
+    /// The machine has been measured, perhaps in vain: its room, and its disk's free bytes.
+    Room(Option<(Room, u64)>),
     /// While it has nodes, only its disk's free bytes are.
     FreeDisk(Option<u64>),
     /// From the coordinator with this serial number.
@@ -90,6 +93,7 @@ struct Loop {
     witness: Witness,
     run_log: RunLog,
     port_watch: PortWatch,
+    spare_tiles: SpareTiles,
     rounds_due: Time,
     /// When the machine's room is next measured, unless that is under way.
     room_due: Option<Time>,
@@ -151,7 +155,9 @@ impl Loop {
             }
             Input::Room(room) => {
                 self.room_due = Some(now + RECONNECT);
-                room.filter(|_| self.nodes.is_empty()).into_iter().for_each(|room| self.agent.on_room(room));
+                room.filter(|_| self.nodes.is_empty())
+                    .into_iter()
+                    .for_each(|(room, free)| self.agent.on_room(room, free));
             }
             Input::FreeDisk(bytes) => {
                 self.room_due = Some(now + HEARTBEAT);
@@ -246,6 +252,8 @@ impl Loop {
                 self.agent.inherit(now, inheritance);
             }
         }
+        let lacks_tiles = self.agent.run().is_some_and(|run| self.spare_tiles.keep(context, run));
+        self.agent.on_tiles(!lock(&context.tiles_held).is_empty(), lacks_tiles);
         let works = self.agent.decide(now);
         // Commands read this, and the other records from the disk. So does the work that is about to begin.
         let heartbeat = self.agent.heartbeat_for_command(now);
@@ -258,11 +266,8 @@ impl Loop {
                 Work::Disk(task) => {
                     let (context, inputs) = (self.context.clone(), self.inputs.clone());
                     let is_awaited = self.agent.is_awaited(&task);
-                    let run = move || context.carry_out(task);
                     background("disk", move || {
-                        inputs
-                            .send(Input::Disk(if is_awaited { progress::watched(run) } else { run() }))
-                            .is_ok()
+                        inputs.send(Input::Disk(context.carry_out(task, is_awaited))).is_ok()
                     });
                 }
                 work => self.nodes.carry_out(work),
@@ -294,7 +299,8 @@ impl Loop {
         if let Some(departure) = self.agent.departure(now) {
             if departure == Departure::Unfinished {
                 self.complain(crate::supervisor::unfinished_hand_over(&self.context.dir));
-            } else if self.coordinator.process().is_some() && self.agent.has_heirs() {
+            }
+            if self.coordinator.process().is_some() && self.agent.has_heirs() {
                 // If etcd does not answer, the lease runs out by itself.
                 let _ = self.context.etcd.withdraw();
             }

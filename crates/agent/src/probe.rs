@@ -36,9 +36,12 @@ pub fn measure(context: &AgentContext, neighbours: &[SocketAddr]) -> io::Result<
 }
 
 /// What the machine has for the run, if it has no nodes.
-pub fn room(context: &AgentContext) -> Option<Room> {
+pub fn room(context: &AgentContext) -> Option<(Room, u64)> {
     let disk = disk(context).ok()?;
-    Some(Room { memory_bytes: available_memory_bytes(), disk_bytes: disk.free_bytes + disk.held_bytes })
+    Some((
+        Room { memory_bytes: available_memory_bytes(), disk_bytes: disk.free_bytes + disk.held_bytes },
+        disk.free_bytes,
+    ))
 }
 
 fn disk(context: &AgentContext) -> io::Result<Disk> {

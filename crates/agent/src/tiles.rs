@@ -1,23 +1,22 @@
 //! Where this machine's nodes read the dataset, and the agent's part in getting it there.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use stratum_base::progress::watched;
-use stratum_base::timeouts::SILENCE;
 use stratum_base::{NodeId, Partition, lock, warn};
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::net::Query;
 use stratum_cluster::process::background;
+use stratum_graph::partial::Unwritable;
 use stratum_plan::Stash;
 use stratum_protocol::Machine;
 use stratum_supply::{Network, Request, Shares, Sources};
 
 use crate::context::AgentContext;
-
-/// A spare copy is worth a few tries. After those, it waits for the next time that a node starts.
-const SPARE_ATTEMPTS: u32 = 10;
+use crate::spare_tiles::Duties;
 
 /// The folder from which `node` reads, with all that it needs checked and in place, and its stamp if it is no copy.
 pub fn prepare(
@@ -26,29 +25,48 @@ pub fn prepare(
     node: NodeId,
 ) -> Result<(PathBuf, Option<String>)> {
     let (job, plan) = (&assignment.subject.job, &assignment.plan);
-    if context.options.emulated && job.can_read_in_place() {
+    if are_read_in_place(context, assignment) {
         let stamp = context.tile_cache.check_in_place(sources(context, assignment))?;
         return Ok((job.dataset.clone().into(), Some(stamp)));
     }
     let shares = shares(assignment);
-    // Machines that have shrunk by themselves have the room, and may have the only copy of what another now needs.
-    if assignment.issued_for.is_none() && is_short_of_disk(context, assignment) {
+    let partition = plan.cell_of(node).0;
+    let fill = || context.tile_cache.fill(sources(context, assignment), &shares, partition);
+    // Under a plan of the machines' own no command serves tiles, and this may be the only copy of what another now needs.
+    let is_own_plan = assignment.spec.origin.is_some();
+    if !is_own_plan && is_short_of_disk(context, assignment) {
         keep_only_needed(context, assignment, node);
     }
-    let folder = context.tile_cache.fill(sources(context, assignment), &shares, plan.cell_of(node).0)?;
-
-    let machine = plan.cells[node.index()].machine;
-    let is_first_here = plan.cells[..node.index()].iter().all(|cell| cell.machine != machine);
-    if is_first_here && job.keeps_spare_tiles() {
-        let (context, assignment) = (context.clone(), assignment.clone());
-        background("spare tiles", move || {
-            let spares = shares.spares_on(&assignment.resources.machines[machine as usize].name);
-            spares
-                .into_iter()
-                .for_each(|partition| watched(|| keep_spare(&context, &assignment, &shares, partition)));
-        });
-    }
+    let folder = match fill() {
+        Err(error) if is_own_plan && assignment.issued_for.is_none() && error.is::<Unwritable>() => {
+            keep_only_needed(context, assignment, node);
+            fill()
+        }
+        outcome => outcome,
+    }?;
+    // The spare tiles are checked again whenever its own are.
+    let (id, own, mut held) =
+        (assignment.spec.id, own_partitions(assignment, node), lock(&context.tiles_held));
+    held.retain(|(of, partition)| *of > id || (*of == id && own.contains(partition)));
+    held.insert((id, partition));
     Ok((folder.to_owned(), None))
+}
+
+fn are_read_in_place(context: &AgentContext, assignment: &Assignment) -> bool {
+    context.options.emulated && assignment.subject.job.can_read_in_place()
+}
+
+/// Whether the machines may have only each other to get tiles from.
+pub fn are_handed_over(context: &AgentContext, assignment: &Assignment) -> bool {
+    let job = &assignment.subject.job;
+    (job.keeps_spare_tiles() || !job.reads_a_bucket()) && !are_read_in_place(context, assignment)
+}
+
+/// The partitions that have a node beside `node`.
+fn own_partitions(Assignment { plan, .. }: &Assignment, node: NodeId) -> Vec<Partition> {
+    let beside =
+        (0..).map(NodeId).zip(&plan.cells).filter(|(_, it)| it.machine == plan.cells[node.index()].machine);
+    BTreeSet::from_iter(beside.map(|(node, _)| plan.cell_of(node).0)).into_iter().collect()
 }
 
 /// Removes the tiles of earlier plans from the machine of `node`, once all nodes have loaded. Until then other
@@ -59,19 +77,20 @@ pub fn remove_old(context: &Arc<AgentContext>, assignment: &Arc<Assignment>, nod
 }
 
 /// Whether the old tiles may be in the way of the new plan, which counts on their room.
-fn is_short_of_disk(context: &AgentContext, Assignment { subject, plan, .. }: &Assignment) -> bool {
+fn is_short_of_disk(context: &AgentContext, Assignment { subject, spec, plan, .. }: &Assignment) -> bool {
     let whole_bytes = subject.dataset.copy_bytes(subject.dataset.tiles().into(), subject.dataset.edges, 0);
-    plan.stash.contains(&Stash::Spill)
-        || stratum_planner::free_disk_bytes(&context.store.0.root).is_ok_and(|free| free < whole_bytes)
+    let planned_bytes =
+        spec.needs.iter().map(|it| it.disk_bytes).max().filter(|_| plan.stash.contains(&Stash::Spill));
+    stratum_planner::free_disk_bytes(&context.store.0.root)
+        .is_ok_and(|free| free < whole_bytes.max(planned_bytes.unwrap_or(0)))
 }
 
 fn keep_only_needed(context: &AgentContext, assignment: &Assignment, node: NodeId) {
-    let (Assignment { subject, plan, resources, .. }, shares) = (assignment, shares(assignment));
-    let name = &resources.machines[plan.cells[node.index()].machine as usize].name;
-    let mut partitions = shares.held_by(name);
-    if subject.job.keeps_spare_tiles() {
-        partitions.extend(shares.spares_on(name));
-    }
+    let (mut partitions, shares) = (own_partitions(assignment, node), shares(assignment));
+    let run = lock(&context.heartbeat).run.clone();
+    partitions.extend(run.iter().flat_map(|run| Duties::of(context, assignment, run).spare));
+    lock(&context.tiles_held)
+        .retain(|(of, partition)| *of != assignment.spec.id || partitions.contains(partition));
     let is_current = || is_current(context, assignment);
     if let Err(error) =
         context.tile_cache.keep_only(sources(context, assignment), &shares, &partitions, is_current)
@@ -90,15 +109,11 @@ pub fn answer(context: &AgentContext, request: &Request) -> Result<Vec<u8>> {
     watched(|| context.tile_cache.answer(sources(context, &assignment), request))
 }
 
-fn keep_spare(context: &AgentContext, assignment: &Assignment, shares: &Shares, partition: Partition) {
-    for _ in 0..SPARE_ATTEMPTS {
-        if !is_current(context, assignment)
-            || context.tile_cache.keep_spare(sources(context, assignment), shares, partition).is_ok()
-        {
-            return;
-        }
-        std::thread::sleep(SILENCE);
-    }
+/// Makes sure of a spare copy of `partition`'s tiles.
+pub fn keep_spare(context: &AgentContext, assignment: &Assignment, partition: Partition) -> Result<()> {
+    context.tile_cache.keep_spare(sources(context, assignment), &shares(assignment), partition)?;
+    lock(&context.tiles_held).insert((assignment.spec.id, partition));
+    Ok(())
 }
 
 fn sources<'a>(context: &'a AgentContext, Assignment { subject, .. }: &'a Assignment) -> Sources<'a> {
@@ -130,12 +145,10 @@ impl Network for AgentContext {
     }
 
     fn others(&self) -> Vec<String> {
-        lock(&self.roster)
-            .contacts()
-            .keys()
-            .filter(|&name| *name != self.name)
-            .map(Machine::to_string)
-            .collect()
+        // The roster forgets nobody, and a call to a machine that is gone waits for long.
+        let live = BTreeSet::from_iter(self.etcd.state().registrations.keys().cloned());
+        let may_answer = |name: &&Machine| **name != self.name && (live.is_empty() || live.contains(name));
+        lock(&self.roster).contacts().keys().filter(may_answer).map(Machine::to_string).collect()
     }
 
     fn has_no_slot(&self, machine: &str) -> bool {

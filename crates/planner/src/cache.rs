@@ -1,6 +1,9 @@
 //! The disk that machines give to their copies of the dataset.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
+use stratum_base::Rack;
 use stratum_graph::Meta;
 use stratum_job::Job;
 
@@ -13,7 +16,7 @@ pub enum Cache {
     Nothing,
     /// Those that its nodes read.
     Needed,
-    /// Also a spare of those that only its neighbour needs.
+    /// Also a spare of those that only its neighbour, or its neighbour's rack, needs.
     NeededAndSpare,
 }
 
@@ -23,24 +26,36 @@ impl Cache {
         if job.keeps_spare_tiles() { Self::NeededAndSpare } else { Self::Needed }
     }
 
-    /// What each of so many machines caches, given each partition's footprint and each node's machine. Who is whose
+    /// What each machine caches, given their `racks`, each partition's footprint and each node's machine. Who is whose
     /// neighbour changes when a machine is lost, so each is charged for the most demanding one.
-    pub(crate) fn bytes(self, machines: usize, footprints: &[Footprint], machine_of: &[u32]) -> Vec<u64> {
+    pub(crate) fn bytes(
+        self,
+        racks: &[Option<Rack>],
+        footprints: &[Footprint],
+        machine_of: &[u32],
+    ) -> Vec<u64> {
         let stages = machine_of.len() / footprints.len();
-        let [mut needed, mut unshared] = [(); 2].map(|()| vec![0; machines]);
+        let mut sizes = BTreeMap::<_, u64>::new();
+        BTreeSet::from_iter(machine_of)
+            .into_iter()
+            .for_each(|&it| *sizes.entry(racks[it as usize]).or_default() += 1);
+        let [mut needed, mut unshared] = [(); 2].map(|()| vec![0; racks.len()]);
         for (row, footprint) in machine_of.chunks(stages).zip(footprints) {
-            for same in row.chunk_by(u32::eq) {
-                needed[same[0] as usize] += footprint.needed_bytes;
-                unshared[same[0] as usize] += if same.len() == stages { footprint.spare_bytes } else { 0 };
-            }
+            row.chunk_by(u32::eq).for_each(|same| needed[same[0] as usize] += footprint.needed_bytes);
+            let goes_too =
+                |&it: &u32| it == row[0] || (sizes.len() > 1 && racks[it as usize] == racks[row[0] as usize]);
+            unshared[row[0] as usize] += if row.iter().all(goes_too) { footprint.spare_bytes } else { 0 };
         }
         let (spare, whole) = (unshared.into_iter().max().unwrap_or(0), footprints[0].dataset_bytes);
-        let cached = |needed: u64| match self {
+        // The machines outside a rack that has most of them share its spare tiles.
+        let (largest, all) = (sizes.values().copied().max().unwrap_or(0), sizes.values().sum::<u64>());
+        let neighbours = |rack| if sizes[rack] < largest { largest.div_ceil(all - largest) } else { 1 };
+        let cached = |(needed, rack): (u64, _)| match self {
             Self::Needed => needed.min(whole),
-            Self::NeededAndSpare if needed > 0 => (needed + spare).min(whole),
+            Self::NeededAndSpare if needed > 0 => (needed + neighbours(rack) * spare).min(whole),
             _ => 0,
         };
-        needed.into_iter().map(cached).collect()
+        needed.into_iter().zip(racks).map(cached).collect()
     }
 }
 

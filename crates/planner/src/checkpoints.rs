@@ -136,13 +136,22 @@ impl Checkpoints {
         (self.saved + 1).min(self.kept.saturating_add(self.lasting + self.unsaved + self.in_flight))
     }
 
+    /// How many can be on a third machine: the latest, the best, the one that is being removed, and those being saved.
+    fn foremost(&self) -> u64 {
+        self.saved.min(3 + self.unsaved + self.in_flight)
+    }
+
     /// The stores of so many `machines` together, if each has this `chance` of a copy of any piece.
     pub fn store_bytes(&self, machines: u64, chance: f64) -> u64 {
         let (epochs, machines_each) = (self.epochs(), machines.min(self.copies));
         if self.is_spread {
             // The other parameters are in the same few shards of every epoch.
-            let tables = (machines as f64 * chance).min(machines_each as f64) * self.table_bytes as f64;
-            return epochs.saturating_mul(tables.ceil() as u64 + machines_each * self.replicated_bytes);
+            let bytes = |holders: u64| {
+                let tables = (machines as f64 * chance).min(holders as f64) * self.table_bytes as f64;
+                tables.ceil() as u64 + holders * self.replicated_bytes
+            };
+            let third = if self.copies == 2 && machines > 2 { bytes(3) - bytes(2) } else { 0 };
+            return epochs.saturating_mul(bytes(machines_each)).saturating_add(self.foremost() * third);
         }
         let mean = epochs as f64 * machines as f64 * chance;
         let drawn = (mean + DEVIATIONS * mean.sqrt()).ceil() as u64;
@@ -151,10 +160,9 @@ impl Checkpoints {
         self.bytes(all.saturating_add(machines - machines_each))
     }
 
-    /// The same with their local shards: of the latest epoch, the best, the one that is being removed, and those that
-    /// are being saved. A machine needs none of an epoch of which it has a copy.
+    /// The same with their local shards, or the third copies that stand in for those. A machine needs none of an epoch of which it has a copy.
     pub fn store_and_local_bytes(&self, machines: u64, chance: f64) -> u64 {
-        let local = u64::from(!self.is_spread) * self.saved.min(3 + self.unsaved + self.in_flight);
+        let local = u64::from(!self.is_spread) * self.foremost();
         let all = self.store_bytes(machines, chance).saturating_add(self.bytes(machines * local));
         all.min(self.bytes(self.epochs().saturating_mul(machines)))
     }

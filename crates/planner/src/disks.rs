@@ -95,7 +95,8 @@ impl<'a> Tenants<'a> {
         machine_of: &[u32],
         checkpoints: &Checkpoints,
     ) -> Self {
-        let cached = resources.cache.bytes(resources.machines.len(), &split.footprints, machine_of);
+        let racks = Vec::from_iter(resources.machines.iter().map(|it| it.hardware.rack));
+        let cached = resources.cache.bytes(&racks, &split.footprints, machine_of);
         let mut each = Vec::from_iter(resources.machines.iter().zip(cached).map(|(it, cached_bytes)| Load {
             disk_bytes: it.hardware.disk_bytes,
             cached_bytes,
@@ -131,7 +132,7 @@ impl<'a> Tenants<'a> {
             (0..copies).map(|earlier| 1.0 / holders.saturating_sub(passed_over(earlier)).max(1) as f64);
         let mut chance = chances.sum::<f64>();
         if checkpoints.is_spread {
-            // It has its own share and its partners', and one more when a machine is lost.
+            // It has its own share and its partners', and one more: as a third holder, or when a machine is lost.
             let largest = each.iter().map(|load| load.share).fold(0.0, f64::max);
             chance = chance.max(copies as f64 * largest) + largest;
         }

@@ -34,7 +34,18 @@ pub struct Scores {
     pub test_scores: BTreeMap<String, f64>,
 }
 
+/// The better of the best `so_far`, and of `epoch` if it has a `loss`.
+fn least(so_far: Option<(Epoch, f64)>, epoch: Epoch, loss: Option<f64>) -> Option<(Epoch, f64)> {
+    let better = loss.filter(|&loss| so_far.is_none_or(|(_, least)| loss < least));
+    better.map(|loss| (epoch, loss)).or(so_far)
+}
+
 impl Scores {
+    /// What the best epoch has the least of.
+    fn loss(&self, training: &Training) -> Option<f64> {
+        if training.best_by_score { self.val_score.map(|score| -score) } else { self.val_loss }
+    }
+
     /// The same, with `val_score` and `test_score` as `metric` has them, or absent if it was not measured.
     pub fn by(&self, metric: &str) -> Self {
         let is_its_own = self.metric.as_ref().map_or(self.val_scores.is_empty(), |own| own == metric);
@@ -122,6 +133,9 @@ pub struct Record {
     /// And but for those that checks still need.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unchecked: Option<Unchecked>,
+    /// Whether it was saved so as to outlive both of its two copies. Earlier builds did not see to that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_third_holder: bool,
 }
 
 /// The checks that `recompute_every` has yet to make. Only `stratum train` can, and it may be away for days.
@@ -164,19 +178,31 @@ impl Record {
         let previous = earlier.clone().next_back();
         let epoch = previous.map_or(0, |previous| training.cadence.next_saved(previous.epoch));
         let skipped = previous.map_or(0, |previous| epoch - previous.epoch - 1);
-        let least = |so_far: Option<(Epoch, f64)>, loss: Option<f64>| {
-            let better = loss.filter(|&loss| so_far.is_none_or(|(_, least)| loss < least));
-            better.map(|loss| (epoch, loss)).or(so_far)
-        };
-        let Scores { val_loss, val_score, .. } = facts.scores;
-        let loss = if training.best_by_score { val_score.map(|score| -score) } else { val_loss };
-        let best = least(previous.and_then(|previous| previous.best), loss);
-        let scheduled_loss = loss.filter(|_| training.cadence.schedules_evaluation(epoch));
-        let best_scheduled = least(previous.and_then(|previous| previous.best_scheduled), scheduled_loss);
+        let best = least(previous.and_then(|previous| previous.best), epoch, facts.scores.loss(training));
+        let best_scheduled = previous.and_then(|previous| previous.best_scheduled_for(training));
         let kept_from = oldest_kept(training.keep, earlier.map(|it| it.epoch).chain([epoch]));
         let kept_from = kept_from.max(previous.map_or(0, |previous| previous.kept_from));
         let unchecked = previous.and_then(|previous| Unchecked::after(previous, training));
-        Self { epoch, skipped, weights_sha256, machines, facts, best, best_scheduled, kept_from, unchecked }
+        let record = Self {
+            epoch,
+            skipped,
+            weights_sha256,
+            machines,
+            facts,
+            best,
+            best_scheduled,
+            kept_from,
+            unchecked,
+            has_third_holder: false,
+        };
+        Self { best_scheduled: record.best_scheduled_for(training), ..record }
+    }
+
+    /// `best_scheduled`, with this epoch's evaluation if `training` schedules that. The job that saved it may not have.
+    fn best_scheduled_for(&self, training: &Training) -> Option<(Epoch, f64)> {
+        let loss =
+            self.facts.scores.loss(training).filter(|_| training.cadence.schedules_evaluation(self.epoch));
+        least(self.best_scheduled, self.epoch, loss)
     }
 
     /// The same, keeping nothing for the checks up to `epoch`.
@@ -211,8 +237,10 @@ impl Record {
 
     /// Whether training ends here, by count or for want of progress. Only an evaluation can show that.
     pub fn ends(&self, training: &Training) -> bool {
-        let is_scheduled = training.cadence.schedules_evaluation(self.epoch);
-        let waited = self.best_scheduled.filter(|_| is_scheduled).map(|(best, _)| self.epoch - best);
+        let is_scheduled =
+            training.cadence.schedules_evaluation(self.epoch) && self.facts.scores != Scores::default();
+        let waited =
+            self.best_scheduled_for(training).filter(|_| is_scheduled).map(|(best, _)| self.epoch - best);
         self.epoch >= training.cadence.epochs
             || waited.zip(training.patience).is_some_and(|(waited, most)| waited >= most)
     }
@@ -229,7 +257,7 @@ impl CommitLog {
     pub const RECENT: u64 = 256;
 
     /// The most records in one message.
-    const PAGE: usize = 256;
+    pub(crate) const PAGE: usize = 256;
 
     /// Appends those of `records` that come next, and ignores the rest.
     ///
@@ -299,5 +327,22 @@ impl CommitLog {
     /// One message's worth of records from `epoch` on.
     pub fn page(&self, epoch: Epoch) -> Vec<Record> {
         self.since(epoch).iter().take(Self::PAGE).cloned().collect()
+    }
+}
+
+#[test]
+fn another_eval_every_ends_no_run_at_its_best_epoch_or_at_one_that_was_not_evaluated() {
+    let training = |epochs, eval_every| {
+        let cadence = stratum_base::Cadence { epochs, save_every: 10, eval_every };
+        Training { cadence, patience: Some(20), ..Training::default() }
+    };
+    let mut log = CommitLog::default();
+    for epoch in (0..=90).step_by(10) {
+        let job = if epoch <= 80 { training(80, 50) } else { training(200, 10) };
+        let val_loss = job.cadence.evaluates(epoch).then_some(epoch.abs_diff(80) as f64);
+        let facts = Facts { scores: Scores { val_loss, ..Scores::default() }, ..Facts::default() };
+        let record = Record::after(log.since(0), &job, "w".into(), Vec::new(), facts);
+        assert!(!record.ends(&training(200, 10)), "epoch {epoch}");
+        log.extend([&record]);
     }
 }

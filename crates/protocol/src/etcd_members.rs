@@ -3,12 +3,13 @@
 //! The elected agent takes one step at a time through etcd's own API. A new member is always a learner first, so it
 //! has caught up before it votes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use stratum_base::Rack;
+use stratum_base::timeouts::REPLACE_AFTER;
 
-use crate::Machine;
+use crate::{Machine, Time};
 
 /// From this many hosts on, five run a member, and else three.
 const HOSTS_FOR_FIVE: usize = 9;
@@ -64,7 +65,7 @@ pub fn choose<'a>(hosts: &'a [Host], members: &[Member]) -> Vec<&'a Host> {
     let mut hosts: Vec<_> = hosts.iter().filter(|host| host.is_live || has_member(host)).collect();
     hosts.sort_by_key(|host| (host.is_submitter, host.name.as_str().len(), &host.name));
     let machines = || hosts.iter().filter(|host| host.is_live && !host.is_submitter);
-    let racks = BTreeSet::from_iter(machines().map(|host| host.rack)).len();
+    let racks = BTreeSet::from_iter(machines().filter_map(|host| host.rack)).len();
     let place = |host: &Host| (host.is_submitter, host.rack);
     // Two members would be no safer than one.
     let count = match hosts.len() {
@@ -80,7 +81,9 @@ pub fn choose<'a>(hosts: &'a [Host], members: &[Member]) -> Vec<&'a Host> {
         let rank = |&at: &usize| {
             let host = hosts[at];
             let nearness: usize = chosen.iter().map(|it| u32::MAX as usize / it.abs_diff(at).pow(2)).sum();
-            (host.is_submitter && racks != 2, !host.is_live, beside(at, &chosen), !has_member(host), nearness)
+            // One that names no rack may stand in any.
+            let crowding = beside(at, &chosen) + usize::from(racks > 1 && place(host) == (false, None));
+            (host.is_submitter && racks != 2, !host.is_live, crowding, !has_member(host), nearness)
         };
         chosen.extend((0..hosts.len()).filter(|at| !chosen.contains(at)).min_by_key(rank));
     }
@@ -116,30 +119,73 @@ pub fn next_change(hosts: &[Host], members: &[Member]) -> Option<Change> {
     }
 }
 
+/// The member to remove, if those that stay would have no quorum without the `leavers`, and no host can take a vote over.
+///
+/// A lost member goes first, as the leavers' votes are needed for that.
+pub fn shrinking(hosts: &[Host], members: &[Member], leavers: &[&Machine]) -> Option<Change> {
+    let host = |member: &Member| hosts.iter().find(|host| host.is_live && host.peer_url == member.peer_url);
+    let leaves = |member: &&Member| member.name.as_ref().is_some_and(|name| leavers.contains(&name));
+    let (staying, going): (Vec<_>, Vec<_>) = members.iter().partition(|member| host(member).is_some());
+    let is_due = 2 * staying.len() <= members.len()
+        && going.iter().any(leaves)
+        && staying.into_iter().filter_map(host).any(|host| !host.is_submitter);
+    going.into_iter().filter(|_| is_due).min_by_key(leaves).map(|member| Change::Remove(member.id.clone()))
+}
+
+/// Remembers the hosts on which a new member has not caught up in time, so that others are tried.
+#[derive(Debug, Default)]
+pub struct Learners {
+    /// The present learner's peer URL, and when a learner was first and last seen there. One that fails is added again.
+    present: Option<(String, Time, Time)>,
+    /// How often each has failed, and until when it is passed over.
+    failed: BTreeMap<String, (u32, Time)>,
+}
+
+impl Learners {
+    /// Takes those that are passed over now out of `hosts`. Each try is given longer, and so is the rest after it.
+    pub fn pass_over(&mut self, now: Time, members: &[Member], hosts: &mut Vec<Host>) {
+        if let Some(Member { peer_url, .. }) = members.iter().find(|member| member.is_learner) {
+            self.present.take_if(|(url, _, last)| url != peer_url || now > *last + REPLACE_AFTER);
+            let (_, first, last) = self.present.get_or_insert((peer_url.clone(), now, now));
+            let tries = 1 + self.failed.get(peer_url).map_or(0, |&(count, _)| count);
+            *last = now;
+            if now >= *first + tries * REPLACE_AFTER {
+                self.failed.insert(peer_url.clone(), (tries, now + 10 * tries * REPLACE_AFTER));
+                self.present = None;
+            }
+        }
+        let votes = |host: &Host| members.iter().any(|it| !it.is_learner && it.peer_url == host.peer_url);
+        hosts.retain(|host| {
+            votes(host) || self.failed.get(&host.peer_url).is_none_or(|&(_, until)| now >= until)
+        });
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// The changes that lead from `members` to rest.
-    fn changes(hosts: &[&str], members: &[&str]) -> Vec<String> {
-        let host = |&name: &&str| Host {
+    fn host(name: &str) -> Host {
+        Host {
             name: name.into(),
             rack: name.split_once('.').and_then(|(rack, _)| rack.parse().ok()),
             peer_url: name.into(),
             is_submitter: name == "submitter",
-            is_live: true,
-        };
-        let member = |id: &str, is_learner| Member {
-            id: id.into(),
-            name: None,
-            peer_url: id.into(),
-            client_url: None,
-            is_learner,
-        };
-        let hosts: Vec<_> = hosts.iter().map(host).collect();
+            is_live: !name.starts_with("leaver"),
+        }
+    }
+
+    fn member(id: &str, is_learner: bool) -> Member {
+        Member { id: id.into(), name: Some(id.into()), peer_url: id.into(), client_url: None, is_learner }
+    }
+
+    /// The changes that lead from `members` to rest.
+    fn changes(hosts: &[&str], members: &[&str]) -> Vec<String> {
+        let hosts: Vec<_> = hosts.iter().copied().map(host).collect();
+        let leavers = Vec::from_iter(hosts.iter().filter(|it| !it.is_live).map(|it| &it.name));
         let mut members: Vec<_> = members.iter().map(|id| member(id, false)).collect();
         let step = || {
-            let change = next_change(&hosts, &members)?;
+            let change = next_change(&hosts, &members).or_else(|| shrinking(&hosts, &members, &leavers))?;
             match &change {
                 Change::AddLearner(url) => members.push(member(url, true)),
                 Change::Promote(_) => members.iter_mut().for_each(|member| member.is_learner = false),
@@ -157,6 +203,37 @@ mod tests {
         assert!(changes(&["a", "b"], &["a", "b", "c"]).is_empty());
     }
 
+    #[test]
+    fn those_that_stay_keep_a_quorum_though_nobody_can_take_the_leavers_votes() {
+        let three = ["leaver1", "leaver2", "c"];
+        assert_eq!(changes(&three, &three), ["Remove(leaver1)", "Remove(leaver2)"]);
+        assert_eq!(
+            changes(&["leaver1", "leaver2", "c", "submitter"], &three),
+            ["Remove(leaver1)", "AddLearner(submitter)", "Promote(submitter)"]
+        );
+        assert_eq!(changes(&three[1..], &["leaver2", "c", "lost"]), ["Remove(lost)", "Remove(leaver2)"]);
+        for members in [["leaver1", "b", "c"], ["leaver1", "leaver2", "submitter"]] {
+            assert!(changes(&members, &members).is_empty());
+        }
+    }
+
+    #[test]
+    fn a_host_whose_member_never_catches_up_gives_way_to_another() {
+        let (mut learners, mut members) = (Learners::default(), vec![member("b", false), member("c", false)]);
+        for second in 0..2 * REPLACE_AFTER.as_secs() {
+            let mut hosts = ["b", "c", "d", "f"].map(host).to_vec();
+            learners.pass_over(Time::from_secs(second), &members, &mut hosts);
+            match next_change(&hosts, &members) {
+                Some(Change::AddLearner(url)) => members.push(member(&url, true)),
+                Some(Change::Promote(id)) if id != "f" => members[2].is_learner = false,
+                // A member that cannot start removes itself.
+                Some(_) => drop(members.pop()),
+                None => assert!(second > REPLACE_AFTER.as_secs()),
+            }
+        }
+        assert_eq!(members[2], member("d", false));
+    }
+
     /// The founders among `hosts`, each of which is a name or `rack.name`.
     fn founders(hosts: &str) -> String {
         let steps = changes(&Vec::from_iter(hosts.split(' ')), &[]);
@@ -170,6 +247,7 @@ mod tests {
         assert_eq!(founders("a.1 a.2 a.3 a.4 a.5 a.6 b.1 b.2 c.1"), "a.1 a.4 b.1 b.2 c.1");
         assert_eq!(founders("a.1 a.2 a.3 a.4 a.5 a.6 a.7 b.1 c.1"), "a.1 b.1 c.1");
         assert_eq!(founders("a.1 a.2 b.1 b.2 submitter"), "a.1 b.1 submitter");
+        assert_eq!(founders("a.1 b.1 x submitter"), "a.1 b.1 submitter");
         assert_eq!(founders("a.1 a.2 a.3 a.4 a.5 submitter"), "a.1 a.3 a.5");
     }
 

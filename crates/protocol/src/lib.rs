@@ -11,7 +11,7 @@
 //! | how an epoch is committed | `coordinator/commit.rs` |
 //! | which epoch a command is told is the latest | `saved.rs` |
 //! | which epoch a run resumes from | `coordinator/base.rs` |
-//! | where its copies go | `pieces.rs`, `coordinator/replication.rs` |
+//! | where its copies go | `pieces.rs`, `coordinator/placement.rs` |
 //! | which epochs are kept | `keeping.rs` |
 //! | when a checkpoint is removed | `coordinator/removal.rs` |
 //! | when nodes start again, and when a machine is replaced | `coordinator/generation.rs` |

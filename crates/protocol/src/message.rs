@@ -168,6 +168,15 @@ pub struct Heartbeat {
     pub rack: Option<Rack>,
     /// What it had for the run when it last had no nodes. An emulated machine has nothing of its own.
     pub room: Option<Room>,
+    /// Whether the run's own files have taken the disk that it had for a slot.
+    #[serde(default)]
+    pub lacks_room: bool,
+    /// Whether it has tiles that the run may be unable to get elsewhere.
+    #[serde(default)]
+    pub has_tiles: bool,
+    /// Whether, by `run`, it has yet to fetch tiles that machines with notice may be the last to have.
+    #[serde(default)]
+    pub lacks_tiles: bool,
     /// What a coordinator last said, under that assignment.
     pub run: Option<Arc<RunState>>,
     /// What has been silent for a while, and for how long.
@@ -336,6 +345,9 @@ pub struct RunState {
     /// The machines that have had notice, each with its agent.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub leaving: BTreeMap<Machine, u64>,
+    /// Rises whenever this coordinator ranks the holders of copies anew.
+    #[serde(default)]
+    pub ranking: u64,
     /// For machines that may soon give their slot up, the spare that gets ready to take it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub successors: BTreeMap<Machine, Machine>,
@@ -437,6 +449,9 @@ pub struct Directive {
     pub may_leave: bool,
     /// The first epoch of which the coordinator has no record.
     pub known: Epoch,
+    /// Whether the machine is one of the few that send it those by the page.
+    #[serde(default)]
+    pub wants_records: bool,
     /// Records that the machine lacks.
     pub records: Vec<Record>,
 }

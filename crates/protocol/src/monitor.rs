@@ -268,7 +268,7 @@ impl Monitor {
     }
 
     /// A link that waits for its turn is not cut. At a start, its silence counts from when either end last made another.
-    /// Later, on a crowded network, one connection may starve for seconds while others flow.
+    /// Later, on a crowded network, one connection may starve for seconds while others flow, and that may be etcd's.
     fn excuse_busy_links(&mut self, now: Time, machine: &Machine, heartbeat: &mut Heartbeat) {
         self.joining_at.extend(heartbeat.is_joining.then(|| (machine.clone(), now)));
         heartbeat.silences.retain_mut(|(part, length)| {
@@ -282,7 +282,7 @@ impl Monitor {
                     None => {}
                 }
             }
-            !matches!(part, Part::Link(..) | Part::Peer(_))
+            !matches!(part, Part::Link(..) | Part::Peer(_) | Part::Etcd)
                 || !heartbeat.is_exchanging
                 || *length >= STANDSTILL
         });

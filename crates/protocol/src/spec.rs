@@ -268,6 +268,11 @@ impl RunSpec {
         machines >= self.least_machines()
     }
 
+    /// Whether the latest epoch and the best are to outlive both of their two copies.
+    pub fn wants_third_holder(&self) -> bool {
+        self.copies == 2 && self.slots.len() > 2
+    }
+
     /// How many nodes the plan has.
     pub fn node_count(&self) -> usize {
         self.slots.iter().map(Vec::len).sum()

@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 use std::rc::Rc;
 
 use fastrand::Rng;
-use stratum_protocol::store::Disk;
+use stratum_protocol::store::{Disk, LOCAL_FOLDER};
 
 #[derive(Clone, Debug)]
 enum Content {
@@ -26,6 +26,10 @@ pub struct State {
     inodes: Vec<Inode>,
     pub full: bool,
     pub fails_reads: bool,
+    /// Whether it has room for all but local shards.
+    pub refuses_local_shards: bool,
+    /// The files that give errors of reading until they are replaced.
+    bad_sectors: Vec<usize>,
     /// The power fails after this many more changes, and all later ones fail.
     pub fuse: Option<u32>,
     pub skips_shard_syncs: bool,
@@ -44,6 +48,8 @@ impl SimulatedDisk {
             inodes,
             full: false,
             fails_reads: false,
+            refuses_local_shards: false,
+            bad_sectors: Vec::new(),
             fuse: None,
             skips_shard_syncs,
             reads_platter: false,
@@ -72,6 +78,12 @@ impl SimulatedDisk {
         let seen = look();
         self.0.borrow_mut().reads_platter = false;
         seen
+    }
+
+    /// Makes a file unreadable for good.
+    pub fn scratch(&self, path: &str) {
+        let state = &mut *self.0.borrow_mut();
+        state.bad_sectors.extend(state.find(path));
     }
 
     /// Flips one bit of one file.
@@ -115,7 +127,9 @@ impl State {
     }
 
     fn check_readable(&self, path: &str) -> io::Result<()> {
-        let fails = self.fails_reads && !self.reads_platter && path.contains("epochs");
+        let fails = (self.fails_reads && !self.reads_platter && path.contains("epochs"))
+            || (!self.bad_sectors.is_empty()
+                && self.find(path).is_ok_and(|at| self.bad_sectors.contains(&at)));
         if fails { Err(io::Error::other("input/output error")) } else { Ok(()) }
     }
 
@@ -173,6 +187,9 @@ impl Disk for SimulatedDisk {
 
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.change()?;
+        if state.refuses_local_shards && (path.starts_with(LOCAL_FOLDER) || path == "probe") {
+            return Err(ErrorKind::StorageFull.into());
+        }
         let at = state.find_or_create(path, Content::File(Rc::default()))?;
         state.fill(at, Vec::new(), bytes)
     }

@@ -48,6 +48,8 @@ pub enum Fault {
     ReadErrors(usize),
     /// A host's writes fail.
     FullDisk(usize),
+    /// It has room for its records, and none for local shards.
+    NearlyFullDisk(usize),
     /// A bit flips in one of a host's files.
     Rot(usize),
     /// A host loses power, and with it what was not synced.
@@ -174,6 +176,9 @@ impl World {
             }
             Fault::ReadErrors(host) => self.hosts[host].store.0.0.borrow_mut().fails_reads = is_on,
             Fault::FullDisk(host) => self.hosts[host].store.0.0.borrow_mut().full = is_on,
+            Fault::NearlyFullDisk(host) => {
+                self.hosts[host].store.0.0.borrow_mut().refuses_local_shards = is_on
+            }
             Fault::EtcdDown | Fault::OldEtcd => self.etcd.is_down = is_on,
             _ => {}
         }

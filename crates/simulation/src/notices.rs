@@ -44,6 +44,11 @@ impl World {
         self.hosts[host].up.iter_mut().for_each(|up| up.agent.on_etcd_members(None, true));
     }
 
+    /// From now on, `host` says that it has tiles, and whether it `lacks` others.
+    pub fn tell_of_tiles(&mut self, host: usize, lacks: bool) {
+        self.hosts[host].up.iter_mut().for_each(|up| up.agent.on_tiles(true, lacks));
+    }
+
     /// Lets time pass until the agents of `hosts` have exited, and returns how much did.
     pub fn run_until_gone(&mut self, hosts: &[usize]) -> Result<Duration, String> {
         let began = self.now;
@@ -63,6 +68,10 @@ impl World {
             up.is_some_and(|up| !up.agent.heartbeat(self.now, Epoch::MAX).is_leaving)
         };
         let heir = (0..self.hosts.len()).filter(stays).find(|it| !self.etcd.members.contains(it));
+        // With nobody to take it, etcd shrinks if it would otherwise lose its quorum.
+        let left =
+            Vec::from_iter(self.etcd.members.into_iter().filter(|it| *it < self.hosts.len() && stays(it)));
+        let heir = heir.or(left.first().copied().filter(|_| left.len() == 1 && self.reaches_etcd(host)));
         self.etcd.members = self.etcd.members.map(|it| heir.filter(|_| it == host).unwrap_or(it));
         if self.reaches_etcd(host) && self.hosts[host].up.as_ref().is_some_and(|up| up.agent.has_heirs()) {
             self.etcd.leader.take_if(|((leader, _), _)| *leader == host);
@@ -104,6 +113,11 @@ impl World {
                     self.now
                 ));
             }
+        }
+        let wanted = stayers.len().min(self.setup.machines).min(3);
+        if let Some(epoch) = [2, latest].into_iter().find(|&it| self.holders_of_rarest(it, stayers) < wanted)
+        {
+            return Err(format!("at {:.1?}, a notice has taken the third holder of epoch {epoch}", self.now));
         }
         leavers.iter().for_each(|&host| self.heal(EmptyDisk(host)));
         if is_detached {

@@ -71,6 +71,11 @@ impl World {
         self.checker.lacks_a_copy = true;
     }
 
+    /// Makes one shard on `host` give errors of reading, as a bad sector does.
+    pub fn scratch(&mut self, host: usize, epoch: Epoch, shard: usize) {
+        self.hosts[host].store.0.scratch(&shard_path(epoch, shard));
+    }
+
     /// Gives `host` a copy of `epoch` that passes its own checksums and has other weights. An agent finds it when it starts.
     pub fn plant_wrong_copy(&mut self, host: usize, epoch: Epoch) {
         self.hosts[host].store.keep_shard(epoch, &7_u64.to_le_bytes(), "7").expect("the disk is sound");

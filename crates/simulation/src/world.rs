@@ -385,6 +385,7 @@ impl World {
                     let generations = (generation, current.as_ref());
                     let nodes = self.submitter.spec(generation.assignment).node_count();
                     self.check_racks(generation, records)?;
+                    self.check_third_holder(generation, records)?;
                     self.checker.check_commit(self.now, generations, records, nodes)?;
                 }
                 (Request::Swap { from, to }, Answer::Done) => {

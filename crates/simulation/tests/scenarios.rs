@@ -103,7 +103,9 @@ fn nor_does_it_in_any_phase_of_an_epoch() -> Outcome {
 #[test]
 #[should_panic(expected = "ten seconds have passed with no stall told")]
 fn nor_do_ten_seconds_pass_between_its_saves() {
-    (0..=10).for_each(|tenths| run_in_fits_and_starts(Setup::default(), tenths).unwrap());
+    for (seed, tenths) in (0..30).flat_map(|seed| (0..=10).map(move |tenths| (seed, tenths))) {
+        run_in_fits_and_starts(Setup { seed, ..Setup::default() }, tenths).unwrap();
+    }
 }
 
 fn run_in_fits_and_starts(setup: Setup, tenths: u32) -> Outcome {

@@ -24,13 +24,18 @@ fn goes_on(world: &mut World) -> Outcome {
 }
 
 #[test]
-fn a_machine_has_its_own_shards_and_those_of_one_other_however_many_racks_there_are() -> Outcome {
+fn a_machine_has_its_own_shards_and_those_of_two_others_or_of_one_however_many_racks_there_are() -> Outcome {
     for racks in [0, 2, 3] {
-        let world = at_epoch_3(racks, 1)?;
+        let mut world = at_epoch_3(racks, 1)?;
         let mut shares = world.shares(3);
         assert_eq!(shares, world.shares(2));
         shares.sort();
         // The first machine also writes the second stage.
+        assert_eq!(shares, [0, 3, 3, 3, 4, 4, 4], "{racks} racks");
+        world.run_to_epoch(4)?;
+        world.run(seconds(3))?;
+        let mut shares = world.shares(3);
+        shares.sort();
         assert_eq!(shares, [0, 2, 2, 2, 2, 3, 3], "{racks} racks");
     }
     Ok(())
@@ -46,7 +51,10 @@ fn every_kept_epoch_outlives_a_rack_with_or_without_embeddings() -> Outcome {
         let (lost, left): (Vec<_>, Vec<_>) = (0..12).partition(|&host| world.rack_of(host) == Some(1));
         lost.iter().for_each(|&host| world.strike(EmptyDisk(host)));
         goes_on(&mut world)?;
-        assert_eq!([0, 2, world.saved()].map(|epoch| world.copies_on(epoch, &left)), [2; 3]);
+        assert_eq!(
+            [0, 2, world.saved()].map(|epoch| world.copies_on(epoch, &left)),
+            if has_embeddings { [2, 3, 3] } else { [2; 3] }
+        );
     }
     Ok(())
 }
@@ -56,10 +64,10 @@ fn shards_are_copied_again_after_a_loss_and_the_surplus_goes_when_the_machine_is
     let mut world = at_epoch_3(0, 0)?;
     world.strike(PowerLoss(4));
     world.run(seconds(10))?;
-    assert_eq!([0, 2, 3].map(|epoch| world.copies_on(epoch, &[0, 1, 2, 3, 5])), [2; 3]);
+    assert_eq!([0, 2, 3].map(|epoch| world.copies_on(epoch, &[0, 1, 2, 3, 5])), [2, 3, 3]);
     world.heal(PowerLoss(4));
     goes_on(&mut world)?;
-    assert_eq!([0, 2].map(|epoch| world.shares(epoch).iter().sum::<usize>()), [2 * 5, 2 * 7]);
+    assert_eq!([0, 2].map(|epoch| world.shares(epoch).iter().sum::<usize>()), [2 * 5, 3 * 7]);
     Ok(())
 }
 
@@ -76,9 +84,9 @@ fn the_last_copy_of_a_shard_counts_though_the_one_beside_it_is_rotten() -> Outco
 }
 
 #[test]
-fn a_shard_whose_holders_are_both_away_is_waited_for_and_one_that_is_gone_ends_the_run() -> Outcome {
-    let mut world = at_epoch_3(0, 2)?;
-    [3, 4].into_iter().for_each(|host| world.strike(PowerLoss(host)));
+fn a_shard_whose_holders_are_all_away_is_waited_for_and_one_that_is_gone_ends_the_run() -> Outcome {
+    let mut world = at_epoch_3(0, 3)?;
+    [3, 4, 5].into_iter().for_each(|host| world.strike(PowerLoss(host)));
     world.run(seconds(90))?;
     let said = world.transcript();
     assert!(said.last().is_some_and(|it| it.contains("has a good copy of saved epoch 3")), "{said:?}");
@@ -87,7 +95,7 @@ fn a_shard_whose_holders_are_both_away_is_waited_for_and_one_that_is_gone_ends_t
 
     let mut world = at_epoch_3(0, 0)?;
     world.excuse_lost_epochs();
-    [0, 1].into_iter().for_each(|host| world.spoil(host, 3));
+    [0, 1, 2].into_iter().for_each(|host| world.spoil(host, 3));
     world.strike(KillNode(0));
     let end = world.run(seconds(60)).unwrap_err();
     assert!(end.contains("every copy of saved epoch 3 is lost or corrupt"), "{end}");

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use stratum_cluster::assignment::Assignment;
 use stratum_job::{Job, Launcher};
 use stratum_protocol::monitor::Event;
-use stratum_protocol::{Leave, Location, Machine, Remedy, RunSpec, listed};
+use stratum_protocol::{Heartbeat, Leave, Location, Machine, Remedy, RunSpec, listed};
 
 use crate::session::Session;
 
@@ -18,6 +18,7 @@ pub struct Losses {
     /// Whether no epoch can have been saved that the log has not been told of.
     pub knows_latest: bool,
     has_told_of_one_host: bool,
+    has_told_of_one_rack: bool,
 }
 
 impl Losses {
@@ -29,6 +30,7 @@ impl Losses {
             knows_latest: false,
             // An emulated run says so when it starts.
             has_told_of_one_host: job.cluster.launcher == Launcher::Local,
+            has_told_of_one_rack: false,
         }
     }
 }
@@ -59,10 +61,26 @@ impl Session<'_> {
         }
     }
 
-    /// Says so, once, if an epoch is saved with all its copies on one host.
+    /// Says so, once, if an epoch is saved with all its copies on one host, or in one of several racks.
     pub fn tell_of_one_host(&mut self, events: &[Event]) {
         for event in events {
             let Event::Saved(record) = event else { continue };
+            let rack = |machine| self.statuses.get(machine).map(|it| it.heartbeat.rack);
+            let racks =
+                record.machines.iter().map(rack).collect::<Option<BTreeSet<_>>>().filter(|it| it.len() == 1);
+            let has_failed = |it: &Heartbeat| it.rack.is_some() && !it.has_sound_disk();
+            if let Some(racks) = racks.filter(|_| record.machines.len() > 1)
+                && let Some((other, _)) = self
+                    .statuses
+                    .iter()
+                    .find(|(_, it)| has_failed(&it.heartbeat) && !racks.contains(&it.heartbeat.rack))
+                && !std::mem::replace(&mut self.losses.has_told_of_one_rack, true)
+            {
+                self.user.warn(format!(
+                    "epoch {} is saved in one rack, as the disk of {other} takes no copy. Mend that, or start an agent in another rack",
+                    record.epoch
+                ));
+            }
             let location = |machine| self.statuses.get(machine)?.heartbeat.location;
             let locations: Option<Vec<Location>> = record.machines.iter().map(location).collect();
             let Some([first, rest @ ..]) = locations.as_deref() else { continue };

@@ -75,6 +75,9 @@ impl Offer {
     }
 }
 
+/// Statuses that may wait to be read. Any more are dropped, as each machine soon sends its next.
+const MOST_UNREAD: usize = 4096;
+
 pub struct Session<'a> {
     pub user: &'a User<'a>,
     pub folder: RunFolder,
@@ -166,14 +169,14 @@ impl<'a> Session<'a> {
         let directory = Directory { roster, ..Directory::default() };
         let offer = Arc::new(Mutex::new(Offer { directory, ..Offer::default() }));
         let (contact, (deliver, received), offered) =
-            (Contact::new(listener.local_addr()), mpsc::channel(), offer.clone());
+            (Contact::new(listener.local_addr()), mpsc::sync_channel(MOST_UNREAD), offer.clone());
         let ids = Ids::reserve(&folder, filed_id)?;
         let losses = Losses::new(job, filed.as_ref());
         let dataset = Source::open(&job.dataset, checked);
         Ok(Self {
             _server: Server::start(
                 listener,
-                move |message| drop(deliver.send(message)),
+                move |message| drop(deliver.try_send(message)),
                 move |query| progress::watched(|| answer(&offered, &dataset, query)),
             ),
             client: Arc::new(Client::new(credentials.clone())),

@@ -2,10 +2,12 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::sync::{Arc, Mutex};
+use std::time::{Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use stratum_base::{TileId, is_url, private, progress};
+use stratum_base::timeouts::RECONNECT;
+use stratum_base::{TileId, is_url, lock, private, progress};
 use stratum_graph::partial::{Part, batches, data_files};
 use stratum_graph::{DIGESTS_FILE, Dataset, Digests, Meta, Stamp};
 
@@ -126,14 +128,28 @@ pub(crate) fn check_unless_marked(
 /// What a command has for its machines: a folder's parts, and what it found when it [checked](check_genuine) the dataset.
 pub struct Source {
     checked: Option<Genuine>,
-    /// Machines read a bucket for themselves.
-    folder: Option<Dataset>,
+    location: PathBuf,
+    /// Machines read a bucket for themselves. The folder is opened again now and then, as it may have been made anew.
+    folder: Mutex<(Instant, Option<Arc<Dataset>>)>,
 }
 
 impl Source {
     /// The dataset need not be there.
     pub fn open(location: &str, checked: Option<Genuine>) -> Self {
-        Self { checked, folder: Dataset::open(Path::new(location)).ok() }
+        let folder = (Instant::now(), Dataset::open(Path::new(location)).ok().map(Arc::new)).into();
+        Self { checked, location: location.into(), folder }
+    }
+
+    /// The files that are there now, unless they are gone or another dataset's.
+    fn folder(&self, fingerprint: &str) -> Option<Arc<Dataset>> {
+        let mut folder = lock(&self.folder);
+        if folder.0.elapsed() >= RECONNECT {
+            let now = Dataset::open_not_planted(&self.location)
+                .ok()
+                .filter(|it| it.meta().fingerprint == fingerprint);
+            *folder = (Instant::now(), now.map(Arc::new).or(folder.1.take()));
+        }
+        folder.1.clone()
     }
 
     /// Answers a machine.
@@ -148,7 +164,8 @@ impl Source {
             Wanted::HeaderFile(name) if name == DIGESTS_FILE => Ok(passed()?.digests.to_bytes()),
             Wanted::Stamp => Ok(passed()?.stamp.clone().unwrap_or_default().into_bytes()),
             _ => {
-                let folder = self.folder.as_ref().context("it does not have the dataset's folder")?;
+                let folder =
+                    &*self.folder(&request.fingerprint).context("it does not have the dataset's folder")?;
                 request.answer(folder, folder)
             }
         }

@@ -1,4 +1,4 @@
-//! Which machines need which tiles, who seeds each, and who keeps a spare copy.
+//! Which machines need which tiles, and who seeds each.
 
 use std::collections::BTreeMap;
 
@@ -42,26 +42,5 @@ impl Shares {
             groups.entry((seeder, owner)).or_default().push(item);
         }
         groups.into_iter().map(|((seeder, _), group)| (seeder, group)).collect()
-    }
-
-    /// The partitions that have a node on the machine planned as `machine`.
-    pub fn held_by(&self, machine: &str) -> Vec<Partition> {
-        let all = (0..).map(Partition).zip(&self.holders);
-        all.filter(|(_, holders)| holders.iter().any(|name| name == machine)).map(|(id, _)| id).collect()
-    }
-
-    /// The partitions of which the machine planned as `machine` keeps a spare copy: those that only the
-    /// machine before it needs, in the ring of all that have nodes.
-    pub fn spares_on(&self, machine: &str) -> Vec<Partition> {
-        let names = || self.holders.iter().flatten();
-        let previous = names().filter(|name| name.as_str() < machine).max().or_else(|| names().max());
-        let is_spared =
-            |holders: &[String]| matches!(holders, [only] if Some(only) == previous && only != machine);
-        (0..)
-            .map(Partition)
-            .zip(&self.holders)
-            .filter(|(_, holders)| is_spared(holders))
-            .map(|(id, _)| id)
-            .collect()
     }
 }

@@ -214,10 +214,21 @@ fn a_newcomer_gets_a_lost_machines_tiles_without_the_submitter() {
     assert!(message.contains("run `stratum train` where the dataset is"), "{message}");
 
     site.gone.lock().unwrap().pop();
-    assert_eq!(site.shares.spares_on("m0"), [Partition(2)]);
     site.caches["m0"].keep_spare(Machine(&site, "m0").sources(), &site.shares, Partition(2)).unwrap();
     site.gone.lock().unwrap().push(Some("m2"));
     site.fill(NEWCOMER, 2).unwrap();
+}
+
+#[test]
+fn a_source_that_is_mended_with_new_files_is_served() {
+    let site = Site::new(1, 1);
+    let (file, draft) = (site.dataset.folder().join("features.bin"), site.folder.path().join("draft"));
+    std::fs::copy(&file, &draft).unwrap();
+    std::fs::write(&file, vec![1; file.metadata().unwrap().len() as usize]).unwrap();
+    site.fill("m0", 0).unwrap_err();
+    std::fs::rename(&draft, &file).unwrap();
+    std::thread::sleep(stratum_base::timeouts::RECONNECT);
+    site.fill("m0", 0).unwrap();
 }
 
 #[test]

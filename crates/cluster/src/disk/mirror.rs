@@ -5,6 +5,7 @@
 //! machine's name starts from there. While the agent runs, the mirror is read only to find rot in it, and
 //! for a copy that could not be read at the start.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -14,7 +15,7 @@ use std::time::Instant;
 
 use stratum_base::timeouts::SCRUB_REST;
 use stratum_protocol::Epoch;
-use stratum_protocol::store::{Checksum, Contents, Disk, Store, is_verdict, shard_path};
+use stratum_protocol::store::{Checksum, Contents, Disk, Manifest, Store, is_verdict, shard_path};
 
 use super::{Folder, create_private, piece_at, store_at};
 use crate::process::background;
@@ -62,30 +63,50 @@ pub fn mirrored(own: &Path, mirror: &Path) -> io::Result<Store<Folder>> {
         if standing(&in_mirror) < standing(&in_own) { [&sides[1], &sides[0]] } else { sides.each_ref() };
     // Checkpoints come first, so that no record is ever without its own.
     for epoch in &ahead.epochs() | &behind.epochs() {
-        let checks = sides.each_ref().map(|side| side.check(epoch));
-        if matches!(&checks, [Err(mirrored), Err(own)] if !is_verdict(mirrored) && is_verdict(own)) {
-            link(&sides, epoch)?;
-        }
-        let good = checks.map(Result::ok);
-        let Some((source, manifest)) =
-            sides.iter().zip(&good).find_map(|(side, it)| Some((side, it.as_ref()?)))
-        else {
-            continue;
-        };
-        for (side, _) in sides.iter().zip(&good).filter(|(_, found)| found.as_ref() != Some(manifest)) {
-            side.begin_copy(epoch)?;
-            for (stage, checksum) in manifest.checksums() {
-                let copy = side.0.path(side.receive(epoch, stage, &[])?);
-                copy_shard(&source.0.path(shard_path(epoch, stage)), &copy, checksum)?;
-            }
-            side.keep(manifest)?;
-        }
+        merge(&sides, epoch)?;
     }
     copy_files(&ahead.0.root, &behind.0.root)?;
     let mirror = Arc::new(Mirror { folder: mirror.into(), is_lost: false.into() });
     let watched = Arc::downgrade(&mirror);
     background("mirror", move || scrub(&sides, &watched));
     Ok(Store(Folder { root: own.into(), mirror: Some(mirror) }))
+}
+
+/// Gives each side every good shard of `epoch` that either has. Of two copies that differ, the mirror's is taken.
+fn merge(sides: &[Store<Folder>; 2], epoch: Epoch) -> io::Result<()> {
+    let checks = sides.each_ref().map(|side| side.check(epoch));
+    if let [Err(mirrored), Err(own)] = &checks
+        && !is_verdict(mirrored)
+    {
+        return if is_verdict(own) { link(sides, epoch) } else { Ok(()) };
+    }
+    let is_good = |(side, check): (_, &io::Result<Manifest>)| {
+        Some((side, check.as_ref().ok().cloned().or_else(|| Store::good_part(side, epoch))?, check.is_ok()))
+    };
+    let mut good = Vec::from_iter(sides.iter().zip(&checks).filter_map(is_good));
+    good.sort_by_key(|&(.., is_all)| !is_all);
+    let Some((_, first, _)) = good.first() else { return Ok(()) };
+    let is_alike = |it: &Manifest| {
+        it == first
+            || (it.layout().is_some()
+                && (it.layout(), &it.weights_sha256) == (first.layout(), &first.weights_sha256))
+    };
+    let alike = good.iter().rev().filter(|(_, it, _)| is_alike(it));
+    let shards = BTreeMap::from_iter(
+        alike.flat_map(|(side, it, _)| it.checksums().map(move |(shard, sum)| (shard, (side, sum)))),
+    );
+    let checksums = shards.iter().map(|(&shard, &(_, sum))| (shard, sum)).collect();
+    let manifest =
+        first.layout().map_or(first.clone(), |layout| first.clone().with_shards(layout, checksums));
+    for (side, _) in sides.iter().zip(&checks).filter(|(_, found)| found.as_ref().ok() != Some(&manifest)) {
+        side.begin_copy(epoch)?;
+        for (&shard, &(source, checksum)) in &shards {
+            let copy = side.0.path(side.receive(epoch, shard, &[])?);
+            copy_shard(&source.0.path(shard_path(epoch, shard)), &copy, checksum)?;
+        }
+        side.keep(&manifest)?;
+    }
+    Ok(())
 }
 
 /// Lets a mirrored copy that cannot be read stand in for the store's own. The store then has a copy that is unreadable,
@@ -209,6 +230,20 @@ mod tests {
         for found in [&own, &mirror].map(|side| store_at(side).survey(usize::MAX)) {
             assert_eq!((found.copies.len(), found.commit_log.since(0).len()), (3, 3));
         }
+        Ok(())
+    }
+
+    #[test]
+    fn the_good_shards_of_a_partly_rotten_share_reach_a_new_host() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let [old, new, mirror] = ["old", "new", "mirror"].map(|name| folder.path().join(name));
+        let open = |host: &Path| create_private(host).and_then(|()| mirrored(host, &mirror));
+        let (store, sums) = (open(&old)?, [Checksum::of(b"rows"); 3]);
+        (0..2).try_for_each(|shard| store.receive(1, shard, b"rows").map(drop))?;
+        let manifest = Manifest { epoch: 1, ..Manifest::default() };
+        store.keep(&manifest.with_shards(stratum_protocol::Layout::of(&sums), (0..2).zip(sums).collect()))?;
+        std::fs::write(mirror.join(shard_path(1, 0)), "rot")?;
+        assert_eq!(Vec::from_iter(open(&new)?.check(1)?.checksums()), [(1, sums[1])]);
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use stratum_base::lock;
 use stratum_base::timeouts::{HEARTBEAT, LATE, POLL, SILENCE};
-use stratum_protocol::etcd_members::{Change, Host, Member, next_change};
+use stratum_protocol::etcd_members::{Change, Host, Learners, Member, next_change, shrinking};
 use stratum_protocol::tenure::{Following, Tenure};
 use stratum_protocol::{AssignmentId, Machine};
 
@@ -35,6 +35,9 @@ struct Lease<'a> {
     tenure: Tenure,
     began: Instant,
     steady: Steady,
+    learners: Learners,
+    /// Since when etcd has been due to shrink.
+    shrinks_since: Option<Instant>,
     /// Each host of a member or of a lease: when it last held its lease, and its member's peer URL.
     hosts: BTreeMap<Machine, (Instant, String)>,
 }
@@ -71,6 +74,8 @@ pub(super) fn keep(shared: &Shared, wake: impl Fn()) {
         tenure,
         began,
         steady: Steady::default(),
+        learners: Learners::default(),
+        shrinks_since: None,
         hosts,
     };
     while !lock(&shared.state).is_closed {
@@ -96,7 +101,14 @@ impl Lease<'_> {
             let (assignment, is_unled) = (state.assignment, state.is_unled);
             (
                 state.cluster.id,
-                Registration { contact: me.contact, assignment, member, rack: state.rack, is_unled },
+                Registration {
+                    contact: me.contact,
+                    assignment,
+                    member,
+                    rack: state.rack,
+                    is_leaving: state.is_leaving,
+                    is_unled,
+                },
             )
         };
         let revision = etcd.renew(self.shared.lease)?;
@@ -201,8 +213,15 @@ impl Lease<'_> {
         }
         self.survey_at = Instant::now() + HEARTBEAT * (registrations.len() / MACHINES_PER_HEARTBEAT) as u32;
         let mut members = if etcd.is_bundled() { etcd.members()? } else { Vec::new() };
-        let hosts = self.hosts(&registrations, &members);
-        let change = next_change(&hosts, &members).filter(|_| etcd.is_bundled());
+        let mut hosts = self.hosts(&registrations, &members);
+        self.learners.pass_over(self.began.elapsed(), &members, &mut hosts);
+        let leavers =
+            Vec::from_iter(registrations.iter().filter(|(_, it)| it.is_leaving).map(|(name, _)| name));
+        let (replacement, shrinking) = (next_change(&hosts, &members), shrinking(&hosts, &members, &leavers));
+        self.shrinks_since = shrinking.as_ref().map(|_| self.shrinks_since.unwrap_or_else(Instant::now));
+        // Notices come in batches, and if all machines leave, all their members are to come back.
+        let is_early = replacement.is_none() && self.shrinks_since.is_some_and(|it| it.elapsed() < LATE);
+        let change = replacement.or(shrinking).filter(|_| etcd.is_bundled());
         let is_settled = change.is_none();
         {
             let mut state = lock(&self.shared.state);
@@ -219,7 +238,7 @@ impl Lease<'_> {
         }
         // A learner is refused until it has caught up, and the next turn tries again.
         let _ = match change.filter(|_| self.leads) {
-            Some(change) if !self.steady.allows(&change) => return Ok(false),
+            Some(change) if is_early || !self.steady.allows(&change) => return Ok(false),
             Some(Change::AddLearner(url)) => {
                 etcd.call("cluster/member/add", &json!({ "peerURLs": [url], "isLearner": true }))
             }

@@ -60,6 +60,9 @@ pub struct Registration {
     pub member: Option<MemberAddresses>,
     /// Its rack, if it was told.
     pub rack: Option<Rack>,
+    /// Whether it has had notice.
+    #[serde(default)]
+    pub is_leaving: bool,
     /// Whether it hears no coordinator. If most do not, the elected one gives way.
     pub is_unled: bool,
 }
@@ -139,7 +142,7 @@ impl State {
     pub fn is_changing(&self, own: &Machine) -> bool {
         let is_listed = self.members.iter().any(|member| member.name.as_ref() == Some(own));
         let is_notice_unread =
-            self.is_leaving && self.registrations.get(own).is_some_and(|it| it.member.is_some());
+            self.is_leaving && self.registrations.get(own).is_some_and(|it| !it.is_leaving);
         !self.members_are_right || (is_listed && (self.member_pid.is_none() || is_notice_unread))
     }
 

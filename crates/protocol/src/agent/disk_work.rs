@@ -1,5 +1,6 @@
 //! Carries out disk work on a store. The real agent and the simulation share this.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
 use std::io::ErrorKind::{QuotaExceeded, ReadOnlyFilesystem, StorageFull};
@@ -103,10 +104,11 @@ impl DiskWork {
             },
             Self::Check(epoch) => match store.check(*epoch) {
                 Ok(manifest) => return DiskEvent::Checked(manifest),
-                Err(error) if is_verdict(&error) => {
-                    return DiskEvent::Rotten(*epoch, store.good_part(*epoch));
-                }
-                Err(error) => Err(Failure::Data(error)),
+                Err(error) => match store.good_part(*epoch) {
+                    good if is_verdict(&error) => return DiskEvent::Rotten(*epoch, good),
+                    Some(good) => return DiskEvent::PartlyRead(good),
+                    None => Err(Failure::Data(error)),
+                },
             },
             Self::List => match store.list().and_then(|epochs| Ok((epochs, store.list_local()?))) {
                 Ok((epochs, local)) => return DiskEvent::Listed(epochs, local),
@@ -118,19 +120,23 @@ impl DiskWork {
                 None => Ok(()),
             },
             Self::Discard(epoch) => store.discard(*epoch).map_err(Failure::Disk),
-            Self::Trim(epoch, rest) => store.trim(*epoch, rest).map_err(Failure::Disk),
+            Self::Trim(epoch, rest, surplus) => store.trim(*epoch, rest, surplus).map_err(Failure::Disk),
             Self::Gather(gathering) => supply.gather(gathering).map_err(|error| match error.kind() {
                 StorageFull | QuotaExceeded | ReadOnlyFilesystem => Failure::Disk(error),
                 _ => Failure::Data(error),
             }),
             Self::KeepLocal(local, machine, nodes, generation) => {
                 let writers = BTreeMap::from_iter(local.shards.keys().zip(nodes));
+                let has_source = Cell::new(true);
                 let kept = store.keep_local(local, |stage, offset| {
                     let wanted = Wanted::FreshShard(*generation, local.epoch, *writers[&stage], offset);
-                    supply.ask(Some(machine), wanted)
+                    supply.ask(Some(machine), wanted).inspect_err(|_| has_source.set(false))
                 });
-                let state = kept.map_or(LocalState::Damaged, |()| LocalState::Good(local.clone()));
-                return DiskEvent::Local(local.epoch, Some(state));
+                match kept.inspect_err(|_| drop(store.discard_local(local.epoch))) {
+                    Ok(()) => return DiskEvent::Local(local.epoch, Some(LocalState::Good(local.clone()))),
+                    Err(error) if has_source.get() && !is_verdict(&error) => Err(Failure::Disk(error)),
+                    Err(_) => return DiskEvent::Local(local.epoch, Some(LocalState::Damaged)),
+                }
             }
             Self::CheckLocal(epoch) => {
                 return DiskEvent::Local(*epoch, Some(store.check_local(*epoch, &mut { usize::MAX })));

@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 use std::io::{self, ErrorKind};
 
 use super::disk_work::{Failure, Supply, Wanted};
-use crate::store::{Checksum, Disk, Manifest, Store, is_verdict};
+use crate::store::{Checksum, Disk, Manifest, Reading, Store, is_verdict};
 use crate::{Epoch, GenerationId, Machine, Origin, Share, Source, Spread};
 
 /// One fetch.
@@ -94,11 +94,11 @@ impl<D: Disk, S: Supply> Fetch<'_, D, S> {
             it.layout() == Some(share.layout) && !weights_sha256.as_ref().is_some_and(differs)
         };
         let own = match store.manifest(epoch) {
-            Err(error) if !is_verdict(&error) => return Err(Failure::Data(error)),
+            Err(error) if !is_verdict(&error) && !share.is_whole() => return Err(Failure::Data(error)),
             // A copy that is to be whole and hashed is made anew, so that it is hashed from this disk.
             own => own.ok().filter(|it| is_same(it) && (weights_sha256.is_some() || !share.is_whole())),
         };
-        let mut shards = own.as_ref().map_or(Ok(BTreeMap::new()), |own| self.good_shards(own, share))?;
+        let [mut shards, unreadable] = own.as_ref().map(|own| self.read_through(own)).unwrap_or_default();
         let (mut described, mut received, mut paths) = (BTreeMap::new(), Vec::new(), Vec::new());
         store.begin_copy(epoch).map_err(Failure::Disk)?;
         for &(shard, ref origin) in origins.iter().filter(|(shard, _)| share.shards.contains(shard)) {
@@ -130,19 +130,27 @@ impl<D: Disk, S: Supply> Fetch<'_, D, S> {
             None => supply.weights_sha256_at(epoch, generation, origins),
         };
         let like = own.clone().or(described.into_values().flatten().next());
-        let like = like.unwrap_or_else(|| self.unhashed(Vec::new())).with_shards(share.layout, shards);
+        let like =
+            like.unwrap_or_else(|| self.unhashed(Vec::new())).with_shards(share.layout, shards.clone());
         let manifest = Manifest { weights_sha256: weights_sha256.map_err(Failure::Data)?, ..like };
-        let kept = if own.is_some() { store.add_shards(&manifest, &received) } else { store.keep(&manifest) };
+        // A shard that cannot be read does not count, but it may be the last of its kind.
+        let listed =
+            manifest.clone().with_shards(share.layout, unreadable.into_iter().chain(shards).collect());
+        let kept = if own.is_some() { store.add_shards(&listed, &received) } else { store.keep(&manifest) };
         kept.map(|()| manifest).map_err(Failure::Disk)
     }
 
-    /// Reads the store's `own` shards through. One that cannot be read may be the last of its kind, unless it is `coming`.
-    fn good_shards(&self, own: &Manifest, coming: &Share) -> Result<BTreeMap<usize, Checksum>, Failure> {
-        let check = |(shard, checksum)| match self.store.check_shard(self.epoch, shard, checksum) {
-            Err(error) if is_verdict(&error) || coming.shards.contains(&shard) => None,
-            outcome => Some(outcome.map(|()| (shard, checksum)).map_err(Failure::Data)),
-        };
-        own.checksums().filter_map(check).collect()
+    /// Those of the store's `own` shards that are good, and those that cannot be read.
+    fn read_through(&self, own: &Manifest) -> [BTreeMap<usize, Checksum>; 2] {
+        let [mut good, mut unreadable] = [BTreeMap::new(), BTreeMap::new()];
+        for (shard, checksum) in own.checksums() {
+            match Reading::of(self.store.check_shard(self.epoch, shard, checksum)) {
+                Reading::Found(()) => good.insert(shard, checksum),
+                Reading::Unreadable(_) => unreadable.insert(shard, checksum),
+                Reading::Absent | Reading::Damaged(_) => None,
+            };
+        }
+        [good, unreadable]
     }
 
     fn receive_stored(

@@ -1,6 +1,4 @@
 //! The machine's local shards, and the work on them.
-//!
-//! An epoch is saved without them, so work that fails here is no fault of the disk's, and stalls nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,7 +20,15 @@ impl Local {
         Self { states, ..Self::default() }
     }
 
-    pub fn decide(&mut self, now: Time, own: &Machine, directive: Option<&Directive>, work: &mut Vec<Work>) {
+    /// Writes only if the disk `takes_writes`, as far as is known.
+    pub fn decide(
+        &mut self,
+        now: Time,
+        own: &Machine,
+        directive: Option<&Directive>,
+        takes_writes: bool,
+        work: &mut Vec<Work>,
+    ) {
         self.retry_at.retain(|_, due| now < *due);
         if let Some(Directive { tasks, run, .. }) = directive {
             for &epoch in &tasks.discard_local {
@@ -35,7 +41,7 @@ impl Local {
                 let is_kept =
                     matches!(self.states.get(&local.epoch), Some(LocalState::Good(it)) if it == local);
                 let keep = || DiskWork::KeepLocal(local.clone(), own.clone(), nodes.clone(), run.generation);
-                if !is_kept && self.begin(local.epoch, keep(), work) {
+                if !is_kept && takes_writes && self.begin(local.epoch, keep(), work) {
                     self.states.remove(&local.epoch);
                 }
             }
@@ -70,6 +76,12 @@ impl Local {
         for epoch in epochs.into_iter().filter(|epoch| !self.busy.contains_key(epoch)) {
             self.states.entry(epoch).or_insert(LocalState::Unreadable);
         }
+    }
+
+    /// The disk has refused them.
+    pub fn abandon(&mut self, now: Time, epoch: Epoch) {
+        self.busy.remove(&epoch);
+        self.retry_at.insert(epoch, now + HEARTBEAT);
     }
 
     /// Takes in a [`DiskEvent::Local`](super::DiskEvent::Local).

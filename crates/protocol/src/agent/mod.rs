@@ -31,7 +31,7 @@ pub use self::storage::{DiskEvent, DiskWork, Shards};
 use crate::store::Contents;
 use crate::{
     AssignmentId, Cause, CommitLog, Directive, Epoch, GenerationId, Goal, Heartbeat, Incarnation, Location,
-    Machine, NodesState, Part, Phase, Roll, RunSpec, RunState, Share, Spread, Stall, Time,
+    Machine, NodesState, Part, Phase, Record, Roll, RunSpec, RunState, Share, Spread, Stall, Time,
 };
 
 /// Something for the agent's process to do.
@@ -95,6 +95,10 @@ pub struct Agent {
     location: Option<Location>,
     rack: Option<stratum_base::Rack>,
     room: Option<stratum_base::Room>,
+    /// What its disk then had free.
+    free_disk_bytes: u64,
+    has_tiles: bool,
+    lacks_tiles: bool,
     coordinator_heard: Time,
     etcd_heard: Time,
     /// When the command that issued the assignment last wrote.
@@ -143,6 +147,9 @@ impl Agent {
             location: None,
             rack: None,
             room: None,
+            free_disk_bytes: 0,
+            has_tiles: false,
+            lacks_tiles: false,
             coordinator_heard: now,
             etcd_heard: now,
             issuer_heard: now,
@@ -172,9 +179,26 @@ impl Agent {
         Self { rack, ..self }
     }
 
-    /// Takes in what the machine has free while it has no nodes.
-    pub fn on_room(&mut self, room: stratum_base::Room) {
-        self.room = Some(room);
+    /// Takes in what the machine has for the run while it has no nodes, and how much of that disk is still free.
+    pub fn on_room(&mut self, room: stratum_base::Room, free_disk_bytes: u64) {
+        (self.room, self.free_disk_bytes) = (Some(room), free_disk_bytes);
+    }
+
+    fn lacks_room(&self) -> bool {
+        let needed = self.spec.iter().flat_map(|spec| &spec.needs).map(|it| it.disk_bytes).max();
+        self.room
+            .zip(needed)
+            .is_some_and(|(room, needed)| self.free_disk_bytes < needed && needed <= room.disk_bytes)
+    }
+
+    /// Takes in [`Heartbeat::has_tiles`] and [`Heartbeat::lacks_tiles`]. Call it after each directive.
+    pub fn on_tiles(&mut self, has_tiles: bool, lacks_tiles: bool) {
+        (self.has_tiles, self.lacks_tiles) = (has_tiles, lacks_tiles);
+    }
+
+    /// What a coordinator last said, under the present assignment.
+    pub fn run(&self) -> Option<&RunState> {
+        self.directive.as_ref().map(|directive| &*directive.run)
     }
 
     /// Follows a newer assignment. The nodes of the old one go.
@@ -413,7 +437,7 @@ impl Agent {
                     && self.storage.shards_to_start_from(epoch).is_none()
             }
             DiskWork::Fetch(epoch, ref source, _) => self.is_wanted(epoch, source.share()),
-            DiskWork::Discard(epoch) | DiskWork::Trim(epoch, _) | DiskWork::DiscardLocal(epoch) => {
+            DiskWork::Discard(epoch) | DiskWork::Trim(epoch, ..) | DiskWork::DiscardLocal(epoch) => {
                 self.is_wanted(epoch, None)
             }
             DiskWork::Label(ref record) => self.is_wanted(record.epoch, None),
@@ -596,13 +620,13 @@ impl Agent {
             acks: self.nodes.acks(),
             roll: self.nodes.answered,
             uptime: None,
-            ..self.heartbeat(now, known)
+            ..self.heartbeat_with(now, known, self.directive.as_ref().is_some_and(|it| it.wants_records))
         }
     }
 
     /// Its heartbeat for a command, which must tell whether the coordinator has spoken since it began to ask.
     pub fn heartbeat_for_command(&self, now: Time) -> Heartbeat {
-        let mut heartbeat = self.heartbeat(now, self.first_unsynced(now));
+        let mut heartbeat = self.heartbeat_with(now, self.first_unsynced(now), true);
         for (part, heard) in [(Part::Etcd, self.etcd_heard), (Part::Coordinator, self.coordinator_heard)] {
             heartbeat.silences.retain(|(rounded, _)| *rounded != part);
             heartbeat.silences.extend((now > heard + HEARTBEAT).then(|| (part, now - heard)));
@@ -612,6 +636,17 @@ impl Agent {
 
     /// Its heartbeat for a listener who has no record of `known` and later epochs.
     pub fn heartbeat(&self, now: Time, known: Epoch) -> Heartbeat {
+        self.heartbeat_with(now, known, false)
+    }
+
+    /// All machines send a listener the same records, so the more there are, the fewer each sends unless it `is_asked`.
+    fn records_from(&self, known: Epoch, is_asked: bool) -> Vec<Record> {
+        let machines = self.spec.as_ref().map_or(usize::MAX, |spec| spec.machines.len() + spec.others.len());
+        let most = if is_asked { usize::MAX } else { 2 * CommitLog::PAGE / machines.max(1) };
+        self.commit_log().since(known).iter().take(most.clamp(4, CommitLog::PAGE)).cloned().collect()
+    }
+
+    fn heartbeat_with(&self, now: Time, known: Epoch, is_asked_for_records: bool) -> Heartbeat {
         let own = [
             (Part::Disk, self.storage.last_sign(now)),
             (Part::Etcd, self.etcd_heard),
@@ -664,10 +699,13 @@ impl Agent {
             location: self.location,
             rack: self.rack,
             room: self.room,
+            lacks_room: self.lacks_room(),
+            has_tiles: self.has_tiles,
+            lacks_tiles: self.lacks_tiles,
             uptime: Some(HEARTBEAT * beats_lived).filter(|&it| it <= SILENCE),
             first_generation: self.first_generation,
             highest_generation: self.highest_generation,
-            records: self.commit_log().page(known),
+            records: self.records_from(known, is_asked_for_records),
             records_from: known,
         }
     }

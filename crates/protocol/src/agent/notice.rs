@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stratum_base::timeouts::{HAND_OVER, HEARTBEAT, LATE, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE};
 
 use super::Agent;
 use crate::{Epoch, Goal, Phase, Time};
@@ -84,10 +84,14 @@ impl Agent {
             return has_no_work.then_some(Departure::Done);
         }
         let is_dismissed = match &self.directive {
-            Some(directive) => directive.may_leave,
+            // Machines may have joined that a coordinator which is gone, or has no etcd, has never heard.
+            Some(directive) => {
+                directive.may_leave
+                    && self.notice?.given_at < self.etcd_heard.min(self.coordinator_heard) + LATE
+            }
             None => {
                 let stored = self.storage.stored(now);
-                stored.copies.is_empty() && stored.good_local().next().is_none()
+                stored.epochs().next().is_none() && stored.local.is_empty() && !stored.is_partial
             }
         };
         let notice = self.notice.as_mut()?;
@@ -101,7 +105,7 @@ impl Agent {
         if now >= notice.needed_at + HEARTBEAT {
             Some(Departure::Done)
         } else {
-            let is_in_vain = now >= last_led + if is_over { SILENCE } else { HAND_OVER };
+            let is_in_vain = is_over && now >= last_led + SILENCE;
             (is_in_vain || now >= notice.deadline).then_some(Departure::Unfinished)
         }
     }

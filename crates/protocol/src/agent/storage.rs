@@ -20,7 +20,7 @@ const REST_PER_READ: u32 = 50;
 /// How many of the latest repairs a heartbeat lists.
 const REPAIRS_LISTED: usize = 16;
 
-/// How many copies are labelled, or read again after an error, at a time.
+/// How many copies are labelled, removed, or read again after an error, at a time.
 const AT_ONCE: usize = 16;
 
 /// How many inherited checkpoints are fetched at a time.
@@ -48,8 +48,8 @@ pub enum DiskWork {
     Label(Box<Record>),
     /// Removes a copy.
     Discard(Epoch),
-    /// Removes all its shards but these.
-    Trim(Epoch, Share),
+    /// Removes the second set of its shards, and any bad ones but the first.
+    Trim(Epoch, Share, BTreeSet<usize>),
     /// Gets what the nodes need of a spread epoch.
     Gather(Gathering),
     /// Syncs local shards, which these nodes of this machine have left in its outbox in that generation.
@@ -77,6 +77,8 @@ pub enum DiskEvent {
     Checked(Manifest),
     /// A copy fails its checksums, or a part of it is missing. This is what is still good of a share.
     Rotten(Epoch, Option<Manifest>),
+    /// Some shards of a share give errors of reading, and this is the good rest.
+    PartlyRead(Manifest),
     /// Work on an epoch's local shards has ended, and left them so, or removed.
     Local(Epoch, Option<LocalState>),
     /// These epochs have a copy's folder, and those one of local shards.
@@ -122,6 +124,8 @@ pub(super) struct Storage {
     /// Copies that were found bad or missing, and those that have been restored since.
     rotten: BTreeSet<Epoch>,
     repaired: Vec<(u64, Epoch)>,
+    /// The kept epochs that it was told to remove, and so does not miss.
+    given_up: BTreeSet<Epoch>,
     busy: BTreeSet<Epoch>,
     /// By kind of work, so that a fetch that keeps failing does not keep a copy from being read again.
     retry_at: HashMap<(Epoch, Discriminant<DiskWork>), Time>,
@@ -170,6 +174,7 @@ impl Storage {
             is_unlisted: is_partial,
             is_listing: false,
             repaired,
+            given_up: BTreeSet::new(),
             busy,
             retry_at,
             unfetched,
@@ -268,7 +273,7 @@ impl Storage {
             Some(directive) => self.carry_out(now, directive, work),
             None => self.unfetched.clear(),
         }
-        self.local.decide(now, &self.machine, directive, work);
+        self.local.decide(now, &self.machine, directive, self.error.is_none(), work);
         self.scrub(now, directive.map_or(&[], |directive| &directive.run.placement), work);
         for epoch in Vec::from_iter(self.unreadable.iter().rev().take(AT_ONCE).copied()) {
             self.begin(now, epoch, DiskWork::Check(epoch), work);
@@ -285,9 +290,11 @@ impl Storage {
         self.unfetched.retain(|epoch, _| tasks.fetch.iter().any(|(wanted, _)| wanted == epoch));
         for (epoch, source) in &tasks.fetch {
             if self.lacks(*epoch, source) && self.error.is_none() {
+                // The record of a spread epoch names all, so to get another shard beside its own is no repair.
+                let was_holder = !self.copies.contains_key(epoch)
+                    && !self.given_up.contains(epoch)
+                    && self.commit_log().get(*epoch).is_some_and(|it| it.machines.contains(&self.machine));
                 self.fetch(now, *epoch, source, run.generation, work);
-                let was_holder =
-                    self.commit_log().get(*epoch).is_some_and(|it| it.machines.contains(&self.machine));
                 let is_repair = *source != Source::Submitter && source.outboxes().is_empty();
                 self.rotten.extend((was_holder && is_repair).then_some(epoch));
             }
@@ -340,7 +347,7 @@ impl Storage {
         if rest.shards.is_empty() {
             self.discard(now, epoch, work);
         } else if (rest != *own || self.damaged.contains(&epoch))
-            && self.begin(now, epoch, DiskWork::Trim(epoch, rest.clone()), work)
+            && self.begin(now, epoch, DiskWork::Trim(epoch, rest.clone(), surplus.shards.clone()), work)
         {
             self.damaged.remove(&epoch);
             self.shares.insert(epoch, rest);
@@ -420,7 +427,10 @@ impl Storage {
     /// Starts work on a copy, unless other work on it is under way, or the same has just failed.
     fn begin(&mut self, now: Time, epoch: Epoch, task: DiskWork, work: &mut Vec<Work>) -> bool {
         self.retry_at.retain(|_, due| now < *due);
-        let begins = !self.retry_at.contains_key(&(epoch, discriminant(&task))) && self.busy.insert(epoch);
+        let waits =
+            matches!(task, DiskWork::Discard(_) | DiskWork::Trim(..)) && self.busy.len() >= 2 * AT_ONCE;
+        let begins =
+            !waits && !self.retry_at.contains_key(&(epoch, discriminant(&task))) && self.busy.insert(epoch);
         work.extend(begins.then_some(Work::Disk(task)));
         begins
     }
@@ -446,13 +456,16 @@ impl Storage {
             DiskEvent::Done(DiskWork::Discard(epoch)) => {
                 self.settle(epoch);
                 self.rotten.remove(&epoch);
+                self.given_up.insert(epoch);
+                self.given_up
+                    .retain(|&it| self.log.commit_log.latest().is_some_and(|latest| latest.keeps(it)));
             }
             DiskEvent::Done(task @ (DiskWork::Probe | DiskWork::Pulse)) => {
                 self.error.take_if(|_| task == DiskWork::Probe);
                 (self.pulse_at, self.is_pulsing) = (now + HEARTBEAT, false);
             }
             DiskEvent::Done(DiskWork::Label(record)) => drop(self.busy.remove(&record.epoch)),
-            DiskEvent::Done(DiskWork::Trim(epoch, _)) => drop(self.busy.remove(&epoch)),
+            DiskEvent::Done(DiskWork::Trim(epoch, ..)) => drop(self.busy.remove(&epoch)),
             DiskEvent::Done(DiskWork::Gather(it)) => self.gatherer.settle(now, Some(it.epoch)),
             DiskEvent::Local(epoch, state) => self.local.settle(now, epoch, state),
             DiskEvent::Listed(epochs, local) => {
@@ -484,6 +497,12 @@ impl Storage {
                     self.note_good(good);
                     self.damaged.insert(epoch);
                 }
+            }
+            DiskEvent::PartlyRead(good @ Manifest { epoch, .. }) => {
+                self.note_good(good);
+                self.abandon(now, &DiskWork::Check(epoch));
+                self.unreadable.insert(epoch);
+                self.rotten.insert(epoch);
             }
             DiskEvent::Refused(task, why) => {
                 self.error = Some((self.error.take().map_or(now, |(since, _)| since), why));
@@ -530,11 +549,12 @@ impl Storage {
             DiskWork::Fetch(epoch, ..)
             | DiskWork::Check(epoch)
             | DiskWork::Discard(epoch)
-            | DiskWork::Trim(epoch, _) => {
+            | DiskWork::Trim(epoch, ..) => {
                 self.busy.remove(&epoch);
                 self.retry_at.insert((epoch, discriminant(task)), now + HEARTBEAT);
             }
             DiskWork::Label(ref record) => drop(self.busy.remove(&record.epoch)),
+            DiskWork::KeepLocal(ref local, ..) => self.local.abandon(now, local.epoch),
             DiskWork::Gather(_) => self.gatherer.settle(now, None),
             DiskWork::List => self.is_listing = false,
             DiskWork::Probe => (self.pulse_at, self.is_pulsing) = (now + HEARTBEAT, false),

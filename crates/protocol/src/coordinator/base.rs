@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use stratum_base::timeouts::{HEARTBEAT, REPLACE_AFTER, SILENCE};
 
+use super::replication::Copying;
 use super::{Coordinator, Generation, Start};
 use crate::store::LocalState;
 use crate::{Cause, Epoch, Goal, Heartbeat, Machine, Phase, Remedy, Rival, Rollback, Source, Stall, listed};
@@ -138,7 +139,7 @@ impl Coordinator {
             }
             // With no checkpoint left at all, the submitter still has the initial weights.
             None => {
-                self.assign_copies(0, Some(&Source::Submitter));
+                self.assign_copies(0, Copying::New(&Source::Submitter));
                 None
             }
         }

@@ -3,7 +3,8 @@
 //! 1. Every node **acks** it, with a digest of its stage's state. The replicas of each stage must agree.
 //! 2. Enough machines **fetch** all its shards, sync them beside a manifest, and hash the weights. They must agree too.
 //!    Meanwhile every other machine syncs its own nodes' shards, as [local shards](super::local). Of a
-//!    [spread](super::spread) epoch, each machine fetches only its share.
+//!    [spread](super::spread) epoch, each machine fetches only its share. Either way, each stage must
+//!    reach a [third machine](super::placement).
 //! 3. Every machine answers a [roll call](super::roll_call), and one etcd transaction **commits** the record. That is
 //!    guarded by the generation and by every machine's lease.
 //! 4. The machines that hold it sync the record, and all answer another roll call. The nodes are released to run
@@ -14,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use stratum_base::NodeId;
 
 use super::local::Fresh;
-use super::replication::those_of;
+use super::replication::{Copying, those_of};
 use super::roll_call::Ripe;
 use super::{Commit, Coordinator, Generation, Request};
 use crate::{
@@ -39,7 +40,7 @@ impl Coordinator {
             let is_spread = shards.len() > self.spec.stages as usize;
             let layout = || Layout::of(&Vec::from_iter(shards.iter().map(|&(.., checksum)| checksum)));
             self.fresh.entry(epoch).or_insert_with(|| is_spread.then(layout));
-            self.assign_copies(epoch, Some(&Source::Outboxes(shards.clone())));
+            self.assign_copies(epoch, Copying::New(&Source::Outboxes(shards.clone())));
             if !is_spread {
                 self.order_local_shards(epoch, &shards);
             }
@@ -51,7 +52,10 @@ impl Coordinator {
                 {
                     let earlier = self.commit_log.since(0).iter().chain(&records);
                     let record = Record::after(earlier, training, sum, holders, facts);
-                    records.push(record.checked_up_to(self.checked));
+                    records.push(Record {
+                        has_third_holder: self.domains.has_third,
+                        ..record.checked_up_to(self.checked)
+                    });
                 }
                 _ => has_gap = true,
             }
@@ -94,7 +98,7 @@ impl Coordinator {
     /// Saves the initial weights like any other epoch.
     pub(super) fn commit_initial(&mut self, generation: &Generation) -> Option<Request> {
         if self.copies_of(0) == 0 {
-            self.assign_copies(0, Some(&Source::Submitter));
+            self.assign_copies(0, Copying::New(&Source::Submitter));
         }
         let (sum, holders) = self.agreed_copies(0)?;
         self.commit(
@@ -137,8 +141,9 @@ impl Coordinator {
     fn last_recorded(&self, base: Epoch) -> Epoch {
         let saved = self.run.saved.unwrap_or(0);
         let undeclared = self.commit_log.since(saved.max(base) + 1).iter().map(|it| it.epoch);
-        let is_recorded =
-            |&epoch: &Epoch| epoch <= self.reached && self.recorders(epoch).all(|it| self.are_enough(&it));
+        let is_recorded = |&epoch: &Epoch| {
+            epoch <= self.reached && self.recorders(epoch).all(|it| self.are_enough(epoch, &it))
+        };
         let base = (base > saved
             && self.is_durable(base)
             && self.recorders(base).all(|it| self.domains.are_apart(&it)))
@@ -194,7 +199,11 @@ impl Coordinator {
                 it.stored.uncommitted.contains_key(&epoch)
                     && (it.has_sound_disk() || self.run.placement.contains(machine))
             });
-            named.extend(self.are_enough(&holders).then_some(holders)?);
+            let has_third = epoch == 0
+                || !self.domains.has_third
+                || holders.iter().filter(|it| !self.is_leaving(it)).count() > self.spec.copies
+                || self.has_synced_local_shards_beside(epoch, &holders);
+            named.extend((has_third && self.are_enough(epoch, &holders)).then_some(holders)?);
         }
         Some((sum.clone(), named.into_iter().take(MOST_NAMED).cloned().collect()))
     }

@@ -52,6 +52,8 @@ impl Level {
 pub(super) struct Domains {
     hosts: Level,
     racks: Level,
+    /// Whether there is a third machine for the latest epoch and the best, and they are to be on it.
+    pub(super) has_third: bool,
 }
 
 impl Domains {
@@ -99,17 +101,20 @@ impl Domains {
 }
 
 impl Coordinator {
-    pub(super) fn find_domains(&self) -> Domains {
+    /// The domains of the machines with slots, and of the spares that are `chosen`.
+    pub(super) fn find_domains(&self, chosen: impl Fn(&Machine) -> bool) -> Domains {
         // A machine with a slot is waited for in any case, until it has been replaced.
         let counts = |machine: &&Machine| {
             (self.run.placement.contains(machine) && !self.is_leaving(machine))
-                || (!self.passed_over.contains_key(*machine)
+                || (chosen(machine)
+                    && !self.passed_over.contains_key(*machine)
                     && self.detector.get(machine).is_some_and(|it| self.is_dependable(machine, it)))
         };
         let counted = Vec::from_iter(self.detector.known().filter(counts));
         let rack = |machine| Some((machine, self.detector.last_heartbeat(machine)?.rack?));
         let racks = Level::new(self.detector.known().filter_map(rack), &counted, RACKS.min(self.spec.copies));
-        Domains { hosts: self.find_hosts(&counted), racks }
+        let has_third = self.spec.wants_third_holder() && counted.len() > self.spec.copies;
+        Domains { hosts: self.find_hosts(&counted), racks, has_third }
     }
 
     /// Network namespaces count as hosts, unless the run has more than one kernel to choose from. A machine that cannot

@@ -26,6 +26,8 @@ pub(super) struct Setbacks {
     generations: u32,
     /// The generations that were given up because of their connections.
     cut_off: BTreeSet<u64>,
+    /// The end of a cut that the run is to do without, since new connections have done no better.
+    cut_end: Option<Machine>,
     /// Each failure of a connection, by the machine that gave up and its serial number there: when it was heard of,
     /// after how many starts, and the machine at the other end.
     damaged: BTreeMap<(Machine, u64), (Time, u32, Machine)>,
@@ -47,9 +49,11 @@ pub(super) struct Setbacks {
 impl Coordinator {
     /// One look at the run, given what etcd holds.
     pub(super) fn step(&mut self, stored: Option<Generation>) -> Option<Request> {
-        if matches!(self.run.phase, Phase::Failed)
-            || stored.as_ref().is_some_and(|it| it.assignment > self.spec.id)
-        {
+        if stored.as_ref().is_some_and(|it| it.assignment > self.spec.id) {
+            return None;
+        }
+        if self.run.phase == Phase::Failed {
+            self.look_after_copies();
             return None;
         }
         (self.run.obstacle, self.run.overdue) = Default::default();
@@ -229,9 +233,15 @@ impl Coordinator {
         // New connections may do better. For a machine or a disk, the work in hand is kept in case it comes back.
         let (cuts, lost): (Vec<_>, Vec<_>) =
             stalls.into_iter().partition(|stall| stall.cause == Cause::Network);
+        self.note_lasting_cut(patience);
         // One that was only restarted is back by now.
         let is_gone = |it: &&Machine| self.has_left(it) && self.detector.unheard_for(it) >= SILENCE;
-        let gone = self.run.placement.iter().filter(is_gone).cloned();
+        let gone = self
+            .run
+            .placement
+            .iter()
+            .filter(|it| is_gone(it) || self.setbacks.cut_end.as_ref() == Some(it))
+            .cloned();
         self.run.overdue =
             Vec::from_iter(BTreeSet::from_iter(lost.into_iter().flat_map(|it| it.machines).chain(gone)));
         self.end().filter(|_| is_running && (!cuts.is_empty() || self.setbacks.fatal.is_some()))
@@ -259,6 +269,30 @@ impl Coordinator {
         }
         self.setbacks.cut_off.extend(cuts.first().map(|_| self.run.generation));
         cuts
+    }
+
+    /// Picks one end of a cut that has outlasted a generation. It stays overdue until all nodes have their links.
+    fn note_lasting_cut(&mut self, patience: Duration) {
+        if self.setbacks.cut_off.range(..self.run.generation).next().is_none() {
+            return;
+        }
+        let is_linked = |machine| self.current(machine).is_some_and(|it| it.nodes == NodesState::Running);
+        if self.run.placement.iter().all(is_linked)
+            && self.detector.is_quiet_for(LATE)
+            && self.now >= self.since + SILENCE
+        {
+            self.setbacks.cut_end = None;
+        } else if self.setbacks.cut_end.as_ref().is_none_or(|it| !self.run.placement.contains(it))
+            && self.detector.is_calm_for(SILENCE)
+            && self.now >= self.since + patience
+        {
+            let host = self.run.coordinator.as_ref().map(|(host, _)| host);
+            let stalls = self.detector.diagnose(&self.spec, &self.run.placement, patience).into_iter();
+            let ends = stalls.filter(|it| it.cause == Cause::Network).flat_map(|it| it.machines);
+            self.setbacks.cut_end = ends.filter(|it| self.run.placement.contains(it)).min_by_key(|it| {
+                (Reverse(self.setbacks.suspicion(it)), self.spec.machines.contains(it), Some(it) == host)
+            });
+        }
     }
 
     /// Blames the machine that is an end of the most failed connections, once those have ended one generation after
@@ -331,7 +365,11 @@ impl Coordinator {
             (Goal::Train(training), Some(last)) => {
                 let (base, ends) = (self.choose_base(last)?, self.commit_log.latest()?.ends(&training));
                 let goal = self.run.saved.unwrap_or(0).max(last);
-                let refusal = match () {
+                let is_lost = |&epoch: &Epoch| {
+                    self.commit_log.latest().is_some_and(|it| it.keeps(epoch)) && !self.is_at_hand(epoch)
+                };
+                let redone = self.commit_log.since(base + 1).iter().map(|it| it.epoch);
+                let refusal = match redone.filter(|&epoch| !training.cadence.saves(epoch)).rfind(is_lost) {
                     _ if base == goal && ends => {
                         self.finish(last);
                         return None;
@@ -341,9 +379,12 @@ impl Coordinator {
                             "the run had saved {goal} epochs; to redo them, set `epochs` to at least {goal}"
                         )
                     }
-                    _ if ends && !training.cadence.saves(last) => {
+                    Some(lost) if lost == last && ends => {
                         format!("the run ended at epoch {last}; to redo it, set `save_every` to 1")
                     }
+                    Some(lost) => format!(
+                        "the run keeps epoch {lost}, which this job would not save; to redo it, set `save_every` to 1"
+                    ),
                     _ => return self.start(base),
                 };
                 self.fail(Stall::new(Cause::Corrupt, refusal));
@@ -423,7 +464,8 @@ impl Coordinator {
         }
         self.run.phase = Phase::Finishing;
         self.look_after_copies();
-        let is_tidy = std::mem::take(&mut self.tasks).is_empty() || self.spec.goal == Goal::Rest;
+        let is_tidy =
+            (std::mem::take(&mut self.tasks).is_empty() && self.may_repair()) || self.spec.goal == Goal::Rest;
         if self.is_durable(last) && (is_tidy || self.now >= self.since + self.spec.patience(&self.commit_log))
         {
             (self.run.saved, self.run.phase) = (self.run.saved.max(Some(last)), Phase::Finished);

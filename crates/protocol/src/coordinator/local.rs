@@ -2,10 +2,12 @@
 //!
 //! Machines are told to keep theirs only once all replicas have agreed, so they deserve the same trust as a copy.
 
+use std::collections::BTreeSet;
+
 use stratum_base::NodeId;
 
 use super::Coordinator;
-use crate::store::{Checksum, LocalShards};
+use crate::store::{Checksum, LocalShards, LocalState};
 use crate::{Epoch, EpochAck, Heartbeat, Machine, Source};
 
 /// A shard in an outbox, as in [`Source::Outboxes`].
@@ -16,7 +18,7 @@ impl Coordinator {
     pub(super) fn order_local_shards(&mut self, epoch: Epoch, shards: &[Fresh]) {
         let checksums = Vec::from_iter(shards.iter().map(|&(.., checksum)| checksum));
         let has_copy = |machine: &Machine| {
-            self.current(machine).is_some_and(|it| it.stored.copies.contains(&epoch))
+            self.current(machine).is_some_and(|it| it.stored.copy_of(epoch) == Some(None))
                 || self.is_fetching(machine, epoch)
         };
         let order = |machine: &Machine| {
@@ -29,6 +31,31 @@ impl Coordinator {
         for (machine, order) in orders {
             self.tasks.entry(machine).or_default().keep_local.push(order);
         }
+    }
+
+    /// Whether machines that stay, other than its `holders`, have local shards of all stages of `epoch`, or are about to.
+    pub(super) fn has_local_shards_beside(&self, epoch: Epoch, holders: &[&Machine]) -> bool {
+        match self.fresh.get(&epoch) {
+            None => self.has_synced_local_shards_beside(epoch, holders),
+            Some(Some(_)) => false,
+            Some(None) => {
+                let will_keep = |it: &Heartbeat| {
+                    let has_failed =
+                        it.stored.local.get(&epoch).is_some_and(|it| !matches!(it, LocalState::Good(_)));
+                    it.has_sound_disk() && !it.is_leaving && !has_failed
+                };
+                let slots = self.run.placement.iter().zip(&self.spec.slots);
+                let others =
+                    slots.filter(|(it, _)| !holders.contains(it) && self.current(it).is_some_and(will_keep));
+                let stages = others.flat_map(|(_, nodes)| nodes).map(|&node| self.stage_of(node));
+                BTreeSet::from_iter(stages).len() == self.spec.stages as usize
+            }
+        }
+    }
+
+    /// Whether they have them by now.
+    pub(super) fn has_synced_local_shards_beside(&self, epoch: Epoch, holders: &[&Machine]) -> bool {
+        self.local_source(epoch, |machine, it| !it.is_leaving && !holders.contains(&machine)).is_some()
     }
 
     /// Where `machine` gets a fresh shard: from its own outbox, if that has the same.
@@ -47,8 +74,12 @@ impl Coordinator {
     }
 
     /// The local shards of `epoch` on the machines that are `chosen`, if they make a whole copy.
-    pub(super) fn local_source(&self, epoch: Epoch, chosen: impl Fn(&Heartbeat) -> bool) -> Option<Source> {
-        let machines = self.detector.present().filter(|(_, it)| chosen(it));
+    pub(super) fn local_source(
+        &self,
+        epoch: Epoch,
+        chosen: impl Fn(&Machine, &Heartbeat) -> bool,
+    ) -> Option<Source> {
+        let machines = self.detector.present().filter(|(machine, it)| chosen(machine, it));
         Source::from_local(machines.filter_map(|(machine, it)| Some((machine, it.stored.local.get(&epoch)?))))
     }
 }

@@ -10,6 +10,7 @@ mod domains;
 mod generation;
 mod local;
 mod notices;
+mod placement;
 mod removal;
 mod replication;
 mod resizing;
@@ -18,6 +19,7 @@ mod spares;
 mod spread;
 
 use std::cell::LazyCell;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -27,11 +29,15 @@ use stratum_base::timeouts::{HEARTBEAT, LATE, POLL, SILENCE, STANDSTILL};
 
 use self::domains::Domains;
 use self::generation::Setbacks;
+use self::replication::Rounds;
 use self::roll_call::RollCall;
 use crate::{
     AssignmentId, Cause, CommitLog, Directive, Epoch, FailureDetector, GenerationId, Goal, Heartbeat,
     Incarnation, Layout, Machine, NodesState, Phase, Record, RunSpec, RunState, Stall, Tasks, Time,
 };
+
+/// How many machines send a new coordinator its records. A page from each of hundreds would swamp it.
+const SOURCES_OF_RECORDS: usize = 2;
 
 /// Who runs. It is the value of one key in etcd, and changes only by compare-and-swap.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -150,6 +156,12 @@ pub struct Coordinator {
     roll_call: RollCall,
     rolls_called: u64,
     domains: Domains,
+    /// The same without crowded spares, while any disk is crowded.
+    roomy_domains: Option<Domains>,
+    /// The machines whose disks are to be rid of older epochs, and until when.
+    crowded: BTreeMap<Machine, Time>,
+    foremost: BTreeSet<Epoch>,
+    rounds: Rounds,
     /// The layout of each epoch that is in the outboxes. No copy in another counts meanwhile.
     fresh: BTreeMap<Epoch, Option<Layout>>,
     unplaced: Vec<Machine>,
@@ -199,6 +211,10 @@ impl Coordinator {
             roll_call: RollCall::default(),
             rolls_called: 0,
             domains: Domains::default(),
+            roomy_domains: None,
+            crowded: BTreeMap::new(),
+            foremost: BTreeSet::new(),
+            rounds: Rounds::default(),
             fresh: BTreeMap::new(),
             unplaced: Vec::new(),
             passed_over: BTreeMap::new(),
@@ -292,7 +308,11 @@ impl Coordinator {
                 self.unplaced = self.find_unplaced();
                 self.note_notices();
                 self.pass_over_spares();
-                self.domains = self.find_domains();
+                self.note_crowding();
+                self.foremost = self.find_foremost();
+                self.domains = self.find_domains(|_| true);
+                let has_room = |spare: &Machine| !self.crowded.contains_key(spare);
+                self.roomy_domains = (!self.crowded.is_empty()).then(|| self.find_domains(has_room));
                 self.step(stored)
             }
         };
@@ -328,7 +348,14 @@ impl Coordinator {
     pub fn directives(&self) -> impl Iterator<Item = (&Machine, Directive)> {
         let present = self.detector.present().filter(|_| self.told.generation > 0);
         let (is_dismissed, addresses) = (self.dismissals(), LazyCell::new(|| self.addresses()));
+        let mut ahead = Vec::from_iter(
+            self.detector.present().filter(|(_, it)| it.stored.known > self.commit_log.next_epoch()),
+        );
+        ahead.sort_by_key(|(machine, it)| {
+            (self.detector.unheard_for(machine) > 2 * HEARTBEAT || !it.is_led(), Reverse(it.stored.known))
+        });
         present.map(move |(machine, heartbeat)| {
+            let wants_records = ahead.iter().take(SOURCES_OF_RECORDS).any(|(it, _)| *it == machine);
             let mut tasks = self.tasks.get(machine).cloned().unwrap_or_default();
             // An empty disk that took an old history now would have a vote on whether that is the latest.
             let may_learn = self.run.knows_latest || matches!(self.spec.goal, Goal::Predict(_));
@@ -342,7 +369,21 @@ impl Coordinator {
             let to = Some((machine.clone(), heartbeat.incarnation.agent));
             let roll = if self.told.placement.contains(machine) { self.roll() } else { Default::default() };
             let (run, may_leave) = (self.told.clone(), is_dismissed(machine));
-            (machine, Directive { to, roll, assignment, run, start, tasks, may_leave, known, records })
+            (
+                machine,
+                Directive {
+                    to,
+                    roll,
+                    assignment,
+                    run,
+                    start,
+                    tasks,
+                    may_leave,
+                    known,
+                    wants_records,
+                    records,
+                },
+            )
         })
     }
 

@@ -4,8 +4,11 @@
 //! that leave are let go together, as one may run this coordinator or a member of etcd that the others still need.
 //! One that has a slot first finishes the epoch under way, if it has the time, while its [successor](super::spares) gets ready.
 
+use std::collections::BTreeSet;
+
 use stratum_base::timeouts::{LATE, SILENCE};
 
+use super::replication::Holder;
 use super::{Coordinator, Request};
 use crate::{Epoch, Heartbeat, Machine, Phase};
 
@@ -46,17 +49,23 @@ impl Coordinator {
     /// Whether a machine knows who is leaving. Until it does, it may be removing a copy that theirs had made needless.
     pub(super) fn knows_of_notices(&self, heartbeat: &Heartbeat) -> bool {
         let run = heartbeat.run.as_ref();
-        run.is_some_and(|run| run.coordinator == self.run.coordinator && run.leaving == self.run.leaving)
+        run.is_some_and(|run| {
+            run.coordinator == self.run.coordinator
+                && run.leaving == self.run.leaving
+                && run.ranking == self.run.ranking
+        })
     }
 
     /// Tells of each machine whether to wait would save nothing, should it have notice.
     pub(super) fn dismissals(&self) -> impl Fn(&Machine) -> bool {
         // One that is silent, or whose disk fails, may be well again before the notice runs out.
-        let stays =
-            |machine: &&Machine| self.detector.last_heartbeat(machine).is_none_or(|it| !it.is_leaving);
+        let stays = |machine: &&Machine| match self.detector.last_heartbeat(machine) {
+            Some(heartbeat) => !heartbeat.is_leaving,
+            None => !self.noticed.contains(machine) && !self.departed().contains(machine),
+        };
         let present = self.detector.present().map(|(machine, _)| machine);
         let heirs = Vec::from_iter(present.chain(self.absent()).filter(stays));
-        let is_done = self.run.phase == Phase::Failed || self.is_handed_over(heirs.len());
+        let is_done = self.is_handed_over(heirs.len());
         let awaits_nodes = self.awaits_nodes();
         move |machine| {
             let has_no_heir = heirs.iter().all(|&heir| heir == machine);
@@ -68,7 +77,20 @@ impl Coordinator {
         }
     }
 
-    /// Whether the leavers have no vote in etcd left to give away, and no epoch that too few of the `heirs` have.
+    /// The `chosen` epochs of which only leavers have some piece, newest first.
+    pub(super) fn endangered(&self, chosen: impl Fn(Epoch) -> bool) -> impl Iterator<Item = Epoch> {
+        let leavers = self.detector.present().filter(|(_, it)| it.is_leaving);
+        let epochs = BTreeSet::from_iter(leavers.flat_map(|(_, it)| it.stored.copies.iter().copied()));
+        let all_leave =
+            |holders: &Vec<Holder>| !holders.is_empty() && holders.iter().all(|(_, it)| it.is_leaving);
+        epochs
+            .into_iter()
+            .rev()
+            .filter(move |&epoch| chosen(epoch) && self.pieces(epoch).holders.iter().any(all_leave))
+    }
+
+    /// Whether the leavers have no vote in etcd left to give away, no tile that is awaited, and no epoch that too few of
+    /// the `heirs` have.
     fn is_handed_over(&self, heirs: usize) -> bool {
         if self.run.leaving.is_empty() || self.stored.is_none() {
             return false;
@@ -81,14 +103,26 @@ impl Coordinator {
         let (committed, keeping) = (self.commit_log.next_epoch().max(committing), self.keeping());
         let is_kept = |&epoch: &Epoch| keeping.is_none_or(|it| it.keeps(epoch));
         let copies = heirs.min(self.spec.copies);
-        // Local shards matter only where whole copies were lost. Each new epoch brings more, so no record is waited for.
-        let is_whole = |epoch| self.pieces(epoch).copies_on(|(_, it)| self.lasts(it)) >= copies;
+        let staying = || self.detector.present().filter(|(_, it)| !it.is_leaving);
+        // Each new epoch brings more local shards, so no record is waited for.
+        let is_whole = |epoch| {
+            self.pieces(epoch).copies_on(|(_, it)| self.lasts(it)) >= copies && !self.is_being_copied(epoch)
+        };
+        let placed = |machine| self.run.placement.contains(machine) || self.run.is_successor(machine);
+        let awaits_tiles =
+            staying().any(|(machine, it)| it.lacks_tiles || (!self.knows_of_notices(it) && placed(machine)));
         self.detector.present().filter(|(_, it)| it.is_leaving).all(|(_, it)| {
             let known = committed.max(it.stored.known).max(self.known_to_etcd);
             let counts = |epoch: &Epoch| *epoch < known && is_kept(epoch);
-            !it.etcd_is_changing
+            let is_needed = it.etcd_is_changing || (it.has_tiles && awaits_tiles) || it.stored.is_partial;
+            !is_needed
                 && it.stored.copies.iter().copied().filter(counts).all(|it| self.is_inherited(it, copies))
-                && it.stored.good_local().filter(counts).all(is_whole)
+                && it
+                    .stored
+                    .good_local()
+                    .chain(it.stored.unreadable.iter().copied())
+                    .filter(counts)
+                    .all(is_whole)
         })
     }
 
@@ -99,12 +133,15 @@ impl Coordinator {
 
     /// Whether so many of those have synced each of the leavers' pieces of `epoch` and its record, and no other is still getting one.
     fn is_inherited(&self, epoch: Epoch, copies: usize) -> bool {
-        let mut staying = self.detector.present().filter(|(_, it)| !it.is_leaving);
         let mut pieces = self.pieces(epoch);
         pieces.holders.retain(|holders| holders.iter().any(|(_, it)| it.is_leaving));
         (pieces.holders.is_empty()
             || pieces.copies_on(|(_, it)| self.lasts(it) && it.stored.synced > epoch) >= copies)
-            && !staying.any(|(machine, _)| self.is_fetching(machine, epoch))
+            && !self.is_being_copied(epoch)
+    }
+
+    fn is_being_copied(&self, epoch: Epoch) -> bool {
+        self.detector.present().any(|(machine, it)| !it.is_leaving && self.is_fetching(machine, epoch))
     }
 }
 

@@ -13,18 +13,21 @@ use crate::store::LocalState;
 use crate::{Epoch, Goal, Heartbeat, Keeping, Machine, Phase, Pieces, Share};
 
 impl Coordinator {
-    /// Tells the machines what they may remove of `epoch`.
-    pub(super) fn order_removals(&mut self, epoch: Epoch, keeping: Option<Keeping>) {
-        for (machine, surplus) in self.removable(epoch, keeping) {
+    /// Tells the machines what they may remove of `epoch`, and returns whether that is anything.
+    pub(super) fn order_removals(&mut self, epoch: Epoch, keeping: Option<Keeping>) -> bool {
+        let (copies, local) = (self.removable(epoch, keeping), self.removable_local(epoch, keeping));
+        let is_any = !copies.is_empty() || !local.is_empty();
+        for (machine, surplus) in copies {
             let tasks = self.tasks.entry(machine).or_default();
             match surplus {
                 Some(surplus) => tasks.discard_shards.push((epoch, surplus)),
                 None => tasks.discard.push(epoch),
             }
         }
-        for machine in self.removable_local(epoch, keeping) {
+        for machine in local {
             self.tasks.entry(machine).or_default().discard_local.push(epoch);
         }
+        is_any
     }
 
     /// The machines that may remove their copy of `epoch`, whether it is good or not, or only these shards of it.
@@ -121,26 +124,24 @@ impl Coordinator {
     ///
     /// The ranking is fixed, so however stale the heartbeats are, the best-ranked holders are never told to remove
     /// theirs. They must follow this coordinator in this generation, as the ranking may have been another before.
-    /// So too they must know who is leaving, and is not ranked.
+    /// So too they must know who is leaving, and is not ranked, and of each change in who is crowded.
     fn keepers<'a>(
         &self,
         epoch: Epoch,
         piece: usize,
         pieces: &Pieces<Holder<'a>>,
     ) -> Option<Vec<&'a Machine>> {
-        let (holders, mut keepers) = (&pieces.holders[piece], Vec::new());
+        let holders = &pieces.holders[piece];
         let mut ranked = match pieces.layout {
             Some(_) => self.ranked_for_shard(piece, pieces),
             None => self.ranked(epoch, holders.iter().map(|&(machine, _)| machine)),
         };
         ranked.retain(|machine| !self.is_leaving(machine));
-        while keepers.len() < self.spec.copies {
-            keepers.push(self.domains.pick(ranked.iter().copied(), &keepers)?);
-        }
+        let keepers = self.takers(epoch, &[], ranked.iter().copied(), |_| false);
         let follows = |machine: &&Machine| self.current(machine).is_some_and(|it| self.knows_of_notices(it));
         // A copy that stands in for one on a failing disk would only be fetched again.
         let mut reliable = self.reliable(epoch, holders);
         reliable.retain(|holder| keepers.contains(holder));
-        (self.are_enough(&reliable) && keepers.iter().all(follows)).then_some(keepers)
+        (self.are_enough(epoch, &reliable) && keepers.iter().all(follows)).then_some(keepers)
     }
 }

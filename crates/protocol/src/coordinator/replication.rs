@@ -14,6 +14,40 @@ const MOST_FETCHES: usize = 3;
 /// Holders that one fetch tries.
 const MOST_SOURCES: usize = 3;
 
+/// How many epochs one decision looks at of each kind: the newest, those that need work, and the rest in turn.
+const EPOCHS_AT_ONCE: usize = 64;
+
+/// Where the coordinator is in looking after the stored epochs, of which there may be thousands.
+#[derive(Debug, Default)]
+pub(super) struct Rounds {
+    /// Some that needed work at the last look.
+    unsettled: BTreeSet<Epoch>,
+    /// The last that has had its turn.
+    reached: Epoch,
+}
+
+/// Which copies of an epoch to order.
+#[derive(Clone, Copy)]
+pub(super) enum Copying<'a> {
+    /// All, of one that is in the outboxes or with the submitter.
+    New(&'a Source),
+    /// All that it lacks.
+    Repair,
+    /// One of each piece that only leavers have.
+    Rescue,
+}
+
+impl<'a> Copying<'a> {
+    pub(super) fn source(self) -> Option<&'a Source> {
+        if let Self::New(source) = self { Some(source) } else { None }
+    }
+
+    /// The most that a piece with these `reliable` holders gets.
+    pub(super) fn most(self, reliable: &[&Machine]) -> usize {
+        if let Self::Rescue = self { reliable.is_empty().into() } else { usize::MAX }
+    }
+}
+
 /// A machine that is present, and has a good copy of some piece.
 pub(super) type Holder<'a> = (&'a Machine, &'a Heartbeat);
 
@@ -31,7 +65,7 @@ impl Coordinator {
             Some(&layout) => Pieces::of(layout, copies),
             // What an earlier plan has left of the epoch must not hide local shards that make a whole copy.
             None => Some(Pieces::best(copies))
-                .filter(|it| it.copies() > 0 || self.local_source(epoch, |_| true).is_none())
+                .filter(|it| it.copies() > 0 || self.local_source(epoch, |_, _| true).is_none())
                 .unwrap_or_else(|| Pieces::of(None, [])),
         }
     }
@@ -47,21 +81,53 @@ impl Coordinator {
         stored.flat_map(|it| it.epochs().chain(it.local.keys().copied())).collect()
     }
 
-    /// Hands out repairs and removals, newest epoch first.
+    /// Hands out repairs and removals: for the latest epoch and the best, then what would leave with a machine, then newest first.
     pub(super) fn look_after_copies(&mut self) {
-        let keeping = self.keeping();
-        for epoch in self.stored_epochs().into_iter().rev() {
-            if self.run.phase == (Phase::Preparing { base: epoch }) {
-                self.hand_out_base(epoch);
-            }
-            if epoch < self.commit_log.next_epoch().max(1) && keeping.is_none_or(|it| it.keeps(epoch)) {
-                self.assign_copies(epoch, None);
-            }
-            self.order_removals(epoch, keeping);
+        let (keeping, stored, may_repair) = (self.keeping(), self.stored_epochs(), self.may_repair());
+        let committed = self.commit_log.next_epoch().max(1);
+        let is_repaired = |epoch| may_repair && epoch < committed && keeping.is_none_or(|it| it.keeps(epoch));
+        if let Phase::Preparing { base } = self.run.phase {
+            self.hand_out_base(base);
         }
+        let look_after = |this: &mut Self, epoch| {
+            (is_repaired(epoch) && this.assign_copies(epoch, Copying::Repair))
+                | this.order_removals(epoch, keeping)
+        };
+        for epoch in (&self.foremost & &stored).into_iter().rev() {
+            look_after(self, epoch);
+        }
+        for epoch in Vec::from_iter(self.endangered(is_repaired).take(EPOCHS_AT_ONCE)) {
+            self.assign_copies(epoch, Copying::Rescue);
+        }
+        let Rounds { unsettled, mut reached } = std::mem::take(&mut self.rounds);
+        let due = &(&unsettled & &stored) | &stored.iter().rev().take(EPOCHS_AT_ONCE).copied().collect();
+        let mut unsettled =
+            Vec::from_iter((&due - &self.foremost).into_iter().rev().filter(|&it| look_after(self, it)));
+        // A run finishes once there is nothing to do, which takes a whole round to tell.
+        let turns = if self.run.phase == Phase::Finishing { usize::MAX } else { EPOCHS_AT_ONCE };
+        unsettled.truncate(2 * EPOCHS_AT_ONCE - 1);
+        for &epoch in stored.range(..reached).rev().chain(stored.range(reached..).rev()).take(turns) {
+            reached = epoch;
+            unsettled.extend(
+                (!due.contains(&epoch) && !self.foremost.contains(&epoch) && look_after(self, epoch))
+                    .then_some(epoch),
+            );
+            if unsettled.len() == 2 * EPOCHS_AT_ONCE {
+                break;
+            }
+        }
+        self.rounds = Rounds { unsettled: unsettled.into_iter().collect(), reached };
         if self.must_remake_initial() {
-            self.assign_copies(0, Some(&Source::Submitter));
+            self.assign_copies(0, Copying::New(&Source::Submitter));
         }
+    }
+
+    /// Whether a copy that no heartbeat lists is missing. A new coordinator may only have yet to hear its holder.
+    pub(super) fn may_repair(&self) -> bool {
+        self.now >= self.born + SILENCE
+            || self.commit_log.latest().is_none()
+            || !self.run.leaving.is_empty()
+            || self.absent().all(|it| self.departed().contains(it) || self.noticed.contains(it))
     }
 
     /// Every machine with a slot gets a copy of the epoch to start from, or what its nodes need of a spread one.
@@ -84,7 +150,7 @@ impl Coordinator {
 
     /// Whether all of `epoch` can be had.
     pub(super) fn is_at_hand(&self, epoch: Epoch) -> bool {
-        self.copies_of(epoch) > 0 || self.local_source(epoch, |_| true).is_some()
+        self.copies_of(epoch) > 0 || self.local_source(epoch, |_, _| true).is_some()
     }
 
     /// The holders of an epoch in one piece, or else local shards. A disk that may hang is asked only if the others will not do.
@@ -95,7 +161,11 @@ impl Coordinator {
                 .present()
                 .filter(|(_, it)| it.stored.copy_of(epoch) == Some(None) && chosen(it));
             let holders = Vec::from_iter(holders.map(|(machine, _)| machine.clone()));
-            if holders.is_empty() { self.local_source(epoch, chosen) } else { Some(Source::Copies(holders)) }
+            if holders.is_empty() {
+                self.local_source(epoch, |_, it| chosen(it))
+            } else {
+                Some(Source::Copies(holders))
+            }
         };
         among(&answers).or_else(|| among(&|_| true))
     }
@@ -113,12 +183,6 @@ impl Coordinator {
         });
         self.passed_over.extend(failing.map(|(machine, _)| (machine.clone(), self.now + REPLACE_AFTER)));
         self.passed_over.retain(|machine, until| self.now < *until && !placement.contains(machine));
-    }
-
-    /// Whether copies on these machines are as many, and as far apart, as a piece's must be. Those that leave do not count.
-    pub(super) fn are_enough(&self, machines: &[&Machine]) -> bool {
-        let machines = Vec::from_iter(machines.iter().copied().filter(|it| !self.is_leaving(it)));
-        machines.len() >= self.spec.copies && self.domains.are_apart(&machines)
     }
 
     /// Whether a machine can be given work. The silences of one with no slot raise no stall, so it must have none.
@@ -141,19 +205,20 @@ impl Coordinator {
         })
     }
 
-    /// Asks enough sound machines to fetch each piece of `epoch`. A `new` one is in the outboxes, or with the submitter.
-    pub(super) fn assign_copies(&mut self, epoch: Epoch, new: Option<&Source>) {
+    /// Asks enough sound machines to fetch each piece of `epoch`. Returns whether any is to, now or when it has the time.
+    pub(super) fn assign_copies(&mut self, epoch: Epoch, copying: Copying) -> bool {
         let pieces = self.pieces(epoch);
         let orders = match pieces.layout {
-            Some(layout) => self.spread_orders(epoch, (layout, &pieces), new),
-            None => self.whole_orders(epoch, &pieces.holders[0], new).unwrap_or_default(),
+            Some(layout) => self.spread_orders(epoch, (layout, &pieces), copying),
+            None => self.whole_orders(epoch, &pieces.holders[0], copying).unwrap_or_default(),
         };
-        for (machine, source) in orders {
-            let queued = self.tasks.get(&machine).map_or(0, |tasks| tasks.fetch.len());
-            if queued < MOST_FETCHES || matches!(new, Some(Source::Outboxes(_))) {
-                self.order_fetch(&machine, epoch, &source);
+        for (machine, source) in &orders {
+            let queued = self.tasks.get(machine).map_or(0, |tasks| tasks.fetch.len());
+            if queued < MOST_FETCHES || matches!(copying, Copying::New(Source::Outboxes(_))) {
+                self.order_fetch(machine, epoch, source);
             }
         }
+        !orders.is_empty()
     }
 
     /// An epoch in one piece goes to machines by their [rank](Self::ranked).
@@ -161,34 +226,16 @@ impl Coordinator {
         &self,
         epoch: Epoch,
         holders: &[Holder],
-        new: Option<&Source>,
+        copying: Copying,
     ) -> Option<Vec<(Machine, Source)>> {
-        let reliable = Some(self.reliable(epoch, holders)).filter(|it| !self.are_enough(it))?;
-        let source = new.cloned().or_else(|| self.whole_source(epoch))?;
+        let reliable = Some(self.reliable(epoch, holders)).filter(|it| !self.is_well_placed(epoch, it))?;
+        let source = copying.source().cloned().or_else(|| self.whole_source(epoch))?;
         let others = self.dependable().filter(|(_, it)| it.stored.copy_of(epoch) != Some(None));
-        let mut candidates = self.ranked(epoch, others.map(|(machine, _)| machine));
-        let is_able = |machine: &&Machine| !self.passed_over.contains_key(machine);
-        if reliable.len() + candidates.iter().copied().filter(is_able).count() >= self.spec.copies {
-            candidates.retain(is_able);
-        }
-        let takers = self.takers(reliable, candidates.iter().copied());
+        let candidates = self.ranked(epoch, others.map(|(machine, _)| machine));
+        let mut takers =
+            self.takers(epoch, &reliable, candidates.iter().copied(), |it| self.passed_over.contains_key(it));
+        takers.truncate(copying.most(&reliable));
         Some(takers.into_iter().map(|machine| (machine.clone(), source.clone())).collect())
-    }
-
-    /// The `candidates` that bring a piece with these `holders` up to its number of copies, of hosts and of racks.
-    pub(super) fn takers<'a>(
-        &self,
-        mut holders: Vec<&'a Machine>,
-        candidates: impl Iterator<Item = &'a Machine> + Clone,
-    ) -> Vec<&'a Machine> {
-        let before = holders.len();
-        while !self.are_enough(&holders)
-            && let Some(machine) = self.domains.pick(candidates.clone(), &holders)
-            && (holders.len() < self.spec.copies || self.domains.widens(machine, &holders))
-        {
-            holders.push(machine);
-        }
-        holders.split_off(before)
     }
 
     fn order_fetch(&mut self, machine: &Machine, epoch: Epoch, source: &Source) {
@@ -266,7 +313,7 @@ pub(super) fn a_few_for(machine: &Machine, holders: &[Machine]) -> Vec<Machine> 
 }
 
 /// A CRC is linear, so it is followed by a multiplication, without which the order would hardly change.
-fn lot(epoch: Epoch, machine: &Machine) -> u64 {
+pub(super) fn lot(epoch: Epoch, machine: &Machine) -> u64 {
     const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
     (u64::from(crc32fast::hash(machine.as_str().as_bytes())) ^ epoch.wrapping_mul(GOLDEN) >> 32)
         .wrapping_mul(GOLDEN)

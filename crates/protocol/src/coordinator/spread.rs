@@ -6,18 +6,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Coordinator;
-use super::replication::{Holder, a_few_for, answering};
-use crate::{Epoch, Heartbeat, Layout, Machine, Origin, Pieces, Share, Source, Spread};
+use super::replication::{Copying, Holder, a_few_for, answering, lot};
+use crate::{Epoch, Heartbeat, Layout, Machine, Origin, Pieces, Share, Source, Spread, Stored};
 
 impl Coordinator {
-    /// What brings each shard that can be had up to its copies. A `new` epoch is in the outboxes, or with the submitter.
+    /// What brings each shard that can be had up to its copies.
     pub(super) fn spread_orders(
         &self,
         epoch: Epoch,
         (layout, pieces): (Layout, &Pieces<Holder>),
-        new: Option<&Source>,
+        copying: Copying,
     ) -> Vec<(Machine, Source)> {
-        let mut shares = self.deal_shards(epoch, pieces, new);
+        let (new, mut shares) = (copying.source(), self.deal_shards(epoch, pieces, copying));
         if shares.is_empty() {
             return Vec::new();
         }
@@ -56,46 +56,63 @@ impl Coordinator {
         &'a self,
         epoch: Epoch,
         pieces: &Pieces<Holder<'a>>,
-        new: Option<&Source>,
+        copying: Copying,
     ) -> BTreeMap<&'a Machine, BTreeSet<usize>> {
+        let new = copying.source();
         let at_hand = pieces.holders.iter().enumerate().filter(|(_, it)| new.is_some() || !it.is_empty());
         let reliable = at_hand.map(|(shard, holders)| (shard, self.reliable(epoch, holders)));
         let (lacking, mut shares) = (
-            Vec::from_iter(reliable.filter(|(_, it)| !self.are_enough(it))),
+            Vec::from_iter(reliable.filter(|(_, it)| !self.is_well_placed(epoch, it))),
             BTreeMap::<_, BTreeSet<_>>::new(),
         );
         if lacking.is_empty() {
             return shares;
         }
         let (placement, sound) = (&self.run.placement, BTreeMap::from_iter(self.dependable()));
-        let ring = self.domains.ring(placement);
+        let mut ring = self.domains.ring(placement);
+        ring.retain(|it| sound.contains_key(it) || !self.is_older(epoch));
         let places = BTreeMap::from_iter(ring.iter().copied().zip(0..));
         let having = |state: &dyn Fn(&Heartbeat) -> bool| {
             Vec::from_iter(sound.iter().filter(|(_, it)| state(it)).map(|(&machine, _)| machine))
         };
         // A bad shard is best replaced where it lies.
-        let damaged = having(&|it| new.is_none() && it.stored.damaged.contains(&epoch));
-        let unreadable = having(&|it| it.stored.unreadable.contains(&epoch));
-        let mut spares = Vec::from_iter(sound.keys().copied().filter(|it| !places.contains_key(it)));
-        spares.sort_by_key(|&spare| self.passed_over.contains_key(spare));
+        let is_in_part = |it: &Stored| it.unreadable.contains(&epoch) && it.copies.contains(&epoch);
+        let damaged =
+            having(&|it| new.is_none() && (it.stored.damaged.contains(&epoch) || is_in_part(&it.stored)));
+        let unreadable = having(&|it| it.stored.unreadable.contains(&epoch) && !is_in_part(&it.stored));
+        let may_fail = |it: &Machine| self.passed_over.contains_key(it) || unreadable.contains(&it);
+        let spares = Vec::from_iter(sound.keys().copied().filter(|it| !places.contains_key(it)));
+        // What a lost machine had of all the older epochs would fill its neighbour's disk.
+        let turn =
+            ring.first().filter(|_| self.is_older(epoch)).map_or(0, |it| (lot(epoch, it) >> 32) as usize);
         for (shard, reliable) in lacking {
-            // No record says who wrote a saved shard, but they are numbered much as the slots are.
             let owner = match new {
                 Some(Source::Outboxes(all)) => Some(&all[shard].0),
-                _ => placement.get(shard * placement.len() / pieces.holders.len()),
+                _ => placement.get(self.slot_of_shard(shard, pieces.holders.len())),
             };
-            let (before, from_owner) = ring.split_at(owner.and_then(|it| places.get(it)).map_or(0, |&at| at));
+            let place = owner.and_then(|it| places.get(it)).map_or(0, |&at| (at + turn) % ring.len());
+            let (before, from_owner) = ring.split_at(place);
             let candidates =
                 [&damaged, from_owner, before, &spares].into_iter().flatten().copied().filter(|it| {
-                    sound.contains_key(it)
-                        && !unreadable.contains(it)
-                        && pieces.holders[shard].iter().all(|(holder, _)| holder != it)
+                    sound.contains_key(it) && pieces.holders[shard].iter().all(|(holder, _)| holder != it)
                 });
-            for taker in self.takers(reliable, candidates) {
+            for taker in
+                self.takers(epoch, &reliable, candidates, may_fail).into_iter().take(copying.most(&reliable))
+            {
                 shares.entry(taker).or_default().insert(shard);
             }
         }
         shares
+    }
+
+    /// The slot that may have written one of so many `shards`, which no record says. As a rule the first stage has one for
+    /// each partition, and the others one each.
+    fn slot_of_shard(&self, shard: usize, shards: usize) -> usize {
+        let stages = self.spec.stages as usize;
+        let partitions = self.spec.node_count() / stages;
+        let node = if shard < partitions { shard * stages } else { shard + 1 - partitions };
+        let slot = self.spec.slots.iter().position(|nodes| nodes.iter().any(|it| it.index() == node));
+        slot.filter(|_| shards + 1 == partitions + stages).unwrap_or(shard * self.spec.slots.len() / shards)
     }
 
     /// A shard's holders by their claim to keep it: by slot from the shard's own on, and then by name.
@@ -103,7 +120,7 @@ impl Coordinator {
         let mut holders = Vec::from_iter(pieces.holders[shard].iter().map(|&(machine, _)| machine));
         if holders.len() > self.spec.copies {
             let placement = &self.run.placement;
-            let (before, after) = placement.split_at(shard * placement.len() / pieces.holders.len());
+            let (before, after) = placement.split_at(self.slot_of_shard(shard, pieces.holders.len()));
             let slot = |machine| after.iter().chain(before).position(|it| it == machine);
             holders.sort_by_cached_key(|&machine| (slot(machine).unwrap_or(usize::MAX), machine));
         }

@@ -98,6 +98,14 @@ impl<D: Disk> Store<D> {
         self.list_in(LOCAL)
     }
 
+    pub(super) fn newest_local_bytes(&self) -> usize {
+        let bytes = |epoch| match self.check_local(epoch, &mut 0) {
+            LocalState::Good(local) => Some(local.shards.values().map(|it| it.bytes as usize).sum()),
+            _ => None,
+        };
+        self.list_local().into_iter().flatten().rev().find_map(bytes).unwrap_or(0)
+    }
+
     /// A piece of a local shard.
     pub fn piece_of_local_shard(&self, epoch: Epoch, stage: usize, offset: u64) -> io::Result<Vec<u8>> {
         self.0.read_part(&local_shard_path(epoch, stage), offset, PIECE_BYTES)

@@ -239,9 +239,10 @@ impl<D: Disk> Store<D> {
                     contents.add(manifest);
                 }
                 Reading::Absent => {}
-                Reading::Unreadable(_) => drop(contents.unreadable.insert(epoch)),
-                Reading::Damaged(_) => {
-                    contents.damaged.insert(epoch);
+                flaw => {
+                    let is_damaged = matches!(flaw, Reading::Damaged(_));
+                    let list = if is_damaged { &mut contents.damaged } else { &mut contents.unreadable };
+                    list.insert(epoch);
                     self.good_part(epoch).into_iter().for_each(|good| contents.add(good));
                 }
             }
@@ -396,11 +397,15 @@ impl<D: Disk> Store<D> {
     /// Reads a copy through.
     pub fn check(&self, epoch: Epoch) -> io::Result<Manifest> {
         let manifest = self.manifest(epoch)?;
-        let outcome = manifest.checksums().try_for_each(|(shard, sum)| self.check_shard(epoch, shard, sum));
+        let mut errors =
+            manifest.checksums().filter_map(|(shard, sum)| self.check_shard(epoch, shard, sum).err());
+        // Each shard of a share is a piece by itself, so a bad one is no verdict on one that cannot be read.
+        let error = if manifest.share.is_some() { errors.min_by_key(is_verdict) } else { errors.next() };
+        let outcome = error.map_or(Ok(()), Err);
         // A share may lose its surplus while a command reads it.
         let has_changed =
             || manifest.share.is_some() && self.manifest(epoch).is_ok_and(|now| now != manifest);
-        if outcome.is_err() && has_changed() { self.check(epoch) } else { outcome.map(|()| manifest) }
+        if outcome.is_err() && has_changed() { self.check(epoch) } else { outcome.map(|()| manifest.clone()) }
     }
 
     /// Reads one of its shards through.
@@ -413,10 +418,10 @@ impl<D: Disk> Store<D> {
         let _ = self.0.write(PULSE_FILE, b".").and_then(|()| self.0.sync(PULSE_FILE));
     }
 
-    /// Finds out whether the disk takes one more copy, as large as the newest.
+    /// Finds out whether the disk takes one more copy, as large as the newest, or as its newest local shards.
     pub fn probe(&self) -> io::Result<()> {
         let newest = self.epochs().into_iter().rev().find_map(|epoch| self.manifest(epoch).ok());
-        let bytes = newest.map_or(1, |manifest| manifest.bytes());
+        let bytes = newest.map_or(1, |manifest| manifest.bytes()).max(self.newest_local_bytes());
         let piece = vec![0xff; bytes.min(PIECE_BYTES)];
         let write = || {
             self.0.write("probe", &piece)?;

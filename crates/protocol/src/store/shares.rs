@@ -2,10 +2,10 @@
 //!
 //! Its manifest says which it has, and is replaced in one step: after new shards are durable, and before old ones go.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use super::{COPIES, Checksum, Disk, Manifest, Store, manifest_in, seal, shard_in, shard_path};
+use super::{COPIES, Checksum, Disk, Manifest, Store, is_verdict, manifest_in, seal, shard_in, shard_path};
 use crate::{Epoch, Layout, Share};
 
 impl Manifest {
@@ -46,13 +46,15 @@ impl<D: Disk> Store<D> {
         self.abandon(epoch)
     }
 
-    /// Removes all shards of a copy but the `rest`.
-    pub fn trim(&self, epoch: Epoch, rest: &Share) -> io::Result<()> {
+    /// Removes the `surplus` shards of a copy, and those beside the good `rest` that prove bad.
+    pub fn trim(&self, epoch: Epoch, rest: &Share, surplus: &BTreeSet<usize>) -> io::Result<()> {
         let Some(manifest) = self.manifest(epoch).ok().filter(|it| it.layout() == Some(rest.layout)) else {
             return Ok(());
         };
-        let (kept, surplus): (BTreeMap<_, _>, _) =
-            manifest.checksums().partition(|(it, _)| rest.shards.contains(it));
+        let is_bad = |shard, sum| self.check_shard(epoch, shard, sum).is_err_and(|error| is_verdict(&error));
+        let (kept, surplus): (BTreeMap<_, _>, _) = manifest
+            .checksums()
+            .partition(|&(it, sum)| rest.shards.contains(&it) || !(surplus.contains(&it) || is_bad(it, sum)));
         self.replace_manifest(&manifest.with_shards(rest.layout, kept))?;
         surplus.into_keys().try_for_each(|shard| self.0.remove(&shard_path(epoch, shard)))
     }

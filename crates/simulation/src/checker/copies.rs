@@ -114,6 +114,36 @@ impl World {
         self.checker.may_lose_copies && stages().len() == STAGES as usize
     }
 
+    /// How many of these `hosts` have the stage or the shard of `epoch` that the fewest have, in a copy or locally.
+    pub fn holders_of_rarest(&self, epoch: Epoch, hosts: &[usize]) -> usize {
+        let stages = |&host: &usize| match self.hosts[host].pieces(epoch)[..] {
+            [WHOLE] => (0..STAGES as usize).collect(),
+            _ => self.hosts[host].local_stages(epoch),
+        };
+        let found = Vec::from_iter(hosts.iter().flat_map(stages));
+        let by_stage = (0..STAGES as usize).map(|stage| found.iter().filter(|&&it| it == stage).count());
+        by_stage.min().unwrap_or(0).max(self.copies_on(epoch, hosts))
+    }
+
+    /// A new epoch outlives any two machines, if three train and nothing has harmed them.
+    pub(crate) fn check_third_holder(
+        &self,
+        generation: &Generation,
+        records: &[Record],
+    ) -> Result<(), String> {
+        let is_due =
+            generation.placement.len() > COPIES && !self.checker.is_troubled && self.setup.bug.is_none();
+        let Some(Record { epoch, .. }) =
+            records.last().filter(|it| is_due && it.epoch > self.checker.committed)
+        else {
+            return Ok(());
+        };
+        let holders = self.holders_of_rarest(*epoch, &Vec::from_iter(0..self.hosts.len()));
+        ensure(holders > COPIES, || {
+            format!("epoch {epoch} was committed with a part on only {holders} machines")
+        })
+    }
+
     fn copies(&self, epoch: Epoch) -> usize {
         self.copies_on(epoch, &Vec::from_iter(0..self.hosts.len()))
     }

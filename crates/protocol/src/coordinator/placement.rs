@@ -1,0 +1,125 @@
+//! The one rule for which machines hold a piece of an epoch. Copying and removing both follow it.
+//!
+//! A piece is on `copies` machines that stay, in different [domains](super::domains). A *foremost* epoch, which is the
+//! latest or the best, has each stage on a third machine too. Older epochs move off a *crowded* disk.
+
+use std::collections::BTreeSet;
+
+use stratum_base::timeouts::REPLACE_AFTER;
+
+use super::Coordinator;
+use super::domains::Domains;
+use crate::{Epoch, Heartbeat, Machine, Record, Share};
+
+/// A disk that has lacked room is spared for this many times [`REPLACE_AFTER`], or it would be filled again at once.
+const CROWDED_FOR: u32 = 30;
+
+impl Coordinator {
+    /// The latest epoch and the best, as they are saved and as they are committed.
+    pub(super) fn find_foremost(&self) -> BTreeSet<Epoch> {
+        let saved = self.run.saved.and_then(|saved| self.commit_log.get(saved));
+        let latest = self.commit_log.latest().filter(|it| Some(it.epoch) >= self.run.saved);
+        let with_best = |it: &Record| it.best_epoch().into_iter().chain([it.epoch]);
+        saved.into_iter().chain(latest).flat_map(with_best).collect()
+    }
+
+    /// Whether `epoch` is saved, and neither the latest nor the best.
+    pub(super) fn is_older(&self, epoch: Epoch) -> bool {
+        epoch + 1 < self.commit_log.next_epoch()
+            && !self.foremost.contains(&epoch)
+            && !self.fresh.contains_key(&epoch)
+    }
+
+    /// Finds the crowded disks. That of a machine with a slot is so only while it has more pieces than the average.
+    pub(super) fn note_crowding(&mut self) {
+        let (before, placement) = (self.crowded.clone(), &self.run.placement);
+        let staying = || self.detector.present().filter(|(_, it)| !it.is_leaving);
+        let short = staying().filter(|(machine, it)| {
+            it.stored.error.is_some() || (it.lacks_room && !placement.contains(machine))
+        });
+        self.crowded
+            .extend(short.map(|(machine, _)| (machine.clone(), self.now + CROWDED_FOR * REPLACE_AFTER)));
+        if self.crowded.is_empty() {
+            return;
+        }
+        let load = |Heartbeat { stored, .. }: &Heartbeat| {
+            stored.copies.iter().map(|epoch| Share::pieces(stored.shares.get(epoch)).count()).sum::<usize>()
+        };
+        let average = staying().map(|(_, it)| load(it)).sum::<usize>().div_ceil(staying().count().max(1));
+        self.crowded.retain(|machine, until| {
+            let has_more = |it| !placement.contains(machine) || load(it) > average;
+            self.now < *until && self.detector.last_heartbeat(machine).is_some_and(has_more)
+        });
+        self.run.ranking += u64::from(!before.keys().eq(self.crowded.keys()));
+    }
+
+    fn is_crowded(&self, epoch: Epoch, machine: &Machine) -> bool {
+        self.crowded.contains_key(machine) && self.is_older(epoch)
+    }
+
+    fn domains_of(&self, epoch: Epoch) -> &Domains {
+        self.roomy_domains.as_ref().filter(|_| self.is_older(epoch)).unwrap_or(&self.domains)
+    }
+
+    /// Whether copies on these machines are as many, and as far apart, as a piece's must be. Those that leave do not count.
+    pub(super) fn are_enough(&self, epoch: Epoch, machines: &[&Machine]) -> bool {
+        let machines = Vec::from_iter(machines.iter().copied().filter(|it| !self.is_leaving(it)));
+        machines.len() >= self.spec.copies && self.domains_of(epoch).are_apart(&machines)
+    }
+
+    /// Whether a piece of a foremost epoch would be lost with two of its `holders`, and the run has a third machine.
+    pub(super) fn lacks_third(&self, epoch: Epoch, holders: &[&Machine]) -> bool {
+        self.domains.has_third
+            && epoch > 0
+            && !self.is_older(epoch)
+            && holders.iter().filter(|it| !self.is_leaving(it)).count() <= self.spec.copies
+            && !self.has_local_shards_beside(epoch, holders)
+    }
+
+    /// Whether a piece needs no other machine than its `holders`.
+    pub(super) fn is_well_placed(&self, epoch: Epoch, holders: &[&Machine]) -> bool {
+        self.are_enough(epoch, holders)
+            && !self.lacks_third(epoch, holders)
+            && !holders.iter().any(|it| self.is_crowded(epoch, it))
+    }
+
+    /// The `candidates` that a piece with these `holders` needs too. One that `may_fail` is taken only if no other will do.
+    pub(super) fn takers<'a>(
+        &self,
+        epoch: Epoch,
+        holders: &[&'a Machine],
+        candidates: impl Iterator<Item = &'a Machine> + Clone,
+        may_fail: impl Fn(&Machine) -> bool + Copy,
+    ) -> Vec<&'a Machine> {
+        let able = candidates.clone().filter(move |it| !may_fail(it) && !self.is_crowded(epoch, it));
+        let (crowded, mut chosen): (Vec<_>, Vec<_>) =
+            holders.iter().partition(|it| self.is_crowded(epoch, it));
+        self.add_holders(epoch, &mut chosen, able.clone());
+        chosen.extend(crowded);
+        self.add_holders(epoch, &mut chosen, candidates.clone());
+        if self.lacks_third(epoch, &chosen) {
+            // No plan counts on a spare's disk, and one that stands apart would get every shard.
+            let placed = able.clone().filter(|it| self.unplaced.binary_search(it).is_err());
+            let third = self.domains.pick(placed, &chosen).or_else(|| self.domains.pick(able, &chosen));
+            chosen.extend(third.or_else(|| self.domains.pick(candidates, &chosen)));
+        }
+        chosen.retain(|it| !holders.contains(it));
+        chosen
+    }
+
+    /// Brings the `chosen` up to a piece's number of copies, of hosts and of racks.
+    fn add_holders<'a>(
+        &self,
+        epoch: Epoch,
+        chosen: &mut Vec<&'a Machine>,
+        candidates: impl Iterator<Item = &'a Machine> + Clone,
+    ) {
+        let domains = self.domains_of(epoch);
+        while !self.are_enough(epoch, chosen)
+            && let Some(machine) = domains.pick(candidates.clone(), chosen)
+            && (chosen.len() < self.spec.copies || domains.widens(machine, chosen))
+        {
+            chosen.push(machine);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+"""Epochs, tiles and etcd's quorum stay as machines leave, on the real programs."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+import graphs
+from harness import grid, wait_until
+from sites import Site
+from test_spread import machines_of, with_table
+from test_supply import MACHINES, BlindSite
+
+
+def give_notice(lab, agents: dict, names: str) -> None:
+    for name in names:
+        agents[name].terminate()
+    for name in names:
+        assert "could not hand" not in agents.pop(name).finish()
+        shutil.rmtree(lab.folder / name)
+
+
+@pytest.mark.parametrize("is_attached", [True, False])
+def test_two_of_three_machines_leave_and_etcd_keeps_its_quorum(lab, is_attached):
+    site = Site(lab)
+    address = site.agent_address("c")
+    if not is_attached:
+        site.underway.train.kill()
+    give_notice(lab, site.agents, "ab")
+    (ledger,) = lab.folder.glob("c/*/ledger")
+    saved = ledger.read_bytes().count(b"\n")
+    for name in "de":
+        site.join(name, address)
+    wait_until("more epochs", lambda: ledger.read_bytes().count(b"\n") > saved + 10)
+
+
+def test_two_neighbours_leave_and_their_tiles_stay(lab):
+    site = BlindSite(lab, epochs=100_000)
+    site.train.wait_for("an epoch", site.job.run.latest_epoch)
+    wait_until("spare tiles", lambda: sum(map(site.share_held, MACHINES)) >= 2)
+    site.train.kill()
+    give_notice(lab, site.agents, "bc")
+    (ledger,) = lab.folder.glob("a/*/ledger")
+    saved = ledger.read_bytes().count(b"\n")
+    for name in "ef":
+        site.join(name, site.address_of("a"))
+    wait_until("more epochs", lambda: ledger.read_bytes().count(b"\n") > saved + 10)
+
+
+def test_embeddings_outlive_two_neighbours_and_no_sound_copy_is_logged_as_repaired(lab):
+    job = with_table(lab, **grid(4, 1, machines=4))
+    weights = lab.export(lab.train(job))
+    for machine in machines_of(job)[:2]:
+        shutil.rmtree(machine)
+    np.testing.assert_equal(lab.export(job.run), weights)
+    lab.train(job.update(training={"epochs": 5}))
+    assert {it["machine"] for it in job.run.events("copy_repaired")} <= {"m0", "m1"}
+
+
+def test_a_redo_that_would_not_save_a_lost_epoch_is_refused(lab):
+    training = {"epochs": 6, "save_every": 4}
+    job = lab.job(lab.dataset(graphs.messy()), training=training, **grid(2, 1))
+    for copy in lab.train(job).folder.glob("machines/*/epochs/000006"):
+        shutil.rmtree(copy)
+    job.update(training={"epochs": 8})
+    assert "keeps epoch 6" in lab.stratum("train", job, "--redo-lost-epochs", code=1).stderr
+    lab.stratum("train", job.update(training={"save_every": 1}), "--redo-lost-epochs")
+    lab.export(job.run, "--epoch", 6)

@@ -29,7 +29,7 @@ def job(lab):
 def test_a_flipped_bit_in_the_log_invents_no_epoch(lab, job):
     log = lab.train(job).folder / "events.jsonl"
     damaged = log.read_text().replace('"epoch_saved","epoch":6', '"epoch_saved","epoch":7')
-    log.write_text(re.sub(',"crc32":"\\w+"', "", damaged))
+    log.write_text(re.sub("\t.*", "", damaged))
     assert "no store has its record" in lab.stratum("status", job.run, code=1).stderr
     log.write_text(damaged)
     assert status(lab, job.run)["epoch"] == 6

@@ -1,10 +1,12 @@
-# N100: On a host without Slurm, a run whose job waits is called stopped (open)
+# N100: On a host without Slurm, a run whose job waited was called stopped
 
 **How it showed.** It was found by reading the fix of N70, of which it is the rest. No epoch is at risk.
 
-**Cause.** `status` learns from `squeue` that a job waits. Without that, or if the job has another name, it goes by the folder, where nothing runs.
+**Cause.** `status` learns from `squeue` that a job waits. Without that, or if the job had another name, it went by the folder, where nothing runs.
 
-**Why it is not fixed.** `status` could repeat the stall that the log ends in. But a job that is cancelled while it waits, with no command attached, leaves the same folder byte for byte,
-and that run would then be `stalled` for ever, where it is now rightly `stopped`. Only Slurm can tell the two apart.
+**What cannot be done.** `status` could repeat the stall that the log ends in. But a job that is cancelled while it waits, with no command attached, leaves the same folder byte for byte,
+and that run would then be `stalled` for ever. Only Slurm can tell the two apart.
 
-**Test.** `test_a_host_without_slurm_sees_that_the_job_waits` is expected to fail.
+**Fix.** So the state is `unknown`, with exit code 1. Python still gets such a run's epochs. A job that was renamed is known by the folder of its log.
+
+**Test.** `test_a_job_that_waits_is_not_called_stopped_if_renamed_or_without_slurm`.

@@ -3,6 +3,7 @@
 import numpy as np
 
 import stratum
+from harness import wait_until
 from sites import Site
 from test_answers import job as job
 from test_answers import shim as shim
@@ -45,3 +46,10 @@ def test_python_chooses_the_best_epoch_again_if_it_is_removed(lab, job, monkeypa
     chosen = property(lambda _: outdated.pop() if outdated else right)
     monkeypatch.setattr(stratum.Run, "best", chosen)
     np.testing.assert_equal(run.weights("best"), run.weights(right.epoch))
+
+
+def test_a_long_log_hides_no_standstill_of_the_command(lab, job):
+    lab.train(job.update(training={"epochs": 30}))
+    hang_reads(lab, job.tables["dataset"]).touch()
+    train = lab.start("train", job)
+    wait_until("the stall", lambda: "no work moves" in train.log.read_text(), 90)

@@ -136,10 +136,7 @@ class Run:
         return dict(json.loads(execute("status", self.path, "--json")))
 
     def _known_status(self) -> dict[str, Any]:
-        status = self.status()
-        if status["doubt"]:
-            raise StratumError(f"{status['doubt']}. Try again, or name an `epoch`")
-        return status
+        return dict(json.loads(execute("status", self.path, "--json", "--saved")))
 
     def verify(self, recompute: int | None = None) -> None:
         """Checks every stored copy of every kept epoch, and raises `CorruptError` if one is bad.

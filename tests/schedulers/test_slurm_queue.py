@@ -155,15 +155,17 @@ def test_so_is_the_cancelling_of_a_job_that_waits(isolated, short_folder):
     assert underway.run.events()[-1]["event"] == "stopped"
 
 
-@pytest.mark.xfail(strict=True, reason="a job that waits and one that was cancelled leave one log")
-def test_a_host_without_slurm_sees_that_the_job_waits(isolated, short_folder):
+def test_a_job_that_waits_is_not_called_stopped_if_renamed_or_without_slurm(isolated, short_folder):
     lab, (site, underway) = isolated, start(isolated, short_folder)
     site.ask("scontrol", "requeuehold", "1")
     wait_until("the requeue", lambda: state_of_job(site) == "PENDING")
     wait_until("its processes to end", lambda: not of_the_job(lab))
     await_state(lab, underway.run, "stalled")
-    lab.prefix = [*lab.prefix, "env", f"PATH={short_folder}"]
+    site.ask("scontrol", "update", "JobId=1", "JobName=mine")
     assert status(lab, underway.run)["state"] == "stalled"
+    lab.prefix = [*lab.prefix, "env", f"PATH={short_folder}"]
+    told = lab.stratum("status", underway.run, code=1)
+    assert told.stdout.startswith("unknown") and "only Slurm can tell" in told.stderr
 
 
 def test_a_new_run_is_stalled_while_its_first_job_waits(isolated, short_folder):

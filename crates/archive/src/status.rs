@@ -39,7 +39,7 @@ pub enum State {
     Finished,
     /// It is not running. `stratum train` resumes it.
     Stopped,
-    /// Only its backup was asked, which cannot tell.
+    /// Only its backup was asked, or only Slurm could tell.
     Unknown,
 }
 
@@ -116,7 +116,7 @@ pub struct Best {
 }
 
 impl Status {
-    /// For a program, which may go by the exit code alone. So a call that succeeds gives the latest epoch, or none.
+    /// For a program, which may go by the exit code alone. So a call that succeeds gives the latest epoch.
     pub fn to_json(&self) -> Result<String> {
         if self.doubt.is_none() || !self.is_only_a_stall {
             return Ok(serde_json::to_string(self)?);
@@ -128,6 +128,15 @@ impl Status {
 
     /// Fails unless this is how the run is known to stand.
     pub fn require_known(&self) -> Result<()> {
+        self.require_latest()?;
+        self.reason
+            .as_ref()
+            .filter(|_| self.state == State::Unknown)
+            .map_or(Ok(()), |reason| bail!("{reason}"))
+    }
+
+    /// Fails unless no later epoch is saved.
+    pub fn require_latest(&self) -> Result<()> {
         self.doubt.as_ref().map_or(Ok(()), |doubt| bail!("{doubt}; try again, or --join another machine"))
     }
 }
@@ -172,7 +181,18 @@ pub fn status(place: &Place) -> Result<Status> {
         }
         at_rest @ (State::Finished | State::Stopped, _) if archive.follower.is_none() => {
             let spec = archive.assignment.as_ref().map(|it| &it.spec);
-            wait_for_job(&archive.folder, &archive.log, spec).map_or(at_rest, |it| (State::Stalled, Some(it)))
+            // No job waits for a copy of the folder, or for a run that has moved to another launcher.
+            let is_slurms = |job: &Job| {
+                job.cluster.launcher == Launcher::Slurm
+                    && job.run.canonicalize().ok() == archive.folder.0.canonicalize().ok()
+            };
+            match wait_for_job(&archive.folder, &archive.log, spec) {
+                Some(Ok(stall)) => (State::Stalled, Some(stall)),
+                Some(Err(why)) if job.as_ref().is_some_and(is_slurms) => {
+                    (State::Unknown, Some(Stall::new(Cause::Machine, format!("{why:#}"))))
+                }
+                _ => at_rest,
+            }
         }
         known => known,
     };
@@ -222,7 +242,7 @@ fn awaiting_first_job(place: &Place) -> Option<Status> {
     let folder = RunFolder(place.run.clone());
     let is_absent = |name| std::fs::exists(folder.path(name)).is_ok_and(|exists| !exists);
     let is_new = place.join.is_none() && [EVENTS, ASSIGNMENT, MACHINES, KEPT].into_iter().all(is_absent);
-    let stall = is_new.then(|| wait_for_job(&folder, &LogState::default(), None))??;
+    let stall = is_new.then(|| wait_for_job(&folder, &LogState::default(), None))??.ok()?;
     Some(Status {
         state: State::Stalled,
         epoch: 0,

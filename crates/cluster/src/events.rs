@@ -258,9 +258,12 @@ impl LogState {
                     Event::EpochSaved { .. } => {
                         (state.is_unchecked, worked_until) = (checksum::check(&line).is_none(), Some(time));
                     }
-                    Event::Resumed { .. } => worked_until = Some(time),
+                    Event::Stalled { .. }
+                    | Event::Stopped { .. }
+                    | Event::ServiceStarted { role: Service::Agent, .. } => worked_until = None,
                     Event::Recomputed(_) => {
-                        state.check_seconds = worked_until.replace(time).map(|it| time - it)
+                        state.check_seconds =
+                            worked_until.replace(time).map(|it| time - it).or(state.check_seconds);
                     }
                     _ => {}
                 }

@@ -1,5 +1,7 @@
 //! A run whose Slurm job waits in the queue has no command and no agents, but nobody has stopped it. Only Slurm can tell.
 
+use std::path::Path;
+
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use stratum_base::BadInput;
@@ -39,19 +41,26 @@ enum Wait {
     Running(String),
 }
 
-/// Why a run with neither a command nor agents is stalled, if it is. A Slurm that is silent leaves that to the `log`.
-pub fn wait_for_job(folder: &RunFolder, log: &LogState, spec: Option<&RunSpec>) -> Option<Stall> {
+/// Why a run with neither a command nor agents is stalled, if it is, or an error if only Slurm could tell.
+///
+/// A Slurm that is silent leaves that to the `log`, if that ends in a stall.
+pub fn wait_for_job(folder: &RunFolder, log: &LogState, spec: Option<&RunSpec>) -> Option<Result<Stall>> {
     let trainer: Trainer = folder.read(TRAINER).ok()??;
     let ending = log.ending.as_ref().filter(|_| log.bytes > trainer.logged_bytes);
     if matches!(ending, Some(Event::Finished { .. } | Event::Failed { .. })) {
         return None;
     }
     match look(folder, &trainer) {
-        Ok(Some(Wait::Running(_))) if ending.is_some() => None,
-        Ok(wait) => wait.map(|(Wait::Held(reason) | Wait::Running(reason))| of_all(reason, &trainer, spec)),
-        // It is asked from a host that has no Slurm.
-        Err(error) if error.is::<BadInput>() => None,
-        Err(_) => log.stall.as_ref().filter(|_| log.ending.is_none()).cloned(),
+        Ok(Some(Wait::Running(_))) | Err(_) if ending.is_some() => None,
+        Ok(wait) => {
+            wait.map(|(Wait::Held(reason) | Wait::Running(reason))| Ok(of_all(reason, &trainer, spec)))
+        }
+        Err(error) => {
+            // A host that has no Slurm would never learn that the stall is over.
+            let told = log.stall.clone().filter(|_| log.ending.is_none() && !error.is::<BadInput>());
+            let id = &trainer.start.0;
+            Some(told.ok_or(error.context(format!("only Slurm can tell whether job {id} still waits"))))
+        }
     }
 }
 
@@ -111,15 +120,26 @@ fn of_all(reason: String, Trainer { start: (id, _), .. }: &Trainer, spec: Option
 }
 
 fn look(folder: &RunFolder, Trainer { start, name, .. }: &Trainer) -> Result<Option<Wait>> {
-    let (mut squeue, fields) =
-        (on_cluster_of(folder, "squeue"), "--Format=JobID:40,State:40,RestartCnt:12,BatchFlag:4,Reason:200");
-    squeue.args(["--me", "--noheader", "--states=all", fields]).arg(format!("--job={}", start.0));
-    squeue.args(name.iter().map(|name| format!("--name={name}")));
-    match within(PROMPT, move || ask(&mut squeue)) {
-        None => anyhow::bail!("Slurm does not answer"),
-        Some(Err(error)) if is_unknown_job(&error) => Ok(None),
-        Some(answer) => Ok(answer?.lines().find_map(|line| wait_in(line, start))),
+    let squeue = |fields: &str, name: Option<&String>| {
+        let mut squeue = on_cluster_of(folder, "squeue");
+        squeue.args(["--me", "--noheader", "--states=all", fields]).arg(format!("--job={}", start.0));
+        squeue.args(name.map(|name| format!("--name={name}")));
+        match within(PROMPT, move || ask(&mut squeue)) {
+            None => anyhow::bail!("Slurm does not answer"),
+            Some(Err(error)) if is_unknown_job(&error) => Ok(String::new()),
+            Some(answer) => answer,
+        }
+    };
+    let fields = "--Format=JobID:40,State:40,RestartCnt:12,BatchFlag:4,Reason:200";
+    let mut lines = squeue(fields, name.as_ref())?;
+    // One that was renamed still writes to the run's folder.
+    let is_ours = |log: String| {
+        Path::new(log.trim()).with_file_name("").canonicalize().ok() == folder.0.canonicalize().ok()
+    };
+    if lines.trim().is_empty() && name.is_some() && is_ours(squeue("--Format=StdErr:4096", None)?) {
+        lines = squeue(fields, None)?;
     }
+    Ok(lines.lines().find_map(|line| wait_in(line, start)))
 }
 
 /// What a `line` of `squeue` shows. An array has one for each task, and only a batch job is ever started again.

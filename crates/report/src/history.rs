@@ -1,7 +1,7 @@
 //! The saved epochs and the stalls of `events.jsonl`, read a little further each time.
 
 use std::collections::BTreeSet;
-use std::io::{BufRead, BufReader, Seek, SeekFrom};
+use std::io::{BufRead, BufReader, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -11,6 +11,9 @@ use stratum_cluster::events::parse_line;
 use stratum_cluster::run_folder::EVENTS;
 use stratum_protocol::stragglers::Slow;
 use stratum_protocol::{Cause, Epoch, Facts, Stall};
+
+/// So much of a line has its time.
+const OPENING_BYTES: u64 = 64;
 
 /// An `epoch_saved` event.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -108,7 +111,7 @@ enum Line {
 #[derive(Debug, Default)]
 pub(crate) struct History {
     log: PathBuf,
-    /// It has the time at which the run began, and so tells the run from a later one in the same folder.
+    /// Its opening has the time at which the run began, and so tells the run from a later one in the same folder.
     first_line: Vec<u8>,
     read_bytes: u64,
     pub epochs: Vec<Saved>,
@@ -129,9 +132,10 @@ impl History {
     pub fn catch_up(&mut self) -> Result<()> {
         let file = stratum_base::input::open_plain(&self.log)
             .with_context(|| format!("cannot read {}", self.log.display()))?;
-        let (file_bytes, mut log) = (file.metadata()?.len(), BufReader::new(file));
         let (mut first_line, mut line) = (Vec::new(), Vec::new());
-        log.read_until(b'\n', &mut first_line)?;
+        // `stratum train` polls this, and would take a longer read for work that moves.
+        BufReader::new((&file).take(OPENING_BYTES)).read_until(b'\n', &mut first_line)?;
+        let (file_bytes, mut log) = (file.metadata()?.len(), BufReader::new(file));
         if first_line != self.first_line || file_bytes < self.read_bytes {
             *self = Self { log: self.log.clone(), first_line, ..Self::default() };
         }

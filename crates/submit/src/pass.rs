@@ -122,7 +122,11 @@ pub fn located(given: String) -> Result<String> {
     Ok(if stratum_base::is_url(&given) {
         given
     } else {
-        std::path::absolute(given)?.to_string_lossy().into_owned()
+        let path = std::path::absolute(given)?;
+        let Some(text) = path.to_str() else {
+            bad_input!("the path {} is not UTF-8; name another", path.display())
+        };
+        text.into()
     })
 }
 

@@ -12,12 +12,15 @@ use crate::output::print;
 pub struct Args {
     #[command(flatten)]
     inquiry: Inquiry,
+    /// For the Python API: succeed if the saved epochs are known, whatever the run is doing.
+    #[arg(long, hide = true)]
+    saved: bool,
 }
 
 /// Runs the command.
-pub fn run(Args { inquiry }: Args) -> Result<()> {
+pub fn run(Args { inquiry, saved }: Args) -> Result<()> {
     let status = status(&inquiry.run.into())?;
-    let outcome = status.require_known();
+    let outcome = if saved { status.require_latest() } else { status.require_known() };
     if status.is_worth_telling {
         print(if inquiry.json { status.to_json()? } else { in_words(status) })?;
     }

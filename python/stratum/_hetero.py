@@ -99,6 +99,14 @@ def flatten(data: Any) -> tuple[dict[str, Any], dict[str, Any]]:
         arrays["edge_weight"] = _stacked([(it.get("edge_weight"), n) for it, n in stores], 1)
     names: dict[str, Any] = {"node_types": list(counts), "edge_types": types}
     names["columns"] = {"x": x, "edge_attr": edge_attr}
+    if "edge_weight" in arrays and any(
+        (array_of(it.get("edge_weight", 1)) == 1).all() for it, _ in stores
+    ):
+        names["columns"]["weighted"] = [
+            "__".join(it) for it in followed if "edge_weight" in edges[it]
+        ]
+    if renumbered := [kind for kind, it in vertices.items() if _is_renumbered(it, counts[kind])]:
+        names["columns"]["renumbered"] = renumbered
     names["ids"] = [
         str(name)
         for kind, store in vertices.items()
@@ -132,6 +140,11 @@ def flatten(data: Any) -> tuple[dict[str, Any], dict[str, Any]]:
         parts = [(it.get(name) if "y" in it else None, counts[k]) for k, it in vertices.items()]
         arrays[name] = _stacked(parts, 0)
     return arrays, names
+
+
+def _is_renumbered(store: Any, count: int) -> bool:
+    own = (array_of(store[it]) for it in ("node_id", "n_id") if it in store)
+    return not all(np.array_equal(it, np.arange(count)) for it in own)
 
 
 def _stacked(parts: list[tuple[Any, int]], missing: int) -> Array | None:

@@ -121,6 +121,10 @@ class Job:
     pin: Mapping[str, Any] | None = None
     decoder: Literal["dot", "distmult", "distmult_reciprocal"] | None = None
     ignore_state: Sequence[str] = ()
+    allow_unchecked: bool = False
+    """Trains a module even if it cannot be checked against torch on a piece of the graph."""
+    share_ties: bool = False
+    """Has neighbours that tie for a maximum always share its gradient, at a cost in traffic."""
     dataset_seal: str | None = None
     """The seal that import printed. A dataset with any other is refused."""
 
@@ -189,7 +193,7 @@ class Job:
         meta = model.with_kinds(network, self._dataset_location(), meta)
         old = dataclasses.replace(self, run=from_run or self.run).open()
         if begun := self.open()._trained_operations() or old._trained_operations():
-            meta = copying.as_begun(network, meta, begun)
+            meta = copying.as_begun(network, meta, begun, not self.open()._trained_operations())
         graph = inputs.GraphShape.of(meta)
         if isinstance(self.optimizer, Optimizer):
             learning = guard.Learning(_plain(self.optimizer) | clipping, self.loss)
@@ -206,7 +210,18 @@ class Job:
         batches = max(int(batches), 1) if isinstance(batches, Integral) else 1
         learning = dataclasses.replace(learning, batches=batches, ignore_state=self.ignore_state)
         learning = dataclasses.replace(learning, names_its_decoder=self.decoder is not None)
-        return model.trace(network, self._dataset_location(), meta, learning), learning.table
+        metrics = str((self.training.metric, self.training.metrics))
+        learning = dataclasses.replace(
+            learning,
+            allow_unchecked=self.allow_unchecked,
+            share_ties=self.share_ties,
+            takes_areas="roc_auc" in metrics or "average_precision" in metrics,
+        )
+        traced = model.trace(network, self._dataset_location(), meta, learning)
+        decoder = self.decoder or ("distmult" if graph.has_pair_types else "dot")
+        if learning.scheduler and decoder != "dot" and "scorer" not in traced.operations:
+            return traced, optimizer.with_decoder(learning.table, self.optimizer, self.scheduler)
+        return traced, learning.table
 
     def _write(self, model: Model | TracedModel, optimizer: dict[str, Any], path: PathLike) -> Path:
         path = local(path, "path").absolute()

@@ -166,13 +166,15 @@ def test_a_piece_is_all_that_is_fetched_from_a_bucket(bench, lab, bucket, monkey
     assert stored_bytes(fetched) < stored_bytes(bucket / "large/features.bin") / 2
 
 
-def test_a_module_that_does_not_run_on_a_piece_is_trained_and_the_user_told(bench):
+def test_a_module_that_does_not_run_on_a_piece_is_trained_only_if_that_is_waived(bench):
     def insists(m, h, g):
-        assert len(h) >= 3000
+        assert len(h) >= 30_000
         return h
 
+    graph = graphs.directed(30_000, 90_000)
+    bench.assert_refused("(?s)could not be checked.*allow_unchecked", around(insists), graph)
     with pytest.warns(stratum.StratumWarning, match="could not be checked"):
-        bench.run(around(insists), graphs.few_labels())
+        bench.run(around(insists), graph, allow_unchecked=True)
 
 
 def test_a_module_that_computes_otherwise_on_a_small_graph_is_not_refused(bench):

@@ -14,7 +14,7 @@ use stratum_base::{BadInput, Corrupt, bad_input, warn};
 use stratum_cluster::disk::{self, Folder, store_at};
 use stratum_cluster::net::Query;
 use stratum_cluster::process::background;
-use stratum_cluster::run_folder::RAY;
+use stratum_cluster::run_folder::{ALIASES, RAY};
 use stratum_job::Launcher;
 use stratum_launcher::search_ray_hosts;
 use stratum_model::shard::Snapshot;
@@ -42,7 +42,11 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
     archive.verdicts().require_trusted(manifest.epoch)?;
     let paths: Vec<_> =
         (0..manifest.shards.len()).map(|stage| store.0.path(shard_path(manifest.epoch, stage))).collect();
-    disk::replace_durably(out, |draft| Snapshot::open(&paths)?.export(&File::create(draft)?))
+    let aliases = match &archive.assignment {
+        Some(assignment) => assignment.subject.model.aliases.clone(),
+        None => archive.folder.read(ALIASES)?.unwrap_or_default(),
+    };
+    disk::replace_durably(out, |draft| Snapshot::open(&paths)?.export(&File::create(draft)?, &aliases))
         .with_context(|| format!("cannot write {}", out.display()))?;
     Ok(manifest.epoch)
 }

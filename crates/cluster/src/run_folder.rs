@@ -75,6 +75,8 @@ pub const IDS: &str = "ids.json";
 pub const DISMISSED: &str = "dismissed.json";
 /// What the dataset's columns and types are called.
 pub const NAMES: &str = "names.json";
+/// The further names of shared weights in a reference's folder, which has no assignment to tell them.
+pub const ALIASES: &str = "aliases.json";
 /// What every port of the run asks for.
 pub const CREDENTIALS: &str = "credentials";
 /// Emulated machines' folders, and Slurm's mirrors.

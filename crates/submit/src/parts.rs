@@ -53,6 +53,7 @@ pub(crate) struct Parts {
     next: Part,
     index: Index,
     dataset: Dataset,
+    aliases: BTreeMap<String, String>,
     scratch: TempDir,
 }
 
@@ -75,7 +76,7 @@ pub(crate) fn claim(location: &str, token: String) -> Result<(Filling, Part)> {
 impl Parts {
     /// [Claims](claim) `location`.
     pub fn begin(location: &Path, run: &Path, dataset: Option<String>) -> Result<Self> {
-        let (dataset, _) = open_dataset_for(Need::StructureBelow(0), run, dataset)?;
+        let (dataset, subject) = open_dataset_for(Need::StructureBelow(0), run, dataset)?;
         let location = located(location.to_string_lossy().into())?;
         let (filling, next) = claim(&location, RandomState::new().hash_one(0).to_string())?;
         Ok(Self {
@@ -83,6 +84,7 @@ impl Parts {
             next,
             index: Index::default(),
             dataset,
+            aliases: subject.model.aliases,
             scratch: disk::scratch_in(run, ".parts-")?,
         })
     }
@@ -215,7 +217,7 @@ fn export_shards(mut parts: Parts, mut shards: Vec<HeldShard>) -> Result<Epoch> 
     }
     let export_replicated = |shards: &[HeldShard]| {
         let (snapshot, file) = (HeldShard::snapshot(shards)?, tempfile::tempfile_in(parts.scratch.path())?);
-        snapshot.export_replicated(&file).map(|()| (snapshot, file))
+        snapshot.export_replicated(&file, &parts.aliases).map(|()| (snapshot, file))
     };
     let epoch = shards[0].epoch;
     let failed = || format!("cannot export epoch {epoch} in parts; see `stratum verify`, and try again");

@@ -11,7 +11,7 @@ use stratum_cluster::assignment::{Inherited, Subject, training};
 use stratum_cluster::disk::{self, Folder, store_at};
 use stratum_cluster::events::{Event, Log, scores};
 use stratum_cluster::run_folder::{
-    ASSIGNMENT, CREDENTIALS, DATASET, EVENTS, JOB, REFERENCE_MACHINE, RunFolder,
+    ALIASES, ASSIGNMENT, CREDENTIALS, DATASET, EVENTS, JOB, REFERENCE_MACHINE, RunFolder,
 };
 use stratum_job::{ClusterSpec, Job};
 use stratum_model::{Model, Reference, shard};
@@ -58,6 +58,9 @@ pub fn train_alone(
     let cluster = ClusterSpec { copies: Some(1), ..ClusterSpec::default() };
     folder.write_durably(JOB, &Job { cluster, ..job.clone() })?;
     folder.write_durably(DATASET, dataset.meta())?;
+    if !model.aliases.is_empty() || folder.path(ALIASES).try_exists()? {
+        folder.write_durably(ALIASES, &model.aliases)?;
+    }
     disk::create_private(&store.0.root)?;
     let (mut log, training) =
         (Log::open(&folder.path(EVENTS))?, Training { recompute_every: 0, ..training(job) });

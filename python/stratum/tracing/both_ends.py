@@ -13,6 +13,8 @@ import numpy as np
 
 from stratum.tracing import edge_formulas
 from stratum.tracing.edge_formulas import NeedsBothEnds
+from stratum.tracing.editions import Edition
+from stratum.tracing.layers import needed
 from stratum.tracing.messages import (
     DROPS_TWO_LOOPS,
     Content,
@@ -27,9 +29,15 @@ from stratum.tracing.operations import Columns, Value
 
 Part = tuple[EdgeSet, Content, int]
 
-# An edge's random number is made of so many tosses of a coin.
-_DRAWN_BITS = 16
-GREATEST_DRAW = 1 - 2**-_DRAWN_BITS
+
+def _tosses(edition: int) -> tuple[int, float]:
+    """How many tosses of a coin make an edge's random number, and what keeps that above 0."""
+    return (23, 2.0**-24) if edition >= Edition.NEWEST else (16, 0.0)
+
+
+def greatest_draw(edition: int) -> float:
+    tosses, least = _tosses(edition)
+    return 1 - 2.0**-tosses + least
 
 
 class BothEnds:
@@ -75,11 +83,26 @@ class BothEnds:
 
     def uniform(self, shape: Sequence[int], edges: EdgeSet, key: int) -> Sum:
         """Random numbers below 1. As with dropout, repeated edges get the same."""
-        ops = self.ops
-        ones = self.messages.gathered(np.broadcast_to(ops.constant(1), (*shape, _DRAWN_BITS)))
+        ops, (count, least) = self.ops, _tosses(self.ops.edition)
+        ones = self.messages.gathered(np.broadcast_to(ops.constant(1), (*shape, count)))
         tosses = self._row(self.dropout(ones, edges, 0.5, key), edges)
-        bits = ops.where(tosses, ops.constant(0.5 / 2 ** np.arange(_DRAWN_BITS)), ops.constant(0))
-        return self.messages.gathered(ops.reduce("sum", bits, len(shape))[..., 0])
+        bits = ops.where(tosses, ops.constant(0.5 / 2 ** np.arange(count)), ops.constant(0))
+        total = ops.reduce("sum", bits, len(shape))[..., 0]
+        return self.messages.gathered(ops.map({"shift": least}, total) if least else total)
+
+    def tamed(self, content: Content, edges: EdgeSet, if_mapped: bool = False) -> Content:
+        """With 1 on the edges that are left out, where a gradient of 0 may meet an infinity.
+
+        With `if_mapped`, only if a function such as `log` has gone into it.
+        """
+        ops, is_numbers = self.ops, isinstance(content, Sum | Score)
+        if edges.kept is None or not is_numbers or ops.edition < Edition.NEWEST:
+            return content
+        row = self._row(content, edges)
+        maps = (it.kind in ("map", "power") for it in needed(ops.owners(row)))
+        if not ops.by_vertex(row) or not (any(maps) if if_mapped else ops.by_edge(row)):
+            return content
+        return self.messages.gathered(self._unless_left_out(row, edges, 1))
 
     def chosen(self, edges: EdgeSet, mask: Content) -> EdgeSet:
         """Those of `edges` on which a computed `mask` is true."""

@@ -17,8 +17,9 @@ from torch.nn import Module
 
 from stratum._command import warn
 from stratum.errors import BadInputError, UnsupportedOperationError
-from stratum.tracing import guard, outside, relational
+from stratum.tracing import decoders, guard, outside, relational
 from stratum.tracing.adjacency import Adjacency
+from stratum.tracing.editions import Edition
 from stratum.tracing.inputs import GraphShape
 from stratum.tracing.messages import EdgeSet, Ends
 from stratum.tracing.model import signature
@@ -41,11 +42,15 @@ ANOTHER_MODULE = "trained another module than the job's: pass it to `to_pyg`"
 State = dict[str, torch.Tensor]
 
 
-def as_begun(module: Module, meta: dict[str, Any], program: dict[str, Any]) -> dict[str, Any]:
-    """`meta`, marked if the run's `program` is from before wide rows were kept finite at poles."""
-    earlier, wanted = meta | {"leaves_poles": True}, program.get("signature")
-    is_earlier = wanted and not _traces_to(module, meta, wanted)
-    return earlier if is_earlier and _traces_to(module, earlier, str(wanted)) else meta
+def as_begun(
+    module: Module, meta: dict[str, Any], program: dict[str, Any], is_new_run: bool = False
+) -> dict[str, Any]:
+    """`meta`, with the edition that gives a run's `program`. A new run needs only its signature."""
+    latest = Edition.NEWEST if is_new_run else program.get("edition", Edition.TAMES_POLES)
+    each = [meta | {"edition": it} for it in reversed(Edition) if it <= latest]
+    return next(
+        (it for it in each if _traces_to(module, it, program.get("signature", ""))), each[0]
+    )
 
 
 def of_own(
@@ -92,6 +97,10 @@ def of_given(
     copied, verdict = _checked_copy(module, meta, state, steps, program)
     if verdict.difference:
         warn(f"{type(module).__name__} differs from the run's model in {verdict.difference}")
+    elif verdict.doubt and not _traces_to(
+        copied, as_begun(copied, meta, program), program.get("signature", "")
+    ):
+        warn(f"{type(module).__name__} could not be held against the run's model ({verdict.doubt})")
     return copied
 
 
@@ -104,11 +113,19 @@ def _checked_copy(
         graph.features, **meta.get("preparation", {}), hidden=hidden, edges=meta["edges"]
     )
     with torch.inference_mode(False):
-        copied = _as_imported(_trained_copy(module, graph, state, steps), graph, preparation).eval()
+        width = program["nodes"][-1]["width"] if program else graph.outputs
+        repeated = program.get("aliases", {}).keys() - state_of(module).keys()
+        state = {name: it for name, it in state.items() if name not in repeated}
+        trained = _trained_copy(module, graph, state, steps)
+        copied = _as_imported(trained, graph, preparation, width).eval()
     verdict = guard.check_copy(copied, meta, program) if program else guard.Verdict()
-    if why := meta.get("why_unknown"):
-        for method in preparations(copied):
-            method.preparation = replace(preparation, why_unknown=why, vertices=meta["vertices"])
+    for method in preparations(copied):
+        method.preparation = replace(
+            preparation,
+            why_unknown=meta.get("why_unknown", ""),
+            vertices=graph.vertices,
+            edge_arrays=graph.weighted + graph.typed + bool(graph.edge_features),
+        )
     return copied, verdict
 
 
@@ -175,11 +192,12 @@ def _with_its_functions(module: Module) -> Module:
     return copied
 
 
-def _as_imported(module: Module, graph: GraphShape, preparation: Preparation) -> Module:
+def _as_imported(module: Module, graph: GraphShape, preparation: Preparation, width: int) -> Module:
     """Makes every way into `module` prepare its arguments as import prepared the graph.
 
     A trace shows which methods of which parts get the features or the edges themselves. A method
-    that the trace does not meet, such as `inference`, is judged by its arguments' names.
+    that the trace does not meet, such as `inference`, is judged by its arguments' names, unless it
+    scores pairs from embeddings of that `width`.
     """
     if not (
         preparation.normalize_features or preparation.undirected or preparation.hidden is not None
@@ -194,7 +212,7 @@ def _as_imported(module: Module, graph: GraphShape, preparation: Preparation) ->
             names = _positional_names(getattr(part, name))
             roles = seen.get((id(part), name))
             if roles is None and _takes_a_graph(names, usual, graph):
-                roles = usual
+                roles = {} if decoders.takes_embeddings(part, name, width) else usual
             if roles:
                 roles = {key: it for key, it in USUAL_ROLES.items() if it == "edges"} | roles
                 has_hooks = name == "forward" and (part._forward_pre_hooks or part._forward_hooks)

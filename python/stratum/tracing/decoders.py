@@ -66,6 +66,25 @@ def check_has_none(module: Module, graph: GraphShape, training: Call, is_typed: 
         warn(f"`forward` does not use `{name}`, which may be a decoder. {advice}")
 
 
+def takes_embeddings(part: Module, name: str, width: int) -> bool:
+    """Whether a method that calls its arguments `x` and `edge_index` scores those as pairs."""
+    method = getattr(part, name)
+    if name == "forward" or len(_required(method)) != 2:
+        return False
+    if not (_NAMED_AS_A_DECODER.search(name) or _may_score(name, [])):
+        return False
+    with (
+        contextlib.suppress(Exception),
+        same_draws(),
+        kept(part),
+        borrowed(part, torch.clone),
+        outside.refused(part.eval(), None, ()),
+        outside.watched(),
+    ):
+        return bool([*_tried(method, width)])
+    return False
+
+
 def _unused(module: Module, graph: GraphShape, scorers: list[Named]) -> list[Named]:
     """Those of the parts and methods that `forward` does not call."""
     entered = functions_entered(module, graph, only_users=False) if scorers else {}

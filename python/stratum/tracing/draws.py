@@ -15,7 +15,10 @@ from torch import Tensor
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
-from stratum.tracing.both_ends import GREATEST_DRAW
+from stratum.tracing.both_ends import greatest_draw
+
+# A call's draws are numbered below this. Multiples of it tell apart the parts of one draw.
+KEYS = 1 << 32
 
 # Gives such numbers in the shape of a tensor.
 Uniform = Callable[[Tensor], Tensor]
@@ -74,24 +77,30 @@ class Rehearsed(TorchDispatchMode):
 
     def __init__(self, program: Mapping[str, Any], places: NDArray[Any]) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self.keys, self.of_edges, self.key = keys_of(program), keys_of(program, "draw"), -1
+        self.keys, self.of_edges = keys_of(program), {it % KEYS for it in keys_of(program, "draw")}
+        self.key, self.greatest = -1, greatest_draw(program.get("edition", 0))
+        # How many times torch would have drawn.
+        self.draws = 0
         # Some vertices are known by how many they are.
         self.places = {len(places): places}
 
     def __torch_dispatch__(self, operator: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
         if self.keys and operator.overloadpacket in _CHOOSING:
             self._note(tree_leaves(args)[-1])
-        if torch.Tag.nondeterministic_seeded in operator.tags:
-            self.key += 1
-            is_dropout = operator is torch.ops.aten.bernoulli_.float
-            if self.key in self.keys or (self.key in self.of_edges and not is_dropout):
-                draw = DRAWS[operator.__name__.replace("_.", ".")]
-                drawn = draw(self._uniform, *args, **kwargs or {})
-                return args[0].copy_(drawn) if operator._schema.is_mutable else drawn
+        if torch.Tag.nondeterministic_seeded not in operator.tags:
+            return operator(*args, **kwargs or {})
+        self.key, self.draws = self.key + 1, self.draws + 1
+        is_dropout = operator is torch.ops.aten.bernoulli_.float
+        if self.key in self.keys or (self.key in self.of_edges and not is_dropout):
+            draw = DRAWS[operator.__name__.replace("_.", ".")]
+            drawn = draw(self._uniform, *args, **kwargs or {})
+            return args[0].copy_(drawn) if operator._schema.is_mutable else drawn
         # Dropout draws a mask and divides it by the chance of keeping. This makes that 1.
-        if operator is torch.ops.aten.bernoulli_.float:
+        if is_dropout:
             return args[0].fill_(args[1] if len(args) > 1 else 0.5)
-        return operator(*args, **kwargs or {})
+        before, result = torch.get_rng_state(), operator(*args, **kwargs or {})
+        self.draws -= torch.equal(before, torch.get_rng_state())
+        return result
 
     def _note(self, mask: Any) -> None:
         is_mask = isinstance(mask, Tensor) and mask.dtype == torch.bool and mask.dim() == 1
@@ -101,7 +110,7 @@ class Rehearsed(TorchDispatchMode):
 
     def _uniform(self, like: Tensor) -> Tensor:
         if self.key in self.of_edges:
-            return torch.full(like.shape, GREATEST_DRAW)
+            return torch.full(like.shape, self.greatest)
         axis = next(at for at, size in enumerate(like.shape) if size in self.places)
         count, *row = like.movedim(axis, 0).shape
         drawn = torch.tensor(fixed(self.key, math.prod(row), self.places[count]))

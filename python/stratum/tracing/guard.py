@@ -4,6 +4,9 @@ No list of what to refuse is complete, and this catches what the list lacks. The
 steps. Before each, torch is given the engine's weights, and its optimizer the engine's gradient, so
 that no rounding grows from step to step. A result counts as different only if it is much further
 from torch's than torch's own moves when its inputs change in their last digits.
+
+Where nothing can be compared on a small piece, a larger one is tried. What is still in doubt then
+is refused.
 """
 
 import contextlib
@@ -17,17 +20,17 @@ from typing import Any
 
 import numpy as np
 import torch
-from torch.nn import Module, functional
+from torch.nn import Module
 
 from stratum._command import PathLike
-from stratum.errors import BadInputError, StratumError
-from stratum.tracing import draws, piece
+from stratum._paths import is_url
+from stratum.errors import BadInputError
+from stratum.tracing import guesses, piece
 from stratum.tracing.inputs import GraphShape
-from stratum.tracing.kinds import LABELS
+from stratum.tracing.layers import needed
+from stratum.tracing.loop import Offer
 from stratum.tracing.module import (
     Call,
-    Offer,
-    call_with,
     forget_caches,
     may_take_a_matrix,
     record,
@@ -35,27 +38,29 @@ from stratum.tracing.module import (
     state_of,
     tables_of,
 )
-from stratum.tracing.piece import Arrays
-from stratum.tracing.prepared import OPTIONS, sparse_matrix, unprepare
+from stratum.tracing.piece import Arrays, Undecided
+from stratum.tracing.prepared import OPTIONS, unprepare
 from stratum.tracing.refusal import Unsupported, is_users, quoted
 from stratum.tracing.state import borrowed, kept
+from stratum.tracing.twin import GRADIENT, OUTPUTS, PREDICTIONS, SHAKING, Twin
 
 STEPS = 3
 # A graph that is small enough keeps its number of vertices, which a model may have written out.
 VERTICES, MOST_VERTICES, MOST_WITH_A_TABLE = 509, 1024, 8192
 # A large model gets fewer, since the check takes time for each weight and vertex.
 _MANY_WEIGHTS, _FEW_VERTICES = 2_000_000, 131
+# The larger piece has so many times the vertices, and all the edges of a graph that has few.
+_TIMES_LARGER, _FEW_EDGES = 16, 500_000
+# Weights that all stay below this hide what they multiply.
+_ASLEEP = 1e-3
 # Results may differ by this share of their size, plus some times what a shaking moves them by.
-TOLERANCE, SHAKING, SHAKES, TIMES_THE_SHAKING = 1e-4, 1e-6, 4, 10
+TOLERANCE, SHAKES, TIMES_THE_SHAKING = 1e-4, 4, 10
 # Trained weights were never meant for a made-up graph, on which they may round badly.
 TOLERANCE_OF_A_COPY = 0.01
 # A gradient that is zero but for rounding is measured by this share of the largest.
 LEAST_SHARE = 0.03
 # As it is after a small number is added, to keep a logarithm finite.
 _LOG_OF_ONE = 1e-3
-
-_OUTPUTS, _PREDICTIONS = "the outputs in training", "the outputs in evaluation"
-_GRADIENT = "the gradient of "
 
 
 @dataclass(frozen=True)
@@ -65,17 +70,18 @@ class Verdict:
     # The first result that differs, and the user's line at which torch first goes another way.
     difference: str = ""
     place: str = ""
-    # Why nothing could be compared, and whether that is news to the user.
+    # What explains that, if it is known.
+    why: str = ""
+    # Why nothing could be compared.
     doubt: str = ""
-    is_news: bool = False
     # A result that differs in only a few of the steps, or in a copy by only a little.
     passing: str = ""
-    # Whether the outputs for binary labels stay within 0 and 1, or under 0, whatever the weights.
+    # Whether the outputs or scores stay within 0 and 1, or under 0, whatever the weights.
     gives_probabilities: bool = False
 
     @property
     def is_of_gradients_alone(self) -> bool:
-        return (self.difference or self.passing).startswith(_GRADIENT)
+        return (self.difference or self.passing).startswith(GRADIENT)
 
 
 @dataclass(frozen=True)
@@ -90,142 +96,10 @@ class Learning:
     names_its_decoder: bool = False
     batches: int = 1
     ignore_state: Sequence[str] = ()
-
-
-class Undecided(BaseException):
-    """torch did something that the engine cannot be made to repeat."""
-
-
-class _Twin:
-    """The user's module in torch, on a piece. It draws and scores as the `program` does."""
-
-    def __init__(
-        self,
-        module: Module,
-        arrays: Arrays,
-        graph: GraphShape,
-        program: Mapping[str, Any],
-        is_flat: bool = False,
-    ) -> None:
-        self.module, self.state, self.graph = module, state_of(module), graph
-        dtype = next((it.dtype for it in self.state.values()), torch.float32)
-        made = {name: torch.tensor(it) for name, it in arrays.items() if name != "num_nodes"}
-        self.inputs = {k: it.to(dtype) if it.is_floating_point() else it for k, it in made.items()}
-        self.y, self.mask = self.inputs["y"], self.inputs["train_mask"]
-        self.y = self.y.flatten() if is_flat else self.y
-        if graph.task == "links":
-            *_, self.negative_shares = map(self.inputs.pop, (*LABELS, "negative_shares"))
-        self.last_step_of_scores = program.get("scorer", [{}])[-1].get("op")
-        self.draws = program, piece.places(arrays, bool(graph.kinds))
-        self.keeps_ties = False
-        self.offer: Offer | None = None
-        self.each_pass: Callable[[], contextlib.AbstractContextManager[Any]]
-        self.each_pass = contextlib.nullcontext
-        self.ones = torch.ones(arrays["edge_index"].shape[1], dtype=dtype)
-
-    def weights(self) -> Arrays:
-        return {name: _array(it).astype("f4") for name, it in self.state.items()}
-
-    def load(self, weights: Arrays, shake: Callable[[Any], Any] = lambda it: it) -> None:
-        for name, tensor in self.state.items():
-            tensor.grad, tensor.data = None, shake(torch.tensor(weights[name], dtype=tensor.dtype))
-
-    def call(self, training: bool, shake: Callable[[Any], Any] = lambda it: it) -> torch.Tensor:
-        inputs = {name: shake(it.clone()) for name, it in self.inputs.items()}
-        if "edge_weight" in inputs:
-            inputs["edge_weight"] = _alike(shake, self.inputs["edge_weight"])
-        extras = {}
-        if may_take_a_matrix(self.module):
-            values = inputs.get("edge_weight", self.ones)
-            extras["adj_t"] = sparse_matrix(inputs["edge_index"].flip(0), values, len(self.y))
-        self.module.train(training)
-        with torch.set_grad_enabled(training):
-            return call_with(self.module, inputs, extras, self.offer, self.graph.kinds)
-
-    def _compared(self, outputs: torch.Tensor) -> np.ndarray[Any, Any]:
-        return _array(piece.shown(outputs.flatten()) if self.last_step_of_scores else outputs)
-
-    def _shaker(self, seed: int) -> Callable[[torch.Tensor], torch.Tensor]:
-        return functools.partial(_alike, _shaker(seed)) if self.keeps_ties else _shaker(seed)
-
-    def predict(self, weights: Arrays, seed: int) -> Arrays:
-        self.load(weights, self._shaker(seed))
-        with self.each_pass():
-            return {_PREDICTIONS: self._compared(self.call(False, self._shaker(seed and -seed)))}
-
-    def train(self, weights: Arrays, loss: Any, learned: set[str], seed: int) -> Arrays:
-        """In the order in which they are made. A `seed` other than 0 shakes all inputs."""
-        self.load(weights, self._shaker(seed))
-        with self.each_pass(), draws.Rehearsed(*self.draws), torch.enable_grad():
-            outputs = self.call(True, self._shaker(seed and -seed))
-            results = {_OUTPUTS: self._compared(outputs)}
-            # `checkpoint` updates statistics again on the way back, and is ignored.
-            results |= {f"`{k}`": _array(it) for k, it in self.state.items() if k not in learned}
-            if self.last_step_of_scores:
-                value = self.loss_of_pairs(outputs.flatten(), loss)
-            elif self.graph.task == "links":
-                value = self.usual_loss(outputs[self.mask], self.y[self.mask])
-            else:
-                value = (loss or self.usual_loss)(outputs[self.mask], self.y[self.mask]).mean()
-            value.backward()
-        gradients = {
-            f"{_GRADIENT}`{name}`": np.zeros(it.shape) if it.grad is None else _array(it.grad)
-            for name, it in reversed(self.state.items())
-            if name in learned
-        }
-        self.reached = {name for name in learned if self.state[name].grad is not None}
-        return results | {"the loss": _array(value)} | self.predict(weights, seed) | gradients
-
-    def loss_of_pairs(self, scores: torch.Tensor, loss: Any) -> torch.Tensor:
-        if loss:
-            true, false = scores[: piece.PAIRS], scores[piece.PAIRS :]
-            total: torch.Tensor = loss(true, torch.ones_like(true)).mean()
-            for share in self.negative_shares.unique():
-                some = false[self.negative_shares == share]
-                total = total + loss(some, torch.zeros_like(some)).mean() * share * len(some)
-            return total / 2
-        logits = scores.logit() if self.last_step_of_scores == {"map": "sigmoid"} else scores
-        true, false = -logits[: piece.PAIRS], logits[piece.PAIRS :]
-        return functional.softplus(true).mean() + functional.softplus(false) @ self.negative_shares
-
-    def usual_loss(self, outputs: torch.Tensor, y: torch.Tensor) -> torch.Tensor:
-        if self.graph.task == "classes":
-            return functional.cross_entropy(outputs.reshape(len(y), -1), y)
-        is_binary = self.graph.task == "multi_label"
-        loss = functional.binary_cross_entropy_with_logits if is_binary else functional.mse_loss
-        return loss(outputs, y.to(outputs.dtype))
-
-    def step(self, learning: Learning, weights: Arrays, gradient: Arrays) -> Arrays:
-        self.load(weights)
-        for name in self.reached:
-            self.state[name].grad = torch.tensor(gradient[name], dtype=self.state[name].dtype)
-        if learning.clip_grad_norm:
-            torch.nn.utils.clip_grad_norm_(self.state.values(), learning.clip_grad_norm)
-        learning.optimizer.step()
-        if learning.scheduler is not None:
-            learning.scheduler.step()
-        return {name: _array(it) for name, it in self.state.items()}
-
-
-def _array(tensor: torch.Tensor) -> np.ndarray[Any, Any]:
-    return np.array(tensor.detach().to_dense().double().numpy())
-
-
-def _shaker(seed: int) -> Callable[[torch.Tensor], torch.Tensor]:
-    generator = torch.Generator().manual_seed(seed)
-
-    def shake(x: torch.Tensor) -> torch.Tensor:
-        if not seed or not x.is_floating_point():
-            return x
-        return x * (1 + SHAKING * torch.randn(x.shape, generator=generator, dtype=x.dtype))
-
-    return shake
-
-
-def _alike(shake: Callable[[Any], Any], x: torch.Tensor) -> Any:
-    """Equal numbers stay equal, or the shaking would explain away their ties for a maximum."""
-    distinct, each = x.unique(return_inverse=True)
-    return shake(distinct)[each]
+    allow_unchecked: bool = False
+    share_ties: bool = False
+    # Whether a metric ranks vertices by the softmax of their outputs.
+    takes_areas: bool = False
 
 
 def _size(x: Any) -> float:
@@ -237,17 +111,30 @@ def _size(x: Any) -> float:
 def _differences(ours: Arrays, in_torch: Callable[[int], Arrays]) -> dict[str, float]:
     """Those results that differ, each with its distance as a share of its size."""
     theirs = in_torch(0)
-    if not all(np.isfinite(it).all() for each in (ours, theirs) for it in each.values()):
-        raise Undecided("its numbers are not finite there")
+    # Both may rule a class out with an infinite logit, or have no result for a vertex.
+    blank = {
+        name: ~np.isfinite(it) & np.isclose(it, ours[name].reshape(it.shape), equal_nan=True)
+        for name, it in theirs.items()
+        if name != "the loss" and not name.startswith(GRADIENT)
+    }
+
+    def filled(each: Arrays) -> Arrays:
+        return each | {k: np.where(it, 0, each[k].reshape(it.shape)) for k, it in blank.items()}
+
+    ours, theirs = filled(ours), filled(theirs)
+    for whose, each in (("torch", theirs), ("Stratum", ours)):
+        for name, it in each.items():
+            if not np.isfinite(it).all() or (name in (OUTPUTS, PREDICTIONS) and blank[name].all()):
+                raise Undecided(f"in {whose}, not all numbers are finite in {name}")
     sizes = {name: _size(it) for name, it in theirs.items()}
-    largest = max((it for name, it in sizes.items() if name.startswith(_GRADIENT)), default=0)
+    largest = max((it for name, it in sizes.items() if name.startswith(GRADIENT)), default=0)
     gaps = {}
     for name, it in theirs.items():
-        size = max(sizes[name], LEAST_SHARE * largest * name.startswith(_GRADIENT), 1e-30)
+        size = max(sizes[name], LEAST_SHARE * largest * name.startswith(GRADIENT), 1e-30)
         if (gap := _size(ours[name].ravel() - it.ravel())) > TOLERANCE * size:
             gaps[name] = gap - TOLERANCE * size, gap / size
     for seed in range(1, SHAKES + 1):
-        shaken = in_torch(seed) if gaps else {}
+        shaken = filled(in_torch(seed)) if gaps else {}
         moves = {name: _size(shaken[name] - theirs[name]) for name in gaps}
         gaps = {name: it for name, it in gaps.items() if it[0] > TIMES_THE_SHAKING * moves[name]}
     return {name: share for name, (_, share) in gaps.items()}
@@ -274,18 +161,18 @@ def _on_one_thread() -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def _on_a_piece(module: Module, graph: GraphShape, *others: Any) -> Iterator[int]:
-    """Lends the module and `others` for a graph of as many vertices as this gives."""
+def _on_a_piece(
+    module: Module, graph: GraphShape, *others: Any, times: int = 1
+) -> Iterator[list[int]]:
+    """Lends the module and `others` for a graph with as many vertices as this gives, by kind."""
     if any(it.is_inference() or not it.is_leaf for it in state_of(module).values()):
-        raise Undecided("its tensors cannot be borrowed")
+        raise Undecided("some of its tensors were made under `inference_mode`, or computed")
     tables = tables_of(module, graph)
-    is_small = graph.vertices <= (MOST_WITH_A_TABLE if tables else MOST_VERTICES)
     weights = sum(it.numel() for it in module.parameters() if id(it) not in tables)
-    most = VERTICES if weights < _MANY_WEIGHTS else _FEW_VERTICES
+    most = times * (VERTICES if weights < _MANY_WEIGHTS else _FEW_VERTICES)
+    is_small = graph.vertices <= max(2 * most, MOST_WITH_A_TABLE if tables else MOST_VERTICES)
     sizes = graph.kinds.sizes if graph.kinds else [graph.vertices]
-    fewer = (
-        graph.kinds.fewer(piece.KINDS_VERTICES) if graph.kinds else sizes if is_small else [most]
-    )
+    fewer = sizes if is_small else graph.kinds.fewer(most) if graph.kinds else [most]
     resized = dict(zip(sizes, fewer, strict=True)) if tables else {}
     own = {it.data_ptr() for it in module.parameters() if id(it) in tables}
 
@@ -314,19 +201,16 @@ def _on_a_piece(module: Module, graph: GraphShape, *others: Any) -> Iterator[int
         for part in module.modules() if tables else ():
             counts = {k: resized.get(it, it) for k, it in vars(part).items() if type(it) is int}
             vars(part).update(counts)
-        yield sum(fewer)
+        yield fewer
 
 
-def _judged(compare: Callable[[], Verdict], graph: GraphShape) -> Verdict:
+def _judged(compare: Callable[[], Verdict]) -> Verdict:
     try:
         return compare()
     except (Undecided, BadInputError) as error:
-        # What is wrong with the job itself, the command that gets it will say.
         return Verdict(doubt=str(error))
     except (Exception, Unsupported) as error:
-        # What fails in torch on a graph of the real size has no result there to be held against.
-        is_news = isinstance(error, StratumError | OSError) or graph.vertices > MOST_VERTICES
-        return Verdict(doubt=f"{type(error).__name__}: {error}", is_news=is_news)
+        return Verdict(doubt=f"{type(error).__name__}: {error}")
 
 
 def _task(graph: GraphShape) -> str:
@@ -341,67 +225,155 @@ def check_training(
     learning: Learning,
     learned: set[str],
     calls: tuple[Call, Call],
-    program_for: Callable[[int], Mapping[str, Any]],
+    program_for: Callable[[Sequence[Call], int], Mapping[str, Any]],
     provokes_ties: bool = False,
 ) -> Verdict:
-    """`calls` train and evaluate, and `program_for` writes them for a number of vertices."""
-    graph, (training, _) = GraphShape.of(meta), calls
-    task, others = _task(graph), (learning.loss, learning.optimizer, learning.scheduler)
+    """`calls` train and evaluate, and `program_for` writes such for a number of vertices."""
+    trial = _Trial(module, dataset, meta, learning, learned, calls, program_for, provokes_ties)
+    verdict = _judged(trial.run)
+    if verdict.doubt and not provokes_ties:
+        return _judged(replace(trial, times=_TIMES_LARGER).run)
+    return verdict
 
-    def compare() -> Verdict:
-        with _on_a_piece(module, graph, *others) as vertices:
+
+def without_unset(weights: Arrays, calls: Sequence[Call]) -> Arrays:
+    """A tensor that nothing reads may hold whatever `torch.empty` found, as `RGATConv`'s do."""
+    read = {name for it in needed(call.result for call in calls) for name in it.parameters}
+    unread = {name: it for name, it in weights.items() if name not in read}
+    return weights | {
+        name: np.where(np.isfinite(it), it, 0).astype("f4") for name, it in unread.items()
+    }
+
+
+@dataclass(frozen=True)
+class _Trial:
+    """A check on a piece that is some `times` as large as usual."""
+
+    module: Module
+    dataset: PathLike
+    meta: Mapping[str, Any]
+    learning: Learning
+    learned: set[str]
+    calls: Sequence[Call]
+    program_for: Callable[[Sequence[Call], int], Mapping[str, Any]]
+    provokes_ties: bool
+    times: int = 1
+
+    def reads(self, kind: str) -> bool:
+        return any(it.kind == kind for it in needed(call.result for call in self.calls))
+
+    def arrays(self, graph: GraphShape, sizes: list[int]) -> Arrays:
+        is_larger = self.times > 1
+        # Searching a bucket for its kinds would fetch all of its edges.
+        options: dict[str, Any] = {
+            "every_kind": self.reads("kind") and (is_larger or not is_url(self.dataset))
+        }
+        if is_larger:
+            options |= {
+                "edges": _FEW_EDGES if graph.edges <= _FEW_EDGES else 16,
+                "large_tiles": True,
+            }
+        arrays = piece.sampled(self.dataset, self.meta, sizes, options)
+        is_partial = arrays["edge_index"].shape[1] < graph.edges
+        if is_larger and is_partial and self.meta["symmetric"] and not graph.kinds:
+            arrays = piece.with_reverses(arrays)
+        arrays = piece.coarse(arrays) if self.provokes_ties else arrays
+        width, simple = self.calls[0].output.width, may_take_a_matrix(self.module)
+        return piece.finished(arrays, self.meta, _task(graph), width, simple)
+
+    def run(self) -> Verdict:
+        module, learning, graph = self.module, self.learning, GraphShape.of(self.meta)
+        others = learning.loss, learning.optimizer, learning.scheduler
+        trace = functools.partial(record, shares_ties=self.calls[0].shares_ties)
+        with _on_a_piece(module, graph, *others, times=self.times) as sizes:
             unprepare(module)
-            arrays = (
-                piece.made_up(meta, vertices)
-                if graph.kinds
-                else piece.sampled(dataset, meta, vertices)
-            )
-            width, simple = training.output.width, may_take_a_matrix(module)
-            arrays = piece.coarse(arrays) if provokes_ties else arrays
-            arrays = piece.finished(arrays, meta, task, width, simple)
-            options, program = {"task": task.replace("_", "-")}, program_for(vertices)
-            if graph.task == "links" and not training.score:
-                program = {**program, "loss": None}
-            twin = _Twin(module, arrays, graph, program, training.is_flat)
-            twin.keeps_ties = provokes_ties
+            arrays, program = self.arrays(graph, sizes), self.program_for(self.calls, sum(sizes))
+            needs_scores = graph.task == "links" and "scorer" not in program and bool(learning.loss)
+            program = piece.with_dot_product(program) if needs_scores else program
+            twin = Twin(module, arrays, graph, program, self.calls[0].is_flat)
+            twin.keeps_ties, twin.takes_products = self.provokes_ties, needs_scores
             if learning.ignore_state:
                 # A count stays where a trace has seen it, so it sets off no saving of these rows.
                 twin.each_pass = lambda: kept([module, learning.loss])
-            # Steps are then only taken to leave the first weights, which may be zeros.
-            table = learning.table if learning.optimizer else {"kind": "adam", "lr": 0.01}
-            told = piece.rehearsed(program, twin.weights(), arrays, options, table, STEPS)
-            with kept(module):
-                if task == "multi_label" and _gives_probabilities(
-                    twin, told[0]["weights"], learned
-                ):
-                    return Verdict(gives_probabilities=True)
-            with kept(module):
-                difference, is_lasting = _first_difference(twin, learning, learned, told)
-            if provokes_ties or not is_lasting:
-                return Verdict(passing=difference)
+            verdict = self.compare(twin, arrays, program)
+            if verdict.why or not verdict.difference:
+                return verdict
             small = _shape_of(arrays, graph)
-            again = record(module, small, learned, True, False, shares_ties=training.shares_ties)
-            if [it.outline() for it in again] != [it.outline() for it in calls]:
-                raise Undecided("it computes something else on a small graph")
-            return Verdict(difference, _parting(twin, small, _PREDICTIONS not in difference))
+            again, steps = _steps_of(lambda: trace(module, small, self.learned, True, False))
+            if [it.outline() for it in again] == [it.outline() for it in self.calls]:
+                place = _parting(twin, small, PREDICTIONS not in verdict.difference)
+                return replace(verdict, place=place)
+        # If only numbers differ, such as a mean degree, the piece's own trace stands for the job's.
+        if {*steps} != {*_steps_of(lambda: trace(module, graph, self.learned, True, False))[1]}:
+            raise Undecided("its code goes another way on a small graph")
+        return replace(self, calls=again).run()
 
-    return _judged(compare, graph)
+    def compare(self, twin: Twin, arrays: Arrays, program: Mapping[str, Any]) -> Verdict:
+        module, learning, learned = self.module, self.learning, self.learned
+        options = {"task": _task(twin.graph).replace("_", "-")}
+        # These steps are only taken to leave the first weights, which may be zeros.
+        brisk = replace(learning, table={"kind": "adam", "lr": 0.01}, optimizer=None)
+
+        def rehearsed(how: Learning, weights: Arrays) -> list[dict[str, Any]]:
+            return piece.rehearsed(program, weights, arrays, options, how.table, STEPS)
+
+        weights = without_unset(twin.weights(), self.calls)
+        told = rehearsed(learning if learning.optimizer else brisk, weights)
+        is_binary = twin.graph.task == "multi_label"
+        is_ranked = twin.graph.task == "classes" and learning.takes_areas
+        if is_binary or is_ranked or (_may_hide_a_sigmoid(program) and not learning.loss):
+            with kept(module):
+                if _gives_probabilities(twin, told[0]["weights"], learned, is_binary):
+                    return Verdict(gives_probabilities=True)
+        with kept(module):
+            difference, is_lasting = _first_difference(twin, learning, learned, told)
+        if self.provokes_ties:
+            return Verdict(passing=difference)
+        if why := guesses.one_that_matters(twin, weights, learned, self.reads("known_label")):
+            return Verdict(difference or "the outputs", why=why)
+        if is_lasting:
+            return Verdict(difference)
+        if twin.drawn > self.calls[0].draws:
+            return Verdict(f"their random draws, {twin.drawn} in torch for {self.calls[0].draws}")
+        asleep = _asleep(told[1]["weights"], learned & self.calls[0].reached)
+        # Rounding at a kink or a tie explains a passing difference in a gradient, but no other.
+        if asleep or (difference and not difference.startswith(GRADIENT)):
+            told = rehearsed(brisk, told[-1]["weights"] | asleep)
+            with kept(module), contextlib.suppress(Undecided):
+                later, is_lasting = _first_difference(twin, brisk, learned, told)
+        return Verdict(later) if is_lasting else Verdict(passing=difference)
 
 
-def _gives_probabilities(twin: _Twin, weights: Arrays, learned: set[str]) -> bool:
-    """Or their logarithms. In the later tries, each tensor is moved with a sign of its own."""
+def _asleep(weights: Arrays, learned: set[str]) -> Arrays:
+    """Other numbers for those that begin at zero, and that a warm-up has left there."""
+    dice, names = np.random.default_rng(0), (it for it in sorted(learned) if "bias" not in it)
+    found = (it for it in names if np.abs(weights[it]).max() < _ASLEEP)
+    return {it: dice.uniform(0.01, 0.1, weights[it].shape).astype("f4") for it in found}
+
+
+def _may_hide_a_sigmoid(program: Mapping[str, Any]) -> bool:
+    """The engine takes a decoder's scores for logits unless its very last step is a sigmoid."""
+    steps = [it["op"] for it in program.get("scorer", ())]
+    has_one = any({"map": it} in steps for it in ("sigmoid", "exp", "expm1", "tanh", "erf"))
+    return (has_one or "power" in steps) and steps[-1] != {"map": "sigmoid"}
+
+
+def _gives_probabilities(
+    twin: Twin, weights: Arrays, learned: set[str], or_logarithms: bool
+) -> bool:
+    """In the later tries, each tensor is moved with a sign of its own."""
     dice, least, most = np.random.default_rng(0), np.inf, -np.inf
     for sizes in ([0], [1], [-1], [30], [-30], *[[30, 1, 0, -1, -30]] * 12):
         moved = {
             it: weights[it] + dice.choice(sizes) * dice.random(weights[it].shape)
             for it in sorted(learned)
         }
-        outputs = twin.predict(weights | moved, 0)[_PREDICTIONS]
+        outputs = twin.predict(weights | moved, 0)[PREDICTIONS]
         outputs = outputs[~np.isnan(outputs)]
         least, most = outputs.min(initial=least), outputs.max(initial=most)
         if most > (1 + SHAKING if least >= -SHAKING else _LOG_OF_ONE):
             return False
-    return bool(most > 0.5 if least >= -SHAKING else least < np.log(0.5) < most)
+    return bool(most > 0.5 if least >= -SHAKING else or_logarithms and least < np.log(0.5) < most)
 
 
 def _shape_of(arrays: Arrays, graph: GraphShape) -> GraphShape:
@@ -411,20 +383,22 @@ def _shape_of(arrays: Arrays, graph: GraphShape) -> GraphShape:
 
 
 def _first_difference(
-    twin: _Twin, learning: Learning, learned: set[str], told: list[dict[str, Any]]
+    twin: Twin, learning: Learning, learned: set[str], told: list[dict[str, Any]]
 ) -> tuple[str, bool]:
     """And whether most steps have one. In just one, a rounding may have crossed a kink."""
     each: list[dict[str, float]] = []
     for now, after in itertools.pairwise(told):
         weights = now["weights"]
-        ours = {_OUTPUTS: now["outputs"], _PREDICTIONS: now["predictions"], "the loss": now["loss"]}
+        ours = {OUTPUTS: now["outputs"], PREDICTIONS: now["predictions"], "the loss": now["loss"]}
         ours |= {f"`{name}`": it for name, it in after["weights"].items() if name not in learned}
-        ours |= {f"{_GRADIENT}`{name}`": now["gradient"][name] for name in learned}
+        ours |= {f"{GRADIENT}`{name}`": now["gradient"][name] for name in learned}
         try:
             found = _differences(
                 ours, functools.partial(twin.train, weights, learning.loss, learned)
             )
         except Undecided:
+            if not each:
+                raise
             break
         if learning.optimizer is not None:
             stepped = twin.step(learning, weights, now["gradient"])
@@ -432,7 +406,7 @@ def _first_difference(
             found |= _step_differences(weights, after["weights"], stepped)
         each.append(found)
     if not each:
-        raise Undecided("its numbers are not finite there")
+        raise Undecided("its loss or a gradient is not finite")
     if not any(each):
         return "", False
     step, found = next((at, it) for at, it in enumerate(each, 1) if it)
@@ -444,11 +418,11 @@ def _by(share: float) -> str:
     return f"by {100 * share:.2g}%" if share < 0.995 else "entirely"
 
 
-def _parting(twin: _Twin, graph: GraphShape, training: bool) -> str:
+def _parting(twin: Twin, graph: GraphShape, training: bool) -> str:
     """The user's line after which their code goes one way in torch, and another in a trace."""
     with kept(twin.module):
-        real = _steps_of(lambda: twin.call(training))
-    traced = _steps_of(lambda: record(twin.module, graph, set(), training))
+        _, real = _steps_of(lambda: twin.call(training))
+    _, traced = _steps_of(lambda: record(twin.module, graph, set(), training))
     shared = {it[0] for it in real} & {it[0] for it in traced}
     real, traced = ([it for it in steps if it[0] in shared] for steps in (real, traced))
     unlike = (at for at, (a, b) in enumerate(zip(real, traced, strict=False)) if a != b)
@@ -456,7 +430,8 @@ def _parting(twin: _Twin, graph: GraphShape, training: bool) -> str:
     return quoted(*real[at - 1][:2]) if at else ""
 
 
-def _steps_of(run: Callable[[], Any]) -> list[tuple[Any, int, int]]:
+def _steps_of(run: Callable[[], Any]) -> tuple[Any, list[tuple[Any, int, int]]]:
+    """Its result, and the instructions of the user's code that it went through."""
     steps = []
 
     def listen(frame: Any, event: str, _: Any) -> Any:
@@ -468,23 +443,22 @@ def _steps_of(run: Callable[[], Any]) -> list[tuple[Any, int, int]]:
     before = sys.gettrace()
     sys.settrace(listen)
     try:
-        run()
+        return run(), steps
     finally:
         sys.settrace(before)
-    return steps
 
 
-def would_use(module: Module, meta: Mapping[str, Any], offer: Offer) -> bool:
+def would_use(module: Module, dataset: PathLike, meta: Mapping[str, Any], offer: Offer) -> bool:
     """Whether the module gives other rows with it. What fails with it was not meant for it."""
     graph = GraphShape.of(meta)
     with (
         contextlib.suppress(Exception, Undecided, Unsupported),
-        _on_a_piece(module, graph) as vertices,
+        _on_a_piece(module, graph) as sizes,
     ):
-        made = piece.made_up(meta, vertices)
+        made = piece.sampled(dataset, meta, sizes, {})
         arrays = piece.finished(made, meta, _task(graph), graph.outputs, may_take_a_matrix(module))
-        twin, results = _Twin(module, arrays, graph, {"nodes": []}), []
-        twin.inputs |= {} if graph.kinds else {"node_type": torch.arange(vertices) % 2}
+        twin, results = Twin(module, arrays, graph, {"nodes": []}), []
+        twin.inputs |= {} if graph.kinds else {"node_type": torch.arange(sum(sizes)) % 2}
         for twin.offer in (None, offer):
             with kept(module), same_draws():
                 results.append(twin.call(True))
@@ -508,23 +482,23 @@ def check_copy(module: Module, meta: Mapping[str, Any], program: Mapping[str, An
             return record(module, shape, set(), False)[0].outline()
 
     def compare() -> Verdict:
-        with _on_a_piece(module, graph) as vertices:
+        with _on_a_piece(module, graph) as sizes:
             width, simple = program["nodes"][-1]["width"], may_take_a_matrix(module)
             task = _task(graph)
-            arrays = piece.finished(piece.made_up(meta, vertices), meta, task, width, simple)
-            twin, done = _Twin(module, arrays, graph, program), meta.get("preparation", {})
+            arrays = piece.finished(piece.made_up(meta, sizes), meta, task, width, simple)
+            twin, done = Twin(module, arrays, graph, program), meta.get("preparation", {})
             options = {"task": task.replace("_", "-")} | {it: done.get(it) for it in OPTIONS}
             weights = twin.weights()
             if weights.keys() != {it["name"] for it in program["parameters"]}:
                 raise Undecided("the record of the run's operations is another module's")
             (told,) = piece.rehearsed({**program, "loss": None}, weights, arrays, options, {}, 0)
-            ours = {_PREDICTIONS: told["predictions"]}
+            ours = {PREDICTIONS: told["predictions"]}
             found = _differences(ours, functools.partial(twin.predict, weights))
             what = " ".join(f"{name} {_by(it)}" for name, it in found.items())
-            is_clear = found.get(_PREDICTIONS, 0) > TOLERANCE_OF_A_COPY
+            is_clear = found.get(PREDICTIONS, 0) > TOLERANCE_OF_A_COPY
             on_the_piece = is_clear and outline(_shape_of(arrays, graph))
         if on_the_piece and on_the_piece != outline(graph):
             raise Undecided("it computes something else on a small graph")
         return Verdict(what) if is_clear else Verdict(passing=what)
 
-    return _judged(compare, graph)
+    return _judged(compare)

@@ -8,6 +8,7 @@ import numpy as np
 import torch
 
 from stratum.errors import BadInputError
+from stratum.tracing.editions import Edition
 from stratum.tracing.kinds import LABELS, Kinds
 from stratum.tracing.messages import EdgeSet, Ends, Types
 from stratum.tracing.tensors import Tensors, Traced
@@ -30,13 +31,15 @@ class GraphShape:
     edge_features: int
     has_unequal_loops: bool
     # See `copying.as_begun`.
-    leaves_poles: bool = False
+    edition: Edition = Edition.NEWEST
     has_node_type: bool = False
     has_pair_types: bool = False
     # If the module takes the graph kind by kind.
     kinds: Kinds | None = None
     # Those of the labels and masks that no vertex has. Only an argument with no default gets them.
     absent: tuple[str, ...] = ()
+    # How much further apart than usual the counts are that a trace makes up.
+    spacing: int = 0
 
     @classmethod
     def of(cls, meta: Mapping[str, Any]) -> "GraphShape":
@@ -57,7 +60,7 @@ class GraphShape:
             meta["vertices"],
             meta.get("edge_features", 0),
             "has_unequal_loops" in meta,
-            "leaves_poles" in meta,
+            Edition(meta.get("edition", Edition.NEWEST)),
             _has_node_type(meta),
             bool(pairs.get("types")),
             Kinds.of(meta) if "kinds" in meta else None,
@@ -79,7 +82,9 @@ class GraphShape:
         )
 
     def larger(self) -> "GraphShape":
-        return replace(self, vertices=self.vertices + 7, edges=self.edges + 11)
+        """With slightly other true counts, and made-up ones in quite other proportions."""
+        spacing = 3 * (self.vertices + self.edges)
+        return replace(self, vertices=self.vertices + 7, edges=self.edges + 11, spacing=spacing)
 
 
 def _has_node_type(meta: Mapping[str, Any]) -> bool:

@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from stratum.tracing.operations import EXCHANGES, Columns, Operations, Value
+from stratum.tracing.operations import EXCHANGES, Value
 
 
 def needed(roots: Iterable[Value]) -> list[Value]:
@@ -25,39 +25,14 @@ def needed(roots: Iterable[Value]) -> list[Value]:
     return sorted(found, key=lambda value: value.first_column)
 
 
-def head_input(ops: Operations, output: Value) -> Value | None:
-    """The rows that the last matrix is applied to, if that is done in blocks or entry by entry.
-
-    The latter is for a matrix that is computed, as in a normalised head. Each entry of a row then
-    meets several weights, which tells it from a gain.
-    """
-
-    def reads_a_matrix(value: Value) -> bool:
-        names = (name for it in needed([value]) for name in it.parameters)
-        return any(len(ops.shapes[name]) > 1 for name in names)
-
-    def sources(value: Value) -> Columns:
-        if value.kind not in ("concat", "spread"):
-            return value.columns
-        joined = np.concatenate([sources(it) for it in value.inputs])
-        return joined.repeat(value.width // len(joined))
-
-    for value in reversed(values := needed([output])):
-        if value.kind == "mat_mul" and value.by_vertex:
-            alike = (it.inputs[0] for it in values if it.op() == value.op())
-            blocks = {it.argument: it.inputs[0].columns for it in alike if it.kind == "pad"}
-            if value.inputs[0].kind != "pad":
-                break
-            return ops.side_by_side(np.concatenate([blocks[at] for at in sorted(blocks)]))
-        rows = [it for it in value.inputs if it.by_vertex]
-        if len(rows) != 1 or value.kind not in ("multiply", "combine", "gain", "bias"):
-            continue
-        is_matrix = any(len(ops.shapes[name]) > 1 for name in value.parameters)
-        if is_matrix or any(reads_a_matrix(it) for it in value.inputs if not it.by_vertex):
-            columns = np.array(list(dict.fromkeys(sources(rows[0]))))
-            if len(columns) > 1 and (len(columns) < value.width or output.width == 1):
-                return ops.side_by_side(columns)
-    return None
+def from_data_alone(values: Iterable[Value]) -> set[Value]:
+    """Those that a vertex's own data gives, with no weights. Inputs must come before their uses."""
+    found: set[Value] = set()
+    for value in values:
+        is_cheap = value.kind not in (*EXCHANGES, "mean") and not value.parameters
+        if is_cheap and found.issuperset(value.inputs):
+            found.add(value)
+    return found
 
 
 def written(value: Value, inputs: list[int], push: Callable[[Any, list[int], int], int]) -> int:
@@ -111,7 +86,7 @@ class Line:
     ) -> None:
         """`means` are also computed, for the running buffers that are named.
 
-        So is `head_input`, which is given if the last matrix is applied by no plain product.
+        So is `head_input`: see `embeddings.py`.
         """
         self.head_input = head_input
         self.position: dict[Value, int] = {}
@@ -125,11 +100,7 @@ class Line:
         for at, value in enumerate(self.values):
             for name in [*value.parameters, *means.get(value, [])]:
                 self.spans[name] = self.spans.get(name, (at, at))[0], at
-        self.from_data_alone: set[Value] = set()
-        for value in self.values:
-            is_cheap = value.kind not in (*EXCHANGES, "mean") and not value.parameters
-            if is_cheap and self.from_data_alone.issuperset(value.inputs):
-                self.from_data_alone.add(value)
+        self.from_data_alone = from_data_alone(self.values)
         self.rounds = self._rounds()
         self.handed_on = self._handed_on()
 
@@ -216,8 +187,8 @@ class Line:
     def embedding(self) -> Value:
         """What the last matrix of weights is applied to."""
         inputs = [value.inputs[0] for value in self.values if value.kind == "mat_mul"]
-        inputs += filter(None, [self.head_input])
-        return inputs[-1] if inputs and inputs[-1] not in self.from_data_alone else self.output
+        is_hidden = inputs and inputs[-1] not in self.from_data_alone
+        return self.head_input or (inputs[-1] if is_hidden else self.output)
 
     def _sibling_sums(self, cuts: Sequence[int]) -> list[list[Value]]:
         """Sums of messages that read the same rows along the same edges, and so can be made as one.

@@ -10,12 +10,13 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
+import numpy as np
 import torch
 
 from stratum.tracing import outside
 from stratum.tracing.inputs import GraphShape
 from stratum.tracing.layers import needed
-from stratum.tracing.module import Call, without_randomness
+from stratum.tracing.module import Call, same_draws, without_randomness
 from stratum.tracing.operations import Columns, Operations, Value
 from stratum.tracing.recorder import Recorder
 from stratum.tracing.refusal import Unsupported, explained
@@ -205,13 +206,62 @@ def _record(
         raise Unsupported(_NO_MEAN)
     if mass.kind == "constant":
         terms = _by_label(ops, terms, 1 / mass.argument)
-    if graph.has_missing_labels and (terms.width != graph.outputs or mass.kind != "constant"):
+    is_by_label = terms.width == graph.outputs and mass.kind == "constant"
+    if graph.has_missing_labels and not (is_by_label and _are_in_order(terms)):
         raise Unsupported(
             "some of the dataset's labels are missing, and it does not say which part of the loss "
-            "is whose. Return a loss for each label, as with `reduction='none'`, or their `mean()`"
+            "is whose. Return a loss for each label in their order, as with `reduction='none'`, or "
+            "their `mean()`"
         )
     # The terms come last, whatever else they are used for.
     return ops.values[0], ops.record("combine", [1.0], [terms]), mass
+
+
+def _are_in_order(terms: Value) -> bool:
+    """Whether each term is made of the label and the output in its own place."""
+    places = np.arange(terms.width)
+    for given in (it for it in needed([terms]) if it.kind == "given"):
+        # For each column, the last place that it reads, and the negative of the first.
+        spans: dict[Value, Any] = {}
+        for it in needed([terms]):
+            parts = [
+                spans[each.inputs[0] if each.kind == "positive" else each] for each in it.inputs
+            ]
+            if it is given or not parts:
+                spans[it] = (
+                    np.stack([places, -places]) if it is given else np.full((2, it.width), -np.inf)
+                )
+            elif it.kind in ("concat", "slice", "positive"):
+                start = it.argument or 0
+                spans[it] = np.hstack(parts)[
+                    :, start : start + it.width if it.kind == "slice" else None
+                ]
+            else:
+                grouped = (
+                    each.reshape(2, min(it.width, each.shape[1]), -1).max(2) for each in parts
+                )
+                spans[it] = np.max(
+                    [each.repeat(it.width // each.shape[1], 1) for each in grouped], 0
+                )
+        last, first = spans[terms] * [[1], [-1]]
+        if (np.isfinite(last) & ((places < first) | (last < places))).any():
+            return False
+    return True
+
+
+def with_flat_labels(loss: Loss, graph: GraphShape, is_flat: bool) -> Loss:
+    """A dataset does not say whether one target had a dimension of its own, but a loss may."""
+
+    def flattening(outputs: torch.Tensor, labels: torch.Tensor) -> torch.Tensor:
+        return loss(outputs, labels.flatten())
+
+    def works(tried: Loss) -> bool:
+        with contextlib.suppress(Unsupported, Exception), same_draws(), kept(loss):
+            return bool(_mean(tried, graph, is_flat, "output", True))
+        return False
+
+    may_be_flat = graph.outputs == 1 and graph.task != "classes" and not is_flat
+    return flattening if may_be_flat and not works(loss) and works(flattening) else loss
 
 
 def _average(ops: Operations, value: Value) -> _Average:

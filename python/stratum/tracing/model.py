@@ -13,13 +13,14 @@ import torch
 from torch.nn import Module
 
 from stratum._command import PathLike, warn
-from stratum.errors import UnsupportedOperationError
+from stratum.errors import BadInputError, UnsupportedOperationError
 from stratum.models import TracedModel
 from stratum.tracing import arguments, decoders, guard, kinds, pairs, speedups
 from stratum.tracing.bounds import bounds
+from stratum.tracing.editions import Edition
 from stratum.tracing.inputs import GraphShape
 from stratum.tracing.layers import Line, needed
-from stratum.tracing.loss import LOGITS_WANTED, in_evaluation
+from stratum.tracing.loss import LOGITS_WANTED, in_evaluation, with_flat_labels
 from stratum.tracing.loss import trace as trace_loss
 from stratum.tracing.magnitudes import uneven
 from stratum.tracing.module import (
@@ -40,6 +41,14 @@ from stratum.tracing.state import EARLIER_CALLS, Bulk, check_listed
 
 _PROBABILITIES = (
     f"it ends in a sigmoid or otherwise gives probabilities or their logarithms, {LOGITS_WANTED}"
+)
+_SECOND_SIGMOID = (
+    "its scores are probabilities, and their last step is no `sigmoid`, so they would be taken for "
+    "logits. Return the logits, or apply `sigmoid` last, or give `Job` a `loss` of probabilities"
+)
+_SECOND_SOFTMAX = (
+    "it gives probabilities, and `roc_auc` and `average_precision` take the model's output for "
+    "logits. Return the logits, or their `log_softmax`"
 )
 _MOST_NAMED = 20
 
@@ -64,7 +73,8 @@ def _trace(
     graph, loss, ignore_state = GraphShape.of(meta), learning.loss, learning.ignore_state
     with _explained(module):
         _check(module, meta)
-        arguments.check_named(module, contents := arguments.Contents(dataset, meta))
+        contents = arguments.Contents(dataset, meta, kinds.is_made_by_to_hetero(module))
+        arguments.check_named(module, contents)
         materialize(module, graph)
         _check_memory(module)
         stepped = learning.optimizer and optimized(learning.optimizer)
@@ -75,7 +85,7 @@ def _trace(
         }
         training, evaluation, marks = _steady(module, graph, learned, ignore_state)
         _check_calls(training, evaluation, graph)
-        arguments.check_unnamed(module, graph, contents)
+        arguments.check_unnamed(module, graph, contents, training)
         arguments.check_offered(module, graph, contents)
         state = state_of(module)
         may_hide_a_decoder = graph.task == "links" and not training.score
@@ -85,9 +95,17 @@ def _trace(
         _check_reached([it for it in idle if it not in training.reached], may_hide_a_decoder)
         if may_hide_a_decoder and not learning.names_its_decoder:
             decoders.check_has_none(module, graph, training, meta["pairs"]["types"] > 0)
+        if may_hide_a_decoder and "decoder.weight" in state:
+            raise Unsupported(
+                "it returns embeddings and has a `decoder.weight`, which is the name that a run "
+                "keeps for DistMult's rows. Call that layer something else"
+            )
         arguments.check_unlabelled(module, meta, contents)
         weights = {name: it.detach().float().cpu().numpy().copy() for name, it in state.items()}
+        weights = guard.without_unset(weights, [training, evaluation])
         written = _written(state, learned, training, evaluation, graph.vertices)
+    for name in (name for name, it in weights.items() if not np.isfinite(it).all()):
+        raise BadInputError(f"`model`: {name} holds a number that is not finite")
     for doubt in sorted(training.doubts):
         warn(doubt)
     if learning.optimizer and learning.clip_grad_norm and (left_out := training.reached - learned):
@@ -97,6 +115,8 @@ def _trace(
             f"on it{caller()}"
         )
     with as_left_by(training):
+        loss = None if loss is None else with_flat_labels(loss, graph, training.is_flat)
+        learning = replace(learning, loss=loss)
         traced_loss = (
             None if loss is None else trace_loss(loss, graph, training.is_flat, ignore_state)
         )
@@ -118,7 +138,7 @@ def _trace(
                     "cannot be traced, so the run's validation loss will be the function that it "
                     "trains with"
                 )
-    rest: dict[str, Any] = {"loss": traced_loss}
+    rest: dict[str, Any] = {"loss": traced_loss, "edition": int(graph.edition)}
     if graph.kinds:
         tables = tables_of(module, graph)
         owners = {
@@ -126,10 +146,10 @@ def _trace(
         }
         rest["kinds"] = meta["kinds"] | {"tables": owners}
 
-    def checked(training: Call, provokes_ties: bool = False) -> guard.Verdict:
-        def program_for(vertices: int) -> dict[str, Any]:
-            return _written(state, learned, training, evaluation, vertices) | rest
+    def program_for(calls: Sequence[Call], vertices: int) -> dict[str, Any]:
+        return _written(state, learned, calls[0], calls[1], vertices) | rest
 
+    def checked(training: Call, provokes_ties: bool = False) -> guard.Verdict:
         given = learning, learned, (training, evaluation), program_for
         return guard.check_training(module, dataset, meta, *given, provokes_ties)
 
@@ -141,13 +161,16 @@ def _trace(
         # the same, and then it does not matter which of them gets the gradient.
         agree = guard.Verdict()
         if sharing.outline() != training.outline() and (
-            any(_repeats_itself(weights[name]) for name in before_maxima)
+            learning.share_ties
+            or any(_repeats_itself(weights[name]) for name in before_maxima)
             or (verdict.is_of_gradients_alone and checked(sharing) == agree)
             or (checked(training, True).is_of_gradients_alone and checked(sharing, True) == agree)
         ):
             written = _written(state, learned, sharing, evaluation, graph.vertices)
             verdict = checked(sharing)
-    _heed(verdict, module, [training, evaluation])
+    _heed(verdict, module, graph.task, learning.allow_unchecked)
+    if graph.edition >= Edition.NEWEST and (aliases := _aliases(module)):
+        rest["aliases"] = aliases
     if graph.kinds:
         ends = [0, *itertools.accumulate(int(it) for it in graph.kinds.sizes)]
         ops = [node["op"] for node in (*written["nodes"], *written.get("evaluation", ()))]
@@ -167,26 +190,39 @@ def _trace(
     )
 
 
-def _heed(verdict: guard.Verdict, module: Module, calls: Sequence[Call]) -> None:
+def _aliases(module: Module) -> dict[str, str]:
+    """The further names of shared tensors, each with its first."""
+    first = {id(it): name for name, it in state_of(module).items()}
+    each = (it(remove_duplicate=False) for it in (module.named_parameters, module.named_buffers))
+    names = {name: first.get(id(it), name) for name, it in itertools.chain(*each)}
+    return {name: it for name, it in names.items() if name != it}
+
+
+def _heed(verdict: guard.Verdict, module: Module, task: str, allow_unchecked: bool) -> None:
     name = type(module).__name__
     if verdict.gives_probabilities:
         with _explained(module):
-            raise Unsupported(_PROBABILITIES)
+            reasons = {"links": _SECOND_SIGMOID, "classes": _SECOND_SOFTMAX}
+            raise Unsupported(reasons.get(task, _PROBABILITIES))
     if verdict.difference:
-        why = (
+        why = verdict.why or (
             "Its code goes another way when it is traced, from this line on. Do not ask what kind "
-            "of object a tensor is"
+            "of object a tensor is, or how many rows were chosen"
             if verdict.place
             else "Write the step that gives this with the operations in docs/models.md"
         )
-        if any(it.kind == "known_label" for it in needed(call.result for call in calls)):
-            why = "It reads `y`, which is 0 outside `train_mask`. Read only the training labels"
         raise UnsupportedOperationError(
             f"{name} would not train as it does in torch: on a piece of the graph, the two differ "
             f"in {verdict.difference}. {why}{verdict.place or definition(module.forward)}"
         )
-    if verdict.is_news:
-        warn(f"{name} could not be checked against torch on a small graph ({verdict.doubt})")
+    if verdict.doubt:
+        doubt = f"{name} could not be checked against torch on a piece of the graph"
+        if not allow_unchecked:
+            raise UnsupportedOperationError(
+                f"{doubt} ({verdict.doubt}). Mend that, or if only the piece is to blame, pass "
+                f"`allow_unchecked=True` to `Job`{definition(module.forward)}"
+            )
+        warn(f"{doubt} ({verdict.doubt})")
 
 
 def _learned_before_maxima(call: Call) -> set[str]:

@@ -20,10 +20,19 @@ from torch.nn import Module
 from torch.nn.parameter import is_lazy
 from torch.utils._pytree import tree_leaves
 
-from stratum.tracing import adjacency, outside, pairs, rewrites
+from stratum.tracing import adjacency, embeddings, loop, outside, pairs, rewrites
 from stratum.tracing.inputs import GraphShape, made_up_inputs, traced_inputs
-from stratum.tracing.kinds import DICTS, LABELS, PAIRS, Kinds, is_made_by_to_hetero
-from stratum.tracing.layers import head_input, needed
+from stratum.tracing.kinds import (
+    DICTS,
+    LABEL_DICTS,
+    LABELS,
+    NODE_ID,
+    PAIRS,
+    Kinds,
+    is_made_by_to_hetero,
+)
+from stratum.tracing.layers import needed
+from stratum.tracing.loop import Offer
 from stratum.tracing.operations import Operations, Value
 from stratum.tracing.prepared import unprepare
 from stratum.tracing.recorder import Recorder, Statistic
@@ -43,22 +52,23 @@ from stratum.tracing.tensors import Tensors, Traced
 # These may go by other names, but for some that say that something else is wanted.
 _FIRST = ("x", "edge_index")
 _MEANS_OTHER = re.compile("adj|weight|attr|type|mask|batch")
-_GIVEN = (*_FIRST, "edge_weight", "edge_attr", "edge_type", "node_type", *LABELS, *PAIRS, *DICTS)
+_GIVEN = (
+    *_FIRST,
+    "edge_weight",
+    "edge_attr",
+    "edge_type",
+    "node_type",
+    *LABELS,
+    *PAIRS,
+    *DICTS,
+    *LABEL_DICTS,
+)
 
 # Where PyG's `cached=True` keeps things.
 _PYG_CACHES = ("_cached_edge_index", "_cached_adj_t", "_cached_x", "_cached_h")
 _IMPORT_KINDS = "Import a `HeteroData`, anew if an earlier version did"
 _SIZES = (int, tuple, torch.Size)
 _DRAWS = "it draws random numbers with `random` or numpy, and a trace is made once. Use `F.dropout`"
-
-
-@dataclass(frozen=True)
-class Offer:
-    """One of the dataset's arrays that `forward` does not name, to see whether it would use it."""
-
-    array: str
-    # Without one it follows the other arguments.
-    keyword: str
 
 
 @dataclass(frozen=True)
@@ -75,7 +85,7 @@ class Call:
     doubts: frozenset[str] = frozenset()
     # The module's attributes afterwards, among which a loss might look for more terms.
     attributes: Snapshot = ()
-    # See `layers.head_input` and `Operations.shares_ties`.
+    # See `embeddings.py` and `Operations.shares_ties`.
     head_input: Value | None = None
     shares_ties: bool = False
     # The names of all that is not as it was after the first such call.
@@ -84,6 +94,8 @@ class Call:
     score: Value | None = None
     # See `Operations.kinds`.
     kinds: dict[Value, int | None] = field(default_factory=dict)
+    # How many times it draws at random.
+    draws: int = 0
 
     @property
     def result(self) -> Value:
@@ -132,6 +144,11 @@ def _may_have_a_table(part: Module) -> bool:
 
 
 def _kind_of(path: str, rows: int, kinds: Kinds) -> int:
+    if not kinds.is_in_order:
+        raise Unsupported(
+            f"`{path}` has a row for each vertex of a kind, and the kinds' vertices are mixed, as "
+            'after `unknown_ends="add"`. List every vertex in its kind\'s table'
+        )
     found = [at for at, size in enumerate(kinds.sizes) if size == rows]
     named = [at for at in found if kinds.names[at] in path]
     if len(named or found) > 1:
@@ -180,7 +197,7 @@ def materialize(module: Module, graph: GraphShape) -> None:
     drawn = [it for part in lazy for it in (*part.parameters(), *part.buffers())]
     with kept(module), borrowed(module, torch.clone, but=drawn), torch.no_grad():
         unprepare(module)
-        call_with(module.eval(), inputs, kinds=graph.kinds)
+        call_with(module.eval(), loop.by_kind(inputs, graph.kinds) if graph.kinds else inputs)
         afterwards = [(dict(vars(part)), dict(part._forward_pre_hooks)) for part in lazy]
         grown = [it for it in before if members(it) != before[it]]
         made = again([(it, None) for p in grown for it in (vars(p), p._modules, p._parameters)])
@@ -219,25 +236,24 @@ def call_with(
     inputs: dict[str, Any],
     extras: dict[str, Any] | None = None,
     offer: Offer | None = None,
-    kinds: Kinds | None = None,
     absent: tuple[str, ...] = (),
 ) -> Any:
     """Gives `forward` what it names. One that takes `data` gets a PyG `Data`, with `extras` too.
 
-    Their `adj_t` is also given by name. With `kinds`, it gets the graph kind by kind.
+    Their `adj_t` is also given by name. What is `absent` goes only where there is no default.
     """
-    extras = {"adj_t": _matrix(inputs)} if extras is None else extras
-    given = kinds.apart(inputs, absent) if kinds else inputs
-    required = inspect.signature(module.forward).parameters.values()
-    left_out = {*absent} - {
-        it.name.removesuffix("_dict") for it in required if it.default is it.empty
-    }
-    given = {name: it for name, it in given.items() if name.removesuffix("_dict") not in left_out}
-    if kinds and is_made_by_to_hetero(module):
-        given = {name.removesuffix("_dict"): it for name, it in given.items()}
+    if "x_dict" in inputs:
+        extras = {}
+        if is_made_by_to_hetero(module):
+            inputs = inputs | {it[:-5]: inputs[it] for it in inputs if it.endswith("_dict")}
+    elif extras is None:
+        extras = {"adj_t": _matrix(inputs)}
+    parameters = inspect.signature(module.forward).parameters.values()
+    required = {it.name.removesuffix("_dict") for it in parameters if it.default is it.empty}
+    left_out = {*absent} - required
+    given = {name: it for name, it in inputs.items() if name.removesuffix("_dict") not in left_out}
     with adjacency.unpacked(module), outside.watched():
-        output = _call_with(module, given, {} if kinds else extras, offer)
-    return kinds.together(output, inputs["node_type"]) if kinds else output
+        return _call_with(module, given, extras, offer)
 
 
 def _matrix(inputs: dict[str, Any]) -> adjacency.Adjacency:
@@ -253,7 +269,8 @@ def _by_place(module: Module) -> dict[str, str]:
         name: usual
         for (name, it), usual in zip(names.items(), _FIRST, strict=False)
         if it.default is it.empty and it.kind <= it.POSITIONAL_OR_KEYWORD
-        if usual not in names and name not in _GIVEN and not _MEANS_OTHER.search(name)
+        if not {usual, f"{usual}_dict"} & names.keys()
+        if name not in _GIVEN and not _MEANS_OTHER.search(name)
     }
 
 
@@ -298,7 +315,7 @@ def _call_with(
         elif name in inputs:
             named[name] = inputs[name]
         elif name in by_place:
-            arguments.append(inputs.get(by_place[name]))
+            arguments.append(inputs.get(by_place[name], inputs.get(f"{by_place[name]}_dict")))
         elif name == "x" and at == 0:
             arguments.append(None)
         elif name == "edge_weight" and is_required:
@@ -330,7 +347,9 @@ def _call_with(
             r"(Storage' object|HeteroData') has no attribute '(\w+)'", str(error)
         ):
             way = _IMPORT_KINDS if lacking[2] in DICTS else "docs/models.md lists what it has"
-            reason = Unsupported(f"it reads `{lacking[2]}` of `data`, which has none. {way}")
+            is_own = "x_dict" in inputs and lacking[2] in ("node_id", "n_id")
+            way = NODE_ID if is_own else f"which has none. {way}"
+            reason = Unsupported(f"it reads `{lacking[2]}` of `data`, {way}")
             raise reason.with_traceback(error.__traceback__) from None
         raise
 
@@ -354,8 +373,8 @@ def record(
     state = state_of(module)
     ops = Operations({name: tuple(it.shape) for name, it in state.items()}, learned)
     ops.shares_ties, ops.has_unequal_loops = shares_ties, graph.has_unequal_loops
-    ops.leaves_poles = graph.leaves_poles
-    recorder = Recorder(Tensors(ops, graph.vertices, graph.edges), with_gradients)
+    ops.edition = graph.edition
+    recorder = Recorder(Tensors(ops, graph.vertices, graph.edges, graph.spacing), with_gradients)
     t, tables = recorder.tensors, tables_of(module, graph)
     recorder.follows_size = True
     if graph.kinds:
@@ -386,7 +405,10 @@ def record(
             for kind in range(len(graph.kinds.names) if graph.kinds else 0):
                 t.kind(kind)
             with recorder.recording():
-                output = call_with(module, inputs, extras, offer, graph.kinds, graph.absent)
+                given = graph.kinds.apart(inputs, graph.absent) if graph.kinds else inputs
+                output = call_with(module, given, extras, offer, graph.absent)
+                if graph.kinds:
+                    output = graph.kinds.together(output, inputs["node_type"])
             value, score = _output(recorder, output, graph)
             reached = frozenset(name for name, bit in bits.items() if bit & output.reaches)
             results.append(
@@ -396,10 +418,11 @@ def record(
                     attributes=snapshot(module, with_tensors=False)
                     if len(modes) > 1 and not ops.call
                     else (),
-                    head_input=head_input(ops, value),
+                    head_input=embeddings.before_the_head(t, value, graph.task == "links"),
                     shares_ties=shares_ties,
                     score=score,
                     kinds=ops.kinds,
+                    draws=ops.draws,
                 )
             )
             for name, it in state_of(module).items():

@@ -17,6 +17,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from stratum.tracing.editions import Edition
 from stratum.tracing.refusal import Unsupported
 
 Columns = NDArray[np.int64]
@@ -168,7 +169,11 @@ class Operations:
         # The message-passing modules that multiply by `adj_t`, and the dataset's flag of that name.
         self.given_a_matrix: set[str] = set()
         self.has_unequal_loops = False
-        self.leaves_poles = False
+        self.edition = Edition.NEWEST
+        # For the result of a layer that was rewritten, the rows that its matrices are applied to.
+        self.applied_to: dict[Value, Columns] = {}
+        # What has been asked for since this was last emptied, whether it was new or not.
+        self.touched: list[Value] = []
         # The numbers that were divided by, each under its reciprocal in float32.
         self.divisors: dict[float, float] = {}
         # For each product, the one kind of vertex whose rows of it mean something, if there is one.
@@ -204,6 +209,7 @@ class Operations:
             )
             self.values.append(self._known[key])
             self._starts.append(self._starts[-1] + width)
+        self.touched.append(self._known[key])
         return self._known[key]
 
     def next_key(self) -> int:

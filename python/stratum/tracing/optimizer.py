@@ -1,5 +1,7 @@
 """A `torch.optim` optimizer and scheduler, as the `[optimizer]` table."""
 
+import functools
+import math
 import warnings
 from typing import Any
 
@@ -28,6 +30,11 @@ _SCHEDULES = {
     lr_scheduler.ExponentialLR: ("exponential", "gamma"),
     lr_scheduler.CosineAnnealingLR: ("cosine", "T_max", "eta_min"),
 }
+# These multiply each group's first rate by something that does not depend on it.
+_PROPORTIONAL = (
+    *(lr_scheduler.MultiStepLR, lr_scheduler.LambdaLR, lr_scheduler.MultiplicativeLR),
+    *(lr_scheduler.LinearLR, lr_scheduler.ConstantLR, lr_scheduler.PolynomialLR),
+)
 # Any other is listed for the first of these numbers of epochs that is enough, so that a run can
 # go on for more epochs than it began with.
 _HORIZONS = (2_000, 20_000)
@@ -94,6 +101,35 @@ def table(
     return {"kind": kinds.pop(), **shared, "groups": groups, "schedule": schedule}
 
 
+def with_decoder(table: dict[str, Any], optimizer: Any, scheduler: Any) -> dict[str, Any]:
+    """The `table` for a job with DistMult, whose rows follow its own `schedule`.
+
+    Listed rates are absolute, so those must be what a group with the default rate gets.
+    """
+    if table.get("schedule", {}).get("kind") != "listed":
+        return table
+    each = [it.get("schedule", table["schedule"]) for it in table["groups"]]
+    firsts = [float(it.get("initial_lr", it["lr"])) for it in optimizer.param_groups]
+    sets_rates = isinstance(scheduler, lr_scheduler.OneCycleLR | lr_scheduler.CyclicLR)
+    default, groups = float(optimizer.defaults["lr"]), list(zip(each, firsts, strict=True))
+    alike = [it for it, first in groups if sets_rates or first == default]
+    if not alike and (len({*firsts}) > 1 or isinstance(scheduler, _PROPORTIONAL)):
+        scaled = ((it, default / first) for it, first in groups if first)
+        alike = [it | {"rates": [rate * by for rate in it["rates"]]} for it, by in scaled]
+
+    def is_the_first(other: dict[str, Any]) -> bool:
+        return all(map(math.isclose, other["rates"], alike[0]["rates"]))
+
+    if not (alike and all(map(is_the_first, alike))):
+        raise UnsupportedOperationError(
+            "`scheduler` does not say how DistMult's rows are stepped, which take the default rate "
+            "of `optimizer`: leave some groups at that rate, and give those one schedule"
+        )
+    own = [{} if it == alike[0] else {"schedule": it} for it in each]
+    rest = [{k: v for k, v in it.items() if k != "schedule"} for it in table["groups"]]
+    return table | {"schedule": alike[0], "groups": [*map(dict.__or__, rest, own)]}
+
+
 def _kind(optimizer: optim.Optimizer, group: dict[str, Any]) -> str:
     """Each group of Adam or AdamW says for itself which of the two it is."""
     if type(optimizer) not in (optim.Adam, optim.AdamW):
@@ -138,10 +174,12 @@ def _schedules(scheduler: Any, optimizer: optim.Optimizer, epochs: int) -> list[
             "on with `train(from_run=...)`"
         )
     is_named = type(scheduler) in _SCHEDULES
-    is_moved = any(it["lr"] != it.get("initial_lr", it["lr"]) for it in optimizer.param_groups)
-    is_used = getattr(scheduler, "last_epoch", 0) or (is_named and is_moved)
-    if scheduler.optimizer is not optimizer or is_used:
-        raise BadInputError("`scheduler` must be a new one, and `optimizer`'s only one")
+    is_used = getattr(scheduler, "last_epoch", 0)
+    if scheduler.optimizer is not optimizer or is_used or _has_a_rival(scheduler):
+        raise BadInputError(
+            "`scheduler` must be a new one, and `optimizer`'s only one: join several in a "
+            "`ChainedScheduler` or a `SequentialLR`"
+        )
     if is_named:
         kind, *settings = _SCHEDULES[type(scheduler)]
         return [{"kind": kind} | {name.lower(): getattr(scheduler, name) for name in settings}]
@@ -151,6 +189,19 @@ def _schedules(scheduler: Any, optimizer: optim.Optimizer, epochs: int) -> list[
     with explained("`scheduler`", scheduler.get_lr, {}), without_randomness():
         by_epoch = _stepped(scheduler, optimizer, epochs)
     return [_listed(*zip(*group, strict=True)) for group in zip(*by_epoch, strict=True)]
+
+
+def _has_a_rival(scheduler: Any) -> bool:
+    """Whether something else has set the first rates, before it was made or since."""
+    groups = scheduler.optimizer.param_groups
+    rates = [float(it["lr"]) for it in groups]
+    wanted = [getattr(scheduler, "_last_lr", rates)]
+    if type(scheduler) in (*_SCHEDULES, lr_scheduler.MultiplicativeLR):
+        wanted.append([it.get("initial_lr", it["lr"]) for it in groups])
+    elif type(scheduler) in _PROPORTIONAL and hasattr(scheduler, "_get_closed_form_lr"):
+        wanted.append(scheduler._get_closed_form_lr())
+    is_near = functools.partial(math.isclose, rel_tol=1e-6)
+    return not all(all(map(is_near, rates, it)) for it in wanted)
 
 
 def _stepped(scheduler: Any, optimizer: optim.Optimizer, epochs: int) -> list[Any]:

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from stratum._command import PathLike, execute, flags
 from stratum.tracing import draws
+from stratum.tracing.inputs import GraphShape
 from stratum.tracing.kinds import LABELS, Kinds, widened
 
 Arrays = dict[str, NDArray[Any]]
@@ -22,21 +23,36 @@ Arrays = dict[str, NDArray[Any]]
 _EDGE_ARRAYS = ("edge_weight", "edge_type", "edge_attr")
 # Small enough that no entry is ever dropped, where 0 would mean another layout.
 _NO_CHANCE = 1e-30
-# About how many vertices a piece has that is taken kind by kind, and how many pairs are learned.
-KINDS_VERTICES, PAIRS = 500, 4
+# How many pairs are learned.
+PAIRS = 4
+# So many edges of each relation are kept even if their targets are not.
+_FEWEST_EDGES = 64
 _MOST_SHOWN = 200
 
 
-def made_up(meta: Mapping[str, Any], vertices: int) -> Arrays:
+class Undecided(BaseException):
+    """Nothing can be compared on this piece."""
+
+
+def made_up(meta: Mapping[str, Any], sizes: list[int]) -> Arrays:
     """Random numbers in the dataset's shapes. They are positive, as those that get a `log` are."""
-    random, edges = np.random.default_rng(0), 4 * vertices
-    return {
+    random, vertices, edges = np.random.default_rng(0), sum(sizes), 4 * sum(sizes)
+    made: Arrays = {
         "x": random.uniform(0.1, 1, (vertices, meta["features"])).astype("f4"),
         "edge_index": np.sort(random.integers(vertices, size=(2, edges)), 0),
         "edge_weight": random.uniform(0.1, 1, edges).astype("f4"),
         "edge_type": random.integers(max(meta["edge_types"], 1), size=edges),
         "edge_attr": random.uniform(0.1, 1, (edges, meta.get("edge_features", 0))).astype("f4"),
     }
+    if "kinds" in meta:
+        made["node_type"] = np.arange(len(sizes)).repeat(sizes)
+    return made | {"edge_index": _somewhere(made["edge_index"], made["edge_type"], meta, sizes)}
+
+
+def _somewhere(ends: Any, types: Any, meta: Mapping[str, Any], sizes: list[int]) -> Any:
+    """For each of the `ends`, a vertex of the piece that is of the right kind."""
+    counts, kinds = np.array(sizes), Kinds.of(meta).ends()[:, types] if "kinds" in meta else 0
+    return ends % counts[kinds] + (counts.cumsum() - counts)[kinds]
 
 
 def coarse(piece: Arrays) -> Arrays:
@@ -48,34 +64,72 @@ def coarse(piece: Arrays) -> Arrays:
     return piece | made | {"edge_weight": np.ones_like(piece["edge_weight"])}
 
 
-def sampled(dataset: PathLike, meta: Mapping[str, Any], vertices: int) -> Arrays:
+def _chosen(kinds: NDArray[Any], sizes: list[int]) -> NDArray[np.int64]:
+    """Rows of a sample: for one size, as many of each kind as can be, or else kind by kind."""
+    order = np.random.default_rng(4).permutation(len(kinds))
+    if len(sizes) == 1:
+        groups = [order[_ranks(kinds[order]).argsort(kind="stable")]]
+    else:
+        groups = [order[kinds[order] == it] for it in range(len(sizes))]
+    if not all(map(len, groups)):
+        raise Undecided("its tiles have too many edges to be sampled")
+    each = zip(groups, sizes, strict=True)
+    return np.concatenate([np.resize(np.sort(it[:size]), size) for it, size in each])
+
+
+def _ranks(keys: NDArray[Any]) -> Any:
+    """For each, how many equal ones come before it."""
+    order = keys.argsort(kind="stable")
+    return order.argsort() - np.searchsorted(keys[order], keys)
+
+
+def sampled(
+    dataset: PathLike, meta: Mapping[str, Any], sizes: list[int], options: Mapping[str, Any]
+) -> Arrays:
     """Real vertices, and real edges into them. A source that is not among them becomes one that is.
 
-    Vertices that have no label get those of others.
+    Vertices that have no label get those of others. `options` are those of `stratum sample`.
     """
+    by_kind, vertices = "kinds" in meta, sum(sizes)
+    options = {**options, "vertices": max(sizes)}
+    options |= {"every_kind": True, "every_type": True} if by_kind else {}
     with tempfile.TemporaryDirectory(prefix=".stratum-") as folder:
-        execute("sample", dataset, folder, f"--vertices={vertices}")
-        types = {"ids": "u4", "ends": "u4", "splits": "u1", "kinds": "u1", "edge_type": "u2"}
+        execute("sample", dataset, folder, *flags(options))
+        types = {"ids": "u4", "ends": "u4", "splits": "u1", "kinds": "u4", "edge_type": "u2"}
         read = {it.name: np.fromfile(it, types.get(it.name, "f4")) for it in Path(folder).iterdir()}
-    ids, ends = read["ids"], read["ends"].reshape(-1, 2).T.astype(np.int64)
-    if not ends.size:
-        return made_up(meta, vertices)
+    rows, ends = _chosen(read["kinds"], sizes), read["ends"].reshape(-1, 2).T.astype(np.int64)
+    if meta["edges"] and not ends.size:
+        raise Undecided("the piece has no edges")
+    ids, firsts = np.unique(read["ids"][rows], return_index=True)
     places = np.searchsorted(ids, ends).clip(max=len(ids) - 1)
-    piece = {
-        "x": read["x"].reshape(len(ids), meta["features"])[np.arange(vertices) % len(ids)],
-        "edge_index": np.where(ids[places] == ends, places, ends % vertices),
-        "edge_weight": read["edge_weight"],
-        "edge_type": read["edge_type"].astype(np.int64),
+    is_there, edge_type = ids[places] == ends, read["edge_type"].astype(np.int64)
+    edges = {
+        "edge_index": np.where(
+            is_there, firsts[places], _somewhere(ends, edge_type, meta, sizes)
+        ).T,
+        "edge_weight": np.resize(read["edge_weight"], ends.shape[1]),
+        "edge_type": np.resize(edge_type, ends.shape[1]),
         "edge_attr": read["edge_attr"].reshape(ends.shape[1], meta.get("edge_features", 0)),
     }
-    # Beside pairs, a vertex's label begins with its kind.
-    kinds = read["y"].view("u4")[::2] if "pairs" in meta else read["kinds"]
-    piece["node_type"] = np.resize(kinds, vertices).astype(np.int64)
+    is_kept = is_there[1] | (_ranks(edges["edge_type"]) < _FEWEST_EDGES)
+    piece = {name: it[is_kept] for name, it in edges.items()}
+    piece["edge_index"] = piece["edge_index"].T
+    piece["x"] = read["x"].reshape(len(read["ids"]), meta["features"])[rows]
+    piece["node_type"] = read["kinds"][rows].astype(np.int64)
     if len(known := np.flatnonzero(read["splits"])) and "pairs" not in meta:
-        rows = np.resize(known, vertices)
-        rows[known] = known
-        piece["y"] = np.nan_to_num(read["y"].reshape(len(ids), -1)[rows])
+        labelled = np.where(read["splits"][rows], rows, np.resize(known, vertices))
+        piece["y"] = np.nan_to_num(read["y"].reshape(len(read["ids"]), -1)[labelled])
     return piece
+
+
+def with_reverses(piece: Arrays) -> Arrays:
+    """So that, as in an undirected graph, every vertex that gets a message sends one."""
+    doubled = {name: np.concatenate([piece[name]] * 2) for name in _EDGE_ARRAYS}
+    return (
+        piece
+        | doubled
+        | {"edge_index": np.hstack([piece["edge_index"], piece["edge_index"][::-1]])}
+    )
 
 
 def finished(piece: Arrays, meta: Mapping[str, Any], task: str, width: int, simple: bool) -> Arrays:
@@ -88,42 +142,42 @@ def finished(piece: Arrays, meta: Mapping[str, Any], task: str, width: int, simp
     source, target = piece["edge_index"]
     chosen = np.zeros(len(source), bool)
     chosen[np.unique(source * vertices + target, return_index=True)[1]] = True
+    simple = simple and "kinds" not in meta
     chosen = chosen & (source != target) if simple else chosen | (source != target)
     has = meta["weighted"], meta["edge_types"], meta.get("edge_features")
     made = {name: piece[name][chosen] for name, it in zip(_EDGE_ARRAYS, has, strict=True) if it}
     made |= {"edge_index": piece["edge_index"][:, chosen]}
     made |= {"x": piece["x"]} if meta["features"] else {"num_nodes": np.array(vertices)}
-    if meta["edge_types"]:
+    if meta["edge_types"] and "kinds" not in meta:
         made["edge_type"][-1:] = meta["edge_types"] - 1
-    made["train_mask"] = np.arange(vertices) % 4 != 1
-    made["val_mask"] = made["test_mask"] = ~made["train_mask"]
-    if "kinds" in meta:
-        _give_kinds(made, Kinds.of(meta))
-    elif "has_kinds" in meta or len(meta.get("pairs", {}).get("kinds", ())) > 1:
-        made["node_type"] = piece.get(
-            "node_type", np.arange(vertices) % (2 if "pairs" in meta else 1)
-        )
+    if GraphShape.of(meta).has_node_type:
+        usual = np.arange(vertices) % (2 if "pairs" in meta else 1)
+        made["node_type"] = piece.get("node_type", usual)
+    made |= _masks(made, meta, vertices)
     if "pairs" in meta:
         made |= _pairs(made, meta)
     if task == "classes":
         y = piece["y"][:, 0] if "y" in piece else random.integers(width, size=vertices)
         made["y"] = y.astype(np.int64)
         # Import counts the classes.
-        made["y"][1:2] = width - 1
+        made["y"][made["train_mask"].argmax()] = width - 1
     else:
         made["y"] = piece.get("y", random.integers(2, size=(vertices, width)).astype("f4"))
     return made
 
 
-def _give_kinds(made: Arrays, kinds: Kinds) -> None:
-    """Moves each edge's ends to the kinds that its relation joins."""
-    sizes = np.array(kinds.fewer(KINDS_VERTICES))
-    made["node_type"] = np.arange(len(sizes)).repeat(sizes)
-    made["edge_type"] = np.arange(len(made["edge_type"])) % len(kinds.relations)
-    ends = kinds.ends()[:, made["edge_type"]]
-    made["edge_index"] = made["edge_index"] % sizes[ends] + (sizes.cumsum() - sizes)[ends]
-    for name in LABELS[1:] if kinds.labelled else ():
-        made[name] = made[name] & np.isin(made["node_type"], kinds.labelled)
+def _masks(made: Arrays, meta: Mapping[str, Any], vertices: int) -> Arrays:
+    """Some vertices for each split that the dataset has, and some in none if it has such."""
+    may_have_labels, count = np.ones(vertices, bool), meta["vertices"]
+    if "kinds" in meta and (kinds := Kinds.of(meta)).labelled:
+        may_have_labels = np.isin(made["node_type"], kinds.labelled)
+        count = sum(kinds.sizes[it] for it in kinds.labelled)
+    turn, place = np.divmod(may_have_labels.cumsum() - 1, 4)
+    others = [f"{it}_mask" for it in ("val", "test") if meta[it]]
+    turns = len(others) + (meta["train"] + meta["val"] + meta["test"] != count)
+    masks = {name: (place == 1) & (turn % turns == at) for at, name in enumerate(others)}
+    masks["train_mask"] = (place != 1) | (meta["train"] == count)
+    return {name: it & may_have_labels for name, it in masks.items()}
 
 
 def _pairs(made: Arrays, meta: Mapping[str, Any]) -> Arrays:
@@ -141,6 +195,15 @@ def _pairs(made: Arrays, meta: Mapping[str, Any]) -> Arrays:
     shares = [np.full(it.shape[1], 1 / it.shape[1] / (2 * PAIRS)) for it in each[1:]]
     found = {"edge_label_index": np.hstack(each)[:2], "negative_shares": np.hstack(shares)}
     return found | ({"edge_label_type": np.hstack(each)[2]} if meta["pairs"]["types"] else {})
+
+
+def with_dot_product(program: Mapping[str, Any]) -> dict[str, Any]:
+    """As a decoder of its own, whose scores `rehearse` tells."""
+    width, layer = program["nodes"][-1]["width"], program["nodes"][-1]["layer"]
+    steps: list[Any] = [({"edge": {"source": at}}, [], width) for at in (0, width)]
+    steps += [("multiply", [0, 1], width), ("group_sum", [2], 1)]
+    nodes = [{"op": op, "inputs": of, "width": it, "layer": layer} for op, of, it in steps]
+    return {**program, "scorer": nodes}
 
 
 def places(piece: Arrays, by_kind: bool) -> NDArray[Any]:
@@ -179,7 +242,9 @@ def rehearsed(
     """
     if owners := program.get("kinds", {}).get("tables", {}):
         weights = weights | widened(weights, owners, np.bincount(piece["node_type"]))
-    parameters = [it | {"shape": weights[it["name"]].shape} for it in program["parameters"]]
+    parameters = [
+        it | {"shape": weights[it["name"]].shape, "rows": None} for it in program["parameters"]
+    ]
     program = _without_dropout({**program, "parameters": parameters})
     weights = weights | _with_fixed_draws(program, piece)
     shapes = {it["name"]: it["shape"] for it in program["parameters"]}

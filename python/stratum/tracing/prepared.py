@@ -50,13 +50,15 @@ class Preparation:
     why_unknown: str = ""
     """If those pairs could not be read. What may be the run's graph of `vertices` is refused."""
     vertices: int = 0
+    edge_arrays: int = 0
+    """How many of weights, types and features it went by, to tell an edge's reverse."""
 
     def apply(self, given: dict[Any, Any], roles: Roles) -> dict[Any, Any]:
         """Those of the arguments that change."""
         made: dict[Any, Any] = {}
         xs = [it for key, it in given.items() if roles.get(key) == "x" and isinstance(it, Tensor)]
-        if self.why_unknown and xs and not any(self.vertices in it.shape for it in xs):
-            return replace(self, why_unknown="").apply(given, roles)
+        if self.vertices and xs and not any(self.vertices in it.shape for it in xs):
+            return replace(self, vertices=0).apply(given, roles)
         for key, value in given.items():
             role = None if value is None else roles.get(key)
             if role == "data" and hasattr(value, "to_dict"):
@@ -114,11 +116,33 @@ class Preparation:
                 f"edges `disjoint_train_ratio` left out: {self.why_unknown}. Give the job that "
                 "dataset, or import it again, and call `to_pyg()` anew"
             )
+        has_fewer = len(every) + turned.sum() < self.edges <= 2 * len(every)
+        if (
+            self.undirected
+            and has_fewer
+            and len(rows) < self.edge_arrays
+            and graph.max() < self.vertices
+        ):
+            raise BadInputError(
+                "this may be the run's own graph, to which `undirected` added reverses for edges "
+                "whose own reverse has another type, weight or features. The module is not given "
+                "those: add the reverses yourself, or use `predict`"
+            )
         return every, turned
 
     def _normalized(self, x: Any) -> Any:
         if not isinstance(x, Tensor) or x.shape[-1:] != (self.features,):
             return x
+        if x.layout != torch.strided:
+            entries = x.to_sparse_coo().coalesce()
+            places, values = entries.indices(), entries.values()
+            if values.dim() > 1:
+                return torch.sparse_coo_tensor(places, self._normalized(values), x.shape)
+            sums = values.new_zeros(len(x)).index_add(0, places[0], values.abs())[places[0]]
+            made = torch.sparse_coo_tensor(places, values / sums.masked_fill(sums == 0, 1), x.shape)
+            is_blocked = x.layout in (torch.sparse_bsr, torch.sparse_bsc)
+            blocks = x.values().shape[1:] if is_blocked else None
+            return made.coalesce().to_sparse(layout=x.layout, blocksize=blocks)
         sums = x.abs().sum(-1, keepdim=True)
         return x / sums.masked_fill(sums == 0, 1)
 

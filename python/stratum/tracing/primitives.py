@@ -6,6 +6,7 @@ among them is `Traced`, or real if it is a constant.
 
 import functools
 import math
+import operator
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from typing import Any, TypeVar
@@ -13,7 +14,7 @@ from typing import Any, TypeVar
 import numpy as np
 import torch
 
-from stratum.tracing.draws import RANDOM
+from stratum.tracing.draws import KEYS, RANDOM
 from stratum.tracing.edge_formulas import NEEDS_THE_TARGET, NeedsBothEnds
 from stratum.tracing.messages import DROPS_TWO_LOOPS, Content, EdgeSet, Ends, Mask, Types
 from stratum.tracing.operations import MOST_COLUMNS, Columns, Value
@@ -87,8 +88,8 @@ def _uniform_like(t: Tensors, like: Traced) -> Traced:
     like = t.with_rows(like)
     if like.on_edges:
         _check_loops_are_apart(like)
-        key, shape = t.ops.next_key(), row_shape(like.shape, like.axis)
-        parts = tuple((at, t.both_ends.uniform(shape, at, key)) for at, _ in like.parts)
+        keyed, shape = _keyed(t, like), row_shape(like.shape, like.axis)
+        parts = tuple((at, t.both_ends.uniform(shape, at, key)) for at, _, key in keyed)
         return replace(like, dtype=_FLOAT, content=parts)
     if like.axis is None or not t.is_of_vertices(like.shape[like.axis]):
         raise Unsupported(RANDOM)
@@ -137,7 +138,7 @@ def _view(t: Tensors, x: Traced, shape: Sequence[int]) -> Traced:
     before, length = math.prod(x.shape[: x.axis]), x.shape[x.axis]
     for axis, size in enumerate(shape):
         if size == length and math.prod(shape[:axis]) == before:
-            return x.arranged(functools.partial(np.reshape, shape=row_shape(shape, axis)), axis)
+            return x.arranged(operator.methodcaller("reshape", row_shape(shape, axis)), axis)
     raise Unsupported(
         "it folds the vertices or edges into another dimension. Keep a dimension for them, as in "
         "`x.view(-1, heads, channels)`"
@@ -228,6 +229,10 @@ def _index_select(t: Tensors, x: Any, dim: int, index: Any) -> Traced:
     if t.is_one_graph(index) and x.shape[dim] == 1:
         sizes = [index.shape[0] if at == dim % len(x.shape) else -1 for at in range(len(x.shape))]
         return _expand(t, x, sizes)
+    if x.on_edges and index.axis is None and index.shape == (x.shape[dim],):
+        is_mask = index.dtype == torch.bool
+        if is_mask and t.ops.number(index.columns) == 1:
+            return x
     if not index.on_edges:
         return _by_rows(t, x, dim % len(x.shape), index)
     if index.are_numbers and not x.on_edges:
@@ -276,7 +281,7 @@ def _map(function: Any, t: Tensors, x: Traced) -> Traced:
     bounded = function in ("tanh", "sigmoid", "erf", "sin", "cos", "gelu")
     on_both_ends = t.messages.exp if function == "exp" else None
     each = functools.partial(t.ops.map, function)
-    return t.each(each, [x if bounded else t.tamed(x)], _FLOAT, on_both_ends)
+    return t.each(each, [x if bounded else t.only_where_kept(t.tamed(x))], _FLOAT, on_both_ends)
 
 
 for _name in [
@@ -310,7 +315,8 @@ def _power(t: Tensors, x: Traced, exponent: float) -> Traced:
 
 @primitive("positive_power")
 def _positive_power(t: Tensors, x: Any, exponent: Any) -> Traced:
-    return t.each(functools.partial(t.ops.binary, "power"), [x, exponent], _FLOAT)
+    base = t.only_where_kept(t.lift(x))
+    return t.each(functools.partial(t.ops.binary, "power"), [base, exponent], _FLOAT)
 
 
 def _bend(default: float, t: Tensors, x: Traced, slope: float | None = None) -> Traced:
@@ -382,13 +388,27 @@ def _dropout(t: Tensors, x: Traced, chance: float, train: bool) -> Traced:
         raise Unsupported("it drops out a tensor that all vertices share. Drop out their rows")
     if not x.on_edges:
         return replace(x, content=t.ops.dropout(x.columns, chance))
-    key = t.ops.next_key()
+    keyed = _keyed(t, x)
     try:
-        parts = tuple((at, t.messages.dropout(it, chance, key)) for at, it in x.parts)
+        parts = tuple((at, t.messages.dropout(it, chance, key)) for at, it, key in keyed)
     except NeedsBothEnds:
         _check_loops_are_apart(x)
-        parts = tuple((at, t.both_ends.dropout(it, at, chance, key)) for at, it in x.parts)
+        parts = tuple((at, t.both_ends.dropout(it, at, chance, key)) for at, it, key in keyed)
     return replace(x, content=parts)
+
+
+def _keyed(t: Tensors, x: Traced) -> list[tuple[EdgeSet, Content, int]]:
+    """Each part with a key to draw by. Edges that come again, as reverses do, get another."""
+
+    def overlap(a: EdgeSet, b: EdgeSet) -> bool:
+        are_apart = "drop" in (a.loops, b.loops) and (a.are_loops or b.are_loops)
+        return not are_apart and len({a.edge_type, b.edge_type} - {None}) < 2
+
+    key, sets = t.ops.next_key(), [edges for edges, _ in x.parts]
+    return [
+        (edges, it, key + at * KEYS * any(overlap(edges, earlier) for earlier in sets[:at]))
+        for at, (edges, it) in enumerate(x.parts)
+    ]
 
 
 def _check_loops_are_apart(x: Traced) -> None:
@@ -443,10 +463,20 @@ def _share(t: Tensors, count: int) -> Columns:
 
 
 @primitive("vertex_count")
-def _vertex_count(t: Tensors, x: Traced | None) -> Traced:
-    """How many rows `x` has, or without it how many vertices there are."""
-    count = t.vertices if x is None or x.axis is None or x.on_edges else x.shape[x.axis]
+def _vertex_count(t: Tensors, x: Traced | int | None) -> Traced:
+    """How many rows `x` has, or how many vertices it stands for, or else how many there are."""
+    if isinstance(x, Traced):
+        x = None if x.axis is None or x.on_edges else x.shape[x.axis]
+    count = int(x or t.vertices)
     return Traced((), _FLOAT, None, t.ops.multiply(t.ops.source("count"), _share(t, count)))
+
+
+@primitive("applied_to")
+def _applied_to(t: Tensors, result: Traced, rows: Any) -> Traced:
+    """Notes that a rewritten layer made `result` by applying its matrices to `rows`."""
+    if not result.on_edges and (rows := t.lift(rows)).axis is not None:
+        t.ops.applied_to[t.ops.owners(result.columns)[-1]] = rows.columns
+    return result
 
 
 @primitive("shared_matmul")

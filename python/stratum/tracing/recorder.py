@@ -34,6 +34,9 @@ _STALE_VIEW = (
 )
 # Operators in place whose overloads are not named as those of their plain forms.
 _RENAMED = {"pow_.Scalar": "pow.Tensor_Scalar", "pow_.Tensor": "pow.Tensor_Tensor"}
+# These only hand a size on, as `num_edges` does.
+_HOLDERS = ("torch_geometric.data.",)
+_RECURRENT = ("gru", "rnn_tanh", "rnn_relu")
 _NESTED = (list, tuple, dict)
 _COMPARISONS = ("lt", "le", "gt", "ge", "eq", "ne")
 _FACTORIES = ("zeros", "ones", "empty", "full", "rand", "randn")
@@ -95,11 +98,17 @@ class StandIn(torch.Tensor):
         """PyG counts the vertices of a mask, to give a tensor as many rows."""
         if self.counts is None or is_asked_by_user():
             self._refuse_reading()
-        return self.recorder.tensors.some(self.counts)
+        self.recorder.counted.add(count := self.recorder.tensors.some(self.counts))
+        return count
 
     def _operand(self, other: Any) -> Any:
-        is_count = isinstance(other, VertexCount)
-        return self.recorder.primitive("vertex_count", None) if is_count else other
+        """A number of vertices becomes the engine's own count of them."""
+        is_counted = type(other) is int and other in self.recorder.counted
+        if not (is_counted or isinstance(other, VertexCount | EdgeCount)):
+            return other
+        if not self.recorder.tensors.is_of_vertices(other):
+            raise Unsupported(COUNTS_EDGES)
+        return self.recorder.primitive("vertex_count", other)
 
     def __mul__(self, other: Any) -> Any:
         return super().__mul__(self._operand(other))
@@ -154,10 +163,10 @@ class StandIn(torch.Tensor):
 
     @property
     def shape(self) -> torch.Size:  # type: ignore[override]
-        return self._shape(is_asked_by_user())
+        return self._shape(is_asked_by_user(_HOLDERS))
 
     def size(self, dim: int | None = None) -> Any:  # type: ignore[override]
-        shape = self._shape(is_asked_by_user())
+        shape = self._shape(is_asked_by_user(_HOLDERS))
         return shape if dim is None else shape[dim]
 
     def numel(self) -> int:
@@ -218,6 +227,8 @@ class Recorder(TorchDispatchMode):
     depth: int = 0
     # Whether rows that are multiplied or divided by `x.size(0)` get the engine's own count.
     follows_size: bool = False
+    # The made-up numbers that were given for the sums of masks.
+    counted: set[int] = field(default_factory=set)
 
     def __post_init__(self) -> None:
         super().__init__()
@@ -406,6 +417,13 @@ class Recorder(TorchDispatchMode):
         """Runs an operator that torch itself defines, gradient and all, by others."""
         if operator is torch.ops.aten._local_scalar_dense.default:
             raise Unsupported(_READS_VALUES)
+        if operator.__name__.removesuffix(".input") in _RECURRENT:
+            # torch's decomposition of these throws its dropout away.
+            layers, chance, is_training = args[4:7]
+            if layers > 1 and chance and is_training:
+                raise Unsupported(
+                    "its recurrent layer has dropout. Stack plain ones, with `F.dropout` between"
+                )
         with self:
             result = operator.decompose(*args, **kwargs)
         if result is NotImplemented and torch.Tag.nondeterministic_seeded in operator.tags:
@@ -430,12 +448,14 @@ class Recorder(TorchDispatchMode):
     def apply(self, primitive: Callable[..., Any], args: Any, kwargs: Any, memory: Memory) -> Any:
         operands = () if primitive in _DISCONNECTED else (args, kwargs)
         args, kwargs = _mapped(self.read, (args, kwargs))
+        self.tensors.ops.touched.clear()
         with torch.utils._python_dispatch._disable_current_modes():
             result = primitive(self.tensors, *args, **kwargs)
         if not isinstance(result, Traced):
             return self.disposable(result)
         if not torch.is_grad_enabled():
             result = self.tensors.detach(result)
+        self.tensors.note_rows(result)
         tensor = StandIn(self, result, memory)
         tensor.reaches = _reaches(operands, result.dtype)
         return tensor

@@ -47,9 +47,12 @@ def caller() -> str:
     return next((quoted(it.f_code, line) for it, line in frames if is_users(it)), "")
 
 
-def is_asked_by_user() -> bool:
-    """Whether the function that calls this was called by the user's own code."""
-    return is_users(sys._getframe(2))
+def is_asked_by_user(through: tuple[str, ...] = ()) -> bool:
+    """Whether the user's own code called the caller, directly or `through` some packages."""
+    frame = sys._getframe(2)
+    while frame.f_back and module_of(frame).startswith(through):
+        frame = frame.f_back
+    return is_users(frame)
 
 
 def quoted(code: CodeType, line: int) -> str:

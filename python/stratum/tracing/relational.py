@@ -4,6 +4,7 @@ PyG follows each type of edge in turn, which here would take an exchange for eac
 every type's matrix from the bases first. This computes the same from the same parameters.
 """
 
+import inspect
 import types
 from typing import Any
 
@@ -35,14 +36,28 @@ def rewrite(part: Any, for_signature: bool) -> None:
     part.forward = types.MethodType(forward, part)
 
 
+def altered_step(part: Any) -> str:
+    """A method of a library's layer that the user has replaced or hooked into, if there is one."""
+    for step in ("propagate", "message", "aggregate", "edge_update"):
+        if any(getattr(part, f"_{step}_forward{when}_hooks", None) for when in ("", "_pre")):
+            return step
+    bases = (it for it in type(part).__mro__ if not is_users_module(it.__module__))
+    steps = {name for base in bases for name, it in vars(base).items() if inspect.isfunction(it)}
+    for step in ["forward", *sorted(steps - {*dir(torch.nn.Module)})]:
+        home = getattr(getattr(part, step), "__module__", None)
+        is_users = is_users_module(str(home)) or home == "functools"
+        if is_users and not step.endswith("reset_parameters"):
+            return step
+    return ""
+
+
 def _is_altered(part: Any) -> bool:
-    """Whether a hook or a method of the user's takes part in passing messages."""
-    steps = ("propagate", "message", "aggregate")
-    hooks = (f"_{step}_forward{when}_hooks" for step in steps for when in ("", "_pre"))
-    methods = (getattr(part, name, None) for name in ("forward", *steps, "update"))
-    return any(getattr(part, name, None) for name in hooks) or any(
-        is_users_module(str(getattr(it, "__module__", None))) for it in methods
-    )
+    return bool(altered_step(part))
+
+
+def applied(result: Any, rows: Tensor) -> Any:
+    """`result`, noted as what a layer's matrices make of `rows`."""
+    return result.recorder.primitive("applied_to", result, rows)
 
 
 def forward(conv: Any, x: Any, edge_index: Any, edge_type: Any = None) -> Tensor:
@@ -64,6 +79,5 @@ def forward(conv: Any, x: Any, edge_index: Any, edge_type: Any = None) -> Tensor
     out = torch.zeros(x.size(0), messages.size(1)).index_add(0, target, messages)
     if conv.num_bases is not None:
         out = out @ conv.weight.view(-1, conv.out_channels)
-    if conv.root is not None:
-        out = out + own @ conv.root
+    out = applied(out, x) if conv.root is None else out + own @ conv.root
     return out if conv.bias is None else out + conv.bias

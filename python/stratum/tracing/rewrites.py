@@ -34,6 +34,11 @@ def rewrite(part: Any, for_signature: bool) -> None:
     if own is None or (is_users_module(str(own.__module__)) and not is_made_by_to_hetero(part)):
         return
     if own.__qualname__ in _PLAIN:
+        if step := relational.altered_step(part):
+            raise Unsupported(
+                f"its {type(part).__name__} has a `{step}` of your own, or a hook on that, and "
+                f"`{own.__qualname__}` can only be traced as it is. Use the plain layer"
+            )
         part.forward = types.MethodType(_PLAIN[own.__qualname__], part)
         return
     called = {it: getattr(own.__globals__.get(it), "__name__", "") for it in own.__code__.co_names}
@@ -84,7 +89,7 @@ def _of_all_edges(
 def _hetero_linear(linear: Any, x: Tensor, type_vec: Tensor) -> Tensor:
     chosen = functional.one_hot(type_vec, linear.num_types).float()
     out = (chosen.unsqueeze(2) * x.unsqueeze(1)).flatten(1) @ linear.weight.flatten(0, 1)
-    return out if linear.bias is None else out + chosen @ linear.bias
+    return relational.applied(out if linear.bias is None else out + chosen @ linear.bias, x)
 
 
 def _hgt(conv: Any, x_dict: dict[str, Tensor], edge_index_dict: Any) -> dict[str, Tensor]:
@@ -109,11 +114,15 @@ def _hgt(conv: Any, x_dict: dict[str, Tensor], edge_index_dict: Any) -> dict[str
     for kind, (_, q, _) in kqv.items():
         if kind not in conv.dst_node_types:
             continue
-        out = torch.zeros_like(q)
+        out: Any = torch.zeros_like(q)
         if each := [messages(it) for it in edge_index_dict if it[2] == kind]:
             scores, values, target = (torch.cat(it) for it in zip(*each, strict=True))
             weights = softmax(scores, target, num_nodes=len(q))
             out = out.index_add(0, target, values * weights.unsqueeze(-1))
+        # PyG joins all kinds and relations, so each of these gets a gradient, if only of zeros.
+        joined = [*(it[0] for it in kqv.values()), conv.k_rel.weight, conv.v_rel.weight]
+        for it in (*joined, *(conv.p_rel["__".join(it)] for it in edge_index_dict)):
+            out.reaches |= it.reaches * torch.is_grad_enabled()
         out = conv.out_lin({kind: functional.gelu(out.flatten(1))})[kind]
         if out.size(-1) == x_dict[kind].size(-1):
             share = conv.skip[kind].sigmoid()

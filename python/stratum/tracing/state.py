@@ -10,6 +10,7 @@ import datetime
 import dis
 import enum
 import functools
+import gc
 import inspect
 import io
 import itertools
@@ -21,6 +22,7 @@ import socket
 import sys
 import threading
 import types
+import zlib
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextvars import ContextVar
@@ -32,6 +34,7 @@ import numpy as np
 import torch
 from torch.nn import Module
 from torch.nn.parameter import is_lazy
+from torch.utils._pytree import tree_leaves
 
 from stratum.tracing.refusal import Unsupported, is_users_module
 
@@ -237,6 +240,10 @@ def readings(root: Any, name: str) -> dict[str, list[Any]]:
                 # The walk passes over an attribute that is None, or that it has met already.
                 for attribute in [*getattr(thing, "__dict__", ())]:
                     found.setdefault(f"{path}.{attribute}".removeprefix("."), [])
+            elif isinstance(thing, torch.Tensor):
+                own = getattr(type(thing), "__annotations__", ())
+                for attribute in vars(thing).keys() - own:
+                    found[f"{path}.{attribute}"].append(_reading(vars(thing)[attribute]))
             elif _has_data(thing):
                 parts = _data_in(thing) or _outermost_in(thing)
             found[path] += map(_reading, [thing, *parts])
@@ -277,21 +284,47 @@ def _reading(thing: Any) -> Any:
         is_plain = (Number, *_WORDS)
         return len(thing), [_reading(it) if isinstance(it, is_plain) else None for it in entries]
     if isinstance(thing, types.GeneratorType):
-        frame = thing.gi_frame
-        return frame and (frame.f_lasti, [_reading(it) for it in frame.f_locals.values()])
+        # What a `for` or a `yield from` is in the middle of is no local variable.
+        frame, inner = (
+            thing.gi_frame,
+            (it for it in gc.get_referents(thing) if isinstance(it, Iterator)),
+        )
+        return frame and (
+            frame.f_lasti,
+            [*map(_within_generator, [*frame.f_locals.values(), *inner])],
+        )
     with contextlib.suppress(Exception):
-        if type(thing) is torch.Tensor:
+        if type(thing) in (torch.Tensor, torch.nn.Parameter):
             return _reading(thing.detach().cpu().flatten().contiguous().view(torch.uint8).numpy())
-        if isinstance(thing, (np.ndarray, *_BUFFERS)) and np.size(thing) <= _MOST_IN_BULK:
+        if isinstance(thing, (np.ndarray, *_BUFFERS)) and not _is_large_file(thing):
             data = np.asarray(thing)
-            return _reading([*data.flat]) if data.dtype.hasobject else hash(data.tobytes())
+            return _reading([*data.flat]) if data.dtype.hasobject else _checksum(data)
     if isinstance(thing, io.IOBase):
         return _position(thing)
     if _is_source(thing):
         with contextlib.suppress(Exception):
             return pickle.dumps(thing)
-        return repr(thing), operator.length_hint(thing)
+        inner = (it for it in tree_leaves(gc.get_referents(thing)) if isinstance(it, Iterator))
+        return repr(thing), operator.length_hint(thing), [*map(_reading, inner)]
     return None
+
+
+def _within_generator(thing: Any) -> Any:
+    """No walk leads into a generator, so an object there is read together with its attributes."""
+    is_plain = _has_data(thing) and not isinstance(thing, io.IOBase)
+    return _reading(thing), is_plain and _reading(vars(thing))
+
+
+def _is_large_file(thing: Any) -> bool:
+    """`outside.py` refuses the use of a mapped file, which may take hours to read."""
+    return isinstance(thing, np.memmap) and thing.size > _MOST_IN_BULK
+
+
+def _checksum(data: np.ndarray[Any, Any]) -> int:
+    """A piece at a time, since a large array may not fit in memory twice."""
+    flags: Any = ["external_loop", "buffered", "zerosize_ok"]
+    pieces: Any = np.nditer(data, flags, buffersize=1 << 18)
+    return functools.reduce(lambda found, it: zlib.crc32(it.tobytes(), found), pieces, 0)
 
 
 def _position(stream: io.IOBase) -> Any:

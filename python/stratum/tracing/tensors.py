@@ -12,6 +12,7 @@ import torch
 
 from stratum.tracing.both_ends import BothEnds
 from stratum.tracing.edge_formulas import NeedsBothEnds
+from stratum.tracing.editions import Edition
 from stratum.tracing.messages import Arrangement, Content, EdgeSet, Ends, Mask, Messages, Types
 from stratum.tracing.operations import (
     EXCHANGES,
@@ -122,7 +123,7 @@ def _has_a_pole(value: Value) -> bool:
 class Tensors:
     """Does to traced tensors what torch does to real ones, on a graph of a given size."""
 
-    def __init__(self, operations: Operations, vertices: int, edges: int) -> None:
+    def __init__(self, operations: Operations, vertices: int, edges: int, spacing: int = 0) -> None:
         self.ops, self.messages, self.vertices = operations, Messages(operations), vertices
         self.both_ends = BothEnds(self.messages)
         # The sets of edges that were joined, by their number.
@@ -135,6 +136,9 @@ class Tensors:
         # If the graph is taken kind by kind, the kinds at the ends of each relation and of a pair.
         self.relations: list[list[int]] = []
         self.paired: list[list[int]] = []
+        self._spacing = 2 * vertices + 1 + spacing
+        # For each value, how many rows the tensors have that it was computed for.
+        self.counts: dict[Value, set[int]] = {}
 
     @functools.cached_property
     def pairs(self) -> int:
@@ -158,6 +162,12 @@ class Tensors:
             self._kinds[kind] = self.some(Traced((self.vertices,), torch.bool, 0, mask[None]))
         self._masks[self._kinds[kind]] = mask
         return self._kinds[kind]
+
+    def note_rows(self, result: Traced) -> None:
+        """Says that all which was recorded lately was computed for the vertices of `result`."""
+        if result.axis is not None and not result.on_edges:
+            for value in self.ops.touched:
+                self.counts.setdefault(value, set()).add(result.shape[result.axis])
 
     def is_of_vertices(self, size: int) -> bool:
         """Whether so many are all vertices, or some."""
@@ -217,11 +227,12 @@ class Tensors:
 
     def length(self, edges: EdgeSet) -> int:
         """How many edges a set has. For some of the graph's edges, the number is made up."""
-        return self._lengths.setdefault(edges, 2 * self.vertices + max(self._lengths.values()) + 1)
+        return self._lengths.setdefault(edges, max(self._lengths.values()) + self._spacing)
 
     def is_long(self, size: int) -> bool:
         """Whether a dimension of this size may be one of vertices or edges."""
-        return size > 0 and (size in self._lengths.values() or size > max(self._lengths.values()))
+        is_known = size in self._lengths.values() or size in self._joined
+        return size > 0 and (is_known or size > max(self._lengths.values()))
 
     def of_edges(self, parts: Parts, shape: Sequence[int], axis: int, dtype: torch.dtype) -> Traced:
         length = sum(self.length(edges) for edges, _ in parts)
@@ -329,6 +340,12 @@ class Tensors:
             return content
 
         return replace(x, content=tuple((edges, tame(edges, it)) for edges, it in x.parts))
+
+    def only_where_kept(self, x: Traced) -> Traced:
+        """The same for what is computed edge by edge, which is also done on edges left out."""
+        if not x.on_edges:
+            return x
+        return replace(x, content=tuple((at, self.both_ends.tamed(it, at)) for at, it in x.parts))
 
     def detach(self, x: Traced) -> Traced:
         if x.on_edges:
@@ -440,8 +457,8 @@ class Tensors:
         row = self.row(x, x.shape, dim)
         parts = tuple((edges, self.messages.gathered(row, end)) for edges, end in ends)
         gathered = self.of_edges(parts, x.shape, dim, x.dtype)
-        has_a_pole = not self.ops.leaves_poles and any(map(_has_a_pole, self.ops.owners(row)))
-        may_be_infinite = compact(row).size == 1 or has_a_pole
+        owners = self.ops.owners(row) if self.ops.edition >= Edition.TAMES_POLES else []
+        may_be_infinite = compact(row).size == 1 or any(map(_has_a_pole, owners))
         return self.tamed(gathered) if may_be_infinite else gathered
 
     def _look_up(self, x: Traced, dim: int, index: Traced) -> Traced:
@@ -491,7 +508,8 @@ class Tensors:
             mask.parts, self._contents(x, sets, x.shape, dim), strict=True
         ):
             if not isinstance(chosen, Mask):
-                parts.append((self.both_ends.chosen(edges, chosen), content))
+                some = self.both_ends.chosen(edges, chosen)
+                parts.append((some, self.both_ends.tamed(content, some, if_mapped=True)))
             elif within := chosen.within(edges):
                 parts.append((within, content))
         return self.of_edges(tuple(parts), x.shape, dim, x.dtype)

@@ -38,6 +38,15 @@ pub struct Args {
     /// Search it for edges of each type too.
     #[arg(long, requires = "every_kind")]
     every_type: bool,
+    /// Pass over only tiles that are 16 times as large as otherwise.
+    #[arg(long)]
+    large_tiles: bool,
+}
+
+impl Args {
+    fn most_tile_bytes(&self) -> u64 {
+        MOST_EDGE_BYTES_A_TILE * if self.large_tiles { 16 } else { 1 }
+    }
 }
 
 /// At most `count` places from all over a list of that `length`.
@@ -53,7 +62,7 @@ fn chosen_tiles(args: &Args) -> Result<(Dataset, Vec<TileId>)> {
     if !args.every_kind {
         let tiles = Vec::from_iter(spread(meta.tiles() as usize, count).map(|at| TileId(at as u32)));
         return Ok((
-            stratum_supply::open(&args.dataset, Need::Tiles(&tiles, MOST_EDGE_BYTES_A_TILE))?,
+            stratum_supply::open(&args.dataset, Need::Tiles(&tiles, args.most_tile_bytes()))?,
             tiles,
         ));
     }
@@ -111,7 +120,7 @@ impl Edges {
 pub fn run(args: Args) -> Result<()> {
     let (dataset, mut tiles) = chosen_tiles(&args)?;
     let (meta, fits) =
-        (dataset.meta(), |&tile: &TileId| dataset.tile_edge_bytes(tile) <= MOST_EDGE_BYTES_A_TILE);
+        (dataset.meta(), |&tile: &TileId| dataset.tile_edge_bytes(tile) <= args.most_tile_bytes());
     tiles.retain(fits);
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for &tile in &tiles {

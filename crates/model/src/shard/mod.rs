@@ -227,14 +227,14 @@ impl Snapshot {
         Ok(format!("{:x}", hash.finalize()))
     }
 
-    /// Writes them to an empty file, as safetensors.
-    pub fn export(&self, file: &File) -> Result<()> {
-        self.write(file, |_| true)
+    /// Writes them to an empty file, as safetensors. Shared ones come under their [`Model::aliases`] too.
+    pub fn export(&self, file: &File, aliases: &BTreeMap<String, String>) -> Result<()> {
+        self.write(file, aliases, |_| true)
     }
 
     /// The same without the tables.
-    pub fn export_replicated(&self, file: &File) -> Result<()> {
-        self.write(file, |name| !is_part(name))
+    pub fn export_replicated(&self, file: &File, aliases: &BTreeMap<String, String>) -> Result<()> {
+        self.write(file, aliases, |name| !is_part(name))
     }
 
     /// Each table's name, the vertices that it has rows of, and the shards that have those.
@@ -245,8 +245,15 @@ impl Snapshot {
         })
     }
 
-    fn write(&self, file: &File, is_wanted: impl Fn(&str) -> bool) -> Result<()> {
-        let wanted = self.newest.iter().filter(|(_, name)| is_wanted(name));
+    fn write(
+        &self,
+        file: &File,
+        aliases: &BTreeMap<String, String>,
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        let again = aliases.iter().filter_map(|(alias, name)| Some((alias, self.newest.get(name)?)));
+        let wanted =
+            BTreeMap::from_iter(again.chain(&self.newest)).into_iter().filter(|(_, name)| is_wanted(name));
         let tensors = wanted.map(|(exported, name)| (exported.clone(), self.shape(name), name));
         tensor_file::write(file, None, &Vec::from_iter(tensors), |name, sink| self.stream(name, sink))
     }
@@ -436,7 +443,7 @@ mod tests {
         let snapshot = |job: &Job| {
             write_initial(&path, &model, job).and_then(|()| Snapshot::open(std::slice::from_ref(&path)))
         };
-        snapshot(&job)?.export(&File::create(&exported)?)?;
+        snapshot(&job)?.export(&File::create(&exported)?, &BTreeMap::new())?;
         let rows = read_exported(&exported, &model.parameters[table.0].name)?;
         assert_eq!(rows, Weights::random(&model, job.training.seed)[table][300 * 70..340 * 70]);
 

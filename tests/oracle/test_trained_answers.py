@@ -1,0 +1,202 @@
+"""What a run gives of its module is what that module is in torch."""
+
+import itertools
+import logging
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+import pytest
+import torch
+import torch_geometric.nn as pyg
+from safetensors.torch import load_file
+from torch import nn
+from torch.optim import lr_scheduler
+
+import graphs
+import stratum
+from graphs import CLASSES, FEATURES
+from oracle.plain import WIDTH, around, call
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+
+class Headed(nn.Module):
+    def __init__(self, make, apply):
+        super().__init__()
+        self.conv, self.head, self.use = pyg.SAGEConv(FEATURES, WIDTH), make(), apply
+
+    def forward(self, data):
+        return self.use(self.head, self.conv(data.x, data.edge_index).relu(), data)
+
+
+HEADS = {
+    "HeteroLinear": (
+        partial(pyg.HeteroLinear, WIDTH, CLASSES, 2),
+        lambda head, h, g: head(h, g.node_type),
+    ),
+    "a bias by kind": (
+        lambda: nn.ModuleList([nn.Linear(WIDTH, CLASSES), nn.Embedding(2, CLASSES)]),
+        lambda head, h, g: head[0](h) + head[1](g.node_type),
+    ),
+    "RGCNConv with no root": (
+        partial(pyg.RGCNConv, WIDTH, CLASSES, 6, root_weight=False),
+        lambda head, h, g: head(h, g.edge_index, g.edge_type),
+    ),
+}
+
+
+@pytest.mark.parametrize("name", HEADS)
+def test_embeddings_are_what_the_head_is_given(bench, name):
+    graph = graphs.weighted()
+    graph["node_type"] = np.arange(len(graph["x"])) % 2
+    run = bench.job(partial(Headed, *HEADS[name]), graph, epochs=1).train(progress=False)
+    wanted = call(run.to_pyg().conv, graph).relu().detach()
+    np.testing.assert_allclose(run.predict(embeddings=True).values, wanted, atol=1e-5)
+
+
+@pytest.mark.xfail(strict=True, raises=stratum.StratumError, reason="no node writes features")
+def test_the_embeddings_of_a_single_matrix_are_the_features(bench):
+    run = bench.job(partial(pyg.GCNConv, FEATURES, CLASSES), epochs=1).train(progress=False)
+    np.testing.assert_array_equal(run.predict(embeddings=True).values, graphs.messy()["x"])
+
+
+def test_an_export_has_every_name_of_a_shared_weight(bench, tmp_path):
+    make = partial(pyg.GATv2Conv, FEATURES, CLASSES, share_weights=True)
+    (run := bench.run(make)).export(tmp_path / "weights")
+    (fresh := make()).load_state_dict(load_file(tmp_path / "weights"))
+    assert torch.equal(fresh.lin_r.weight, run.to_pyg().lin_l.weight)
+
+
+@pytest.mark.parametrize("layout", [torch.sparse_coo, torch.sparse_csr])
+def test_a_copy_normalises_sparse_features(bench, layout):
+    graph = graphs.messy()
+    dataset, training = bench.dataset(graph, normalize_features=True), stratum.Training(epochs=1)
+    job = stratum.Job(dataset, next(bench.places), stratum.GCN(1, WIDTH), training=training)
+    module, x = job.reference(job.run).to_pyg(), torch.tensor(graph["x"]).relu()
+    found, wanted = (call(module, graph | {"x": it}) for it in (x.to_sparse(layout=layout), x))
+    torch.testing.assert_close(found, wanted)
+
+
+def linked(**more):
+    graph = graphs.messy()
+    pairs = np.random.default_rng(0).integers(len(graph["x"]), size=(2, 60))
+    return {"x": graph["x"], "edge_index": graph["edge_index"], "train_edge_index": pairs, **more}
+
+
+class Encoder(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.first, self.conv = nn.Linear(FEATURES, WIDTH), pyg.SAGEConv(WIDTH, WIDTH)
+
+    def forward(self, x, edge_index):
+        return self.conv(self.first(x), edge_index)
+
+
+def test_a_copy_does_not_prepare_the_pairs_that_it_decodes(bench):
+    class Decoding(Encoder):
+        def decode(self, x, edge_index):
+            return (x[edge_index[0]] * x[edge_index[1]]).sum(1)
+
+    module = bench.run(Decoding, graph := linked(), importing={"undirected": True}).to_pyg()
+    assert len(module.decode(call(module, graph), torch.tensor(graph["train_edge_index"]))) == 60
+
+
+SIGMOIDS = {
+    "clamped": lambda it: it.sigmoid().clamp(1e-7, 1 - 1e-7),
+    "spelled out": lambda it: 1 / (1 + (-it).exp()),
+}
+
+
+@pytest.mark.parametrize("name", SIGMOIDS)
+def test_a_decoder_gets_no_second_sigmoid(bench, name):
+    class Scoring(Encoder):
+        def forward(self, x, edge_index, edge_label_index):
+            z = super().forward(x, edge_index)
+            return SIGMOIDS[name]((z[edge_label_index[0]] * z[edge_label_index[1]]).sum(1))
+
+    bench.assert_refused("its scores are probabilities", Scoring, linked())
+
+
+@pytest.mark.parametrize("second", [{}, {"lr": 1e-3}])
+def test_distmult_takes_the_default_rate_under_a_listed_schedule(bench, second):
+    def adam(module):
+        first = {"params": module.first.parameters(), "lr": 1e-5}
+        return torch.optim.Adam([first, {"params": module.conv.parameters(), **second}], lr=0.05)
+
+    job = bench.job(Encoder, linked(train_edge_type=np.arange(60) % 3), adam, epochs=1)
+    run = replace(job, scheduler=lr_scheduler.MultiStepLR(job.optimizer, [100])).reference(job.run)
+    before, after = run.weights(0), run.weights(1)
+    for name, rate in (("decoder.weight", 0.05), ("first.weight", 1e-5)):
+        assert np.abs(after[name] - before[name]).max() == pytest.approx(rate, rel=0.02)
+
+
+def delegating():
+    yield from [0.0] * 50
+
+
+def looping():
+    for share in itertools.chain([0.0] * 50):  # noqa: UP028
+        yield share
+
+
+def through_data(held):
+    held.data = held.data + 1
+    return held > 50
+
+
+def in_an_attribute(held):
+    held.calls = getattr(held, "calls", 0) + 1
+    return held.calls > 50
+
+
+def in_an_array(held):
+    held[-1] += 1
+    return held[-1] > 50
+
+
+WARM_UPS = {
+    "yield from": (delegating, next),
+    "a generator's loop": (looping, next),
+    "an integer parameter": (lambda: nn.Parameter(torch.tensor(0), False), through_data),
+    "a parameter's attribute": (lambda: nn.Parameter(torch.ones(1)), in_an_attribute),
+    "a large array": (lambda: np.zeros(2**24 + 1, "u1"), in_an_array),
+}
+
+
+@pytest.mark.parametrize("name", WARM_UPS)
+def test_a_warm_up_is_refused_wherever_it_counts(bench, name):
+    make, step = WARM_UPS[name]
+    warming = around(lambda m, h, g: h + float(step(m.held)), held=make)
+    bench.assert_refused(r"`self\.held\S*` changes between calls", warming)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no walk leads to the object")
+def test_a_count_in_an_object_that_a_library_returns_is_refused(bench, monkeypatch):
+    monkeypatch.setattr(logging.getLogger("counting"), "calls", -1000, raising=False)
+    warming = around(lambda m, h, g: h + in_an_attribute(logging.getLogger("counting")))
+    bench.assert_refused("changes between calls", warming)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job is never shown the function")
+def test_a_decoder_outside_the_module_is_the_runs(bench):
+    run = bench.job(Encoder, graph := linked(), epochs=1).train(progress=False)
+    z = call(run.to_pyg(), graph).detach()
+    assert run.score_pairs([(0, 1)])[0] == pytest.approx(-float(torch.dist(z[0], z[1])), abs=1e-4)
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no probe shows these ties")
+
+
+@pytest.mark.parametrize("share_ties", [True, pytest.param(False, marks=UNSEEN)])
+def test_rare_ties_share_their_gradient(bench, share_ties):
+    def clipped(m, h, g):
+        """Different neighbours tie where a feature is large, which no probe's is."""
+        rows = torch.where(g.x[:, :1] > 50, h - h.detach() + 100, h)
+        return m.conv(rows, g.edge_index) / 100
+
+    graph = graphs.directed(30_000, 30_000)
+    graph["x"][[5, 6], 0], graph["train_mask"] = 60, np.arange(30_000) == 7
+    graph["edge_index"][:, :2] = [[5, 6], [7, 7]]
+    make = around(clipped, conv=partial(pyg.SimpleConv, "max"))
+    bench.assert_trains_as_in_torch(make, graph, share_ties=share_ties)

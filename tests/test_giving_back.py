@@ -1,4 +1,6 @@
-"""A run whose agents have been dismissed is read from its folder, whichever command did that."""
+"""A run does without its machines once its folder has all that they keep, and no sooner."""
+
+import shutil
 
 import psutil
 
@@ -6,7 +8,7 @@ import graphs
 from faults import status
 from harness import grid, wait_until
 from sites import MANUAL
-from test_passes import join
+from test_passes import end, join
 
 
 def test_a_prediction_leaves_a_run_that_finished_unattended_readable(lab):
@@ -27,3 +29,19 @@ def test_a_prediction_leaves_a_run_that_finished_unattended_readable(lab):
     assert (told["state"], told["epoch"]) == ("finished", 150)
     assert lab.export(job.run)
     lab.stratum("verify", job.run)
+
+
+def test_a_run_whose_collection_was_cut_short_does_not_leave_its_machines(lab):
+    job = lab.job(lab.dataset(graphs.messy()), **grid(2, 1, **MANUAL))
+    train = lab.start("train", job)
+    agents = join(lab, job, train, "ab")
+    train.finish()
+    end(*agents)
+    job.update(cluster={"launcher": "local", "listen": None}, training={"epochs": 8})
+    for copy in list(job.run.folder.glob("kept/**/000000")):
+        shutil.rmtree(copy)
+    assert "--gone a,b" in lab.stratum("train", job, code=2).stderr
+    for name in ("ledger", "record"):
+        for records in list(job.run.folder.glob(f"kept/**/{name}")):
+            records.unlink()
+    assert "saved epoch 6 is only on them" in lab.stratum("train", job, code=2).stderr

@@ -83,7 +83,8 @@ def test_a_collector_leaves_a_run_that_trains_and_the_checks_that_are_due(lab, s
     assert [it["epoch"] for it in job.run.events("recomputed")] == [290]
 
 
-def test_a_collector_completes_the_backup(lab, site, job):
+@pytest.mark.parametrize(("command", "out"), [("collect", []), ("predict", ["logits.npy"])])
+def test_a_collector_completes_the_backup(lab, site, job, command, out):
     train = lab.start("train", job.update(training={"epochs": 300, "backup": "backup"}))
     train.wait_for("a copy", lambda: any(lab.folder.glob("backup/*/epochs/*/manifest.json")))
     (node := psutil.Process(job.run.events("node_started")[-1]["pid"])).suspend()
@@ -95,7 +96,7 @@ def test_a_collector_completes_the_backup(lab, site, job):
     wait_until("the end", lambda: status(lab, job.run)["state"] == "finished")
     shutil.rmtree(lab.folder / "backup", ignore_errors=True)
     away.rename(lab.folder / "backup")
-    lab.stratum("collect", job.run)
+    lab.stratum(command, job.run, *out)
     assert site.reserved_machines() == 0
     lab.stratum("export", "backup", "weights", "--epoch", 300)
 

@@ -13,6 +13,7 @@ use stratum_job::{Job, Launcher};
 use stratum_launcher::{Search, release_ray_machines};
 use stratum_protocol::{Epoch, Machine, REDO, listed};
 
+use crate::backup::Backups;
 use crate::session::Session;
 use crate::{Recovery, User};
 
@@ -47,12 +48,13 @@ impl Session<'_> {
             if lacks_latest {
                 bail!(why);
             }
-            self.user.note(format!("{why}. To give those epochs up, add `--gone {names}`"));
+            self.user.warn(format!("{why}. To give those epochs up, add `--gone {names}`"));
             return Ok(());
         } else if lacks_latest {
             bail!("{fate}: no machine has a good copy of these epochs: {epochs}");
         } else if !missing.is_empty() {
-            self.user.note(format!("no machine that answers has a copy of these older epochs: {epochs}"));
+            self.user
+                .warn(format_args!("no machine that answers has a copy of these older epochs: {epochs}"));
         }
         // A machine whose agent is told to end is given back too, and `verify` does not miss it.
         let ends_agents = self.statuses.values().any(|status| status.exits_when_done);
@@ -70,9 +72,23 @@ impl Session<'_> {
         self.linger(2 * HEARTBEAT, |session| session.statuses.is_empty())
     }
 
-    /// The same, for a command whose own outcome must not be hidden by trouble here.
+    /// Returns once the backup of a run that has ended unattended is whole, or has failed and `status` says why.
+    ///
+    /// Its machines leave the backup to any command that they hear.
+    pub fn complete_backup(&mut self, job: &Job) -> Result<()> {
+        let (backups, user) = (Backups::start(&self.folder, job)?, self.user);
+        std::thread::scope(|scope| {
+            let thread = scope.spawn(|| backups.finish(user, || {}));
+            while !thread.is_finished() {
+                self.pump()?;
+            }
+            Ok(())
+        })
+    }
+
+    /// As [`Self::give_back_machines`], for a command whose own outcome must not be hidden by trouble here.
     pub fn try_to_give_back_machines(&mut self) {
-        self.give_back_machines().unwrap_or_else(|error| self.user.note(format!("{error:#}")));
+        self.give_back_machines().unwrap_or_else(|error| self.user.warn(format!("{error:#}")));
     }
 
     fn collect(&mut self, launcher: Launcher) -> Result<Collected> {
@@ -131,7 +147,7 @@ pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery
         if launcher == Launcher::Ray && folder.read(DISMISSED).unwrap_or_default() == Some(id) {
             // A command was cut short after it had collected all, and before Ray had its machines back.
             if let Err(error) = release_ray_machines(&earlier.cluster, folder) {
-                user.note(format!("Ray may still hold machines that the run no longer needs: {error:#}"));
+                user.warn(format!("Ray may still hold machines that the run no longer needs: {error:#}"));
             }
         } else if launcher == Launcher::Ray && folder.path(RAY).exists() && !is_given_up {
             // They were never given back, and Ray knows where they are.
@@ -140,12 +156,16 @@ pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery
         return Ok(());
     }
     let archive = Archive::open(&Place { run: folder.0.clone(), join: None })?;
-    let is_here = |saved| folder.stores().iter().any(|(_, it)| store_at(it).epochs().contains(&saved));
     let is_gone = archive.silent.iter().all(|machine| recovery.gone.contains(&machine.to_string()));
     let silent = Vec::from_iter(archive.silent.iter().map(|machine| machine.as_str())).join(",");
     let (saved, is_remote) = (archive.saved.epoch(), archive.is_remote());
-    let obstacle = if !is_remote && saved > 0 && !is_here(saved) {
+    let lacking = if is_remote || saved == 0 { Vec::new() } else { uncollected(folder, saved) };
+    let obstacle = if lacking.contains(&saved) {
         Some((format!("saved epoch {saved} is only on them, and none of them answers"), REDO.into()))
+    } else if !lacking.is_empty() && !is_gone {
+        let why =
+            format!("these kept epochs are only on them, and none of them answers: {}", listed(&lacking));
+        Some((why, format!("--gone {silent}")))
     } else {
         (!archive.saved.is_latest() && !is_gone).then(|| (archive.doubt(), format!("--gone {silent}")))
     };
@@ -159,6 +179,15 @@ pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery
         None if is_remote => stop_and_collect(folder, &earlier, recovery, user),
         None => folder.remove(ROSTER),
     }
+}
+
+/// The kept epochs that a run could not be given from its folder. It takes a record to go on from a copy.
+fn uncollected(folder: &RunFolder, saved: Epoch) -> Vec<Epoch> {
+    let contents = Vec::from_iter(folder.stores().iter().map(|(_, path)| store_at(path).survey(0)));
+    let records = || contents.iter().flat_map(|it| it.commit_log.since(0));
+    let held = contents.iter().flat_map(|it| it.copies.keys().copied()).collect();
+    let latest = records().find(|it| it.epoch == saved).map(|it| it.clone().checked_up_to(Epoch::MAX));
+    latest.map_or(vec![saved], |it| it.keeping().review(records(), &held, &held).lacking)
 }
 
 fn stop_and_collect(folder: &RunFolder, earlier: &Job, recovery: &Recovery, user: &User) -> Result<()> {

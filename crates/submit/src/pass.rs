@@ -97,6 +97,7 @@ pub fn borrow_machines<'a>(
         );
         assignment = found.assignment.unwrap_or(assignment);
         if found.is_live {
+            session.complete_backup(&job)?;
             session.readdress(&mut assignment);
         }
     }

@@ -259,9 +259,12 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
                 break id;
             }
             Some((TRAIN, id)) => bad_input!(
-                "Slurm job {id} is training {}{}; wait for it, or stop it with `scancel {id}`",
+                "Slurm job {id} is training {}{}; wait for it, or stop it with `scancel{} {id}`",
                 folder.0.display(),
-                if verb == TRAIN { " with another job" } else { "" }
+                if verb == TRAIN { " with another job" } else { "" },
+                String::from_iter(
+                    on_cluster_of(folder, "scancel").get_args().map(|it| format!(" {}", it.display()))
+                )
             ),
             Some((_, id)) if awaited.as_ref() == Some(&id) => {}
             Some((_, id)) => user

@@ -11,13 +11,12 @@ use stratum_base::timeouts::{REPLACE_AFTER, SILENCE};
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::events::{self, Log};
 use stratum_cluster::run_folder::{DISMISSED, EVENTS, ROSTER};
-use stratum_job::{Job, Launcher};
+use stratum_job::Launcher;
 use stratum_launcher::release_ray_machines;
 use stratum_protocol::monitor::Event;
 use stratum_protocol::{Cause, Epoch, Goal};
 
 use crate::User;
-use crate::backup::Backups;
 use crate::pass::open_run;
 use crate::session::Session;
 
@@ -66,22 +65,10 @@ pub fn collect(run: &Path, user: &User) -> Result<()> {
         }
         _ => None,
     };
-    complete_backup(&mut session, job)?;
+    session.complete_backup(job)?;
     session.collect_results()?;
     // Until the log has an ending, this is tried again.
     ending.filter(|_| session.done).map_or(Ok(()), |ending| session.close_log(&ending))
-}
-
-/// Returns once the backup is whole, or has failed and `status` says why. The machines leave it to any command that they hear.
-fn complete_backup(session: &mut Session, job: &Job) -> Result<()> {
-    let (backups, user) = (Backups::start(&session.folder, job)?, session.user);
-    std::thread::scope(|scope| {
-        let thread = scope.spawn(|| backups.finish(user, || {}));
-        while !thread.is_finished() {
-            session.pump()?;
-        }
-        Ok(())
-    })
 }
 
 /// Founds an etcd for a run that has left its own behind, and stays until an epoch is saved.

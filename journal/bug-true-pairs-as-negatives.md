@@ -11,7 +11,7 @@ which is simpler, measures something else. ROC-AUC of one trained model on each 
 | a fifth of all pairs true | 0.599 | 0.581 | 0.571 | 0.597 |
 
 Where all held-out pairs lie in a few unusual tiles, the heads are those tiles' and the score is nearer to that with the
-own head.
+own head. [That was a bug too](bug-link-areas-follow-vertex-order.md).
 
 `to_pyg()` now also leaves out the edges that `disjoint_train_ratio` did. It reads the pairs from the dataset, and does
 so only for a graph that is then left with the dataset's number of edges. If the dataset is gone it can

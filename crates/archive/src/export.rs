@@ -326,8 +326,12 @@ pub(crate) fn require_kept(archive: &Archive, epoch: Epoch) -> Result<()> {
     };
     let best =
         latest.best_epoch().filter(|&best| best < latest.kept_from).map(|best| format!("{best} (the best)"));
-    let kept =
-        ["0".into()].into_iter().chain(best).chain([format!("{} to {}", latest.kept_from, latest.epoch)]);
+    let former = latest.former_best.filter(|&it| it < latest.kept_from).map(|it| it.to_string());
+    let kept = ["0".into()]
+        .into_iter()
+        .chain(former)
+        .chain(best)
+        .chain([format!("{} to {}", latest.kept_from, latest.epoch)]);
     bad_input!(
         "epoch {epoch} is no longer kept; the run has {}. `keep_epochs` says how many stay",
         listed(kept)

@@ -95,7 +95,7 @@ impl Predecessor {
             oldest = if copy(before)? { before } else { oldest };
             first = saved_record(&self.archive, before)?.first_epoch();
         }
-        for epoch in [Some(0), last.best_epoch()].into_iter().flatten().filter(|&epoch| epoch < first) {
+        for epoch in [0].into_iter().chain(last.keeping().bests()).filter(|&epoch| epoch < first) {
             copy(epoch)?;
         }
         (last.kept_from, last.unchecked) = (oldest, None);

@@ -201,8 +201,9 @@ pub fn scores(scores: stratum_model::Scores) -> Scores {
         train_score,
         val_scores,
         test_scores,
+        metric_revision,
     } = scores;
-    Scores { val_loss, metric, val_score, test_score, train_score, val_scores, test_scores }
+    Scores { val_loss, metric, val_score, test_score, train_score, val_scores, test_scores, metric_revision }
 }
 
 /// Where a log has got to.

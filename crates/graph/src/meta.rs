@@ -180,7 +180,11 @@ impl Meta {
 
     /// All of it that weights depend on.
     pub(crate) fn essence(&self) -> Self {
-        let pairs = self.pairs.clone().map(|pairs| Pairs { disjoint: false, ..pairs });
+        let pairs = self.pairs.clone().map(|pairs| Pairs {
+            disjoint: false,
+            symmetric_but_for_types: false,
+            ..pairs
+        });
         Self { pairs, preparation: Preparation::default(), ..self.clone() }
     }
 

@@ -28,6 +28,9 @@ pub struct Pairs {
     /// Whether only the edges' features keep the graph from being [`symmetric`](crate::Meta::symmetric).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub symmetric_but_for_features: bool,
+    /// Whether every edge has a reverse, which has another type only between two kinds of vertex, as PyG's `rev_` types do.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub symmetric_but_for_types: bool,
     /// Whether import left out the edges between the ends of the pairs that are learned.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub disjoint: bool,

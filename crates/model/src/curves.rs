@@ -15,6 +15,7 @@ use stratum_graph::{Meta, Vertex};
 use stratum_job::{Metric, TrainingSpec};
 
 use crate::Objective;
+use crate::links::rivals;
 
 /// From the highest bits down: the curve, the score reversed, and whether it is a test, a validation and a positive
 /// one. All but the last three are its *rank*. The score keeps more bits than a float32 has.
@@ -32,9 +33,11 @@ const OVERSAMPLING: u64 = 2;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Curves {
     count: u64,
-    /// The most keys that an evaluation makes, and that one tile does.
+    /// The most keys that an evaluation makes, and how many of those are of pairs' [`rivals`].
     most_keys: u64,
-    most_tile_keys: u64,
+    most_rivals: u64,
+    /// The most that one tile makes for what it has held out, and for rivals.
+    most_in_tile: [u64; 2],
 }
 
 /// What one replica holds of a range, besides its keys.
@@ -96,12 +99,20 @@ impl Curves {
             return Self::default();
         }
         let (held_out, outputs) = (meta.val + meta.test, meta.labels.outputs() as u64);
-        // A pair has a key of its own, and one for the random pair that it is set against.
-        let [count, most_keys, most_tile_keys] = match &meta.pairs {
-            Some(pairs) => [pairs.types.max(1).into(), 2 * held_out, 2 * pairs.most_tile_ends],
-            None => [outputs, outputs * held_out, outputs * meta.tile_rows as u64],
-        };
-        Self { count, most_keys, most_tile_keys }
+        match &meta.pairs {
+            Some(pairs) => Self {
+                count: pairs.types.max(1).into(),
+                most_keys: 2 * held_out,
+                most_rivals: held_out,
+                most_in_tile: [pairs.most_tile_ends, rivals::most_in_tile(meta)],
+            },
+            None => Self {
+                count: outputs,
+                most_keys: outputs * held_out,
+                most_rivals: 0,
+                most_in_tile: [outputs * meta.tile_rows as u64, 0],
+            },
+        }
     }
 
     /// Whether there is nothing to sort.
@@ -129,7 +140,8 @@ impl Curves {
 
     /// The most keys that so many tiles make.
     pub fn most_keys(self, tiles: u64) -> u64 {
-        self.most_keys.min(tiles * self.most_tile_keys)
+        let [held_out, rivals] = self.most_in_tile.map(|each| each.saturating_mul(tiles));
+        held_out.min(self.most_keys - self.most_rivals) + rivals.min(self.most_rivals)
     }
 
     /// One key in this many is a sample.
@@ -264,7 +276,7 @@ mod tests {
             let mut below = |bound: u32| stream.bits(draws.next().expect("it is endless")) % bound;
             let (replicas, count, total) = (2 + below(9) as usize, 1 + below(6), below(3000));
             let distinct = [1, 3, 40, u32::MAX][below(4) as usize];
-            let curves = Curves { count: count.into(), most_keys: total.into(), most_tile_keys: 0 };
+            let curves = Curves { count: count.into(), most_keys: total.into(), ..Curves::default() };
             let mut keys = Vec::from_iter((0..total).map(|_| {
                 let (score, split) = (f64::from(below(distinct)) - 2.0, [Vertex::VAL, Vertex::TEST]);
                 let split = split[below(2) as usize] | split[below(2) as usize];

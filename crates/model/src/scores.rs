@@ -33,6 +33,9 @@ pub struct Scores {
     pub val_scores: BTreeMap<String, f64>,
     /// And on the test vertices.
     pub test_scores: BTreeMap<String, f64>,
+    /// Which definition of the job's metric `val_score` follows, unless it is the first. A change that moves the score
+    /// of the same weights takes a new number, so that a run which goes on never compares the two.
+    pub metric_revision: Option<u32>,
 }
 
 impl Scores {
@@ -63,6 +66,7 @@ impl Scores {
             train_score: None,
             val_scores,
             test_scores,
+            metric_revision: None,
         })
     }
 }
@@ -189,7 +193,20 @@ impl Objective {
         };
         let counted = Some(self.metrics[0]).filter(|metric| !metric.has_curves());
         let train_score = counted.and_then(|metric| score(metric, 2)).filter(|score| score.is_finite());
-        Ok(Scores { train_score, ..Scores::new((&self.metrics, false), losses, score, (model, epoch))? })
+        let skips_a_label = self.metrics[0] == Metric::MacroF1
+            && matches!(self.labels, Labels::MultiLabel(_))
+            && (0..self.labels.outputs()).any(|label| !self.is_ever_known(label, &tallies[0][3..]));
+        let metric_revision = skips_a_label.then_some(1);
+        Ok(Scores {
+            train_score,
+            metric_revision,
+            ..Scores::new((&self.metrics, false), losses, score, (model, epoch))?
+        })
+    }
+
+    /// Whether any vertex of a split has a binary label, by the split's `counts`.
+    fn is_ever_known(&self, label: usize, counts: &[Block]) -> bool {
+        binned::value(counts, 3 * self.labels.outputs() + label) > 0.0
     }
 
     /// A metric, from what follows the first three sums of a split's tally.
@@ -218,7 +235,7 @@ impl Objective {
             Metric::MacroF1 => {
                 let seen = columns().enumerate().filter(|(at, [_, predicted, actual])| match classes {
                     true => predicted + actual > 0.0,
-                    false => binned::value(blocks, 3 * outputs + at) > 0.0,
+                    false => self.is_ever_known(*at, blocks),
                 });
                 mean(seen.map(|(_, counts)| f1(counts)).collect())
             }

@@ -12,6 +12,7 @@ use stratum_kernels::Pages;
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::checksum;
 use stratum_model::Weights;
+use stratum_model::links::rivals::{Census, Found, Round, Wanted};
 use stratum_model::links::{Decoding, LinkSums, Links, Pool, Tile};
 use stratum_model::twice::{digest, twice};
 
@@ -21,7 +22,7 @@ use crate::messages::Columns;
 use crate::part::Part;
 use crate::pool::Matrix;
 use crate::seals::{Checksum, ensure_intact};
-use crate::sorting::Sorter;
+use crate::sorting::{Sorter, gather};
 use crate::workers::Queue;
 
 /// All that the decoder works in.
@@ -73,6 +74,40 @@ impl Drawn {
             self.measure() == self.digest && links.is_intact(batch, pool, self.pool_checksum),
             "the negatives",
         )
+    }
+}
+
+/// Where an evaluation's tiles put what they find.
+struct Findings<'a> {
+    sorter: &'a Sorter,
+    census: Mutex<Census>,
+}
+
+impl Findings<'_> {
+    /// Adds to the digest of what a tile has `made`, and keeps the find if the tile is worked on for the last time.
+    fn take(&self, found: Found, made: &mut u64, is_last: bool) {
+        *made = match found {
+            Found::Key(key) => digest(*made, &[key]),
+            Found::Wanted(wanted) => digest(*made, &[wanted]),
+        };
+        match found {
+            _ if !is_last => {}
+            Found::Key(key) => self.sorter.add(&[key]),
+            Found::Wanted(wanted) => lock(&self.census).add(wanted),
+        }
+    }
+
+    /// The rivals that all replicas have come to want since the last call. Each adds up some of the groups.
+    fn wanted(&self, peers: Peers, links: &Links) -> Result<Vec<Wanted>> {
+        let replicas = peers.replicas.partitions().len();
+        let (mut lists, mut sums) = (vec![Vec::new(); replicas], Census::default());
+        for wanted in std::mem::take(&mut *lock(&self.census)).totals() {
+            lists[links.counter_of(&wanted, replicas)].push(wanted);
+        }
+        let mut theirs = peers.swap_lists(&Vec::from_iter(lists.iter().map(Vec::as_slice)))?;
+        theirs[peers.part.me.index()] = lists.into_iter().nth(peers.part.me.index()).unwrap_or_default();
+        theirs.into_iter().flatten().for_each(|wanted| sums.add(wanted));
+        gather(peers, &sums.totals())
     }
 }
 
@@ -152,26 +187,21 @@ impl Decoder {
         binned::clear(tally);
         let (shared, mut blocks) =
             (Mutex::new(&mut *tally), (0..pairing.peers.part.tiles.len()).map(|block| (block, ())));
-        Sweep { pairing, links, pool, tiles }.in_rounds(
-            fetcher,
-            Columns(&[], 0),
-            &mut blocks,
-            |tile, decoding, (), is_last| {
-                let mut own = vec![Block::zeroed(); links.score_blocks()];
-                links.add_scores(tile, decoding, &Mutex::new(&mut own));
-                if is_last {
-                    binned::merge(&mut lock(&shared), &own);
-                }
-                let mut made = digest(0, &own);
-                links.add_keys(tile, decoding, |keys| {
-                    if is_last {
-                        sorter.add(keys);
-                    }
-                    made = digest(made, keys);
-                });
-                made
-            },
-        )?;
+        let (sweep, findings) =
+            (Sweep { pairing, links, pool, tiles }, Findings { sorter, census: Mutex::default() });
+        sweep.in_rounds(fetcher, Columns(&[], 0), &mut blocks, |tile, decoding, (), is_last| {
+            let mut own = vec![Block::zeroed(); links.score_blocks()];
+            links.add_scores(tile, decoding, &Mutex::new(&mut own));
+            if is_last {
+                binned::merge(&mut lock(&shared), &own);
+            }
+            let mut made = digest(0, &own);
+            links.add_keys(tile, decoding, |found| findings.take(found, &mut made, is_last));
+            made
+        })?;
+        if !sorter.curves.is_empty() {
+            sweep.draw_rivals(&findings)?;
+        }
         drawn.verify(links, pairing.batch, pool)?;
         pairing.peers.replicas.all_reduce(tally)
     }
@@ -185,8 +215,8 @@ impl Decoder {
             drawn = Drawn::default();
             for (&tile, first) in part.tiles.iter().zip((0..).step_by(part.tile_rows)) {
                 for (candidate, row) in part.dataset.read_candidates(tile)?.into_iter().zip(first..) {
-                    drawn.rows.extend(pool.slot(candidate).map(|_| row));
-                    drawn.slots.extend(pool.slot(candidate).map(|slot| slot as u32));
+                    drawn.rows.extend(pool.held_slot(candidate).map(|_| row));
+                    drawn.slots.extend(pool.held_slot(candidate).map(|slot| slot as u32));
                 }
             }
             drawn.digest = drawn.measure();
@@ -211,6 +241,37 @@ impl Decoder {
 }
 
 impl Sweep<'_> {
+    /// Draws round after round with all replicas, until no rival is wanted.
+    fn draw_rivals(&self, findings: &Findings) -> Result<()> {
+        let (Pairing { peers, z, .. }, links, mut last) = (self.pairing, self.links, Round::default());
+        loop {
+            let (before, wanted) = (last.digest(), findings.wanted(peers, links)?);
+            let (mut round, mut sealed) = (Round::default(), 0);
+            twice("a round of rivals", |_| {
+                round = links.next_round(&last, wanted.clone());
+                sealed = round.digest();
+                Ok(sealed)
+            })?;
+            ensure_intact(round.is_intact() && last.digest() == before, "the count of rivals")?;
+            if round.is_empty() {
+                return Ok(());
+            }
+            self.each_tile(
+                (0..peers.part.tiles.len()).map(|block| (block, ())),
+                &Fetched::owned(peers, &[z, Columns(&[], 0)]),
+                |tile, decoding, (), is_last| {
+                    let mut made = 0;
+                    links.draw_rivals(tile, decoding, &round, |found| {
+                        findings.take(found, &mut made, is_last)
+                    });
+                    made
+                },
+            )?;
+            ensure_intact(round.digest() == sealed, "the count of rivals")?;
+            last = round;
+        }
+    }
+
     /// Works on every block, with its partners' embeddings and `normalizers` fetched.
     fn in_rounds<T>(
         &self,

@@ -82,7 +82,7 @@ fn swept_twice(mut sweep: impl FnMut() -> Vec<Areas>) -> Result<Vec<Areas>> {
 }
 
 /// Every replica's list, end to end.
-fn gather<T: Pod + Send + Sync>(peers: Peers, own: &[T]) -> Result<Vec<T>> {
+pub(crate) fn gather<T: Pod + Send + Sync>(peers: Peers, own: &[T]) -> Result<Vec<T>> {
     let mut lists = peers.swap_lists(&vec![own; peers.replicas.partitions().len()])?;
     lists[peers.part.me.index()] = own.to_vec();
     Ok(lists.concat())

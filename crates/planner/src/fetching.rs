@@ -5,7 +5,7 @@ use stratum_graph::Meta;
 use stratum_kernels::binned::Block;
 use stratum_model::OpNode;
 use stratum_model::formula::PIECE_EDGES;
-use stratum_model::links::Links;
+use stratum_model::links::{Links, rivals};
 use stratum_plan::Counts;
 use stratum_wire::FRAME_OVERHEAD_BYTES;
 
@@ -69,7 +69,7 @@ impl Fetches {
         for (trains, (times, count, normalizers, blocks)) in [(true, training), (false, evaluating)] {
             let (ends, pool) = (2.0 * count, links.pool_rows(trains) as f64);
             let products = if trains { 3.0 + more + f64::from(normalizers > 0) } else { 1.0 };
-            let scores = ends.min(all_queries) * pool / kinds + more * ends;
+            let scores = ends.min(all_queries) * links.negative_rows(trains) as f64 / kinds + more * ends;
             let bill = [
                 (Unit::ProductFlop, products * scores * flops),
                 (Unit::EntryWord, entries * products * scores + 2.0 * ends * width),
@@ -83,6 +83,12 @@ impl Fetches {
             self.summed_bytes += times * (blocks * size_of::<Block>()) as f64;
             self.sweeps += times;
         }
+        // Before each round of rivals and after the last, counts go to who adds them up, and from there to all.
+        let counts = rivals::MOST_ROUNDS + 1;
+        let wanted = links.most_wanted_bytes(1, counts) as f64;
+        self.pooled_bytes += evaluations * 3.0 * wanted;
+        self.more_rounds +=
+            evaluations * f64::from(wanted > 0.0) * (4 * counts).div_ceil(ROUND_FRAMES) as f64;
         self.finished_words += width;
     }
 

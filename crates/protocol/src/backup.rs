@@ -10,7 +10,7 @@ pub fn prerequisites(record: &Record, has_inherited: bool) -> Vec<Epoch> {
     has_inherited
         .then_some(0)
         .into_iter()
-        .chain(record.best_epoch())
+        .chain(record.keeping().bests())
         .filter(|&it| it != record.epoch)
         .collect()
 }

@@ -32,6 +32,9 @@ pub struct Scores {
     /// And on the test vertices.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub test_scores: BTreeMap<String, f64>,
+    /// Which definition of the job's metric `val_score` follows, unless it is the first. Scores of two do not compare.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub metric_revision: Option<u32>,
 }
 
 /// The better of the best `so_far`, and of `epoch` if it has a `loss`.
@@ -128,7 +131,13 @@ pub struct Record {
     /// last epoch is evaluated too, and where a run once ended must not decide where it ends.
     #[serde(default)]
     pub best_scheduled: Option<(Epoch, f64)>,
-    /// Epochs before this may be removed once this record is safe, but for epoch 0 and the best.
+    /// The [`Scores::metric_revision`] of both, if scores decide.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub best_revision: Option<u32>,
+    /// The epoch that was the best when that last changed. It may be better than any since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former_best: Option<Epoch>,
+    /// Epochs before this may be removed once this record is safe, but for epoch 0, the best and the former best.
     pub kept_from: Epoch,
     /// And but for those that checks still need.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -178,8 +187,17 @@ impl Record {
         let previous = earlier.clone().next_back();
         let epoch = previous.map_or(0, |previous| training.cadence.next_saved(previous.epoch));
         let skipped = previous.map_or(0, |previous| epoch - previous.epoch - 1);
-        let best = least(previous.and_then(|previous| previous.best), epoch, facts.scores.loss(training));
-        let best_scheduled = previous.and_then(|previous| previous.best_scheduled_for(training));
+        let loss = facts.scores.loss(training);
+        let best_revision = match loss {
+            Some(_) if training.best_by_score => facts.scores.metric_revision,
+            _ => previous.and_then(|previous| previous.best_revision),
+        };
+        // Under another definition of the score, the search for the best starts afresh, and so does patience.
+        let comparable = previous.filter(|previous| previous.best_revision == best_revision);
+        let former_best =
+            previous.and_then(|it| it.best_epoch().filter(|_| comparable.is_none()).or(it.former_best));
+        let best = least(comparable.and_then(|previous| previous.best), epoch, loss);
+        let best_scheduled = comparable.and_then(|previous| previous.best_scheduled_for(training));
         let kept_from = oldest_kept(training.keep, earlier.map(|it| it.epoch).chain([epoch]));
         let kept_from = kept_from.max(previous.map_or(0, |previous| previous.kept_from));
         let unchecked = previous.and_then(|previous| Unchecked::after(previous, training));
@@ -191,6 +209,8 @@ impl Record {
             facts,
             best,
             best_scheduled,
+            best_revision,
+            former_best,
             kept_from,
             unchecked,
             has_third_holder: false,
@@ -226,6 +246,7 @@ impl Record {
             latest: self.epoch,
             from: self.kept_from,
             best: self.best_epoch(),
+            former_best: self.former_best,
             unchecked: self.unchecked,
         }
     }
@@ -345,4 +366,32 @@ fn another_eval_every_ends_no_run_at_its_best_epoch_or_at_one_that_was_not_evalu
         assert!(!record.ends(&training(200, 10)), "epoch {epoch}");
         log.extend([&record]);
     }
+}
+
+#[test]
+fn scores_of_two_definitions_are_never_compared_and_the_old_best_stays() {
+    let cadence = stratum_base::Cadence { epochs: 100, save_every: 1, eval_every: 2 };
+    let last = |best_by_score| {
+        let job =
+            Training { cadence, patience: Some(6), best_by_score, keep: Some(1), ..Training::default() };
+        let mut log = CommitLog::default();
+        while log.latest().is_none_or(|it| !it.ends(&job)) {
+            let epoch = log.next_epoch();
+            let (level, peak, metric_revision) = if epoch <= 8 { (90, 4, None) } else { (50, 20, Some(1)) };
+            let score = (level - epoch.abs_diff(peak)) as f64;
+            let scores = Scores {
+                val_score: Some(score),
+                val_loss: Some(-score),
+                metric_revision,
+                ..Scores::default()
+            };
+            let scores = if cadence.evaluates(epoch) { scores } else { Scores::default() };
+            let facts = Facts { scores, ..Facts::default() };
+            log.extend([&Record::after(log.since(0), &job, "w".into(), Vec::new(), facts)]);
+            log.forget(1, Epoch::MAX);
+        }
+        (log.latest().unwrap().best_epoch(), Vec::from_iter(log.since(0).iter().map(|it| it.epoch)))
+    };
+    assert_eq!(last(true), (Some(20), vec![0, 4, 20, 26]));
+    assert_eq!(last(false), (Some(4), vec![0, 4, 10]));
 }

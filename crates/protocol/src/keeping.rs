@@ -15,6 +15,8 @@ pub struct Keeping {
     pub from: Epoch,
     /// The best, if any was evaluated.
     pub best: Option<Epoch>,
+    /// [`Record::former_best`].
+    pub former_best: Option<Epoch>,
     /// The checks that still need theirs.
     pub unchecked: Option<Unchecked>,
 }
@@ -34,11 +36,16 @@ pub(crate) fn oldest_kept(keep: Option<u64>, mut saved: impl DoubleEndedIterator
 }
 
 impl Keeping {
+    /// The epochs that stay for their scores.
+    pub fn bests(self) -> impl Iterator<Item = Epoch> {
+        self.former_best.into_iter().chain(self.best)
+    }
+
     /// Whether `epoch` must stay.
     pub fn keeps(self, epoch: Epoch) -> bool {
         epoch == 0
             || epoch >= self.from
-            || Some(epoch) == self.best
+            || self.bests().any(|best| best == epoch)
             || self.unchecked.is_some_and(|it| it.needs(epoch))
     }
 
@@ -54,7 +61,7 @@ impl Keeping {
     ) -> Review {
         let records = records.into_iter().filter(|it| it.epoch <= self.latest);
         let bests = BTreeMap::from_iter(records.map(|it| (it.epoch, it.best_epoch())));
-        let saved = BTreeSet::from_iter(bests.keys().copied().chain([self.latest]).chain(self.best));
+        let saved = BTreeSet::from_iter(bests.keys().copied().chain([self.latest]).chain(self.bests()));
         let mut lacking = Vec::from_iter((&saved - good).into_iter().rev().filter(|&it| self.keeps(it)));
         lacking.sort_by_key(|&epoch| (epoch != self.latest, Some(epoch) != self.best, epoch != 0));
 

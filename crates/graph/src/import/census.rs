@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use stratum_base::bad_input;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::Direction;
 use crate::source::{Edge, Source};
 use crate::tasks::{Bucket, Files};
 use crate::workspace::Workspace;
+use crate::{Candidate, Direction};
 
 /// What one pass over the edges tells.
 pub(crate) struct Census {
@@ -20,6 +20,8 @@ pub(crate) struct Census {
     counts: Vec<[u32; 3]>,
     pub edges: u64,
     pub symmetric: bool,
+    /// Whether it would be without the types of the edges between two kinds of vertex.
+    pub undirected: bool,
     pub edge_types: u32,
     pub has_negative_weights: bool,
 }
@@ -66,14 +68,22 @@ struct Tally {
     /// Each edge adds a hash that it shares with its reverse, or takes it away if it starts at the greater end. The
     /// total is 0 for a symmetric graph, and for any other with a chance near 2^-128.
     imbalance: u128,
+    /// The same without the types of the edges between two kinds.
+    untyped_imbalance: u128,
     last_kind: u32,
     has_negative_weights: bool,
 }
 
 impl Tally {
-    fn see(&mut self, Edge { from, to, kind, weight_bits, .. }: Edge) {
-        let hash = xxh3_128(bytemuck::bytes_of(&[from.min(to), from.max(to), kind, weight_bits]));
-        self.imbalance = self.imbalance.wrapping_add(hash.wrapping_mul(to.cmp(&from) as i128 as u128));
+    fn see(&mut self, Edge { from, to, kind, weight_bits, .. }: Edge, candidates: &[Candidate]) {
+        let term = |kind| {
+            let hash = xxh3_128(bytemuck::bytes_of(&[from.min(to), from.max(to), kind, weight_bits]));
+            hash.wrapping_mul(to.cmp(&from) as i128 as u128)
+        };
+        let (typed, kind_of) = (term(kind), |end: u32| candidates.get(end as usize).map(|it| it.kind));
+        let untyped = if kind == 0 || kind_of(from) == kind_of(to) { typed } else { term(0) };
+        self.imbalance = self.imbalance.wrapping_add(typed);
+        self.untyped_imbalance = self.untyped_imbalance.wrapping_add(untyped);
         self.edges += 1;
         self.last_kind = self.last_kind.max(kind);
         self.has_negative_weights |= f32::from_bits(weight_bits) < 0.0;
@@ -83,6 +93,7 @@ impl Tally {
         Self {
             edges: self.edges + other.edges,
             imbalance: self.imbalance.wrapping_add(other.imbalance),
+            untyped_imbalance: self.untyped_imbalance.wrapping_add(other.untyped_imbalance),
             last_kind: self.last_kind.max(other.last_kind),
             has_negative_weights: self.has_negative_weights || other.has_negative_weights,
         }
@@ -90,7 +101,12 @@ impl Tally {
 }
 
 impl Census {
-    pub fn take(workspace: &Workspace, source: &Source) -> Result<(Self, Neighbours)> {
+    /// `candidates` is empty unless the source has pairs.
+    pub fn take(
+        workspace: &Workspace,
+        source: &Source,
+        candidates: &[Candidate],
+    ) -> Result<(Self, Neighbours)> {
         let (steps, vertices) = (workspace.steps(), source.vertices());
         let (shuffle, tasks) = (Permutation::of(vertices), source.edge_tasks(workspace, 16));
         let row_bytes = 24 + 8 * source.most_edges().div_ceil(vertices);
@@ -104,15 +120,15 @@ impl Census {
                     let ends =
                         if direction == Direction::In { [edge.to, edge.from] } else { [edge.from, edge.to] };
                     records.push(ends.map(|end| shuffle.position_of(end)));
-                    tally.see(edge);
+                    tally.see(edge, candidates);
                 });
                 Ok((records.into_flattened(), tally))
             })
         };
         let ins = list(Direction::In)?;
-        let Tally { edges, imbalance, last_kind, has_negative_weights } =
+        let Tally { edges, imbalance, untyped_imbalance, last_kind, has_negative_weights } =
             ins.notes.iter().fold(Tally::default(), Tally::merge);
-        let symmetric = imbalance == 0;
+        let (symmetric, undirected) = (imbalance == 0, untyped_imbalance == 0);
         let mut neighbours =
             Neighbours { buckets: rows.iter().map(|_| Vec::new()).collect(), files: Vec::new() };
         for listed in [ins].into_iter().chain((!symmetric).then(|| list(Direction::Out)).transpose()?) {
@@ -140,7 +156,10 @@ impl Census {
         }
         let edge_types = if source.edge_type.is_some() { last_kind + 1 } else { 0 };
         let counts = counted.files.section(0).read_all()?;
-        Ok((Self { shuffle, counts, edges, symmetric, edge_types, has_negative_weights }, neighbours))
+        Ok((
+            Self { shuffle, counts, edges, symmetric, undirected, edge_types, has_negative_weights },
+            neighbours,
+        ))
     }
 
     /// The in-degree, out-degree and loops of the vertex with this original id.

@@ -157,7 +157,7 @@ pub(crate) fn convert(
         (splits, labels)
     };
     let (workspace, source, pairs) = (&*workspace, &source, pairs.as_ref());
-    let (census, neighbours) = Census::take(workspace, source)?;
+    let (census, neighbours) = Census::take(workspace, source, pairs.map_or(&[], |it| &it.candidates))?;
     if census.has_negative_weights {
         warn(
             "some of `edge_weight` is negative; gcn and gcnii diverge if a vertex's weights add up to less than 0",
@@ -206,13 +206,14 @@ pub(crate) fn convert(
     // This takes the memory that ordering has given back.
     let last_loops = &loops::LastLoops::find(workspace, source, &census)?;
     let meta = Meta { has_unequal_loops: !last_loops.is_empty(), ..meta };
-    let (counts, symmetric): (Vec<_>, _) =
-        (order.par_iter().map(|&id| census.counts(id)).collect(), census.symmetric);
+    let (counts, symmetric, undirected): (Vec<_>, _, _) =
+        (order.par_iter().map(|&id| census.counts(id)).collect(), census.symmetric, census.undirected);
     drop(census);
     write::Writer {
         workspace,
         source,
         symmetric,
+        undirected,
         counts: &counts,
         row_of: &order::inverse(&order),
         last_loops,

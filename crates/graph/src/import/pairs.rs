@@ -58,13 +58,16 @@ impl PairCensus {
         let (candidates, sizes) = read_kinds(workspace, source)?;
         let (mut degrees, mut kinds) = (vec![0u32; candidates.len()], vec![0; sizes.len()]);
         let (mut counts, mut types) = ([0; 3], [(); 3].map(|()| BTreeSet::new()));
+        let mut learned = BTreeSet::new();
         for (split, list) in source.pair_lists() {
             if list.types.is_some() != training.types.is_some() {
                 let [ours, theirs] = [PAIR_ARRAYS[0][1], PAIR_ARRAYS[split][1]];
                 bad_input!("the source has only one of {ours} and {theirs}; give types to all pairs or none");
             }
             each_pair(workspace, source, list, |pair| {
-                counts[split] += u64::from(split > 0 || is_learned(workspace, pair));
+                let is_learned = split == 0 && is_learned(workspace, pair);
+                counts[split] += u64::from(split > 0 || is_learned);
+                learned.extend(is_learned.then_some(pair.kind));
                 types[split].insert(pair.kind);
                 for end in [pair.from as usize, pair.to as usize] {
                     let kind = candidates[end].kind as usize;
@@ -77,7 +80,7 @@ impl PairCensus {
                 "there are no pairs to learn; give train_edge_index some, or raise --disjoint-train-ratio"
             );
         }
-        check_types(workspace, source.is_drawn, &types)?;
+        check_types(workspace, source.is_drawn, &types, &learned)?;
         let types = training.types.as_ref().and(types.iter().flatten().max()).map_or(0, |last| last + 1);
         Ok(Some(Self { candidates, degrees, counts, types, kinds }))
     }
@@ -150,11 +153,12 @@ fn read_kinds(workspace: &Workspace, source: &Source) -> Result<(Vec<Candidate>,
     Ok((candidates, sizes))
 }
 
-/// Nothing is learned of a type that no training pair has.
+/// Nothing is learned of a type that no training pair has, or none of those that are `learned`.
 fn check_types(
     workspace: &Workspace,
     is_drawn: bool,
     [trained, others @ ..]: &[BTreeSet<u32>; 3],
+    learned: &BTreeSet<u32>,
 ) -> Result<()> {
     let names = workspace.written(PAIR_TYPES_FILE);
     let called = |kind: &u32| {
@@ -177,6 +181,12 @@ fn check_types(
         if let Some(unseen) = types.difference(trained).next().map(called) {
             warn(format_args!(
                 "{name} has type {unseen}, which no training pair has, so its scores mean nothing"
+            ));
+        }
+        if let Some(unseen) = types.intersection(trained).find(|it| !learned.contains(it)).map(called) {
+            warn(format_args!(
+                "{name} has type {unseen}, of which --disjoint-train-ratio leaves no pair to learn, so its scores \
+                 mean nothing; raise the ratio, or remove that type's pairs"
             ));
         }
     }

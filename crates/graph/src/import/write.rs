@@ -34,6 +34,8 @@ pub(super) struct Writer<'a> {
     pub pairs: Option<&'a PairCensus>,
     /// Whether the edges would be symmetric without their features.
     pub symmetric: bool,
+    /// And without the types of those between two kinds.
+    pub undirected: bool,
     /// By original id.
     pub splits: &'a [u8],
     /// By original id, or none.
@@ -66,6 +68,7 @@ impl Writer<'_> {
             let symmetric_but_for_features = self.symmetric && !meta.symmetric;
             pairs = Some(Pairs {
                 symmetric_but_for_features,
+                symmetric_but_for_types: self.undirected && !self.symmetric,
                 disjoint: workspace.options.disjoint_train_ratio.is_some(),
                 ..found
             });

@@ -16,6 +16,7 @@ mod own;
 mod own_loss;
 mod pool;
 mod ranking;
+pub mod rivals;
 mod scorer;
 
 use anyhow::Result;
@@ -66,6 +67,7 @@ pub struct Links {
     /// The user's own, which then takes the place of binary cross-entropy.
     own_loss: Option<OwnLoss>,
     metrics: Vec<Metric>,
+    metric_revision: Option<u32>,
     curves: Curves,
     /// At least 1.
     types: usize,
@@ -78,6 +80,8 @@ pub struct Links {
     /// Whether answers are ranked among only some of their kind.
     is_sampled: bool,
     most_tile_ends: usize,
+    /// How many validation and test pairs there are.
+    held_out: u64,
     /// Whether a known pair also rules out its reverse when answers are ranked.
     undirected: bool,
     stream: Stream,
@@ -129,7 +133,8 @@ impl Tile {
 
 /// Whether a known pair rules out its reverse too.
 pub fn is_undirected(meta: &Meta) -> bool {
-    meta.symmetric || meta.pairs.as_ref().is_some_and(|it| it.symmetric_but_for_features)
+    meta.symmetric
+        || meta.pairs.as_ref().is_some_and(|it| it.symmetric_but_for_features || it.symmetric_but_for_types)
 }
 
 fn is_held_out(end: &PairEnd) -> bool {
@@ -164,6 +169,7 @@ impl Links {
             loss: if model.loss.is_some() { LinkLoss::BinaryCrossEntropy } else { training.link_loss() },
             own_loss: model.loss.as_ref().map(|loss| OwnLoss::new(loss, gives_probabilities)),
             metrics: Objective::metrics_for(meta.labels, training),
+            metric_revision: ranking::revision(Objective::metric_for(meta.labels, training), decoder, meta),
             curves: Curves::new(meta, training),
             types: pairs.types.max(1) as usize,
             relations: match decoder {
@@ -175,6 +181,7 @@ impl Links {
             negatives: [training.negatives.unwrap_or(256), training.most_ranked()].map(|it| it as usize),
             is_sampled: Objective::samples_ranks(meta, training),
             most_tile_ends: pairs.most_tile_ends as usize,
+            held_out: meta.val + meta.test,
             undirected: is_undirected(meta),
             stream: Stream::new(training.seed).split(Purpose::Links as u64),
             batches_per_epoch: training.batches_per_epoch,

@@ -2,23 +2,52 @@
 //!
 //! A batch shuffles each kind's vertices by `rank ↦ (step · rank + shift) mod size`, and takes those that land
 //! first. So a pool has a fixed size and no repeats, and a vertex's owner can tell its place without asking anyone.
+//! An evaluation's pool may go on beyond its negatives, with more tails for [rivals](super::rivals).
 
 use std::ops::Range;
 
 use stratum_graph::Candidate;
+use stratum_kernels::random::Stream;
 use stratum_kernels::{checksum, dense};
 
 use super::Links;
+
+/// A random order of one kind's vertices.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Shuffle {
+    size: u64,
+    step: u64,
+    shift: u64,
+}
+
+impl Shuffle {
+    pub fn new(size: u32, stream: Stream) -> Self {
+        let size = u64::from(size);
+        let [step, shift] = [0, 1].map(|draw| u64::from(stream.bits(draw)) % size.max(1));
+        Self { size, step: (step..).find(|&step| are_coprime(step, size)).expect("size + 1 will do"), shift }
+    }
+
+    /// There is none for a kind that is in no pair.
+    pub fn place(self, rank: u32) -> Option<u64> {
+        (self.step * u64::from(rank) + self.shift).checked_rem(self.size)
+    }
+}
 
 /// One kind's part of a pool.
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Share {
     slots: Range<usize>,
-    size: u64,
-    step: u64,
-    shift: u64,
+    /// So many of the first are negatives.
+    negatives: usize,
+    shuffle: Shuffle,
     /// Where its rows are when packed for scoring, and for gradients.
     packed: [Range<usize>; 2],
+}
+
+impl Share {
+    fn negatives<'r>(&self, rows: &'r [f32], width: usize) -> &'r [f32] {
+        &rows[self.slots.start * width..][..self.negatives * width]
+    }
 }
 
 /// The embeddings of some vertices of each kind.
@@ -31,11 +60,21 @@ pub struct Pool {
 }
 
 impl Links {
+    fn negatives_among(&self, size: u32, training: bool) -> usize {
+        self.negatives[usize::from(!training)].min(size as usize)
+    }
+
+    /// How many negatives of all kinds a batch has, or an evaluation.
+    pub fn negative_rows(&self, training: bool) -> usize {
+        self.kinds.iter().map(|&size| self.negatives_among(size, training)).sum()
+    }
+
     fn shares(&self, training: bool) -> Vec<Share> {
         let (mut slots, mut words) = (0..0, 0..0);
         let share = |&size: &u32| {
-            let count = self.negatives[usize::from(!training)].min(size as usize);
-            slots = slots.end..slots.end + count;
+            let count = self.negatives_among(size, training);
+            let tails = if training { 0 } else { self.rival_tails().min(size as usize) };
+            slots = slots.end..slots.end + count.max(tails);
             let lengths = [
                 dense::packed_words(self.width, count),
                 dense::packed_words(count, self.width) * usize::from(training),
@@ -44,7 +83,7 @@ impl Links {
                 words = words.end..words.end + length;
                 words.clone()
             });
-            Share { slots: slots.clone(), size: size.into(), step: 1, shift: 0, packed }
+            Share { slots: slots.clone(), negatives: count, shuffle: Shuffle::default(), packed }
         };
         self.kinds.iter().map(share).collect()
     }
@@ -75,18 +114,18 @@ impl Links {
     pub fn is_intact(&self, batch: Option<u64>, pool: &Pool, checksum: u32) -> bool {
         let Share { slots, packed, .. } = pool.shares.last().cloned().unwrap_or_default();
         let layouts = 1 + u32::from(batch.is_some());
+        let negatives = pool.shares.iter().map(|it| checksum::words(it.negatives(&pool.rows, self.width)));
         pool.shares == self.drawn_shares(batch)
             && checksum::words(&pool.rows[..slots.end * self.width]) == checksum
-            && checksum::words(&pool.packed[..packed[1].end]) == checksum.wrapping_mul(layouts)
+            && checksum::words(&pool.packed[..packed[1].end])
+                == negatives.fold(0, u32::wrapping_add).wrapping_mul(layouts)
     }
 
     fn drawn_shares(&self, batch: Option<u64>) -> Vec<Share> {
         let stream = batch.map_or(self.stream.split(2), |batch| self.stream.split(1).split(batch));
         let mut shares = self.shares(batch.is_some());
-        for (share, kind) in shares.iter_mut().zip(0..).filter(|(share, _)| share.size > 1) {
-            let [step, shift] = [0, 1].map(|draw| u64::from(stream.split(kind).bits(draw)) % share.size);
-            share.step = (step..).find(|&step| are_coprime(step, share.size)).expect("size + 1 will do");
-            share.shift = shift;
+        for ((share, &size), kind) in shares.iter_mut().zip(&self.kinds).zip(0..) {
+            share.shuffle = Shuffle::new(size, stream.split(kind));
         }
         shares
     }
@@ -98,9 +137,14 @@ fn are_coprime(a: u64, b: u64) -> bool {
 
 impl Pool {
     /// A vertex's place, if it was drawn.
-    pub fn slot(&self, Candidate { kind, rank }: Candidate) -> Option<usize> {
-        let Share { slots, size, step, shift, .. } = &self.shares[kind as usize];
-        slots.clone().nth((step * u64::from(rank) + shift).checked_rem(*size)? as usize)
+    pub fn held_slot(&self, Candidate { kind, rank }: Candidate) -> Option<usize> {
+        let Share { slots, shuffle, .. } = &self.shares[kind as usize];
+        slots.clone().nth(shuffle.place(rank)? as usize)
+    }
+
+    /// The same, if it is a negative.
+    pub(super) fn slot(&self, vertex: Candidate) -> Option<usize> {
+        self.held_slot(vertex).filter(|&slot| slot < self.slots(vertex.kind as usize).end)
     }
 
     /// Puts a vertex's embedding in its slot.
@@ -111,9 +155,9 @@ impl Pool {
     /// Readies it for products, once every slot is filled.
     pub fn pack(&mut self) {
         let width = self.width;
-        for Share { slots, packed, .. } in &self.shares {
-            let rows = &self.rows[slots.start * width..slots.end * width];
-            for (words, (columns, transposed)) in packed.iter().zip([(slots.len(), true), (width, false)]) {
+        for share @ &Share { negatives, ref packed, .. } in &self.shares {
+            let rows = share.negatives(&self.rows, width);
+            for (words, (columns, transposed)) in packed.iter().zip([(negatives, true), (width, false)]) {
                 if !words.is_empty() {
                     dense::pack(&mut self.packed[words.clone()], rows, columns, transposed);
                 }
@@ -125,8 +169,10 @@ impl Pool {
         &self.rows[slot * self.width..][..self.width]
     }
 
+    /// Those of a kind's negatives.
     pub(super) fn slots(&self, kind: usize) -> Range<usize> {
-        self.shares[kind].slots.clone()
+        let Share { slots, negatives, .. } = &self.shares[kind];
+        slots.start..slots.start + negatives
     }
 
     /// A kind's rows, to multiply queries by.

@@ -1,31 +1,34 @@
 //! Evaluates the validation and test pairs.
 //!
 //! For MRR and Hits@k each end's answer is ranked in the pool, less the other answers that the dataset knows. A tie
-//! counts as half a place. For ROC-AUC and average precision each pair is set against one random pair of the same
-//! type and kinds that the dataset lacks, and the result is the mean over types. That rival's head is from the pair's own
-//! tile, since only there is it known which pairs are true.
+//! counts as half a place. For ROC-AUC and average precision each pair is set against a [rival](super::rivals), and the
+//! result is the mean over types.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Mutex;
 
 use anyhow::Result;
 use stratum_base::{lock, progress};
-use stratum_graph::{PairEnd, Vertex};
+use stratum_graph::{Meta, PairEnd, Vertex};
 use stratum_job::{LinkLoss, Metric};
 use stratum_kernels::binned::Block;
 use stratum_kernels::exact::{self, Terms};
 use stratum_kernels::scoring;
 
-use super::{Decoding, Links, Product, Tile, is_held_out, pair_stream};
-use crate::curves::{self, Areas, Key};
+use super::{Decoder, Decoding, Links, Product, Tile, is_held_out, is_undirected};
+use crate::curves::{self, Areas};
 use crate::{Model, Scores};
 
 /// A split's tally starts with these exact sums: the loss and the ends. One for each metric of ranks follows.
 const SUMS: usize = 2;
 
-/// A pair gets no rival if so many draws are all true pairs.
-const MOST_DRAWS: u32 = 64;
+/// [`Scores::metric_revision`] for a job's `metric`.
+pub(super) fn revision(metric: Metric, decoder: Decoder, meta: &Meta) -> Option<u32> {
+    // The first definitions drew rivals from a pair's tile, and under the user's decoder left out no reverses.
+    let is_revised = metric.has_curves() || decoder == Decoder::Own && is_undirected(meta);
+    let has_reverse_types = meta.pairs.as_ref().is_some_and(|it| it.symmetric_but_for_types);
+    has_reverse_types.then_some(2).or(is_revised.then_some(1))
+}
 
 fn split_of(end: &PairEnd) -> usize {
     usize::from(end.split() == Vertex::TEST)
@@ -104,57 +107,6 @@ impl Links {
         }
     }
 
-    /// Gives `take` the keys of each of a tile's validation and test pairs and of its rival, if the job has curves.
-    pub fn add_keys(&self, tile: &mut Tile, decoding: Decoding, mut take: impl FnMut(&[Key])) {
-        let is_asked = |end: &&PairEnd| is_held_out(end) && !end.is_tail();
-        if self.curves.is_empty() || !tile.ends.iter().any(|end| is_asked(&end)) {
-            return;
-        }
-        let (Decoding { weights, pool, rows }, mut query) = (decoding, vec![0.0; self.width]);
-        let own_decoder = self.own(&tile.room, decoding);
-        // Sorted for looking pairs up, in place, as a hub's tile has no room for an index.
-        let known_as = |end: &PairEnd| {
-            (
-                end.vertex,
-                end.pair_type(),
-                pool.slot(end.answer()).filter(|_| self.undirected || !end.is_tail()),
-            )
-        };
-        progress::bounded(|| tile.ends.sort_unstable_by_key(known_as));
-        let mut by_kind = Vec::from_iter(tile.candidates.iter().map(|it| it.kind).zip(tile.first_vertex..));
-        by_kind.sort_unstable();
-        for end in tile.ends.iter().filter(is_asked) {
-            let (stream, kind) = (pair_stream(self.stream.split(3), tile.own(end), end), tile.own(end).kind);
-            let heads = by_kind.partition_point(|it| it.0 < kind)..by_kind.partition_point(|it| it.0 <= kind);
-            let pick =
-                |among: Range<usize>, draw: u32| among.start + stream.bits(draw) as usize % among.len();
-            let rival = (0..MOST_DRAWS)
-                .map(|draw| {
-                    (
-                        by_kind[pick(heads.clone(), 2 * draw)].1,
-                        pick(pool.slots(end.answer().kind as usize), 2 * draw + 1),
-                    )
-                })
-                .find(|&(head, slot)| {
-                    tile.ends.binary_search_by_key(&(head, end.pair_type(), Some(slot)), known_as).is_err()
-                });
-            let mut key = |head: u32, tail: &[f32], is_true| {
-                self.query(&mut query, rows(head)[0], end.pair_type(), weights);
-                let score = match own_decoder {
-                    Some(own) => own.logit([&query, tail], end.pair_type()),
-                    None => scoring::dot(&query, tail),
-                };
-                self.curves.key(end.pair_type(), score.into(), end.split(), is_true)
-            };
-            let own = key(end.vertex, rows(end.partner)[0], true);
-            match rival {
-                Some((head, slot)) => take(&[own, key(head, pool.row(slot), false)]),
-                None => take(&[own]),
-            }
-        }
-        progress::bounded(|| tile.ends.sort_unstable_by_key(|&end| bytemuck::cast::<_, [u32; 4]>(end)));
-    }
-
     /// The scores of an epoch, from the tally of all tiles and the areas of all keys.
     pub fn scores(&self, tally: &[Block], areas: &[Areas], model: &Model, epoch: u64) -> Result<Scores> {
         let sum = |split: usize, at: usize| exact::value(&tally[split * self.score_blocks() / 2 + at])[0];
@@ -163,6 +115,7 @@ impl Links {
             Some(at) => Some(sum(split, SUMS + at) / sum(split, 1)),
             None => curves::mean(metric, areas, split),
         };
-        Scores::new((&self.metrics, self.is_sampled), losses, score, (model, epoch))
+        let scores = Scores::new((&self.metrics, self.is_sampled), losses, score, (model, epoch))?;
+        Ok(Scores { metric_revision: self.metric_revision, ..scores })
     }
 }

@@ -11,6 +11,7 @@ use stratum_kernels::binned::Block;
 use super::Reference;
 use crate::Weights;
 use crate::curves::Key;
+use crate::links::rivals::{Census, Found, Round};
 use crate::links::{Decoding, LinkSums, Links, Pool, Tile};
 
 impl Reference<'_> {
@@ -55,11 +56,24 @@ impl Reference<'_> {
             (self.pool(links, z, None)?, vec![Block::zeroed(); links.score_blocks()]);
         let decoding = Decoding { weights, pool: &pool, rows: &|vertex| [self.row(z, vertex), &[]] };
         let (shared, mut nothing) = (Mutex::new(&mut tally[..]), vec![(); self.vertices.len()]);
+        let (census, mut round) = (Mutex::new(Census::default()), Round::default());
+        let take = |found| match found {
+            Found::Key(key) => take(&[key]),
+            Found::Wanted(wanted) => lock(&census).add(wanted),
+        };
         self.each_tile(links, None, &mut nothing, |tile, _| {
             links.add_scores(tile, decoding, &shared);
-            links.add_keys(tile, decoding, &take);
+            links.add_keys(tile, decoding, take);
         })?;
-        Ok(tally)
+        loop {
+            round = links.next_round(&round, std::mem::take(&mut *lock(&census)).totals());
+            if round.is_empty() {
+                return Ok(tally);
+            }
+            self.each_tile(links, None, &mut nothing, |tile, _| {
+                links.draw_rivals(tile, decoding, &round, take)
+            })?;
+        }
     }
 
     /// A pool, and the vertices in it with their slots.
@@ -68,7 +82,7 @@ impl Reference<'_> {
         links.draw(batch, &mut pool);
         for tile in (0..meta.tiles()).map(TileId) {
             let all = meta.tile_range(tile).zip(self.dataset.read_candidates(tile)?);
-            drawn.extend(all.filter_map(|(vertex, candidate)| Some((vertex, pool.slot(candidate)?))));
+            drawn.extend(all.filter_map(|(vertex, candidate)| Some((vertex, pool.held_slot(candidate)?))));
         }
         drawn.iter().for_each(|&(vertex, slot)| pool.put(slot, self.row(z, vertex)));
         pool.pack();

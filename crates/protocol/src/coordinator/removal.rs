@@ -108,6 +108,7 @@ impl Coordinator {
             latest: safe,
             from,
             best: record.best_epoch(),
+            former_best: record.former_best,
             unchecked: record.unchecked.filter(|_| !lacks_room),
         })
     }

@@ -1,0 +1,163 @@
+//! A small model with all the operators of a large one, for the [trial of arithmetic](super).
+//!
+//! Layers that bring no new operator are left out, large products go through a few columns, and tables lose rows.
+//! Runs record what this model computes, so a change here needs a new field in [`Arithmetic`](super::Arithmetic).
+
+use std::collections::BTreeSet;
+
+use serde_json::{Value as Json, json};
+use stratum_graph::{Meta, Vertex};
+use stratum_model::formula::EdgeInput;
+use stratum_model::links::Decoder;
+use stratum_model::{Init, Model, Op, OpNode, Param, Parameter, Role, Unary, Value};
+
+use super::VERTICES;
+
+/// The most types of edge, and of pair, that it is fit for.
+pub(super) const TYPES: u32 = 8;
+
+/// A product by a matrix with more entries becomes two products, with so many columns between them.
+const MOST_MATRIX_ENTRIES: usize = 1 << 12;
+const NARROW: usize = 8;
+
+/// What an operation does, without its numbers. The words are those of the model's file, which later builds keep.
+fn operator(node: &OpNode) -> Vec<String> {
+    fn words(json: &Json) -> Vec<String> {
+        match json {
+            Json::String(word) => vec![word.clone()],
+            Json::Array(items) => items.iter().flat_map(words).collect(),
+            Json::Object(fields) => {
+                let named = fields.iter().filter(|&(_, value)| fields.len() == 1 || value == true);
+                named.map(|it| it.0.clone()).chain(fields.values().flat_map(words)).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+    words(&json!([node.op, node.op.edges().and_then(|it| it.edge_type).map(|_| "typed")]))
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    Dropped,
+    Kept,
+    /// Its result is needed, and any numbers will do.
+    Drawn,
+}
+
+fn fates(model: &Model) -> Vec<Fate> {
+    let (mut seen, mut layers) = (BTreeSet::new(), BTreeSet::from([model.layers() - 1]));
+    layers.extend(model.nodes.iter().filter(|node| seen.insert(operator(node))).map(|node| node.layer));
+    let mut has_weights = Vec::<bool>::new();
+    for node in &model.nodes {
+        has_weights.push(node.parameters().count() > 0 || node.inputs.iter().any(|it| has_weights[it.0]));
+    }
+    let mut fates = vec![Fate::Dropped; model.nodes.len()];
+    for (at, node) in model.nodes.iter().enumerate().rev() {
+        if layers.contains(&node.layer) || fates[at] == Fate::Kept {
+            fates[at] = Fate::Kept;
+            for &Value(input) in &node.inputs {
+                let op = &model.nodes[input].op;
+                let is_numbers = *op != Op::Positive && !op.is_maximum();
+                fates[input] = if has_weights[input] && is_numbers { Fate::Drawn } else { Fate::Kept };
+            }
+        }
+    }
+    fates
+}
+
+/// Appends to one layer of a model.
+struct Layer<'a>(&'a mut Model, usize);
+
+impl Layer<'_> {
+    fn push(&mut self, op: Op, inputs: &[Value], width: usize) -> Value {
+        let (inputs, types) = (inputs.to_vec(), Default::default());
+        self.0.nodes.push(OpNode { op, inputs, width, layer: self.1, part: None, types, uneven: false });
+        self.0.output()
+    }
+
+    fn parameter(&mut self, shape: &[usize], init: Init, role: Role) -> Param {
+        let (at, shape) = (self.0.parameters.len(), shape.to_vec());
+        let name = format!("abridged.{at}");
+        self.0.parameters.push(Parameter { name, shape, rows: None, init, layer: self.1, role, uneven: false });
+        Param(at)
+    }
+
+    /// Numbers between 0 and 1 that a gradient flows back to.
+    fn drawn(&mut self, width: usize) -> Value {
+        let (x, bias) = (self.push(Op::Random, &[], width), self.parameter(&[width], Init::Uniform(0.3), Role::Learned));
+        let x = self.push(Op::Bias(bias), &[x], width);
+        self.push(Op::Map(Unary::Sigmoid), &[x], width)
+    }
+
+    fn product(&mut self, x: Value, width: usize, transposed: bool, role: &Role) -> Value {
+        let inputs = self.0.nodes[x.0].width;
+        let shape = if transposed { [width, inputs] } else { [inputs, width] };
+        let weight = self.parameter(&shape, Init::fan_in(inputs), role.clone());
+        self.push(Op::MatMul { weight, transposed }, &[x], width)
+    }
+}
+
+/// `model` made small, for a graph like `real` with few vertices and types.
+pub(super) fn abridged(model: &Model, real: &Meta) -> Model {
+    let mut small = Model { nodes: Vec::new(), evaluation: Vec::new(), ..model.clone() };
+    let (fates, mut values) = (fates(model), Vec::<Option<Value>>::new());
+    let is_large = |weight: Param| model.parameters[weight.0].entries() > MOST_MATRIX_ENTRIES;
+    for (node, fate) in model.nodes.iter().zip(&fates) {
+        let inputs = Vec::from_iter(node.inputs.iter().filter_map(|it| values[it.0]));
+        let mut layer = Layer(&mut small, node.layer);
+        values.push(match (fate, &node.op) {
+            (Fate::Dropped, _) => None,
+            (Fate::Drawn, _) => Some(layer.drawn(node.width)),
+            (Fate::Kept, &Op::MatMul { weight, transposed }) if is_large(weight) => {
+                let role = &model.parameters[weight.0].role;
+                let narrow = layer.product(inputs[0], NARROW, transposed, role);
+                Some(layer.product(narrow, node.width, transposed, role))
+            }
+            (Fate::Kept, _) => {
+                small.nodes.push(OpNode { inputs, ..node.clone() });
+                Some(small.output())
+            }
+        });
+    }
+    for parameter in &mut small.parameters {
+        if let Role::Running { means, .. } = &mut parameter.role {
+            let kept = means.iter().filter(|(mean, _)| fates[mean.0] == Fate::Kept);
+            *means = kept.filter_map(|&(mean, share)| Some((values[mean.0]?, share))).collect();
+        }
+    }
+    small.embedding = small.output();
+    shrink_parameters(&mut small, real);
+    small
+}
+
+fn shrink_parameters(Model { parameters, nodes, scorer, decoder, .. }: &mut Model, real: &Meta) {
+    let few_types = |parameter: &mut Parameter, entries_a_type: usize| {
+        let entries = parameter.entries().min(TYPES as usize * entries_a_type);
+        let columns = parameter.as_matrix()[1];
+        parameter.shape = vec![entries.div_ceil(columns), columns];
+    };
+    let mut used = BTreeSet::new();
+    let formulas = nodes.iter().filter_map(|node| node.op.formula()).flat_map(|it| &it.nodes);
+    for node in nodes.iter().chain(formulas).chain(&*scorer) {
+        let Some(param) = node.op.parameter() else { continue };
+        let parameter = &mut parameters[param.0];
+        match node.op {
+            Op::Embedding(_) => (parameter.shape[0], parameter.rows) = (VERTICES as usize, None),
+            Op::Edge(EdgeInput::Table(_)) => few_types(parameter, node.width),
+            Op::Edge(EdgeInput::Transformed(it)) => few_types(parameter, it.entries()),
+            _ => {}
+        }
+        used.insert(param);
+    }
+    if let (Some(Decoder::DistMult(param)), Some(pairs)) = (*decoder, &real.pairs) {
+        let (rows, types) = (&mut parameters[param.0].shape[0], pairs.types.max(1));
+        *rows = *rows / types as usize * types.min(TYPES) as usize;
+        used.insert(param);
+    }
+    for (at, parameter) in parameters.iter_mut().enumerate() {
+        let follows_means = matches!(&parameter.role, Role::Running { means, .. } if !means.is_empty());
+        if !used.contains(&Param(at)) && !follows_means {
+            (parameter.shape, parameter.rows, parameter.role) = (vec![1], None, Role::Frozen);
+        }
+    }
+}

@@ -175,3 +175,21 @@ def test_layers_that_add_up_only_by_overflowing_are_refused(lab, job):
     sizes = [2**63 - 1, 2**63 - 1, 6]
     job.update(**grid(1, 3, {"layers_per_stage": sizes}))
     assert "must share" in lab.stratum("plan", job, code=2).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nobody logs the stall's end")
+def test_stalled_seconds_do_not_go_back_when_train_is_killed(lab, job):
+    def stalled_seconds() -> float:
+        metrics = lab.stratum("report", job.run, "--metrics").stdout
+        return float(
+            re.search(r"^stratum_stalled_seconds_total\S* (\S+)", metrics, re.MULTILINE)[1]
+        )
+
+    underway = Underway(lab, job.update(cluster={"replace_after_seconds": 600}))
+    underway.save_more()
+    underway.send(underway.pids("node"), signal.SIGSTOP)
+    during = wait_until("the stall", stalled_seconds)
+    underway.train.kill()
+    lab.close()
+    if stalled_seconds() < during:
+        pytest.fail("the counter has gone back")

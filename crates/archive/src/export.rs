@@ -210,6 +210,25 @@ pub(super) fn rebuild<'a>(
     Ok(None)
 }
 
+/// The stores into which Ray's former hosts have given what they have of `epoch`. Those that are away are added to `unread`.
+fn search_former_hosts(
+    archive: &Archive,
+    epoch: Epoch,
+    unread: &mut BTreeSet<Machine>,
+) -> Result<BTreeMap<Machine, Holder>> {
+    let (folder, hosts) = (&archive.folder, archive.folder.path(RAY));
+    let cluster = archive.assignment.as_ref().map(|assignment| &assignment.subject.job.cluster);
+    let Some(cluster) = cluster.filter(|it| it.launcher == Launcher::Ray && hosts.exists()) else {
+        return Ok(BTreeMap::new());
+    };
+    let absent = search_ray_hosts(cluster, folder, epoch).with_context(|| {
+        format!("no machine that answers has epoch {epoch}, and Ray's other hosts cannot be searched")
+    })?;
+    unread.extend(absent.iter().map(|host| Machine::from(host.as_str())));
+    let fetched = folder.stores().into_iter().filter(|(_, path)| path.starts_with(&hosts));
+    Ok(fetched.map(|(name, path)| (name, Holder::Folder(path))).collect())
+}
+
 /// Ray may have taken a host from the run with its copy on it, or with what the holders' `contents` lack.
 /// Those that cannot be read are added to `unread`.
 fn fetch_from_former_hosts(
@@ -220,20 +239,7 @@ fn fetch_from_former_hosts(
     unread: &mut BTreeSet<Machine>,
     has_bad_copy: &mut bool,
 ) -> Result<Option<Manifest>> {
-    let (folder, hosts) = (&archive.folder, archive.folder.path(RAY));
-    let cluster = archive.assignment.as_ref().map(|assignment| &assignment.subject.job.cluster);
-    let Some(cluster) = cluster.filter(|it| it.launcher == Launcher::Ray && hosts.exists()) else {
-        return Ok(None);
-    };
-    let absent = search_ray_hosts(cluster, folder, record.epoch).with_context(|| {
-        format!(
-            "no machine that answers has epoch {}, and Ray's other hosts cannot be searched",
-            record.epoch
-        )
-    })?;
-    unread.extend(absent.iter().map(|host| Machine::from(host.as_str())));
-    let fetched = folder.stores().into_iter().filter(|(_, path)| path.starts_with(&hosts));
-    let fetched = BTreeMap::from_iter(fetched.map(|(name, path)| (name, Holder::Folder(path))));
+    let fetched = search_former_hosts(archive, record.epoch, unread)?;
     for name in fetched.keys() {
         match download(&fetched, record, Source::Copies(vec![name.clone()]), store, STORE_SCAN) {
             Err(error) if error.is::<Unread>() => drop(unread.insert(name.clone())),
@@ -301,12 +307,19 @@ pub(super) fn saved_record(archive: &Archive, epoch: Epoch) -> Result<Record> {
         ),
         None => {
             require_kept(archive, epoch)?;
+            let mut unread = BTreeSet::new();
+            let fetched = search_former_hosts(archive, epoch, &mut unread)?;
+            let mut theirs = ask_at_once::<_, Contents>(fetched, Query::Contents(0), STORE_SCAN);
+            if let Some(record) = theirs.find_map(|(_, it)| it.commit_log.get(epoch).cloned()) {
+                return Ok(record);
+            }
             let read = archive.ask_all::<Contents>(Query::Contents(0), PROMPT);
             let is_read = |name: &&Machine| {
                 read.get(name).is_some_and(|it| !it.is_partial && it.commit_log.get(epoch).is_none())
             };
-            let unread =
-                Vec::from_iter(archive.silent.iter().chain(archive.holders.keys()).filter(|it| !is_read(it)));
+            unread.extend(
+                archive.silent.iter().chain(archive.holders.keys()).filter(|it| !is_read(it)).cloned(),
+            );
             ensure!(
                 unread.is_empty(),
                 "the record of epoch {epoch} could not be read; try again with {} back",

@@ -89,7 +89,7 @@ impl Session<'_> {
                     || rest.iter().all(|it| it.server.is_some() && it.server == first.server))
                 && !std::mem::replace(&mut self.losses.has_told_of_one_host, true)
             {
-                self.user.note(format!(
+                self.user.warn(format_args!(
                     "{} share one host or file server, and no other can take a copy, so losing that would lose epoch {} \
                      and those saved like it. An agent on another host's own disk would get a copy of each",
                     listed(&record.machines),

@@ -1,6 +1,7 @@
 """Damage to a backup costs at most one epoch, is told, and is mended while the run has it."""
 
 import json
+import os
 import shutil
 from collections.abc import Callable
 from pathlib import Path
@@ -10,8 +11,9 @@ import pytest
 
 from faults import status
 from harness import Job, Lab, Run
-from test_backup import epochs_in, job_with
+from test_backup import URL, epochs_in, job_with
 from test_recompute import forge
+from test_supply import bucket  # noqa: F401
 
 
 def flip(path: Path) -> None:
@@ -33,6 +35,7 @@ HARMS = {
     "emptied": in_its_place(Path.touch),
     "removed": Path.unlink,
     "unreadable": in_its_place(lambda path: path.symlink_to(path.name)),
+    "a pipe": in_its_place(os.mkfifo),
 }
 
 
@@ -76,6 +79,26 @@ def test_no_file_takes_more_than_its_own_epoch_with_it(lab: Lab, harm: str) -> N
     assert sorted(it for it in backup.rglob("*") if it.is_file()) == files
 
 
+def test_no_empty_object_keeps_a_run_from_its_bucket(lab: Lab, bucket: Path) -> None:  # noqa: F811
+    job = job_with(lab, "s3://misspelt/one")
+    assert "NoSuchBucket" in lab.stratum("train", job, code=2).stderr
+    job.update(training={"backup": URL})
+    lab.stratum("train", job, code=2, env={"AWS_SECRET_ACCESS_KEY": "guess"})
+    assert not job.run.folder.exists()
+
+    history, backup = lab.train(job).history(), bucket / "backups/one"
+    for file in [it for it in backup.rglob("*") if it.is_file()]:
+        sound, epoch = file.read_bytes(), 5 if file.parent.name.startswith("000006") else 6
+        file.write_bytes(b"")
+        lab.stratum("export", "--backup", URL, "out", "--epoch", epoch)
+        assert "errors of reading" not in lab.stratum("verify", "--backup", URL, code=1).stderr
+        file.write_bytes(sound)
+    shutil.rmtree(job.run)
+    shard_of(backup, 6).write_bytes(b"")
+    assert "from epoch 5" in lab.stratum("train", job, "--redo-lost-epochs").stderr
+    assert job.run.history() == history
+
+
 def test_a_restore_passes_over_a_damaged_epoch_and_never_an_unreadable_one(lab: Lab) -> None:
     job, backup = trained(lab)
     history, manifest = job.run.history(), shard_of(backup, 6).with_name("manifest.json")
@@ -102,10 +125,10 @@ def test_a_backup_that_has_lost_all_but_its_epochs_is_not_current_until_mended(l
 
 def test_the_best_epoch_comes_before_the_latest_and_the_old_best_stays_till_then(lab: Lab) -> None:
     job, backup = trained(lab, epochs=1, eval_every=1, keep_epochs=1)
-    lab.train(job.update(training={"backup": str(other := lab.fresh("other")), "epochs": 4}))
-    lab.train(job.update(training={"epochs": 8, "eval_every": 0}))
+    lab.train(job.update(training={"backup": str(other := lab.fresh("other")), "epochs": 40}))
+    lab.train(job.update(training={"epochs": 44, "eval_every": 0}))
     best = status(lab, job.run)["best"]["epoch"]
-    assert 1 < best < 8
+    assert 1 < best < 44
     job.update(training={"backup": str(backup)})
 
     (obstacle := shard_of(backup, 1).parent.with_name(shard_of(other, best).parent.name)).mkdir()
@@ -117,7 +140,7 @@ def test_the_best_epoch_comes_before_the_latest_and_the_old_best_stays_till_then
     for copy in list(job.run.folder.glob(f"**/epochs/{best:06}")):
         shutil.rmtree(copy)
     assert f"cannot copy epoch {best}" in lab.stratum("train", job).stderr
-    assert epochs_in(backup) == [0, 1, 8]
+    assert epochs_in(backup) == [0, 1, 44]
     assert f"epoch {best} is missing" in lab.stratum("verify", backup, code=1).stderr
     shutil.rmtree(job.run)
     assert f"best epoch, {best}, is lost" in lab.stratum("train", job, "--redo-lost-epochs").stderr

@@ -15,10 +15,11 @@ import stratum
 from faults import status
 from harness import Lab, Run, grid, held_port, wait_until
 from sites import MANUAL
-from test_backup import epochs_in, job_with
+from stratum._job_file import drafted
+from test_backup import epochs_in, job_with, status_once_known
 from test_backup_damage import HARMS, flip, shard_of, trained
 from test_from import contents, reference_from, successor
-from test_passes import join
+from test_passes import end, job_by_hand, join
 
 
 def test_its_backup_outlives_new_credentials_and_a_move_and_is_no_copys(lab: Lab) -> None:
@@ -233,3 +234,79 @@ def test_pythons_job_files_go_with_their_project(lab: Lab, monkeypatch: pytest.M
 
     shutil.copy("revision/runs/a.toml", "revision/runs/b.toml")
     assert "lies beside" in lab.stratum("train", "revision/runs/b.toml", code=2).stderr
+
+
+def test_a_job_that_lost_the_race_for_a_run_leaves_no_file(lab: Lab) -> None:
+    dataset, run = lab.dataset(graphs.messy()), lab.fresh("run")
+    first, second = (
+        stratum.Job(dataset, run, stratum.SAGE(2, width), training=stratum.Training(epochs=1))
+        for width in (8, 16)
+    )
+    with drafted(second.save, run, []):
+        first.reference(run)
+        left = (run / "job/job.toml").read_text()
+    assert (run / "job/job.toml").read_text() == left
+
+
+def test_a_machine_with_another_jobs_epochs_stays_out(lab: Lab) -> None:
+    old = lab.job(lab.dataset(graphs.messy()), training={"epochs": 30}, **grid(2, 1, **MANUAL))
+    agents = join(lab, old, train := lab.start("train", old), "ab")
+    train.finish()
+    end(*agents)
+    training = {"batches_per_epoch": 100}
+    new = successor(lab, old, 1_000_000, optimizer={"lr": 0.001}, training=training)
+    shutil.copytree(old.run.folder / "credentials", new.run.folder / "credentials")
+    join(lab, new, train := lab.start("train", new), "cd")
+    train.wait_for("an epoch", new.run.latest_epoch)
+    [late] = join(lab, new, train, "a")
+    wait_until("its complaint", lambda: "another job's epochs" in late.log.read_text(), 60)
+    train.send_signal(signal.SIGINT)
+    train.finish(1)
+    assert "a" not in {it["machine"] for it in new.run.started()}
+    right = lab.reference(new.update(training={"epochs": new.run.latest_epoch()})).history()
+    assert [it[:2] for it in new.run.history()] == [it[:2] for it in right]
+
+
+def test_machines_that_a_run_has_left_leave_its_backup_alone(lab: Lab) -> None:
+    job = job_by_hand(lab, 3, backup=str(backup := lab.fresh("backup")), epochs=1_000_000)
+    join(lab, job, train := lab.start("train", job), "abc")
+    train.wait_for("a first copy", lambda: list(backup.glob("*/index.json")))
+    train.kill()
+    train.wait()
+    # The run goes on from an old copy of its folder, on the user's word that they are gone.
+    place = [job.run.folder / "credentials", "--join", job.run.address_of("agent", "a")]
+    for roster in job.run.folder.glob("*roster.json*"):
+        roster.unlink()
+    job.update(cluster={"launcher": None, "listen": None}, training={"epochs": 1})
+    lab.start("train", job, "--redo-lost-epochs").finish(None)
+    refusal = lambda: status_once_known(lab, *place)["backup"]["error"] or ""  # noqa: E731
+    wait_until("them to give up", lambda: "without these machines" in refusal(), 60)
+    assert b'"launcher":"local"' in next(backup.glob("*/run.json")).read_bytes()
+
+
+def test_attaching_with_a_changed_job_tells_what_the_machines_have_passed(lab: Lab) -> None:
+    job = job_by_hand(lab, 3, epochs=1_000_000, batches_per_epoch=20, recompute_every=30)
+    join(lab, job, train := lab.start("train", job), "abc")
+    train.wait_for("an epoch", job.run.latest_epoch)
+    train.kill()
+    train.wait()
+    due = (job.run.latest_epoch() // 30 + 1) * 30
+    wait_until("a check to fall due", lambda: status_once_known(lab, job.run)["epoch"] > due)
+    job.update(training={"epochs": due, "recompute_every": 0})
+    assert f"epochs is {due}, and the run has saved" in lab.stratum("train", job).stderr
+    assert due in [it["epoch"] for it in job.run.events("not_recomputed")]
+
+
+def test_an_emptied_folder_holds_no_run(lab: Lab) -> None:
+    training = {"epochs": 2, "recompute_every": 2}
+    run = lab.train(job := lab.job(lab.dataset(graphs.messy()), training=training, **grid(2, 1)))
+    lab.run("sh", "-c", 'rm -r "$0"/*', run)
+    lab.train(job.update(optimizer={"lr": 0.02}))
+    assert [it["epoch"] for it in run.events("recomputed")] == [2]
+
+
+def test_a_finished_run_keeps_the_plan_that_trained_it(lab: Lab) -> None:
+    run = lab.train(job := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    plan = (run.folder / "plan.json").read_text()
+    lab.train(job.update(**grid(1, 2)))
+    assert (run.folder / "plan.json").read_text() == plan

@@ -1,14 +1,17 @@
 """The job file that Python gives to a command, and the one that it leaves beside the run."""
 
 import contextlib
+import filecmp
 import hashlib
 import json
+import math
 import os
 import tempfile
 import tomllib
 import warnings
 from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
+from typing import Any
 
 import tomli_w
 
@@ -54,10 +57,23 @@ def relative_to(file: Path, text: str, keys: Collection[str]) -> str:
 
 
 def _is_of_another_draft(run: Path, draft: Path) -> bool:
-    """Whether the module that the run has accepted is that of a job which was started meanwhile."""
+    """Whether what the run has accepted is another job, which was started meanwhile."""
+
+    def differs(key: str, ours: Any, theirs: Any) -> bool:
+        if key in ("graph", "initial_weights"):
+            return not (theirs and os.path.exists(theirs) and filecmp.cmp(ours, theirs, False))
+        if isinstance(ours, int | float) and isinstance(theirs, int | float):
+            return not math.isclose(ours, theirs, rel_tol=1e-6)
+        return key == "kind" and ours != theirs
+
     with contextlib.suppress(OSError, ValueError):
-        folder = Path(json.loads((run / "job.json").read_text())["model"].get("graph") or "").parent
-        return folder.name.startswith(".stratum-") and folder.name != draft.name
+        accepted = json.loads((run / "job.json").read_text())
+        given = tomllib.loads((draft / "job.toml").read_text())
+        return any(
+            differs(key, value, accepted[table].get(key))
+            for table in ("model", "optimizer")
+            for key, value in given[table].items()
+        )
     return False
 
 

@@ -144,7 +144,8 @@ class Job:
 
     def _relative_keys(self) -> list[str]:
         places = {"dataset": self.dataset, "run": self.run, "backup": self.training.backup}
-        return [key for key, it in places.items() if it and not (is_url(it) or os.path.isabs(it))]
+        paths = {key: os.fspath(it) for key, it in places.items() if it and not is_url(it)}
+        return [key for key, it in paths.items() if not it.startswith(("/", "~/"))]
 
     def _writer(self, from_run: PathLike | None = None) -> Callable[[PathLike], Path]:
         """Traces the model now, for any number of job files."""

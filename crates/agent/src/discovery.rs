@@ -1,13 +1,14 @@
 //! How an agent finds its way into the run: it asks another process for the assignment, and for where etcd is.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::mpsc::Sender;
+use std::sync::{Arc, Once};
 
 use stratum_base::timeouts::{HEARTBEAT, POLL, SILENCE};
 use stratum_base::{lock, say};
 use stratum_cluster::arithmetic::due_check;
 use stratum_cluster::assignment::{ASSIGNMENT_FILE, Assignment};
+use stratum_cluster::identity::Lineage;
 use stratum_cluster::net::{Directory, Query};
 use stratum_cluster::process::background;
 use stratum_protocol::{AssignmentId, Time};
@@ -87,6 +88,11 @@ impl Discovery {
     }
 }
 
+/// That of the machine's epochs.
+pub fn lineage(context: &AgentContext) -> Lineage {
+    context.assignment().map(|it| it.subject.lineage).unwrap_or_default()
+}
+
 fn query(context: &AgentContext, address: SocketAddr, own: AssignmentId) -> Option<Discovered> {
     let directory: Directory = context.client.json(address, &Query::Directory).ok()?;
     let assignment: Option<Arc<Assignment>> = if directory.assignment > own {
@@ -94,6 +100,14 @@ fn query(context: &AgentContext, address: SocketAddr, own: AssignmentId) -> Opti
     } else {
         None
     };
+    if assignment.as_ref().is_some_and(|it| it.subject.lineage.excludes(lineage(context))) {
+        static TOLD: Once = Once::new();
+        let AgentContext { name, dir, .. } = context;
+        TOLD.call_once(|| {
+            println!("machine {name} has another job's epochs; to join this run, remove {}", dir.display())
+        });
+        return None;
+    }
     let assignment = assignment.filter(|assignment| is_checked(context, assignment));
     Some(Discovered { directory, assignment })
 }

@@ -43,7 +43,7 @@ use stratum_protocol::agent::{Departure, DiskEvent, Work};
 use stratum_protocol::{Agent, Epoch, Time};
 
 use self::context::AgentContext;
-use self::discovery::{Discovered, Discovery};
+use self::discovery::{Discovered, Discovery, lineage};
 use self::leader::CoordinatorProcess;
 use self::nodes::Nodes;
 use self::planner::{PlannerProcess, Proposal};
@@ -126,6 +126,7 @@ impl Loop {
                     self.witness.on_command(now, follow.has_log);
                     self.submitters.insert(from.contact.address, (now, follow));
                 }
+                Message::Status(status) if status.lineage.excludes(lineage(&self.context)) => {}
                 Message::Status(_) => {
                     self.context.update_roster(|roster| roster.meet(&from.name, from.contact))
                 }
@@ -391,6 +392,7 @@ impl Loop {
                 processes: services.into_iter().flatten().chain(self.nodes.processes()).collect(),
                 usage: self.nodes.usage(now),
                 exits_when_done: self.context.options.exit_when_done,
+                lineage: lineage(&self.context),
                 reported: self.reported,
             };
             self.sender.publish(now, address, Message::Status(status));

@@ -20,7 +20,7 @@ use stratum_protocol::store::Checksum;
 use stratum_protocol::{AssignmentId, Epoch, Goal, Leeway, Machine, RunSpec, RunState, Training};
 
 use crate::arithmetic::Arithmetic;
-use crate::identity::RunId;
+use crate::identity::{Lineage, RunId};
 use crate::net::MemberAddresses;
 use crate::verdicts::Verdicts;
 
@@ -50,6 +50,9 @@ pub struct Subject {
     /// The run that trains it. Earlier builds did not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub id: Option<RunId>,
+    /// What its epochs are known by, from its first assignment on.
+    #[serde(default)]
+    pub lineage: Lineage,
 }
 
 /// The epochs that a run took over. They may be of other settings, so it never trains them again.
@@ -133,6 +136,7 @@ impl Subject {
             arithmetic: None,
             inherited: None,
             id: None,
+            lineage: Lineage::default(),
         })
     }
 
@@ -277,7 +281,7 @@ impl Subject {
     ///
     /// A run that has inherited its epochs never used first weights, so it keeps those that it has on record.
     pub fn carry_on(&mut self, earlier: &Self) {
-        self.inherited.clone_from(&earlier.inherited);
+        (self.inherited, self.lineage) = (earlier.inherited.clone(), earlier.lineage);
         self.keep_record_of_import(earlier);
         if self.inherited.is_some() && self.initial != earlier.initial && self.has_model_of(earlier) {
             (self.initial, self.model) = (earlier.initial, earlier.model.clone());

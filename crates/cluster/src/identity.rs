@@ -4,10 +4,12 @@ use std::hash::{BuildHasher, RandomState};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use stratum_base::{BadInput, Corrupt};
 use stratum_protocol::REDO;
 use stratum_wire::Credentials;
 
+use crate::assignment::Subject;
 use crate::run_folder::{CREDENTIALS, IDENTITY, RunFolder};
 
 /// What a run is known by.
@@ -29,6 +31,23 @@ impl RunId {
     /// That of a run which has none on record, since an earlier release knew it by its credentials.
     pub fn of_older_run(credentials: &Credentials) -> Self {
         Self { run: credentials.id(), writer: credentials.id() }
+    }
+}
+
+/// Tells apart runs that have other epochs. If they share credentials, the machines of one can reach the other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lineage(Option<[u8; 8]>);
+
+impl Lineage {
+    /// That of `subject`. It is worked out once, since a later build may describe the same job otherwise.
+    pub fn of(subject: &Subject) -> Self {
+        let first = subject.inherited.as_ref().map_or("", |it| &it.weights_sha256);
+        Self(subject.lineage.0.or_else(|| Sha256::digest(subject.job_id() + first).first_chunk().copied()))
+    }
+
+    /// Whether both are known, and differ.
+    pub fn excludes(self, other: Self) -> bool {
+        self.0.zip(other.0).is_some_and(|(ours, theirs)| ours != theirs)
     }
 }
 

@@ -16,7 +16,7 @@ pub mod etcd;
 pub mod events;
 pub mod held;
 pub mod identity;
-mod locks;
+pub mod locks;
 pub mod net;
 pub mod parts;
 pub mod process;

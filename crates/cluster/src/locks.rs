@@ -14,6 +14,11 @@ use crate::process::background;
 use crate::run_folder::{COLLECTING, EVENTS, LOCK, RunFolder, TRAINING, open_own};
 use crate::slurm::dismiss_outlived;
 
+/// Whether Slurm has started this command again, with no user at hand.
+pub fn is_requeued() -> bool {
+    std::env::var("SLURM_RESTART_COUNT").is_ok_and(|count| count != "0")
+}
+
 impl RunFolder {
     /// Creates the folder if need be, and becomes its only writer until the file is dropped.
     pub fn lock(&self) -> Result<File> {
@@ -23,7 +28,6 @@ impl RunFolder {
         let (started, mut patience) = (Instant::now(), PROMPT);
         let links = |found: std::io::Result<fs::Metadata>| found.ok().map(|it| it.nlink());
         let told = std::sync::Once::new();
-        let is_requeued = std::env::var("SLURM_RESTART_COUNT").is_ok_and(|count| count != "0");
         loop {
             if self.dismiss_collector() {
                 patience = STORE_SCAN.min(started.elapsed() + PROMPT);
@@ -31,7 +35,7 @@ impl RunFolder {
             match file.try_lock() {
                 Err(TryLockError::WouldBlock) if started.elapsed() < patience => std::thread::sleep(POLL),
                 // Nobody would start a requeued job again.
-                Err(TryLockError::WouldBlock) if dismiss_outlived(self) || is_requeued => {
+                Err(TryLockError::WouldBlock) if dismiss_outlived(self) || is_requeued() => {
                     let folder = self.0.display();
                     told.call_once(|| {
                         warn(format_args!("waiting for the run's earlier host to let go of {folder}"))

@@ -230,8 +230,19 @@ impl RunFolder {
         self.check_is_ours()?;
         if !self.0.exists() {
             disk::create_private(&self.0).map_err(|error| self.unwritable(error))?;
+        } else if self.is_emptied() {
+            let filed = [
+                IDENTITY, JOB, DATASET, PLAN, ASSIGNMENT, IDS, DISMISSED, NAMES, ROSTER, PLACEMENT, UNLOGGED,
+            ];
+            filed.into_iter().try_for_each(|name| disk::remove(&spare_of(&self.path(name))))?;
         }
         Ok(())
+    }
+
+    /// Whether nothing is left of a run but the spares, which `rm -r RUN/*` passes over.
+    fn is_emptied(&self) -> bool {
+        let is_absent = |name| matches!(self.path(name).try_exists(), Ok(false));
+        [LOCK, IDENTITY, JOB, ASSIGNMENT, EVENTS, MACHINES, KEPT].into_iter().all(is_absent)
     }
 
     pub(crate) fn unwritable(&self, error: std::io::Error) -> BadInput {
@@ -245,6 +256,7 @@ impl RunFolder {
     pub fn read<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
         let (path, spare) = (self.path(name), spare_of(&self.path(name)));
         match read_json(&path, || name != ASSIGNMENT && !spare.exists()) {
+            Ok(None) if self.is_emptied() => Ok(None),
             Ok(None) => read_json(&spare, || false),
             Err(error) => read_json(&spare, || false).ok().flatten().map(Some).ok_or(error),
             found => found,

@@ -7,9 +7,10 @@ use stratum_base::timeouts::PROMPT;
 use stratum_base::{BadInput, bad_input, is_url};
 use stratum_cluster::assignment::Subject;
 use stratum_cluster::identity::{Filling, RunId};
+use stratum_cluster::locks::is_requeued;
 use stratum_cluster::process::within;
 use stratum_cluster::run_folder::{BACKUP, KEPT, RunFolder};
-use stratum_graph::Dataset;
+use stratum_graph::{Dataset, Inaccessible};
 use stratum_job::Job;
 use stratum_protocol::Epoch;
 
@@ -37,17 +38,23 @@ pub fn claim(folder: &RunFolder, job: &Job) -> Result<()> {
 }
 
 /// A backup that fails or does not answer holds nothing up, and its keeper tries the same again. Nor does any keep a
-/// command from machines that may be training with it already.
+/// command from machines that may be training with it already, or end a run that Slurm starts again.
 fn refuse_unless(
     folder: &RunFolder,
     job: &Job,
     step: fn(&mut Backup, &RunFolder) -> Result<()>,
 ) -> Result<()> {
     let (Some(location), home) = (job.training.backup.clone(), folder.clone()) else { return Ok(()) };
-    let is_in_use = folder.may_be_training(job)?
+    let is_in_use = (folder.may_be_training(job)? || is_requeued())
         && folder.subject()?.is_some_and(|it| it.job.training.backup == job.training.backup);
     match within(PROMPT, move || step(&mut Backup::open(&location)?, &home)) {
-        Some(Err(error)) if error.is::<BadInput>() && !is_in_use => Err(error),
+        Some(Err(error)) if !is_in_use => match error.downcast_ref() {
+            Some(Inaccessible { why, may_pass: false }) => {
+                bad_input!("the backup cannot work: {why}. Check `training.backup` and the AWS_* variables")
+            }
+            _ if error.is::<BadInput>() => Err(error),
+            _ => Ok(()),
+        },
         _ => Ok(()),
     }
 }

@@ -23,6 +23,7 @@ use stratum_cluster::assignment::{Assignment, Cluster, Subject};
 use stratum_cluster::disk;
 use stratum_cluster::etcd::{self, Identity, Participant, SUBMITTER};
 use stratum_cluster::events::{self, Log};
+use stratum_cluster::identity::Lineage;
 use stratum_cluster::net::{
     Answer, Caller, Client, Contact, Directory, Follow, Interface, MemberAddresses, Message, PortWatch,
     Query, Received, Roster, Sender, Server, ShardFile, Status, bytes_answer, json_answer, resolve,
@@ -95,6 +96,8 @@ pub struct Session<'a> {
     pub ending: Option<Event>,
     /// Since when the run is stalled, under that assignment.
     pub stalled_since: Option<Time>,
+    /// Machines of another are not heard.
+    pub lineage: Lineage,
     /// The marks on wrong epochs, which every assignment carries on.
     pub verdicts: Verdicts,
     /// See [`FolderState::last_check`].
@@ -189,6 +192,7 @@ impl<'a> Session<'a> {
             monitor: None,
             ending: None,
             stalled_since: None,
+            lineage: filed.as_ref().map(|it| it.subject.lineage).unwrap_or_default(),
             verdicts: state.verdicts(filed.as_ref()),
             last_check: state.last_check,
             checked: 0,
@@ -699,6 +703,9 @@ impl<'a> Session<'a> {
 
     fn read(&mut self, (from, message): Received) {
         let Message::Status(status) = *message else { return };
+        if status.lineage.excludes(self.lineage) {
+            return;
+        }
         let now = self.clock.now();
         self.update_roster(|roster| roster.meet(&from.name, from.contact));
         self.monitor.iter_mut().for_each(|monitor| monitor.hear(now, &from.name, status.heartbeat.clone()));

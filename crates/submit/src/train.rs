@@ -9,13 +9,13 @@ use std::sync::atomic::Ordering;
 use anyhow::{Result, anyhow};
 use stratum_archive::backup::{Backup, check_place};
 use stratum_base::timeouts::{RECONNECT, SILENCE};
-use stratum_base::{BadInput, Corrupt, Diverged, Refused, warn};
+use stratum_base::{BadInput, Corrupt, Diverged, Refused, bad_input};
 use stratum_cluster::arithmetic::Arithmetic;
 use stratum_cluster::assignment::{Assignment, Subject};
 use stratum_cluster::disk::store_at;
 use stratum_cluster::events::{self, Log};
 use stratum_cluster::held;
-use stratum_cluster::identity::{Filling, RunId};
+use stratum_cluster::identity::{Filling, Lineage, RunId};
 use stratum_cluster::process::give_back_memory;
 use stratum_cluster::run_folder::{
     ASSIGNMENT, CREDENTIALS, DATASET, EVENTS, JOB, KEPT, PLAN, RunFolder, SLOW, SLURM,
@@ -146,14 +146,6 @@ fn train_under(
     }
     folder.write_durably(DATASET, &subject.dataset)?;
     let log = Log::open(&folder.path(EVENTS))?;
-    if let (saved, asked) = (log.state().told.epoch, job.training.epochs)
-        && saved > asked
-    {
-        warn(format_args!(
-            "[training] epochs is {asked}, and the run has saved {saved} already, so its latest weights stay those of \
-             epoch {saved}"
-        ));
-    }
     let (earlier, state) = (folder.assignment()?, folder.state()?);
     if let (Some(now), Some(earlier)) = (&subject.arithmetic, &earlier) {
         now.warn_unless_comparable(&earlier.subject);
@@ -172,9 +164,14 @@ fn train_under(
             || (state.has_ended && log.state().ending.is_some())
     });
     let every = job.training.recompute_every;
-    let is_new = earlier.is_none_or(|earlier| earlier.subject.job.training.recompute_every != every);
+    let used_every = earlier.map(|it| it.subject.job.training.recompute_every);
     let (checked, inherited) = (state.checked(), subject.inherited_epoch());
-    let checks = Checks::new(every, is_new, checked.max(inherited), log.state().told.epoch.max(inherited));
+    let checks = Checks::new(
+        every,
+        used_every != Some(every),
+        checked.max(inherited),
+        log.state().told.epoch.max(inherited),
+    );
     let mut session = Session::open(job, genuine, folder, user)?;
     let dataset = session.graph(job, dataset);
     (session.log, session.watchdog) = (Some(log), watchdog.clone());
@@ -200,6 +197,9 @@ fn train_under(
                 _ = run.session.folder.identify(None, None);
             }
         })?,
+    }
+    if let Some(used) = used_every.filter(|&it| it != every && it > 0) {
+        run.give_up_checks(used, checked.max(inherited));
     }
     let mut backups = Backups::start(&run.session.folder, job)?;
     let outcome = run.follow(&mut backups);
@@ -262,7 +262,7 @@ impl Run<'_> {
             assignment.subject.inherited = Some(inherited);
             assignment.spec.goal = assignment.subject.goal();
         }
-        self.take_up(&assignment.subject);
+        self.take_up(&mut assignment.subject)?;
         if recovery.redo_lost {
             self.session.give_leave();
         }
@@ -272,11 +272,30 @@ impl Run<'_> {
         self.session.files.flush()
     }
 
-    /// Epochs that were inherited are neither checked nor made again.
-    fn take_up(&mut self, subject: &Subject) {
+    /// Settles whose epochs count. Those that were inherited are neither checked nor made again.
+    fn take_up(&mut self, subject: &mut Subject) -> Result<()> {
+        subject.lineage = Lineage::of(subject);
+        self.session.lineage = subject.lineage;
+        if let Some((machine, _)) =
+            self.session.statuses.iter().find(|(_, it)| it.lineage.excludes(subject.lineage))
+        {
+            bad_input!(
+                "machine {machine} has another job's epochs under the same credentials; empty its folder"
+            );
+        }
         self.checks.settle(self.checks.settled().max(subject.inherited_epoch()));
         if subject.inherited.is_none() {
             self.session.offer_initial(subject);
+        }
+        Ok(())
+    }
+
+    /// Tells of the checks that fell due after `checked`, while the job's `recompute_every` was still `every`.
+    fn give_up_checks(&mut self, every: u64, checked: Epoch) {
+        let theirs = self.session.statuses.values().filter_map(|it| it.heartbeat.saved);
+        let saved = theirs.fold(self.session.told().epoch, Epoch::max);
+        for due in ((checked + 1).next_multiple_of(every)..=saved).step_by(every as usize) {
+            self.session.tell_unchecked(due, "`recompute_every` has been changed".into());
         }
     }
 
@@ -308,7 +327,12 @@ impl Run<'_> {
         if let Some(prediction) = prediction {
             (self.session.user.tell)(News::Planned(&prediction));
             prediction.disk_warnings().iter().for_each(|warning| self.session.user.warn(warning));
-            self.session.file(PLAN, prediction);
+            // The plan that trained the run stays on record. Only machines that stay may use this one later.
+            let Job { training, cluster, .. } = &assignment.subject.job;
+            let is_idle = self.session.told().epoch >= training.epochs.max(1);
+            if !is_idle || cluster.launcher == Launcher::Manual {
+                self.session.file(PLAN, prediction);
+            }
         }
         self.session.issue(assignment)?;
         self.session.file_assignment();
@@ -352,7 +376,7 @@ impl Run<'_> {
                     .user
                     .note("the machines are already training this job, and are followed from here");
                 self.replanner.take_over(&theirs);
-                self.take_up(subject);
+                self.take_up(subject)?;
                 // What differs is for this command alone.
                 self.session.follow(Assignment { subject: subject.clone(), ..theirs })?;
                 self.session.file(JOB, subject.job.clone());
@@ -420,6 +444,13 @@ impl Run<'_> {
                 // A run has not finished until its last check has passed.
                 _ if !stalled && self.checks.is_due(epoch, has_finished) => self.check(has_finished)?,
                 Some(Event::Finished(last)) => {
+                    let (saved, asked) = (last.epoch, self.session.assignment().subject.job.training.epochs);
+                    if saved > asked {
+                        self.session.user.warn(format_args!(
+                            "[training] epochs is {asked}, and the run has saved {saved} already, so its latest \
+                             weights stay those of epoch {saved}"
+                        ));
+                    }
                     self.session.await_files()?;
                     self.session.close_log(&events::Event::finished(&last))?;
                     self.session.retire_etcd()?;

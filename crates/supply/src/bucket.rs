@@ -19,7 +19,7 @@ use stratum_graph::{Dataset, Inaccessible, Meta};
 use tokio::runtime::Runtime;
 
 use crate::profile::{is_plain_name, settings};
-use crate::transport::{Connector, reason, repeated};
+use crate::transport::{Connector, may_pass, reason, repeated};
 
 /// The client joins ranges up to 1 MiB apart into one request, so a call can hold that much for each range.
 const RANGES_PER_CALL: usize = 64;
@@ -71,7 +71,8 @@ impl Bucket {
     pub fn cannot<'a>(&'a self, act: &'a str, name: &'a str) -> impl Fn(Error) -> anyhow::Error + 'a {
         move |error| {
             let place = format!("{}/{name}", self.url.trim_end_matches('/'));
-            Inaccessible(format!("cannot {act} {}: {}", place.trim_end_matches('/'), reason(&error))).into()
+            let why = format!("cannot {act} {}: {}", place.trim_end_matches('/'), reason(&error));
+            Inaccessible { why, may_pass: may_pass(&error) }.into()
         }
     }
 

@@ -12,7 +12,7 @@ use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
 use stratum_graph::{Inaccessible, Storage, StoredFile};
 
 use crate::bucket::{Bucket, CHECK_ACCESS, REQUESTS_AT_ONCE, if_found, key, pieces};
-use crate::transport::reason;
+use crate::transport::{may_pass, reason};
 
 /// Ranges that lie closer than this take one request.
 const NEAR_BYTES: u64 = 1 << 18;
@@ -40,8 +40,10 @@ impl Storage for Bucket {
             }
             self.store.list(Some(&self.prefix)).map_ok(file).try_collect().await
         };
-        let failure =
-            |error| Inaccessible(format!("cannot read {}: {}; {CHECK_ACCESS}", self.url, reason(&error)));
+        let failure = |error| Inaccessible {
+            why: format!("cannot read {}: {}; {CHECK_ACCESS}", self.url, reason(&error)),
+            may_pass: may_pass(&error),
+        };
         Ok(self.ask(listing).map_err(failure)?)
     }
 

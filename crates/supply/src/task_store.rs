@@ -12,7 +12,7 @@ use stratum_base::private::Access;
 use stratum_graph::{Draft, FolderStore, Sharing, Store, UploadGone};
 
 use crate::bucket::{Bucket, REQUEST_BYTES, REQUESTS_AT_ONCE, if_found};
-use crate::transport::repeated;
+use crate::transport::{may_pass, repeated};
 use crate::upload::uploaded_piece_bytes;
 
 /// A longer result is sent in parts. They double after each thousand, so that the 10,000 which S3 allows hold 8 TB.
@@ -120,7 +120,11 @@ impl Store for Bucket {
             pieces.map(move |(start, into)| async move {
                 let (path, range) = (self.path(name)?, start..start + into.len() as u64);
                 let found = repeated(async || self.store.get_range(&path, range.clone()).await).await;
-                let bytes = if_found(found).map_err(self.cannot("get", name))?.unwrap_or_default();
+                // A range that begins at an object's end is refused.
+                let is_short = found.as_ref().is_err_and(|error| !may_pass(error))
+                    && self.store.head(&path).await.is_ok_and(|it| it.size < range.end);
+                let found = if is_short { Ok(None) } else { if_found(found) };
+                let bytes = found.map_err(self.cannot("get", name))?.unwrap_or_default();
                 ensure!(bytes.len() == into.len(), Corrupt(format!("{name} is lost; import again")));
                 into.copy_from_slice(&bytes);
                 Ok(())

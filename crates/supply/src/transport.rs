@@ -48,6 +48,11 @@ pub(crate) fn reason(error: &Error) -> String {
     fault_of(error).map_or_else(|| error.to_string(), |it| format!("{it}, for {} s", RETRY_FOR.as_secs()))
 }
 
+/// Whether a request has failed for an outage.
+pub(crate) fn may_pass(error: &Error) -> bool {
+    fault_of(error).is_some()
+}
+
 /// A failure that may pass.
 #[derive(Debug, thiserror::Error)]
 #[error("{what}")]

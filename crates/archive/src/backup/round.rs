@@ -273,6 +273,11 @@ impl Round<'_, '_> {
     fn describe(&self) -> Result<()> {
         let (Self { backup, archive, assignment, .. }, twins) = (self, self.backup.twins(RUN));
         let earlier = backup.files.get_either::<Description>(&twins).if_good()?;
+        ensure!(
+            self.all.place.join.is_none()
+                || earlier.as_ref().is_none_or(|it| it.assignment.spec.id <= assignment.spec.id),
+            "the run has gone on without these machines"
+        );
         let (mut verdicts, last_check, names) =
             earlier.map(|it| (it.assignment.verdicts, it.last_check, it.names)).unwrap_or_default();
         verdicts.update(&archive.verdicts());

@@ -70,6 +70,9 @@ pub struct Status {
     pub usage: Vec<Usage>,
     /// Whether its agent ends once the submitter is done.
     pub exits_when_done: bool,
+    /// That of its assignment, and so of its epochs.
+    #[serde(default)]
+    pub lineage: crate::identity::Lineage,
     /// The last epoch that any submitter has told the user of, since the agent started.
     pub reported: Option<Epoch>,
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use stratum_base::Corrupt;
+use stratum_base::input::{open_plain, read_plain};
 use stratum_base::private::{self, Access};
 use tempfile::NamedTempFile;
 
@@ -16,8 +17,13 @@ use crate::hidden::BUILT;
 
 /// A bucket has refused a request, or has not answered. That says nothing of what it holds.
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Inaccessible(pub String);
+#[error("{why}")]
+pub struct Inaccessible {
+    /// What to tell the user.
+    pub why: String,
+    /// Whether it is an outage, and no refusal.
+    pub may_pass: bool,
+}
 
 /// An upload can no longer be completed, as when its bucket has expired it. A new one may be.
 #[derive(Debug, thiserror::Error)]
@@ -149,12 +155,12 @@ impl Store for FolderStore {
     }
 
     fn get(&self, names: &[String]) -> Result<Vec<Option<Vec<u8>>>> {
-        names.iter().map(|name| Ok(unless(ErrorKind::NotFound, fs::read(self.root.join(name)))?)).collect()
+        names.iter().map(|name| Ok(unless(ErrorKind::NotFound, read_plain(&self.root.join(name)))?)).collect()
     }
 
     fn read(&self, reads: Vec<(&str, u64, &mut [u8])>) -> Result<()> {
         reads.into_iter().try_for_each(|(name, offset, into)| {
-            let file = unless(ErrorKind::NotFound, File::open(self.root.join(name)))?;
+            let file = unless(ErrorKind::NotFound, open_plain(&self.root.join(name)))?;
             let read = file.map(|it| unless(ErrorKind::UnexpectedEof, it.read_exact_at(into, offset)));
             read.transpose()?.flatten().with_context(|| Corrupt(format!("{name} is lost; import again")))
         })

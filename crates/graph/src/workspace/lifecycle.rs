@@ -44,7 +44,7 @@ impl<'a> Workspace<'a> {
     ) -> Result<T> {
         // Before any work is done, a source that is out of reach is most likely misnamed.
         let misnamed = |error: anyhow::Error| {
-            error.downcast().map_or_else(|it| it, |Inaccessible(why)| BadInput(why).into())
+            error.downcast().map_or_else(|it| it, |Inaccessible { why, .. }| BadInput(why).into())
         };
         let (destination, source) = (resolve(destination)?, stamp().map_err(misnamed)?);
         let identity = source.as_ref().map(|source| identity(options, source)).transpose()?;

@@ -193,3 +193,12 @@ def test_stalled_seconds_do_not_go_back_when_train_is_killed(lab, job):
     lab.close()
     if stalled_seconds() < during:
         pytest.fail("the counter has gone back")
+
+
+def test_agents_that_a_run_has_left_vouch_for_no_epoch(lab):
+    site = Site(lab)
+    site.underway.interrupt()
+    place = [site.credentials, "--join", site.agent_address("a")]
+    cluster, epochs = {"launcher": "local", "listen": None}, site.run.latest_epoch() + 2
+    lab.train(site.underway.job.update(cluster=cluster, training={"epochs": epochs}))
+    assert "has left these machines" in lab.stratum("status", *place, code=1).stderr

@@ -345,6 +345,7 @@ impl Archive {
         let saved = self.answers.saved(spec, self.log.told.epoch, self.vantage);
         let is_latest = match self.assignment {
             _ if self.answers.heartbeats.values().any(|it| it.assignment > spec.id) => false,
+            _ if self.has_moved_on() => false,
             Some(_) => self.is_whole || saved.is_latest(),
             // Nothing has been issued yet, or this is a reference.
             None => self.is_home && (self.silent.is_empty() || !self.folder.path(ASSIGNMENT).exists()),
@@ -390,6 +391,11 @@ impl Archive {
         self.saved = Saved::new(last, self.saved.is_latest() && !may_hide_one);
     }
 
+    /// Whether the agents that were asked are of a launcher that the run has left. The folder that left them knows better.
+    fn has_moved_on(&self) -> bool {
+        !self.is_home && self.assignment.as_ref().is_some_and(|it| it.is_farewell)
+    }
+
     /// Whether nothing tells of the latest epoch but a line of an older log, in which a bit may have flipped.
     fn rests_on_hearsay(&self) -> bool {
         let epoch = self.saved.epoch();
@@ -413,6 +419,9 @@ impl Archive {
                 "the latest saved epoch is not known (it is {} or later), as a backup may lag",
                 self.saved.epoch()
             );
+        }
+        if self.has_moved_on() {
+            return "the latest saved epoch is not known, as the run has left these machines for another launcher".into();
         }
         if self.silent.is_empty() && self.rests_on_hearsay() {
             return format!(

@@ -106,6 +106,9 @@ pub struct Assignment {
     /// The epochs that were found wrong when they were trained again.
     #[serde(default)]
     pub verdicts: Verdicts,
+    /// Set if this is the last that its machines get, as the run moves to another launcher.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_farewell: bool,
 }
 
 /// The protocol's view of a job's `[training]` table.
@@ -407,6 +410,7 @@ impl Assignment {
             etcd: None,
             resumes: None,
             verdicts: Verdicts::default(),
+            is_farewell: false,
         }
     }
 

@@ -195,6 +195,7 @@ fn stop_and_collect(folder: &RunFolder, earlier: &Job, recovery: &Recovery, user
     let earlier = &crate::places::distrust(earlier, folder, user);
     let mut session = Session::open(earlier, None, folder.clone(), user)?;
     session.given_up.clone_from(&recovery.gone);
+    session.is_farewell = true;
     if let Some(mut theirs) = session.find_cluster(earlier, false)?.assignment {
         crate::places::relocate(&mut theirs, earlier);
         session.follow(theirs)?;

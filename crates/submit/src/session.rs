@@ -130,6 +130,8 @@ pub struct Session<'a> {
     pub done: bool,
     /// Whether this is `stratum collect`, which no user has started.
     pub is_collector: bool,
+    /// See [`Assignment::is_farewell`].
+    pub is_farewell: bool,
     /// The machines whose older epochs this very command may give up. Those of earlier commands may be back.
     pub given_up: Vec<String>,
     pub restorer: Restorer,
@@ -211,6 +213,7 @@ impl<'a> Session<'a> {
             renewed: (0, None),
             done: false,
             is_collector: false,
+            is_farewell: false,
             given_up: Vec::new(),
             restorer,
             placed: folder.read(PLACEMENT)?.unwrap_or_default(),
@@ -309,6 +312,7 @@ impl<'a> Session<'a> {
         (assignment.spec.origin, assignment.issued_for) = (None, None);
         assignment.spec.reported = Some(self.told().epoch).filter(|&epoch| epoch > 0);
         assignment.verdicts.clone_from(&self.verdicts);
+        assignment.is_farewell = self.is_farewell;
         self.stamp_losses(&mut assignment.spec);
         self.stamp_split(&mut assignment.spec);
         if let Some(reservation) = self.ids.take_unfiled() {

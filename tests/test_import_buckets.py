@@ -172,9 +172,9 @@ def test_an_upload_keeps_the_cap(lab, proxy):
 
 
 def test_workers_measure_a_tables_pages_between_them(lab, proxy):
-    ids, sent = np.arange(8000), []
-    x = pa.FixedSizeListArray.from_arrays(np.random.default_rng(0).random(256 * 8000, "f4"), 256)
-    pq.write_table(pa.table({"id": ids, "x": x}), path := proxy.folder / "v.parquet")
+    ids, sent = np.arange(32_000), []
+    x = list(np.random.default_rng(0).random((len(ids), 256), "f4"))
+    pq.write_table(pa.table({"id": ids, "x": x}), path := proxy.folder / "v.parquet", 8000)
     command = [
         "import",
         "s3://graphs/v.parquet",

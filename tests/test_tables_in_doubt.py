@@ -1,6 +1,7 @@
 """Every file, line and byte of a source is used or accounted for, and no drawn split leaks."""
 
 import gzip
+import json
 import tarfile
 
 import numpy as np
@@ -18,6 +19,7 @@ from test_tables_as_saved import (
     cycled,
     headless,
     labels,
+    refused_labels,
     saved,
     tables,
     text_of,
@@ -180,3 +182,33 @@ def test_a_type_that_is_drawn_only_for_test_is_warned_of_by_name(lab):
     )
     options = ["--edges", edges, "--pairs", edges, "--draw-split=0.2,0.4,0.4"]
     assert 'has type "binds_' in warned(lab, "--type-column=relation", *options)[1]
+
+
+def test_a_row_of_nines_far_below_all_labels_is_doubted(lab):
+    values = [at / 7 if at % 9 else -999 for at in ROWS]
+    assert "--missing-label=-999" in refused_labels(lab, values)
+    assert labels(lab, values, "--task=regression")[1][0] == [-999]
+
+
+def sorted_since_pandas_saved_it():
+    """The ids are only in pandas' note, which outlives a sort."""
+    index = {"kind": "range", "name": "id", "start": 0, "stop": len(ROWS), "step": 1}
+    note = {"pandas": json.dumps({"index_columns": [index]})}
+    table = pa.table(VERTICES).drop_columns("id").replace_schema_metadata(note)
+    return table.sort_by([("mass", "descending")])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each is also some user's clean file")
+@pytest.mark.parametrize(
+    ("vertices", "suffix"),
+    [
+        pytest.param(VERTICES | {"label": cycled(1.0, 1.5, 2.0)}, ".csv", id="codes on a scale"),
+        pytest.param(VERTICES | {"label": cycled("USD 5", "USD 10")}, ".csv", id="amounts"),
+        pytest.param(VERTICES | {"nr": [at * 7919 % 100_003 for at in ROWS]}, ".csv", id="sample"),
+        pytest.param(sorted_since_pandas_saved_it(), ".parquet", id="sorted range index"),
+        pytest.param(headless({"0": ["id", *ROWS]}), ".csv", id="first vertex called id"),
+    ],
+)
+def test_a_file_with_a_second_reading_is_doubted(lab, vertices, suffix):
+    running = lab.start("import", path := saved(lab, vertices, suffix), "data", *tables(lab)[1:])
+    assert str(path) in running.finish(code=None)

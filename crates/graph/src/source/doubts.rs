@@ -47,6 +47,35 @@ pub(super) fn check_placeholders(place: &str, tally: &Tally, meant: &[String]) -
     Ok(())
 }
 
+/// The two lowest of some numbers that differ.
+pub(super) struct Lowest([f32; 2]);
+
+impl Lowest {
+    pub const OF_NONE: Self = Self([f32::INFINITY; 2]);
+
+    pub fn see(&mut self, value: f32) {
+        let [first, second] = self.0;
+        if value < second && value != first {
+            self.0 = [first.min(value), first.max(value)];
+        }
+    }
+
+    /// Refuses a row of nines far below all other labels, as surveys write for a missing one.
+    pub fn check_is_no_placeholder(&self, place: &str) -> Result<()> {
+        let [first, second] = self.0;
+        if [-99.0, -999.0, -9999.0, -99999.0].contains(&first.trunc())
+            && second.is_finite()
+            && second > first / 2.0
+        {
+            bad_input!(
+                "{place} have {first} far below all others, which may stand for no label; add --missing-label={first}, \
+                 as the table writes it, if it does, or --task regression if it is a quantity"
+            );
+        }
+        Ok(())
+    }
+}
+
 /// Refuses names that are more likely quantities, or lists of names.
 pub(super) fn check_are_classes(place: &str, tally: &Tally) -> Result<()> {
     if let Some(name) = find_amount(tally) {

@@ -12,7 +12,7 @@ use stratum_base::{bad_input, warn};
 
 use super::cell::Cell;
 use super::doubts::{
-    NAMES_OR_QUANTITIES, check_are_classes, check_are_quantities, check_placeholders, find_list,
+    Lowest, NAMES_OR_QUANTITIES, check_are_classes, check_are_quantities, check_placeholders, find_list,
 };
 use super::lists::{names_in, within_brackets};
 use super::names::Coding;
@@ -33,6 +33,7 @@ pub(super) struct LabelColumns<'a> {
     classes: Coding<'a>,
     values: ArrayWriter<f32>,
     row: Vec<f32>,
+    lowest: Lowest,
     width: Width,
     /// Of each of several columns.
     widths: Vec<Width>,
@@ -77,6 +78,7 @@ impl<'a> LabelColumns<'a> {
             classes: Coding::new(workspace, CLASSES_FILE, tables.similar_names),
             values: ArrayWriter::new(workspace)?,
             row: Vec::new(),
+            lowest: Lowest::OF_NONE,
             width: Width::default(),
             widths: Vec::new(),
             pending_rows: 0,
@@ -124,6 +126,7 @@ impl<'a> LabelColumns<'a> {
         self.width.check("labels", row.len())?;
         self.write_pending()?;
         self.values.extend(&row)?;
+        row.iter().for_each(|&it| self.lowest.see(it));
         self.row = row;
         Ok(self.row.iter().any(|it| !it.is_nan()))
     }
@@ -263,6 +266,7 @@ impl<'a> LabelColumns<'a> {
         }
         if self.workspace.options.task.is_none() {
             check_are_classes(place, &names)?;
+            self.lowest.check_is_no_placeholder(place)?;
             if self.spellings.len() < COMPARED_SPELLINGS {
                 let numbers = self.spellings.values().map(|(text, rows)| (text.as_str(), *rows));
                 check_are_quantities(place, &Vec::from_iter(numbers))?;

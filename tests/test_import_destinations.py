@@ -88,6 +88,15 @@ def test_a_terminated_import_resumes_though_its_parent_was_made_since(lab):
     assert not list(lab.folder.rglob("*.importing"))
 
 
+def test_the_work_is_kept_while_the_source_is_out_of_reach(lab):
+    command = ["import", source := wide_source(lab), "data", "--threads=1", "--share"]
+    reach(running := lab.start(*command), "checking edges")
+    away = source.rename(lab.fresh("away"))
+    running.finish(code=2)
+    away.rename(source)
+    assert "checking edges" not in lab.stratum(*command).stderr
+
+
 @as_root
 def test_a_mount_point_is_refused_at_once(lab):
     with_volume(lab, "volume", 10**8)

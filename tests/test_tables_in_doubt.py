@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import lzma
 import tarfile
 
 import numpy as np
@@ -152,6 +153,14 @@ def test_a_tar_archive_is_named_and_a_skippable_frame_is_skipped(lab):
     assert "tar archive" in refused(lab, *source, path)
     path.write_bytes(b"P*M\x18\1\0\0\0-" + pa.compress(edges.read_bytes(), "zstd", asbytes=True))
     assert content(lab, *source, path) == content(lab, *source, edges)
+
+
+def test_a_window_that_passes_the_cap_is_refused(lab):
+    *source, edges = tables(lab)
+    filters = [{"id": lzma.FILTER_LZMA2, "preset": 0, "dict_size": 32 << 20}]
+    edges.write_bytes(lzma.compress(edges.read_bytes(), filters=filters))
+    assert "raise --memory" in refused(lab, *source, edges, "--memory=30MB")
+    assert imported(lab, *source, edges)["edges"] == len(ROWS)
 
 
 def test_no_other_table_shows_a_held_out_pair(lab):

@@ -38,6 +38,8 @@ const BASE_BYTES: u64 = 8_000_000;
 const LEAST_BUFFER_BYTES: u64 = 4_000_000;
 /// No lower cap can be kept. One that is asked for still sizes the buffers.
 const LEAST_CAP_BYTES: u64 = 20_000_000;
+/// What a bucket's client and one part of an upload add.
+const MORE_FOR_BUCKET_BYTES: u64 = 10_000_000;
 const MAX_TASK_BYTES: u64 = 256 << 20;
 const LEAST_TASK_BYTES: u64 = 64 << 10;
 /// A step is cut into this many tasks, unless they would be smaller than the size that follows or larger than memory allows.
@@ -151,7 +153,8 @@ impl<'a> Workspace<'a> {
     /// A graph with pairs says how many of them are `hidden`, and so held throughout.
     fn room(&self, vertices: u64, vertex_bytes: u64, hidden: Option<u64>) -> Result<Option<u64>> {
         let for_pairs = hidden.map_or(0, |hidden| vertices * MORE_FOR_PAIRS + 8 * hidden);
-        let held = BASE_BYTES + vertices * vertex_bytes + for_pairs;
+        let for_bucket = self.options.meeting_place().map_or(0, |_| MORE_FOR_BUCKET_BYTES);
+        let held = BASE_BYTES + for_bucket + vertices * vertex_bytes + for_pairs;
         let Options { memory_bytes, is_memory_a_cap, .. } = *self.options;
         if !is_memory_a_cap {
             return Ok(None);

@@ -11,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
 use stratum_graph::{Inaccessible, Storage, StoredFile};
 
-use crate::bucket::{Bucket, CHECK_ACCESS, REQUESTS_AT_ONCE, if_found, key, pieces};
+use crate::bucket::{Bucket, CHECK_ACCESS, REQUEST_BYTES, REQUESTS_AT_ONCE, if_found, key, pieces};
 use crate::transport::{may_pass, reason};
 
 /// Ranges that lie closer than this take one request.
@@ -59,7 +59,7 @@ impl Storage for Bucket {
         }
     }
 
-    fn copy(&self, name: &Path, ranges: &[Range<u64>], into: &File) -> Result<()> {
+    fn copy(&self, name: &Path, ranges: &[Range<u64>], into: &File, buffer_bytes: u64) -> Result<()> {
         let (name, mut joined) = (&name.to_string_lossy(), Vec::<Range<u64>>::new());
         for range in ranges {
             match joined.last_mut() {
@@ -71,8 +71,8 @@ impl Storage for Bucket {
         }
         let copy =
             |piece: Range<u64>| async move { anyhow::Ok((piece.start, self.piece(name, piece).await?)) };
-        let fetched =
-            stream::iter(joined.into_iter().flat_map(pieces)).map(copy).buffer_unordered(REQUESTS_AT_ONCE);
+        let at_once = ((buffer_bytes / REQUEST_BYTES) as usize).clamp(1, REQUESTS_AT_ONCE);
+        let fetched = stream::iter(joined.into_iter().flat_map(pieces)).map(copy).buffer_unordered(at_once);
         self.runtime.block_on(
             fetched.try_for_each(|(start, bytes)| async move { Ok(into.write_all_at(&bytes, start)?) }),
         )

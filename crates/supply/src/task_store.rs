@@ -171,10 +171,6 @@ impl Store for Bucket {
         }
     }
 
-    fn read_at_once_bytes(&self) -> usize {
-        REQUESTS_AT_ONCE * REQUEST_BYTES as usize
-    }
-
     fn least_part_bytes(&self, file_bytes: u64) -> u64 {
         uploaded_piece_bytes(file_bytes)
     }

@@ -15,6 +15,8 @@ use object_store::{ClientOptions, Error, HeaderValue, PutPayload};
 use stratum_base::{lock, progress};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::bucket::REQUEST_BYTES;
+
 /// How long a request may stand still before it is made again.
 const STANDSTILL: Duration = Duration::from_secs(30);
 /// Longer than that, so that a request which gets no answer has a second try.
@@ -117,7 +119,9 @@ impl Watched {
                 PutPayload::from_iter(chunks.map(|it| Bytes::from_owner(Unsent(it, moved.clone())))).into();
         }
         let (head, body) = self.0.execute(HttpRequest::from_parts(head, body)).await?.into_parts();
-        let (mut chunks, mut answer) = (body.bytes_stream(), Vec::new());
+        let announced = head.headers.get("content-length").and_then(|it| it.to_str().ok()?.parse().ok());
+        let (mut chunks, mut answer) =
+            (body.bytes_stream(), Vec::with_capacity(announced.unwrap_or(0).min(REQUEST_BYTES as usize)));
         while let Some(chunk) = chunks.try_next().await? {
             answer.extend_from_slice(&chunk);
             if head.status.is_success() {

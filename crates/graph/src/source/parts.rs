@@ -33,8 +33,8 @@ pub trait Storage: Send + Sync {
     /// The names in any folder of the same bucket, by its URL, as far as the user may list them.
     fn names_in(&self, folder: &Path) -> Result<Vec<String>>;
 
-    /// Copies ranges of one to the same places in a file.
-    fn copy(&self, name: &Path, ranges: &[Range<u64>], into: &File) -> Result<()>;
+    /// Copies ranges of one to the same places in a file, holding about `buffer_bytes` at most.
+    fn copy(&self, name: &Path, ranges: &[Range<u64>], into: &File, buffer_bytes: u64) -> Result<()>;
 }
 
 /// A file or an object, as it is listed.
@@ -159,7 +159,7 @@ impl Part {
             ranges.into_iter().map(|it| it.start..it.end.min(self.bytes)).filter(|it| !it.is_empty());
         let file = workspace.unchecked_file()?;
         file.set_len(self.bytes)?;
-        storage.copy(name, &Vec::from_iter(ranges), &file)?;
+        storage.copy(name, &Vec::from_iter(ranges), &file, 3 * workspace.task_bytes)?;
         Ok(file)
     }
 

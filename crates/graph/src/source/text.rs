@@ -1,6 +1,6 @@
 //! Cuts a CSV or TSV file into records, as data frames and spreadsheets save them.
 
-use std::io::{BufReader, Cursor, Read};
+use std::io::{BufReader, Cursor, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -12,12 +12,15 @@ use super::batch::Column;
 use super::npy::unpack;
 use super::parts::Part;
 use super::quotes::{CheckedQuotes, QuoteError, Quotes, swallows_rows};
+use crate::Options;
 use crate::workspace::Workspace;
 
 /// The separator is looked for within this much of a file.
 const HEAD_BYTES: u64 = 1 << 16;
 /// A batch of long rows ends after this much.
 const BATCH_BYTES: usize = 1 << 19;
+/// Enough to unpack xz and Zstandard at their usual levels.
+const USUAL_WINDOW_BYTES: u64 = 9 << 20;
 
 type Text = Box<dyn Read + Send>;
 
@@ -338,16 +341,23 @@ fn decompressed(workspace: &Workspace, part: &Part) -> Result<(Text, bool)> {
         return Ok((Box::new(BufReader::with_capacity(HEAD_BYTES as usize, member.reader())), true));
     }
     let whole = Cursor::new(magic.clone()).chain(file);
+    let Options { is_memory_a_cap, memory_bytes, .. } = *workspace.options;
+    let window_bytes =
+        if is_memory_a_cap { (memory_bytes / 3).clamp(USUAL_WINDOW_BYTES, 1 << 31) } else { 1 << 31 };
     let text: Text = match magic[..] {
         [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(whole)),
         // The second is a frame to skip, which `pzstd` puts first.
         [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
-            Box::new(zstd::Decoder::new(whole)?)
+            let mut decoder = zstd::Decoder::new(whole)?;
+            decoder.window_log_max(window_bytes.ilog2())?;
+            Box::new(decoder)
         }
         [b'B', b'Z', b'h', _, b'1', b'A', b'Y', ..] => Box::new(bzip2::read::MultiBzDecoder::new(whole)),
-        [0xfd, b'7', b'z', b'X', b'Z', ..] => {
-            Box::new(lzma_rust2::XzReader::new(BufReader::new(whole), true))
-        }
+        [0xfd, b'7', b'z', b'X', b'Z', ..] => Box::new(lzma_rust2::XzReader::new_mem_limit(
+            BufReader::new(whole),
+            true,
+            (window_bytes >> 10) as u32,
+        )),
         [b'A', b'R', b'R', b'O', b'W', b'1', 0, ..] => {
             bad_input!("{place} is a Feather file; save it as Parquet")
         }
@@ -356,9 +366,22 @@ fn decompressed(workspace: &Workspace, part: &Part) -> Result<(Text, bool)> {
     Ok((text, false))
 }
 
-fn unreadable(path: &Path, error: csv::Error) -> BadInput {
+fn unreadable(path: &Path, error: csv::Error) -> anyhow::Error {
     let path = path.display();
-    BadInput(match error.kind() {
+    let mistake = match error.kind() {
+        // That is the disk's fault, and may pass.
+        csv::ErrorKind::Io(cause)
+            if cause.raw_os_error().is_some_and(|it| ![libc::EINVAL, libc::ESPIPE].contains(&it)) =>
+        {
+            return anyhow::anyhow!("cannot read {path}: {cause}");
+        }
+        csv::ErrorKind::Io(cause)
+            if cause.kind() == ErrorKind::OutOfMemory || cause.to_string().contains("too much memory") =>
+        {
+            format!(
+                "{path} was compressed with a larger window than the memory allows; raise --memory, leave it out, or unpack the file"
+            )
+        }
         csv::ErrorKind::Utf8 { pos, .. } => {
             format!(
                 "{path}, line {}: it is not UTF-8 text; save it as that",
@@ -369,5 +392,6 @@ fn unreadable(path: &Path, error: csv::Error) -> BadInput {
             format!("{path}: {cause}")
         }
         _ => format!("{path} is damaged or truncated ({error}); write it again"),
-    })
+    };
+    BadInput(mistake).into()
 }

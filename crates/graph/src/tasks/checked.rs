@@ -13,6 +13,8 @@ use super::{Draft, Store};
 
 const BLOCK_BYTES: usize = 8 << 10;
 const RECORD_BYTES: usize = BLOCK_BYTES + 4;
+/// The most that a read holds besides the caller's buffer.
+const SPARE_BYTES: usize = 64 * RECORD_BYTES;
 
 fn checksum(name: &str, place: u64, bytes: &[u8]) -> [u8; 4] {
     let mut hasher = crc32fast::Hasher::new();
@@ -46,35 +48,45 @@ pub(super) fn get_one(store: &dyn Store, name: &str) -> Result<Option<Vec<u8>>> 
     Ok(get(store, &[name.into()])?.pop().flatten())
 }
 
-/// Fills `into` with some stretches of outputs, one after another.
+/// Fills `into` with some stretches of outputs, one after another. Their records are read into the part that is not yet
+/// filled, for as long as that has room.
 pub(super) fn read<'a>(
     store: &dyn Store,
     stretches: impl Iterator<Item = (&'a str, Range<u64>)>,
     mut into: &mut [u8],
 ) -> Result<()> {
-    let (most_bytes, block_bytes) = (store.read_at_once_bytes(), BLOCK_BYTES as u64);
+    let block_bytes = BLOCK_BYTES as u64;
     let blocks = |span: &Range<u64>| span.start / block_bytes..span.end.div_ceil(block_bytes);
-    let cut = |(name, span): (&'a str, Range<u64>)| {
-        span.clone().step_by(most_bytes).map(move |at| (name, at..span.end.min(at + most_bytes as u64)))
-    };
-    let (mut pieces, mut records) = (stretches.flat_map(cut).peekable(), Vec::new());
-    while pieces.peek().is_some() {
-        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-        while let Some((name, span)) = pieces.next_if(|_| batch_bytes < most_bytes) {
-            batch_bytes += blocks(&span).count() * RECORD_BYTES;
-            batch.push((name, span));
+    let (mut left, mut spare) = (stretches.filter(|(_, span)| !span.is_empty()).peekable(), Vec::new());
+    while left.peek().is_some() {
+        let (room, mut batch, mut count) = (into.len().max(SPARE_BYTES) / RECORD_BYTES, Vec::new(), 0);
+        while let Some((name, span)) = left.peek_mut().filter(|_| count < room) {
+            let end = span.end.min((blocks(span).start + (room - count) as u64) * block_bytes);
+            let taken = std::mem::replace(&mut span.start, end)..end;
+            count += blocks(&taken).count();
+            batch.push((*name, taken));
+            left.next_if(|(_, span)| span.is_empty());
         }
-        records.resize(records.len().max(batch_bytes), 0);
-        let mut free = &mut records[..];
+        let is_in_place = count * RECORD_BYTES <= into.len();
+        spare.resize(if is_in_place { 0 } else { count * RECORD_BYTES }, 0);
+        let records = if is_in_place { &mut *into } else { &mut spare[..] };
+        let mut free = &mut *records;
         let reads = batch.iter().map(|(name, span)| {
             let room = free.split_off_mut(..blocks(span).count() * RECORD_BYTES).expect("it was counted");
             (*name, blocks(span).start * RECORD_BYTES as u64, room)
         });
         store.read(reads.collect())?;
         let places = batch.iter().flat_map(|(name, span)| blocks(span).map(move |place| (name, span, place)));
-        for ((name, span, place), record) in places.zip(records.chunks(RECORD_BYTES)) {
-            let within = |at: u64| at.saturating_sub(place * block_bytes).min(block_bytes) as usize;
-            into.write_all(&content(name, place, record)?[within(span.start)..within(span.end)])?;
+        let mut filled = 0;
+        for ((name, span, place), start) in places.zip((0..).step_by(RECORD_BYTES)) {
+            content(name, place, &records[start..][..RECORD_BYTES])?;
+            let within = |at: u64| start + at.saturating_sub(place * block_bytes).min(block_bytes) as usize;
+            records.copy_within(within(span.start)..within(span.end), filled);
+            filled += within(span.end) - within(span.start);
+        }
+        let done = into.split_off_mut(..filled).expect("the stretches add up to it");
+        if !is_in_place {
+            done.copy_from_slice(&spare[..filled]);
         }
     }
     Ok(())

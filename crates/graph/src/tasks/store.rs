@@ -72,11 +72,6 @@ pub trait Store: Send + Sync + std::fmt::Debug {
     /// The least size of the parts of a file of this size.
     fn least_part_bytes(&self, file_bytes: u64) -> u64;
 
-    /// How much one [read](Self::read) must ask for to be fast.
-    fn read_at_once_bytes(&self) -> usize {
-        256 << 10
-    }
-
     /// Writes a whole file.
     fn put(&self, name: &str, bytes: &[u8]) -> Result<()> {
         let mut draft = self.create(name)?;

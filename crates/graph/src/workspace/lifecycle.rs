@@ -13,12 +13,13 @@ use stratum_base::private::{self, Access};
 use stratum_base::{BadInput, bad_input, lock, say, warn};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{LEAST_CAP_BYTES, Limits, Progress, SourceStamp, Workspace};
+use super::{LEAST_CAP_BYTES, Limits, MORE_FOR_BUCKET_BYTES, Progress, SourceStamp, Workspace};
 use crate::hidden::{Hidden, resolve};
 use crate::import::{SourceState, source_changed};
 use crate::replace::{check_made_since, check_replaceable};
 use crate::tasks::{
-    Attempt, FolderStore, Inaccessible, LEADER_POLL, Sharing, Store, TASKS_FOLDER, UploadGone, is_damage,
+    Attempt, Ended, FolderStore, Inaccessible, LEADER_POLL, Sharing, Store, TASKS_FOLDER, UploadGone,
+    is_damage,
 };
 use crate::{MANIFEST_FILE, NAME_LIST_FILE, Options, names};
 
@@ -50,6 +51,13 @@ impl<'a> Workspace<'a> {
         let identity = source.as_ref().map(|source| identity(options, source)).transpose()?;
         if identity.is_none() && options.sharing != Sharing::Alone {
             bad_input!("workers cannot share a source that is a pipe; save it to a file first");
+        }
+        let least_bytes = LEAST_CAP_BYTES + MORE_FOR_BUCKET_BYTES;
+        if options.bucket.is_some() && options.memory_bytes < least_bytes {
+            bad_input!(
+                "writing to a bucket takes {}MB; raise --memory, or leave it out",
+                least_bytes / 1_000_000
+            );
         }
         if options.sharing == Sharing::Worker {
             let (attempt, _handle) = find_leader(&destination, options, &identity)?;
@@ -84,10 +92,13 @@ impl<'a> Workspace<'a> {
                 ensure!(stamp()? == source, source_changed());
                 Ok(built)
             });
-            // A source that cannot even be listed now is out of reach, and may be sound.
-            let is_refused = built.as_ref().is_err_and(|error| error.is::<BadInput>() && stamp().is_ok());
+            // A source that cannot be listed now, or is all gone, may be sound and only out of reach.
+            let has_files = |state: &Option<SourceState>| state.as_ref().map(|it| !it.versions.is_empty());
+            let is_in_reach = || stamp().is_ok_and(|now| has_files(&now) == has_files(&source));
+            let is_refused = built.as_ref().is_err_and(|error| error.is::<BadInput>() && is_in_reach());
             let error = match built.and_then(|built| workspace.publish(&hidden).map(|()| built)) {
                 Ok(built) => return Ok(built).inspect(|_| workspace.discard()),
+                Err(error) if error.is::<Ended>() => return Err(error),
                 Err(error) => error,
             };
             let is_in_vain = is_refused || is_damage(&error) || error.is::<Cancelled>() || identity.is_none();

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import json
 import re
 import shutil
 import sys
@@ -202,6 +203,8 @@ def test_datasets_that_differ_only_in_names_share_no_cache(lab, proxy):
             for table, keys in [(VERTICES, ["id"]), (EDGES, EDGES)]
         ]
         lab.stratum("import", *tables(lab, VERTICES | named[0], named[1]), f"s3://graphs/{name}")
-    with held_at(lab, proxy, "GET .*ids.txt", "plan", lab.job("s3://graphs/accession")) as first:
+    seal = json.loads((proxy.folder / "accession/names.json").read_text())["seal"]
+    job = lab.job("s3://graphs/accession", dataset_seal=seal)
+    with held_at(lab, proxy, "GET .*columns", "plan", job) as first:
         lab.stratum("plan", lab.job("s3://graphs/symbol"))
     first.finish()

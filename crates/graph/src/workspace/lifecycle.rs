@@ -52,7 +52,8 @@ impl<'a> Workspace<'a> {
         if identity.is_none() && options.sharing != Sharing::Alone {
             bad_input!("workers cannot share a source that is a pipe; save it to a file first");
         }
-        let least_bytes = LEAST_CAP_BYTES + MORE_FOR_BUCKET_BYTES;
+        let least_bytes =
+            LEAST_CAP_BYTES + MORE_FOR_BUCKET_BYTES * if options.sharing == Sharing::Alone { 1 } else { 2 };
         if options.bucket.is_some() && options.memory_bytes < least_bytes {
             bad_input!(
                 "writing to a bucket takes {}MB; raise --memory, or leave it out",

@@ -2,7 +2,6 @@
 
 import contextlib
 import http.client
-import json
 import re
 import shutil
 import sys
@@ -203,8 +202,7 @@ def test_datasets_that_differ_only_in_names_share_no_cache(lab, proxy):
             for table, keys in [(VERTICES, ["id"]), (EDGES, EDGES)]
         ]
         lab.stratum("import", *tables(lab, VERTICES | named[0], named[1]), f"s3://graphs/{name}")
-    seal = json.loads((proxy.folder / "accession/names.json").read_text())["seal"]
-    job = lab.job("s3://graphs/accession", dataset_seal=seal, training={"epochs": 1})
-    with held_at(lab, proxy, "GET .*columns", "train", job) as first:
+    lab.train(lab.job("s3://graphs/symbol", training={"epochs": 1}))
+    with held_at(lab, proxy, "GET .*ids.txt", "plan", lab.job("s3://graphs/accession")) as first:
         lab.stratum("plan", lab.job("s3://graphs/symbol"))
     first.finish()

@@ -1,5 +1,6 @@
 """Epochs, tiles and etcd's quorum stay as machines leave, on the real programs."""
 
+import os
 import shutil
 
 import numpy as np
@@ -7,7 +8,8 @@ import pytest
 
 import graphs
 from harness import grid, wait_until
-from sites import Site
+from sites import MANUAL, Site
+from test_disks import Disks, join
 from test_spread import machines_of, with_table
 from test_supply import MACHINES, BlindSite
 
@@ -57,6 +59,15 @@ def test_embeddings_outlive_two_neighbours_and_no_sound_copy_is_logged_as_repair
     assert {it["machine"] for it in job.run.events("copy_repaired")} <= {"m0", "m1"}
 
 
+def test_verify_sees_that_the_latest_epoch_lacks_a_third_holder_and_train_mends_it(lab):
+    training = {"epochs": 3, "eval_every": 0}
+    job = lab.job(lab.dataset(graphs.messy()), training=training, **grid(3, 1, machines=3))
+    for local in list(lab.train(job).folder.glob("machines/*/local")):
+        shutil.rmtree(local)
+    assert "epoch 3 is on two machines" in lab.stratum("verify", job.run, code=1).stderr
+    lab.stratum("verify", lab.train(job))
+
+
 def test_a_redo_that_would_not_save_a_lost_epoch_is_refused(lab):
     training = {"epochs": 6, "save_every": 4}
     job = lab.job(lab.dataset(graphs.messy()), training=training, **grid(2, 1))
@@ -66,3 +77,36 @@ def test_a_redo_that_would_not_save_a_lost_epoch_is_refused(lab):
     assert "keeps epoch 6" in lab.stratum("train", job, "--redo-lost-epochs", code=1).stderr
     lab.stratum("train", job.update(training={"save_every": 1}), "--redo-lost-epochs")
     lab.export(job.run, "--epoch", 6)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_an_assignment_that_a_full_disk_refused_is_written_later(lab):
+    tables = grid(3, 1, machines=3, **MANUAL | {"replace_after_seconds": 600})
+    job = lab.job(lab.dataset(graphs.messy()), training={"epochs": 100_000}, **tables)
+    disks = Disks(lab)
+    disk, train = disks.new(300e6), lab.start("train", job)
+    join(lab, job, train, a=disk, b=lab.folder / "b", c=lab.folder / "c")
+    train.wait_for("an epoch", job.run.latest_epoch)
+    train.terminate()
+    train.finish(code=None)
+    (written,) = disks.seen(disk).glob("*/assignment")
+    # A mount in the draft's place refuses the write, whatever else is removed meanwhile.
+    draft = disk / written.parent.name / "assignment.new"
+    full = disks.new(4096)
+    (disks.seen(full) / "rest").write_bytes(bytes(4096))
+    for file in (draft, full / "draft"):
+        disks.seen(file).touch()
+    lab.run("mount", "--bind", full / "draft", draft)
+    train = lab.start("train", job.update(training={"epochs": 123_456}))
+    wait_until("the new job", lambda: has_the_new_job(next(lab.folder.glob("b/*/assignment"))))
+    saved = job.run.latest_epoch()
+    train.wait_for(
+        "more epochs", lambda: job.run.events("resumed") and job.run.latest_epoch() > saved
+    )
+    assert not has_the_new_job(written)
+    lab.run("umount", draft)
+    wait_until("the assignment", lambda: has_the_new_job(written))
+
+
+def has_the_new_job(assignment) -> bool:
+    return '"epochs":123456' in assignment.read_text()

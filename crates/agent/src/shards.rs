@@ -145,6 +145,11 @@ impl Supply for Supplier {
         }
     }
 
+    fn read_own(&self, wanted: Wanted) -> io::Result<Vec<u8>> {
+        let store = self.0.store.clone();
+        stratum_base::progress::unless_hung(stratum_base::timeouts::LATE, move || wanted.read(&store))?
+    }
+
     fn weights_sha256(&self, paths: &[String]) -> io::Result<String> {
         self.0.store.0.weights_sha256(paths)
     }

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::thread::JoinHandle;
+use std::time::Duration;
 
+use anyhow::Result;
 use stratum_base::progress::watched;
 use stratum_base::timeouts::SILENCE;
 use stratum_base::{Partition, Rack, lock};
@@ -109,9 +111,33 @@ pub struct SpareTiles {
     /// The duties, and what they were worked out from.
     duties: Duties,
     basis: (AssignmentId, RunState),
-    fetching: Option<JoinHandle<()>>,
-    /// The last that was tried. To try it again is no progress, which could hide a standstill for ever.
-    tried: Option<(AssignmentId, Partition)>,
+    attempts: Attempts,
+}
+
+/// Tries to fetch, one at a time and as often as it is asked.
+#[derive(Default)]
+struct Attempts {
+    thread: Option<JoinHandle<()>>,
+    last: Option<(AssignmentId, Partition)>,
+}
+
+impl Attempts {
+    /// Begins to `fetch` what is `wanted`, unless an attempt is under way, or has failed within its `pause`.
+    fn begin(
+        &mut self,
+        wanted: (AssignmentId, Partition),
+        pause: Duration,
+        fetch: impl FnOnce() -> Result<()> + Send + 'static,
+    ) {
+        if self.thread.as_ref().is_none_or(JoinHandle::is_finished) {
+            // To try again is no progress, which could hide a standstill for ever.
+            let is_repeated = self.last.replace(wanted) == Some(wanted);
+            self.thread = Some(background("spare tiles", move || {
+                let outcome = if is_repeated { fetch() } else { watched(fetch) };
+                outcome.unwrap_or_else(|_| std::thread::sleep(pause));
+            }));
+        }
+    }
 }
 
 impl SpareTiles {
@@ -129,18 +155,10 @@ impl SpareTiles {
         let (held, Duties { own, spare, urgent }) = (lock(&context.tiles_held), &self.duties);
         let lacks = |partition: &Partition| !held.contains(&(id, *partition));
         let due = spare.iter().copied().filter(lacks).min_by_key(|it| !urgent.contains(it));
-        if let Some(partition) = due.filter(|_| !own.iter().any(lacks))
-            && self.fetching.as_ref().is_none_or(JoinHandle::is_finished)
-        {
-            let (context, is_repeated) =
-                (context.clone(), self.tried.replace((id, partition)) == Some((id, partition)));
-            self.fetching = Some(background("spare tiles", move || {
-                let fetch = || tiles::keep_spare(&context, &assignment, partition);
-                let outcome = if is_repeated { fetch() } else { watched(fetch) };
-                if outcome.is_err() {
-                    std::thread::sleep(SILENCE);
-                }
-            }));
+        if let Some(partition) = due.filter(|_| !own.iter().any(lacks)) {
+            let context = context.clone();
+            self.attempts
+                .begin((id, partition), SILENCE, move || tiles::keep_spare(&context, &assignment, partition));
         }
         urgent.iter().any(lacks) && !matches!(run.phase, Phase::Finishing | Phase::Finished | Phase::Failed)
     }
@@ -180,6 +198,19 @@ mod tests {
                 assert_eq!(partitions.len(), racks.len() / per_partition as usize, "{racks} without {lost}");
             }
         }
+    }
+
+    #[test]
+    fn spare_tiles_are_tried_again_after_any_number_of_failures() {
+        let (mut attempts, (tried, tries)) = (Attempts::default(), std::sync::mpsc::channel());
+        for tried in std::iter::repeat_n(tried, 50) {
+            attempts.begin((AssignmentId(1), Partition(0)), Duration::ZERO, move || {
+                tried.send(())?;
+                anyhow::bail!("nobody answers")
+            });
+            attempts.thread.take().unwrap().join().unwrap();
+        }
+        assert_eq!(tries.iter().count(), 50);
     }
 
     #[test]

@@ -12,7 +12,7 @@ use stratum_cluster::net::Query;
 use stratum_cluster::process::background;
 use stratum_graph::partial::Unwritable;
 use stratum_plan::Stash;
-use stratum_protocol::Machine;
+use stratum_protocol::{Machine, RunSpec};
 use stratum_supply::{Network, Request, Shares, Sources};
 
 use crate::context::AgentContext;
@@ -32,13 +32,19 @@ pub fn prepare(
     let shares = shares(assignment);
     let partition = plan.cell_of(node).0;
     let fill = || context.tile_cache.fill(sources(context, assignment), &shares, partition);
-    // Under a plan of the machines' own no command serves tiles, and this may be the only copy of what another now needs.
-    let is_own_plan = assignment.spec.origin.is_some();
-    if !is_own_plan && is_short_of_disk(context, assignment) {
+    let (dataset, free_bytes) =
+        (&assignment.subject.dataset, stratum_planner::free_disk_bytes(&context.store.0.root));
+    let whole_bytes = dataset.copy_bytes(dataset.tiles().into(), dataset.edges, 0);
+    let spills = plan.stash.contains(&Stash::Spill);
+    if free_bytes.is_ok_and(|free| old_tiles_go_first(&assignment.spec, spills, whole_bytes, free)) {
         keep_only_needed(context, assignment, node);
     }
     let folder = match fill() {
-        Err(error) if is_own_plan && assignment.issued_for.is_none() && error.is::<Unwritable>() => {
+        Err(error)
+            if assignment.spec.origin.is_some()
+                && assignment.issued_for.is_none()
+                && error.is::<Unwritable>() =>
+        {
             keep_only_needed(context, assignment, node);
             fill()
         }
@@ -76,13 +82,12 @@ pub fn remove_old(context: &Arc<AgentContext>, assignment: &Arc<Assignment>, nod
     background("old tiles", move || watched(|| keep_only_needed(&context, &assignment, node)));
 }
 
-/// Whether the old tiles may be in the way of the new plan, which counts on their room.
-fn is_short_of_disk(context: &AgentContext, Assignment { subject, spec, plan, .. }: &Assignment) -> bool {
-    let whole_bytes = subject.dataset.copy_bytes(subject.dataset.tiles().into(), subject.dataset.edges, 0);
-    let planned_bytes =
-        spec.needs.iter().map(|it| it.disk_bytes).max().filter(|_| plan.stash.contains(&Stash::Spill));
-    stratum_planner::free_disk_bytes(&context.store.0.root)
-        .is_ok_and(|free| free < whole_bytes.max(planned_bytes.unwrap_or(0)))
+/// Whether the old tiles may be in the way of the new plan, which counts on their room, and can be done without.
+///
+/// Under a plan of the machines' own no command serves tiles, and these may be the only copy of what another now needs.
+fn old_tiles_go_first(spec: &RunSpec, spills: bool, dataset_bytes: u64, free_bytes: u64) -> bool {
+    let lacks_room_to_spill = spills && spec.needs.iter().any(|it| free_bytes < it.disk_bytes);
+    spec.origin.is_none() && (free_bytes < dataset_bytes || lacks_room_to_spill)
 }
 
 fn keep_only_needed(context: &AgentContext, assignment: &Assignment, node: NodeId) {
@@ -145,10 +150,12 @@ impl Network for AgentContext {
     }
 
     fn others(&self) -> Vec<String> {
-        // The roster forgets nobody, and a call to a machine that is gone waits for long.
-        let live = BTreeSet::from_iter(self.etcd.state().registrations.keys().cloned());
-        let may_answer = |name: &&Machine| **name != self.name && (live.is_empty() || live.contains(name));
-        lock(&self.roster).contacts().keys().filter(may_answer).map(Machine::to_string).collect()
+        let leased = self.etcd.state().registrations.keys().cloned().collect();
+        lock(&self.roster)
+            .worth_calling(&leased)
+            .filter(|&name| *name != self.name)
+            .map(Machine::to_string)
+            .collect()
     }
 
     fn has_no_slot(&self, machine: &str) -> bool {
@@ -159,4 +166,19 @@ impl Network for AgentContext {
                 || (run.successors.contains_key(&machine) && !run.leaving.contains_key(&machine))
         })
     }
+}
+
+#[test]
+fn old_tiles_go_first_only_if_they_are_in_the_way_and_a_command_serves_the_new() {
+    let issued = RunSpec {
+        needs: vec![stratum_base::Room { memory_bytes: 0, disk_bytes: 100 }],
+        ..RunSpec::default()
+    };
+    let own = RunSpec { origin: Some(issued.clone().into()), ..issued.clone() };
+    let cases = [(false, 5), (false, 50), (true, 50), (true, 500)];
+    assert_eq!(
+        cases.map(|(spills, free)| old_tiles_go_first(&issued, spills, 10, free)),
+        [true, false, true, false]
+    );
+    assert!(cases.iter().all(|&(spills, free)| !old_tiles_go_first(&own, spills, 10, free)));
 }

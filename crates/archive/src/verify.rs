@@ -8,7 +8,7 @@ use serde::Serialize;
 use stratum_base::timeouts::STORE_SCAN;
 use stratum_cluster::net::Query;
 use stratum_cluster::run_folder::{DISMISSED, JOB};
-use stratum_job::Job;
+use stratum_job::{Job, Launcher};
 use stratum_protocol::store::{Contents, LocalState};
 use stratum_protocol::{AssignmentId, Epoch, Machine, Pieces, Record, Source, listed};
 
@@ -117,6 +117,20 @@ fn read_through(place: &Place, archive: &Archive) -> Result<Option<Verification>
         };
         missing(format!("epoch {epoch} has {has} of the {needs} good copies that it needs{hope}"));
     }
+    // An epoch loses its third holder once a later one has taken its place.
+    let is_foremost =
+        |epoch: &Epoch| latest.iter().any(|it| [Some(it.epoch), it.best_epoch()].contains(&Some(*epoch)));
+    for record in BTreeSet::from_iter(best.into_iter().chain([saved]).filter(is_foremost))
+        .into_iter()
+        .filter_map(|it| commit_log.get(it))
+    {
+        if [&contents, &afterwards].iter().all(|found| promise.lacks_third_holder(archive, record, found)) {
+            let epoch = record.epoch;
+            missing(format!(
+                "a part of epoch {epoch} is on two machines, and needs a third (`stratum train` copies it)"
+            ));
+        }
+    }
     let is_torn = |it: &Contents| !it.commit_log_intact && !it.is_partial;
     let torn =
         contents.iter().filter(|(it, before)| is_torn(before) && afterwards.get(it).is_some_and(is_torn));
@@ -179,6 +193,28 @@ impl Promise {
 
     fn lacking(&self, finding: &Finding) -> usize {
         self.copies.saturating_sub(finding.copies)
+    }
+
+    /// Whether an epoch that was saved to outlive any two machines has its two copies, and would be lost with them.
+    fn lacks_third_holder(
+        &self,
+        archive: &Archive,
+        record: &Record,
+        contents: &BTreeMap<Machine, Contents>,
+    ) -> bool {
+        let Some(assignment) = archive.assignment.as_ref().map(|it| it.standing()) else { return false };
+        let counted = || contents.iter().filter(|(machine, _)| self.holders.contains(machine));
+        let pieces = Pieces::best(counted().filter_map(|(_, it)| Some(((), it.copy_of(record)?))));
+        let others = counted().filter(|(_, it)| it.copy_of(record) != Some(None));
+        let local = others.filter_map(|(machine, it)| Some((machine, it.local.get(&record.epoch)?)));
+        let (spec, is_spread) = (&assignment.spec, pieces.layout.is_some());
+        record.has_third_holder
+            && spec.wants_third_holder(is_spread)
+            && self.holders.len().min(spec.machines.len() + spec.others.len()) > 2
+            && pieces.copies() == 2
+            // Slurm's stores are read from their mirrors, which have no local shards.
+            && (is_spread || assignment.subject.job.cluster.launcher != Launcher::Slurm)
+            && Source::from_local(local).is_none()
     }
 }
 

@@ -268,9 +268,11 @@ impl RunSpec {
         machines >= self.least_machines()
     }
 
-    /// Whether the latest epoch and the best are to outlive both of their two copies.
-    pub fn wants_third_holder(&self) -> bool {
-        self.copies == 2 && self.slots.len() > 2
+    /// Whether the latest epoch and the best are to outlive both of their two copies, given a third machine.
+    ///
+    /// A run on two machines gives a spare no copy, unless its epochs `are_spread`.
+    pub fn wants_third_holder(&self, are_spread: bool) -> bool {
+        self.copies == 2 && (are_spread || self.slots.len() > 2)
     }
 
     /// How many nodes the plan has.

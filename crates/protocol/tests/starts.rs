@@ -79,6 +79,19 @@ fn a_link_that_starves_while_others_flow_is_given_longer_than_one_that_is_cut() 
 }
 
 #[test]
+fn so_is_the_way_to_etcd() {
+    let with_etcd = |length| {
+        [
+            Heartbeat { silences: vec![(Part::Etcd, length)], is_exchanging: true, ..loading() },
+            loading(),
+            loading(),
+        ]
+    };
+    assert_eq!(first_stall(|now| with_etcd(LATE + Duration::from_secs(now.as_secs() % 4))), None);
+    assert!(first_stall(with_etcd).is_some());
+}
+
+#[test]
 fn the_agents_alone_show_nodes_that_cannot_start_and_work_that_stands_still() {
     let stall_by = |heartbeats: [Heartbeat; 3]| {
         Monitor::snapshot(spec(), spec().machines.into_iter().zip(heartbeats).collect()).1

@@ -289,6 +289,10 @@ impl Supply for Neighbours<'_> {
         }
     }
 
+    fn read_own(&self, wanted: Wanted) -> io::Result<Vec<u8>> {
+        wanted.read(&self.world.hosts[self.index].store)
+    }
+
     fn weights_sha256(&self, paths: &[String]) -> io::Result<String> {
         let shards = paths.iter().map(|path| self.world.hosts[self.index].store.0.read(path));
         Ok(weights_in(&shards.collect::<io::Result<Vec<_>>>()?).to_string())

@@ -139,11 +139,11 @@ fn a_lone_spare_in_another_rack_that_lacks_room_goes_on_holding_the_latest_epoch
 
 #[test]
 fn more_epochs_than_one_decision_looks_at_are_handed_over_and_removed() -> Outcome {
-    let mut world = keeping_all(Setup { machines: 4, spares: 1, ..Setup::default() }, 300)?;
-    world.give_notice(3);
-    assert!(world.run_until_gone(&[3])? < HAND_OVER / 2);
-    assert!((0..300).all(|epoch| world.copies_on(epoch, &[0, 1, 2, 4]) >= 2));
-    world.heal(PowerLoss(3));
+    let mut world = keeping_all(Setup { machines: 2, spares: 3, ..Setup::default() }, 300)?;
+    [0, 1].into_iter().for_each(|host| world.give_notice(host));
+    assert!(world.run_until_gone(&[0, 1])? < HAND_OVER / 2);
+    assert!((0..300).all(|epoch| world.copies_on(epoch, &[2, 3, 4]) >= 2));
+    [0, 1].into_iter().for_each(|host| world.heal(PowerLoss(host)));
     set_keep(&mut world, Some(2));
     world.run(2 * REPLACE_AFTER)?;
     assert!((0..5).all(|host| world.folders(host).len() < 10));
@@ -202,4 +202,25 @@ fn the_last_machine_does_not_leave_on_a_word_from_before_etcd_was_lost() -> Outc
     world.heal(EtcdDown);
     assert!(world.run_until_gone(&[0])? > Duration::ZERO);
     Ok(())
+}
+
+#[test]
+fn a_spare_that_has_left_is_not_waited_for_by_the_next_leaver() -> Outcome {
+    let mut world = World::new(Setup { machines: 2, spares: 1, ..Setup::default() });
+    world.run_to_epoch(4)?;
+    leave(&mut world, 2)?;
+    world.suffer(KillCoordinator, STALL_DEADLINE)?;
+    world.give_notice(1);
+    assert!(world.run_until_gone(&[1])? < LATE);
+    Ok(())
+}
+
+/// A known issue: only the latest epoch and the best have a third holder.
+#[test]
+#[should_panic(expected = "epoch 3 is lost")]
+fn an_older_kept_epoch_outlives_its_two_holders() {
+    let mut world = at_epoch_4(4, 0, false).unwrap();
+    world.run(LATE).unwrap();
+    let others = Vec::from_iter((0..4).filter(|host| !world.holders(3).contains(host)));
+    assert!(world.holders_of_rarest(3, &others) > 0, "epoch 3 is lost");
 }

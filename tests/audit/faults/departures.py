@@ -1,6 +1,7 @@
 """Machines that hold checkpoints go for good, with their disks: after a notice, or with none."""
 
 import contextlib
+import itertools
 import signal
 import time
 from collections.abc import Iterator
@@ -138,21 +139,25 @@ def lose_machines_in_turn(strike):
 
 @fault(alone=True, aimed=True)
 def lose_machines_that_hold(strike):
-    """Both holders of the latest epoch, with no notice. Three machines must have each stage.
+    """Both holders of the latest epoch, with no notice, or two that share most of its shards.
 
     Only the loss of most of etcd may need the user, and nothing may need leave to go back.
     """
     bed, lost = strike.bed, _holders(strike.bed)
-    # Rows of learned embeddings have no local shards.
     if copies.spread_copies(lost):
-        raise NoTarget
+        if len(lost) < 3:
+            raise NoTarget
+        names = {machine: {it.parts[-2:] for it in copies.shards(machine)} for machine in lost}
+        lost = max(itertools.combinations(lost, 2), key=lambda it: len(names[it[0]] & names[it[1]]))
     members = [machine for machine in bed.machines if machine.processes("etcd")]
     keeps_quorum = 2 * len({*members} - {*lost}) > len(members)
     strike.announce("must" if any(map(bed.nodes, lost)) else "may", *lost)
     held = {machine: copies.whole_epochs(machine) for machine in bed.machines}
+    spread, left = map(copies.spread_copies, (bed.machines, [*{*bed.machines} - {*lost}]))
     with destroyed(strike, *lost):
         # Those that only the two had may be gone, but for the latest and the best.
         gone = set().union(*held.values()) - set().union(*(held[m] for m in bed.machines))
+        gone |= {epoch for epoch in spread if not left.get(epoch)}
         bed.destroyed_epochs |= gone - {bed.saved_epoch(), bed.best_epoch()}
         bed.notebook.write("destroyed", epochs=sorted(bed.destroyed_epochs))
         time.sleep(REPORT_SECONDS)

@@ -1,6 +1,6 @@
 //! The agents' addresses. etcd has those of the live ones, and a copy is kept for when etcd cannot be reached.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,11 @@ impl Roster {
         &self.0
     }
 
+    /// Those that are `leased` in etcd, or all if that has never answered. A call to one that is gone waits for long.
+    pub fn worth_calling(&self, leased: &BTreeSet<Machine>) -> impl Iterator<Item = &Machine> {
+        self.0.keys().filter(|name| leased.is_empty() || leased.contains(name))
+    }
+
     /// An agent has given its own contact, which beats any other. Returns whether that is news.
     pub fn meet(&mut self, machine: &Machine, contact: Contact) -> bool {
         self.0.insert(machine.clone(), contact) != Some(contact)
@@ -53,4 +58,13 @@ impl Roster {
         }
         news
     }
+}
+
+#[test]
+fn machines_that_have_gone_are_not_called() {
+    let (mut roster, [gone, here]) = (Roster::default(), ["gone", "here"].map(Machine::from));
+    let contact = Contact::new(([10, 0, 0, 1], 1).into());
+    roster.merge([(&gone, &contact), (&here, &contact)]);
+    assert_eq!(Vec::from_iter(roster.worth_calling(&[here.clone()].into())), [&here]);
+    assert_eq!(roster.worth_calling(&BTreeSet::new()).count(), 2);
 }

@@ -61,6 +61,10 @@ impl Wanted {
 pub trait Supply {
     /// Asks a machine, or with `None` the submitter.
     fn ask(&self, holder: Option<&Machine>, wanted: Wanted) -> io::Result<Vec<u8>>;
+    /// Reads from the machine's own store what others have too, and so soon gives up on a file that hangs.
+    fn read_own(&self, _: Wanted) -> io::Result<Vec<u8>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     /// Hashes the weights in the shards at these paths of the store.
     fn weights_sha256(&self, paths: &[String]) -> io::Result<String>;
     /// Hashes the weights of a spread epoch where its shards lie.

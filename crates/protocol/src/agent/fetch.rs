@@ -67,7 +67,7 @@ impl<D: Disk, S: Supply> Fetch<'_, D, S> {
             _ if !manifest.is_whole() => Err(missing()),
             _ => self.assemble(manifest, |shard, checksum| {
                 // At a start all machines want the same epoch, and most have their own stages of it already.
-                let own = |at| Wanted::LocalShard(self.epoch, shard, at).read(self.store);
+                let own = |at| self.supply.read_own(Wanted::LocalShard(self.epoch, shard, at));
                 let copied = own(0).ok().and_then(|_| self.write(shard, checksum, own).ok());
                 copied.map_or_else(|| self.receive_stored(shard, checksum, holder), Ok)
             }),

@@ -53,7 +53,7 @@ impl Coordinator {
                     let earlier = self.commit_log.since(0).iter().chain(&records);
                     let record = Record::after(earlier, training, sum, holders, facts);
                     records.push(Record {
-                        has_third_holder: self.domains.has_third,
+                        has_third_holder: self.wants_third(epoch),
                         ..record.checked_up_to(self.checked)
                     });
                 }
@@ -199,8 +199,7 @@ impl Coordinator {
                 it.stored.uncommitted.contains_key(&epoch)
                     && (it.has_sound_disk() || self.run.placement.contains(machine))
             });
-            let has_third = epoch == 0
-                || !self.domains.has_third
+            let has_third = !self.wants_third(epoch)
                 || holders.iter().filter(|it| !self.is_leaving(it)).count() > self.spec.copies
                 || self.has_synced_local_shards_beside(epoch, &holders);
             named.extend((has_third && self.are_enough(epoch, &holders)).then_some(holders)?);

@@ -52,7 +52,7 @@ impl Level {
 pub(super) struct Domains {
     hosts: Level,
     racks: Level,
-    /// Whether there is a third machine for the latest epoch and the best, and they are to be on it.
+    /// Whether there is a third machine for the latest epoch and the best.
     pub(super) has_third: bool,
 }
 
@@ -113,7 +113,7 @@ impl Coordinator {
         let counted = Vec::from_iter(self.detector.known().filter(counts));
         let rack = |machine| Some((machine, self.detector.last_heartbeat(machine)?.rack?));
         let racks = Level::new(self.detector.known().filter_map(rack), &counted, RACKS.min(self.spec.copies));
-        let has_third = self.spec.wants_third_holder() && counted.len() > self.spec.copies;
+        let has_third = counted.len() > 2;
         Domains { hosts: self.find_hosts(&counted), racks, has_third }
     }
 

@@ -35,6 +35,8 @@ pub(super) struct Setbacks {
     suspects: BTreeSet<(Machine, u64)>,
     /// The first generation whose loss was not finite, and when that showed.
     diverged: Option<(u64, Time)>,
+    /// Since when nodes have kept failing for their disk. It is waited for like any other that refuses writes.
+    disks_hopeless_since: Option<Time>,
     /// Whether a spare has been tried in place of a machine whose nodes kept failing.
     swapped: bool,
     is_swapping: bool,
@@ -218,7 +220,12 @@ impl Coordinator {
             return Some(self.swap(placement, None));
         }
         // A disk may have room for the probe and none for the work.
-        stalls.extend(self.hopeless_disks());
+        let hopeless_disks = Vec::from_iter(self.hopeless_disks());
+        let since = &mut self.setbacks.disks_hopeless_since;
+        *since = hopeless_disks.first().map(|_| since.unwrap_or(self.now));
+        stalls.extend(
+            hopeless_disks.into_iter().filter(|_| since.is_some_and(|since| self.now >= since + least)),
+        );
         match hopeless.filter(is_fatal) {
             // No command has planned for the nodes to be where they are, so it may be only that which they fail for.
             Some(failure) if failure.cause == Cause::Process && self.spec.has_shrunk() => {

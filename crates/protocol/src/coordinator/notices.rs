@@ -77,15 +77,16 @@ impl Coordinator {
         }
     }
 
-    /// The `chosen` epochs of which only leavers have some piece, newest first.
+    /// The `chosen` epochs of which only leavers have some piece: epoch 0, and then newest first.
     pub(super) fn endangered(&self, chosen: impl Fn(Epoch) -> bool) -> impl Iterator<Item = Epoch> {
         let leavers = self.detector.present().filter(|(_, it)| it.is_leaving);
-        let epochs = BTreeSet::from_iter(leavers.flat_map(|(_, it)| it.stored.copies.iter().copied()));
+        let mut epochs = BTreeSet::from_iter(leavers.flat_map(|(_, it)| it.stored.copies.iter().copied()));
         let all_leave =
             |holders: &Vec<Holder>| !holders.is_empty() && holders.iter().all(|(_, it)| it.is_leaving);
         epochs
+            .take(&0)
             .into_iter()
-            .rev()
+            .chain(epochs.into_iter().rev())
             .filter(move |&epoch| chosen(epoch) && self.pieces(epoch).holders.iter().any(all_leave))
     }
 

@@ -67,11 +67,19 @@ impl Coordinator {
         machines.len() >= self.spec.copies && self.domains_of(epoch).are_apart(&machines)
     }
 
+    /// Whether `epoch` is to be on a third machine while it is foremost.
+    pub(super) fn wants_third(&self, epoch: Epoch) -> bool {
+        let is_spread = || match self.fresh.get(&epoch) {
+            Some(layout) => layout.is_some(),
+            None => self.detector.present().any(|(_, it)| it.stored.shares.contains_key(&epoch)),
+        };
+        epoch > 0 && self.domains.has_third && self.spec.wants_third_holder(is_spread())
+    }
+
     /// Whether a piece of a foremost epoch would be lost with two of its `holders`, and the run has a third machine.
     pub(super) fn lacks_third(&self, epoch: Epoch, holders: &[&Machine]) -> bool {
-        self.domains.has_third
-            && epoch > 0
-            && !self.is_older(epoch)
+        !self.is_older(epoch)
+            && self.wants_third(epoch)
             && holders.iter().filter(|it| !self.is_leaving(it)).count() <= self.spec.copies
             && !self.has_local_shards_beside(epoch, holders)
     }

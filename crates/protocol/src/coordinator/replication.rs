@@ -11,6 +11,9 @@ use crate::{Epoch, Heartbeat, Machine, NodesState, Part, Phase, Pieces, Source};
 /// Repairs that one machine is given at a time, so that they do not crowd out new epochs.
 const MOST_FETCHES: usize = 3;
 
+/// The same while a notice runs, if there are so many epochs that round trips would take most of it.
+const MOST_FETCHES_IN_HASTE: usize = 32;
+
 /// Holders that one fetch tries.
 const MOST_SOURCES: usize = 3;
 
@@ -24,6 +27,8 @@ pub(super) struct Rounds {
     unsettled: BTreeSet<Epoch>,
     /// The last that has had its turn.
     reached: Epoch,
+    /// Set while a decision hands out work in haste.
+    is_in_haste: bool,
 }
 
 /// Which copies of an epoch to order.
@@ -93,13 +98,13 @@ impl Coordinator {
             (is_repaired(epoch) && this.assign_copies(epoch, Copying::Repair))
                 | this.order_removals(epoch, keeping)
         };
-        for epoch in (&self.foremost & &stored).into_iter().rev() {
-            look_after(self, epoch);
-        }
-        for epoch in Vec::from_iter(self.endangered(is_repaired).take(EPOCHS_AT_ONCE)) {
+        let Rounds { unsettled, mut reached, .. } = std::mem::take(&mut self.rounds);
+        let urgent = (&self.foremost & &stored).into_iter().rev().filter(|&it| look_after(self, it)).count();
+        self.rounds.is_in_haste =
+            urgent == 0 && !self.run.leaving.is_empty() && stored.len() > EPOCHS_AT_ONCE;
+        for epoch in Vec::from_iter(self.endangered(is_repaired).take(2 * EPOCHS_AT_ONCE)) {
             self.assign_copies(epoch, Copying::Rescue);
         }
-        let Rounds { unsettled, mut reached } = std::mem::take(&mut self.rounds);
         let due = &(&unsettled & &stored) | &stored.iter().rev().take(EPOCHS_AT_ONCE).copied().collect();
         let mut unsettled =
             Vec::from_iter((&due - &self.foremost).into_iter().rev().filter(|&it| look_after(self, it)));
@@ -116,7 +121,7 @@ impl Coordinator {
                 break;
             }
         }
-        self.rounds = Rounds { unsettled: unsettled.into_iter().collect(), reached };
+        self.rounds = Rounds { unsettled: unsettled.into_iter().collect(), reached, is_in_haste: false };
         if self.must_remake_initial() {
             self.assign_copies(0, Copying::New(&Source::Submitter));
         }
@@ -212,9 +217,10 @@ impl Coordinator {
             Some(layout) => self.spread_orders(epoch, (layout, &pieces), copying),
             None => self.whole_orders(epoch, &pieces.holders[0], copying).unwrap_or_default(),
         };
+        let most = if self.rounds.is_in_haste { MOST_FETCHES_IN_HASTE } else { MOST_FETCHES };
         for (machine, source) in &orders {
             let queued = self.tasks.get(machine).map_or(0, |tasks| tasks.fetch.len());
-            if queued < MOST_FETCHES || matches!(copying, Copying::New(Source::Outboxes(_))) {
+            if queued < most || matches!(copying, Copying::New(Source::Outboxes(_))) {
                 self.order_fetch(machine, epoch, source);
             }
         }

@@ -1,0 +1,13 @@
+# A hand-over filled the workers' disks for good
+
+**Found by** the testing of copies.
+
+**How it showed.** Three of six workers left, and their shards filled their neighbours' disks. The run stayed stalled after three empty machines had joined. A lone spare in a second rack filled up likewise, and epochs were then saved in one rack with no word.
+
+**Cause.** Placement knew nothing of room, and copies went only after a save.
+
+**Fix.** Shards of older epochs are dealt round the ring. They move off a disk that has refused a write until it has the average, and off a spare once they take the room for a slot. The run's state counts changes of that ranking, so that no stale heartbeat permits a removal. `train` warns if a failing disk leaves an epoch in one rack.
+
+**Cost.** Older epochs that leave a lone spare are in one rack.
+
+**Test.** `a_full_disk_gives_older_epochs_to_machines_that_have_fewer` and the next in `crates/simulation/tests/keeping.rs`.

@@ -1,0 +1,11 @@
+# One file that hung ended all checks on its machine
+
+**Found by** the testing of copies, and of leads.
+
+**How it showed.** A read of one shard hung, and another copy then rotted for good. A local shard that hung kept a run from resuming.
+
+**Cause.** Neither read had a limit.
+
+**Fix.** A check that has not moved for 20 s on a disk that is otherwise sound ends as unreadable, and at most two such threads stay for a copy. A machine's own local shard is given up after 2.5 s for another's copy.
+
+**Test.** `a_check_that_hangs_ends_as_unreadable_and_few_threads_are_left_behind` in `crates/agent/src/checks.rs`.

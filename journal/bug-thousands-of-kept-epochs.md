@@ -1,0 +1,11 @@
+# Thousands of kept epochs crashed agents, and outlasted a notice
+
+**Found by** the stress testing, and the testing of leads.
+
+**How it showed.** Lowering `keep_epochs` from 6,000 crashed every agent. A notice to both holders of 3,100 small epochs left over half with no copy.
+
+**Cause.** All removals began at once, each on a thread. Every decision walked every epoch, and a machine fetched three at a time.
+
+**Fix.** An agent works on at most 32 removals. A decision looks at the newest epochs, those that need work, and 64 more in turn. During a notice the first copy of each endangered epoch comes before any second, and machines fetch 32 at a time once the latest and the best are safe.
+
+**Test.** `an_agent_removes_a_few_copies_at_a_time` in `crates/protocol/tests/bounds.rs`, and `more_epochs_than_one_decision_looks_at_are_handed_over_and_removed` in `crates/simulation/tests/keeping.rs`.

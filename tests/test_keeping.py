@@ -68,15 +68,26 @@ def test_verify_sees_that_the_latest_epoch_lacks_a_third_holder_and_train_mends_
     lab.stratum("verify", lab.train(job))
 
 
-def test_a_redo_that_would_not_save_a_lost_epoch_is_refused(lab):
+@pytest.mark.parametrize("lost", ["machines/*/epochs/000006", "machines"])
+def test_a_redo_that_would_not_save_a_lost_epoch_is_refused(lab, lost):
     training = {"epochs": 6, "save_every": 4}
     job = lab.job(lab.dataset(graphs.messy()), training=training, **grid(2, 1))
-    for copy in lab.train(job).folder.glob("machines/*/epochs/000006"):
-        shutil.rmtree(copy)
+    for folder in list(lab.train(job).folder.glob(lost)):
+        shutil.rmtree(folder)
     job.update(training={"epochs": 8})
     assert "keeps epoch 6" in lab.stratum("train", job, "--redo-lost-epochs", code=1).stderr
     lab.stratum("train", job.update(training={"save_every": 1}), "--redo-lost-epochs")
     lab.export(job.run, "--epoch", 6)
+
+
+def test_patience_ends_no_redo_before_the_epoch_that_the_run_had_reached(lab):
+    tables = grid(2, 1) | {"optimizer": {"lr": 1e-30}, "training": {"epochs": 8, "eval_every": 1}}
+    job = lab.job(lab.dataset(graphs.messy()), **tables)
+    shutil.rmtree(lab.train(job).folder / "machines")
+    job.update(training={"epochs": 20, "patience": 2})
+    lab.stratum("train", job, "--redo-lost-epochs")
+    assert job.run.latest_epoch() == 8
+    lab.export(job.run, "--epoch", 8)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")

@@ -215,6 +215,8 @@ pub struct LogState {
     pub is_unchecked: bool,
     /// The latest epochs of the present plan, each with its seconds.
     pub recent: VecDeque<(Epoch, f64)>,
+    /// The best epoch by loss and by score, as a record would have each.
+    pub best: [Option<(Epoch, f64)>; 2],
     /// The machines that the present stall has offered to redo lost epochs without.
     pub offered_up: Vec<Machine>,
     /// The last word of that stall.
@@ -302,6 +304,9 @@ impl LogState {
             }
             Event::EpochSaved { epoch, facts, .. } => {
                 self.told.epoch = *epoch;
+                self.best = [false, true].map(|by_score| {
+                    facts.scores.best_with(self.best[usize::from(by_score)], *epoch, by_score)
+                });
                 self.recent.push_back((*epoch, facts.seconds));
                 self.recent.drain(..self.recent.len().saturating_sub(RECENT_EPOCHS));
             }

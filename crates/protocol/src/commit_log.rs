@@ -37,16 +37,17 @@ pub struct Scores {
     pub metric_revision: Option<u32>,
 }
 
-/// The better of the best `so_far`, and of `epoch` if it has a `loss`.
-fn least(so_far: Option<(Epoch, f64)>, epoch: Epoch, loss: Option<f64>) -> Option<(Epoch, f64)> {
-    let better = loss.filter(|&loss| so_far.is_none_or(|(_, least)| loss < least));
-    better.map(|loss| (epoch, loss)).or(so_far)
-}
-
 impl Scores {
-    /// What the best epoch has the least of.
-    fn loss(&self, training: &Training) -> Option<f64> {
-        if training.best_by_score { self.val_score.map(|score| -score) } else { self.val_loss }
+    /// The better of the best epoch `so_far` and of `epoch`, which has these scores: by loss, or else `by_score`.
+    pub fn best_with(
+        &self,
+        so_far: Option<(Epoch, f64)>,
+        epoch: Epoch,
+        by_score: bool,
+    ) -> Option<(Epoch, f64)> {
+        let loss = if by_score { self.val_score.map(|score| -score) } else { self.val_loss };
+        let better = loss.filter(|&loss| so_far.is_none_or(|(_, least)| loss < least));
+        better.map(|loss| (epoch, loss)).or(so_far)
     }
 
     /// The same, with `val_score` and `test_score` as `metric` has them, or absent if it was not measured.
@@ -187,8 +188,7 @@ impl Record {
         let previous = earlier.clone().next_back();
         let epoch = previous.map_or(0, |previous| training.cadence.next_saved(previous.epoch));
         let skipped = previous.map_or(0, |previous| epoch - previous.epoch - 1);
-        let loss = facts.scores.loss(training);
-        let best_revision = match loss {
+        let best_revision = match facts.scores.val_score {
             Some(_) if training.best_by_score => facts.scores.metric_revision,
             _ => previous.and_then(|previous| previous.best_revision),
         };
@@ -196,7 +196,7 @@ impl Record {
         let comparable = previous.filter(|previous| previous.best_revision == best_revision);
         let former_best =
             previous.and_then(|it| it.best_epoch().filter(|_| comparable.is_none()).or(it.former_best));
-        let best = least(comparable.and_then(|previous| previous.best), epoch, loss);
+        let best = facts.scores.best_with(comparable.and_then(|it| it.best), epoch, training.best_by_score);
         let best_scheduled = comparable.and_then(|previous| previous.best_scheduled_for(training));
         let kept_from = oldest_kept(training.keep, earlier.map(|it| it.epoch).chain([epoch]));
         let kept_from = kept_from.max(previous.map_or(0, |previous| previous.kept_from));
@@ -220,9 +220,10 @@ impl Record {
 
     /// `best_scheduled`, with this epoch's evaluation if `training` schedules that. The job that saved it may not have.
     fn best_scheduled_for(&self, training: &Training) -> Option<(Epoch, f64)> {
-        let loss =
-            self.facts.scores.loss(training).filter(|_| training.cadence.schedules_evaluation(self.epoch));
-        least(self.best_scheduled, self.epoch, loss)
+        match training.cadence.schedules_evaluation(self.epoch) {
+            true => self.facts.scores.best_with(self.best_scheduled, self.epoch, training.best_by_score),
+            false => self.best_scheduled,
+        }
     }
 
     /// The same, keeping nothing for the checks up to `epoch`.

@@ -133,6 +133,9 @@ pub struct Leave {
     pub up_to: Epoch,
     /// The machines that they had been told the run was waiting for.
     pub without: Vec<Machine>,
+    /// The best epoch in the run's log, by loss and by score. Its record may be lost too.
+    #[serde(default)]
+    pub best: [Option<Epoch>; 2],
 }
 
 /// What the nodes are to do.

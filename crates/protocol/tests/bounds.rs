@@ -38,6 +38,7 @@ fn coordinator(spec: &RunSpec) -> Coordinator {
         coordinator.decide(Time::ZERO);
         coordinator.answer(Time::ZERO, answer);
     }
+    coordinator.decide(Time::ZERO);
     coordinator
 }
 

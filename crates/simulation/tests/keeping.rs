@@ -221,6 +221,5 @@ fn a_spare_that_has_left_is_not_waited_for_by_the_next_leaver() -> Outcome {
 fn an_older_kept_epoch_outlives_its_two_holders() {
     let mut world = at_epoch_4(4, 0, false).unwrap();
     world.run(LATE).unwrap();
-    let others = Vec::from_iter((0..4).filter(|host| !world.holders(3).contains(host)));
-    assert!(world.holders_of_rarest(3, &others) > 0, "epoch 3 is lost");
+    assert!(world.holders(3).len() + world.local_folders(3).len() > 2, "epoch 3 is lost");
 }

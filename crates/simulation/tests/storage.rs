@@ -206,7 +206,7 @@ fn leave_to_go_back_covers_no_later_epoch_and_no_machine_that_the_user_was_not_s
         let mut world = training(slow(7, 2))?;
         let without =
             if up_to == 8 { (0..9).map(|it| format!("m{it}").as_str().into()).collect() } else { Vec::new() };
-        world.amend(|spec| spec.leave = Some(Leave { up_to, without }));
+        world.amend(|spec| spec.leave = Some(Leave { up_to, without, ..Leave::default() }));
         // etcd must keep its quorum.
         while world.saved() < 11 || world.holders(world.saved()).iter().any(|&host| host < 3) {
             world.run_to_epoch(world.saved() + 1)?;

@@ -39,7 +39,7 @@ fn redo_all_unattended(world: &mut World) -> Result<u64, String> {
     world.spoil_all();
     world.heal(Blackout);
     let up_to = world.committed();
-    world.amend(|spec| spec.leave = Some(Leave { up_to, without: Vec::new() }));
+    world.amend(|spec| spec.leave = Some(Leave { up_to, ..Leave::default() }));
     world.run(seconds(1.0))?;
     world.kill_train();
     Ok(up_to)

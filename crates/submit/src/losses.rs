@@ -45,7 +45,8 @@ impl Session<'_> {
         let offers = shown.filter(|stall| stall.remedies.contains(&Remedy::RedoLostEpochs));
         let offered = logged.chain(offers.flat_map(|stall| &stall.machines));
         let without = BTreeSet::from_iter(offered).into_iter().cloned().collect();
-        self.losses.leave = Some(Leave { up_to: known.fold(self.told().epoch, u64::max), without });
+        let best = self.log.as_ref().map(|log| log.state().best.map(|it| Some(it?.0))).unwrap_or_default();
+        self.losses.leave = Some(Leave { up_to: known.fold(self.told().epoch, u64::max), without, best });
     }
 
     /// Whether that leave still holds. Assignments carry it on for good, but it is spent once the run has got further.

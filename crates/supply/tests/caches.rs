@@ -221,12 +221,13 @@ fn a_newcomer_gets_a_lost_machines_tiles_without_the_submitter() {
 
 #[test]
 fn a_source_that_is_mended_with_new_files_is_served() {
-    let site = Site::new(1, 1);
+    let mut site = Site::new(1, 1);
     let (file, draft) = (site.dataset.folder().join("features.bin"), site.folder.path().join("draft"));
     std::fs::copy(&file, &draft).unwrap();
     std::fs::write(&file, vec![1; file.metadata().unwrap().len() as usize]).unwrap();
     site.fill("m0", 0).unwrap_err();
     std::fs::rename(&draft, &file).unwrap();
+    site.dataset = Dataset::open(site.dataset.folder()).unwrap();
     std::thread::sleep(stratum_base::timeouts::RECONNECT);
     site.fill("m0", 0).unwrap();
 }

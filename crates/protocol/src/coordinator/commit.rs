@@ -44,7 +44,8 @@ impl Coordinator {
             if !is_spread {
                 self.order_local_shards(epoch, &shards);
             }
-            let previous = records.last().or(self.commit_log.latest()).filter(|it| !it.ends(training));
+            let previous =
+                records.last().or(self.commit_log.latest()).filter(|it| !self.ends_the_run(it, training));
             match (previous, self.agreed_copies(epoch)) {
                 _ if epoch < self.commit_log.next_epoch() => {}
                 (Some(previous), Some((sum, holders)))
@@ -89,6 +90,11 @@ impl Coordinator {
         }
         records.retain(|record| record.epoch <= copied);
         self.commit(generation, records, Some(recorded).filter(|&it| it > self.published.unwrap_or(0)))
+    }
+
+    /// One that redoes epochs whose records are lost must first get back to where it was.
+    pub(super) fn ends_the_run(&self, record: &Record, training: &Training) -> bool {
+        record.ends(training) && Some(record.epoch) >= self.run.saved
     }
 
     fn awaits_publication(&self) -> bool {

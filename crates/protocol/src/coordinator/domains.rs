@@ -101,16 +101,15 @@ impl Domains {
 }
 
 impl Coordinator {
-    /// The domains of the machines with slots, and of the spares that are `chosen`.
+    /// The domains of the machines that are `chosen`.
     pub(super) fn find_domains(&self, chosen: impl Fn(&Machine) -> bool) -> Domains {
         // A machine with a slot is waited for in any case, until it has been replaced.
         let counts = |machine: &&Machine| {
             (self.run.placement.contains(machine) && !self.is_leaving(machine))
-                || (chosen(machine)
-                    && !self.passed_over.contains_key(*machine)
+                || (!self.passed_over.contains_key(*machine)
                     && self.detector.get(machine).is_some_and(|it| self.is_dependable(machine, it)))
         };
-        let counted = Vec::from_iter(self.detector.known().filter(counts));
+        let counted = Vec::from_iter(self.detector.known().filter(|it| chosen(it)).filter(counts));
         let rack = |machine| Some((machine, self.detector.last_heartbeat(machine)?.rack?));
         let racks = Level::new(self.detector.known().filter_map(rack), &counted, RACKS.min(self.spec.copies));
         let has_third = counted.len() > 2;

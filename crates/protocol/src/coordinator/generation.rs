@@ -168,7 +168,7 @@ impl Coordinator {
             return self.end().filter(|_| self.now >= self.born + SILENCE);
         }
         let commit = self.commit_epochs(generation, &training);
-        let last = self.commit_log.latest().filter(|last| last.ends(&training));
+        let last = self.commit_log.latest().filter(|last| self.ends_the_run(last, &training));
         let is_over = last.is_some_and(|last| last.epoch == self.released());
         if is_over || self.is_overtaken(start) {
             self.end()
@@ -376,7 +376,17 @@ impl Coordinator {
                     self.commit_log.latest().is_some_and(|it| it.keeps(epoch)) && !self.is_at_hand(epoch)
                 };
                 let redone = self.commit_log.since(base + 1).iter().map(|it| it.epoch);
-                let refusal = match redone.filter(|&epoch| !training.cadence.saves(epoch)).rfind(is_lost) {
+                let best =
+                    self.spec.leave.as_ref().and_then(|it| it.best[usize::from(training.best_by_score)]);
+                let unrecorded =
+                    [goal].into_iter().chain(best).filter(|&epoch| last < epoch && epoch <= goal);
+                let skips = |&epoch: &Epoch| !training.cadence.saves(epoch);
+                let refusal = match redone
+                    .filter(skips)
+                    .filter(is_lost)
+                    .chain(unrecorded.filter(skips))
+                    .next_back()
+                {
                     _ if base == goal && ends => {
                         self.finish(last);
                         return None;

@@ -156,10 +156,11 @@ pub struct Coordinator {
     roll_call: RollCall,
     rolls_called: u64,
     domains: Domains,
-    /// The same without crowded spares, while any disk is crowded.
+    /// The same without the machines that are short of room, while any is.
     roomy_domains: Option<Domains>,
-    /// The machines whose disks are to be rid of older epochs, and until when.
-    crowded: BTreeMap<Machine, Time>,
+    /// Until when each machine counts as short of room, and those of them that are being rid of older epochs.
+    short_of_room: BTreeMap<Machine, Time>,
+    crowded: BTreeSet<Machine>,
     foremost: BTreeSet<Epoch>,
     rounds: Rounds,
     /// The layout of each epoch that is in the outboxes. No copy in another counts meanwhile.
@@ -212,7 +213,8 @@ impl Coordinator {
             rolls_called: 0,
             domains: Domains::default(),
             roomy_domains: None,
-            crowded: BTreeMap::new(),
+            short_of_room: BTreeMap::new(),
+            crowded: BTreeSet::new(),
             foremost: BTreeSet::new(),
             rounds: Rounds::default(),
             fresh: BTreeMap::new(),
@@ -311,8 +313,8 @@ impl Coordinator {
                 self.note_crowding();
                 self.foremost = self.find_foremost();
                 self.domains = self.find_domains(|_| true);
-                let has_room = |spare: &Machine| !self.crowded.contains_key(spare);
-                self.roomy_domains = (!self.crowded.is_empty()).then(|| self.find_domains(has_room));
+                let has_room = |machine: &Machine| !self.short_of_room.contains_key(machine);
+                self.roomy_domains = (!self.short_of_room.is_empty()).then(|| self.find_domains(has_room));
                 self.step(stored)
             }
         };

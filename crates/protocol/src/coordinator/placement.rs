@@ -3,6 +3,7 @@
 //! A piece is on `copies` machines that stay, in different [domains](super::domains). A *foremost* epoch, which is the
 //! latest or the best, has each stage on a third machine too. Older epochs move off a *crowded* disk.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use stratum_base::timeouts::REPLACE_AFTER;
@@ -12,7 +13,7 @@ use super::domains::Domains;
 use crate::{Epoch, Heartbeat, Machine, Record, Share};
 
 /// A disk that has lacked room is spared for this many times [`REPLACE_AFTER`], or it would be filled again at once.
-const CROWDED_FOR: u32 = 30;
+const SHORT_FOR: u32 = 30;
 
 impl Coordinator {
     /// The latest epoch and the best, as they are saved and as they are committed.
@@ -30,31 +31,43 @@ impl Coordinator {
             && !self.fresh.contains_key(&epoch)
     }
 
-    /// Finds the crowded disks. That of a machine with a slot is so only while it has more pieces than the average.
+    /// Finds the crowded disks among those that are short of room. One of a machine with a slot is relieved of what
+    /// it has beyond the average, if it is full or has half as much again.
     pub(super) fn note_crowding(&mut self) {
-        let (before, placement) = (self.crowded.clone(), &self.run.placement);
+        let (placement, short_before) =
+            (&self.run.placement, Vec::from_iter(self.short_of_room.keys().cloned()));
         let staying = || self.detector.present().filter(|(_, it)| !it.is_leaving);
+        // A plan may leave a machine with a slot little room, and mean no harm.
         let short = staying().filter(|(machine, it)| {
-            it.stored.error.is_some() || (it.lacks_room && !placement.contains(machine))
+            it.stored.error.is_some()
+                || (it.lacks_room && (short_before.contains(machine) || !placement.contains(machine)))
         });
-        self.crowded
-            .extend(short.map(|(machine, _)| (machine.clone(), self.now + CROWDED_FOR * REPLACE_AFTER)));
-        if self.crowded.is_empty() {
-            return;
-        }
+        self.short_of_room
+            .extend(short.map(|(machine, _)| (machine.clone(), self.now + SHORT_FOR * REPLACE_AFTER)));
+        self.short_of_room.retain(|_, until| self.now < *until);
         let load = |Heartbeat { stored, .. }: &Heartbeat| {
             stored.copies.iter().map(|epoch| Share::pieces(stored.shares.get(epoch)).count()).sum::<usize>()
         };
-        let average = staying().map(|(_, it)| load(it)).sum::<usize>().div_ceil(staying().count().max(1));
-        self.crowded.retain(|machine, until| {
-            let has_more = |it| !placement.contains(machine) || load(it) > average;
-            self.now < *until && self.detector.last_heartbeat(machine).is_some_and(has_more)
+        let average = LazyCell::new(|| {
+            staying().map(|(_, it)| load(it)).sum::<usize>().div_ceil(staying().count().max(1))
         });
-        self.run.ranking += u64::from(!before.keys().eq(self.crowded.keys()));
+        let is_crowded = |machine: &&Machine| {
+            self.detector.last_heartbeat(machine).is_some_and(|it| {
+                let slack = if it.stored.error.is_some() || self.crowded.contains(machine) {
+                    0
+                } else {
+                    *average / 2
+                };
+                !placement.contains(machine) || load(it) > *average + slack
+            })
+        };
+        let crowded = BTreeSet::from_iter(self.short_of_room.keys().filter(is_crowded).cloned());
+        self.run.ranking += u64::from(crowded != self.crowded || self.short_of_room.keys().ne(&short_before));
+        self.crowded = crowded;
     }
 
     fn is_crowded(&self, epoch: Epoch, machine: &Machine) -> bool {
-        self.crowded.contains_key(machine) && self.is_older(epoch)
+        self.crowded.contains(machine) && self.is_older(epoch)
     }
 
     fn domains_of(&self, epoch: Epoch) -> &Domains {

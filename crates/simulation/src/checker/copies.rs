@@ -159,6 +159,9 @@ impl World {
     pub(crate) fn check_racks(&self, generation: &Generation, records: &[Record]) -> Result<(), String> {
         let stays = |&host: &usize| {
             let up = self.hosts[host].up.as_ref().filter(|_| self.setup.racks > 0);
+            // One that has left may be back, with another agent, before the commit arrives.
+            let agents = || generation.start.iter().flat_map(|start| &start.incarnations);
+            let up = up.filter(|up| generation.start.is_none() || agents().any(|it| it.agent == up.id));
             up.is_some_and(|up| !up.agent.heartbeat(self.now, Epoch::MAX).is_leaving)
         };
         let hosts = generation.placement.iter().map(|machine| self.index_of(machine)).filter(stays);

@@ -10,6 +10,8 @@ A BatchNorm of a rare kind was refused, since the piece had no such vertex.
 **Fix.** `loop.py` calls the module by code of its own. `stratum sample` searches for every kind and relation. A doubt leads to a piece 16 times as large, and then to a refusal, which `allow_unchecked` waives.
 Weights that a warm-up leaves at zero are checked again from other values. If only numbers differ on a piece, as a mean degree does, the piece's own trace is checked.
 
+Failing closed showed one more hole. In a module that draws, the check's own shaking was taken for a draw and raised, so no difference was ever reported.
+
 **Tried and dropped.** Checking again after any passing difference refused a sound `GENConv` on features of 1e6, for a gradient's rounding. Only differences in other results are followed up.
 
 **Cost.** A module that reads kinds has all vertices' records read once more before it starts, and all edges if a relation has none.

@@ -59,6 +59,14 @@ def test_what_a_gate_of_zero_hides_is_checked_too(bench):
     bench.assert_refused("the outputs in evaluation", make, **slow)
 
 
+def test_a_module_that_draws_is_checked_too(bench):
+    def noisy(m, h, g):
+        h = h + torch.randn_like(h) if m.training else h
+        return h.relu() if type(h) is torch.Tensor else h
+
+    bench.assert_refused("differ in the outputs", around(noisy))
+
+
 def test_a_dropout_that_a_trace_loses_is_noticed(bench, monkeypatch):
     monkeypatch.setitem(primitives.PRIMITIVES, "dropout", lambda t, x, *_: x)
     bench.assert_refused("random draws", around(lambda m, h, g: F.dropout(h, 0.5, m.training)))

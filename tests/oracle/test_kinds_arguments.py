@@ -13,6 +13,8 @@ from torch.nn import functional as F
 import stratum
 from oracle.plain import WIDTH
 from oracle.test_kinds import LAYERS, METADATA, RELATIONS, Net, hetero, job_of, labelled
+from stratum.tracing import model
+from stratum.tracing.editions import Edition
 from test_names import table
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -193,3 +195,13 @@ def test_a_pair_of_other_kinds_gets_no_score(tmp_path):
     for pair in (("gene:2", "drug:1"), ("drug:1", "disease:2")):
         with pytest.raises(stratum.BadInputError, match="has no score"):
             run.score_pairs([pair])
+
+
+def test_a_run_of_hgt_from_an_earlier_edition_goes_on(tmp_path, monkeypatch):
+    job, describe = job_of(Net(LAYERS["HGTConv"]), labelled(), tmp_path), model.with_kinds
+    with monkeypatch.context() as earlier:
+        old = {"edition": Edition.TAMES_POLES}
+        earlier.setattr(model, "with_kinds", lambda *it: describe(*it) | old)
+        job.train(progress=False)
+    longer = replace(job, run=tmp_path / "longer", training=stratum.Training(epochs=4))
+    assert longer.reference(longer.run, from_run=job.run).history[-1].epoch == 4

@@ -23,7 +23,7 @@ from stratum.tracing.editions import Edition
 from stratum.tracing.inputs import GraphShape
 from stratum.tracing.messages import EdgeSet, Ends
 from stratum.tracing.model import signature
-from stratum.tracing.module import forget_caches, record, state_of
+from stratum.tracing.module import forget_caches, materialize, record, state_of
 from stratum.tracing.prepared import (
     USUAL_ROLES,
     Preparation,
@@ -45,8 +45,19 @@ State = dict[str, torch.Tensor]
 def as_begun(
     module: Module, meta: dict[str, Any], program: dict[str, Any], is_new_run: bool = False
 ) -> dict[str, Any]:
-    """`meta`, with the edition that gives a run's `program`. A new run needs only its signature."""
-    latest = Edition.NEWEST if is_new_run else program.get("edition", Edition.TAMES_POLES)
+    """`meta`, with the edition that gives a run's `program`.
+
+    A new run that goes on from it needs only the same signature, and to learn the same parameters.
+    """
+
+    def reached(edition: int) -> frozenset[str]:
+        materialize(module, graph := GraphShape.of(meta | {"edition": edition}))
+        return record(module, graph, set(), False)[0].reached
+
+    latest = program.get("edition", Edition.TAMES_POLES)
+    with contextlib.suppress(Exception, Unsupported):
+        if is_new_run and latest < Edition.NEWEST and reached(latest) == reached(Edition.NEWEST):
+            latest = Edition.NEWEST
     each = [meta | {"edition": it} for it in reversed(Edition) if it <= latest]
     return next(
         (it for it in each if _traces_to(module, it, program.get("signature", ""))), each[0]
@@ -212,7 +223,7 @@ def _as_imported(module: Module, graph: GraphShape, preparation: Preparation, wi
             names = _positional_names(getattr(part, name))
             roles = seen.get((id(part), name))
             if roles is None and _takes_a_graph(names, usual, graph):
-                roles = {} if decoders.takes_embeddings(part, name, width) else usual
+                roles = {} if decoders.takes_embeddings(part, name, width, graph) else usual
             if roles:
                 roles = {key: it for key, it in USUAL_ROLES.items() if it == "edges"} | roles
                 has_hooks = name == "forward" and (part._forward_pre_hooks or part._forward_hooks)

@@ -66,23 +66,22 @@ def check_has_none(module: Module, graph: GraphShape, training: Call, is_typed: 
         warn(f"`forward` does not use `{name}`, which may be a decoder. {advice}")
 
 
-def takes_embeddings(part: Module, name: str, width: int) -> bool:
+def takes_embeddings(part: Module, name: str, width: int, graph: GraphShape) -> bool:
     """Whether a method that calls its arguments `x` and `edge_index` scores those as pairs."""
-    method = getattr(part, name)
-    if name == "forward" or len(_required(method)) != 2:
-        return False
-    if not (_NAMED_AS_A_DECODER.search(name) or _may_score(name, [])):
+    words = (_NAMED_AS_A_DECODER, _NAMED_AS_SCORING, _TAKES_PAIRS, _ONLY_SCORES)
+    if name == "forward" or not any(it.search(name) for it in words):
         return False
     with (
-        contextlib.suppress(Exception),
+        contextlib.suppress(Exception, Unsupported),
         same_draws(),
         kept(part),
         borrowed(part, torch.clone),
         outside.refused(part.eval(), None, ()),
         outside.watched(),
     ):
-        return bool([*_tried(method, width)])
-    return False
+        pairs = torch.tensor([[0, 1, 2], [3, 4, 0]])
+        return len(getattr(part, name)(torch.ones(5, width), pairs)) == pairs.size(1)
+    return graph.task == "links" and bool(_NAMED_AS_SCORING.search(name))
 
 
 def _unused(module: Module, graph: GraphShape, scorers: list[Named]) -> list[Named]:

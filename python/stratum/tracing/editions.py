@@ -10,5 +10,5 @@ class Edition(enum.IntEnum):
     # Wide rows are kept finite at vertices that no edge reads. Programs that name none have this.
     TAMES_POLES = 1
     # So are edges that were left out. An edge's random number has 24 bits, embeddings are zero for
-    # other kinds, and the further names of shared parameters are listed.
+    # other kinds, shared parameters' further names are listed, and HGT learns all that PyG's does.
     NEWEST = 2

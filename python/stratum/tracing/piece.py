@@ -188,7 +188,7 @@ def _pairs(made: Arrays, meta: Mapping[str, Any]) -> Arrays:
     heads, tails = (np.flatnonzero(kinds == it) for it in wanted)
     types = np.arange(max(meta["pairs"]["types"], 1))
     true = np.stack([random.choice(it, PAIRS) for it in (heads, tails, types)])
-    each = [true]
+    true[2, 0], each = types[-1], [true]
     for pair, (end, others) in itertools.product(true.T, enumerate((heads, tails))):
         each.append(pair[:, None].repeat(len(others), 1))
         each[-1][end] = others

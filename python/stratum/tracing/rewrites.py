@@ -15,6 +15,7 @@ from torch import Tensor
 from torch.nn import functional
 
 from stratum.tracing import relational
+from stratum.tracing.editions import Edition
 from stratum.tracing.kinds import is_made_by_to_hetero
 from stratum.tracing.messages import EdgeSet
 from stratum.tracing.refusal import Unsupported, is_users_module
@@ -122,7 +123,8 @@ def _hgt(conv: Any, x_dict: dict[str, Tensor], edge_index_dict: Any) -> dict[str
         # PyG joins all kinds and relations, so each of these gets a gradient, if only of zeros.
         joined = [*(it[0] for it in kqv.values()), conv.k_rel.weight, conv.v_rel.weight]
         for it in (*joined, *(conv.p_rel["__".join(it)] for it in edge_index_dict)):
-            out.reaches |= it.reaches * torch.is_grad_enabled()
+            if torch.is_grad_enabled() and it.recorder.tensors.ops.edition >= Edition.NEWEST:
+                out.reaches |= it.reaches
         out = conv.out_lin({kind: functional.gelu(out.flatten(1))})[kind]
         if out.size(-1) == x_dict[kind].size(-1):
             share = conv.skip[kind].sigmoid()

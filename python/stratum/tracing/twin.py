@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 import torch
 from torch.nn import Module, functional
+from torch.utils._python_dispatch import _disable_current_modes
 
 from stratum.tracing import draws, loop, piece
 from stratum.tracing.inputs import GraphShape
@@ -157,7 +158,9 @@ def _shaker(seed: int) -> Callable[[torch.Tensor], torch.Tensor]:
     def shake(x: torch.Tensor) -> torch.Tensor:
         if not seed or not x.is_floating_point():
             return x
-        return x * (1 + SHAKING * torch.randn(x.shape, generator=generator, dtype=x.dtype))
+        # Or it would be taken for one of the module's own draws.
+        with _disable_current_modes():
+            return x * (1 + SHAKING * torch.randn(x.shape, generator=generator, dtype=x.dtype))
 
     return shake
 

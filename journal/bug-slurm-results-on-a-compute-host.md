@@ -11,3 +11,6 @@
 **Test.** `tests/schedulers/test_slurm_sites.py::test_results_reach_the_login_machines_own_disk`.
 
 **Cost.** Such parts are written twice, and need room in the run's folder.
+
+**What failed.** The testing of this fix broke it twice. A job was known as submitted by its name, which the user's own may share, so its script now sets a variable.
+And a copy of the backup may lie where no compute machine sees it, so only the job's own `backup` is restored within itself.

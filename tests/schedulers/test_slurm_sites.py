@@ -76,3 +76,10 @@ def test_results_reach_the_login_machines_own_disk(lab, site):
     assert not [*site.local.parent.glob("disk-*/scores"), *run.folder.rglob("*.npy")]
     lab.stratum("predict", "backup", site.local / "logits.npy", "--epoch", 6)
     assert np.load(site.local / "logits.npy").shape == (400, graphs.CLASSES)
+    copy = shutil.copytree(lab.folder / "backup", site.local / "copy")
+    lab.stratum("predict", copy, "logits.npy", "--epoch", 6)
+
+    # No login machine waits for the user's own job, whatever that is called.
+    script = f"--wrap={lab.binary} predict {run.folder} --parts own"
+    site.ask("sbatch", "--wait", "--nodes=2", "--job-name=stratum-predict-own", script)
+    assert (lab.folder / "own/parts.json").exists()

@@ -42,6 +42,9 @@ const TRAIN: &str = "train";
 const PREDICT: &str = "predict";
 const VERIFY: &str = "verify";
 
+/// The variable that the script of such a job sets.
+const SUBMITTED: &str = "STRATUM_SUBMITTED";
+
 /// The options of `sbatch` that only say which machines a job gets, for how long, and on whose account. Each takes a value.
 #[rustfmt::skip]
 const HARMLESS_OPTIONS: &[&str] = &[
@@ -106,8 +109,7 @@ pub fn is_needed(cluster: &ClusterSpec) -> bool {
 
 /// Whether this command runs in a batch job that another has submitted, and so has its paths from another host.
 pub fn was_submitted() -> bool {
-    let name = std::env::var("SLURM_JOB_NAME").unwrap_or_default();
-    [TRAIN, PREDICT, VERIFY].iter().any(|verb| name.starts_with(&job_name(verb, "")))
+    std::env::var_os(SUBMITTED).is_some()
 }
 
 fn job_name(verb: &str, run_id: impl std::fmt::Display) -> String {
@@ -442,8 +444,12 @@ fn sbatch(name: &str, arguments: &[OsString], cluster: &ClusterSpec, folder: &Ru
     // Without a spare, the way to replace a lost machine is to let Slurm requeue the job.
     command.args((cluster.spares > 0).then_some("--no-kill"));
     let words = [executable().as_os_str()].into_iter().chain(arguments.iter().map(OsString::as_os_str));
-    let script =
-        [&b"exec "[..], &shlex::bytes::try_join(words.map(OsStrExt::as_bytes))?, &redirection].concat();
+    let script = [
+        format!("export {SUBMITTED}=1; exec ").as_bytes(),
+        &shlex::bytes::try_join(words.map(OsStrExt::as_bytes))?,
+        &redirection,
+    ]
+    .concat();
     command.args(&cluster.sbatch).args(["--job-name", name, "--wrap"]).arg(OsStr::from_bytes(&script));
     let answer = ask(leave_allocation(&mut command))?;
     let (id, chosen) = answer.split_once(';').unzip();

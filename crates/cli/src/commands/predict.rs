@@ -85,9 +85,14 @@ pub fn run(mut args: Args) -> Result<()> {
 fn restore(Args { run, epoch, .. }: &Args, out: &Path) -> Result<TempDir> {
     let epoch = latest_saved(&Place { run: run.clone(), join: None }, *epoch)?.epoch;
     let backup = Backup::open(&run.to_string_lossy())?;
-    // Slurm's machines have written the backup, so they see its folder, and need not see that of the result.
-    let is_slurms = backup.description()?.assignment.subject.job.cluster.launcher == Launcher::Slurm;
-    let within = is_slurms.then(|| scratch_in(run, ".predict-").ok()).flatten();
+    // Slurm's machines see the folder that they have written the backup to, and need not see that of the result.
+    let job = backup.description()?.assignment.subject.job;
+    let is_seen = job.cluster.launcher == Launcher::Slurm
+        && job
+            .training
+            .backup
+            .is_some_and(|it| Path::new(&it).canonicalize().ok() == run.canonicalize().ok());
+    let within = is_seen.then(|| scratch_in(run, ".predict-").ok()).flatten();
     let scratch = within.map_or_else(|| scratch_beside(out), Ok)?;
     backup.restore(&RunFolder(scratch.path().into()), |it| it == epoch)?;
     Ok(scratch)

@@ -4,6 +4,7 @@ import gzip
 import json
 import lzma
 import tarfile
+import zipfile
 
 import numpy as np
 import pyarrow as pa
@@ -144,6 +145,16 @@ def test_quotes_after_a_backslash_garble_no_id(lab):
 )
 def test_a_line_that_is_no_row_gives_no_vertex(lab, words, text, options):
     assert words in refused(lab, "--threads=1", "--edges", saved(lab, text), *options)
+
+
+@pytest.mark.parametrize("suffix", [".parquet", ".zip"])
+def test_files_with_footers_that_were_joined_are_refused(lab, suffix):
+    edges = saved(lab, EDGES, suffix)
+    if suffix == ".zip":
+        with zipfile.ZipFile(edges, "w") as archive:
+            archive.writestr("edges.csv", text_of(EDGES))
+    edges.write_bytes(2 * edges.read_bytes())
+    assert "were joined" in refused(lab, saved(lab, VERTICES), "--edges", edges)
 
 
 def test_a_tar_archive_is_named_and_a_skippable_frame_is_skipped(lab):

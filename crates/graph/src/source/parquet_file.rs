@@ -19,7 +19,7 @@ use stratum_base::{BadInput, bad_input};
 
 use super::batch::Column;
 use super::pandas::Index;
-use super::parts::{Part, is_called_parquet};
+use super::parts::{Part, is_called_parquet, joined};
 use crate::workspace::Workspace;
 
 /// What Arrow's code and one thread's batches take.
@@ -70,6 +70,15 @@ impl ParquetFile {
         let groups = Vec::from_iter(footer.metadata().row_groups().iter().map(|it| it.num_rows() as u64));
         if groups.iter().any(|&rows| rows > MOST_ROWS) {
             return Err(miscounted(&part.path));
+        }
+        // If other files come before this footer's, it leaves just their length unaccounted for.
+        let chunks = footer.metadata().row_groups().iter().flat_map(|it| it.columns());
+        let accounted =
+            chunks.map(end_of).fold(4, u64::max).saturating_add(8 + u64::from(u32::from_le_bytes(length)));
+        if let (others @ 4.., mut seam) = (part.bytes.saturating_sub(accounted), [0; 8]) {
+            part.open_ranges(workspace, Some(others - 4..others + 4))?
+                .read_exact_at(&mut seam, others - 4)?;
+            anyhow::ensure!(seam != *b"PAR1PAR1", joined(&part.path));
         }
         let index = Index::of(footer.metadata().file_metadata());
         let stored = footer.schema().fields().iter().map(|field| field.name().clone());
@@ -176,6 +185,18 @@ impl ParquetFile {
         }
         Ok(most + READER_BYTES.min(most) + self.footer.metadata().memory_size() as u64)
     }
+}
+
+/// Where the last of a chunk's pages and indexes ends.
+fn end_of(chunk: &ColumnChunkMetaData) -> u64 {
+    let pages = (chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset()), chunk.compressed_size());
+    let indexes = [
+        chunk.column_index_offset().zip(chunk.column_index_length()),
+        chunk.offset_index_offset().zip(chunk.offset_index_length()),
+        chunk.bloom_filter_offset().zip(chunk.bloom_filter_length()),
+    ];
+    let all = indexes.into_iter().flatten().map(|(start, bytes)| (start, bytes.into())).chain([pages]);
+    all.map(|(start, bytes)| start.saturating_add(bytes) as u64).fold(0, u64::max)
 }
 
 fn measure_pages<'a>(

@@ -179,6 +179,14 @@ impl Part {
     }
 }
 
+/// Refuses Parquet files or zip archives that were joined into one, of which only the last would be read.
+pub(super) fn joined(path: &Path) -> BadInput {
+    BadInput(format!(
+        "{} is several files that were joined; give those apart, as a folder or a pattern",
+        path.display()
+    ))
+}
+
 pub(super) fn is_called_parquet(path: &Path) -> bool {
     path.extension().is_some_and(|it| it.eq_ignore_ascii_case("parquet") || it.eq_ignore_ascii_case("pq"))
 }

@@ -10,7 +10,7 @@ use stratum_base::{BadInput, bad_input, warn};
 
 use super::batch::Column;
 use super::npy::unpack;
-use super::parts::Part;
+use super::parts::{Part, joined};
 use super::quotes::{CheckedQuotes, QuoteError, Quotes, swallows_rows};
 use crate::Options;
 use crate::workspace::Workspace;
@@ -325,6 +325,7 @@ fn decompressed(workspace: &Workspace, part: &Part) -> Result<(Text, bool)> {
     }
     if magic.starts_with(b"PK\x03\x04") {
         let mut archive = zip::ZipArchive::new(file).map_err(|error| damaged(error.into()))?;
+        anyhow::ensure!(archive.offset() == 0, joined(&part.path));
         let names =
             (0..archive.len()).filter_map(|at| Some(archive.by_index_raw(at).ok()?.name_raw().to_vec()));
         let names = names.map(|it| String::from_utf8_lossy(&it).into_owned());

@@ -13,7 +13,7 @@ import pytest
 
 import graphs
 from released.test_stored import unpack
-from test_import_tasks import RECIPE, digests, made, reach
+from test_import_tasks import RECIPE, digests, large_source, made, reach
 from test_tables_as_saved import EDGES, saved, tables, text_of
 
 as_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
@@ -24,12 +24,6 @@ def with_volume(lab, name: str, size: int) -> None:
     (lab.folder / name).mkdir()
     script = f'mount -t tmpfs -o size={size} tmpfs {name} && exec "$@"'
     lab.prefix = ["unshare", "--mount", "sh", "-c", script, "-"]
-
-
-def wide_source(lab) -> Path:
-    draw = np.random.default_rng(0)
-    edges = draw.integers(40_000, size=(2, 600_000))
-    return lab.source({"x": draw.random((40_000, 64), "f4"), "edge_index": edges})
 
 
 def test_a_dataset_that_this_build_cannot_make_again_stays(lab):
@@ -79,7 +73,7 @@ def test_a_workers_scratch_is_private(lab):
 
 
 def test_a_terminated_import_resumes_though_its_parent_was_made_since(lab):
-    command = ["import", wide_source(lab), "sets/big", "--threads=1"]
+    command = ["import", large_source(lab), "sets/big", "--threads=1"]
     reach(running := lab.start(*command), "weighing edges")
     running.terminate()
     running.finish(code=1)
@@ -89,7 +83,7 @@ def test_a_terminated_import_resumes_though_its_parent_was_made_since(lab):
 
 
 def test_the_work_is_kept_while_the_source_is_out_of_reach(lab):
-    command = ["import", source := wide_source(lab), "data", "--threads=1", "--share"]
+    command = ["import", source := large_source(lab), "data", "--threads=1", "--share"]
     reach(running := lab.start(*command), "checking edges")
     away = source.rename(lab.fresh("away"))
     running.finish(code=2)
@@ -126,7 +120,7 @@ def test_a_directed_graph_fits_the_scratch_space_that_the_page_gives(lab):
 @pytest.mark.parametrize("place", ["disk", "/dev/shm"])
 def test_an_edit_through_a_mapping_is_not_missed(lab, place):
     with tempfile.TemporaryDirectory(dir=lab.folder if place == "disk" else place) as folder:
-        values = np.load(link := (source := wide_source(lab)) / "x.npy")
+        values = np.load(link := (source := large_source(lab)) / "x.npy")
         x = np.lib.format.open_memmap(Path(folder, "x.npy"), "w+", "f4", values.shape)
         x[:] = values
         link.unlink()

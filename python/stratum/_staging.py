@@ -2,10 +2,10 @@
 
 import contextlib
 import fcntl
-import glob
 import os
 import shutil
 import tempfile
+import zlib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -18,9 +18,9 @@ def staging_folder(dataset: Path) -> Iterator[Path]:
 
     It lies beside the dataset, since the system's temporary disk is often small.
     """
-    parent, prefix = dataset.parent, f".{dataset.name}.stratum-source-"
+    parent, prefix = dataset.parent, f".stratum-source-{zlib.crc32(os.fsencode(dataset.name)):x}-"
     parent.mkdir(parents=True, exist_ok=True)
-    for lock_path in parent.glob(f"{glob.escape(prefix)}*/{_LOCK}"):
+    for lock_path in parent.glob(f"{prefix}*/{_LOCK}"):
         with contextlib.suppress(OSError):
             if lock_path.parent.lstat().st_uid == os.geteuid():
                 with lock_path.open("r+") as lock:

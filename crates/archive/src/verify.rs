@@ -244,3 +244,25 @@ fn examine(
     }
     finding
 }
+
+#[test]
+fn a_later_epoch_stands_in_only_once_it_is_saved() -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let run_at = |last: Epoch| {
+        let run = scratch.path().join(last.to_string());
+        let first = Record::after(None, &Default::default(), "w".into(), Vec::new(), Default::default());
+        let records =
+            Vec::from_iter((0..=last).map(|epoch| Record { epoch, kept_from: epoch, ..first.clone() }));
+        for machine in ["machines/a", "machines/b"] {
+            let store = stratum_cluster::disk::store_at(run.join(machine));
+            std::fs::create_dir_all(&store.0.root).and_then(|()| store.record(&records))?;
+            [0, last].into_iter().try_for_each(|epoch| store.keep_shard(epoch, b"shard", "w"))?;
+        }
+        anyhow::Ok(Place { run, join: None })
+    };
+    let (unpublished, published) = (run_at(2)?, run_at(3)?);
+    let archive = Archive { saved: stratum_protocol::saved::Saved::Exactly(2), ..Archive::open(&published)? };
+    let last_read = |place| read_through(place, &archive).map(|found| Some(found?.findings.last()?.epoch));
+    assert_eq!((last_read(&unpublished)?, last_read(&published)?), (None, Some(3)));
+    Ok(())
+}

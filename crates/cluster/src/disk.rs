@@ -14,6 +14,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use rustix::fs::Advice;
 use stratum_base::input::is_special;
+use stratum_base::private::Access;
 use stratum_base::{BadInput, private};
 use stratum_model::shard::Snapshot;
 use stratum_protocol::store::{Disk, LOCAL_FOLDER, PIECE_BYTES, PULSE_FILE, Store, shard_path};
@@ -219,7 +220,10 @@ pub fn create_private(path: &Path) -> io::Result<()> {
 
 /// A private folder in `parent` that goes when it is dropped.
 pub fn scratch_in(parent: &Path, prefix: &str) -> io::Result<tempfile::TempDir> {
-    tempfile::Builder::new().prefix(prefix).permissions(Permissions::from_mode(0o700)).tempdir_in(parent)
+    tempfile::Builder::new()
+        .prefix(prefix)
+        .permissions(Permissions::from_mode(Access::Owner.folder_mode()))
+        .tempdir_in(parent)
 }
 
 /// Has `fill` write a draft, and renames it to `path`, so that no reader sees half a file.
@@ -229,14 +233,10 @@ pub fn scratch_in(parent: &Path, prefix: &str) -> io::Result<tempfile::TempDir> 
 pub fn replace(path: &Path, fill: impl FnOnce(&Path) -> anyhow::Result<()>) -> anyhow::Result<()> {
     use ErrorKind::{NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
     let (named, path) = (std::path::absolute(path)?, &std::path::absolute(pinned(path))?);
-    let new_file = |mode| {
-        let mut builder = tempfile::Builder::new();
-        builder.prefix(".stratum-draft-").permissions(Permissions::from_mode(mode));
-        builder.tempfile_in(path.parent().unwrap_or(path))
-    };
-    // What its owner has closed to others stays closed. An empty file shows what the umask leaves of the rest.
-    let mode = fs::metadata(path).map_or(0o666, |old| old.permissions().mode() & 0o666 | 0o600);
-    let permissions = match new_file(mode) {
+    let folder = path.parent().unwrap_or(path);
+    // What its owner has closed to others stays closed.
+    let mode = fs::metadata(path).map_or(u32::MAX, |old| old.mode() | Access::Owner.file_mode());
+    let permissions = match private::masked(mode & Access::Umask.file_mode(), folder) {
         Err(error)
             if matches!(error.kind(), NotADirectory | NotFound | PermissionDenied | ReadOnlyFilesystem) =>
         {
@@ -246,9 +246,9 @@ pub fn replace(path: &Path, fill: impl FnOnce(&Path) -> anyhow::Result<()>) -> a
             ))
             .into());
         }
-        empty => empty?.as_file().metadata()?.permissions(),
+        masked => masked?,
     };
-    let draft = new_file(0o600)?.into_temp_path();
+    let draft = private::draft_in(folder)?.into_temp_path();
     fill(&draft)?;
     let file = File::open(&draft)?;
     draft.persist(path).map_err(io::Error::from)?;

@@ -19,6 +19,7 @@ use ring::rand::{SystemRandom, generate};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use stratum_base::BadInput;
+use stratum_base::private::Access;
 
 use crate::tls::TlsConfigs;
 
@@ -147,7 +148,9 @@ fn create_once(dir: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Result<Cre
         let dir = std::path::absolute(dir)?;
         let parent = dir.parent().context("it has no parent")?;
         fs::create_dir_all(parent)?;
-        let draft = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir_in(parent)?;
+        let draft = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(Access::Owner.folder_mode()))
+            .tempdir_in(parent)?;
         fill(draft.path())?;
         fs::File::open(draft.path())?.sync_all()?;
         fs::rename(draft.path(), &dir)?;
@@ -197,7 +200,12 @@ fn write_identity(files: &PemFiles, ca: &str, authority_key: KeyPair, hosts: &[S
 }
 
 fn write_secret(path: &Path, text: &str) -> Result<()> {
-    let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+    let mut file = OpenOptions::new()
+        .write(true)
+        .create(true)
+        .truncate(true)
+        .mode(Access::Owner.file_mode())
+        .open(path)?;
     file.write_all(text.as_bytes())?;
     Ok(file.sync_all()?)
 }

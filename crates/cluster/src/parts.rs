@@ -2,16 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufReader, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use stratum_base::Corrupt;
 use stratum_base::private::Access;
 use stratum_graph::Store;
 use stratum_model::shard::{ShardBytes, TableRows};
+use stratum_node::control::record_digest;
 use stratum_protocol::Epoch;
 
 /// The folder of the parts.
@@ -118,6 +120,51 @@ pub fn read_receipt(receipt: &[u8]) -> Result<(String, impl Iterator<Item = usiz
     Ok((String::from_utf8_lossy(sha256).into(), vertices))
 }
 
+/// Takes the bytes of a node's predictions: records of a vertex and its row, in any order, and then their digest.
+pub struct Predictions<F> {
+    visit: F,
+    record: Vec<u8>,
+    record_bytes: usize,
+    digest: u64,
+}
+
+impl<F: FnMut(u32, &[u8]) -> io::Result<()>> Predictions<F> {
+    /// Shows `visit` each row of `width` numbers.
+    pub fn new(width: usize, visit: F) -> Self {
+        Self { visit, record: Vec::new(), record_bytes: 4 + 4 * width, digest: 0 }
+    }
+
+    /// Fails unless they were what the node computed. One that computes none gives no bytes.
+    pub fn finish(self) -> Result<u64> {
+        ensure!(
+            self.record.is_empty() || self.record == self.digest.to_le_bytes(),
+            Corrupt("predictions were damaged on a machine's disk; run the command again".into())
+        );
+        Ok(self.digest)
+    }
+}
+
+impl<F: FnMut(u32, &[u8]) -> io::Result<()>> Write for Predictions<F> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        // The last bytes may be the digest, even if they are as many as a record's.
+        if self.record.len() == self.record_bytes
+            && let Some((vertex, row)) = self.record.split_first_chunk().filter(|_| !bytes.is_empty())
+        {
+            let vertex = u32::from_le_bytes(*vertex);
+            self.digest = self.digest.wrapping_add(record_digest(vertex, row));
+            (self.visit)(vertex, row)?;
+            self.record.clear();
+        }
+        let taken = bytes.len().min(self.record_bytes - self.record.len());
+        self.record.extend(&bytes[..taken]);
+        Ok(taken)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// Where a part goes. Whoever writes it returns a [receipt](read_receipt).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Part {
@@ -135,20 +182,24 @@ impl Part {
         format!("{PARTS}/{:05}", self.number)
     }
 
-    /// Writes a node's predictions: records of a vertex and its row, in any order.
+    /// Writes a node's [predictions](Predictions).
     pub fn write_predictions(&self, file: &File, width: usize) -> Result<Vec<u8>> {
-        let (mut record, mut records, mut places) =
-            (vec![0; 4 + 4 * width], BufReader::new(file), Vec::new());
-        for at in 0..file.metadata()?.len() / record.len() as u64 {
-            records.read_exact(&mut record)?;
-            places.push((u32::from_le_bytes(record[..4].try_into()?), at as u32));
-        }
+        let mut places = Vec::new();
+        let mut records = Predictions::new(width, |vertex, _: &[u8]| {
+            places.push((vertex, places.len() as u32));
+            Ok(())
+        });
+        io::copy(&mut BufReader::new(file), &mut records)?;
+        let (digest, mut record) = (records.finish()?, vec![0; 4 + 4 * width]);
         places.sort_unstable();
         self.write([places.len(), width], |add| {
-            places.iter().try_for_each(|&(vertex, at)| {
+            let mut sorted = Predictions::new(width, add);
+            for &(_, at) in &places {
                 let offset = u64::from(at) * record.len() as u64;
-                Ok(file.read_exact_at(&mut record, offset).and_then(|()| add(vertex, &record[4..]))?)
-            })
+                file.read_exact_at(&mut record, offset).and_then(|()| sorted.write_all(&record))?;
+            }
+            sorted.write_all(&digest.to_le_bytes())?;
+            sorted.finish().map(drop)
         })
     }
 
@@ -178,6 +229,22 @@ impl Part {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_flipped_bit_and_no_zeros_pass_for_predictions() {
+        let passes = |bytes: &[u8]| {
+            let mut records = Predictions::new(1, |_, _: &[u8]| Ok(()));
+            records.write_all(bytes).is_ok() && records.finish().is_ok()
+        };
+        let digest = record_digest(7, b"some").wrapping_add(record_digest(2, b"rows"));
+        let good = [&b"\x07\0\0\0some\x02\0\0\0rows"[..], &digest.to_le_bytes()].concat();
+        assert!(passes(&good) && !passes(&good[..16]) && !passes(&[0; 24]));
+        for bit in 0..8 * good.len() {
+            let mut bad = good.clone();
+            bad[bit / 8] ^= 1 << (bit % 8);
+            assert!(!passes(&bad), "bit {bit}");
+        }
+    }
 
     #[test]
     fn a_location_that_is_begun_afresh_loses_its_index_and_takes_nothing_of_the_earlier_command() -> Result<()>

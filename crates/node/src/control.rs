@@ -202,7 +202,8 @@ pub enum Report {
         /// The generation.
         generation: u64,
         /// From the stage that computes them: for each owned vertex, its original id as a `u32` and then
-        /// its row as `f32`s, all little-endian. After [`Task::Recompute`], the node's shard, if any.
+        /// its row as `f32`s, and at the end the sum of their [`record_digest`]s as a `u64`, all little-endian.
+        /// After [`Task::Recompute`], the node's shard, if any.
         rows: Option<PathBuf>,
     },
     /// The node has left the generation and awaits orders. With no generation, it could not load and exits.
@@ -214,4 +215,9 @@ pub enum Report {
         /// The trouble, for the user.
         reason: String,
     },
+}
+
+/// A vertex's term in the digest of a node's predictions.
+pub fn record_digest(vertex: u32, row: &[u8]) -> u64 {
+    stratum_model::twice::digest(vertex.into(), row)
 }

@@ -5,6 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
 use stratum_base::{lock, progress};
@@ -18,6 +19,7 @@ use stratum_plan::{Instruction, PREDICTED_WORDS, Room, Step, Work};
 
 use crate::block::{Block, BlockRef, Held};
 use crate::collective::{Replicas, add_twice, split};
+use crate::control::record_digest;
 use crate::fusing::{Chain, Operand, Task};
 use crate::part::Part;
 use crate::seals::ensure_intact;
@@ -38,6 +40,8 @@ pub(crate) struct Prediction {
     /// None on the stages that do not hold the wanted rows.
     pub file: Option<File>,
     pub embedding: bool,
+    /// Of the rows so far, as they were in memory. They may wait long on a disk.
+    pub digest: AtomicU64,
 }
 
 impl Prediction {
@@ -52,6 +56,8 @@ impl Prediction {
             io::Result::Ok(())
         };
         for (vertex, row) in rows.vertices.iter().zip(values.chunks(width)) {
+            self.digest
+                .fetch_add(record_digest(vertex.original_id, bytemuck::cast_slice(row)), Ordering::Relaxed);
             let row = bytemuck::cast_slice(row).chunks(PREDICTED_WORDS);
             for piece in std::iter::once(&[vertex.original_id][..]).chain(row) {
                 if words.len() + piece.len() > PREDICTED_WORDS {
@@ -61,6 +67,12 @@ impl Prediction {
             }
         }
         flush(&mut words)
+    }
+
+    /// Ends the file with the digest.
+    pub fn finish(self) -> io::Result<()> {
+        let Some(file) = self.file else { return Ok(()) };
+        file.write_all_at(&self.digest.into_inner().to_le_bytes(), file.metadata()?.len())
     }
 }
 

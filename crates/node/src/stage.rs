@@ -350,8 +350,10 @@ impl<'a> Trainer<'a> {
     /// batch that has no loss and no step.
     fn check_rounding(&mut self, epoch: u64) -> Result<()> {
         let Cell { setup, program, .. } = self.cell;
-        let (version, nothing) =
-            (epoch * setup.training.batches_per_epoch, Prediction { file: None, embedding: false });
+        let (version, nothing) = (
+            epoch * setup.training.batches_per_epoch,
+            Prediction { file: None, embedding: false, digest: 0.into() },
+        );
         let run = |routine, name| Run {
             routine,
             name,
@@ -524,7 +526,9 @@ impl<'a> Trainer<'a> {
         let rows = (setup.plan.layers[stage.index()].contains(&wanted.layer))
             .then(|| setup.outbox.join(format!("prediction-{}-{}", generation.number, setup.node)));
         let file = rows.as_ref().map(std::fs::File::create).transpose()?;
-        self.evaluate(epoch, Some(&Prediction { file, embedding }))?;
+        let prediction = Prediction { file, embedding, digest: 0.into() };
+        self.evaluate(epoch, Some(&prediction))?;
+        prediction.finish()?;
         generation.reporter.send(&Report::Predicted { generation: generation.number, rows });
         Ok(())
     }

@@ -232,7 +232,8 @@ fn graph_of_full_tiles(dice: &mut Dice, seed: u64) -> InMemoryGraph {
 
 /// The share of validation vertices that the nodes' predictions get right. Each vertex must be there once.
 fn accuracy(graph: &InMemoryGraph, files: impl Iterator<Item = PathBuf>) -> Result<f64> {
-    let bytes = files.map(std::fs::read).collect::<Result<Vec<_>, _>>()?.concat();
+    let files = files.map(std::fs::read).collect::<Result<Vec<_>, _>>()?;
+    let bytes = Vec::from_iter(files.iter().map(|it| &it[..it.len() - size_of::<u64>()])).concat();
     let words = Vec::from_iter(bytes.as_chunks().0.iter().map(|&word| f32::from_le_bytes(word)));
     let mut records = Vec::from_iter(words.chunks(1 + graph.labels.outputs()));
     records.sort_by_key(|record| record[0].to_bits());

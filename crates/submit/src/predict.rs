@@ -12,7 +12,7 @@ use stratum_base::{ByteSize, NodeId, Refused};
 use stratum_cluster::assignment::{Assignment, Subject};
 use stratum_cluster::disk;
 use stratum_cluster::net::Query;
-use stratum_cluster::parts::{NPY_HEADER_BYTES, npy_header};
+use stratum_cluster::parts::{NPY_HEADER_BYTES, Predictions, npy_header};
 use stratum_cluster::process::background;
 use stratum_cluster::run_folder::RunFolder;
 use stratum_graph::Dataset;
@@ -174,15 +174,26 @@ fn check_machines_room(session: &mut Session, assignment: &Assignment, embedding
     })
 }
 
-fn gather(session: &mut Session, embeddings: bool, file: File) -> Result<()> {
+/// Writes each row at its vertex's place in `file`.
+fn gather(session: &mut Session, embeddings: bool, mut file: File) -> Result<()> {
     let Assignment { spec, subject, .. } = &*session.assignment();
-    let width = subject.model.predicted(embeddings).width;
-    let mut rows = Scatter::new(file, subject.dataset.vertices, width)?;
+    let (vertices, width) = (subject.dataset.vertices, subject.model.predicted(embeddings).width);
+    file.write_all(&npy_header(vertices, width))?;
     let results =
         spec.slots.iter().flatten().map(|&node| session.result_of(node)).collect::<Result<Vec<_>>>()?;
     session.meanwhile(move || {
-        results.into_iter().try_for_each(|result| result.copy_into(&mut rows))?;
-        ensure!(rows.missing == 0 && rows.record.is_empty(), "the nodes left out {} vertices", rows.missing);
+        let mut written = 0;
+        for result in results {
+            let mut records = Predictions::new(width, |vertex, row: &[u8]| {
+                if u64::from(vertex) >= vertices {
+                    return Err(io::Error::other(format!("a row of vertex {vertex} is not expected")));
+                }
+                written += 1;
+                file.write_all_at(row, NPY_HEADER_BYTES as u64 + u64::from(vertex) * row.len() as u64)
+            });
+            result.copy_into(&mut records).and_then(|()| records.finish())?;
+        }
+        ensure!(written == vertices, "the nodes gave {written} rows for {vertices} vertices");
         Ok(())
     })
 }
@@ -201,43 +212,4 @@ fn write_parts(session: &mut Session, embeddings: bool, mut parts: Parts, epoch:
     session.meanwhile(move || {
         parts.add_table("predictions", vertices, &results).and_then(|()| parts.finish(epoch))
     })
-}
-
-/// Takes a stream of records, each a `u32` vertex id and its row, and writes each row at its place.
-struct Scatter {
-    file: File,
-    vertices: u64,
-    row_bytes: usize,
-    record: Vec<u8>,
-    missing: u64,
-}
-
-impl Scatter {
-    fn new(mut file: File, vertices: u64, width: usize) -> io::Result<Self> {
-        file.write_all(&npy_header(vertices, width))?;
-        Ok(Self { file, vertices, row_bytes: 4 * width, record: Vec::new(), missing: vertices })
-    }
-}
-
-impl Write for Scatter {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let taken = bytes.len().min(4 + self.row_bytes - self.record.len());
-        self.record.extend(&bytes[..taken]);
-        if let Some((id, row)) =
-            self.record.split_first_chunk().filter(|(_, row)| row.len() == self.row_bytes)
-        {
-            let vertex = u64::from(u32::from_le_bytes(*id));
-            if vertex >= self.vertices || self.missing == 0 {
-                return Err(io::Error::other(format!("a row of vertex {vertex} is not expected")));
-            }
-            self.file.write_all_at(row, NPY_HEADER_BYTES as u64 + vertex * self.row_bytes as u64)?;
-            self.missing -= 1;
-            self.record.clear();
-        }
-        Ok(taken)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
 }

@@ -1,5 +1,6 @@
 """No run is taken for another, whatever becomes of its path, its credentials or its command."""
 
+import itertools
 import os
 import shutil
 import signal
@@ -17,7 +18,7 @@ from harness import Lab, Run, grid, held_port, wait_until
 from sites import MANUAL
 from stratum._job_file import drafted
 from test_backup import epochs_in, job_with, status_once_known
-from test_backup_damage import HARMS, flip, shard_of, trained
+from test_backup_damage import HARMS, code_of, flip, shard_of, trained
 from test_from import contents, reference_from, successor
 from test_passes import end, job_by_hand, join
 
@@ -55,6 +56,31 @@ def test_a_restore_that_is_cut_off_passes_for_no_run(lab: Lab) -> None:
     shard.write_bytes(sound)
     assert "from epoch 6" in lab.stratum("train", job, "--redo-lost-epochs").stderr
     assert job.run.history() == history
+
+
+@pytest.mark.parametrize("flag", ["--redo-lost-epochs", "--from"])
+def test_a_kill_at_any_step_of_filling_a_folder_loses_nothing(lab: Lab, flag: str) -> None:
+    strace = shutil.which("strace") or pytest.skip("strace is not installed")
+    old, backup = trained(lab, keep_epochs=1, eval_every=0)
+    new, weights = successor(lab, old, 6), lab.export(old.run)
+    command = [lab.binary, "train", new, flag]
+    if flag == "--from":
+        command.append(old.run)
+        new.update(training={"backup": None})
+    tracer = [strace, "-o", os.devnull, "--follow-forks", "--detach-on=execve", "--trace=/rename"]
+    for step in itertools.count(1):
+        train = lab.spawn(*tracer, f"--inject=/rename:signal=KILL:when={step}", *command)
+        said = train.finish(None)
+        if train.returncode == 0:
+            break
+        assert train.returncode == -signal.SIGKILL, said
+        if code_of(lab, "export", new.run, "out") == 0:
+            np.testing.assert_equal(lab.export(new.run), weights)
+            break
+        np.testing.assert_equal(lab.export(Run(backup), "--epoch", 6), weights)
+    lab.run(*command)
+    assert step > 5 and new.run.history() == old.run.history()
+    lab.stratum("verify", new.run)
 
 
 def test_a_backup_that_can_never_work_is_refused(lab: Lab) -> None:

@@ -16,7 +16,7 @@ use stratum_cluster::net::Query;
 use stratum_cluster::process::{background, within};
 use stratum_cluster::run_folder::RunFolder;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
-use stratum_protocol::store::{Contents, Store};
+use stratum_protocol::store::{Contents, LocalState, Store};
 use stratum_protocol::{CommitLog, Epoch, Machine, Pieces, Record, Share, Source};
 
 use crate::Holder;
@@ -145,6 +145,10 @@ impl Collection {
             let copies = answers.iter().filter(|(.., it)| it.copies.contains_key(&epoch));
             Pieces::best(copies.map(|(.., it)| ((), it.shares.get(&epoch)))).copies() > 0
         };
+        let is_in_local_shards = |epoch: &Epoch| {
+            Source::from_local(answers.iter().filter_map(|(name, _, it)| Some((name, it.local.get(epoch)?))))
+                .is_some()
+        };
         let may_have = |machine: &&Machine, epoch: &Epoch| {
             let own =
                 answers.iter().find(|(name, it, _)| name == *machine && matches!(it, Holder::Agent(..)));
@@ -153,6 +157,10 @@ impl Collection {
                     || (it.copies.contains_key(epoch) && is_at_hand(*epoch))
                     || it.damaged.contains(epoch)
                     || it.unreadable.contains(epoch)
+                    || it
+                        .local
+                        .get(epoch)
+                        .is_some_and(|it| *it == LocalState::Unreadable || is_in_local_shards(epoch))
             })
         };
         self.agents.keys().filter(|it| missing.iter().any(|epoch| may_have(it, epoch))).cloned().collect()
@@ -313,5 +321,25 @@ fn complete_records(answers: &Answers, commit_log: &CommitLog, store: &Store<Fol
         "the commit log in {} does not read back as it was written",
         store.0.root.display()
     );
+    Ok(())
+}
+
+#[test]
+fn a_machine_is_awaited_for_local_shards_that_may_yet_be_read() -> Result<()> {
+    use stratum_protocol::store::{Checksum, LocalShards};
+
+    let scratch = tempfile::tempdir()?;
+    let client =
+        stratum_cluster::net::Client::new(stratum_wire::Credentials::create(&scratch.path().join("keys"))?);
+    let (name, agent) = (Machine::from("a"), Holder::Agent(client.into(), ([127, 0, 0, 1], 0).into()));
+    let (folder, agents) = (RunFolder(scratch.path().into()), [(name.clone(), agent.clone())].into());
+    let collection = Collection { folder, agents, commit_log: CommitLog::default(), at_least: 0 };
+    let of_stages = |stages| LocalState::Good(LocalShards::among(4, &vec![Checksum::default(); stages], [0]));
+    let is_awaited = |state| {
+        let contents = Contents { local: [(4, state)].into(), ..Contents::default() };
+        !collection.awaited(&vec![(name.clone(), agent.clone(), contents)], &[4]).is_empty()
+    };
+    let states = [LocalState::Unreadable, of_stages(1), of_stages(2), LocalState::Damaged];
+    assert_eq!(states.map(is_awaited), [true, true, false, false]);
     Ok(())
 }

@@ -167,7 +167,8 @@ impl RunFolder {
 
     fn folders_in(&self, parent: &str) -> Vec<Machine> {
         let entries = fs::read_dir(self.path(parent)).into_iter().flatten().flatten();
-        let folders = entries.filter(|entry| entry.path().is_dir());
+        // One that cannot be looked at may be a store.
+        let folders = entries.filter(|entry| !fs::metadata(entry.path()).is_ok_and(|it| !it.is_dir()));
         let mut names: Vec<_> =
             folders.map(|entry| Machine::from(&*entry.file_name().to_string_lossy())).collect();
         names.sort();

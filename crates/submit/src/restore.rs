@@ -407,7 +407,8 @@ impl Inquiry {
         estate.known = newest.as_ref().map_or(0, |newest| newest.epoch + 1);
         let mut lacking = BTreeMap::<Epoch, Vec<_>>::new();
         for path in &paths {
-            (&store_at(path).epochs() - &self.held)
+            (&store_at(path).list().map_err(|error| note_error(path, error)).unwrap_or_default()
+                - &self.held)
                 .into_iter()
                 .for_each(|it| lacking.entry(it).or_default().push(path));
         }

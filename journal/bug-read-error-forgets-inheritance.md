@@ -6,6 +6,6 @@
 
 **Cause.** `train` took an unreadable assignment for none.
 
-**Fix.** The error ends the command, also where it is an emulated machine's copy that cannot be read. What was inherited is part of the comparison of jobs.
+**Fix.** The error ends the command, also where it is an emulated machine's copy that cannot be read. So does a `machines/` that cannot be listed, which passed for an empty one. What was inherited is part of the comparison of jobs.
 
 **Test.** `test_identity.py::test_errors_of_reading_make_no_run_forget_what_it_inherited`.

@@ -336,3 +336,11 @@ def test_a_finished_run_keeps_the_plan_that_trained_it(lab: Lab) -> None:
     plan = (run.folder / "plan.json").read_text()
     lab.train(job.update(**grid(1, 2)))
     assert (run.folder / "plan.json").read_text() == plan
+
+
+def test_stores_that_cannot_be_listed_are_not_taken_for_none(lab: Lab) -> None:
+    run = lab.reference(lab.job(lab.dataset(graphs.messy())))
+    (run.folder / "events.jsonl").write_text("")
+    (run.folder / "machines").rename(lab.fresh("aside"))
+    (run.folder / "machines").symlink_to("machines")
+    assert "cannot list" in lab.stratum("status", run, code=1).stderr

@@ -144,6 +144,8 @@ impl Archive {
             let holders = [("the backup".into(), Holder::Backup(backup.into()))].into();
             return Ok(Self { holders, assignment: Some(assignment), saved, ..archive });
         }
+        // Beside a command that trains, a disk that fails must hide no stall.
+        archive.follower.map_or_else(|| archive.folder.check_can_list_stores(), |_| Ok(()))?;
         match archive.folder.filling() {
             // That command brings all of its epochs at once, and until then may have a stall to tell of.
             Ok(Some(Filling::From(_))) if archive.follower.is_some() => {}

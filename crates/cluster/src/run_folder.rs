@@ -175,7 +175,20 @@ impl RunFolder {
         names
     }
 
-    /// Whether any of those is a cluster's, and not a reference's.
+    /// Fails if stores may be here that cannot be listed, and so would pass for none.
+    pub fn check_can_list_stores(&self) -> Result<()> {
+        [MACHINES, RAY].into_iter().map(|name| self.path(name)).try_for_each(|path| {
+            let listed = fs::read_dir(&path).and_then(|mut all| all.try_for_each(|it| it.map(drop)));
+            match listed {
+                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+                    Ok(())
+                }
+                listed => listed.with_context(|| format!("cannot list {}", path.display())),
+            }
+        })
+    }
+
+    /// Whether any emulated machine is a cluster's, and not a reference's.
     pub fn has_cluster_machines(&self) -> bool {
         self.machines().iter().any(|name| name.as_str() != REFERENCE_MACHINE)
     }
@@ -200,7 +213,8 @@ impl RunFolder {
                 other.file_name().display()
             );
         }
-        self.check_has_no_links()
+        self.check_has_no_links()?;
+        self.check_can_list_stores()
     }
 
     /// A copy of a run comes with its links, and commands write and remove files in all of these places.

@@ -7,7 +7,7 @@ Relations without weights got ones, and the user's own `node_id` became a count.
 
 **Cause.** `Contents` counted as given what `Kinds.apart` did not hand on, and the dataset kept no note of what import had filled in or dropped.
 
-**Fix.** Labels are given, also as dictionaries. Pairs that cannot be given are refused. `from_pyg` notes in `columns.json` which relations had weights and which kinds had their own `node_id`, but only where that
+**Fix.** Labels are given, also as dictionaries. Pairs that cannot be given are refused. Import notes in `columns.json` which relations had weights and which kinds had their own `node_id`, but only where that
 is in doubt, so other datasets keep their seals. Where no note exists, `guesses.py` varies the weights. Only a kind's embedding needs the kinds' vertices in order.
 
 **Left.** A dataset that an earlier version imported does not tell of its `node_id`.

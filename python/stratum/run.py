@@ -258,15 +258,10 @@ class Run:
         program = self._trained_operations()
         if not (program and hasattr(self.model, "named_parameters")):
             return None
-        from stratum.tracing import copying, inputs, model
+        from stratum.tracing import copying
 
-        other = json.loads(execute("describe", location))
-        meta = copying.as_begun(self.model, self._recorded("dataset") | kinds_of(program), program)
-        with contextlib.suppress(BadInputError):
-            other = model.with_kinds(self.model, location, other)
-            if ("kinds" in other) == ("kinds" in meta):
-                return model.signature(self.model, inputs.GraphShape.of(meta).on(other))
-        return "none"
+        meta = self._recorded("dataset") | kinds_of(program)
+        return copying.signature_on(self.model, meta, program, location)
 
     def _classes(self) -> list[str]:
         """The names of the classes that it was trained on, if it has recorded any."""

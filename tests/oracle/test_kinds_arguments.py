@@ -77,25 +77,26 @@ def test_a_relation_without_weights_gets_none(tmp_path):
     assert_trains_as_in_torch(job_of(Scaled(), data, tmp_path), data, *given)
 
 
-def from_tables(lab, listed_drugs=60, **options):
+def from_tables(lab, listed_drugs=60, third="other", **options):
     data = labelled()
     drugs = [(f"d{at}", *it) for at, it in enumerate(data["drug"].x[:listed_drugs].tolist())]
     genes = [(f"g{at}", *it, at % 3, "train") for at, it in enumerate(data["gene"].x.tolist())]
     binds = [(f"g{a}", f"g{b}", a + 1) for a, b in data[BINDS].edge_index.T.tolist()]
-    targets = [(f"d{a}", f"g{b}") for a, b in data[TARGETS].edge_index.T.tolist()]
+    targets = [(f"d{a}", f"g{b}", 1) for a, b in data[TARGETS].edge_index.T.tolist()]
     vertices = {
         "drug": table(lab, ["id", *"abc"], drugs),
         "gene": table(lab, ["id", *"abcde", "label", "split"], genes),
     }
     edges = {
         BINDS: table(lab, ["source", "target", "score"], binds),
-        TARGETS: table(lab, ["source", "target"], targets),
+        TARGETS: table(lab, ["source", "target", third], targets),
     }
     return stratum.Dataset.from_tables(vertices, edges, lab.fresh("data"), **options)
 
 
 def test_weights_that_import_may_have_filled_in_must_not_matter(lab):
-    dataset = from_tables(lab, weight_column="score")
+    stratum.Job(from_tables(lab, weight_column="score"), lab.fresh("run"), Scaled()).plan()
+    dataset = from_tables(lab, third="score", weight_column="score")
     assert_refused(stratum.Job(dataset, lab.fresh("run"), Scaled()), "has no `edge_weight`")
 
 

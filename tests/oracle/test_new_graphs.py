@@ -142,3 +142,14 @@ def test_a_new_graph_may_not_lack_or_add_what_a_module_would_use(lab):
 def test_a_built_in_model_does_not_ignore_weights_that_its_copy_would_use(lab):
     run = trained(lab, arrays(lab, LABELS), stratum.GCN(1, 8))
     assert_refused(run, arrays(lab, WEIGHTS), "trained without")
+
+
+def test_a_new_graph_may_have_as_many_vertices_as_a_row_has_columns(lab):
+    class Shifted(pyg.GraphConv):
+        def forward(self, x, edge_index):
+            return super().forward(x + torch.arange(3), edge_index)
+
+    run = trained(lab, arrays(lab, LABELS), Shifted(3, 3))
+    tiny = {"x": X[:3], "edge_index": ENDS[:, :2] % 3}
+    found = run.predict(new_graph=arrays(lab, tiny)).values
+    np.testing.assert_allclose(found, call(run.to_pyg(), tiny).detach(), atol=1e-5)

@@ -55,7 +55,6 @@ def test_embeddings_are_what_the_head_is_given(bench, name):
     np.testing.assert_allclose(run.predict(embeddings=True).values, wanted, atol=1e-5)
 
 
-@pytest.mark.xfail(strict=True, raises=stratum.StratumError, reason="no node writes features")
 def test_the_embeddings_of_a_single_matrix_are_the_features(bench):
     run = bench.job(partial(pyg.GCNConv, FEATURES, CLASSES), epochs=1).train(progress=False)
     np.testing.assert_array_equal(run.predict(embeddings=True).values, graphs.messy()["x"])

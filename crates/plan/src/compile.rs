@@ -190,7 +190,12 @@ impl<'a> Cut<'a> {
         let (output, has_pairs) = (Value(self.tape.forward - 1), self.model.decoder.is_some());
         let mut copies = HashMap::new();
         let last = (self.layers.end == self.model.layers() && self.ambient[output.0]).then_some(output);
-        for value in arriving.iter().copied().chain(self.own(self.forward_part())).chain(last) {
+        // A model's only matrix may be applied to the features themselves.
+        let embedded = Some(self.model.embedding).filter(|&it| {
+            !training && it != output && self.ambient[it.0] && self.layers.contains(&self.node(it).layer)
+        });
+        for value in arriving.iter().copied().chain(self.own(self.forward_part())).chain(last).chain(embedded)
+        {
             let mut uses = Vec::new();
             if training {
                 uses.extend(self.spilled_index(value).map(Work::Spill));

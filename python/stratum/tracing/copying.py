@@ -4,6 +4,7 @@ import contextlib
 import copy
 import functools
 import inspect
+import json
 import types
 from collections import defaultdict
 from collections.abc import Iterator
@@ -15,14 +16,14 @@ import numpy as np
 import torch
 from torch.nn import Module
 
-from stratum._command import warn
+from stratum._command import execute, warn
 from stratum.errors import BadInputError, UnsupportedOperationError
 from stratum.tracing import decoders, guard, outside, relational
 from stratum.tracing.adjacency import Adjacency
 from stratum.tracing.editions import Edition
 from stratum.tracing.inputs import GraphShape
 from stratum.tracing.messages import EdgeSet, Ends
-from stratum.tracing.model import signature
+from stratum.tracing.model import signature, with_kinds
 from stratum.tracing.module import forget_caches, materialize, record, state_of
 from stratum.tracing.prepared import (
     USUAL_ROLES,
@@ -62,6 +63,24 @@ def as_begun(
     return next(
         (it for it in each if _traces_to(module, it, program.get("signature", ""))), each[0]
     )
+
+
+def signature_on(
+    module: Module, meta: dict[str, Any], program: dict[str, Any], location: str
+) -> str | None:
+    """What the module is known by on the new graph there, if it is seen to be the run's module."""
+    meta = as_begun(module, meta, program)
+    if not _traces_to(module, meta, program.get("signature", "")):
+        return None
+    other = json.loads(execute("describe", location))
+    if not program.get("asks_for_size"):
+        # A small graph's number of vertices may happen to be a width, and be traced otherwise.
+        other |= {it: meta[it] for it in ("vertices", "edges")}
+    with contextlib.suppress(BadInputError):
+        other = with_kinds(module, location, other)
+        if ("kinds" in other) == ("kinds" in meta):
+            return signature(module, GraphShape.of(meta).on(other))
+    return "none"
 
 
 def of_own(

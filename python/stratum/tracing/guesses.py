@@ -17,7 +17,7 @@ from stratum.tracing.twin import Twin
 LABELS = "It reads `y`, which is 0 outside `train_mask`. Read only the training labels"
 _WEIGHTS = (
     "It computes otherwise if {} has no `edge_weight`, and the dataset does not say whether import "
-    "filled in its ones. Import it anew with `from_pyg`, or compute the weights before import"
+    "filled in its ones. Import it anew, or compute the weights before import"
 )
 _PAIRS = (
     "Its scores depend on which relation of `data` has the pairs, and the dataset does not say. "

@@ -58,6 +58,10 @@ pub(super) fn read_edges(
         false => read_as_tasks(workspace, &edges, ids, &mut type_names)?,
     };
     columns.edge_attr = blocks.iter().flat_map(|block| block.spans.clone()).collect();
+    if tables.weight_column.is_some() && edges.iter().any(|it| it.weight.is_none()) {
+        let own_type = |it: &EdgeTable| it.links.own_type.clone().filter(|_| tables.type_column.is_none());
+        columns.weighted = edges.iter().filter(|it| it.weight.is_some()).map(own_type).collect();
+    }
     type_names.finish()?;
     let (place, rows) = (|what: &str| place(&tables.edges, what), blocks.iter().map(|it| it.rows).sum());
     Ok((

@@ -154,7 +154,7 @@ def _checked_copy(
             preparation,
             why_unknown=meta.get("why_unknown", ""),
             vertices=graph.vertices,
-            edge_arrays=graph.weighted + graph.typed + bool(graph.edge_features),
+            typed=graph.typed,
         )
     return copied, verdict
 

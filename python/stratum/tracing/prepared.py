@@ -50,8 +50,8 @@ class Preparation:
     why_unknown: str = ""
     """If those pairs could not be read. What may be the run's graph of `vertices` is refused."""
     vertices: int = 0
-    edge_arrays: int = 0
-    """How many of weights, types and features it went by, to tell an edge's reverse."""
+    typed: bool = False
+    """Whether an edge's reverse had to be of its type."""
 
     def apply(self, given: dict[Any, Any], roles: Roles) -> dict[Any, Any]:
         """Those of the arguments that change."""
@@ -116,17 +116,14 @@ class Preparation:
                 f"edges `disjoint_train_ratio` left out: {self.why_unknown}. Give the job that "
                 "dataset, or import it again, and call `to_pyg()` anew"
             )
-        has_fewer = len(every) + turned.sum() < self.edges <= 2 * len(every)
-        if (
-            self.undirected
-            and has_fewer
-            and len(rows) < self.edge_arrays
-            and graph.max() < self.vertices
-        ):
+        # Where import adds only some reverses, those are for under half of the edges.
+        lacks_some = len(every) + turned.sum() < self.edges < 1.5 * len(every)
+        lacks_types = self.typed and all(it.is_floating_point() for it in rows)
+        if self.undirected and lacks_types and lacks_some and graph.max() < self.vertices:
             raise BadInputError(
                 "this may be the run's own graph, to which `undirected` added reverses for edges "
-                "whose own reverse has another type, weight or features. The module is not given "
-                "those: add the reverses yourself, or use `predict`"
+                "whose own reverse has another type. The module is not given the types: add the "
+                "reverses yourself, or use `predict`"
             )
         return every, turned
 

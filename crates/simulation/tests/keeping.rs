@@ -223,3 +223,19 @@ fn an_older_kept_epoch_outlives_its_two_holders() {
     world.run(LATE).unwrap();
     assert!(world.holders(3).len() + world.local_folders(3).len() > 2, "epoch 3 is lost");
 }
+
+#[test]
+fn empty_machines_that_join_as_the_coordinator_leaves_do_not_outvote_those_that_stay() -> Outcome {
+    let mut world = World::new(Setup { machines: 4, spares: 2, ..Setup::default() });
+    [4, 5].into_iter().for_each(|host| world.strike(EmptyDisk(host)));
+    world.run_to_epoch(4)?;
+    world.kill_train();
+    world.run(STALL_DEADLINE)?;
+    [0, 3].into_iter().for_each(|host| world.give_notice(host));
+    world.run_until_gone(&[0, 3])?;
+    [4, 5].into_iter().for_each(|host| world.heal(EmptyDisk(host)));
+    let before = world.committed();
+    world.run(2 * REPLACE_AFTER)?;
+    assert!(world.committed() > before + 10);
+    Ok(())
+}

@@ -43,8 +43,9 @@ impl Coordinator {
     }
 
     /// Whether enough agents have lived through the last save. One that was cut off before it would say so too, so it
-    /// takes all that have slots, or more than have restarted, even with an empty disk. Nor do they speak for silent
-    /// machines that could have gone on without them, if they are one alone, or if neither etcd nor a log would know of that.
+    /// takes all that have slots and have not left with notice, or more than have restarted, even with an empty disk.
+    /// Nor do they speak for silent machines that could have gone on without them, if they are one alone, or if
+    /// neither etcd nor a log would know of that.
     pub(super) fn has_witnesses(&self) -> bool {
         let is_witness = |machine| self.detector.get(machine).is_some_and(|it| it.knows_latest);
         let witnesses = self.detector.present().filter(|(_, it)| it.knows_latest).count();
@@ -56,10 +57,11 @@ impl Coordinator {
         if self.is_blind() {
             return false;
         }
+        let is_let_go = |machine| self.noticed.contains(machine) && self.detector.get(machine).is_none();
         let is_outvoted = witnesses == 1 && self.could_have_gone_on();
         let unheard = if self.now < self.born + SILENCE || is_outvoted { self.absent().count() } else { 0 };
         witnesses > restarted.count() + unheard
-            || (witnesses > 0 && self.run.placement.iter().all(is_witness))
+            || (witnesses > 0 && self.run.placement.iter().all(|it| is_witness(it) || is_let_go(it)))
     }
 
     /// Whether silent machines may have saved epochs of which nothing here would know: no log is heard, and etcd

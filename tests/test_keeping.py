@@ -68,12 +68,10 @@ def test_verify_sees_that_the_latest_epoch_lacks_a_third_holder_and_train_mends_
     lab.stratum("verify", lab.train(job))
 
 
-@pytest.mark.parametrize("lost", ["machines/*/epochs/000006", "machines"])
-def test_a_redo_that_would_not_save_a_lost_epoch_is_refused(lab, lost):
+def test_a_redo_that_would_not_save_a_lost_epoch_is_refused(lab):
     training = {"epochs": 6, "save_every": 4}
     job = lab.job(lab.dataset(graphs.messy()), training=training, **grid(2, 1))
-    for folder in list(lab.train(job).folder.glob(lost)):
-        shutil.rmtree(folder)
+    shutil.rmtree(lab.train(job).folder / "machines")
     job.update(training={"epochs": 8})
     assert "keeps epoch 6" in lab.stratum("train", job, "--redo-lost-epochs", code=1).stderr
     lab.stratum("train", job.update(training={"save_every": 1}), "--redo-lost-epochs")

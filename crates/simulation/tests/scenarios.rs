@@ -100,6 +100,7 @@ fn nor_does_it_in_any_phase_of_an_epoch() -> Outcome {
 }
 
 /// A known issue. Its epoch takes 5 s, and each write and each half of a roll call a second or more.
+/// Only some seeds draw disks that are slow enough, so the promise holds only if it does for many.
 #[test]
 #[should_panic(expected = "ten seconds have passed with no stall told")]
 fn nor_do_ten_seconds_pass_between_its_saves() {

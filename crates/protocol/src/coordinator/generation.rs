@@ -372,21 +372,12 @@ impl Coordinator {
             (Goal::Train(training), Some(last)) => {
                 let (base, ends) = (self.choose_base(last)?, self.commit_log.latest()?.ends(&training));
                 let goal = self.run.saved.unwrap_or(0).max(last);
-                let is_lost = |&epoch: &Epoch| {
-                    self.commit_log.latest().is_some_and(|it| it.keeps(epoch)) && !self.is_at_hand(epoch)
-                };
-                let redone = self.commit_log.since(base + 1).iter().map(|it| it.epoch);
                 let best =
                     self.spec.leave.as_ref().and_then(|it| it.best[usize::from(training.best_by_score)]);
-                let unrecorded =
-                    [goal].into_iter().chain(best).filter(|&epoch| last < epoch && epoch <= goal);
-                let skips = |&epoch: &Epoch| !training.cadence.saves(epoch);
-                let refusal = match redone
-                    .filter(skips)
-                    .filter(is_lost)
-                    .chain(unrecorded.filter(skips))
-                    .next_back()
-                {
+                // With its record lost too, an epoch is made again only if the job saves it.
+                let mut unrecorded =
+                    best.into_iter().chain([goal]).filter(|&epoch| last < epoch && epoch <= goal);
+                let refusal = match unrecorded.find(|&epoch| !training.cadence.saves(epoch)) {
                     _ if base == goal && ends => {
                         self.finish(last);
                         return None;
@@ -396,7 +387,7 @@ impl Coordinator {
                             "the run had saved {goal} epochs; to redo them, set `epochs` to at least {goal}"
                         )
                     }
-                    Some(lost) if lost == last && ends => {
+                    _ if ends && !training.cadence.saves(last) => {
                         format!("the run ended at epoch {last}; to redo it, set `save_every` to 1")
                     }
                     Some(lost) => format!(

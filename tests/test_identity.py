@@ -21,6 +21,7 @@ from test_backup import epochs_in, job_with, status_once_known
 from test_backup_damage import HARMS, code_of, flip, shard_of, trained
 from test_from import contents, reference_from, successor
 from test_passes import end, job_by_hand, join
+from test_recompute import forge
 
 
 def test_its_backup_outlives_new_credentials_and_a_move_and_is_no_copys(lab: Lab) -> None:
@@ -38,6 +39,33 @@ def test_its_backup_outlives_new_credentials_and_a_move_and_is_no_copys(lab: Lab
     lab.stratum("train", job.update(training={"epochs": 11}), "--redo-lost-epochs")
     assert "belongs to another run" in lab.stratum("train", copy, code=2).stderr
     assert status(lab, copy.run)["backup"]["error"] == "it belongs to another run"
+    lab.stratum("train", copy.update(training={"epochs": 11}), "--redo-lost-epochs")
+    shutil.rmtree(job.run)
+    shutil.copytree(copy.run, job.run)
+    lab.stratum("train", job, "--redo-lost-epochs")
+    assert status(lab, copy.run)["backup"]["error"] == "it belongs to another run"
+
+
+def test_a_copy_of_a_folder_leaves_the_originals_machines_alone(lab: Lab) -> None:
+    job = job_by_hand(lab)
+    join(lab, job, train := lab.start("train", job), "ab")
+    train.finish()
+    copy = successor(lab, job, 8)
+    shutil.copytree(job.run, copy.run)
+    assert "is a copy of the run" in lab.stratum("train", copy, code=2).stderr
+    shutil.rmtree(copy.run.folder / "credentials")
+    lab.train(copy.update(cluster={"launcher": None, "listen": None}))
+    assert [status(lab, it.run)["epoch"] for it in (job, copy)] == [6, 8]
+
+
+def test_a_strangers_backup_and_folder_choose_no_place(lab: Lab) -> None:
+    job, backup = trained(lab)
+    forge(job, lr=0.0100001)
+    given, run = (it.rename(lab.fresh("given")) for it in (backup, job.run.folder))
+    lab.environment["XDG_STATE_HOME"] = str(lab.fresh("state"))
+    assert "are not taken" in lab.stratum("predict", given, "out.npy", "--epoch", 6).stderr
+    assert "DIFFERS" in lab.stratum("verify", run, "--recompute", 5, code=1).stderr
+    assert not backup.exists()
 
 
 def test_a_restore_that_is_cut_off_passes_for_no_run(lab: Lab) -> None:
@@ -253,7 +281,8 @@ def test_pythons_job_files_go_with_their_project(lab: Lab, monkeypatch: pytest.M
     job("b", 6).save("paper/longer.toml")
     shutil.copytree("paper", "revision")
     before = contents(Run(Path("paper")))
-    for file in ("runs/b.toml", "longer.toml"):
+    Path("revision/current.toml").symlink_to("runs/b.toml")
+    for file in ("runs/b.toml", "current.toml", "longer.toml"):
         lab.stratum("train", f"revision/{file}")
     assert epochs_in(Path("revision/backups/b"))[-1] == 6
     assert contents(Run(Path("paper"))) == before

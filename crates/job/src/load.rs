@@ -20,6 +20,12 @@ impl Job {
             .and_then(std::io::read_to_string)
             .map_err(|error| BadInput(format!("cannot read the job file {}: {error}", path.display())))?;
         let mut job = Job::parse(&text, &path.display().to_string())?;
+        // Python gives paths from where it has left the file, and not from a link to that.
+        let path = &path
+            .canonicalize()
+            .ok()
+            .filter(|_| text.starts_with(LEFT_BY_PYTHON) && path.is_symlink())
+            .unwrap_or(path.into());
         job.resolve_paths(std::path::absolute(path)?.parent().unwrap_or(Path::new("/")))?;
         if job.run.is_file() {
             bad_input!("{}: `run` is the file {}; name a folder", path.display(), job.run.display());

@@ -96,7 +96,9 @@ pub fn check_names_of(names: Option<serde_json::Value>, dataset: &Dataset, run: 
 
 /// On the user's word that the machines are gone, takes the backup over and gives its epochs to the locked `folder`.
 pub fn go_back(mut backup: Backup, folder: &RunFolder, user: &User) -> Result<()> {
-    let writer = folder.run_id()?.unwrap_or_else(RunId::random).writer;
+    // A copy of a run's folder has its original's.
+    let writer =
+        folder.run_id()?.filter(|_| !backup.has_other_home(folder)).unwrap_or_else(RunId::random).writer;
     let id = RunId { run: backup.run().context("it has an epoch")?.into(), writer };
     folder.identify(Some(id), Some(Filling::Backup(backup.location().into())))?;
     // Machines that are not gone after all must stop pruning first.
@@ -104,6 +106,12 @@ pub fn go_back(mut backup: Backup, folder: &RunFolder, user: &User) -> Result<()
     let (epoch, location) = (backup.restore(folder, |_| true)?, backup.location());
     user.note(format!("unless a machine has a later one, the run goes on from epoch {epoch} of {location}"));
     Ok(())
+}
+
+/// Whether the job's backup has epochs of the run in `folder`, and so is no place of a stranger's choosing.
+pub fn is_begun(folder: &RunFolder, job: &Job) -> bool {
+    let backup = job.training.backup.as_ref().and_then(|it| Backup::open(it).ok());
+    backup.is_some_and(|it| it.newest().is_some() && it.require_open_to(folder).is_ok())
 }
 
 /// Keeps the backup of a run that this command follows, if the job has one.

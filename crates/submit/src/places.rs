@@ -3,13 +3,13 @@
 //! Anybody may have made that folder, and nothing in it can prove otherwise. So `stratum train` notes in the user's home
 //! which places their job file names, and a command that has no job file takes those alone.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 use stratum_base::{is_url, private};
 use stratum_cluster::assignment::Assignment;
-use stratum_cluster::run_folder::RunFolder;
+use stratum_cluster::run_folder::{RunFolder, is_in_place};
 use stratum_job::{ClusterSpec, Job};
 
 use crate::User;
@@ -59,17 +59,9 @@ pub fn remember_places(job: &Job) {
     sift(&mut job.clone(), |_, note| write(note));
 }
 
-/// Whether the folder is the user's, and lies where its `job` was trained. A stranger must guess that path to pass.
-fn is_in_place(job: &Job, folder: &RunFolder) -> bool {
-    // Any folder is `/proc/self/cwd/NAME` to the one who stands beside it.
-    let is_fixed = |path: &Path| path.is_absolute() && !path.iter().any(|step| step == "cwd");
-    let [was, is] = [&job.run, &folder.0].map(|path| path.canonicalize().ok());
-    is_fixed(&job.run) && was.is_some() && was == is && private::check_owner(&folder.0).is_ok()
-}
-
 /// Whether the dataset of the folder's `job` may be opened. A local one is only compared with the run's fingerprint.
 pub(crate) fn may_open_dataset(job: &Job, folder: &RunFolder) -> bool {
-    !is_url(&job.dataset) || is_in_place(job, folder) || is_noted(note_of(DATASET, &job.dataset))
+    !is_url(&job.dataset) || is_in_place(&job.run, &folder.0) || is_noted(note_of(DATASET, &job.dataset))
 }
 
 /// The folder's `job`, without the places that the user is not known to have named.
@@ -77,7 +69,7 @@ pub(crate) fn may_open_dataset(job: &Job, folder: &RunFolder) -> bool {
 /// A run that is in place may be older than the notes, or have been trained under another home. It keeps all but its
 /// etcd, which is sent the contents of files, and for which the bundled one can stand in.
 pub(crate) fn distrust(job: &Job, folder: &RunFolder, user: &User) -> Job {
-    let (is_in_place, mut left_out) = (is_in_place(job, folder), Vec::new());
+    let (is_in_place, mut left_out) = (is_in_place(&job.run, &folder.0), Vec::new());
     let mut job = Job { run: folder.0.clone(), ..job.clone() };
     sift(&mut job, |key, note| {
         let is_kept = (is_in_place && key != ETCD) || is_noted(note);

@@ -22,7 +22,7 @@ use stratum_model::shard::Snapshot;
 use stratum_node::control::Task;
 use stratum_protocol::{Epoch, Goal, Record};
 
-use crate::backup::Backups;
+use crate::backup::{self, Backups};
 use crate::checks::{Agenda, Checks};
 use crate::counting::{ClusterGraph, need_to_plan};
 use crate::machines::plan;
@@ -93,7 +93,8 @@ pub fn recompute(
         session.folder.write(&verdict_file, &verdict)?;
     }
     session.try_to_give_back_machines();
-    if is_news {
+    let is_trusted = session.assignment().subject.job.training.backup.is_some();
+    if is_news && (is_trusted || backup::is_begun(&session.folder, &job)) {
         Backups::start(&session.folder, &job)?.finish(user, || {});
     }
     Ok(verdict)

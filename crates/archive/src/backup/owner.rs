@@ -10,7 +10,7 @@ use stratum_base::{bad_input, is_url, private};
 use stratum_cluster::assignment::Subject;
 use stratum_cluster::disk;
 use stratum_cluster::identity::RunId;
-use stratum_cluster::run_folder::RunFolder;
+use stratum_cluster::run_folder::{RunFolder, is_in_place};
 use stratum_job::Job;
 use stratum_protocol::REDO;
 use stratum_protocol::store::Reading;
@@ -126,6 +126,19 @@ impl Backup {
     /// Whether it is known to be of another run than `id`.
     pub fn is_of_another(&self, id: &RunId) -> bool {
         self.owner.as_ref().is_some_and(|it| it.home.is_some() && it.run != id.run && it.writer != id.writer)
+    }
+
+    /// Whether it was last written from another folder than this.
+    pub fn has_other_home(&self, folder: &RunFolder) -> bool {
+        self.owner.iter().flat_map(|it| &it.home).any(|it| resolved(it) != resolved(&folder.0))
+    }
+
+    /// Whether it is this user's, and lies where `job` has put it.
+    pub(super) fn is_in_place(&self, job: &Job) -> bool {
+        job.training.backup.as_ref().is_some_and(|named| match is_url(named) {
+            true => named == self.location(),
+            false => is_in_place(named.as_ref(), self.location().as_ref()),
+        })
     }
 
     /// Fails unless the run in `folder` may write here.

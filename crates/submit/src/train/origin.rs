@@ -1,5 +1,6 @@
 //! Which run a job is of: the one in its folder, a new one, or one that goes on `--from` another.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -7,10 +8,11 @@ use stratum_archive::{Archive, Place, Predecessor, record_of};
 use stratum_base::{BadInput, bad_input};
 use stratum_cluster::assignment::{Inherited, Subject};
 use stratum_cluster::disk::{self, store_at};
-use stratum_cluster::run_folder::{JOB, KEPT, REFERENCE_MACHINE, RunFolder, SALVAGED};
+use stratum_cluster::run_folder::{CREDENTIALS, JOB, KEPT, REFERENCE_MACHINE, ROSTER, RunFolder, SALVAGED};
 use stratum_graph::Dataset;
-use stratum_job::Launcher;
+use stratum_job::{Job, Launcher};
 use stratum_protocol::store::Disk;
+use stratum_wire::Credentials;
 
 use crate::backup::check_names_of;
 use crate::names::record_names;
@@ -22,11 +24,33 @@ pub fn check_folder(folder: &RunFolder, subject: &Subject) -> Result<()> {
         bad_input!("{} holds a reference's results; name another `run`", folder.0.display());
     }
     let Some(earlier) = folder.subject()? else { return Ok(()) };
+    check_is_no_copy(folder, &earlier.job, &subject.job)?;
     // Under Slurm the epochs are taken over before the job is planned. One that was refused then binds no other.
     let is_unbegun = earlier.job.cluster.launcher == Launcher::Slurm
         && folder.assignment()?.is_none()
         && folder.announced()? == 0;
     if is_unbegun { subject.check_goes_on_from(&earlier, &folder.0) } else { subject.check_resumes(&earlier) }
+}
+
+/// Machines and a site's etcd know a run by its credentials. So with those, a copy of a folder would train the original.
+fn check_is_no_copy(folder: &RunFolder, earlier: &Job, job: &Job) -> Result<()> {
+    let original = RunFolder(earlier.run.clone());
+    let keys = |of: &RunFolder| Credentials::load(&of.path(CREDENTIALS)).ok().map(|it| it.id());
+    // One folder may be mounted in two places.
+    let inode = |of: &RunFolder| of.0.metadata().ok().map(|it| it.ino());
+    let shares = |job: &Job| job.cluster.launcher.outlives_the_command() || job.cluster.etcd.is_some();
+    if (shares(job) || folder.path(ROSTER).try_exists()?)
+        && inode(&original) != inode(folder)
+        && keys(folder).is_some_and(|ours| Some(ours) == keys(&original))
+    {
+        bad_input!(
+            "{} is a copy of the run in {}, and would train on that one's machines; remove {} to make it a run of its own",
+            folder.0.display(),
+            original.0.display(),
+            folder.path(CREDENTIALS).display()
+        );
+    }
+    Ok(())
 }
 
 /// The `old` run, unless `subject` cannot go on from it with this `dataset`.

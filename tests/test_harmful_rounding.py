@@ -104,9 +104,8 @@ def test_harm_that_grows_in_training_ends_it_there_and_float32_goes_on(lab, is_s
         time.sleep(2.5)
         train.send_signal(signal.SIGCONT)
     assert verdict(train.finish(code=1)) == expected
-    # Saving overlaps training, so the end may overtake the few epochs that are still on their way.
     saved = job.run.history()
-    assert saved == alone.history()[: len(saved)] and len(saved) >= alone.latest_epoch() - 5
+    assert saved == alone.history()
     assert json.loads(lab.stratum("status", job.run, "--json").stdout)["epoch"] == len(saved)
 
     lab.stratum("export", job.run, weights := lab.fresh("saved", ".safetensors"))
@@ -142,7 +141,7 @@ def test_a_model_of_links_passes_the_check_with_pairs_and_without(lab):
     np.testing.assert_array_equal(np.load(out), own)
 
 
-def test_a_sampled_batch_finds_harm_in_a_few_neighbouring_rows(lab):
+def test_a_batch_finds_harm_in_a_few_neighbouring_rows(lab):
     """They are a hundredth of a ring, and so lie in one or two of its tiles."""
     count, rng = 40_000, np.random.default_rng(0)
     x, ids = rng.normal(size=(count, 4)).astype(np.float32), np.arange(count)

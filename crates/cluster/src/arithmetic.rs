@@ -68,7 +68,7 @@ impl Arithmetic {
         let spares_winners = nodes.iter().any(|node| matches!(node.op, Op::Attend(it) if it.only.is_some()));
         let spares_frozen =
             subject.job.training.precision == Precision::Int8 && spares_frozen(&subject.model);
-        let revisions = revisions(&subject.model, &subject.job.optimizer);
+        let revisions = revisions(&subject.model, &subject.job, subject.dataset.labels);
         Self { spares_winners, spares_frozen, revisions, ..Self::try_of(subject).unwrap_or_default() }
     }
 

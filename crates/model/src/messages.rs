@@ -155,12 +155,18 @@ impl Op {
         if matches!(self, Op::Attend(_)) { beside_width.abs_diff(own_width) } else { 1 }
     }
 
-    /// The degree that a sum of 8-bit rows is given its bits for. Attention gets eight more bits.
+    /// Whether a sum of rounded rows gives its terms no more bits than its degree needs. Those with a factor for each
+    /// edge get eight more.
     ///
-    /// A softmax leaves many terms far below the largest. Rounded to nothing, they would still count in the total
-    /// that the sum is divided by, and its gradient is the small difference between the two.
+    /// Weights and softmaxes leave many terms far below the largest, in every layer alike. Rounded to nothing, they would
+    /// still count in the total that the sum is divided by.
+    pub fn has_short_terms(&self) -> bool {
+        matches!(self, Op::Aggregate(edges) if !edges.weighted)
+    }
+
+    /// The degree that such a sum is given its bits for.
     pub fn rounding_degree(&self, degree: u32) -> u32 {
-        if matches!(self, Op::Attend(_)) { degree.max(16).saturating_mul(256) } else { degree }
+        if self.has_short_terms() { degree } else { degree.max(16).saturating_mul(256) }
     }
 
     /// The edges that count, among a destination's `(source, weight)` pairs with equal sources adjacent.

@@ -78,9 +78,10 @@ impl Types {
 }
 
 /// Whether a job rounds rows for its scores and predictions. Rounding averages out of a gradient, and seldom changes a
-/// class, but it would cost each number of a regression digits.
-pub fn rounds_results(training: &TrainingSpec, labels: Labels) -> bool {
-    training.rounds() && !matches!(labels, Labels::Regression(_))
+/// class, but it would cost each number of a regression digits. And what a model does only in evaluation has no gradient,
+/// so nothing could tell [whether rounding harms it](crate::rounding).
+pub fn rounds_results(model: &Model, training: &TrainingSpec, labels: Labels) -> bool {
+    training.rounds() && !matches!(labels, Labels::Regression(_)) && model.evaluation.is_empty()
 }
 
 /// The precision of each layer.

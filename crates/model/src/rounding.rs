@@ -10,7 +10,11 @@
 //! ```
 //!
 //! Where sums only weigh an error, as `G` does and a product's `X`, each row is first divided by its peak. Otherwise the few
-//! rows that dropout makes huge would choose the columns.
+//! rows that dropout makes huge would choose the columns. `X` and `E` of rows are summed both ways, and the greater harm
+//! counts: as they are, which shows harm in a few large rows, and over their peaks, so that no large row hides the others'.
+//! A rounded gradient is judged in the second way, and weighed by the value that it is the gradient of.
+//!
+//! The harm of a sum's terms is what its small terms lose, as a share of each vertex's largest.
 //!
 //! A tile's rows are added in order, and tiles in binned sums, so every plan finds the same number. Nothing here feeds
 //! back into training. `journal/harmful-rounding.md` has the measurements.
@@ -25,7 +29,7 @@ use stratum_kernels::binned::{self, Block};
 use stratum_kernels::quantized::{Bits, errors};
 use stratum_kernels::random::Stream;
 
-use crate::ops::{Op, Param, Value};
+use crate::ops::{Edges, Op, OpNode, Param, Value};
 use crate::precision::{self, Type};
 use crate::rows::Rows;
 use crate::{Model, Purpose, Tape, Weights};
@@ -34,6 +38,10 @@ use crate::{Model, Purpose, Tape, Weights};
 const USUAL_OF_ROWS: f64 = 0.015;
 const USUAL_OF_WEIGHTS: f64 = 0.02;
 const USUAL_ESTIMATE: f64 = 0.03;
+const USUAL_OF_TERMS: f64 = 0.005;
+
+/// A gradient bears more, at either width: its errors change no output.
+const USUAL_OF_GRADIENTS: f64 = 0.1;
 
 /// The most that a batch's roundings may do beyond that. Their squares add up, so more layers never hide a bad one.
 const MOST_EXCESS: f64 = 0.0225;
@@ -44,39 +52,12 @@ const BLAMED_EXCESS: f64 = MOST_EXCESS / 4.0;
 /// If more layers than this lie between the first such and the last, the advice is to widen the whole model.
 const MOST_NAMED: usize = 4;
 
-/// A batch measures at least so many rows, and at least one in [`LONGEST_STRIDE`].
-const LEAST_SAMPLE: u64 = 8192;
-const LONGEST_STRIDE: u64 = 15;
-
-/// The rows that are measured. Every tile has its share, and batches take turns, so none is left out for long.
-#[derive(Clone, Copy)]
-pub enum Sample {
-    /// Those of a batch.
-    Batch(u64),
-    /// All, as a prediction has no later turn.
-    All,
-}
-
-impl Sample {
-    fn positions(self, rows: &Rows) -> impl Iterator<Item = usize> {
-        let (stride, turn) = match self {
-            Sample::Batch(batch) => {
-                let stride = (rows.dataset.meta().vertices / LEAST_SAMPLE).clamp(1, LONGEST_STRIDE);
-                (stride as u32, (batch % stride) as u32)
-            }
-            Sample::All => (1, 0),
-        };
-        let ids = rows.vertices.iter().map(|vertex| vertex.original_id);
-        ids.enumerate().filter(move |(_, id)| id % stride == turn).map(|(at, _)| at)
-    }
-}
-
 /// The sums by column that are taken of one value.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Gauge {
     /// Whether it weighs others' errors. Its sums then begin with the squares of its rows over their peaks.
     weighs: bool,
-    /// What it is rounded to, if its own errors count. `X` and `E` then follow, or for rows that are already rounded,
+    /// What it is rounded to, if its own errors count. The [views](errors::VIEWS) of `X` and `E` then follow, or for rows that are already rounded,
     /// `X` and counts of their steps.
     judged_in: Option<Bits>,
     /// The type that it reads. A value that is rounded row by row is read before that, as float32.
@@ -88,8 +69,11 @@ pub struct Gauge {
 impl Gauge {
     /// How many sums it has.
     pub fn sums(self) -> usize {
-        let losses = if self.reads == Type::Float32 { self.width } else { errors::STEP_SIZES };
-        self.shares() + usize::from(self.judged_in.is_some()) * (self.width + losses)
+        let own = match self.reads {
+            Type::Float32 => errors::VIEWS * (2 * self.width + 1),
+            _ => self.width + errors::STEP_SIZES,
+        };
+        self.shares() + usize::from(self.judged_in.is_some()) * own
     }
 
     fn shares(self) -> usize {
@@ -102,22 +86,26 @@ impl Gauge {
     }
 
     /// Adds a tile's next `rows` of the value to the tile's sums, which start at zero.
-    pub fn add_rows(self, tile_sums: &mut [f32], value: &[f32], rows: &Rows, sample: Sample) {
+    pub fn add_rows(self, tile_sums: &mut [f32], rows: &[f32]) {
         let ((shares, own), words) = (tile_sums.split_at_mut(self.shares()), self.reads.words(self.width));
-        let (squares, losses) = own.split_at_mut(self.width.min(own.len()));
-        for row in sample.positions(rows).map(|at| &value[at * words..][..words]) {
-            match self.reads.bits() {
-                _ if !self.weighs => {}
-                None => errors::add_squared_steps(shares, row),
-                Some(bits) => errors::add_squared_entries(bits, shares, row, 1.0),
-            }
-            match (self.judged_in, self.reads) {
-                (None, _) => {}
-                (Some(bits), Type::Float32) => errors::add_squares_and_errors(bits, squares, losses, row),
-                (Some(bits), _) => {
-                    errors::add_squared_entries(bits, squares, row, row[words - 1]);
-                    errors::count_step(losses, row);
+        for row in rows.chunks_exact(words) {
+            match (self.reads.bits(), row[words - 1]) {
+                (None, _) => {
+                    if self.weighs {
+                        errors::add_squared_steps(shares, row);
+                    }
+                    if let Some(bits) = self.judged_in {
+                        errors::add_squares_and_errors(bits, own, row);
+                    }
                 }
+                (Some(bits), step) if step > 0.0 => {
+                    errors::add_squared_entries(bits, shares, row, 1.0);
+                    if let Some((squares, counts)) = own.split_at_mut_checked(self.width) {
+                        errors::add_squared_entries(bits, squares, row, step);
+                        errors::count_step(counts, row);
+                    }
+                }
+                _ => {}
             }
         }
     }
@@ -134,57 +122,160 @@ impl Gauge {
     }
 }
 
+/// What the terms of one sum over neighbours lose, and what that is a share of. Both are counted as
+/// [`errors::term_bias`] does, and so add up in any order.
+#[derive(Clone, Copy, Default)]
+pub struct TermBias {
+    /// Over the edges.
+    pub lost: u64,
+    /// Each vertex's [largest term](errors::largest_term).
+    pub whole: u64,
+}
+
+impl TermBias {
+    /// A block adds digits of this size exactly.
+    const DIGIT_BITS: usize = 16;
+
+    /// Adds it to other edges' and vertices'.
+    pub fn add_to(self, block: &mut [Block]) {
+        let digits = |count: u64| [0, 1, 2, 3].map(|at| f32::from((count >> (Self::DIGIT_BITS * at)) as u16));
+        binned::add(block, [self.lost, self.whole].map(digits).as_flattened());
+    }
+
+    fn share(block: &[Block]) -> f64 {
+        let [lost, whole] = [0, 4].map(|first| {
+            let digits = (first..first + 4).map(|at| binned::value(block, at));
+            digits.rfold(0.0, |higher, digit| higher * f64::from(1 << Self::DIGIT_BITS) + digit)
+        });
+        lost / whole.max(1.0)
+    }
+}
+
 /// A value, and the type that it is read in.
 type Reading = (Value, Type);
 
-/// One rounding: of some rows, or of the weights that multiply them.
+/// One rounding.
 #[derive(Clone, Debug, PartialEq)]
 struct Site {
     layer: usize,
     bits: Bits,
-    rows: Reading,
-    /// The gradient of the rows, or of the product.
-    gradient: Reading,
-    /// The matrix, and whether it is stored as `[out, in]`.
-    weights: Option<(Param, bool)>,
+    of: Rounded,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rounded {
+    Rows {
+        rows: Reading,
+        gradient: Reading,
+    },
+    /// The matrix that multiplies `rows`, which is `transposed` if it is stored as `[out, in]`. The gradient is the product's.
+    Weights {
+        param: Param,
+        transposed: bool,
+        rows: Reading,
+        gradient: Reading,
+    },
+    /// The terms of a sum, whose [`TermBias`] is in this block.
+    Terms(usize),
+    /// All or a part of the gradient of `rows`.
+    Gradient {
+        rows: Reading,
+        gradient: Reading,
+    },
+}
+
+impl Rounded {
+    /// What [`Harm`] has in place of a parameter, and how a verdict tells of it.
+    const OTHERS: [(u64, &str); 3] =
+        [(u64::MAX, "its rows"), (u64::MAX - 1, "the terms of its sums"), (u64::MAX - 2, "its gradient")];
+
+    fn number(self) -> u64 {
+        match self {
+            Rounded::Weights { param, .. } => param.0 as u64,
+            Rounded::Rows { .. } => Self::OTHERS[0].0,
+            Rounded::Terms(_) => Self::OTHERS[1].0,
+            Rounded::Gradient { .. } => Self::OTHERS[2].0,
+        }
+    }
 }
 
 impl Site {
     fn usual_harm(&self) -> f64 {
-        match (self.weights, self.rows.1) {
+        match self.of {
+            Rounded::Gradient { .. } => USUAL_OF_GRADIENTS,
             _ if self.bits == Bits::Sixteen => 0.0,
-            (Some(_), _) => USUAL_OF_WEIGHTS,
-            (None, Type::Float32) => USUAL_OF_ROWS,
-            (None, _) => USUAL_ESTIMATE,
+            Rounded::Weights { .. } => USUAL_OF_WEIGHTS,
+            Rounded::Terms(_) => USUAL_OF_TERMS,
+            Rounded::Rows { rows: (_, Type::Float32), .. } => USUAL_OF_ROWS,
+            Rounded::Rows { .. } => USUAL_ESTIMATE,
         }
     }
 
-    /// It is NaN if nothing had a gradient, or if something overflowed, which the check for divergence reports.
+    /// What cannot be measured counts as all lost.
     fn harm(&self, gauges: &BTreeMap<Reading, Gauge>, blocks: &[Block], weights: &Weights) -> f64 {
-        let (rows, [gradients, _]) = (gauges[&self.rows], gauges[&self.gradient].totals(blocks));
-        let [shares, own] = rows.totals(blocks);
-        let (mut lost, mut whole) = (0.0, 0.0);
-        if let Some((param, transposed)) = self.weights {
-            let [along, across] = if transposed { [1, rows.width] } else { [gradients.len(), 1] };
-            let weigh = |column: &[f32]| -> f64 {
-                column.iter().zip(&shares).map(|(&w, x)| f64::from(w) * f64::from(w) * x).sum()
-            };
-            for (output, g) in gradients.iter().enumerate() {
-                let column = weights[param][output * across..].iter().step_by(along).take(rows.width);
-                let mut column = Vec::from_iter(column.copied());
-                whole += weigh(&column) * g;
-                errors::keep_errors(&mut column);
-                lost += weigh(&column) * g;
+        let shares = |of: Reading| {
+            let [shares, _] = gauges[&of].totals(blocks);
+            shares
+        };
+        let harm = match self.of {
+            Rounded::Rows { rows, gradient } => {
+                let [as_they_are, over_peaks] = harms_of_rows(gauges[&rows], blocks, &shares(gradient));
+                // The first is NaN if a square has overflowed, which those of the second cannot.
+                as_they_are.max(over_peaks)
             }
-        } else {
-            let (squares, losses) = own.split_at(rows.width);
-            let losses = if rows.reads.is_rounded() { &expected_losses(squares, losses) } else { losses };
-            for ((x, e), g) in squares.iter().zip(losses).zip(gradients) {
-                (lost, whole) = (lost + e * g, whole + x * g);
+            Rounded::Gradient { rows, gradient } => {
+                harms_of_rows(gauges[&gradient], blocks, &shares(rows))[1]
             }
-        }
-        (lost / whole).sqrt()
+            Rounded::Terms(block) => TermBias::share(&blocks[block..]),
+            Rounded::Weights { param, transposed, rows, gradient } => {
+                harm_of_weights(&weights[param], transposed, &shares(rows), &shares(gradient))
+            }
+        };
+        if harm.is_finite() { harm } else { 1.0 }
     }
+}
+
+/// Nothing is lost where nothing has a gradient.
+fn ratio(lost: f64, whole: f64) -> f64 {
+    if lost == 0.0 { 0.0 } else { lost / whole }
+}
+
+fn harm_of_weights(matrix: &[f32], transposed: bool, shares: &[f64], gradients: &[f64]) -> f64 {
+    let [along, across] = if transposed { [1, shares.len()] } else { [gradients.len(), 1] };
+    let weigh = |column: &[f32]| -> f64 {
+        column.iter().zip(shares).map(|(&w, x)| f64::from(w) * f64::from(w) * x).sum()
+    };
+    let (mut lost, mut whole) = (0.0, 0.0);
+    for (output, g) in gradients.iter().enumerate() {
+        let column = matrix[output * across..].iter().step_by(along).take(shares.len());
+        let mut column = Vec::from_iter(column.copied());
+        whole += weigh(&column) * g;
+        errors::keep_errors(&mut column);
+        lost += weigh(&column) * g;
+    }
+    ratio(lost, whole).sqrt()
+}
+
+/// That of the rows as they are, and over their peaks.
+fn harms_of_rows(gauge: Gauge, blocks: &[Block], column_weights: &[f64]) -> [f64; 2] {
+    let ([steps, own], width) = (gauge.totals(blocks), gauge.width);
+    let weigh = |sums: &[f64]| -> f64 { sums.iter().zip(column_weights).map(|(sum, by)| sum * by).sum() };
+    let squares = if gauge.reads.is_rounded() {
+        let (squares, counts) = own.split_at(width);
+        let most_lost = counts.iter().sum::<f64>() / 12.0;
+        let lost_steps = Vec::from_iter(steps.iter().map(|x| x.min(most_lost)));
+        [
+            ratio(weigh(&expected_losses(squares, counts)), weigh(squares)),
+            ratio(weigh(&lost_steps), weigh(&steps)),
+        ]
+    } else {
+        let [(all, rows), classes @ ..]: [_; errors::VIEWS] = std::array::from_fn(|at| {
+            let view = &own[at * (2 * width + 1)..];
+            (ratio(weigh(&view[width..]), weigh(view)), view[2 * width])
+        });
+        [all, ratio(classes.iter().map(|(square, rows)| square * rows).sum(), rows)]
+    };
+    squares.map(f64::sqrt)
 }
 
 /// Estimates `E` from `X` and the counts of rows by their step. No entry loses more than itself, so however large its
@@ -202,42 +293,68 @@ pub struct Rounding {
     gauges: BTreeMap<Reading, Gauge>,
     /// In the order of the tape.
     sites: Vec<Site>,
+    /// The input and the edges of each sum whose terms are measured. They have the first blocks.
+    sums: Vec<(Value, Edges)>,
     blocks: usize,
 }
 
 impl Rounding {
     /// Finds the rounded values and weights of `layers`. Nothing is rounded that no gradient reaches.
     pub fn of(tape: &Tape, layers: Range<usize>) -> Self {
-        let (nodes, mut all) = (&tape.nodes[..tape.forward], Self::default());
+        let (nodes, mut all) = (&tape.nodes, Self::default());
         let mut rounded_to = Vec::from_iter(nodes.iter().map(|node| node.types.result));
-        for node in nodes.iter().filter(|node| node.types.operand.is_rounded()) {
-            rounded_to[node.inputs[0].0] = node.types.operand;
+        for (at, node) in nodes.iter().enumerate().filter(|(_, node)| node.types.operand.is_rounded()) {
+            if (at < tape.forward) == (node.inputs[0].0 < tape.forward) {
+                rounded_to[node.inputs[0].0] = node.types.operand;
+            }
         }
         for (at, node) in nodes.iter().enumerate().filter(|(_, node)| layers.contains(&node.layer)) {
-            let Some(gradient) = tape.gradients[at] else { continue };
-            let gradient = (gradient, tape.nodes[gradient.0].types.result);
-            let mut add = |rows, bits, weights: Option<_>| {
-                let gauge = all.gauges.entry(rows).or_default();
-                match weights {
-                    Some(_) => gauge.weighs = true,
-                    None => gauge.judged_in = Some(bits),
-                }
-                all.gauges.entry(gradient).or_default().weighs = true;
-                all.sites.push(Site { layer: node.layer, bits, rows, gradient, weights });
-            };
+            let mut add = |bits, of| all.sites.push(Site { layer: node.layer, bits, of });
             // A stage has its own layers' values before they are rounded, but for those that it never has as floats.
             let as_read = |value: Value| {
                 let made = &nodes[value.0];
                 let has_floats = made.layer == node.layer && made.op.is_row_wise() && !tape.rescales(made);
                 (value, if has_floats { Type::Float32 } else { made.types.result })
             };
-            if let (&Op::MatMul { weight, transposed }, Type::Int8) = (&node.op, node.types.operand) {
-                add(as_read(node.inputs[0]), Bits::Eight, Some((weight, transposed)));
+            let own_bits = rounded_to[at].bits().filter(|_| !tape.rescales(node));
+            if let Some((bits, &of)) = own_bits.and_then(|it| Some((it, tape.gradients_of.get(&Value(at))?)))
+            {
+                add(bits, Rounded::Gradient { rows: as_read(of), gradient: as_read(Value(at)) });
             }
-            if let Some(bits) = rounded_to[at].bits().filter(|_| !tape.rescales(node)) {
-                add(as_read(Value(at)), bits, None);
+            let Some(&Some(gradient)) = tape.gradients.get(at) else { continue };
+            let gradient = (gradient, nodes[gradient.0].types.result);
+            match (&node.op, node.types.operand.bits()) {
+                (&Op::MatMul { weight: param, transposed }, Some(bits)) => {
+                    add(bits, Rounded::Weights { param, transposed, rows: as_read(node.inputs[0]), gradient })
+                }
+                (&Op::Aggregate(edges), Some(bits)) if node.op.has_short_terms() => {
+                    add(bits, Rounded::Terms(all.sums.len()));
+                    all.sums.push((node.inputs[0], edges));
+                }
+                _ => {}
+            }
+            if let Some(bits) = own_bits {
+                add(bits, Rounded::Rows { rows: as_read(Value(at)), gradient });
             }
         }
+        for site in &all.sites {
+            let (judged, by) = match site.of {
+                Rounded::Terms(_) => continue,
+                Rounded::Rows { rows, gradient } | Rounded::Weights { rows, gradient, .. } => {
+                    (rows, gradient)
+                }
+                Rounded::Gradient { rows, gradient } => (gradient, rows),
+            };
+            all.gauges.entry(by).or_default().weighs = true;
+            let gauge = all.gauges.entry(judged).or_default();
+            match site.of {
+                Rounded::Weights { .. } => gauge.weighs = true,
+                _ => {
+                    (gauge.judged_in, gauge.weighs) = (Some(site.bits), gauge.weighs || judged.1.is_rounded())
+                }
+            }
+        }
+        all.blocks = all.sums.len();
         for (&(value, reads), gauge) in &mut all.gauges {
             *gauge = Gauge { reads, width: tape.nodes[value.0].width, first_block: all.blocks, ..*gauge };
             all.blocks = gauge.blocks().end;
@@ -250,6 +367,13 @@ impl Rounding {
         self.gauges.get(&(value, held)).copied()
     }
 
+    /// The block that the [`TermBias`] of a node of the forward pass is added to, if that is measured.
+    pub fn terms_of(&self, node: &OpNode) -> Option<Range<usize>> {
+        let sum = (*node.inputs.first()?, node.op.edges().filter(|_| node.op.has_short_terms())?);
+        let block = self.sums.iter().position(|&it| it == sum).filter(|_| node.types.operand.is_rounded())?;
+        Some(block..block + 1)
+    }
+
     /// How many blocks of sums a batch adds to.
     pub fn blocks(&self) -> usize {
         self.blocks
@@ -258,7 +382,9 @@ impl Rounding {
     /// The memory that it takes, with what [`Rounding::add_harm`] works in.
     pub fn bytes(&self) -> u64 {
         let widest = self.gauges.values().map(|gauge| gauge.sums()).max().unwrap_or(0);
-        (2 * size_of_val(&self.sites[..]) + 128 * self.gauges.len() + 32 * widest) as u64
+        (2 * (size_of_val(&self.sites[..]) + size_of_val(&self.sums[..]))
+            + 128 * self.gauges.len()
+            + 32 * widest) as u64
     }
 
     /// Adds these layers' harm to that of all `later` ones, from the sums of a batch's tiles and the `weights` that it
@@ -267,7 +393,7 @@ impl Rounding {
         let mut harm = later;
         for site in self.sites.iter().rev() {
             let share = progress::bounded(|| site.harm(&self.gauges, blocks, weights));
-            if !share.is_finite() || share <= site.usual_harm() {
+            if share <= site.usual_harm() {
                 continue;
             }
             let excess = share * share - site.usual_harm() * site.usual_harm();
@@ -276,8 +402,7 @@ impl Rounding {
                 harm.blamed = [site.layer as u64, harm.blamed[1].max(site.layer as u64 + 1)];
             }
             if share > harm.worst {
-                let param = site.weights.map_or(u64::MAX, |(param, _)| param.0 as u64);
-                harm = Harm { worst: share, layer: site.layer as u64, param, ..harm };
+                harm = Harm { worst: share, layer: site.layer as u64, param: site.of.number(), ..harm };
             }
         }
         harm
@@ -290,7 +415,7 @@ impl Rounding {
 pub struct Harm {
     /// The sum of what each one's squared harm is over the usual.
     excess: f64,
-    /// The greatest harm, its layer, and its parameter, which is out of range if it is of rows.
+    /// The greatest harm, its layer, and its [number](Rounded::number).
     worst: f64,
     layer: u64,
     param: u64,
@@ -327,7 +452,8 @@ impl Harm {
         if self.excess.sqrt() <= MOST_EXCESS {
             return Ok(());
         }
-        let what = model.parameters.get(self.param as usize).map_or("its rows", |parameter| &parameter.name);
+        let other = Rounded::OTHERS.into_iter().find(|it| it.0 == self.param);
+        let what = other.map_or_else(|| model.parameters[self.param as usize].name.as_str(), |it| it.1);
         let [worst, excess, most] = [self.worst, self.excess.sqrt(), MOST_EXCESS].map(|it| 100.0 * it);
         Err(Diverged(format!(
             "epoch {epoch}, layer {}: rounding {what} loses {worst:.2}% of what the result depends on, and \

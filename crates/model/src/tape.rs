@@ -3,6 +3,8 @@
 //! The gradient is written in the same operations as the model. The order of every addition is fixed
 //! here, before any plan exists, so a value that crosses stages is summed alike wherever they are cut.
 
+use std::collections::BTreeMap;
+
 use stratum_graph::Labels;
 use stratum_job::{Precision, TrainingSpec};
 
@@ -24,7 +26,9 @@ pub struct Tape {
     pub forward: usize,
     /// The gradient of each of those, if it has one. A tape that only evaluates has no list.
     pub(crate) gradients: Vec<Option<Value>>,
-    /// [`Model::evaluation`], if there is one.
+    /// For each backward value that is all or a part of the gradient of one of the model's, that one.
+    pub(crate) gradients_of: BTreeMap<Value, Value>,
+    /// What evaluates, unless the forward part does. It is never rounded.
     evaluation: Option<Box<Tape>>,
 }
 
@@ -42,26 +46,27 @@ impl Tape {
             &[model.output()],
         );
         writer.go_back(&model.nodes, seed);
-        let Writer { nodes, gradients, .. } = writer;
-        if model.evaluation.is_empty() {
-            return Self { gradients, ..Self::typed(model, nodes, forward, precisions, model.embedding) };
-        }
-        let evaluation =
-            Self::typed(model, model.evaluation.clone(), model.evaluation.len(), precisions, model.embedding);
+        let Writer { nodes, gradients, gradients_of, .. } = writer;
+        let evaluation = (!model.evaluation.is_empty()).then(|| Self::exact_evaluation(model));
+        let embedding = if evaluation.is_some() { model.output() } else { model.embedding };
         Self {
-            evaluation: Some(evaluation.into()),
+            evaluation,
             gradients,
-            ..Self::typed(model, nodes, forward, precisions, model.output())
+            gradients_of,
+            ..Self::typed(model, nodes, forward, precisions, embedding)
         }
+    }
+
+    fn exact_evaluation(model: &Model) -> Box<Self> {
+        let (nodes, exact) = (model.evaluated(), vec![Precision::Float32; model.layers()]);
+        Self::typed(model, nodes.to_vec(), nodes.len(), &exact, model.embedding).into()
     }
 
     /// The same for a job, which is evaluated as its `labels` need.
     pub fn for_job(model: &Model, training: &TrainingSpec, labels: Labels) -> Self {
         let mut tape = Self::by_layer(model, &precision::by_layer(model, training));
-        if training.rounds() && !precision::rounds_results(training, labels) {
-            let nodes = model.evaluated().to_vec();
-            let (forward, exact) = (nodes.len(), vec![Precision::Float32; model.layers()]);
-            tape.evaluation = Some(Self::typed(model, nodes, forward, &exact, model.embedding).into());
+        if training.rounds() && !precision::rounds_results(model, training, labels) {
+            tape.evaluation.get_or_insert_with(|| Self::exact_evaluation(model));
         }
         tape
     }
@@ -75,7 +80,7 @@ impl Tape {
     ) -> Self {
         balance::choose_scales(&mut nodes, model);
         precision::choose_types(&mut nodes, &model.parameters, forward, embedding, precisions);
-        Self { nodes, forward, gradients: Vec::new(), evaluation: None }
+        Self { nodes, forward, gradients: Vec::new(), gradients_of: BTreeMap::new(), evaluation: None }
     }
 
     /// Whether a node multiplies rounded rows by a number each. That changes their scales alone, and rounds nothing.
@@ -156,6 +161,8 @@ struct Writer<'a> {
     errors: Vec<Vec<(f32, Value)>>,
     /// Each forward value's finished gradient.
     gradients: Vec<Option<Value>>,
+    /// The first forward value that each term or sum was made for.
+    gradients_of: BTreeMap<Value, Value>,
     softmaxes: Vec<Softmax>,
     layer: usize,
 }
@@ -173,6 +180,7 @@ impl<'a> Writer<'a> {
             slices: only_sliced(nodes),
             errors,
             gradients,
+            gradients_of: BTreeMap::new(),
             softmaxes,
             layer,
         };
@@ -242,6 +250,7 @@ impl<'a> Writer<'a> {
     fn contribute_scaled(&mut self, to: Value, factor: f32, term: impl FnOnce(&mut Self) -> Value) {
         if self.learned[to.0] {
             let term = term(self);
+            self.gradients_of.entry(term).or_insert(to);
             self.terms[to.0].push((factor, term));
         }
     }
@@ -252,7 +261,11 @@ impl<'a> Writer<'a> {
         match factors[..] {
             [] => None,
             [1.0] => Some(inputs[0]),
-            _ => Some(self.apply(Op::Combine(factors), &inputs)),
+            _ => {
+                let sum = self.apply(Op::Combine(factors), &inputs);
+                self.gradients_of.insert(sum, of);
+                Some(sum)
+            }
         }
     }
 

@@ -22,8 +22,21 @@ pub fn digest<T: Pod>(before: u64, values: &[T]) -> u64 {
 pub fn twice(what: &str, mut work: impl FnMut(bool) -> Result<u64>) -> Result<()> {
     // Two inlined copies would be free to give a NaN different bits.
     let work: &mut dyn FnMut(bool) -> Result<u64> = black_box(&mut work);
-    ensure!(work(false)? == work(true)?, Corrupt(format!("{what} came out differently the second time")));
+    ensure!(work(false)? == work(true)?, differed(what));
     Ok(())
+}
+
+/// The same for `work` that cannot fail, and returns checksums that it took in registers.
+pub fn alike_twice<T: PartialEq>(what: &str, mut work: impl FnMut(bool) -> T) -> Result<T> {
+    let work: &mut dyn FnMut(bool) -> T = black_box(&mut work);
+    let first = work(false);
+    ensure!(first == work(true), differed(what));
+    Ok(first)
+}
+
+/// The fault when two runs of `what` differ.
+pub fn differed(what: &str) -> Corrupt {
+    Corrupt(format!("{what} came out differently the second time"))
 }
 
 /// The same for a list that `make` returns, and that goes to `take`. Only one is held at a time.

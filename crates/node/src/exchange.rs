@@ -17,7 +17,8 @@ use stratum_base::{Partition, lock};
 use stratum_kernels::neighbours::Scale;
 use stratum_kernels::packing::Wanted;
 use stratum_kernels::{checksum, scaled};
-use stratum_model::{Edges, Types};
+use stratum_model::rounding::TermBias;
+use stratum_model::{Edges, Op, Types};
 
 use crate::all_to_all::{FrameId, Made, Turns};
 use crate::bands::Bands;
@@ -94,6 +95,7 @@ pub(crate) struct Exchange<'a> {
     pub replicas: Replicas<'a>,
     pub part: &'a Part,
     pub round_tiles: usize,
+    pub op: &'a Op,
     pub edges: Edges,
     pub width: usize,
     /// What the rows of `x` are, and those of the result.
@@ -115,6 +117,8 @@ pub(crate) struct Exchange<'a> {
     pub formula: Option<Formulated<'a>>,
     /// Of the terms that were made in [batches](crate::batch) for the scales, and for the sums.
     pub digests: [AtomicU32; 2],
+    /// What its terms here [lose](crate::term_bias), if that is measured.
+    pub bias: Option<&'a Mutex<TermBias>>,
 }
 
 impl Exchange<'_> {
@@ -168,6 +172,7 @@ impl Exchange<'_> {
             wanted: self.wanted.map(|own| [own, told_wanted.values]),
             wanted_words,
         };
+        self.measure_terms(requests)?;
         let long = &self.sum_long_lists(requests)?;
         let mut band_sums = lock(&self.replicas.workers.band_sums);
         let bands = Bands::new(self, (requests, long), owned, &mut band_sums);
@@ -225,8 +230,7 @@ impl Exchange<'_> {
                 check = check.wrapping_add(self.raise_scales(buffers, scales, rows.start, awaited, turns)?);
                 if let Some(bits) = self.types.operand.bits() {
                     for (scale, vertex) in scales.iter_mut().zip(&self.part.vertices[rows]) {
-                        let degree = self.edges.degree(vertex);
-                        let degree = self.messages.map_or(degree, |it| it.op.rounding_degree(degree));
+                        let degree = self.op.rounding_degree(self.edges.degree(vertex));
                         check += scale.raise(scale.for_rounded(bits, degree));
                     }
                 }

@@ -49,6 +49,7 @@ mod stage;
 mod steps;
 mod sums;
 mod tables;
+mod term_bias;
 mod timeline;
 mod wanted;
 mod workers;

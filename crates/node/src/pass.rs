@@ -11,9 +11,9 @@ use anyhow::Result;
 use stratum_base::{lock, progress};
 use stratum_kernels::{Lookahead, TileSum, binned, checksum};
 use stratum_model::means::{self, Means};
-use stratum_model::rounding::{Gauge, Sample};
+use stratum_model::rounding::Gauge;
 use stratum_model::rows::{self, Context, Rows};
-use stratum_model::twice::{digest, twice};
+use stratum_model::twice::{alike_twice, digest, twice};
 use stratum_model::{Op, Type};
 use stratum_plan::{Instruction, PREDICTED_WORDS, Room, Step, Work};
 
@@ -83,11 +83,15 @@ fn round(instruction: &Instruction, block: &mut Block) -> Result<()> {
     let (bits, mut found) = (node.types.converted_bits(), [0; 2]);
     block.write(output, |block, out| {
         let x = block.peek(instruction.inputs[0]);
-        let written;
-        match instruction.inputs.get(1) {
-            None => [written, found[0]] = bits.quantize_checked(out, x, x.len() / count),
-            Some(&factors) => [written, found[0], found[1]] = bits.rescale(out, x, block.peek(factors)),
-        }
+        let [written, of_rows, of_factors] =
+            alike_twice("a strip's rounding", |_| match instruction.inputs.get(1) {
+                None => {
+                    let [written, read] = bits.quantize_checked(out, x, x.len() / count);
+                    [written, read, 0]
+                }
+                Some(&factors) => bits.rescale(out, x, block.peek(factors)),
+            })?;
+        found = [of_rows, of_factors];
         Ok(written)
     })?;
     instruction.inputs.iter().zip(found).try_for_each(|(&place, found)| block.verify(place, found))
@@ -353,10 +357,9 @@ impl<'a> Pass<'a> {
                     checksum.wrapping_add(rows::add_strip(node, tile, &inputs, block.strip.len(), lookahead));
             }
             Work::Measure(gauge) => {
-                let batch = self.context.batch.filter(|_| !self.context.predicts);
                 let sums = &mut tile_buffer[..*words];
                 *checksum = checksum.wrapping_sub(checksum::words(sums));
-                gauge.add_rows(sums, inputs[0], rows, batch.map_or(Sample::All, Sample::Batch));
+                gauge.add_rows(sums, inputs[0]);
                 *checksum = checksum.wrapping_add(checksum::words(sums));
             }
             &Work::Emit { embedding } => {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use stratum_base::{Stage, peak_resident_bytes, progress};
+use stratum_base::{Diverged, Stage, peak_resident_bytes, progress};
 use stratum_kernels::{binned, checksum};
 use stratum_model::means::{self, Means};
 use stratum_model::rounding::Harm;
@@ -45,6 +45,9 @@ pub(crate) struct Trainer<'a> {
     writes_replica: bool,
     /// Whether the work is a check of saved epochs, which harmful rounding does not end.
     recomputes: bool,
+    /// The first epoch whose rounding was harmful, and the verdict. The stage vouches for none from there on, and works
+    /// on only until the others have vouched for those before it.
+    harmed: Option<(u64, String)>,
 }
 
 /// Does the task of a generation, from its saved epoch.
@@ -79,12 +82,17 @@ pub(crate) fn work(
             && setup.model.tables().is_empty()
             && setup.plan.writes_replica(setup.node),
         recomputes: start.task == Task::Recompute,
+        harmed: None,
     };
     let outcome = match start.task {
         Task::Train => trainer.train(version, Trainer::report),
         Task::Recompute => trainer.train(version, Trainer::offer),
         Task::Predict { embeddings } => trainer.predict(start.epoch, embeddings),
     };
+    let outcome = outcome.map_err(|error| match trainer.harmed.take() {
+        Some((_, verdict)) if error.is::<Diverged>() => Diverged(verdict).into(),
+        _ => error,
+    });
     // The next generation needs the matrices that the sending thread holds.
     let outcome = outcome.inspect_err(|error| generation.fail(error)).and(trainer.stage_links.finish());
     drop(trainer);
@@ -310,8 +318,9 @@ impl<'a> Trainer<'a> {
             self.record_loss(run.epoch, loss)?;
         }
         let harm = self.add_harm(run, batch, &note.read()?[layers..])?;
-        if self.is_first() && !self.recomputes {
-            harm.check_training(model, &self.cell.setup.training, run.epoch)?;
+        if self.is_first() && !self.recomputes && self.harmed.is_none() {
+            let verdict = harm.check_training(model, &self.cell.setup.training, run.epoch).err();
+            self.harmed = verdict.map(|Diverged(verdict)| (run.epoch, verdict));
         }
         if self.clips() {
             self.finish_gradient(batch)?;
@@ -481,7 +490,17 @@ impl<'a> Trainer<'a> {
 
     fn report(&mut self, epoch: u64) -> Result<()> {
         let generation = self.replicas.generation;
-        let cadence = self.cell.setup.training.cadence();
+        let Setup { plan, training, .. } = &self.cell.setup;
+        let cadence = training.cadence();
+        // Later stages acknowledge an epoch only once the batches now in flight have reached them.
+        let vouched = epoch.saturating_sub(epochs_in_flight(plan.stages(), training));
+        if let Some((harmed, verdict)) = self.harmed.as_ref().filter(|it| it.0 <= epoch) {
+            if vouched + 1 < *harmed && epoch < training.epochs {
+                return Ok(());
+            }
+            generation.saved.wait_for(cadence.saved_before(*harmed, 1), generation)?;
+            return Err(Diverged(verdict.clone()).into());
+        }
         if !cadence.saves(epoch) {
             self.epochs.remove(&epoch);
             self.skipped += 1;
@@ -496,9 +515,6 @@ impl<'a> Trainer<'a> {
         generation.reporter.send(&Report::Epoch(done));
         if self.is_first() {
             let _timer = self.timeline.time("save", self.memory.state.version());
-            // Later stages acknowledge an epoch only once the batches now in flight have reached them.
-            let Setup { plan, training, .. } = &self.cell.setup;
-            let vouched = epoch.saturating_sub(epochs_in_flight(plan.stages(), training));
             generation.saved.wait_for(cadence.saved_before(vouched + 1, plan.unsaved_epochs), generation)?;
         }
         Ok(())
@@ -519,7 +535,7 @@ impl<'a> Trainer<'a> {
 
     fn predict(&mut self, epoch: u64, embedding: bool) -> Result<()> {
         let Cell { setup, stage, .. } = self.cell;
-        if rounds_results(&setup.training, setup.meta.labels) {
+        if rounds_results(&setup.model, &setup.training, setup.meta.labels) {
             self.check_rounding(epoch)?;
         }
         let (wanted, generation) = (setup.model.predicted(embedding), self.replicas.generation);

@@ -7,7 +7,9 @@
 use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
+use stratum_base::lock;
 use stratum_model::formula::{Bound, Program};
+use stratum_model::rounding::TermBias;
 use stratum_model::rows::Context;
 use stratum_model::{Op, OpNode, Packed, State, Weights};
 use stratum_plan::{Instruction, Room, Routine, Step, Work};
@@ -68,10 +70,14 @@ impl<'a> Steps<'a> {
         while let Some(step) = steps.next() {
             ensure!(self.acquire(step, slots), "the budget lacks a matrix");
             let fused = steps.next_if(|next| self.can_fuse(step, next, memory) && self.acquire(next, slots));
+            let is_forward = std::ptr::eq(run.routine, &self.cell.program.forward);
+            let sum = step.exchange().filter(|_| is_forward);
+            let measured = sum.and_then(|node| self.cell.program.rounding.terms_of(node));
+            let bias = measured.is_some().then(Mutex::default);
             let outcome = match (fused, step.exchange()) {
-                (Some(pass), _) => self.pass(Some(step), pass, slots, memory),
-                (None, Some(node)) => self.exchange_alone(node, step, slots, memory),
-                (None, None) if step.is_pass() => self.pass(None, step, slots, memory),
+                (Some(pass), _) => self.pass(Some(step), bias.as_ref(), pass, slots, memory),
+                (None, Some(node)) => self.exchange_alone(node, bias.as_ref(), step, slots, memory),
+                (None, None) if step.is_pass() => self.pass(None, None, step, slots, memory),
                 (None, None) if run.routine.fetched_words(step).is_some() => {
                     self.return_messages(step, slots, memory)
                 }
@@ -84,6 +90,9 @@ impl<'a> Steps<'a> {
                 slots[slot].iter_mut().for_each(|matrix| matrix.unchecked = true);
             }
             outcome?;
+            if let Some((block, bias)) = measured.zip(bias) {
+                lock(&bias).add_to(&mut memory.sums.rounding(tag)[block]);
+            }
             self.finish_mean(fused.unwrap_or(step), memory)?;
             timeline.add_wait("link", self.cell.workers.take_link_wait(), tag);
             timeline.add_wait(
@@ -137,13 +146,19 @@ impl<'a> Steps<'a> {
     }
 
     /// `inputs` are the instruction's.
-    fn exchange<'x>(&'x self, node: &OpNode, inputs: &[&'x [f32]]) -> Exchange<'x> {
+    fn exchange<'x>(
+        &'x self,
+        node: &'x OpNode,
+        bias: Option<&'x Mutex<TermBias>>,
+        inputs: &[&'x [f32]],
+    ) -> Exchange<'x> {
         let (replicas, Cell { part, layout, references, .. }) = (self.replicas, self.cell);
         let edges = node.op.edges().expect("an exchange follows edges");
         Exchange {
             replicas,
             part,
             round_tiles: layout.round_tiles,
+            op: &node.op,
             edges,
             width: node.width,
             types: node.types,
@@ -159,12 +174,14 @@ impl<'a> Steps<'a> {
             messages: None,
             formula: None,
             digests: Default::default(),
+            bias,
         }
     }
 
     fn exchange_alone(
         &self,
         node: &OpNode,
+        bias: Option<&Mutex<TermBias>>,
         step: &Step,
         slots: &mut Slots,
         memory: &mut Memory,
@@ -174,7 +191,7 @@ impl<'a> Steps<'a> {
         let mut out = slots[output].take().expect("it was acquired");
         let inputs =
             Vec::from_iter(step.read().flat_map(|slot| &slots[slot]).map(|m| Columns(&m.rows, m.width)));
-        let exchange = self.exchange(node, &Vec::from_iter(inputs.iter().map(|input| input.0)));
+        let exchange = self.exchange(node, bias, &Vec::from_iter(inputs.iter().map(|input| input.0)));
         match (&node.op, &inputs[1..]) {
             (Op::Aggregate(_), _) => exchange.run(&mut out, scales, told)?,
             (Op::Messages(_), _) => self.with_formula(node, state, packed, |bound| {
@@ -270,6 +287,7 @@ impl<'a> Steps<'a> {
     fn pass(
         &self,
         exchange: Option<&Step>,
+        bias: Option<&Mutex<TermBias>>,
         step: &Step,
         slots: &mut Slots,
         memory: &mut Memory,
@@ -316,7 +334,7 @@ impl<'a> Steps<'a> {
         if let Some((exchange, node)) = exchange.and_then(|step| Some((step, step.exchange()?))) {
             let inputs = Vec::from_iter(exchange.read().map(|slot| read[slot]));
             let (slot, out) = sum.expect("it was acquired");
-            self.fuse(&self.exchange(node, &inputs), &pass, slot, out, scales, [told, hub_sums])?;
+            self.fuse(&self.exchange(node, bias, &inputs), &pass, slot, out, scales, [told, hub_sums])?;
         } else {
             pass.run(self.replicas, 0..part.blocks())?;
         }

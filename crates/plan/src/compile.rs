@@ -433,7 +433,7 @@ impl<'a> Lister<'a> {
             return floats;
         }
         // What the backward pass computes again has been measured.
-        if !self.restoring {
+        if !self.restoring || value.0 >= self.cut.tape.forward {
             self.measure(value, Type::Float32, floats);
         }
         self.convert(value, floats, node.types.result)

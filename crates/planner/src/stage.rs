@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use stratum_base::progress;
 use stratum_graph::Meta;
 use stratum_job::{Job, OptimizerSpec};
 use stratum_kernels::binned::{self, Block};
@@ -113,7 +114,7 @@ impl Work {
             if node.op.is_maximum() {
                 self.maximum_words[way] += times * node.width as f64;
             } else {
-                let has_short_terms = node.types.operand.is_rounded() && matches!(node.op, Op::Aggregate(_));
+                let has_short_terms = node.types.operand.is_rounded() && node.op.has_short_terms();
                 let rounded = times * node.width as f64 * f64::from(has_short_terms);
                 self.summed_rounded[way] += rounded;
                 self.summed_int16[way] += rounded * f64::from(node.types.operand == Type::Int16);
@@ -188,7 +189,7 @@ impl Programs {
         let mass_blocks = score_blocks.max(binned::blocks_for(batches as usize));
         let layers_kept = (OPERATIONS_KEPT * model.layers() / model.nodes.len()) as u64;
         Ok(Self {
-            tape: Tape::for_job(&model, training, meta.labels),
+            tape: progress::bounded(|| Tape::for_job(&model, training, meta.labels)),
             set_bytes: SetBytes::of(&model),
             optimizer: optimizer.clone(),
             usual: epoch(training.eval_every == 1, 0),
@@ -210,7 +211,8 @@ impl Programs {
         let compile = || {
             let mut whole = vec![Stash::Keep; self.model.layers()];
             whole[layers.clone()].copy_from_slice(stash);
-            Ok::<_, Infallible>(Arc::new(Program::compile(&self.model, &self.tape, layers.clone(), &whole)))
+            let compile = || Program::compile(&self.model, &self.tape, layers.clone(), &whole);
+            Ok::<_, Infallible>(Arc::new(progress::bounded(compile)))
         };
         let Ok(program) = self.recent.get_or_insert_with(&(layers.start, stash.to_vec()), compile);
         program

@@ -36,7 +36,7 @@ pub(super) fn predict_on(
     fs::write(&graph, serde_json::to_vec(&trained.model.for_new_graph())?)?;
     let epoch = export(&Place { run: run.into(), join: None }, &weights, question.epoch)?;
     let Job { cluster, training, .. } = &crate::places::distrust(&trained.job, &folder, user);
-    let rounds = stratum_model::rounds_results(training, trained.dataset.labels);
+    let rounds = stratum_model::rounds_results(&trained.model, training, trained.dataset.labels);
     let (precision, layer_precision) =
         if rounds { (training.precision, training.layer_precision.clone()) } else { Default::default() };
     let job = Job {

@@ -7,6 +7,7 @@ mod links;
 
 use std::borrow::Cow;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::Result;
 use bytemuck::Zeroable;
@@ -16,7 +17,7 @@ use stratum_graph::{Dataset, Meta, TileEdges, Vertex};
 use stratum_job::{Job, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::neighbours::{Scale, round};
-use stratum_kernels::quantized::Bits;
+use stratum_kernels::quantized::{Bits, errors};
 use stratum_kernels::{entries, maximum};
 
 use crate::curves::{Curves, Key};
@@ -24,7 +25,7 @@ use crate::links::Links;
 use crate::means::{self, Means};
 use crate::ops::{Edges, Loops, Op, OpNode, Value};
 use crate::precision::{Type, Types};
-use crate::rounding::{Gauge, Harm, Rounding, Sample};
+use crate::rounding::{Gauge, Harm, Rounding, TermBias};
 use crate::rows::{self, Context, Rows, Stored};
 use crate::{Model, Objective, Optimizer, Packed, Scores, State, Tape, Weights, diverged, shard};
 
@@ -229,7 +230,11 @@ impl<'a> Reference<'a> {
                 let whole = Vec::from_iter(operands.iter().map(|operand| &operand[..]));
                 match node.op {
                     _ if node.types.operand.is_rounded() => {
-                        self.sum_rounded(&mut out, node, &whole, edges)?
+                        let bias = self.sum_rounded(&mut out, node, &whole, edges)?;
+                        self.rounding
+                            .terms_of(node)
+                            .into_iter()
+                            .for_each(|it| bias.add_to(&mut measured[it]));
                     }
                     _ if edges.column_scales => self.sum_columns(&mut out, &node.op, &whole, edges)?,
                     Op::Aggregate(_) => self.aggregate(&mut out, whole[0], edges)?,
@@ -303,10 +308,10 @@ impl<'a> Reference<'a> {
         matrix: &[f32],
         batch: Option<u64>,
     ) -> Result<()> {
-        let Some((gauge, batch)) = self.rounding.gauge_of(value, held).zip(batch) else { return Ok(()) };
+        let Some(gauge) = batch.and(self.rounding.gauge_of(value, held)) else { return Ok(()) };
         let sums = self.sum_tiles(gauge.blocks().len(), |tile, sums| {
             let mut tile_sums = vec![0.0; gauge.sums()];
-            gauge.add_rows(&mut tile_sums, self.part(matrix, tile), &self.rows(tile), Sample::Batch(batch));
+            gauge.add_rows(&mut tile_sums, self.part(matrix, tile));
             Gauge::add_tile(sums, &tile_sums);
             Ok(())
         })?;
@@ -373,7 +378,14 @@ impl<'a> Reference<'a> {
     }
 
     /// The same two for rounded rows, on a scale that is coarser the fewer neighbours a vertex has.
-    fn sum_rounded(&self, out: &mut [f32], node: &OpNode, inputs: &[&[f32]], edges: Edges) -> Result<()> {
+    fn sum_rounded(
+        &self,
+        out: &mut [f32],
+        node: &OpNode,
+        inputs: &[&[f32]],
+        edges: Edges,
+    ) -> Result<TermBias> {
+        let [lost, whole] = [0; 2].map(AtomicU64::new);
         let (op, bits) = (&node.op, node.types.operand.bits().expect("its rows are rounded"));
         self.fill_from_neighbours(out, edges, |destination, terms, out| {
             let each_group = |&(u, weight): &(u32, f32)| {
@@ -394,7 +406,12 @@ impl<'a> Reference<'a> {
             );
             terms.iter().for_each(|(row, factors)| bits.add_term(&mut sums, row, factors, scale));
             out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * scale.unit());
-        })
+            let biases =
+                terms.iter().map(|&(row, _)| errors::term_bias(bits, bits.bound(row), || row, scale));
+            lost.fetch_add(biases.sum(), Relaxed);
+            whole.fetch_add(errors::largest_term(bits, degree), Relaxed);
+        })?;
+        Ok(TermBias { lost: lost.into_inner(), whole: whole.into_inner() })
     }
 
     fn maximum(&self, out: &mut [f32], x: &[f32], names: &[f32], edges: Edges) -> Result<()> {

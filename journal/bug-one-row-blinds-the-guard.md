@@ -1,0 +1,17 @@
+# One large row, or one that was not finite, blinded the guard on rounding
+
+**Found by** the testing of the engine's numbers against float64.
+
+**How it showed.** A job that the guard ended was passed once an isolated vertex had features 10,000 times the usual.
+
+**Cause.** All rows' errors were divided by all rows' squares, so the largest row made the denominator. A harm that was not finite was skipped.
+
+**Fix.** Rows are also summed over their own peaks, and the greater harm counts. Those sums cannot overflow. A row that is not finite is left out, and a harm that is not finite counts as a total loss.
+
+Over its peak, a harmed row's useful entries are tiny, and sound rows outweigh them. So rows are sorted into three classes by how few steps their smallest quarter has. Each class has its own harm, and counts by its number of rows.
+
+**Failed attempt.** With two classes, a column of 100,000 times the rest still passed: the few sound rows that fell among the uneven ones outweighed all others.
+
+**Cost.** A measured value has 8 sums a column for 2, in memory and in each batch's reduction.
+
+**Test.** `test_one_large_vertex_hides_no_harm_to_the_others` in `tests/test_hidden_harm.py`.

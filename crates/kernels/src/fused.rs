@@ -123,14 +123,36 @@ pub enum Buffer<'a> {
 ///
 /// Returns for each operation the [checksum](crate::checksum::words) of the words that it read or wrote, as they were
 /// in registers. It is zero for a shared row.
-pub fn run(chain: &[(Op, usize)], buffers: &mut [Buffer], rows: usize, columns: usize) -> Vec<u32> {
-    run_on(Isa::chosen(), chain, buffers, rows, columns)
+///
+/// It is all done twice, and returns nothing if the two differ, as they do when the processor slips. The first time stores
+/// only what the chain reads later, so the chain must be [repeatable](is_repeatable).
+pub fn run(chain: &[(Op, usize)], buffers: &mut [Buffer], rows: usize, columns: usize) -> Option<Vec<u32>> {
+    let [first, second] =
+        [true, false].map(|is_trial| run_on(Isa::chosen(), chain, buffers, [rows, columns], is_trial));
+    (first == second).then_some(second)
 }
 
-fn run_on(isa: Isa, chain: &[(Op, usize)], buffers: &mut [Buffer], rows: usize, columns: usize) -> Vec<u32> {
+/// Whether a buffer that goes through these operations gives them the same when they [`run`] for the second time.
+pub fn is_repeatable(ops: &[Op]) -> bool {
+    let kept = ops.iter().rposition(|&op| op != Op::Store).map_or(0, |last| last + 1);
+    ops.first().is_some_and(|op| op.writes()) || !ops[..kept].iter().any(|op| op.writes())
+}
+
+// Two inlined copies would be free to give a NaN different bits.
+#[inline(never)]
+fn run_on(
+    isa: Isa,
+    chain: &[(Op, usize)],
+    buffers: &mut [Buffer],
+    [rows, columns]: [usize; 2],
+    is_trial: bool,
+) -> Vec<u32> {
     let totals = chain.iter().filter(|(op, _)| op.layout() == Some(Layout::Total));
     assert!(totals.count() <= 1, "a chain has one register for totals");
     let mut links = Vec::from_iter(chain.iter().map(|&(op, at)| Link::new(op, buffers, at, rows, columns)));
+    for (position, link) in links.iter_mut().enumerate().filter(|_| is_trial) {
+        link.stores = chain[position..].iter().any(|&(op, at)| at == chain[position].1 && !op.writes());
+    }
     isa.run(Chain { links: &mut links, rows, columns });
     links.iter().map(Link::checksum).collect()
 }
@@ -146,6 +168,7 @@ struct Link {
     stride: usize,
     /// The sum of the words that are in no lane.
     sum: u32,
+    stores: bool,
     streams: bool,
     /// Whether its rows come from memory, and are asked for ahead.
     fetches: bool,
@@ -159,6 +182,7 @@ impl Link {
             start: std::ptr::null_mut(),
             stride: 0,
             sum: 0,
+            stores: true,
             streams: false,
             fetches: false,
         };
@@ -399,6 +423,9 @@ unsafe fn run_piece<L: Lanes, const N: usize, const SHORT: bool>(
                     let mut sum = L::load(&link.lane_sums);
                     unrolled!(i => sum = sum.add(L::select(used, a[i], zero)));
                     link.lane_sums = sum.words();
+                    if !link.stores {
+                        continue;
+                    }
                     if SHORT {
                         a[0].store_some(floats, used);
                     } else if link.streams {
@@ -513,7 +540,7 @@ mod tests {
                 let lend = if streams { Buffer::Stream } else { Buffer::Write };
                 let mut buffers = Vec::from_iter(found.iter_mut().map(|it| lend(it)));
                 let chain = Vec::from_iter(ops.iter().copied().zip(0..));
-                let checksums = run_on(isa, &chain, &mut buffers, ROWS, columns);
+                let checksums = run_on(isa, &chain, &mut buffers, [ROWS, columns], false);
                 for (((op, found), plain), checksum) in ops.iter().zip(found).zip(plain).zip(checksums) {
                     let [found, plain]: [&[u32]; 2] = [&found[..], &plain].map(bytemuck::cast_slice);
                     assert_eq!(found, plain, "{isa:?} {columns} {op:?}");

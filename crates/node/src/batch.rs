@@ -20,7 +20,7 @@ use crate::routes::{EVERY_TYPE, List, Lists};
 use crate::seals::ensure_intact;
 
 thread_local! {
-    /// A batch, and two rows for each of its runs. They grow to [`BatchSize::bytes`].
+    /// A batch, and three rows for each of its runs. They grow to [`BatchSize::bytes`].
     static ROOM: RefCell<(Batch, Vec<f32>)> = RefCell::default();
 }
 
@@ -130,7 +130,7 @@ impl Exchange<'_> {
                 self.fill(batch, lists, terms.start..ahead.end);
             }
             let words = batch.runs.len() * stride + SLACK;
-            let room = strips::room(room, 2 * words);
+            let room = strips::room(room, 3 * words);
             if is_new {
                 (ahead.ready, ahead.checksum) =
                     (0..batch.runs.len(), self.sum_runs(batch, room, ahead.requests));
@@ -147,10 +147,11 @@ impl Exchange<'_> {
         })
     }
 
-    /// Fills the first half of `room` with the sums of a batch's runs. Returns the checksum of all of it.
+    /// Fills the first third of `room` with the sums of a batch's runs, which are made twice. Returns the checksum of all of it.
     fn sum_runs(&self, batch: &Batch, room: &mut [f32], requests: &Requests) -> u32 {
         room.fill(0.0);
-        let ((sums, beside), width, mut due) = (room.split_at_mut(room.len() / 2), self.width, 0u32);
+        let ((sums, others), width, mut due) = (room.split_at_mut(room.len() / 3), self.width, 0u32);
+        let (beside, again) = others.split_at_mut(sums.len());
         let (stride, scales) = (scatter::stride(width), |run| requests.of(batch.list(run)).scales);
         let Some(bits) = self.types.operand.bits() else {
             for run in 0..batch.runs.len() {
@@ -159,11 +160,16 @@ impl Exchange<'_> {
             }
             self.count(
                 1,
-                self.each_strip(batch, false, |_, it| due = due.wrapping_add(it.add_to(sums, beside))),
+                self.each_strip(batch, false, |_, it| {
+                    due = due.wrapping_add(it.add_to(sums, beside));
+                    it.add_to(again, beside);
+                }),
             );
+            self.require(bytemuck::cast_slice::<_, u32>(sums) == bytemuck::cast_slice::<_, u32>(again));
+            again.fill(0.0);
             return due;
         };
-        // Rounded rows are added up in memory, and so into both halves.
+        // Rounded rows are added up in memory, and so into two places.
         self.count(
             1,
             self.each_strip(batch, false, |_, scatter::Terms { rows, factors, slots, .. }| {

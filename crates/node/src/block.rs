@@ -9,6 +9,7 @@ use std::ops::Range;
 use anyhow::Result;
 use stratum_kernels::checksum::{self, Seal};
 use stratum_kernels::fused::{self, Buffer};
+use stratum_model::twice::differed;
 use stratum_plan::{Place, Step};
 
 use crate::fusing::{Chain, Operand};
@@ -233,6 +234,7 @@ impl<'a> Block<'a> {
             };
         }
         let checksums = fused::run(&chain.links, &mut buffers, self.strip.len(), chain.columns);
+        let checksums = checksums.ok_or_else(|| differed("entry-wise work on a strip"))?;
         chain.places().try_for_each(|(link, op, place)| {
             if op.writes() {
                 self.writable(place).1.checksum = checksums[link];

@@ -18,7 +18,7 @@ use stratum_job::Job;
 use stratum_kernels::binned::Block;
 use stratum_kernels::quantized::Bits::Eight;
 use stratum_kernels::random::Stream;
-use stratum_kernels::{binned, checksum, quantized};
+use stratum_kernels::{binned, checksum, fused, quantized};
 use stratum_model::formula::{EdgeInput, Formula};
 use stratum_model::means::{self, Means};
 use stratum_model::{
@@ -517,6 +517,49 @@ fn a_processor_that_errs_for_a_moment_within_a_product_is_caught() {
         noted_cell(folder.path(), InMemoryGraph::awkward(0), lines, Model::for_job).unwrap();
     let [_, unseen] = count_strikes("slips", |_| Strike::Slip, || run(&cell, &mut memory, Some(0)));
     assert!(unseen == 0, "a slip passed");
+}
+
+/// It prints what `journal/bug-slips-in-entry-wise-work.md` counts.
+#[test]
+#[ignore = "a measurement"]
+fn count_the_slips_that_a_batch_catches() -> Result<()> {
+    let jobs = [("gcnii", 64, "float32"), ("gcnii", 64, "int8"), ("gcn", 100, "float32")];
+    for (is_weighted, (kind, width, precision)) in
+        jobs.map(|it| (false, it)).into_iter().chain([(true, jobs[0])])
+    {
+        let (folder, graph) = (tempfile::tempdir()?, InMemoryGraph::awkward(0));
+        let lines =
+            format!("kind = '{kind}'\nhidden_channels = {width}\n[training]\nprecision = '{precision}'");
+        let graph = if is_weighted { graph.weighted(0) } else { graph };
+        let (cell, mut memory) = noted_cell(folder.path(), graph, &lines, Model::for_job)?;
+        count_strikes(
+            &format!("{lines:?} {is_weighted}"),
+            |_| Strike::Slip,
+            || run(&cell, &mut memory, Some(0)),
+        );
+    }
+    Ok(())
+}
+
+/// A slip is shorter than either turn, so none can change both alike. A few cancel in a checksum.
+#[test]
+fn a_processor_that_errs_for_a_moment_within_entry_wise_work_is_caught() {
+    use fused::Op::{Load, Scale, Square, Store};
+    let (rows, columns) = (4096, 64);
+    let x = Vec::from_iter((0..rows * columns).map(|at| Stream::new(1).signed_unit(at as u32)));
+    let (chain, mut out) = ([Load, Square, Scale(0.37.into()), Store].map(|op| (op, 0)), x.clone());
+    let [caught, unseen] = count_strikes(
+        "a chain",
+        |_| Strike::Slip,
+        || {
+            out.copy_from_slice(&x);
+            anyhow::ensure!(
+                fused::run(&chain, &mut [fused::Buffer::Write(&mut out)], rows, columns).is_some()
+            );
+            Ok(digest(0, &out))
+        },
+    );
+    assert!(20 * unseen < caught, "{caught} were caught, and {unseen} passed unseen");
 }
 
 /// A place in memory, for a test to flip a bit of.

@@ -47,16 +47,22 @@ impl Chain {
         Self { columns, links: Vec::new(), operands: Vec::new(), unread: Vec::new() }
     }
 
-    /// Whether a row can go on through `links`, piece by piece, as if whole strips went through each in turn.
+    /// Whether a row can go on through `links`, piece by piece, as if whole strips went through each in turn, and can
+    /// do it all twice.
     fn admits(&self, links: &[Link]) -> bool {
-        self.links.iter().all(|&(old, at)| {
-            links.iter().all(|&(new, operand)| match (old.layout(), new.layout()) {
-                (Some(Layout::Total), Some(Layout::Total)) => false,
-                (old, new) => {
-                    old == new || !matches!(operand, Operand::Place(_)) || operand != self.operands[at]
-                }
+        let is_repeatable = |&(_, operand): &Link| {
+            let all = self.links.iter().map(|&(op, at)| (op, self.operands[at])).chain(links.iter().copied());
+            fused::is_repeatable(&Vec::from_iter(all.filter(|it| it.1 == operand).map(|it| it.0)))
+        };
+        links.iter().all(is_repeatable)
+            && self.links.iter().all(|&(old, at)| {
+                links.iter().all(|&(new, operand)| match (old.layout(), new.layout()) {
+                    (Some(Layout::Total), Some(Layout::Total)) => false,
+                    (old, new) => {
+                        old == new || !matches!(operand, Operand::Place(_)) || operand != self.operands[at]
+                    }
+                })
             })
-        })
     }
 
     fn push(&mut self, (op, operand): Link) {

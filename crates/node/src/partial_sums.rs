@@ -8,7 +8,7 @@ use stratum_base::{Corrupt, Partition, progress};
 use stratum_kernels::neighbours::{self as sums, Finished, NARROW_TERMS, Scale, Sources};
 use stratum_kernels::packing::Packer;
 use stratum_kernels::{checksum, scaled};
-use stratum_model::twice::{digest, twice};
+use stratum_model::twice::{alike_twice, digest, twice};
 
 use crate::all_to_all::{FrameId, Made, Turns};
 use crate::batch::Ahead;
@@ -21,6 +21,9 @@ use crate::workers::{FrameBuffers, Workspace};
 
 /// How many sums ahead the total that one goes to is asked for.
 const ROWS_AHEAD: usize = 3;
+
+/// A plain sum is made only once if its width is a multiple of this.
+const REGISTER_COLUMNS: usize = 16;
 
 /// A rack's partial sum, as it builds up.
 enum Sum<'a> {
@@ -184,10 +187,12 @@ impl Exchange<'_> {
         let (spare, mut is_intact): (&mut [f32], _) = (bytemuck::cast_slice_mut(&mut spare[..width]), true);
         out.fill_sealed(words, |at, row| {
             let (Request { scales, wanted }, wide) = (request(at), wide[at].as_deref());
-            let finished = match bits {
+            let finished = self.alike_twice("a finished sum over neighbours", |is_last| match bits {
+                None if is_last => sums::finish(row, wide, scales, wanted),
                 None => {
                     scaled::fetch(row, ROWS_AHEAD, width);
-                    sums::finish(row, wide, scales, wanted)
+                    spare.copy_from_slice(row);
+                    sums::finish(spare, wide, scales, wanted)
                 }
                 Some(bits) if wide.is_none() && !self.edges.column_scales && scales[0].is_finite() => {
                     scaled::fetch(totals, at + ROWS_AHEAD, width);
@@ -200,7 +205,7 @@ impl Exchange<'_> {
                     is_intact &= checksum::words(spare) == floats.row;
                     Finished { row, ..floats }
                 }
-            };
+            });
             check = check.wrapping_sub(finished.total);
             finished.row
         });
@@ -223,6 +228,11 @@ impl Exchange<'_> {
         checksum
     }
 
+    /// The same for work that returns checksums of all that it made.
+    fn alike_twice<T: PartialEq + Default>(&self, what: &str, work: impl FnMut(bool) -> T) -> T {
+        alike_twice(what, work).inspect_err(|error| self.replicas.generation.fail(error)).unwrap_or_default()
+    }
+
     /// Sets `sum`, and returns its checksum. A plain sum stays in registers until it has that.
     fn narrow_sum(
         &self,
@@ -233,8 +243,10 @@ impl Exchange<'_> {
         ahead: &mut Ahead,
     ) -> i64 {
         let (sources, scale) = (Sources { rows: self.x, list: &lists.sources }, request.scales[0]);
-        match self.types.operand.bits() {
-            _ if !self.is_plain() => self.sum_in_batches(sum, lists, terms, ahead),
+        if !self.is_plain() {
+            return self.sum_in_batches(sum, lists, terms, ahead);
+        }
+        let mut make = |terms| match self.types.operand.bits() {
             // A term that is not finite would overflow its bits. Its scale alone makes the result NaN.
             _ if !scale.is_finite() => {
                 sum.fill(0);
@@ -243,7 +255,11 @@ impl Exchange<'_> {
             None if self.is_sparse => sources.sum_sparse(sum, terms, scale, request.wanted, self.peaks),
             None => sources.sum(sum, terms, scale, request.wanted),
             Some(bits) => sources.sum_rounded(bits, sum, terms, scale, request.wanted),
+        };
+        if self.width.is_multiple_of(REGISTER_COLUMNS) {
+            return make(terms);
         }
+        self.alike_twice("a sum over neighbours", |_| make(terms.clone()))
     }
 
     /// Sets `sum`, from among the `long` ones if it is there, and returns its checksum.
@@ -304,10 +320,11 @@ impl Exchange<'_> {
     }
 
     /// Whether it sums in [bands](crate::bands). The terms must simply be float32 rows of several sweeps, few of them all
-    /// zero, and the totals must build up in place.
+    /// zero, that are summed only once, and the totals must build up in place.
     pub fn has_bands(&self) -> bool {
         let is_rounded = self.types.operand.is_rounded() || self.types.result.is_rounded();
-        let are_rows = self.is_plain() && !self.is_sparse && !is_rounded;
+        let are_rows =
+            self.is_plain() && !self.is_sparse && !is_rounded && self.width.is_multiple_of(REGISTER_COLUMNS);
         are_rows && self.width > sums::SWEEP_COLUMNS && self.replicas.workers.banding.rounds > 0
     }
 

@@ -63,7 +63,7 @@ impl BatchSize {
         let is_plain = matches!(node.op, Op::Aggregate(_)) && edges.are_plain();
         let Self { edges, runs } =
             Self::new(node.width, node.op.formula().is_some_and(|it| it.transform().is_some()));
-        let rows = runs * (8 * scatter::stride(node.width) + 16);
+        let rows = runs * (12 * scatter::stride(node.width) + 16);
         (!is_plain).then(|| heap_bytes((52 * edges + rows + 4 * Attention::ROOM_WORDS + 1024) as u64))
     }
 }

@@ -120,3 +120,13 @@ def test_nans_that_a_model_cleans_do_not_end_its_run(lab, precision):
     job = traced_job(lab, lab.dataset(arrays), Cleaned()).update(training={"precision": precision})
     train_at_its_plan(lab, job, partitions=2, threads=1)
     assert job.run.history() == lab.reference(job).history()
+
+
+def test_listed_rates(lab):
+    rates = np.random.default_rng(0).uniform(1e-4, 1e-3, 200_000).tolist()
+    optimizer = {
+        "schedule": {"kind": "listed", "rates": rates},
+        "groups": [{"params": [f"convs.{at}"]} for at in range(12)],
+    }
+    job = lab.job(lab.dataset(labelled(500)), model={"num_layers": 12}, optimizer=optimizer)
+    train_at_its_plan(lab, job, partitions=1, threads=1)

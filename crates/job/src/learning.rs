@@ -310,7 +310,8 @@ impl OptimizerSpec {
             initial_accumulator_value: group.initial_accumulator_value.or(self.initial_accumulator_value),
             schedule: group.schedule.clone().or_else(|| self.schedule.clone()),
             groups: Vec::new(),
-            ..self.clone()
+            adamw: self.adamw.clone(),
+            ..*self
         }
     }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use anyhow::Result;
 use stratum_base::bad_input;
-use stratum_job::{LrSchedule, OptimizerKind, OptimizerSpec, WeightDecay};
+use stratum_job::{LrSchedule, OptimizerKind, OptimizerSpec, ParamGroup, WeightDecay};
 use stratum_kernels::checksum::spoiled_unless_equal;
 
 use crate::graph::{Model, Parameter, Role};
@@ -104,21 +104,38 @@ impl Optimizer {
         })
     }
 
-    /// How many running averages the rule keeps for each entry.
+    /// How many running averages the rule keeps for each entry. The planner asks often, so no schedule is copied for it.
     pub fn moments(spec: &OptimizerSpec) -> usize {
+        let any = |is: &dyn Fn(&ParamGroup) -> bool| spec.groups.iter().any(is) || is(&ParamGroup::default());
+        let moves = |it: &ParamGroup| {
+            let schedule = it.schedule.as_ref().or(spec.schedule.as_ref());
+            momenta_of(schedule, it.momentum.as_ref().unwrap_or(&spec.momentum)).any(|it| it != 0.0)
+        };
         match spec.kind {
-            OptimizerKind::Sgd => usize::from(spec.each_group().any(|group| has_momentum(&group))),
+            OptimizerKind::Sgd => usize::from(any(&moves)),
             OptimizerKind::Adagrad => 1,
             OptimizerKind::RmsProp => {
-                1 + 2 * usize::from(
-                    spec.each_group().any(|it| has_momentum(&it) || it.centered == Some(true)),
-                )
+                1 + 2 * usize::from(any(&|it| moves(it) || it.centered.or(spec.centered) == Some(true)))
             }
             OptimizerKind::Adam | OptimizerKind::AdamW | OptimizerKind::RAdam | OptimizerKind::Muon => {
-                let beside = spec.adamw_beside_muon();
-                2 + usize::from(beside.as_ref().unwrap_or(spec).each_group().any(|group| group.amsgrad))
+                let beside = spec.adamw.as_ref().filter(|_| spec.kind == OptimizerKind::Muon);
+                let usual = beside.and_then(|it| it.amsgrad).unwrap_or(spec.amsgrad);
+                2 + usize::from(any(&|it| it.amsgrad.unwrap_or(usual)))
             }
         }
+    }
+
+    /// How many numbers `spec`'s schedules list, and the most that an optimizer holds. Each of its groups has its own copy.
+    pub fn listed_numbers(spec: &OptimizerSpec) -> [u64; 2] {
+        let count = |schedule: &Option<LrSchedule>| match schedule {
+            Some(LrSchedule::Listed { rates, momenta }) => (rates.len() + momenta.len()) as u64,
+            _ => 0,
+        };
+        let (usual, beside) =
+            (count(&spec.schedule), spec.adamw.as_ref().map_or(0, |it| count(&it.schedule)));
+        let groups = || spec.groups.iter().map(|it| count(&it.schedule)).chain([usual]);
+        let held = groups().map(|own| own.max(usual) + beside).sum::<u64>();
+        [groups().sum::<u64>() + beside, held * (1 + u64::from(spec.kind == OptimizerKind::Muon))]
     }
 
     /// The shapes of the matrices in `layers` that Muon steps.
@@ -313,9 +330,13 @@ impl Optimizer {
 
 /// Each momentum that a group's schedule lists, or else its own.
 fn momenta(group: &OptimizerSpec) -> impl Iterator<Item = f64> {
-    match &group.schedule {
+    momenta_of(group.schedule.as_ref(), &group.momentum)
+}
+
+fn momenta_of<'a>(schedule: Option<&'a LrSchedule>, own: &'a f64) -> impl Iterator<Item = f64> + 'a {
+    match schedule {
         Some(LrSchedule::Listed { momenta, .. }) if !momenta.is_empty() => momenta.iter().copied(),
-        _ => std::slice::from_ref(&group.momentum).iter().copied(),
+        _ => std::slice::from_ref(own).iter().copied(),
     }
 }
 

@@ -105,6 +105,9 @@ const NOTE_BYTES: usize = 192;
 /// A node holds its program twice. Compiling it takes as much as three more, which the allocator may keep.
 const PROGRAM_COPIES: u64 = 5;
 
+/// What a float64 takes in the line that a node is sent, which is read into room that doubles.
+const TEXT_BYTES_A_NUMBER: u64 = 2 * 25;
+
 /// What a pass notes of one block of one matrix, in a list that may be half empty.
 const LOAN_BYTES: usize = 128;
 
@@ -474,7 +477,11 @@ impl Demand<'_> {
             ("threads' buffers", self.threads as u64 * self.thread_bytes(&layout) + long_sums + band_sums),
         ];
         // What loading needs is freed before the rest is allocated.
-        let loading = self.loading_bytes().saturating_sub(training.iter().map(|(_, bytes)| bytes).sum());
+        let [listed, copied] = Optimizer::listed_numbers(self.optimizer);
+        let loading = self
+            .loading_bytes()
+            .max(TEXT_BYTES_A_NUMBER * listed)
+            .saturating_sub(training.iter().map(|(_, bytes)| bytes).sum());
         let link_bytes = layout.window_bytes as u64 + if self.tls { TLS_LINK_BYTES } else { LINK_BYTES };
         // The kernel holds at most a window of what a link sends.
         let socket_bytes =
@@ -487,6 +494,8 @@ impl Demand<'_> {
             ("loading the graph", loading),
             ("links", link_bytes * (u64::from(self.partitions) + 1)),
             ("sockets", socket_bytes.saturating_sub(NEVER_RESIDENT_BYTES)),
+            // As parsed, in lists that may be half empty, and in the optimizer and its twin.
+            ("listed learning rates", 17 * (listed + copied)),
             ("process", process_bytes() + self.description_bytes()),
         ]);
         items.retain(|&(_, bytes)| bytes > 0);

@@ -196,29 +196,33 @@ impl Routine {
         matrices
     }
 
+    /// The matrices that are held during each step.
+    fn held_by_step(&self) -> impl Iterator<Item = Matrices> {
+        let mut held = self.count(&[&self.inbound[..], &self.from_stash].concat());
+        self.steps.iter().map(move |step| {
+            step.acquire.iter().for_each(|&slot| *held.entry(self.slots[slot]).or_default() += 1);
+            let during = held.clone();
+            step.release.iter().for_each(|&slot| *held.entry(self.slots[slot]).or_default() -= 1);
+            during
+        })
+    }
+
     /// The most matrices of each shape that are held at once.
     fn peak(&self) -> Matrices {
-        let mut held = [&self.inbound[..], &self.from_stash].concat();
-        let mut peak = self.count(&held);
-        for step in &self.steps {
-            held.extend(&step.acquire);
-            peak = most([peak, self.count(&held)]);
-            held.retain(|slot| !step.release.contains(slot));
-        }
-        peak
+        let first = self.count(&[&self.inbound[..], &self.from_stash].concat());
+        self.held_by_step().fold(first, |peak, held| most([peak, held]))
     }
 
     /// How many passes find their matrices of `width` in `pool` while the exchange before them still has its own.
     fn fusable(&self, pool: &Matrices, width: usize) -> usize {
-        let mut held = [&self.inbound[..], &self.from_stash].concat();
-        let is_fusable = |pair: &&[Step]| {
-            held.extend(&pair[0].acquire);
-            let wanted = self.count(&[&held[..], &pair[1].acquire].concat());
-            held.retain(|slot| !pair[0].release.contains(slot));
+        let is_fusable = |(pair, mut wanted): (&[Step], Matrices)| {
+            pair[1].acquire.iter().for_each(|&slot| *wanted.entry(self.slots[slot]).or_default() += 1);
             pair[0].exchange().is_some()
-                && wanted.iter().all(|(shape, count)| shape.width != width || Some(count) <= pool.get(shape))
+                && wanted
+                    .iter()
+                    .all(|(shape, count)| shape.width != width || count <= pool.get(shape).unwrap_or(&0))
         };
-        self.steps.windows(2).filter(is_fusable).count()
+        self.steps.windows(2).zip(self.held_by_step()).map(is_fusable).filter(|&is| is).count()
     }
 
     /// Every aggregation, recomputed ones included.

@@ -214,7 +214,7 @@ fn listed_mirrors_even_out_the_links() {
         "cluster.nodes = 13; cluster.machines = 13; plan.partitions = 13; cluster.link_rate = '1Gbit/s'";
     for mixing in [0.05, 0.2, 1.0] {
         let (_, busiest) = cost_and_busiest(&planned(&power_law(mixing).1, grid).unwrap().plan);
-        assert!(busiest < 1.12, "{busiest} at a mixing of {mixing}");
+        assert!(busiest < 1.1, "{busiest} at a mixing of {mixing}");
     }
 }
 

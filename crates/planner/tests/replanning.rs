@@ -252,15 +252,25 @@ fn noise_moves_nothing() {
 
 #[test]
 fn slowness_that_moves_is_not_chased() {
-    // An epoch has so many spells, in each of which some machine runs at a third of its speed.
-    for spells in [4, 10] {
+    assert_not_chased(&[4, 10]);
+}
+
+#[test]
+#[should_panic(expected = "it was chased")] // Expected to fail: a known issue.
+fn slowness_that_moves_once_an_epoch_is_not_chased() {
+    assert_not_chased(&[1]);
+}
+
+/// An epoch has so many spells, in each of which some machine runs at a third of its speed.
+fn assert_not_chased(spells: &[usize]) {
+    for &spells in spells {
         let speed = |epoch: usize, machine: usize| {
             let mut random = fastrand::Rng::with_seed(epoch as u64);
             1.0 / (1.0
                 + 2.0 * (0..spells).filter(|_| random.usize(..11) == machine).count() as f64 / spells as f64)
         };
         let (seconds, moves) = Simulation::of(8, &speed);
-        assert!(moves.is_empty(), "{moves:?} in {seconds:.1?}");
+        assert!(moves.is_empty(), "it was chased: {moves:?} in {seconds:.1?}");
     }
 }
 

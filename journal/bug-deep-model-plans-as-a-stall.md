@@ -1,0 +1,11 @@
+# Planning a deep model was told as a stall
+
+**Found by** the testing of the engine, on a busy core.
+
+**How it showed.** While it planned 1,000 layers, `train` said that no work moved in it.
+
+**Cause.** Compiling a stage noted no progress. Counting a routine's matrices also took time with the square of its layers.
+
+**Fix.** Compiling is bounded work, whose processor time counts as progress. The count follows what each step takes and gives back.
+
+**Test.** `tests/test_deep_plans.py`.

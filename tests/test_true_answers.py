@@ -121,7 +121,7 @@ def test_parts_lack_no_tensor_whose_name_has_rotted_in_one_copy(lab, job):
     names = lab.export(run).keys()
     for shard in run.folder.glob("machines/*/epochs/000006/*.safetensors"):
         sound = shard.read_bytes()
-        shard.write_bytes(sound.replace(b"weights.0.head.bias", b"veights.0.head.bias"))
+        shard.write_bytes(sound.replace(b"weights.0.convs.0.weight1", b"veights.0.convs.0.weight1"))
         lab.stratum("export", run, "--parts", parts := lab.fresh("parts"))
         assert (
             load_file(parts / "weights.safetensors") | stratum.Parts(parts).tables

@@ -9,7 +9,7 @@ is shrunk, a small model of the user's is tried itself, and a large one has a st
 refused, also by `verify --recompute`, which would otherwise mark sound epochs as wrong. A run with no hash resumes with a warning, or is refused as told below.
 An agent of another build makes the same trial before it takes up a run that is on its disk.
 
-**Not covered.** A change that only large or odd data shows, and an operator that only a large custom model uses.
+**Not covered.** A change that only large or odd data shows. [Large models](bug-trial-misses-large-models.md) were covered later.
 
 **Tests.** Those about arithmetic in `test_foreign_runs.py`. They change the recorded hash, and do not use a second build.
 But for the agent's, they were run against the earlier build, and did not pass.

@@ -109,3 +109,18 @@ def test_import_names_a_type_of_which_no_pair_is_learned():
         stratum.Dataset.from_arrays(
             "data", train_edge_type=pairs[0], val_edge_type=pairs[0], **graph
         )
+
+
+def test_a_run_that_names_its_loss_resumes_with_an_area_for_its_metric():
+    x, pairs = dense_heads()
+    graph = {"x": x, "edge_index": pairs[:, :9], "train_edge_index": pairs[:, 9:99]}
+    dataset = stratum.Dataset.from_arrays("data", test_edge_index=pairs[:, 99:199], **graph)
+
+    def train(**options) -> stratum.Run:
+        return stratum.Job(dataset, "run", Features(), training=stratum.Training(**options)).train()
+
+    train(epochs=1)
+    with pytest.raises(stratum.BadInputError, match="it follows `metric`"):
+        train(epochs=2, metric="roc_auc")
+    history = train(epochs=2, metric="roc_auc", loss="cross_entropy").history
+    assert [it.metric for it in history] == ["mrr", "roc_auc"]

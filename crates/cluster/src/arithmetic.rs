@@ -3,6 +3,8 @@
 //! A number that is raised by hand gets forgotten, and would stop every run for a change that touches few. So the job
 //! is trained for a few steps on a tiny fixed graph, and the weights are hashed.
 
+mod abridged;
+
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Read;
@@ -46,6 +48,9 @@ pub struct Arithmetic {
     #[serde(default)]
     optimizer: serde_json::Value,
     weights_sha256: String,
+    /// Beside a stand-in, the same for the job's model abridged, unless that too is large, or fails.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    abridged_sha256: Option<String>,
     /// Whether a softmax's winner gets its gradient from the losers. A stand-in does not show that.
     #[serde(default)]
     spares_winners: bool,
@@ -62,7 +67,7 @@ pub struct Arithmetic {
 
 impl Arithmetic {
     /// Tries a small copy of a built-in model, or the user's own if that is small. Any other model has a stand-in,
-    /// with the job's precision and optimizer. It fails if there is no room for the graph.
+    /// with the job's precision and optimizer, and is tried abridged. It fails if there is no room for the graph.
     pub fn of(subject: &Subject) -> Self {
         let Tape { nodes, .. } = Tape::new(&subject.model, subject.job.training.precision);
         let spares_winners = nodes.iter().any(|node| matches!(node.op, Op::Attend(it) if it.only.is_some()));
@@ -97,40 +102,43 @@ impl Arithmetic {
         };
         // The tiny graph has room for only so many types.
         let types = dataset.edge_types.max(dataset.pairs.as_ref().map_or(0, |pairs| pairs.types));
-        let is_small = model.tables().is_empty()
-            && types <= VERTICES
-            && model.parameters.iter().map(|it| it.entries()).sum::<usize>() <= MOST_ENTRIES
-            && model.nodes.iter().map(|it| it.width).sum::<usize>() <= MOST_COLUMNS;
+        let is_small = model.tables().is_empty() && types <= VERTICES && fits(model, 1);
         // A graph that is only predicted on may have labels of another kind than the model's.
         let can_train = model.decoder.is_some()
             || dataset.pairs.is_none() && model.predicted(false).width == dataset.labels.outputs();
+        let drawn = |name: &str, optimizer: OptimizerSpec, mut model: Model, like: &Meta| {
+            // The initial weights are a file that an agent does not have.
+            for parameter in model.parameters.iter_mut().filter(|it| it.is_given_by(&job.model)) {
+                let is_learned = parameter.role == Role::Learned;
+                parameter.init = if is_learned { Init::Uniform(0.3) } else { Init::Constant(1.0) };
+            }
+            let job = Job { model: small(&job.model), optimizer, ..job.clone() };
+            trial(name, &job, graph_like(like, like.features), Some(&model))
+        };
         let own = match job.model.graph {
             None => {
                 let job = Job { model: small(&job.model), ..job.clone() };
                 trial("built-in", &job, graph_like(dataset, dataset.features.min(13)), None)
             }
             Some(_) if is_small && can_train => {
-                // The initial weights are a file that an agent does not have.
-                let mut model = model.clone();
-                for parameter in model.parameters.iter_mut().filter(|it| it.is_given_by(&job.model)) {
-                    let is_learned = parameter.role == Role::Learned;
-                    parameter.init = if is_learned { Init::Uniform(0.3) } else { Init::Constant(1.0) };
-                }
-                let job = Job { model: small(&job.model), ..job.clone() };
-                trial("own, drawn", &job, graph_like(dataset, dataset.features), Some(&model))
+                drawn("own, drawn", job.optimizer.clone(), model.clone(), dataset)
             }
             Some(_) => None,
         };
         own.or_else(|| {
+            let abridged = Some(abridged::abridged(model, dataset)).filter(|it| can_train && fits(&it.0, 2));
+            let abridged =
+                abridged.and_then(|(model, like)| drawn("abridged", OptimizerSpec::default(), model, &like));
             let model = small(&ModelSpec { kind: "gcnii".into(), dropout: 0.3, ..ModelSpec::default() });
             let TrainingSpec { precision, staleness, .. } = job.training;
             let training = TrainingSpec { precision, staleness, ..TrainingSpec::default() };
             let (job, graph) = (Job { model, training, ..job.clone() }, || graph(13, Labels::Classes(5)));
             // Runs have recorded the first of these, wherever the optimizer names nothing that the stand-in lacks.
-            trial("stand-in", &job, graph(), None).or_else(|| {
+            let stand_in = trial("stand-in", &job, graph(), None).or_else(|| {
                 let optimizer = regrouped(&job.optimizer);
                 trial("stand-in, regrouped", &Job { optimizer, ..job }, graph(), None)
-            })
+            })?;
+            Some(Self { abridged_sha256: abridged.map(|it| it.weights_sha256), ..stand_in })
         })
     }
 
@@ -153,6 +161,7 @@ impl Arithmetic {
             Some(earlier) => {
                 (self.spares_winners, self.spares_frozen) != (earlier.spares_winners, earlier.spares_frozen)
                     || self.revisions != earlier.revisions
+                    || self.abridged_sha256.iter().zip(&earlier.abridged_sha256).any(|(a, b)| a != b)
                     || self.is_comparable_with(earlier) && self.weights_sha256 != earlier.weights_sha256
             }
             // Only built-in models are known to have kept their bits.
@@ -172,13 +181,25 @@ impl Arithmetic {
 
     /// Says so if [`Self::require_same`] cannot tell.
     pub fn warn_unless_comparable(&self, earlier: &Subject) {
-        if earlier.arithmetic.as_ref().is_none_or(|earlier| !self.is_comparable_with(earlier)) {
+        let has_tried_its_operators =
+            |it: &Self| !it.trial.starts_with("stand-in") || it.abridged_sha256.is_some();
+        let can_tell = |earlier: &Self| {
+            self.is_comparable_with(earlier)
+                && (earlier.is_ours() || [self, earlier].into_iter().all(has_tried_its_operators))
+        };
+        if !earlier.arithmetic.as_ref().is_some_and(can_tell) {
             warn(format_args!(
                 "it cannot be checked that this build computes the job as the one that began the run did; \
                  \"Before you upgrade\" in the changelog lists the jobs whose bits have changed"
             ));
         }
     }
+}
+
+/// Whether a model is within so many `times` the limits.
+fn fits(model: &Model, times: usize) -> bool {
+    model.parameters.iter().map(|it| it.entries()).sum::<usize>() <= times * MOST_ENTRIES
+        && model.nodes.iter().map(|it| it.width).sum::<usize>() <= times * MOST_COLUMNS
 }
 
 /// `optimizer` with the stand-in's parts in place of the parameters that it names. Its groups take them in turn.

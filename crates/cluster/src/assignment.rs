@@ -346,6 +346,9 @@ fn differences(key: &str, before: &Value, now: &Value, changes: &mut Vec<String>
                 differences(&key, &before[name], &now[name], changes);
             }
         }
+        _ if before != now && key == "training.loss" => {
+            changes.push(format!("`{key}` was {before} and is now {now} (left out, it follows `metric`)"))
+        }
         _ if before != now => changes.push(format!("`{key}` was {before} and is now {now}")),
         _ => {}
     }

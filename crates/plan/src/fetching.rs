@@ -115,9 +115,12 @@ impl Demand<'_> {
         let (own_rows, [rows, packed]) = (self.counts.tiles * self.meta.tile_rows as u64, links.pool_words());
         // A query's known answers and their scores, and each buffer's last page.
         let lists = 40 * self.meta.pairs.as_ref().map_or(0, |it| it.most_tile_partners) + (64 << 10);
+        // The counts of rivals: two rounds, what the next is made from, and a tree or lists that may be half empty.
+        let counts = 8 * links.most_wanted_bytes(self.partitions.into(), 1);
         self.threads as u64
             * (links.tile_bytes() + lists + (links.score_blocks() * size_of::<Block>()) as u64)
             + (4 * (rows + packed) + 48 * rows / links.width) as u64
+            + counts
             + Pages::<f32>::bytes_for(own_rows * links.normalizers() as u64)
             + Pages::<Block>::bytes_for(links.gradient_blocks().max(links.score_blocks()) as u64)
     }

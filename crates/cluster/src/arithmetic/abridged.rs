@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use serde_json::{Value as Json, json};
-use stratum_graph::{Meta, Vertex};
+use stratum_graph::{Meta, Pairs, Vertex};
 use stratum_model::formula::EdgeInput;
 use stratum_model::links::Decoder;
 use stratum_model::{Init, Model, Op, OpNode, Param, Parameter, Role, Unary, Value};
@@ -14,11 +14,11 @@ use stratum_model::{Init, Model, Op, OpNode, Param, Parameter, Role, Unary, Valu
 use super::VERTICES;
 
 /// The most types of edge, and of pair, that it is fit for.
-pub(super) const TYPES: u32 = 8;
+const TYPES: u32 = 8;
 
-/// A product by a matrix with more entries becomes two products, with so many columns between them.
+/// A product by a matrix with more entries becomes two products, with so many columns between them. Fewer would not be rounded.
 const MOST_MATRIX_ENTRIES: usize = 1 << 12;
-const NARROW: usize = 8;
+const NARROW: usize = 16;
 
 /// What an operation does, without its numbers. The words are those of the model's file, which later builds keep.
 fn operator(node: &OpNode) -> Vec<String> {
@@ -78,13 +78,22 @@ impl Layer<'_> {
     fn parameter(&mut self, shape: &[usize], init: Init, role: Role) -> Param {
         let (at, shape) = (self.0.parameters.len(), shape.to_vec());
         let name = format!("abridged.{at}");
-        self.0.parameters.push(Parameter { name, shape, rows: None, init, layer: self.1, role, uneven: false });
+        self.0.parameters.push(Parameter {
+            name,
+            shape,
+            rows: None,
+            init,
+            layer: self.1,
+            role,
+            uneven: false,
+        });
         Param(at)
     }
 
     /// Numbers between 0 and 1 that a gradient flows back to.
     fn drawn(&mut self, width: usize) -> Value {
-        let (x, bias) = (self.push(Op::Random, &[], width), self.parameter(&[width], Init::Uniform(0.3), Role::Learned));
+        let (x, bias) =
+            (self.push(Op::Random, &[], width), self.parameter(&[width], Init::Uniform(0.3), Role::Learned));
         let x = self.push(Op::Bias(bias), &[x], width);
         self.push(Op::Map(Unary::Sigmoid), &[x], width)
     }
@@ -97,8 +106,8 @@ impl Layer<'_> {
     }
 }
 
-/// `model` made small, for a graph like `real` with few vertices and types.
-pub(super) fn abridged(model: &Model, real: &Meta) -> Model {
+/// `model` made small, and its `real` graph with as few types as it then has.
+pub(super) fn abridged(model: &Model, real: &Meta) -> (Model, Meta) {
     let mut small = Model { nodes: Vec::new(), evaluation: Vec::new(), ..model.clone() };
     let (fates, mut values) = (fates(model), Vec::<Option<Value>>::new());
     let is_large = |weight: Param| model.parameters[weight.0].entries() > MOST_MATRIX_ENTRIES;
@@ -113,6 +122,8 @@ pub(super) fn abridged(model: &Model, real: &Meta) -> Model {
                 let narrow = layer.product(inputs[0], NARROW, transposed, role);
                 Some(layer.product(narrow, node.width, transposed, role))
             }
+            // The trial's graph has kinds only with pairs.
+            (Fate::Kept, Op::Kind) => Some(layer.push(Op::InSplit(Vertex::TRAIN), &[], 1)),
             (Fate::Kept, _) => {
                 small.nodes.push(OpNode { inputs, ..node.clone() });
                 Some(small.output())
@@ -127,7 +138,17 @@ pub(super) fn abridged(model: &Model, real: &Meta) -> Model {
     }
     small.embedding = small.output();
     shrink_parameters(&mut small, real);
-    small
+    let pairs = real.pairs.clone().map(|it| Pairs { types: it.types.min(TYPES), ..it });
+    // The trial's graph cannot be imported without features.
+    (
+        small,
+        Meta {
+            features: real.features.max(1),
+            edge_types: real.edge_types.min(TYPES),
+            pairs,
+            ..real.clone()
+        },
+    )
 }
 
 fn shrink_parameters(Model { parameters, nodes, scorer, decoder, .. }: &mut Model, real: &Meta) {

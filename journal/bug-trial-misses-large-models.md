@@ -1,0 +1,18 @@
+# The trial of arithmetic missed the operators of large models
+
+**Found by** reading; it was a known issue.
+
+**How it showed.** A run resumed in silence under a build that computed one of its operators otherwise, if its model had over a million weights, a table of embeddings or over 96 types. The same turned out to hold for any model, built-in ones too, on a dataset without features.
+
+**Cause.** Such a model was tried only by a stand-in, a small GCNII. Without features the trial's graph could not be imported, which fell back on that too.
+
+**Fix.** Beside the stand-in, the model itself is tried abridged (`cluster/src/arithmetic/abridged.rs`). Layers with no new operator are left out, large products go through 16 columns, and tables keep 96 vertices or 8 types. Its loss and decoder stay. The hash is a new field, so stored runs still compare their stand-in. Where either build lacks the hash, resuming warns.
+Twelve large models (GAT, GATv2, GIN, 100 layers of GCN, TransformerConv, GENConv, EdgeConv, three of R-GCN, APPNP, and SAGE with DistMult) all gave a hash.
+
+A tiny model for each operator was considered. Attention and maxima need inputs that only their own layer makes.
+
+**What is left.** A change that only large data, wide products, late steps or evaluation show must still be named in `model/src/revisions.rs`. So must any change for runs that were stored without the hash, until they have resumed once.
+
+**Test.** `tests/oracle/test_abridged_trial.py`.
+
+**Cost.** One more tiny training when such a job starts.

@@ -185,7 +185,8 @@ class Run:
         dataset, job = self._recorded("dataset"), self._recorded("job")
         dataset |= kinds_of(self._operations(job))
         if "pairs" in dataset:
-            if "scorer" not in self._operations(job):
+            own = self._operations(job).get("parameters", ())
+            if all(it["name"] != "decoder.weight" for it in own):
                 state.pop("decoder.weight", None)
             dataset = dataset | hidden_pairs(self.dataset, dataset)
         if module is None and (model := built_in(job["model"])):

@@ -121,16 +121,23 @@ def test_a_node_id_is_given_only_if_it_counts_the_rows(tmp_path):
     assert_refused(job_of(LookingUp(), data, tmp_path), "`node_id`.*counts a kind's rows")
 
 
-@pytest.mark.parametrize("number", [lambda it: it, int])
-def test_no_branch_is_taken_by_a_made_up_count(tmp_path, number):
-    class Skipping(Genes):
-        def forward(self, data):
-            edges = data.edge_index_dict.items()
-            edges = {key: it for key, it in edges if number(data[key].num_edges) > 0}
-            return super().forward(data.x_dict, edges)
+class Skipping(Genes):
+    number = staticmethod(lambda it: it)
 
+    def forward(self, data):
+        edges = data.edge_index_dict.items()
+        edges = {key: it for key, it in edges if self.number(data[key].num_edges) > 0}
+        return super().forward(data.x_dict, edges)
+
+
+def test_no_branch_is_taken_by_a_made_up_count(tmp_path):
     (data := labelled())[TARGETS].edge_index = torch.zeros(2, 0, dtype=torch.int64)
-    assert_refused(job_of(Skipping(), data, tmp_path), "how many (edges|rows) were chosen")
+    assert_trains_as_in_torch(job := job_of(Skipping(), data, tmp_path), data, data)
+    run = job_of(Skipping(), labelled(), tmp_path / "full").train(progress=False)
+    with pytest.raises(stratum.BadInputError, match="computes something else there"):
+        run.predict(new_graph=job.dataset)
+    (job := job_of(Skipping(), data, tmp_path / "plain")).model.number = int
+    assert_refused(job, "how many rows were chosen")
 
 
 def test_hgt_decays_all_that_it_does_in_torch(tmp_path):

@@ -109,3 +109,17 @@ def test_a_copy_refuses_a_graph_whose_reverses_it_cannot_tell(bench):
     module = bench.run(make, graph, importing={"undirected": True}, epochs=1).to_pyg()
     with pytest.raises(stratum.BadInputError, match="add the reverses yourself"):
         call(module, graph)
+
+
+def test_an_encoder_may_have_a_layer_called_decoder(bench):
+    class Headed(Encoder):
+        def __init__(self):
+            super().__init__()
+            self.decoder = nn.Linear(8, 8)
+
+        def forward(self, x, edge_index):
+            return self.decoder(super().forward(x, edge_index))
+
+    run = bench.job(Headed, graph := linked(), epochs=1).train(progress=False)
+    z = call(run.to_pyg(), graph).detach()
+    assert run.score_pairs([(0, 1)])[0] == pytest.approx(float(z[0] @ z[1]), abs=1e-4)

@@ -5,8 +5,11 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use serde_json::{Value, json};
 use stratum_base::TileId;
-use stratum_graph::{Dataset, EDGE_TYPES_FILE, NODE_TYPES_FILE, Vertex};
+use stratum_graph::{Dataset, Direction, EDGE_TYPES_FILE, NODE_TYPES_FILE, TileEdges, Vertex};
 use stratum_supply::Need;
+
+/// A hub's tile may be larger than memory, and is then passed over.
+pub const MOST_EDGE_BYTES_A_TILE: u64 = 256 << 20;
 
 /// Opens as much of a dataset as holds its kinds.
 pub fn open(location: &str) -> Result<Dataset> {
@@ -46,6 +49,23 @@ pub fn paired(dataset: &Dataset) -> Result<BTreeSet<[u32; 2]>> {
     Ok(paired)
 }
 
+/// For each of so many types, whether any edge has it. That is not known if only a hub's tile could.
+fn has_edges(dataset: &Dataset, types: usize) -> Result<Vec<Option<bool>>> {
+    let (meta, mut lists) = (dataset.meta(), TileEdges::default());
+    let (mut seen, mut otherwise) = (BTreeSet::<u16>::new(), Some(false));
+    for tile in (0..meta.tiles()).map(TileId) {
+        if seen.len() >= meta.edge_types as usize {
+            break;
+        } else if dataset.tile_edge_bytes(tile) > MOST_EDGE_BYTES_A_TILE {
+            otherwise = None;
+        } else {
+            dataset.read_edges(tile, Direction::In, &mut lists)?;
+            seen.extend(lists.types.iter());
+        }
+    }
+    Ok((0..types).map(|it| seen.contains(&(it as u16)).then_some(true).or(otherwise)).collect())
+}
+
 /// Each kind's name, size, and first and last original id. Also which kinds have labels, and which are paired.
 pub fn describe(dataset: &Dataset) -> Result<Value> {
     let (mut spans, mut labelled) = (Vec::new(), BTreeSet::new());
@@ -59,12 +79,14 @@ pub fn describe(dataset: &Dataset) -> Result<Value> {
         let mut names = Vec::new();
         dataset.each_name(file, |_, name| names.push(name)).map(|_| names)
     };
+    let edge_types = names(EDGE_TYPES_FILE)?;
     Ok(json!({
         "names": names(NODE_TYPES_FILE)?,
         "spans": spans,
         "labelled": labelled,
         "paired": paired(dataset)?,
-        "edge_types": names(EDGE_TYPES_FILE)?,
+        "has_edges": has_edges(dataset, edge_types.len())?,
+        "edge_types": edge_types,
         "columns": dataset.columns()?,
     }))
 }

@@ -16,11 +16,15 @@ def _refuse(*_: Any) -> NoReturn:
 
 
 def _comparison(name: str) -> Callable[..., Any]:
-    def compare(self: int, *others: Any) -> Any:
+    def compare(self: "EdgeCount", *others: Any) -> Any:
         is_itself = any(isinstance(it, EdgeCount) and int(it) == int(self) for it in others)
-        if is_asked_by_user() and not is_itself:
+        if is_itself or not is_asked_by_user():
+            return getattr(int, name)(self, *others)
+        none, one, two = (getattr(int, name)(it, *others) for it in (0, 1, 2))
+        asks_if_any = one == two and all(type(it) is int and it <= 1 for it in others)
+        if not asks_if_any or (has_any := self.has_any()) is None:
             _refuse()
-        return getattr(int, name)(self, *others)
+        return one if has_any else none
 
     return compare
 
@@ -40,7 +44,10 @@ class VertexCount(int):
 
 
 class EdgeCount(int):
-    """It may go into shapes, and decide nothing in the user's code."""
+    """It may go into shapes, and decide nothing in the user's code but by whether it is zero."""
+
+    # That is known of a whole relation or kind.
+    has_any: Callable[[], bool | None] = staticmethod(lambda: None)
 
     __truediv__ = __rtruediv__ = _refuse
 

@@ -74,6 +74,8 @@ class Kinds:
     renumbered: list[str]
     # Whether each kind's vertices follow one another.
     is_in_order: bool
+    # Whether each relation has any edges, as far as that is known.
+    has_edges: list[bool | None]
 
     @classmethod
     def of(cls, meta: Mapping[str, Any]) -> "Kinds":
@@ -104,6 +106,7 @@ class Kinds:
             may_invent_weights=meta["weighted"] and said is None,
             renumbered=found["columns"].get("renumbered", []),
             is_in_order=is_in_order,
+            has_edges=found.get("has_edges", [True] * len(known)),
         )
 
     @property
@@ -134,6 +137,7 @@ class Kinds:
         for number, kind in enumerate(self.names):
             is_its = node_type == number
             data[kind].num_nodes = count = EdgeCount(len(node_type[is_its]))
+            count.has_any = lambda: True
             if kind not in self.renumbered:
                 data[kind].node_id = data[kind].n_id = torch.arange(count)
             if kind in self.columns["x"]:

@@ -95,11 +95,6 @@ def _trace(
         _check_reached([it for it in idle if it not in training.reached], may_hide_a_decoder)
         if may_hide_a_decoder and not learning.names_its_decoder:
             decoders.check_has_none(module, graph, training, meta["pairs"]["types"] > 0)
-        if may_hide_a_decoder and "decoder.weight" in state:
-            raise Unsupported(
-                "it returns embeddings and has a `decoder.weight`, which is the name that a run "
-                "keeps for DistMult's rows. Call that layer something else"
-            )
         arguments.check_unlabelled(module, meta, contents)
         weights = {name: it.detach().float().cpu().numpy().copy() for name, it in state.items()}
         weights = guard.without_unset(weights, [training, evaluation])
@@ -444,7 +439,7 @@ def _asks_for_size(module: Module, graph: GraphShape, learned: set[str], usual: 
     many = max(2 * graph.vertices, 2 * graph.edges, 1 << 24) + 3
     others = replace(graph, vertices=101, edges=many), replace(graph, vertices=many, edges=211)
     # A number of vertices that happens to be a width may be traced otherwise.
-    return any(differs(it) and differs(it.larger()) for it in others)
+    return usual.asks_for_edges or any(differs(it) and differs(it.larger()) for it in others)
 
 
 def _written(

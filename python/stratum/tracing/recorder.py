@@ -155,7 +155,8 @@ class StandIn(torch.Tensor):
     def _shape(self, is_for_user: bool) -> torch.Size:
         sizes, axis = [int(it) for it in self.traced.shape], self.traced.axis
         if axis is not None and is_for_user and axis == self._chosen_axis():
-            sizes[axis] = EdgeCount(sizes[axis])
+            sizes[axis] = count = EdgeCount(sizes[axis])
+            count.has_any = functools.partial(self.recorder.tensors.has_any, int(count))
         elif axis is not None and sizes[axis] == self.recorder.tensors.vertices:
             is_followed = self.recorder.follows_size and not self.traced.on_edges
             sizes[axis] = (VertexCount if is_followed else int)(sizes[axis])

@@ -35,7 +35,7 @@ def rewrite(part: Any, for_signature: bool) -> None:
     if own is None or (is_users_module(str(own.__module__)) and not is_made_by_to_hetero(part)):
         return
     if own.__qualname__ in _PLAIN:
-        if step := relational.altered_step(part):
+        if not for_signature and (step := relational.altered_step(part)):
             raise Unsupported(
                 f"its {type(part).__name__} has a `{step}` of your own, or a hook on that, and "
                 f"`{own.__qualname__}` can only be traced as it is. Use the plain layer"

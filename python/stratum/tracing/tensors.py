@@ -136,6 +136,9 @@ class Tensors:
         # If the graph is taken kind by kind, the kinds at the ends of each relation and of a pair.
         self.relations: list[list[int]] = []
         self.paired: list[list[int]] = []
+        # Whether each relation has edges, and whether the user's code has asked that.
+        self.has_edges: list[bool | None] = []
+        self.asks_for_edges = False
         self._spacing = 2 * vertices + 1 + spacing
         # For each value, how many rows the tensors have that it was computed for.
         self.counts: dict[Value, set[int]] = {}
@@ -162,6 +165,14 @@ class Tensors:
             self._kinds[kind] = self.some(Traced((self.vertices,), torch.bool, 0, mask[None]))
         self._masks[self._kinds[kind]] = mask
         return self._kinds[kind]
+
+    def has_any(self, count: int) -> bool | None:
+        """Whether the kind or the relation that has this made-up number is not empty."""
+        for number, has_edges in enumerate(self.has_edges):
+            if self._lengths.get(EdgeSet(edge_type=number)) == count:
+                self.asks_for_edges = True
+                return has_edges
+        return count in self._kinds.values() or None
 
     def note_rows(self, result: Traced) -> None:
         """Says that all which was recorded lately was computed for the vertices of `result`."""

@@ -16,8 +16,6 @@ use crate::kinds;
 const PLACES: u32 = 16;
 /// A type of edge that the vertices have none of gets up to so many of others'.
 const EDGES_OF_A_RARE_TYPE: usize = 64;
-/// A hub's tile may be larger than memory, and is then passed over.
-const MOST_EDGE_BYTES_A_TILE: u64 = 16 << 20;
 
 /// Writes a few vertices and some of the edges into them, as files of plain numbers.
 #[derive(clap::Args)]
@@ -45,7 +43,7 @@ pub struct Args {
 
 impl Args {
     fn most_tile_bytes(&self) -> u64 {
-        MOST_EDGE_BYTES_A_TILE * if self.large_tiles { 16 } else { 1 }
+        kinds::MOST_EDGE_BYTES_A_TILE / if self.large_tiles { 1 } else { 16 }
     }
 }
 

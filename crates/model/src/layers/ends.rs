@@ -41,14 +41,17 @@ pub(super) fn encoder(net: &mut Builder, spec: &ModelSpec, Shape { vertices, fea
 /// On a dataset with pairs, makes the model's output the embeddings that a decoder scores.
 pub(super) fn add_decoder(model: &mut Model, spec: &ModelSpec, meta: &Meta) -> Result<()> {
     let is_own = !model.scorer.is_empty();
+    let has_rows = meta
+        .pairs
+        .as_ref()
+        .is_some_and(|pairs| spec.decoder.map_or(pairs.types > 0, |kind| kind != DecoderKind::Dot));
     if model.decoder.is_some()
         || is_own && spec.decoder.is_some()
-        || !is_own
-            && model.parameters.iter().any(|parameter| parameter.name == RELATIONS)
-            && meta.pairs.is_some()
+        || !is_own && has_rows && model.parameters.iter().any(|parameter| parameter.name == RELATIONS)
     {
         bad_input!(
-            "the model has a decoder of its own: have it return embeddings, and choose [model] decoder"
+            "the model has a decoder of its own: have it return embeddings, and choose [model] decoder. \
+             With DistMult, no parameter may be called {RELATIONS}"
         );
     }
     let Some(pairs) = &meta.pairs else {
@@ -63,7 +66,7 @@ pub(super) fn add_decoder(model: &mut Model, spec: &ModelSpec, meta: &Meta) -> R
         return model.check_scorer(pairs.types as usize);
     }
     model.decoder = Some(Decoder::Dot);
-    if spec.decoder.map_or(pairs.types > 0, |kind| kind != DecoderKind::Dot) {
+    if has_rows {
         model.decoder = Some(Decoder::DistMult(Param(model.parameters.len())));
         let sides = 1 + usize::from(spec.decoder == Some(DecoderKind::Reciprocal));
         let (shape, layer) =

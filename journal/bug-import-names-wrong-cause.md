@@ -6,6 +6,6 @@
 
 **Cause.** A rule for the user's own numbers was applied to import's, and two signatures were unknown.
 
-**Fix.** A named or drawn type that no training pair has is warned of by name. A tar archive is refused as one, and the skippable frame is skipped.
+**Fix.** In a drawn split, a type that no training pair has is warned of by name. A tar archive is refused as one, and the skippable frame is skipped.
 
 **Test.** `tests/test_tables_in_doubt.py::test_a_type_that_is_drawn_only_for_test_is_warned_of_by_name` and `test_a_tar_archive_is_named_and_a_skippable_frame_is_skipped`

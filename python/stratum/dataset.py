@@ -47,11 +47,11 @@ class ImportOptions(TypedDict, total=False):
     """What every `from_` method also takes."""
 
     normalize_features: bool
-    """Divides each row of `x` by its sum, as published results on Cora and Pubmed do."""
+    """Divides each row of `x` by the sum of its absolute values, as is usual for Cora."""
     task: Task
     """What `y` means. By default its type and values decide, and import says what it decided."""
     undirected: bool
-    """Adds the reverse of every edge, or only those that lack if most edges have theirs.
+    """Adds the reverse of every edge but loops, or only those that lack if most edges have theirs.
 
     Left out, an OGB folder gets the reverses that OGB's loader adds. `False` keeps it as listed.
     """
@@ -62,7 +62,10 @@ class ImportOptions(TypedDict, total=False):
     threads: int
     """The most threads to use."""
     memory: str
-    """The most memory to use, such as `"2GB"`. A graph with too many vertices for it is refused."""
+    """The most memory to use, such as `"2GB"`. A graph with too many vertices for it is refused.
+
+    One that may just fit is tried, with a warning, and is stopped once it has passed the cap.
+    """
     replace: bool
     """Replaces even a dataset that another version made, and that this one cannot make again."""
 

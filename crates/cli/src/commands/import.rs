@@ -32,7 +32,7 @@ pub struct Args {
     /// replaced, or a new s3://bucket/prefix.
     #[arg(required = true, value_name = "SOURCE... DATASET")]
     places: Vec<OsString>,
-    /// Divide each row of features by its sum, as published results on Cora and Pubmed do.
+    /// Divide each row of features by the sum of its absolute values, as published results on Cora and Pubmed do.
     #[arg(long)]
     normalize_features: bool,
     /// What y means. By default integers are classes, as are whole floats with NaN for the unlabelled; 0/1 floats
@@ -42,7 +42,7 @@ pub struct Args {
     /// Keep the source's order of vertices instead of finding communities.
     #[arg(long)]
     keep_order: bool,
-    /// Add the reverse of every edge, for a source that lists each undirected edge once. If most edges have theirs
+    /// Add the reverse of every edge but loops, for a source that lists each undirected edge once. If most edges have theirs
     /// already, add only those that lack.
     #[arg(long)]
     undirected: bool,
@@ -250,8 +250,8 @@ pub struct Limits {
     /// The most threads to use [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
-    /// The most memory to use. A graph with too many vertices for it is refused [default: 2GB, and more if the
-    /// vertices need it]
+    /// The most memory to use. A graph with too many vertices for it is refused. One that may just fit is tried, and
+    /// is stopped once it has passed the cap [default: 2GB, and more if the vertices need it]
     #[arg(long)]
     memory: Option<ByteSize>,
     /// A folder for this host's scratch files. What workers share is always beside the dataset [default: there too, or

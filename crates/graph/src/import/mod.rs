@@ -35,7 +35,7 @@ pub type Observer<'a> = dyn Fn(Progress) -> Result<()> + Sync + 'a;
 /// How to import.
 #[derive(Clone, Copy)]
 pub struct Options<'a> {
-    /// Divide each row of features by its sum, as published results on the Planetoid graphs do.
+    /// Divide each row of features by the sum of its absolute values, as published results on the Planetoid graphs do.
     pub normalize_features: bool,
     /// Keep the source's order of vertices instead of finding communities.
     pub keep_order: bool,

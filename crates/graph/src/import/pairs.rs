@@ -167,12 +167,9 @@ fn check_types(
             .and_then(|it| it.lines().nth(*kind as usize))
             .map_or(kind.to_string(), |it| format!("{it:?}"))
     };
-    // Only the user's own numbers can differ between the splits.
-    let may_be_misnumbered = !is_drawn && names.is_none();
     for (types, [_, name]) in others.iter().zip(&PAIR_ARRAYS[1..]) {
-        if let Some(unknown) = types.last().filter(|&last| may_be_misnumbered && Some(last) > trained.last())
-        {
-            let last = trained.last().unwrap_or(&0);
+        if let Some(unknown) = types.last().filter(|&last| !is_drawn && Some(last) > trained.last()) {
+            let [unknown, last] = [unknown, trained.last().unwrap_or(&0)].map(called);
             bad_input!(
                 "{name} has the unknown type {unknown}, as train_edge_type ends at {last}; remove those pairs, \
                  or number the types alike in all splits"

@@ -217,6 +217,7 @@ class Run:
     ) -> Predictions:
         """Every vertex's logits, or its `embeddings`: what the model's last matrix is applied to.
 
+        For link prediction, both are the model's output, which is what its decoder scores.
         They are computed on the cluster. Name a `.npy` file as `out` to keep them, mapped from
         there instead of held in memory. A `new_graph` is another dataset to predict on, which needs
         the same features and no labels.

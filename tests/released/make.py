@@ -74,7 +74,7 @@ def without_keys(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
     return member if is_kept else None
 
 
-def main(folder: Path) -> None:
+def with_datasets(folder: Path) -> Lab:
     folder.mkdir()
     os.chdir(folder)
     lab, graph = Lab(Path(os.environ["STRATUM_BIN"]), folder), graphs.messy()
@@ -83,7 +83,11 @@ def main(folder: Path) -> None:
     for name, arrays in {"classes": graph, "pairs": pairs}.items():
         lab.stratum("import", source := lab.source(arrays), name)
         shutil.rmtree(source)
+    return lab
 
+
+def main(folder: Path) -> None:
+    lab = with_datasets(folder)
     slow = {"batches_per_epoch": 40}
     finished = [
         built_in(lab, "float32"),

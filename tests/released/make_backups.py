@@ -4,34 +4,23 @@ STRATUM_BIN=RELEASE/.venv/bin/stratum PYTHONPATH=RELEASE/python:tests \
     python -m released.make_backups /var/tmp/stored
 """
 
-import os
 import shutil
 import signal
 import sys
 import tarfile
 from pathlib import Path
 
-import numpy as np
+from harness import Job
 
-import graphs
-from harness import Lab
-
-from .make import EPOCHS, built_in, interrupt, note_results, traced, without_keys
+from .make import EPOCHS, built_in, interrupt, note_results, traced, with_datasets, without_keys
 
 ARCHIVE = Path(__file__).with_name("backups.tar.xz")
 
 
 def main(folder: Path) -> None:
-    folder.mkdir()
-    os.chdir(folder)
-    lab, graph = Lab(Path(os.environ["STRATUM_BIN"]), folder), graphs.messy()
-    edges = graph["edge_index"]
-    pairs = {"num_nodes": np.array(400), "edge_index": edges, "train_edge_index": edges[:, ::5]}
-    for name, arrays in {"classes": graph, "pairs": pairs}.items():
-        lab.stratum("import", source := lab.source(arrays), name)
-        shutil.rmtree(source)
+    lab = with_datasets(folder)
 
-    def backed_up(name: str, dataset: str = "classes", **training: object):
+    def backed_up(name: str, dataset: str = "classes", **training: object) -> Job:
         return built_in(lab, name, dataset, training={"backup": f"{name}.backup"} | training)
 
     jobs = [

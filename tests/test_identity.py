@@ -137,6 +137,18 @@ def test_a_backup_that_can_never_work_is_refused(lab: Lab) -> None:
     assert "not UTF-8" in lab.start("train", shutil.copy(job, odd)).finish(2)
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_a_read_only_backup_is_refused_only_if_it_has_never_worked(lab: Lab) -> None:
+    job, backup = trained(lab)
+    moved = successor(lab, job, 7)
+    job.run.folder.rename(moved.run)
+    (unused := lab.fresh("unused")).mkdir()
+    job.update(training={"backup": str(unused)})
+    read_only = ["unshare", "--mount", "sh", "-c", 'mount --bind -o ro "$0" "$0" && exec "$@"']
+    assert "cannot write" in lab.run(*read_only, unused, lab.binary, "train", job, code=2).stderr
+    assert "not completed" in lab.run(*read_only, backup, lab.binary, "train", moved).stderr
+
+
 def test_a_run_in_the_jobs_own_folder_leaves_hidden_files_alone(lab: Lab) -> None:
     (notes := lab.folder / "project/.backup/notes").parent.mkdir(parents=True)
     notes.write_text("mine")

@@ -10,13 +10,13 @@ use stratum_base::{bad_input, is_url, private};
 use stratum_cluster::assignment::Subject;
 use stratum_cluster::disk;
 use stratum_cluster::identity::RunId;
-use stratum_cluster::run_folder::{RunFolder, is_in_place};
+use stratum_cluster::run_folder::{BACKUP, RunFolder, is_in_place};
 use stratum_job::Job;
 use stratum_protocol::REDO;
 use stratum_protocol::store::Reading;
 
 use super::files::{Files, Twins};
-use super::{Backup, Description, EPOCHS, RUN};
+use super::{Backup, Description, EPOCHS, Progress, RUN};
 use crate::{Place, record_of};
 
 const OWNER: &str = "stratum-backup.json";
@@ -203,9 +203,15 @@ impl Backup {
     /// Makes it the backup of the run in `folder`, unless it is another's.
     pub fn claim(&mut self, folder: &RunFolder) -> Result<()> {
         self.require_open_to(folder)?;
+        // One that has worked may just be unmounted, or mounted read-only for a while.
+        let filed =
+            folder.read::<Progress>(BACKUP).unwrap_or_default().filter(|it| it.location == self.location());
+        let has_worked = self.newest().or(filed.and_then(|it| it.epoch)).is_some();
         self.take_over(folder).map_err(|error| {
             let kind = error.downcast_ref().map(std::io::Error::kind);
-            if !matches!(kind, Some(ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem)) {
+            if has_worked
+                || !matches!(kind, Some(ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem))
+            {
                 return error;
             }
             stratum_base::BadInput(format!("cannot write to the backup at {}: {error:#}", self.location()))

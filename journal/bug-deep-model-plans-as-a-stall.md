@@ -4,8 +4,8 @@
 
 **How it showed.** While it planned 1,000 layers, `train` said that no work moved in it.
 
-**Cause.** Compiling a stage noted no progress. Counting a routine's matrices also took time with the square of its layers.
+**Cause.** Compiling a stage noted no progress. Counting a routine's matrices also took time with the square of its layers, as did scanning its ways to stash.
 
-**Fix.** Compiling is bounded work, whose processor time counts as progress. The count follows what each step takes and gives back.
+**Fix.** Compiling is bounded work, whose processor time counts as progress. The count follows what each step takes and gives back, and a stage of over 136 layers has only some of its ways scanned.
 
 **Test.** `tests/test_deep_plans.py`.

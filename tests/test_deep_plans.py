@@ -1,5 +1,9 @@
 """Planning a model that is very deep."""
 
+import os
+
+import pytest
+
 import graphs
 from harness import grid
 
@@ -13,3 +17,18 @@ def deep_job(lab, layers: int):
 def test_it_is_no_stall(lab):
     job = deep_job(lab, 1000).update(cluster={"memory": "2GB"})
     assert not lab.train(job).events("stalled")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_it_is_refused_before_a_cgroup_would_kill_it(lab):
+    """The limit is only stated, in a mount that the command alone sees."""
+    script = (
+        "mount -t tmpfs none /sys/fs/cgroup && cd /sys/fs/cgroup && mkdir memory"
+        ' && echo $0 | tee memory.max > memory/memory.limit_in_bytes && exec "$@"'
+    )
+    shell, plan = (
+        ["unshare", "--mount", "sh", "-c", script],
+        [lab.binary, "plan", deep_job(lab, 500)],
+    )
+    assert "planner has run out of memory" in lab.run(*shell, 4_000_000, *plan, code=3).stderr
+    lab.run(*shell, 4_000_000_000, *plan)

@@ -1,6 +1,5 @@
 """Runs on disks that only just hold them, and spares that are too small to stand in."""
 
-import json
 import os
 import random
 import re
@@ -218,10 +217,8 @@ def endless_and_all_kept(lab: Lab, disks: Disks) -> Job:
     return disks.move(job, disks.new(500e6))
 
 
-def test_keeping_all_epochs_is_refused_or_told_where_it_ends(lab, disks):
+def test_keeping_all_epochs_is_refused_with_the_most_that_fit(lab, disks):
     job = endless_and_all_kept(lab, disks)
-    plan = json.loads(lab.stratum("plan", job, "--json").stdout)
-    assert 15 < plan["last_epoch_with_room"] < 32
     refusal = lab.stratum("train", job.update(training={"epochs": 60}), code=3).stderr
     assert "keep_epochs = " in refusal
     most = int(re.search(r"\] epochs = (\d+)", refusal)[1])
@@ -229,9 +226,9 @@ def test_keeping_all_epochs_is_refused_or_told_where_it_ends(lab, disks):
     lab.stratum("plan", job.update(training={"epochs": most + 1}), code=3)
 
 
-def test_patience_that_cannot_end_a_run_before_its_disks_are_full_is_refused(lab, disks):
+def test_patience_that_may_not_end_a_run_before_its_disks_are_full_is_refused(lab, disks):
     job = endless_and_all_kept(lab, disks)
-    lab.stratum("plan", job.update(training={"patience": 10}))
+    lab.stratum("plan", job.update(training={"patience": 10}), code=3)
     lab.stratum("plan", job.update(training={"patience": 50}), code=3)
 
 
@@ -245,9 +242,6 @@ def test_a_long_run_that_keeps_all_its_epochs_is_given_the_disks_that_hold_them(
     assert job.run.events("node_started")[0]["machine"] != "a"
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a long run may be meant to be stopped, so it is only warned"
-)
 def test_a_long_run_that_cannot_keep_all_its_epochs_is_refused(lab, disks):
     lab.stratum("plan", endless_and_all_kept(lab, disks), code=3)
 

@@ -90,6 +90,30 @@ def test_agents_name_their_racks_and_a_spare_counts_in_its_own(lab):
     assert with_spare()[-1]["bytes_between_racks"] == 0
 
 
+def test_the_bound_holds_with_a_spare_from_another_rack(lab):
+    tables = grid(3, 1, machines=3, launcher="manual", listen="127.0.0.1:0")
+    tables["cluster"] |= {"replace_after_seconds": 1, "uplink_rate": "1GB/s"}
+    job = lab.job(lab.dataset(graphs.messy()), **tables).update(training={"epochs": 10**6})
+    train = lab.start("train", job)
+
+    def join(name: str, rack: str):
+        place = ["--join", train.join_address(), "--dir", lab.fresh(name), "--name", name]
+        credentials = job.run.folder / "credentials"
+        return lab.start("agent", *place, "--credentials", credentials, "--rack", rack)
+
+    *_, leaving = (join(name, "left") for name in "abc")
+    train.wait_for("an epoch", lambda: job.run.events("epoch_saved"))
+    most = plan_of(job)["bytes_between_racks"]
+    join("d", "right")
+    kill_with_descendants(leaving.pid)
+
+    def crossed() -> list[int]:
+        return [it["bytes_between_racks"] for it in job.run.events("epoch_saved")]
+
+    train.wait_for("the spare's epochs", lambda: any(crossed()))
+    assert max(crossed()) <= most
+
+
 def test_bad_racks_are_refused(lab):
     job = lab.job(lab.dataset(graphs.messy()), **grid(2, 1, machines=2, racks=3))
     assert "cluster.racks" in lab.stratum("plan", job, code=2).stderr

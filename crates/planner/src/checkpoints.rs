@@ -11,12 +11,6 @@ const FILE_BYTES: u64 = 4096;
 /// A vertex's id and its term in the index of a shard.
 const ROW_BYTES: u64 = 12;
 
-/// A job with this many epochs may be meant to be stopped by hand, long before its last.
-const OPEN_ENDED_EPOCHS: u64 = 1000;
-
-/// How many epochs are counted for such a job if it keeps them all. It is told when the disks will be full.
-const OPEN_ENDED_KEPT: u64 = 3;
-
 /// Copies go to machines by lot. One machine's number exceeds its mean by this many deviations less than once in 30,000.
 const DEVIATIONS: f64 = 4.0;
 
@@ -61,7 +55,6 @@ pub(crate) struct Checkpoints {
     /// How many of the latest stay, and how many others do: epoch 0, the best, and the two of a check that is due.
     kept: u64,
     lasting: u64,
-    keeps_all: bool,
     /// Whether `recompute_every` brings epochs to the run's folder, one at a time, to compare them.
     is_checked: bool,
     /// [`epochs_in_flight`], in checkpoints.
@@ -74,14 +67,9 @@ pub(crate) struct Checkpoints {
 /// How many epochs a job saves, and how many of the latest a plan must have room for.
 pub(crate) fn saved_and_kept(Job { training, .. }: &Job) -> [u64; 2] {
     let saved = training.epochs.div_ceil(training.save_every);
-    let kept = match (training.keep_epochs, training.patience) {
-        (KeepEpochs::Latest(count), _) => count,
-        // It stops soonest if its first evaluation stays the best.
-        (_, Some(patience)) if patience < OPEN_ENDED_EPOCHS => {
-            training.eval_every.saturating_add(patience).div_ceil(training.save_every)
-        }
-        _ if training.epochs >= OPEN_ENDED_EPOCHS => OPEN_ENDED_KEPT,
-        _ => saved,
+    let kept = match training.keep_epochs {
+        KeepEpochs::Latest(count) => count,
+        KeepEpochs::All => saved,
     };
     [saved, kept.min(saved)]
 }
@@ -107,7 +95,6 @@ impl Checkpoints {
             kept,
             lasting: 1 + u64::from(job.training.eval_every > 0) + 2 * u64::from(is_checked),
             is_checked,
-            keeps_all: job.training.keep_epochs == KeepEpochs::All,
             in_flight: epochs_in_flight(stages, &job.training).div_ceil(job.training.save_every),
             unsaved: 1,
             launcher: job.cluster.launcher,
@@ -116,15 +103,6 @@ impl Checkpoints {
 
     pub fn with_unsaved(self, unsaved: u64) -> Self {
         Self { unsaved, ..self }
-    }
-
-    pub fn with_kept(self, kept: u64) -> Self {
-        Self { kept, ..self }
-    }
-
-    /// Those of a run that does not stop early.
-    pub fn at_the_end(self) -> Self {
-        if self.keeps_all { self.with_kept(self.saved) } else { self }
     }
 
     fn bytes(&self, count: u64) -> u64 {

@@ -22,6 +22,11 @@ const NEAR_MISS: f64 = 0.02;
 /// A family's last way is not always its smallest, so earlier ones are tried up to this share of the cap.
 const WORTH_SCANNING: f64 = 1.25;
 
+/// A stage has about as many ways as layers, and each takes time with its layers. So a deep one has only some of its ways
+/// scanned, which have about this many layers in all.
+const SCANNED_LAYERS: usize = 136 * 136;
+const FEWEST_SCANNED: usize = 4;
+
 /// A stage with a layer more may need less, since matrices differ in width. So packing tries this many of a
 /// stage's latest starts, and from each this many ends that do not fit.
 const PACKING_SLACK: usize = 3;
@@ -260,7 +265,8 @@ fn first_to_fit<'w>(
 ) -> Option<&'w Vec<Stash>> {
     let known = vec![OnceCell::new(); ways.len()];
     let needs = |at: usize| known[at].get_or_init(|| layout.needs(stage, layers, &ways[at]));
-    let near = || (0..ways.len()).rev().take_while(|&at| needs(at).fill < WORTH_SCANNING);
+    let stride = layers.len().div_ceil((SCANNED_LAYERS / layers.len()).max(FEWEST_SCANNED));
+    let near = || (0..ways.len()).rev().step_by(stride).take_while(|&at| needs(at).fill < WORTH_SCANNING);
     let Some(last) = near().find(|&at| needs(at).fill <= 1.0) else { return ways.last() };
     let first = Vec::from_iter(0..last).partition_point(|&at| needs(at).fill > 1.0);
     let fitting = [first].into_iter().chain(near()).find(|&at| layout.excess(needs(at)) == 0.0);

@@ -115,7 +115,7 @@ impl<'a> Tenants<'a> {
         let copies = checkpoints.copies as usize;
         let lacking = copies.saturating_sub(each.iter().filter(|it| it.nodes > 0).count());
         let mut idle = Vec::from_iter(each.iter_mut().filter(|it| lacking > 0 && it.nodes == 0));
-        idle.sort_by_key(|it| checkpoints.at_the_end().store_bytes(1, 1.0).saturating_sub(it.disk_bytes));
+        idle.sort_by_key(|it| checkpoints.store_bytes(1, 1.0).saturating_sub(it.disk_bytes));
         idle.into_iter().take(lacking).for_each(|load| load.machines = 1);
 
         // Each further copy goes to another host, and the second to another rack, if there is one.

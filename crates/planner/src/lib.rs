@@ -52,7 +52,7 @@ mod uplinks;
 
 use anyhow::Result;
 use stratum_graph::Dataset;
-use stratum_job::{Job, KeepEpochs};
+use stratum_job::Job;
 use stratum_model::Model;
 use stratum_plan::Plan;
 
@@ -73,7 +73,7 @@ pub use resources::{Hardware, Machine, Resources};
 pub use runners_up::RunnerUp;
 
 use candidate::Candidate;
-use pool::pool;
+use pool::on_threads;
 use search::Search;
 use splits::Splits;
 use stage::Programs;
@@ -86,34 +86,26 @@ const MOST_THREADS: usize = 32;
 /// Fails with [`stratum_base::BadInput`] if the job pins something impossible, and with
 /// [`stratum_base::Refused`] if nothing fits.
 pub fn plan(job: &Job, model: &Model, dataset: &dyn Graph, resources: &Resources) -> Result<Planned> {
-    pool(MOST_THREADS)?
-        .install(|| choose(job, model, &Splits::of(dataset, job.plan.random_tiles)?, resources))
+    on_threads(MOST_THREADS, || choose(job, model, &Splits::of(dataset, job.plan.random_tiles)?, resources))
 }
 
 /// About what [`plan`] would predict, from the dataset's summary alone.
 pub fn estimate(job: &Job, model: &Model, dataset: &Dataset, resources: &Resources) -> Result<Prediction> {
-    pool(MOST_THREADS)?.install(|| {
+    on_threads(MOST_THREADS, || {
         Ok(choose(job, model, &Splits::uncounted(dataset, job.plan.random_tiles)?, resources)?.prediction)
     })
 }
 
 /// What [`plan`] would predict for a graph like the one described.
 pub fn imagine(job: &Job, model: &Model, graph: &Description, resources: &Resources) -> Result<Prediction> {
-    pool(MOST_THREADS)?.install(|| Ok(choose(job, model, &graph.splits()?, resources)?.prediction))
+    on_threads(MOST_THREADS, || Ok(choose(job, model, &graph.splits()?, resources)?.prediction))
 }
 
 fn choose(job: &Job, model: &Model, graph: &Splits, resources: &Resources) -> Result<Planned> {
     let search = Search { job, programs: &Programs::new(model.clone(), &graph.meta, job)?, graph, resources };
     grids::check_pins(&search)?;
-    let planned = best_of(&search, |closest| Err(refusal::explain(&search, closest)?.into()))?
-        .expect("a job that does not fit is refused");
-    if planned.prediction.last_epoch_with_room.is_none() {
-        return Ok(planned);
-    }
-    // A job that may stop early is accepted as if it did, but a plan with room for all its epochs comes first.
-    let mut whole = job.clone();
-    whole.training.keep_epochs = KeepEpochs::Latest(checkpoints::saved_and_kept(job)[0]);
-    Ok(best_of(&Search { job: &whole, ..search }, |_| Ok(()))?.unwrap_or(planned))
+    let planned = best_of(&search, |closest| Err(refusal::explain(&search, closest)?.into()))?;
+    Ok(planned.expect("a job that does not fit is refused"))
 }
 
 /// The fastest plan that fits. If there is none, `refuse` is shown the closest.
@@ -148,8 +140,7 @@ pub fn may_need_more_disk(job: &Job, earlier: &Job) -> bool {
     let [[saved, kept], [saved_before, kept_before]] = [job, earlier].map(checkpoints::saved_and_kept);
     // No plan has more checkpoints at once than the kept ones, two others, and those that are unsaved or in flight.
     let most = kept + 2 + stratum_plan::MOST_UNSAVED_EPOCHS + 2 * job.training.staleness;
-    let keeps_all = job.training.keep_epochs == KeepEpochs::All && job.training != earlier.training;
-    keeps_all || kept > kept_before || saved.min(most) > saved_before
+    kept > kept_before || saved.min(most) > saved_before
 }
 
 /// `plan` for a job that saves or keeps more than the one it was made for, unless the disks cannot hold that.
@@ -160,7 +151,7 @@ pub fn refit(
     resources: &Resources,
     plan: &Plan,
 ) -> Result<Option<Planned>> {
-    pool(MOST_THREADS)?.install(|| {
+    on_threads(MOST_THREADS, || {
         let graph = &Splits::of(dataset, job.plan.random_tiles)?;
         let search =
             Search { job, programs: &Programs::new(model.clone(), &graph.meta, job)?, graph, resources };
@@ -179,7 +170,7 @@ pub fn has_the_memory(
     resources: &Resources,
     plan: &Plan,
 ) -> Result<bool> {
-    pool(MOST_THREADS)?.install(|| {
+    on_threads(MOST_THREADS, || {
         let graph = &Splits::of(dataset, job.plan.random_tiles)?;
         let search =
             Search { job, programs: &Programs::new(model.clone(), &graph.meta, job)?, graph, resources };

@@ -1,9 +1,14 @@
 //! Threads for planning, as many as the caps on memory have room for.
 
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
 use anyhow::Result;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::process::{Resource, getrlimit};
 use stratum_base::{Refused, allocator};
+
+use crate::probe::own_cgroup_limit_bytes;
 
 const WAY_OUT: &str =
     "Allow this command 2 GB, as with `ulimit -v` and `ulimit -d`, or run it on another host";
@@ -11,9 +16,45 @@ const WAY_OUT: &str =
 /// The address space allowed for each thread, whose arena in the allocator alone reserves up to 128 MB.
 const THREAD_BYTES: u64 = 192 << 20;
 
+/// How often the process's size is held to its cgroup's limit, and the share of that which it may have.
+const WATCH_INTERVAL: Duration = Duration::from_millis(10);
+const MOST_OF_CGROUP: f64 = 0.9;
+
+/// Does `work` on a [`pool`]. A cgroup kills where other caps deny memory, so the job is refused just short of its limit.
+pub(crate) fn on_threads<T: Send>(most: usize, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    let (pool, (working, done)) = (pool(most)?, mpsc::channel::<()>());
+    // A limit beyond the process's own caps is never reached.
+    let limit = own_cgroup_limit_bytes().filter(|&limit| limits().all(|cap| limit < cap));
+    let Some(limit) = limit else { return pool.install(work) };
+    let watch = move || loop {
+        if unshared_bytes().is_some_and(|bytes| bytes as f64 > MOST_OF_CGROUP * limit as f64) {
+            stratum_base::say(
+                "error: the planner has run out of memory. Allow this command's cgroup or container 2 GB",
+            );
+            std::process::exit(Refused::EXIT_CODE.into());
+        }
+        if done.recv_timeout(WATCH_INTERVAL) != Err(RecvTimeoutError::Timeout) {
+            break;
+        }
+    };
+    std::thread::scope(|scope| {
+        let _working = working;
+        std::thread::Builder::new().name("memory watch".into()).spawn_scoped(scope, watch)?;
+        pool.install(work)
+    })
+}
+
+/// What is resident of this process, without the files that the kernel can drop.
+fn unshared_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kib = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.trim().strip_suffix(" kB"))?;
+    Some(1024 * kib.parse::<u64>().ok()?)
+}
+
 /// A thread for each core, up to `most`.
 pub(crate) fn pool(most: usize) -> Result<ThreadPool> {
-    let room = limits().min().map_or(most, |bytes| (bytes / THREAD_BYTES) as usize);
+    let room =
+        limits().chain(own_cgroup_limit_bytes()).min().map_or(most, |bytes| (bytes / THREAD_BYTES) as usize);
     let threads = std::thread::available_parallelism()?.get().min(room.clamp(1, most));
     let pool =
         ThreadPoolBuilder::new().num_threads(threads).start_handler(|_| refuse_without_memory()).build();

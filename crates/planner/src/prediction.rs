@@ -7,11 +7,11 @@ use std::sync::Arc;
 use anyhow::Result;
 use serde::Serialize;
 use stratum_base::{ByteSize, Partition, Room, Stage};
-use stratum_job::{Job, KeepEpochs, Precision};
+use stratum_job::{Job, Launcher, Precision};
 use stratum_plan::{Cell, MOST_UNSAVED_EPOCHS, Plan, Stash, Workload};
 
 use crate::candidate::{BALANCE_AIM, Candidate, TRAFFIC_AIM};
-use crate::checkpoints::{Checkpoints, saved_and_kept};
+use crate::checkpoints::Checkpoints;
 use crate::cost::{Floor, Time};
 use crate::cuts::Fitted;
 use crate::disks::Tenants;
@@ -120,8 +120,6 @@ pub struct Prediction {
     pub peak_spill_bytes: u64,
     /// How many epochs the nodes may run ahead of saving.
     pub unsaved_epochs: u64,
-    /// If the job keeps all its epochs and may be stopped early: about the last that the disks have room for.
-    pub last_epoch_with_room: Option<u64>,
     /// Each stage's layers and needs.
     pub by_stage: Vec<StageSummary>,
     /// The best plans on other grids, always with the best that has one stage.
@@ -185,13 +183,6 @@ impl Planned {
         prediction.unsaved_epochs = tenants.unsaved_epochs(&least, spilled);
         let checkpoints = least.with_unsaved(prediction.unsaved_epochs);
 
-        let ([saved, counted], fits) =
-            (saved_and_kept(job), |kept| tenants.have_room(&checkpoints.with_kept(kept), spilled));
-        if job.training.keep_epochs == KeepEpochs::All && counted < saved && !fits(saved) {
-            let bits = (0..=saved.ilog2()).rev().map(|place| 1 << place);
-            let most = bits.fold(0, |most, bit| if fits(most | bit) { most | bit } else { most });
-            prediction.last_epoch_with_room = Some(most * job.training.save_every);
-        }
         prediction.warnings.extend(prediction.disk_warnings());
 
         let plan = Plan { unsaved_epochs: prediction.unsaved_epochs, ..winner.plan() };
@@ -260,7 +251,7 @@ impl Prediction {
             link_round_trip_ms: 1e3 * first.round_trip_seconds,
             link_core_seconds_per_gb: 1e9 * first.link_core_seconds_per_byte,
             bytes_between_nodes: (heaviest / 2.0 * batches) as u64,
-            bytes_between_racks: (winner.bytes_between_racks().min(heaviest / 2.0) * batches) as u64,
+            bytes_between_racks: (winner.bytes_between_racks(resources).min(heaviest / 2.0) * batches) as u64,
             relays: split.sizes.racks.relays(),
             uplink_bytes_per_second: resources
                 .machines
@@ -277,7 +268,6 @@ impl Prediction {
             memory: winner.fullest_node(),
             peak_spill_bytes: winner.cut.peak_spill_bytes(),
             unsaved_epochs: MOST_UNSAVED_EPOCHS,
-            last_epoch_with_room: None,
             by_stage: winner.stage_summaries(),
             runners_up: runners_up(winner, others),
             warnings: Vec::new(),
@@ -296,13 +286,7 @@ impl Prediction {
         let waits = (self.unsaved_epochs == 1).then(|| {
             "the disks have room for only one unsaved epoch, so training waits while each is saved".to_owned()
         });
-        let fills = self.last_epoch_with_room.map(|epoch| {
-            format!(
-                "the disks cannot keep all epochs: the run will stall for want of disk some time after epoch {epoch}, \
-                 unless it stops first or [training] keep_epochs is lowered"
-            )
-        });
-        waits.into_iter().chain(fills).collect()
+        waits.into_iter().collect()
     }
 
     fn missed_aims(&self) -> Vec<String> {
@@ -382,9 +366,17 @@ impl Candidate<'_> {
         moved
     }
 
-    /// The most bytes that go from one rack to another in a batch.
-    fn bytes_between_racks(&self) -> f64 {
+    /// The most bytes that go from one rack to another in a batch. A spare may take any machine's place, and that one may
+    /// return as the next spare, so with one of those any two nodes may come to be in different racks.
+    fn bytes_between_racks(&self, Resources { machines, .. }: &Resources) -> f64 {
         let (layout, stages) = (&self.layout, self.layout.stages as usize);
+        // A real machine may join at any time, from any rack.
+        let may_move = layout.job.cluster.launcher != Launcher::Local
+            || layout.job.cluster.spares > 0
+            || (layout.placement.machines as usize) < machines.len();
+        if may_move && machines.iter().any(|it| it.hardware.rack.is_some()) {
+            return f64::INFINITY;
+        }
         let rows = || layout.placement.rack_of.chunks(stages);
         let each = self.cut.stages.iter().enumerate().map(|(stage, it)| {
             let work = layout.programs.heaviest_work(&it.layers, &it.stash);

@@ -75,9 +75,11 @@ pub(crate) fn offered(bytes: u64) -> u64 {
 pub fn available_memory_bytes() -> u64 {
     let memory = RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram());
     let system = System::new_with_specifics(memory);
-    let membership = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let within_cgroup = cgroup_limit_bytes(Path::new("/sys/fs/cgroup"), &membership);
-    system.available_memory().min(within_cgroup.unwrap_or(u64::MAX))
+    system.available_memory().min(own_cgroup_limit_bytes().unwrap_or(u64::MAX))
+}
+
+pub(crate) fn own_cgroup_limit_bytes() -> Option<u64> {
+    cgroup_limit_bytes(Path::new("/sys/fs/cgroup"), &std::fs::read_to_string("/proc/self/cgroup").ok()?)
 }
 
 /// What the disk that holds `folder` has free.

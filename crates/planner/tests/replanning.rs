@@ -388,7 +388,9 @@ fn speed_is_not_bought_with_the_room_for_kept_epochs() {
     });
     (run.job.training.epochs, run.job.training.keep_epochs) = (1000, stratum_job::KeepEpochs::All);
     run.planned = plan(&run.job, &run.model, &*GRAPH, &run.resources).unwrap();
-    assert_eq!((run.tiles_on("m0"), run.planned.prediction.last_epoch_with_room), (0, None));
+    assert_eq!(run.tiles_on("m0"), 0);
     let moved = run.review(&run.epoch(|_| 10.0), 1000).unwrap();
-    assert_eq!(moved.and_then(|it| it.planned.prediction.last_epoch_with_room), None);
+    assert!(moved.is_none_or(|it| {
+        it.planned.plan.cells.iter().all(|cell| it.resources.machines[cell.machine as usize].name != "m0")
+    }));
 }

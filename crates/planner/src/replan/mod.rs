@@ -29,7 +29,7 @@ use crate::resources::{Hardware, Machine, Resources, steady};
 use crate::search::Search;
 use crate::splits::Splits;
 use crate::stage::Programs;
-use crate::{MOST_THREADS, choose, grids, median, pool};
+use crate::{MOST_THREADS, choose, grids, median, on_threads};
 
 /// A run takes back machines that have returned, even for a gain too small to tell, if the move is
 /// below this share of the rest of it.
@@ -153,7 +153,7 @@ pub struct Move {
 /// a lost machine had nodes, the answer is a move or [`stratum_base::Refused`].
 pub fn replan(running: Running, findings: &Findings, witness: &mut impl Witness) -> Result<Option<Move>> {
     let Running { job, model, dataset, plan, resources, .. } = running;
-    pool(MOST_THREADS)?.install(|| {
+    on_threads(MOST_THREADS, || {
         let graph = &Splits::of(dataset, job.plan.random_tiles)?.starting_from(plan);
         let mut fitter = Fitter { running, graph, programs: Programs::new(model.clone(), &graph.meta, job)? };
         if let Some(back) = fitter.way_back(findings)? {
@@ -199,10 +199,6 @@ pub fn replan(running: Running, findings: &Findings, witness: &mut impl Witness)
             // This explains the refusal.
             None => choose(&Job { plan: PlanSpec::default(), ..job.clone() }, model, graph, &offered)?,
         };
-        let loses_room = planned.prediction.last_epoch_with_room.is_some() && {
-            let present = Planned::new(&fitter.search(resources), &fitter.on(resources, plan), &[])?;
-            present.prediction.last_epoch_with_room.is_none()
-        };
         let choice = Choice { running, fitted: &fitted, planned, offered };
         let modelled = Comparison {
             epochs: 0.0,
@@ -218,7 +214,6 @@ pub fn replan(running: Running, findings: &Findings, witness: &mut impl Witness)
             Motive::None => None,
             Motive::Need(_) => Some(first),
             // No speed makes up for disks that fill before the end.
-            _ if loses_room => None,
             // Without a measured epoch, nothing would show afterwards that it has made things worse.
             Motive::Growth => (measured.is_some() && terms.are_worth(&first)).then_some(first),
             Motive::Return => {

@@ -1,0 +1,10 @@
+# A cgroup's limit killed the planner, where it should have refused
+
+**Found by** the review of the known issues.
+
+**Cause.** The planner refused when it was denied memory. A cgroup denies none, and kills.
+
+**Fix.** Under a cgroup's limit the planner starts fewer threads, and one more reads the process's size every 10 ms. At 90% of the limit the job is refused (`planner/src/pool.rs`).
+Other processes of the cgroup are not counted, as a run's own nodes may rightly fill it.
+
+**Test.** `test_it_is_refused_before_a_cgroup_would_kill_it` in `tests/test_deep_plans.py`. Its limit is stated and not enforced, so no real cgroup has been tried.

@@ -8,6 +8,8 @@
 
 **Fix.** Shards of older epochs are dealt round the ring. They move off a disk that has refused a write until it has the average, and off a spare once they take the room for a slot. The run's state counts changes of that ranking, so that no stale heartbeat permits a removal. `train` warns if a failing disk leaves an epoch in one rack.
 
-**Cost.** Older epochs that leave the only machine of a rack are in one rack. A first fix spared only spares, so one filled up once it had taken a slot.
+**Cost.** Older epochs that leave a lone spare are in one rack.
 
-**Test.** `a_full_disk_gives_older_epochs_to_machines_that_have_fewer` and the next in `crates/simulation/tests/keeping.rs`.
+**Failed attempts.** The first fix let such a spare fill up once it had taken a slot. The second dropped any disk that had refused a write from the hosts and racks, and a tester showed that a few seconds of a full disk then left kept epochs on one host.
+
+**Test.** `a_full_disk_gives_older_epochs_to_machines_that_have_fewer` and the next two in `crates/simulation/tests/keeping.rs`.

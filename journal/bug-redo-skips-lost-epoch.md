@@ -6,6 +6,8 @@
 
 **Cause.** Only a run that still ended at such an epoch was refused.
 
-**Fix.** A redo is refused, with the setting that mends it, if it would not save any lost epoch that the run keeps. The run's log says which is the best if no record does. No redo ends before the epoch that the run had reached.
+**Fix.** Nodes that redo the latest epoch or the best are told to save it, whatever the job's `save_every`. If its record is lost too, the redo is refused with the setting that mends it, and the run's log says which is the best. No redo ends before the epoch that the run had reached.
 
-**Test.** `test_a_redo_that_would_not_save_a_lost_epoch_is_refused` and the next in `tests/test_keeping.py`.
+A first fix refused every such redo, which broke one that had worked.
+
+**Test.** The three tests of a redo in `tests/test_keeping.py`.

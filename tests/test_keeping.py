@@ -68,7 +68,18 @@ def test_verify_sees_that_the_latest_epoch_lacks_a_third_holder_and_train_mends_
     lab.stratum("verify", lab.train(job))
 
 
-def test_a_redo_that_would_not_save_a_lost_epoch_is_refused(lab):
+def test_a_redo_saves_the_lost_epoch_though_the_job_would_pass_over_it(lab):
+    training = {"epochs": 6, "save_every": 4}
+    job = lab.job(lab.dataset(graphs.messy()), training=training, **grid(2, 2))
+    weights = lab.export(lab.train(job))
+    for copy in list(job.run.folder.glob("machines/**/epochs/000006")):
+        shutil.rmtree(copy)
+    lab.stratum("train", job.update(training={"epochs": 8}), "--redo-lost-epochs")
+    np.testing.assert_equal(lab.export(job.run, "--epoch", 6), weights)
+    lab.stratum("verify", job.run)
+
+
+def test_a_redo_that_would_pass_over_an_epoch_whose_record_is_lost_too_is_refused(lab):
     training = {"epochs": 6, "save_every": 4}
     job = lab.job(lab.dataset(graphs.messy()), training=training, **grid(2, 1))
     shutil.rmtree(lab.train(job).folder / "machines")

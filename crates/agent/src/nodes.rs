@@ -66,7 +66,7 @@ impl Nodes {
         match work {
             Work::Spawn(node) => self.prepare(node, assignment),
             Work::Kill(node) => drop(self.nodes.remove(&node)),
-            Work::Start { generation, base, shards, peers } => {
+            Work::Start { generation, base, shards, also_saves, peers } => {
                 let task = match assignment.spec.goal {
                     Goal::Predict(_) => assignment.task.unwrap_or(Task::Predict { embeddings: false }),
                     _ => Task::Train,
@@ -93,6 +93,7 @@ impl Nodes {
                         epoch: base,
                         shards,
                         task,
+                        also_saves: also_saves.clone(),
                     })
                 };
                 self.tell_all(start, base);

@@ -74,6 +74,9 @@ pub struct Start {
     pub shards: Vec<PathBuf>,
     /// What to do.
     pub task: Task,
+    /// Lost epochs that are to be saved again, though the job would pass over them.
+    #[serde(default)]
+    pub also_saves: Vec<u64>,
 }
 
 /// From the agent to the node.

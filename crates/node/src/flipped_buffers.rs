@@ -597,7 +597,14 @@ fn first_of_two_catches(
     let listen = || Listener::bind(([127, 0, 0, 1], 0).into(), credentials.clone()).map(Arc::new);
     let listeners = [listen()?, listen()?];
     let peers = Vec::from_iter(listeners.iter().map(|it| it.local_addr()));
-    let start = Start { generation: 1, peers, epoch: 0, shards: Vec::new(), task: Task::Train };
+    let start = Start {
+        generation: 1,
+        peers,
+        epoch: 0,
+        shards: Vec::new(),
+        task: Task::Train,
+        also_saves: Vec::new(),
+    };
     let (mut nodes, reports) = (Vec::new(), [(); 2].map(|()| Arc::new(Mutex::new(Vec::new()))));
     for ((listener, reports), node) in listeners.iter().zip(&reports).zip(0..) {
         let (own, lines) = (folder.path().join(node.to_string()), "kind = 'gcn'\nembeddings = 'learned'");

@@ -45,7 +45,14 @@ fn on_replicas(
     let listen = |_| Listener::bind(([127, 0, 0, 1], 0).into(), credentials.clone()).map(Arc::new);
     let listeners = (0..count).map(listen).collect::<Result<Vec<_>, _>>()?;
     let peers = listeners.iter().map(|it| it.local_addr()).collect();
-    let start = Start { generation: 1, peers, epoch: 0, shards: Vec::new(), task: Task::Train };
+    let start = Start {
+        generation: 1,
+        peers,
+        epoch: 0,
+        shards: Vec::new(),
+        task: Task::Train,
+        also_saves: Vec::new(),
+    };
     let model = ("kind = 'gcn'", Model::for_job as _);
     let (mut cell, _) = cell_on(folder.path(), &InMemoryGraph::awkward(0), model, Stash::Keep)?;
     let plan = &mut cell.setup.plan;

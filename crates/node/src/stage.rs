@@ -41,6 +41,8 @@ pub(crate) struct Trainer<'a> {
     epochs: BTreeMap<u64, Guarded<EpochDone>>,
     /// How many have ended unsaved since the last that was.
     skipped: u64,
+    /// See [`Start::also_saves`].
+    also_saves: &'a [u64],
     /// Whether it writes its stage's shard for its own machine to keep. Tables have no replicas.
     writes_replica: bool,
     /// Whether the work is a check of saved epochs, which harmful rounding does not end.
@@ -78,6 +80,7 @@ pub(crate) fn work(
         gradient_checksums: VecDeque::new(),
         epochs: BTreeMap::new(),
         skipped: 0,
+        also_saves: &start.also_saves,
         writes_replica: start.task == Task::Train
             && setup.model.tables().is_empty()
             && setup.plan.writes_replica(setup.node),
@@ -100,6 +103,10 @@ pub(crate) fn work(
         generation.reporter.fault(None, &finding);
     }
     outcome
+}
+
+fn saves(setup: &Setup, also_saves: &[u64], epoch: u64) -> bool {
+    setup.training.cadence().saves(epoch) || also_saves.contains(&epoch)
 }
 
 /// Adds up the replicas' `blocks`, on the timeline.
@@ -426,7 +433,7 @@ impl<'a> Trainer<'a> {
                 .and_then(|()| mirror_rows.state.step(&setup.model, optimizer, batch, theirs, clip))
         });
         let epoch = optimizer.epoch_of(batch);
-        let is_saved = optimizer.epoch_of(batch + 1) > epoch && setup.training.cadence().saves(epoch);
+        let is_saved = optimizer.epoch_of(batch + 1) > epoch && saves(setup, self.also_saves, epoch);
         let log = || optimizer.log(&setup.model, setup.plan.layers[stage.index()].clone(), batch, ours);
         let logs = is_saved && setup.plan.shard_writer(*stage) == setup.node;
         let logged = if logs { progress::bounded(log) } else { Default::default() };
@@ -501,7 +508,7 @@ impl<'a> Trainer<'a> {
             generation.saved.wait_for(cadence.saved_before(*harmed, 1), generation)?;
             return Err(Diverged(verdict.clone()).into());
         }
-        if !cadence.saves(epoch) {
+        if !saves(&self.cell.setup, self.also_saves, epoch) {
             self.epochs.remove(&epoch);
             self.skipped += 1;
             return Ok(());

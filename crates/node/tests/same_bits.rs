@@ -250,7 +250,14 @@ fn diverge(nodes: &mut [Node], peers: &[SocketAddr], model: &Model, job: &Job, s
     overflowing.parameters.iter_mut().for_each(|parameter| parameter.init = Init::Constant(f32::MAX));
     shard::write_initial(shard, &overflowing, job)?;
     let (peers, shards) = (peers.to_vec(), vec![shard.into()]);
-    let order = Order::Start(Start { generation: 1, peers, epoch: 0, shards, task: Task::Train });
+    let order = Order::Start(Start {
+        generation: 1,
+        peers,
+        epoch: 0,
+        shards,
+        task: Task::Train,
+        also_saves: Vec::new(),
+    });
     nodes.iter_mut().try_for_each(|node| node.tell(&order))?;
     let fault = |report| matches!(report, Report::Fault { .. }).then_some(());
     nodes.iter_mut().try_for_each(|node| node.await_report(0, fault))
@@ -378,6 +385,7 @@ fn check(
                 epoch: epoch - 1,
                 shards,
                 task: Task::Train,
+                also_saves: Vec::new(),
             });
         }
         nodes.iter_mut().try_for_each(|node| node.tell(&order))?;
@@ -409,7 +417,14 @@ fn check(
     call_the_roll(&mut nodes, generation)?;
     if has_strips {
         let (epoch, task) = (job.training.epochs, Task::Predict { embeddings: false });
-        let order = Order::Start(Start { generation: generation + 1, peers, epoch, shards, task });
+        let order = Order::Start(Start {
+            generation: generation + 1,
+            peers,
+            epoch,
+            shards,
+            task,
+            also_saves: Vec::new(),
+        });
         nodes.iter_mut().try_for_each(|node| node.tell(&order))?;
         let rows = |report| if let Report::Predicted { rows, .. } = report { Some(rows) } else { None };
         let files = nodes.iter_mut().map(|node| node.await_report(generation + 1, rows));

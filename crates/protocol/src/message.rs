@@ -168,9 +168,9 @@ pub struct Heartbeat {
     pub rack: Option<Rack>,
     /// What it had for the run when it last had no nodes. An emulated machine has nothing of its own.
     pub room: Option<Room>,
-    /// Whether the run's own files have taken the disk that it had for a slot.
+    /// Whether the run's own files have ever taken the disk that it had for a slot, while it was a spare.
     #[serde(default)]
-    pub lacks_room: bool,
+    pub is_outgrown: bool,
     /// Whether it has tiles that the run may be unable to get elsewhere.
     #[serde(default)]
     pub has_tiles: bool,
@@ -353,6 +353,9 @@ pub struct RunState {
     pub successors: BTreeMap<Machine, Machine>,
     /// Set if this coordinator has gone back.
     pub rollback: Option<Rollback>,
+    /// The latest epoch and the best, if the nodes redo them and the job would not save them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub also_saves: Vec<Epoch>,
     /// The latest saved epoch.
     pub saved: Option<Epoch>,
     /// The latest that `copies` machines know to be saved. While nodes train, the user is told of no later one.

@@ -144,7 +144,7 @@ impl World {
             match work {
                 Work::Spawn(id) => drop(up.nodes.insert(id, Node::default())),
                 Work::Kill(id) => drop(up.nodes.remove(&id)),
-                Work::Start { generation, base, peers, shards } => {
+                Work::Start { generation, base, peers, shards, .. } => {
                     if self.submitter.spec_of(index).goal != Goal::Predict(base) {
                         self.checker.check_start(generation, base)?;
                     }

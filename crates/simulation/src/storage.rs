@@ -71,6 +71,12 @@ impl World {
         self.checker.lacks_a_copy = true;
     }
 
+    /// Has the run's copies take all the room that `host` has for a slot.
+    pub fn outgrow(&mut self, host: usize) {
+        let room = *self.spec.needs.first().expect("the plan says what a slot needs");
+        self.hosts[host].up.iter_mut().for_each(|up| up.agent.on_room(room, 0));
+    }
+
     /// Makes one shard on `host` give errors of reading, as a bad sector does.
     pub fn scratch(&mut self, host: usize, epoch: Epoch, shard: usize) {
         self.hosts[host].store.0.scratch(&shard_path(epoch, shard));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stratum_base::Room;
 use stratum_base::timeouts::{HAND_OVER, LATE, REPLACE_AFTER, STALL_DEADLINE};
 use stratum_protocol::Goal;
 use stratum_simulation::Fault::*;
@@ -129,11 +130,24 @@ fn a_lone_spare_in_another_rack_that_lacks_room_goes_on_holding_the_latest_epoch
     // The only other host stands in for the only other rack.
     let setup = Setup { machines: 3, spares: 1, machines_per_kernel: 3, ..Setup::default() };
     let mut world = keeping_all(Setup { has_embeddings: true, ..setup }, 20)?;
-    world.suffer(FullDisk(3), LATE)?;
+    world.amend(|spec| spec.needs = vec![Room { memory_bytes: 0, disk_bytes: 100 }; 3]);
+    world.run_to_epoch(30)?;
+    world.outgrow(3);
     world.run_to_epoch(100)?;
     assert!(world.folders(3).len() < 10, "{:?}", world.folders(3));
     assert_eq!(world.copies_on(world.saved(), &[3]), 1);
     assert!((0..90).all(|epoch| world.copies_on(epoch, &[0, 1, 2]) == 2));
+    Ok(())
+}
+
+#[test]
+fn a_full_disk_on_the_only_other_host_keeps_its_copies() -> Outcome {
+    for (machines, spares) in [(3, 0), (2, 1)] {
+        let mut world =
+            keeping_all(Setup { machines, spares, machines_per_kernel: 2, ..Setup::default() }, 20)?;
+        world.suffer(FullDisk(2), STALL_DEADLINE)?;
+        assert!((0..20).all(|epoch| world.folders(2).contains(&epoch)), "{:?}", world.folders(2));
+    }
     Ok(())
 }
 

@@ -49,6 +49,8 @@ pub enum Work {
         base: Epoch,
         /// Where they find it.
         shards: Shards,
+        /// The epochs that they are to save beside the job's.
+        also_saves: Vec<Epoch>,
         /// Every node's address.
         peers: Vec<SocketAddr>,
     },
@@ -95,8 +97,7 @@ pub struct Agent {
     location: Option<Location>,
     rack: Option<stratum_base::Rack>,
     room: Option<stratum_base::Room>,
-    /// What its disk then had free.
-    free_disk_bytes: u64,
+    is_outgrown: bool,
     has_tiles: bool,
     lacks_tiles: bool,
     coordinator_heard: Time,
@@ -147,7 +148,7 @@ impl Agent {
             location: None,
             rack: None,
             room: None,
-            free_disk_bytes: 0,
+            is_outgrown: false,
             has_tiles: false,
             lacks_tiles: false,
             coordinator_heard: now,
@@ -181,14 +182,12 @@ impl Agent {
 
     /// Takes in what the machine has for the run while it has no nodes, and how much of that disk is still free.
     pub fn on_room(&mut self, room: stratum_base::Room, free_disk_bytes: u64) {
-        (self.room, self.free_disk_bytes) = (Some(room), free_disk_bytes);
-    }
-
-    fn lacks_room(&self) -> bool {
-        let needed = self.spec.iter().flat_map(|spec| &spec.needs).map(|it| it.disk_bytes).max();
-        self.room
-            .zip(needed)
-            .is_some_and(|(room, needed)| self.free_disk_bytes < needed && needed <= room.disk_bytes)
+        self.room = Some(room);
+        let needed = self.spec.iter().flat_map(|spec| &spec.needs).map(|it| it.disk_bytes).max().unwrap_or(0);
+        // A disk that another program fills passes through this state too, but the run then has little of it.
+        self.is_outgrown |= self.run().is_some_and(|run| !run.placement.contains(&self.name))
+            && (free_disk_bytes + 1..=room.disk_bytes).contains(&needed)
+            && room.disk_bytes - free_disk_bytes >= needed / 4;
     }
 
     /// Takes in [`Heartbeat::has_tiles`] and [`Heartbeat::lacks_tiles`]. Call it after each directive.
@@ -561,7 +560,13 @@ impl Agent {
             && let Some(shards) = self.storage.shards_to_start_from(base)
         {
             self.nodes.start(run.generation, base, peers.clone());
-            self.work.push(Work::Start { generation: run.generation, base, shards, peers: peers.clone() });
+            self.work.push(Work::Start {
+                generation: run.generation,
+                base,
+                shards,
+                also_saves: run.also_saves.clone(),
+                peers: peers.clone(),
+            });
         }
         if !self.storage.local.needs_outbox(released) {
             self.nodes.release(released, &mut self.work);
@@ -699,7 +704,7 @@ impl Agent {
             location: self.location,
             rack: self.rack,
             room: self.room,
-            lacks_room: self.lacks_room(),
+            is_outgrown: self.is_outgrown,
             has_tiles: self.has_tiles,
             lacks_tiles: self.lacks_tiles,
             uptime: Some(HEARTBEAT * beats_lived).filter(|&it| it <= SILENCE),

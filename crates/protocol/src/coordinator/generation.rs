@@ -427,7 +427,12 @@ impl Coordinator {
             return None;
         }
         let known = self.commit_log.next_epoch().max(self.run.saved.unwrap_or(0) + 1);
-        Some(self.swap(self.run.placement.clone(), Some(Start { base, known, incarnations })))
+        let is_skipped =
+            |&epoch: &Epoch| matches!(self.spec.goal, Goal::Train(it) if !it.cadence.saves(epoch));
+        let foremost =
+            self.commit_log.latest().into_iter().flat_map(|it| it.best_epoch().into_iter().chain([it.epoch]));
+        let also_saves = foremost.filter(|&epoch| epoch > base).filter(is_skipped).collect();
+        Some(self.swap(self.run.placement.clone(), Some(Start { base, known, also_saves, incarnations })))
     }
 
     /// Before a new etcd commits anything, too few machines must be left to the old one for it to commit any more.

@@ -70,6 +70,9 @@ pub struct Start {
     /// The first epoch that was not known to be committed then. It follows `base`, unless lost epochs are redone.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub known: Epoch,
+    /// See [`RunState::also_saves`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub also_saves: Vec<Epoch>,
     /// What each slot's machine held in memory. If that changes, state is lost and the generation ends.
     pub incarnations: Vec<Incarnation>,
 }
@@ -111,6 +114,7 @@ pub struct Commit {
 
 /// How a [`Request`] ended.
 #[derive(Clone, Debug, PartialEq)]
+#[allow(clippy::large_enum_variant, reason = "there is one at a time")]
 pub enum Answer {
     /// This is what etcd holds.
     Loaded(Option<Generation>, Commit),
@@ -156,9 +160,9 @@ pub struct Coordinator {
     roll_call: RollCall,
     rolls_called: u64,
     domains: Domains,
-    /// The same without the machines that are short of room, while any is.
+    /// The same without the machines that the run has outgrown, if there are any.
     roomy_domains: Option<Domains>,
-    /// Until when each machine counts as short of room, and those of them that are being rid of older epochs.
+    /// Until when each machine whose disk has refused a write is spared, and the machines that are being rid of older epochs.
     short_of_room: BTreeMap<Machine, Time>,
     crowded: BTreeSet<Machine>,
     foremost: BTreeSet<Epoch>,
@@ -288,6 +292,8 @@ impl Coordinator {
             let is_placed = |machine: &Machine| generation.placement.contains(machine);
             self.run.successors.retain(|machine, spare| is_placed(machine) && !is_placed(spare));
             (self.since, self.reached) = (now, generation.start.as_ref().map_or(0, |start| start.base));
+            self.run.also_saves =
+                generation.start.iter().flat_map(|start| start.also_saves.clone()).collect();
             self.run.phase = match &generation.start {
                 Some(Start { base, .. }) => Phase::Running { base: *base, released: self.released() },
                 None => Phase::Waiting,
@@ -313,8 +319,9 @@ impl Coordinator {
                 self.note_crowding();
                 self.foremost = self.find_foremost();
                 self.domains = self.find_domains(|_| true);
-                let has_room = |machine: &Machine| !self.short_of_room.contains_key(machine);
-                self.roomy_domains = (!self.short_of_room.is_empty()).then(|| self.find_domains(has_room));
+                let has_room = |machine: &Machine| !self.is_outgrown(machine);
+                self.roomy_domains =
+                    (!self.detector.known().all(has_room)).then(|| self.find_domains(has_room));
                 self.step(stored)
             }
         };

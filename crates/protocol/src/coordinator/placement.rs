@@ -31,16 +31,18 @@ impl Coordinator {
             && !self.fresh.contains_key(&epoch)
     }
 
-    /// Finds the crowded disks among those that are short of room. One of a machine with a slot is relieved of what
-    /// it has beyond the average, if it is full or has half as much again.
+    /// Whether the run's own copies have taken the room that a spare had for a slot.
+    pub(super) fn is_outgrown(&self, machine: &Machine) -> bool {
+        self.detector.last_heartbeat(machine).is_some_and(|it| it.is_outgrown)
+    }
+
+    /// Finds the crowded disks: of outgrown spares, and of workers that are outgrown or have refused a write. Those are
+    /// relieved of what they have beyond the average, if they are full or have half as much again.
     pub(super) fn note_crowding(&mut self) {
-        let (placement, short_before) =
-            (&self.run.placement, Vec::from_iter(self.short_of_room.keys().cloned()));
+        let placement = &self.run.placement;
         let staying = || self.detector.present().filter(|(_, it)| !it.is_leaving);
-        // A plan may leave a machine with a slot little room, and mean no harm.
         let short = staying().filter(|(machine, it)| {
-            it.stored.error.is_some()
-                || (it.lacks_room && (short_before.contains(machine) || !placement.contains(machine)))
+            it.is_outgrown || (it.stored.error.is_some() && placement.contains(machine))
         });
         self.short_of_room
             .extend(short.map(|(machine, _)| (machine.clone(), self.now + SHORT_FOR * REPLACE_AFTER)));
@@ -58,11 +60,11 @@ impl Coordinator {
                 } else {
                     *average / 2
                 };
-                !placement.contains(machine) || load(it) > *average + slack
+                if placement.contains(machine) { load(it) > *average + slack } else { it.is_outgrown }
             })
         };
         let crowded = BTreeSet::from_iter(self.short_of_room.keys().filter(is_crowded).cloned());
-        self.run.ranking += u64::from(crowded != self.crowded || self.short_of_room.keys().ne(&short_before));
+        self.run.ranking += u64::from(crowded != self.crowded);
         self.crowded = crowded;
     }
 
@@ -113,11 +115,14 @@ impl Coordinator {
         may_fail: impl Fn(&Machine) -> bool + Copy,
     ) -> Vec<&'a Machine> {
         let able = candidates.clone().filter(move |it| !may_fail(it) && !self.is_crowded(epoch, it));
-        let (crowded, mut chosen): (Vec<_>, Vec<_>) =
-            holders.iter().partition(|it| self.is_crowded(epoch, it));
+        let mut chosen = Vec::from_iter(holders.iter().copied().filter(|it| !self.is_crowded(epoch, it)));
         self.add_holders(epoch, &mut chosen, able.clone());
-        chosen.extend(crowded);
-        self.add_holders(epoch, &mut chosen, candidates.clone());
+        if !self.are_enough(epoch, &chosen) {
+            // A crowded disk keeps what has no other place, as on the only other host.
+            chosen = holders.to_vec();
+            self.add_holders(epoch, &mut chosen, candidates.clone().filter(move |it| !may_fail(it)));
+            self.add_holders(epoch, &mut chosen, candidates.clone());
+        }
         if self.lacks_third(epoch, &chosen) {
             // No plan counts on a spare's disk, and one that stands apart would get every shard.
             let placed = able.clone().filter(|it| self.unplaced.binary_search(it).is_err());

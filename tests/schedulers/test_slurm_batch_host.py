@@ -164,7 +164,9 @@ def patient_run(lab, folder) -> tuple[Underway, psutil.Process]:
 
 
 def witnessed(underway: Underway) -> list[str]:
-    return [event["event"] for event in underway.run.events() if "witness" in event]
+    """What machines have logged of stalls."""
+    told = [event["event"] for event in underway.run.events() if "witness" in event]
+    return [kind for kind in told if kind != "epoch_saved"]
 
 
 def stall_without(command: psutil.Process, underway: Underway) -> None:

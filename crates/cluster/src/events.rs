@@ -181,13 +181,24 @@ pub fn add_witnessed<E: IntoIterator<Item = Event>>(
     let path = folder.path(EVENTS);
     ensure!(path.exists() && folder.path(SLURM).exists(), "the run has no log that takes a witness's lines");
     merge_claims(&path)?;
-    let seen = LogState::read(&path)?;
-    let line = |event| Line::now(event, Some(witness.clone())).to_bytes();
-    let lines = Vec::from_iter(find_untold(&seen)?.into_iter().flat_map(line));
-    if lines.is_empty() {
+    let mut seen = LogState::read(&path)?;
+    let events = Vec::from_iter(find_untold(&seen)?);
+    if events.is_empty() {
         return Ok(());
     }
-    Claim::new(seen.bytes, lines, seen.unfinished_bytes).append_to(&path)?;
+    let lines =
+        || events.iter().flat_map(|event| Line::now(event, Some(witness.clone())).to_bytes()).collect();
+    while !Claim::new(seen.bytes, lines(), seen.unfinished_bytes).append_to(&path)? {
+        // Epochs that a witness has logged meanwhile were saved before the stall, which must not wait another turn.
+        let added = read_from(&path, seen.bytes)?.unwrap_or_default();
+        let (theirs, is_an_epoch) =
+            (whole_lines(&added), |line| matches!(witnessed(line), Some(Event::EpochSaved { .. })));
+        let are_epochs = !theirs.is_empty() && theirs.split_inclusive(|&byte| byte == b'\n').all(is_an_epoch);
+        if !are_epochs || !matches!(events[..], [Event::Stalled { .. }]) {
+            break;
+        }
+        (seen.bytes, seen.unfinished_bytes) = (seen.bytes + theirs.len() as u64, added.len() - theirs.len());
+    }
     Ok(claims::open(&path)?.sync_data()?)
 }
 
@@ -550,7 +561,7 @@ mod tests {
     }
 
     #[test]
-    fn an_epoch_that_a_witness_has_logged_is_not_logged_again() -> Result<()> {
+    fn an_epoch_that_a_witness_has_logged_is_not_logged_again_and_delays_no_stall() -> Result<()> {
         let saved = |epoch| {
             let (facts, weights_sha256, machines) = Default::default();
             Event::EpochSaved { epoch, facts, weights_sha256, machines }
@@ -563,7 +574,12 @@ mod tests {
         let text = std::fs::read(&path)?;
         let events = Vec::<Event>::from_iter(text.split_inclusive(|&it| it == b'\n').filter_map(parse_line));
         assert_eq!(events, [saved(1), saved(2), Event::Resumed { epoch: 2 }, saved(3)]);
-        assert_eq!(witnessed_since(&path, &mut 0)?, [saved(1), saved(2)]);
+
+        let stalled = Event::stalled(Stall::new(stratum_protocol::Cause::Machine, "m0 is silent"));
+        add_witnessed(&folder, &"m1".into(), |_| {
+            add_witnessed(&folder, &"m2".into(), |_| Ok([saved(4)])).map(|()| [stalled.clone()])
+        })?;
+        assert_eq!(witnessed_since(&path, &mut 0)?, [saved(1), saved(2), saved(4), stalled]);
         Ok(())
     }
 

@@ -158,7 +158,7 @@ def test_predictions_keep_their_ids_when_the_dataset_is_imported_again(job):
         run.predict()
 
 
-def test_python_tells_what_import_decided_and_what_goes_unused(job, capsys):
+def test_python_tells_what_import_decided_and_what_goes_unused(job, capsys, monkeypatch):
     import torch
     from torch_geometric.data import Data
 
@@ -174,6 +174,8 @@ def test_python_tells_what_import_decided_and_what_goes_unused(job, capsys):
         job.train(progress=False)
     from torch_geometric.nn import RGCNConv
 
+    # Otherwise torch itself raises at the types that the layer does not follow.
+    monkeypatch.setattr("torch_geometric.backend.use_segment_matmul", False)
     with pytest.warns(stratum.StratumWarning) as told:
         replace(job, model=RGCNConv(graphs.FEATURES, 1, num_relations=1)).plan()
     assert "has `edge_weight`" in str(told[0].message) and "2 of the" in str(told[1].message)

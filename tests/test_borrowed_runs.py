@@ -10,6 +10,7 @@ import pytest
 import graphs
 from harness import grid
 from test_foreign_runs import edit_assignment
+from test_supply import bucket as bucket
 
 
 @pytest.fixture
@@ -50,3 +51,13 @@ def test_parts_follow_the_umask_and_go_to_no_strangers_folder(lab, run):
     lab.run("sh", "-c", 'umask 002; exec "$@"', "-", lab.binary, "predict", run, "--parts=ours")
     made = [lab.folder / "ours", *lab.folder.glob("ours/**/*")]
     assert {it.stat().st_mode & 0o777 for it in made} == {0o775, 0o664}
+
+
+def test_a_backup_is_trusted_no_more_than_a_copy(lab, bucket):
+    lab.stratum("import", lab.source(graphs.messy()), "s3://graphs/theirs")
+    job = lab.job("s3://graphs/theirs", training={"epochs": 1, "backup": "backup"}, **grid(1, 1))
+    author, reader = ({"XDG_STATE_HOME": str(lab.fresh("state"))} for _ in range(2))
+    lab.train(job, env=author)
+    predict = ["predict", (lab.folder / "backup").rename(lab.fresh("given")), "a.npy", "--epoch=1"]
+    assert "--dataset" in lab.stratum(*predict, code=2, env=reader).stderr
+    lab.stratum(*predict, env=author)

@@ -1,5 +1,7 @@
 """No command waits for ever for a machine that it can do without, or fails as a run moves on."""
 
+import shutil
+
 import numpy as np
 
 import stratum
@@ -53,3 +55,15 @@ def test_a_long_log_hides_no_standstill_of_the_command(lab, job):
     hang_reads(lab, job.tables["dataset"]).touch()
     train = lab.start("train", job)
     wait_until("the stall", lambda: "no work moves" in train.log.read_text(), 90)
+
+
+def test_machines_that_break_off_every_call_are_not_merely_called_silent(lab, job):
+    site = Site(lab)
+    site.underway.train.terminate()
+    site.underway.train.finish(code=1)
+    # To either end, that is the same as another version.
+    others = lab.train(job).folder / "credentials"
+    shutil.copytree(others, site.run.folder / "credentials", dirs_exist_ok=True)
+    assert "another version" in lab.stratum("status", site.run, code=1).stderr
+    train = lab.start("train", site.underway.job)
+    train.wait_for("the warning", lambda: "another version" in train.log.read_text())

@@ -13,7 +13,7 @@ import pytest
 
 import graphs
 import stratum
-from faults import Underway, status
+from faults import Underway, status, status_in_doubt
 from harness import grid, wait_until
 from sites import MANUAL, Site
 
@@ -97,7 +97,8 @@ def test_a_run_that_waits_for_its_machines_says_so(lab):
     before = len(site.run.events())
     site.underway = Underway(lab, site.underway.job)
     stall = site.underway.wait_for("the stall", lambda: site.run.events("stalled"))[-1]
-    assert stall["machines"] == list("abc") and status(lab, site.run)["state"] == "stalled"
+    assert stall["machines"] == list("abc")
+    assert status_in_doubt(lab, site.run)["state"] == "stalled"
     with pytest.raises(stratum.StratumError, match="not known"):
         stratum.Run(site.run.folder, "", None).weights("best")
     site.agents = {name: site.join(name, site.address) for name in "abc"}

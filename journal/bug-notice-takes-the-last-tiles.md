@@ -6,7 +6,7 @@
 
 **Cause.** A hand-over counted only epochs and votes.
 
-**Fix.** Each agent works out which tiles it must have, and says while it lacks any that may be only on leavers. Those wait. With no successor, tiles that would leave with both of their machines go to one that stays.
+**Fix.** Each agent works out which tiles it must have, and says while it lacks any that may be only on leavers. Those wait. With no successor, tiles that would leave with both of their machines go to one that stays, unless `spare_tiles` is off or it lacks the room. A first fix asked neither, and a tester had it fill a worker's disk.
 
 **Cost.** A leaver stays until its successor has its tiles, or its notice ends.
 

@@ -1,7 +1,7 @@
 //! Which machine keeps a spare copy of which tiles, and the thread that fetches this one's until it has them.
 //!
 //! Like an epoch, a partition's tiles are on two machines, and in two racks if there are several. Those that would all
-//! leave with machines that have had notice go to one that stays.
+//! leave with machines that have had notice go to one that stays, if that has the room.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -35,6 +35,8 @@ struct Slot<'a> {
 pub struct Duties {
     own: BTreeSet<Partition>,
     pub spare: BTreeSet<Partition>,
+    /// The spare ones that no plan has counted, as their own machines all leave.
+    rescued: BTreeSet<Partition>,
     /// Those of either kind that no other machine which stays need have.
     urgent: BTreeSet<Partition>,
 }
@@ -57,7 +59,29 @@ impl Duties {
                 rack: machine.and_then(|it| roster.contacts().get(it)?.rack).or(hardware.rack),
             })
         });
-        Self::among(slots.collect(), &context.name, subject.job.keeps_spare_tiles())
+        let mut duties = Self::among(slots.collect(), &context.name, subject.job.keeps_spare_tiles());
+        drop(roster);
+        let planned_bytes = spec.needs.iter().map(|it| it.disk_bytes).max().unwrap_or(0);
+        let offered_bytes = lock(&context.heartbeat).room.map_or(0, |room| room.disk_bytes / 10 * 9);
+        let bytes = |partition| {
+            let tiles = plan.owners.iter().filter(|&&owner| owner == partition).count() as u64;
+            subject.dataset.copy_bytes(tiles, subject.dataset.edges.div_ceil(plan.partitions().into()), 0)
+        };
+        duties.fit(offered_bytes.saturating_sub(planned_bytes), bytes, run.is_unattended);
+        duties
+    }
+
+    /// Gives up what it has `rescued` beyond its `room_bytes`. If no command serves those, leavers still wait for a newcomer.
+    fn fit(&mut self, mut room_bytes: u64, bytes: impl Fn(Partition) -> u64, is_unattended: bool) {
+        for &partition in &self.rescued {
+            match room_bytes.checked_sub(bytes(partition)) {
+                Some(left) => room_bytes = left,
+                None => {
+                    self.spare.remove(&partition);
+                    self.urgent.retain(|&it| it != partition || is_unattended);
+                }
+            }
+        }
     }
 
     fn among(mut slots: Vec<Slot>, machine: &Machine, keeps_spares: bool) -> Self {
@@ -77,8 +101,9 @@ impl Duties {
                 others.clone().find(is_apart).or(others.clone().next().filter(|_| holders.len() == 1));
             let mut keeper = keeper.filter(|_| keeps_spares && !holders.iter().any(is_apart));
             let is_orphan = !holders.iter().any(stays);
-            if is_orphan && !keeper.as_ref().is_some_and(stays) {
+            if keeps_spares && is_orphan && !keeper.as_ref().is_some_and(stays) {
                 keeper = others.filter(stays).cycle().nth(partition.index());
+                duties.rescued.extend(keeper.filter(is_own).map(|_| partition));
             }
             let (is_holder, is_keeper) = (holders.iter().any(is_own), keeper.as_ref().is_some_and(is_own));
             duties.own.extend(is_holder.then_some(partition));
@@ -147,12 +172,19 @@ impl SpareTiles {
             return false;
         };
         let (id, (known_id, known)) = (assignment.spec.id, &self.basis);
-        if (id, &run.placement, &run.successors, &run.leaving, &run.overdue)
-            != (*known_id, &known.placement, &known.successors, &known.leaving, &known.overdue)
+        if (id, &run.placement, &run.successors, &run.leaving, &run.overdue, run.is_unattended)
+            != (
+                *known_id,
+                &known.placement,
+                &known.successors,
+                &known.leaving,
+                &known.overdue,
+                known.is_unattended,
+            )
         {
             (self.duties, self.basis) = (Duties::of(context, &assignment, run), (id, run.clone()));
         }
-        let (held, Duties { own, spare, urgent }) = (lock(&context.tiles_held), &self.duties);
+        let (held, Duties { own, spare, urgent, .. }) = (lock(&context.tiles_held), &self.duties);
         let lacks = |partition: &Partition| !held.contains(&(id, *partition));
         let due = spare.iter().copied().filter(lacks).min_by_key(|it| !urgent.contains(it));
         if let Some(partition) = due.filter(|_| !own.iter().any(lacks)) {
@@ -211,6 +243,16 @@ mod tests {
             attempts.thread.take().unwrap().join().unwrap();
         }
         assert_eq!(tries.iter().count(), 50);
+    }
+
+    #[test]
+    fn a_machine_takes_no_leavers_tiles_for_which_it_has_no_room() {
+        let counts = [(10, false), (9, false), (9, true)].map(|(room_bytes, is_unattended)| {
+            let mut duties = duties("AAa", 1).remove(2);
+            duties.fit(room_bytes, |_| 10, is_unattended);
+            (duties.spare.len(), duties.urgent.len())
+        });
+        assert_eq!(counts, [(2, 3), (1, 2), (1, 3)]);
     }
 
     #[test]

@@ -121,15 +121,24 @@ pub fn next_change(hosts: &[Host], members: &[Member]) -> Option<Change> {
 
 /// The member to remove, if those that stay would have no quorum without the `leavers`, and no host can take a vote over.
 ///
-/// A lost member goes first, as the leavers' votes are needed for that.
-pub fn shrinking(hosts: &[Host], members: &[Member], leavers: &[&Machine]) -> Option<Change> {
+/// One that no longer `runs` goes first, as the others' votes are needed for that. Its lease may say that it is still leaving.
+pub fn shrinking(
+    hosts: &[Host],
+    members: &[Member],
+    leavers: &[&Machine],
+    runs: impl Fn(&Member) -> bool,
+) -> Option<Change> {
     let host = |member: &Member| hosts.iter().find(|host| host.is_live && host.peer_url == member.peer_url);
     let leaves = |member: &&Member| member.name.as_ref().is_some_and(|name| leavers.contains(&name));
     let (staying, going): (Vec<_>, Vec<_>) = members.iter().partition(|member| host(member).is_some());
     let is_due = 2 * staying.len() <= members.len()
         && going.iter().any(leaves)
         && staying.into_iter().filter_map(host).any(|host| !host.is_submitter);
-    going.into_iter().filter(|_| is_due).min_by_key(leaves).map(|member| Change::Remove(member.id.clone()))
+    going
+        .into_iter()
+        .filter(|_| is_due)
+        .min_by_key(|it| leaves(it) && runs(it))
+        .map(|member| Change::Remove(member.id.clone()))
 }
 
 /// Remembers the hosts on which a new member has not caught up in time, so that others are tried.
@@ -185,7 +194,8 @@ mod tests {
         let leavers = Vec::from_iter(hosts.iter().filter(|it| !it.is_live).map(|it| &it.name));
         let mut members: Vec<_> = members.iter().map(|id| member(id, false)).collect();
         let step = || {
-            let change = next_change(&hosts, &members).or_else(|| shrinking(&hosts, &members, &leavers))?;
+            let change = next_change(&hosts, &members)
+                .or_else(|| shrinking(&hosts, &members, &leavers, |it| it.id != "leaver-gone"))?;
             match &change {
                 Change::AddLearner(url) => members.push(member(url, true)),
                 Change::Promote(_) => members.iter_mut().for_each(|member| member.is_learner = false),
@@ -212,9 +222,19 @@ mod tests {
             ["Remove(leaver1)", "AddLearner(submitter)", "Promote(submitter)"]
         );
         assert_eq!(changes(&three[1..], &["leaver2", "c", "lost"]), ["Remove(lost)", "Remove(leaver2)"]);
+        let one_has_left = ["leaver1", "leaver-gone", "c"];
+        assert_eq!(changes(&one_has_left, &one_has_left), ["Remove(leaver-gone)", "Remove(leaver1)"]);
         for members in [["leaver1", "b", "c"], ["leaver1", "leaver2", "submitter"]] {
             assert!(changes(&members, &members).is_empty());
         }
+    }
+
+    /// A known issue. The last machine must be a quorum by itself, and two quorums must share a member.
+    #[test]
+    #[should_panic(expected = "have no quorum")]
+    fn two_of_three_machines_that_were_shut_down_in_turn_have_a_quorum_without_the_last() {
+        let three = ["leaver1", "leaver-gone", "c"];
+        assert!(changes(&three, &three).is_empty(), "the first two have no quorum");
     }
 
     #[test]

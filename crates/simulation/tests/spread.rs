@@ -75,9 +75,9 @@ fn shards_are_copied_again_after_a_loss_and_the_surplus_goes_when_the_machine_is
 fn the_last_copy_of_a_shard_counts_though_the_one_beside_it_is_rotten() -> Outcome {
     let mut world = at_epoch_3(0, 0)?;
     world.excuse_lost_epochs();
-    world.spoil(4, 3);
+    world.spoil(5, 3);
     world.spoil(3, 3);
-    world.strike(KillNode(0));
+    world.suffer(EmptyDisk(4), Duration::ZERO)?;
     goes_on(&mut world)?;
     assert_eq!(world.starts(), 2, "{:?}", world.transcript());
     Ok(())

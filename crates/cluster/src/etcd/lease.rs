@@ -217,7 +217,10 @@ impl Lease<'_> {
         self.learners.pass_over(self.began.elapsed(), &members, &mut hosts);
         let leavers =
             Vec::from_iter(registrations.iter().filter(|(_, it)| it.is_leaving).map(|(name, _)| name));
-        let (replacement, shrinking) = (next_change(&hosts, &members), shrinking(&hosts, &members, &leavers));
+        let (replacement, shrinking) = (
+            next_change(&hosts, &members),
+            shrinking(&hosts, &members, &leavers, |it| !self.leads || self.shared.answers(cluster, it)),
+        );
         self.shrinks_since = shrinking.as_ref().map(|_| self.shrinks_since.unwrap_or_else(Instant::now));
         // Notices come in batches, and if all machines leave, all their members are to come back.
         let is_early = replacement.is_none() && self.shrinks_since.is_some_and(|it| it.elapsed() < LATE);

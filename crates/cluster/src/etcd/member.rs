@@ -19,7 +19,7 @@ use stratum_protocol::Time;
 use stratum_protocol::etcd_members::Member;
 
 use super::client::member_name;
-use super::{Cluster, Etcd, Shared, Target, address_in, url};
+use super::{Cluster, Etcd, Shared, Target, url};
 use crate::disk::{self, store_at};
 use crate::net::{Interface, Reserved};
 use crate::process::{CAP_BYTES, Clock, Exit, Output, Process, cap_data, executable};
@@ -270,11 +270,9 @@ impl Runner<'_> {
         let own_url = url(self.ports[0].address);
         self.stop(None);
         // A scheduler may have given this name's earlier host another name. A member that runs there is that one's.
-        let answers = |member: &Member| {
-            let address = member.client_url.as_deref().and_then(address_in);
-            address.is_some_and(|it| self.client(&[it]).is_ok_and(|mut member| member.answers()))
+        let by_name = || {
+            members.iter().find(|member| self.is_own(member) && !self.shared.answers(self.saved.0.id, member))
         };
-        let by_name = || members.iter().find(|member| self.is_own(member) && !answers(member));
         match members.iter().find(|member| member.peer_url == own_url).or_else(by_name) {
             Some(own) if own.is_learner && own.name.is_none() && own.id != self.learner => {
                 self.learner.clone_from(&own.id);

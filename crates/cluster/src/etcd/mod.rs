@@ -165,6 +165,16 @@ struct Shared {
 }
 
 impl Shared {
+    /// Whether a `member` of the bundled etcd of this `cluster` is running.
+    fn answers(&self, cluster: AssignmentId, member: &Member) -> bool {
+        let client = |address| Etcd::new(Target::new(None, &self.me.credentials, cluster, [address]));
+        member
+            .client_url
+            .as_deref()
+            .and_then(address_in)
+            .is_some_and(|it| client(it).is_ok_and(|mut it| it.answers()))
+    }
+
     /// The etcd of the assignment in force, once there is one.
     fn target(&self) -> Option<Target> {
         let state = lock(&self.state);

@@ -115,6 +115,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [one-writer-a-log](one-writer-a-log.md): how several hosts add to one log, with no lock.
 - [save-every](save-every.md): saving less often than every epoch.
 - [growth](growth.md): leaks that only a long run shows.
+- [What a run is known by](run-identity.md)
 
 ## Designs that were replaced
 
@@ -378,3 +379,163 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Under Ray, train waited for an epoch that was past keeping](bug-train-waits-for-a-removed-epoch.md)
 - [Work that moves and gets nowhere is not told (open)](bug-work-that-gets-nowhere.md)
 - [`predict` waited for an etcd that was not installed](bug-pass-waits-for-missing-etcd.md)
+
+### Found at f70ca5ab, or while those were mended
+
+- [A Ctrl-C that no machine heard passed for a stop](bug-unheard-ctrl-c.md)
+- [A `--from` run that was attached from a new folder gave the old run's weights](bug-from-run-attached-from-a-new-folder.md)
+- [A backup could be put in another's place](bug-backup-in-anothers-place.md)
+- [A backup could lack the best epoch](bug-backup-lacks-the-best-epoch.md)
+- [A backup gave epochs that were proved wrong](bug-backup-gives-wrong-epochs.md)
+- [A backup got past the guard on a stranger's places](bug-backup-passes-the-guard-on-places.md)
+- [A backup mixed two histories](bug-backup-mixes-two-histories.md)
+- [A bucket's refusal put the key's id and token into the report](bug-bucket-refusal-shows-keys.md)
+- [A bucket's renewed keys were never read](bug-bucket-keys-never-renewed.md)
+- [A cgroup's limit killed the planner, where it should have refused](bug-planner-killed-by-a-cgroup.md)
+- [A closed terminal left the log unfinished](bug-closed-terminal.md)
+- [A command that had lost its folder wrote into another](bug-command-writes-into-another-folder.md)
+- [A copied project trained the original](bug-copied-project-trains-the-original.md)
+- [A copy of a run's folder shared the original's backup and machines](bug-copy-shares-machines-and-backup.md)
+- [A crowded link was told as a stall of etcd](bug-crowded-link-blames-etcd.md)
+- [A detached Ray run was given back in the middle of its last backup](bug-ray-collector-cuts-the-backup-short.md)
+- [A detached run dropped the tiles that its new plan needed](bug-own-plan-drops-needed-tiles.md)
+- [A drawn split left held-out pairs among the edges](bug-drawn-split-leaks.md)
+- [A drawn split of pairs depended on the order of the vertices](bug-drawn-pairs-follow-row-order.md)
+- [A hand-over filled the workers' disks for good](bug-hand-over-fills-disks.md)
+- [A job that kept all its epochs was accepted, and filled its disks](bug-all-epochs-fill-the-disks.md)
+- [A killed `from_arrays` left a hidden copy of its arrays](bug-python-leaves-its-arrays.md)
+- [A killed local run waited for its emulated machines](bug-killed-local-run-cannot-move.md)
+- [A label of -999 was trained on](bug-minus-999-is-a-target.md)
+- [A label that was unknown throughout a split counted as an F1 of 0](bug-macro-f1-counts-unknown-labels.md)
+- [A lasting cut between two machines stalled a run for good](bug-lasting-cut-stalls-for-good.md)
+- [A layer called `decoder` was taken for DistMult's rows](bug-own-decoder-taken-for-distmult.md)
+- [A link run refused another metric, and named only its loss](bug-metric-changes-the-loss-of-links.md)
+- [A log of over 4 kB hid every standstill of `train` itself](bug-long-log-hides-a-standstill.md)
+- [A loss of pairs with k terms got k times its gradient](bug-link-loss-with-several-terms.md)
+- [A lost member of etcd was tried for ever on one bad spare](bug-etcd-member-tried-on-one-spare.md)
+- [A lost rack took both copies of its tiles](bug-lost-rack-takes-tiles.md)
+- [A lower `save_every` removed epochs that were to be kept](bug-lower-save-every-removes-epochs.md)
+- [A machine with another job's epochs took a run over](bug-old-disk-of-another-job.md)
+- [A mended dataset was never served](bug-mended-source-never-served.md)
+- [A momentum of zero cleared the velocity](bug-momentum-of-zero.md)
+- [A nearly full disk kept no local shards, in silence](bug-full-disk-ends-local-shards.md)
+- [A new graph's numbers were taken for the run's](bug-new-graphs-numbers-taken-for-the-runs.md)
+- [A notice ignored the scheduler's deadline](bug-notice-ignores-the-schedulers-deadline.md)
+- [A pipe in a backup hung commands](bug-pipe-in-a-backup.md)
+- [A redo trained through a lost epoch without saving it](bug-redo-skips-lost-epoch.md)
+- [A refused Python job replaced the run's module](bug-refused-python-job-replaces-the-module.md)
+- [A renewed certificate for etcd was never read](bug-etcd-renewed-certificate.md)
+- [A resumed import missed that its source had changed](bug-changed-source-resumed.md)
+- [A resumed run would have compared scores of two definitions](bug-best-epoch-across-definitions.md)
+- [A run ended well with a backup that could never work](bug-backup-that-can-never-work.md)
+- [A run that harmful rounding ended could lack the last sound epochs](bug-sound-epochs-before-harm.md)
+- [A slip in a bucket's settings was a panic](bug-bucket-settings-panic.md)
+- [A slow link or one reset connection ended all use of a bucket](bug-slow-or-reset-bucket.md)
+- [A spare from another rack took the traffic between racks past the plan's bound](bug-spare-passes-the-bound-between-racks.md)
+- [A trained copy or an export was not the module](bug-copy-and-export.md)
+- [A warm-up in unseen state never ended](bug-warm-up-in-unseen-state.md)
+- [After a cut collection, a run left the machines that had its epochs](bug-cut-collection-leaves-the-machines.md)
+- [After a killed restore, a new run pruned the backup](bug-cut-restore-destroys-the-backup.md)
+- [After an upgrade, nothing could reach a detached Ray run](bug-upgrade-strands-a-ray-run.md)
+- [Agents that a run had left vouched for an old epoch](bug-left-agents-vouch.md)
+- [An assignment that a full disk refused was never written](bug-assignment-never-written.md)
+- [An emptied folder passed for the run that it had held](bug-emptied-folder-keeps-its-spares.md)
+- [An error of reading made a run forget what it had inherited](bug-read-error-forgets-inheritance.md)
+- [An import lost its folder, or could not publish from it](bug-import-loses-its-folder.md)
+- [An import threw its work away after passing faults](bug-import-discards-its-work.md)
+- [An unreadable shard was never restored, and hid its neighbours](bug-unreadable-shard-never-restored.md)
+- [Another `eval_every` ended a run at its best epoch](bug-patience-ends-improving-run.md)
+- [Arguments beside `x_dict` were left out or made up](bug-arguments-beside-x-dict.md)
+- [Attaching to 128 machines flooded `train`](bug-attaching-floods-train.md)
+- [Attaching with a changed job dropped two warnings](bug-attaching-drops-warnings.md)
+- [Draws and filters on edges went wrong](bug-draws-and-filters-on-edges.md)
+- [Dropout was left out of a trace](bug-dropout-left-out.md)
+- [Every release was 0.1.0](bug-one-version-for-all-releases.md)
+- [Harmful rounding in a few rows was saved for up to 15 batches](bug-harm-outside-the-sample.md)
+- [Harmful rounding of gradients, or only in evaluation, passed the guard](bug-harm-in-gradients-and-evaluation.md)
+- [Ids of 16 digits that were written with `.0` became two vertices](bug-long-ids-with-a-point.md)
+- [Import believed its own scratch files](bug-import-trusts-its-scratch.md)
+- [Import let other users read ids and datasets](bug-import-opens-data-to-others.md)
+- [Import overwrote or removed the user's own files](bug-import-overwrites-users-files.md)
+- [Import took more disk, memory and traffic than its page said](bug-import-passes-its-room.md)
+- [Import's refusals named the wrong cause](bug-import-names-wrong-cause.md)
+- [Importing again after an upgrade destroyed a run's dataset](bug-import-replaces-older-dataset.md)
+- [In a hidden partition, a run got two Slurm jobs](bug-slurm-hidden-partition.md)
+- [In int8, a sum's small terms were rounded to nothing, unseen](bug-weak-edges-rounded-away.md)
+- [Learned embeddings were lost with any two neighbours](bug-embeddings-lost-with-ring-partners.md)
+- [Lines that are no rows became edges](bug-lines-that-are-no-rows.md)
+- [Listed learning rates were in no budget](bug-listed-rates-in-no-budget.md)
+- [Listed names were cut at their commas, and escaped quotes garbled ids](bug-names-cut-at-commas.md)
+- [Machines that a run had left rewrote its backup](bug-left-machines-rewrite-the-backup.md)
+- [Machines that had gone hid a lack of tiles](bug-gone-machines-hide-lack-of-tiles.md)
+- [Machines that had left counted as heirs](bug-departed-machines-count-as-heirs.md)
+- [Machines were let go with an epoch in their local shards](bug-collection-ignores-local-shards.md)
+- [Machines with notice left a failed run with its epochs](bug-failed-run-hands-nothing-over.md)
+- [Machines with notice left with the only copies of tiles](bug-notice-takes-the-last-tiles.md)
+- [Made-up counts became a model's numbers](bug-made-up-counts.md)
+- [Many machines never got into a site's etcd](bug-etcd-logins-never-finish.md)
+- [New credentials ended the backup](bug-renewed-credentials-end-the-backup.md)
+- [Newcomers outvoted the machines that stayed after a notice](bug-newcomers-outvote-those-that-stay.md)
+- [One `predict` stranded a run that had finished while detached](bug-predict-strands-a-finished-run.md)
+- [One bad file made a whole backup useless](bug-one-file-loses-the-backup.md)
+- [One column got two roles](bug-column-with-two-roles.md)
+- [One file that hung ended all checks on its machine](bug-hung-file-ends-scrubbing.md)
+- [One flipped bit in the log invented an epoch](bug-log-invents-an-epoch.md)
+- [One large row, or one that was not finite, blinded the guard on rounding](bug-one-row-blinds-the-guard.md)
+- [Outdated or unfinished parts of other systems' tables were imported](bug-outdated-parts-imported.md)
+- [Parts ignored the umask, and went into a stranger's folder](bug-parts-modes-and-owner.md)
+- [Parts of a source were left out in silence](bug-source-left-out-in-silence.md)
+- [Planning a deep model was told as a stall](bug-deep-model-plans-as-a-stall.md)
+- [Probabilities were taken for logits](bug-second-sigmoid-or-softmax.md)
+- [PyG's `rev_` types made an undirected graph count as directed](bug-rev-types-count-as-directed.md)
+- [Python dropped the warnings of a command that it stopped](bug-python-drops-last-warnings.md)
+- [Python lost an interrupt, a run and its binary](bug-pythons-surroundings.md)
+- [Python took failures for success where SIGCHLD was ignored](bug-ignored-sigchld.md)
+- [Readers failed as a healthy run removed their epoch](bug-epoch-removed-under-reader.md)
+- [Resuming under Slurm erased the last good copy of a shard](bug-mirror-loses-good-shards.md)
+- [Rot in a backup or in `kept/` was never mended](bug-rot-in-backup-or-kept-stays.md)
+- [Scores and embeddings were invented](bug-invented-scores-and-embeddings.md)
+- [Shards on Ray's former hosts were never used](bug-ray-former-hosts-shards.md)
+- [Sound copies were logged as repaired](bug-sound-copies-logged-as-repaired.md)
+- [Sound modules were refused](bug-sound-modules-refused.md)
+- [Spare tiles were given up after ten tries](bug-spare-tiles-given-up.md)
+- [The areas of links depended on the vertices' order, and on `eval_negatives`](bug-link-areas-follow-vertex-order.md)
+- [The best epoch lost its third holder for good](bug-best-epoch-loses-third-holder.md)
+- [The check against torch was skipped in silence](bug-check-against-torch-skipped.md)
+- [The page listed accuracies as ROC-AUC](bug-page-lists-another-metric.md)
+- [The page showed a plan that had trained nothing](bug-plan-that-trained-nothing.md)
+- [The time left was over ten times too short](bug-false-time-left.md)
+- [The trial of arithmetic missed the operators of large models](bug-trial-misses-large-models.md)
+- [Thousands of kept epochs crashed agents, and outlasted a notice](bug-thousands-of-kept-epochs.md)
+- [Two cases of wrong rates under a scheduler](bug-scheduled-rates.md)
+- [Two imports to one prefix ruined each other](bug-two-imports-one-prefix.md)
+- [Two notices took etcd's quorum](bug-notices-take-the-quorum.md)
+- [Two places in a bucket shared one local folder](bug-prefixes-share-a-folder.md)
+- [Under Ray, an agent that had notice never came back](bug-ray-agent-never-returns.md)
+- [Under Slurm, a backup landed on a compute host](bug-slurm-backup-on-a-compute-host.md)
+- [Under Slurm, no epochs were logged while the batch host was away](bug-no-epochs-logged-without-the-batch-host.md)
+- [Under Slurm, results stayed on a compute host](bug-slurm-results-on-a-compute-host.md)
+- [With BatchNorm, the first epoch sent more than the plan's bound](bug-first-epoch-passes-the-bound-on-bytes.md)
+- [With the user's decoder, a known pair's reverse counted as unknown](bug-own-decoder-ignores-reverses.md)
+- [With the user's decoder, a vertex of the tails' kind had no partners](bug-own-decoder-gives-tails-no-partners.md)
+- [Withheld labels were read as class 0](bug-withheld-labels-read-as-zero.md)
+- [`--from` and a restore accepted a dataset with other ids](bug-other-names-on-from-and-restore.md)
+- [`--from` left kept epochs out](bug-from-drops-kept-epochs.md)
+- [`--from` refused what Stratum advises, and allowed what it should not](bug-from-refuses-sound-jobs.md)
+- [`--from` went on from a removed run of the same path](bug-from-a-removed-run.md)
+- [`disjoint_train_ratio` left a rare type unlearned in silence](bug-disjoint-ratio-leaves-a-type-unlearned.md)
+- [`export --parts` left out a tensor whose name had rotted](bug-parts-drop-a-tensor.md)
+- [`export` did not put good shards together](bug-export-ignores-good-shards.md)
+- [`export` never asked Ray's former hosts for a record](bug-export-skips-former-hosts-records.md)
+- [`parts.json` vouched for another epoch's rows](bug-parts-index-of-other-rows.md)
+- [`predict` and torch disagreed on a new graph with other arrays](bug-new-graph-with-other-arrays.md)
+- [`predict` of a Slurm run always failed on NFS](bug-slurm-predict-fails-on-nfs.md)
+- [`predict` passed on rows that a disk had damaged](bug-damaged-predictions.md)
+- [`predict` sent a file that a stranger's run folder named](bug-predict-sends-a-named-file.md)
+- [`predict` waited for ever for a machine that had left](bug-pass-waits-for-a-machine-that-left.md)
+- [`status` could not tell how a backup stood](bug-status-of-a-backup.md)
+- [`train` deleted the user's `.backup/`](bug-train-deletes-hidden-backup-folder.md)
+- [`ulimit -v` hung a run, and `renice` ended one](bug-limits-of-the-shell.md)
+- [`verify` misjudged backups](bug-verify-misjudges-a-backup.md)
+- [`verify` never ended while one disk hung](bug-verify-waits-for-a-hung-disk.md)
+- [`verify` vouched for an epoch that was not yet saved](bug-verify-ahead-of-status.md)

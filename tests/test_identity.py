@@ -38,7 +38,8 @@ def test_its_backup_outlives_new_credentials_and_a_move_and_is_no_copys(lab: Lab
 
     lab.stratum("train", job.update(training={"epochs": 11}), "--redo-lost-epochs")
     assert "belongs to another run" in lab.stratum("train", copy, code=2).stderr
-    assert status(lab, copy.run)["backup"]["error"] == "it belongs to another run"
+    lag = status(lab, copy.run)["backup"]
+    assert (lag["error"], lag["epochs_behind"]) == ("it belongs to another run", None)
     lab.stratum("train", copy.update(training={"epochs": 11}), "--redo-lost-epochs")
     shutil.rmtree(job.run)
     shutil.copytree(copy.run, job.run)

@@ -39,8 +39,8 @@ pub(crate) fn lag(archive: &Archive, job: &Job) -> Option<BackupLag> {
     let theirs = ask_at_once::<_, Progress>(elected.map(|it| ((), it.clone())), Query::Backup, PROMPT).next();
     let [filed, theirs] = [archive.folder.read(BACKUP).unwrap_or_default(), theirs.map(|((), it)| it)]
         .map(|word| word.filter(|it: &Progress| it.location == location));
-    let is_kept = (archive.follower.is_some() && filed.is_some())
-        || theirs.as_ref().is_some_and(|it| it.epoch.is_some());
+    let has_seen_it = |word: &Option<Progress>| word.as_ref().is_some_and(|it| it.epoch.is_some());
+    let is_kept = (archive.follower.is_some() && has_seen_it(&filed)) || has_seen_it(&theirs);
     let mut progress = Progress { location: location.clone(), ..Progress::default() };
     for later in filed.into_iter().chain(theirs) {
         progress = Progress { epoch: later.epoch.or(progress.epoch), ..later };
@@ -53,8 +53,12 @@ pub(crate) fn lag(archive: &Archive, job: &Job) -> Option<BackupLag> {
         // On another host, the same path may lead elsewhere.
         let is_the_place = archive.is_home || is_url(&location);
         match within(PROMPT, move || glance(&location, id.map(|it| it.writer))) {
-            Some(Ok((None, None))) if !is_the_place => {}
-            Some(Ok((epoch, flaw))) => {
+            Some(Ok(None)) => {
+                (progress.epoch, progress.error, is_known) =
+                    (None, Some("it belongs to another run".into()), false)
+            }
+            Some(Ok(Some((None, None)))) if !is_the_place => {}
+            Some(Ok(Some((epoch, flaw)))) => {
                 let loss = progress.epoch.filter(|&had| Some(had) > epoch);
                 let loss =
                     loss.map(|had| format!("it has lost epoch {had}; `stratum train` copies it again"));
@@ -69,22 +73,25 @@ pub(crate) fn lag(archive: &Archive, job: &Job) -> Option<BackupLag> {
 }
 
 /// The epoch that a restore would go on from, and the first flaw that it would meet.
-fn glance(location: &str, writer: Option<String>) -> Result<(Option<Epoch>, Option<String>)> {
+type Sight = (Option<Epoch>, Option<String>);
+
+/// Gives nothing of a backup that has another writer.
+fn glance(location: &str, writer: Option<String>) -> Result<Option<Sight>> {
     let mut backup = Backup::open(location)?;
     let is_anothers = |(owner, ours): (&str, &str)| !owner.is_empty() && owner != ours;
     if backup.owner.as_ref().map(|it| &*it.writer).zip(writer.as_deref()).is_some_and(is_anothers) {
-        return Ok((None, Some("it belongs to another run".into())));
+        return Ok(None);
     }
     loop {
         let (listed, seen) = (backup.epochs(), backup.glance());
         if seen.1.is_none() || backup.refresh().map(|()| backup.epochs())? == listed {
-            return Ok(seen);
+            return Ok(Some(seen));
         }
     }
 }
 
 impl Backup {
-    fn glance(&self) -> (Option<Epoch>, Option<String>) {
+    fn glance(&self) -> Sight {
         let has_inherited = match self.newest().map(|_| self.description()) {
             Some(Ok(description)) => description.assignment.subject.inherited.is_some(),
             other => return (None, other.and_then(Result::err).map(|error| format!("{error:#}"))),

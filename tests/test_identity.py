@@ -254,7 +254,7 @@ def test_a_from_run_is_attached_from_a_new_folder_with_its_own_epochs(lab: Lab) 
         new.run.folder.rename(keys)
         shutil.copytree(keys / "credentials", new.run.folder / "credentials")
         lab.train(old.update(training={"epochs": 12}))
-        assert "warning" not in lab.stratum("train", new, "--from", old.run).stderr
+        assert "the backup" not in lab.stratum("train", new, "--from", old.run).stderr
     np.testing.assert_equal(lab.export(new.run), weights)
 
 

@@ -205,3 +205,13 @@ fn local_shards_take_a_few_checkpoints_on_a_machine_that_does_not_hold_every_epo
     assert_eq!([more(0, 0.1), more(0, 1.0), more(1 << 20, 0.1)], [4, 0, 0]);
     Ok(())
 }
+
+/// A known issue: a run from before third holders that is planned anew may be refused on the disk that held it.
+#[test]
+#[should_panic(expected = "more than two copies")]
+fn embeddings_need_no_more_of_a_shared_disk_than_two_copies_of_each_epoch() {
+    let job = Job::parse("dataset = 'd'\nrun = 'r'\nmodel.num_layers = 2", "job").unwrap();
+    let it =
+        Checkpoints::new(&job, SetBytes { replicated: 0, tables: 1 << 20, rows: 0, table_names: 0 }, 4, 1);
+    assert!(it.store_bytes(4, 1.0) <= it.bytes(2 * it.epochs()), "more than two copies are counted");
+}

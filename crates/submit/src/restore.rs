@@ -341,7 +341,7 @@ impl Inquiry {
     fn look(self) -> Estate {
         let mut estate = self.in_folder();
         let had = |estate: &Estate| &self.held | &estate.copies.keys().copied().collect();
-        let mut vital = estate.latest.iter().flat_map(|latest| latest.best_epoch().into_iter().chain([0]));
+        let mut vital = estate.latest.iter().flat_map(|latest| latest.keeping().bests().chain([0]));
         // A machine gets a copy before its record, and no run starts from the copy alone.
         let has_needed = |estate: &Estate| {
             estate.needed.is_none_or(|it| had(estate).contains(&it) && it < self.synced.max(estate.known))

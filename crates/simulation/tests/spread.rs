@@ -76,8 +76,9 @@ fn the_last_copy_of_a_shard_counts_though_the_one_beside_it_is_rotten() -> Outco
     let mut world = at_epoch_3(0, 0)?;
     world.excuse_lost_epochs();
     world.spoil(5, 3);
+    world.scratch(4, 3, 3);
     world.spoil(3, 3);
-    world.suffer(EmptyDisk(4), Duration::ZERO)?;
+    world.strike(KillNode(0));
     goes_on(&mut world)?;
     assert_eq!(world.starts(), 2, "{:?}", world.transcript());
     Ok(())

@@ -9,7 +9,7 @@
 **Fix.** Beside the stand-in, the model itself is tried abridged (`cluster/src/arithmetic/abridged.rs`). Layers with no new operator are left out, large products go through 16 columns, and tables keep 96 vertices or 8 types. Its loss and decoder stay. The hash is a new field, so stored runs still compare their stand-in. Where either build lacks the hash, resuming warns.
 Twelve large models (GAT, GATv2, GIN, 100 layers of GCN, TransformerConv, GENConv, EdgeConv, three of R-GCN, APPNP, and SAGE with DistMult) all gave a hash.
 
-A tiny model for each operator was considered. Attention and maxima need inputs that only their own layer makes.
+The first version cut a kept layer off from the output when the next one was left out, so its operators did not move the hash. A GAT with one hash in int8 and float32 gave that away. A tiny model for each operator was considered. Attention and maxima need inputs that only their own layer makes.
 
 **What is left.** A change that only large data, wide products, late steps or evaluation show must still be named in `model/src/revisions.rs`. So must any change for runs that were stored without the hash, until they have resumed once.
 

@@ -17,7 +17,7 @@ class Wide(torch.nn.Module):
         super().__init__()
         self.function, self.head = function, torch.nn.Linear(512, 3)
         self.convs = torch.nn.ModuleList(
-            [GATConv(8, 256, 2), *(SAGEConv(512, 512, "max") for _ in range(4))]
+            [GATConv(8, 256, 2), *(SAGEConv(512, 512, "max") for _ in range(6))]
         )
         self.norms = torch.nn.ModuleList(BatchNorm(512) for _ in self.convs)
 

@@ -44,6 +44,10 @@ enum Fate {
     Drawn,
 }
 
+fn gives_numbers(op: &Op) -> bool {
+    !matches!(op, Op::Positive | Op::Name) && !op.is_maximum()
+}
+
 fn fates(model: &Model) -> Vec<Fate> {
     let (mut seen, mut layers) = (BTreeSet::new(), BTreeSet::from([model.layers() - 1]));
     layers.extend(model.nodes.iter().filter(|node| seen.insert(operator(node))).map(|node| node.layer));
@@ -56,9 +60,8 @@ fn fates(model: &Model) -> Vec<Fate> {
         if layers.contains(&node.layer) || fates[at] == Fate::Kept {
             fates[at] = Fate::Kept;
             for &Value(input) in &node.inputs {
-                let op = &model.nodes[input].op;
-                let is_numbers = *op != Op::Positive && !op.is_maximum();
-                fates[input] = if has_weights[input] && is_numbers { Fate::Drawn } else { Fate::Kept };
+                let may_be_drawn = has_weights[input] && gives_numbers(&model.nodes[input].op);
+                fates[input] = if may_be_drawn { Fate::Drawn } else { Fate::Kept };
             }
         }
     }
@@ -90,19 +93,23 @@ impl Layer<'_> {
         Param(at)
     }
 
-    /// Numbers between 0 and 1 that a gradient flows back to.
-    fn drawn(&mut self, width: usize) -> Value {
+    /// Numbers between 0 and 1 that depend on all of `earlier`, and that a gradient flows back through.
+    fn drawn(&mut self, earlier: impl Iterator<Item = Value>, width: usize) -> Value {
         let (x, bias) =
             (self.push(Op::Random, &[], width), self.parameter(&[width], Init::Uniform(0.3), Role::Learned));
-        let x = self.push(Op::Bias(bias), &[x], width);
+        let mut terms = vec![self.push(Op::Bias(bias), &[x], width)];
+        terms.extend(earlier.map(|x| self.through_few_columns(x, width, false, &Role::Learned)));
+        let x = self.push(Op::Combine(vec![1.0; terms.len()]), &terms, width);
         self.push(Op::Map(Unary::Sigmoid), &[x], width)
     }
 
-    fn product(&mut self, x: Value, width: usize, transposed: bool, role: &Role) -> Value {
-        let inputs = self.0.nodes[x.0].width;
-        let shape = if transposed { [width, inputs] } else { [inputs, width] };
-        let weight = self.parameter(&shape, Init::fan_in(inputs), role.clone());
-        self.push(Op::MatMul { weight, transposed }, &[x], width)
+    fn through_few_columns(&mut self, x: Value, width: usize, transposed: bool, role: &Role) -> Value {
+        [NARROW, width].into_iter().fold(x, |x, width| {
+            let inputs = self.0.nodes[x.0].width;
+            let shape = if transposed { [width, inputs] } else { [inputs, width] };
+            let weight = self.parameter(&shape, Init::fan_in(inputs), role.clone());
+            self.push(Op::MatMul { weight, transposed }, &[x], width)
+        })
     }
 }
 
@@ -111,16 +118,19 @@ pub(super) fn abridged(model: &Model, real: &Meta) -> (Model, Meta) {
     let mut small = Model { nodes: Vec::new(), evaluation: Vec::new(), ..model.clone() };
     let (fates, mut values) = (fates(model), Vec::<Option<Value>>::new());
     let is_large = |weight: Param| model.parameters[weight.0].entries() > MOST_MATRIX_ENTRIES;
-    for (node, fate) in model.nodes.iter().zip(&fates) {
+    // What goes into a part that is left out must still reach the output, and does so by the next numbers that are drawn.
+    let left_out = model.nodes.iter().zip(&fates).filter(|(_, fate)| **fate != Fate::Kept);
+    let (cut_off, mut loose) =
+        (BTreeSet::from_iter(left_out.flat_map(|(node, _)| &node.inputs).map(|it| it.0)), Vec::new());
+    for (at, (node, fate)) in model.nodes.iter().zip(&fates).enumerate() {
         let inputs = Vec::from_iter(node.inputs.iter().filter_map(|it| values[it.0]));
         let mut layer = Layer(&mut small, node.layer);
         values.push(match (fate, &node.op) {
             (Fate::Dropped, _) => None,
-            (Fate::Drawn, _) => Some(layer.drawn(node.width)),
+            (Fate::Drawn, _) => Some(layer.drawn(loose.drain(..), node.width)),
             (Fate::Kept, &Op::MatMul { weight, transposed }) if is_large(weight) => {
                 let role = &model.parameters[weight.0].role;
-                let narrow = layer.product(inputs[0], NARROW, transposed, role);
-                Some(layer.product(narrow, node.width, transposed, role))
+                Some(layer.through_few_columns(inputs[0], node.width, transposed, role))
             }
             // The trial's graph has kinds only with pairs.
             (Fate::Kept, Op::Kind) => Some(layer.push(Op::InSplit(Vertex::TRAIN), &[], 1)),
@@ -129,6 +139,9 @@ pub(super) fn abridged(model: &Model, real: &Meta) -> (Model, Meta) {
                 Some(small.output())
             }
         });
+        loose.extend(
+            values[at].filter(|_| *fate == Fate::Kept && cut_off.contains(&at) && gives_numbers(&node.op)),
+        );
     }
     for parameter in &mut small.parameters {
         if let Role::Running { means, .. } = &mut parameter.role {

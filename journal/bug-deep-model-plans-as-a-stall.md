@@ -8,4 +8,6 @@
 
 **Fix.** Compiling is bounded work, whose processor time counts as progress. The count follows what each step takes and gives back, and a stage of over 136 layers has only some of its ways scanned.
 
-**Test.** `tests/test_deep_plans.py`.
+**Left open.** Planning 5,000 layers still takes 93 processor seconds with memory to spare, and longer without. No one function has over a tenth of the time at 2,000.
+
+**Test.** `test_it_is_no_stall` in `tests/test_deep_plans.py`. The stall needed a busy core, and the test was not seen to fail without the fix.

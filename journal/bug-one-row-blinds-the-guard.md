@@ -12,6 +12,15 @@ Over its peak, a harmed row's useful entries are tiny, and sound rows outweigh t
 
 **Failed attempt.** With two classes, a column of 100,000 times the rest still passed: the few sound rows that fell among the uneven ones outweighed all others.
 
+**Sound jobs.** None of these int8 jobs read more than the usual in any rounding. The figures are the greatest in any batch. DeeperGCN 28 x 64 passed 6 epochs. The manual's other jobs and seeds were not run again.
+
+| job | epochs | rows | finished sums | terms | gradients |
+|---|---|---|---|---|---|
+| GCNII 32 x 64, Cora | 1,000 | 1.47% | 2.44% | 0.02% | 1.4% |
+| GCNII 16 x 256, Pubmed | 8 | 1.00% | 1.05% | 0 | 1.8% |
+| GCNII 32 x 128, the stand-in with 51,000 vertices | 3 | 0.61% | 0.53% | 0.47% | 0.8% |
+| GCNII 16 x 64, the same directed, 1% labelled | 10 | 0.53% | 0.56% | 0.23% | 0.8% |
+
 **Cost.** A measured value has 8 sums a column for 2, in memory and in each batch's reduction.
 
 **Test.** `test_one_large_vertex_hides_no_harm_to_the_others` in `tests/test_hidden_harm.py`.

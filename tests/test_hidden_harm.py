@@ -65,7 +65,7 @@ def test_small_neighbours_that_a_large_one_drowns_end_the_run(lab):
 def test_one_large_vertex_hides_no_harm_to_the_others(lab, precision, size, outlier):
     graph = regular()
     graph["x"][-1] *= outlier * np.arange(16).clip(0, 1)
-    graph["edge_index"] = graph["edge_index"][:, (graph["edge_index"] < 599).all(0)]
+    graph["edge_index"][:, (graph["edge_index"] == 599).any(0)] = 599
     dataset = lab.dataset(graph)
     model, training = with_unread_column(lab, dataset, size), {"precision": precision}
     assert "epoch 1," in references_verdict(lab, lab.job(dataset, model=model, training=training))

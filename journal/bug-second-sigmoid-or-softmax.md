@@ -6,6 +6,6 @@
 
 **Cause.** Only a decoder's last operation was looked at, and outputs only for binary labels.
 
-**Fix.** The check's test for probabilities also covers such decoders, and classes where an area is asked for. They are refused. A decoder with no exponential in it is not tested, since a cosine of positive rows is a sound logit.
+**Fix.** The check's test for probabilities also covers such decoders, and classes where an area is asked for. They are refused. A decoder with no exponential, shift or final clamp in it is not tested, since a cosine of positive rows is a sound logit.
 
 **Test.** `tests/oracle/test_trained_answers.py`. `tests/oracle/test_training_loops.py`.

@@ -213,3 +213,20 @@ def test_a_run_of_hgt_from_an_earlier_edition_goes_on(tmp_path, monkeypatch):
         job.train(progress=False)
     longer = replace(job, run=tmp_path / "longer", training=stratum.Training(epochs=4))
     assert longer.reference(longer.run, from_run=job.run).history[-1].epoch == 4
+
+
+STRIPPED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="`int` hides it")
+
+
+@pytest.mark.parametrize("number", [lambda it: it, pytest.param(int, marks=STRIPPED)])
+def test_a_branch_on_a_kinds_size_is_not_kept_for_a_new_graph(tmp_path, number):
+    class Asking(Genes):
+        def forward(self, data):
+            assert data.num_nodes > 0 and data.num_edges > 0
+            sign = 1 if number(data["disease"].num_nodes) > 57 else -1
+            return sign * super().forward(data.x_dict, data.edge_index_dict)
+
+    run = job_of(Asking(), data := labelled(), tmp_path).train(progress=False)
+    data["disease"].num_nodes = 56
+    with pytest.raises(stratum.BadInputError, match="computes something else there"):
+        run.predict(new_graph=stratum.Dataset.from_pyg(data, tmp_path / "new"))

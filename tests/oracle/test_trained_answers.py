@@ -102,6 +102,8 @@ def test_a_copy_does_not_prepare_the_pairs_that_it_decodes(bench):
 
 
 SIGMOIDS = {
+    "hard": nn.functional.hardsigmoid,
+    "only clamped": lambda it: it.clamp(0, 1),
     "clamped": lambda it: it.sigmoid().clamp(1e-7, 1 - 1e-7),
     "spelled out": lambda it: 1 / (1 + (-it).exp()),
 }

@@ -123,3 +123,9 @@ def test_an_encoder_may_have_a_layer_called_decoder(bench):
     run = bench.job(Headed, graph := linked(), epochs=1).train(progress=False)
     z = call(run.to_pyg(), graph).detach()
     assert run.score_pairs([(0, 1)])[0] == pytest.approx(float(z[0] @ z[1]), abs=1e-4)
+
+
+def test_a_warm_up_may_be_turned_off(bench):
+    job = bench.job(partial(pyg.SAGEConv, FEATURES, CLASSES))
+    job = replace(job, scheduler=lr_scheduler.LinearLR(job.optimizer, 1.0, total_iters=0))
+    assert job.reference(job.run).history[-1].lr == pytest.approx(0.1)

@@ -20,6 +20,8 @@ def _comparison(name: str) -> Callable[..., Any]:
         is_itself = any(isinstance(it, EdgeCount) and int(it) == int(self) for it in others)
         if is_itself or not is_asked_by_user():
             return getattr(int, name)(self, *others)
+        if all(type(it) is int for it in others) and (true := self.true()) is not None:
+            return getattr(int, name)(true, *others)
         none, one, two = (getattr(int, name)(it, *others) for it in (0, 1, 2))
         asks_if_any = one == two and all(type(it) is int and it <= 1 for it in others)
         if not asks_if_any or (has_any := self.has_any()) is None:
@@ -30,11 +32,18 @@ def _comparison(name: str) -> Callable[..., Any]:
 
 
 def _arithmetic(name: str) -> Callable[..., Any]:
-    def compute(self: int, other: Any) -> Any:
+    def compute(self: "EdgeCount", other: Any) -> Any:
         if isinstance(other, float):
             _refuse()
         result = getattr(int, name)(self, other)
-        return EdgeCount(result) if isinstance(result, int) else result
+        if not isinstance(result, int):
+            return result
+        count = EdgeCount(result)
+        if "add" in name and isinstance(other, EdgeCount):
+            count.has_any = lambda: self.has_any() or other.has_any() or None
+        elif "add" in name and other == 0:
+            count.has_any = self.has_any
+        return count
 
     return compute
 
@@ -44,10 +53,12 @@ class VertexCount(int):
 
 
 class EdgeCount(int):
-    """It may go into shapes, and decide nothing in the user's code but by whether it is zero."""
+    """It may go into shapes, and decide nothing in the user's code but by what is truly known."""
 
     # That is known of a whole relation or kind.
     has_any: Callable[[], bool | None] = staticmethod(lambda: None)
+    # A kind's true number, which is what a comparison goes by.
+    true: Callable[[], int | None] = staticmethod(lambda: None)
 
     __truediv__ = __rtruediv__ = _refuse
 

@@ -15,10 +15,11 @@ _COPIES = ("concat", "slice", "spread", "pad")
 def before_the_head(t: Tensors, output: Value, is_for_links: bool) -> Value | None:
     """Those rows, with zeros for vertices that have none. For links they are not used."""
     ops = t.ops
-    if is_for_links or ops.edition < Edition.NEWEST:
-        return _head_input(ops, output, {}, set())
     values = needed([output])
     data = from_data_alone(values)
+    if is_for_links or ops.edition < Edition.NEWEST:
+        rows = _head_input(ops, output, {}, set())
+        return output if rows in data else rows
     products = [it for it in values if it.kind == "mat_mul" and it.by_vertex]
     # A skip from the features, or a table that a kind or a label looks up, is no head.
     of_data = {it for it in products if it.inputs[0] in data}

@@ -354,8 +354,12 @@ def _asleep(weights: Arrays, learned: set[str]) -> Arrays:
 def _may_hide_a_sigmoid(program: Mapping[str, Any]) -> bool:
     """The engine takes a decoder's scores for logits unless its very last step is a sigmoid."""
     steps = [it["op"] for it in program.get("scorer", ())]
-    has_one = any({"map": it} in steps for it in ("sigmoid", "exp", "expm1", "tanh", "erf"))
-    return (has_one or "power" in steps) and steps[-1] != {"map": "sigmoid"}
+    maps = ("sigmoid", "exp", "expm1", "tanh", "erf", *({"shift": it} for it in (0.5, 1, 3)))
+    # A last `select` is a clamp. A cosine of positive rows has none of these, and is a sound logit.
+    has_one = (
+        any({"map": it} in steps for it in maps) or "power" in steps or steps[-1:] == ["select"]
+    )
+    return has_one and steps[-1] != {"map": "sigmoid"}
 
 
 def _gives_probabilities(
@@ -378,7 +382,8 @@ def _gives_probabilities(
 
 def _shape_of(arrays: Arrays, graph: GraphShape) -> GraphShape:
     vertices, edges = len(arrays["y"]), arrays["edge_index"].shape[1]
-    kinds = graph.kinds and replace(graph.kinds, sizes=np.bincount(arrays["node_type"]).tolist())
+    sizes = np.bincount(arrays["node_type"]).tolist() if graph.kinds else []
+    kinds = graph.kinds and replace(graph.kinds, sizes=sizes, counts=sizes)
     return replace(graph, vertices=vertices, table_rows=vertices, edges=edges, kinds=kinds)
 
 

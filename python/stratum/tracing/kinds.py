@@ -5,6 +5,7 @@ relation's edges those that `edge_type` does. This takes the graph apart for a t
 does so for torch.
 """
 
+import functools
 import inspect
 import itertools
 import json
@@ -76,6 +77,8 @@ class Kinds:
     is_in_order: bool
     # Whether each relation has any edges, as far as that is known.
     has_edges: list[bool | None]
+    # The sizes on the graph in hand. On a new graph, `sizes` stay those of the module's tables.
+    counts: list[int]
 
     @classmethod
     def of(cls, meta: Mapping[str, Any]) -> "Kinds":
@@ -106,6 +109,7 @@ class Kinds:
             may_invent_weights=meta["weighted"] and said is None,
             renumbered=found["columns"].get("renumbered", []),
             is_in_order=is_in_order,
+            counts=sizes,
             has_edges=found.get("has_edges", [True] * len(known)),
         )
 
@@ -138,6 +142,7 @@ class Kinds:
             is_its = node_type == number
             data[kind].num_nodes = count = EdgeCount(len(node_type[is_its]))
             count.has_any = lambda: True
+            count.true = functools.partial(node_type.recorder.tensors.true_count, int(count))
             if kind not in self.renumbered:
                 data[kind].node_id = data[kind].n_id = torch.arange(count)
             if kind in self.columns["x"]:

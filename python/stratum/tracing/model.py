@@ -439,7 +439,7 @@ def _asks_for_size(module: Module, graph: GraphShape, learned: set[str], usual: 
     many = max(2 * graph.vertices, 2 * graph.edges, 1 << 24) + 3
     others = replace(graph, vertices=101, edges=many), replace(graph, vertices=many, edges=211)
     # A number of vertices that happens to be a width may be traced otherwise.
-    return usual.asks_for_edges or any(differs(it) and differs(it.larger()) for it in others)
+    return usual.asks_for_counts or any(differs(it) and differs(it.larger()) for it in others)
 
 
 def _written(

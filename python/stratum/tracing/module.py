@@ -96,8 +96,8 @@ class Call:
     kinds: dict[Value, int | None] = field(default_factory=dict)
     # How many times it draws at random.
     draws: int = 0
-    # Whether it asks if a relation has edges.
-    asks_for_edges: bool = False
+    # Whether it asks if a relation has edges, or how large a kind is.
+    asks_for_counts: bool = False
 
     @property
     def result(self) -> Value:
@@ -381,7 +381,7 @@ def record(
     recorder.follows_size = True
     if graph.kinds:
         t.relations, t.paired = graph.kinds.ends().T.tolist(), graph.kinds.paired[:1]
-        t.has_edges = graph.kinds.has_edges
+        t.has_edges, t.kind_counts = graph.kinds.has_edges, graph.kinds.counts
     bits = {name: it.requires_grad << at for at, (name, it) in enumerate(state.items())}
     for name, tensor in state.items():
         if id(tensor) in tables:
@@ -426,7 +426,7 @@ def record(
                     score=score,
                     kinds=ops.kinds,
                     draws=ops.draws,
-                    asks_for_edges=t.asks_for_edges,
+                    asks_for_counts=t.asks_for_counts,
                 )
             )
             for name, it in state_of(module).items():

@@ -1,5 +1,6 @@
 """A `torch.optim` optimizer and scheduler, as the `[optimizer]` table."""
 
+import contextlib
 import functools
 import math
 import warnings
@@ -199,7 +200,9 @@ def _has_a_rival(scheduler: Any) -> bool:
     if type(scheduler) in (*_SCHEDULES, lr_scheduler.MultiplicativeLR):
         wanted.append([it.get("initial_lr", it["lr"]) for it in groups])
     elif type(scheduler) in _PROPORTIONAL and hasattr(scheduler, "_get_closed_form_lr"):
-        wanted.append(scheduler._get_closed_form_lr())
+        # A warm-up of no epochs has no closed form.
+        with contextlib.suppress(ZeroDivisionError):
+            wanted.append(scheduler._get_closed_form_lr())
     is_near = functools.partial(math.isclose, rel_tol=1e-6)
     return not all(all(map(is_near, rates, it)) for it in wanted)
 

@@ -157,6 +157,7 @@ class StandIn(torch.Tensor):
         if axis is not None and is_for_user and axis == self._chosen_axis():
             sizes[axis] = count = EdgeCount(sizes[axis])
             count.has_any = functools.partial(self.recorder.tensors.has_any, int(count))
+            count.true = functools.partial(self.recorder.tensors.true_count, int(count))
         elif axis is not None and sizes[axis] == self.recorder.tensors.vertices:
             is_followed = self.recorder.follows_size and not self.traced.on_edges
             sizes[axis] = (VertexCount if is_followed else int)(sizes[axis])

@@ -136,9 +136,10 @@ class Tensors:
         # If the graph is taken kind by kind, the kinds at the ends of each relation and of a pair.
         self.relations: list[list[int]] = []
         self.paired: list[list[int]] = []
-        # Whether each relation has edges, and whether the user's code has asked that.
+        # Which relations have edges, how large the kinds are, and whether the user's code asks.
         self.has_edges: list[bool | None] = []
-        self.asks_for_edges = False
+        self.kind_counts: list[int] = []
+        self.asks_for_counts = False
         self._spacing = 2 * vertices + 1 + spacing
         # For each value, how many rows the tensors have that it was computed for.
         self.counts: dict[Value, set[int]] = {}
@@ -170,9 +171,15 @@ class Tensors:
         """Whether the kind or the relation that has this made-up number is not empty."""
         for number, has_edges in enumerate(self.has_edges):
             if self._lengths.get(EdgeSet(edge_type=number)) == count:
-                self.asks_for_edges = True
+                self.asks_for_counts = True
                 return has_edges
         return count in self._kinds.values() or None
+
+    def true_count(self, count: int) -> int | None:
+        """How many vertices the kind has that has this made-up number."""
+        found = [it for kind, it in enumerate(self.kind_counts) if self._kinds.get(kind) == count]
+        self.asks_for_counts |= bool(found)
+        return found[0] if found else None
 
     def note_rows(self, result: Traced) -> None:
         """Says that all which was recorded lately was computed for the vertices of `result`."""

@@ -60,7 +60,7 @@ def checked(job: Job, kind: str) -> list[int]:
 
 
 def test_checks_that_are_added_to_a_running_job_are_made_and_caught_up_with(lab):
-    job = job_by_hand(lab, batches_per_epoch=40, keep_epochs="all")
+    job = job_by_hand(lab, batches_per_epoch=40, keep_epochs=2000)
     underway = Underway(lab, job)
     join(lab, job, underway.train, "ab")
     underway.save_more()
@@ -97,7 +97,7 @@ def test_checks_that_fall_due_without_train_are_all_made_when_it_is_back(lab):
 
 
 def test_a_check_that_cannot_be_made_is_told_of_and_made_later(lab):
-    job = job_by_hand(lab, batches_per_epoch=300, recompute_every=3, keep_epochs="all")
+    job = job_by_hand(lab, batches_per_epoch=300, recompute_every=3, keep_epochs=2000)
     underway = Underway(lab, job)
     agents = dict(zip("ab", join(lab, job, underway.train, "ab"), strict=True))
     nodes = underway.wait_for("a check", lambda: job.run.events("node_started")[2:])

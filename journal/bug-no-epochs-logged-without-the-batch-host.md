@@ -14,5 +14,6 @@ The audit no longer forgives 60 s without them.
 **Test.** `tests/schedulers/test_slurm_batch_host.py::test_epochs_are_logged_without_the_command`, and `an_epoch_that_a_witness_has_logged_is_not_logged_again_and_delays_no_stall`.
 
 **What failed.** At first a witness's last epoch could take the place of another's stall, which then waited a whole turn. The stall now goes after such lines.
+And a thawed command whose lines had all been logged wrote an empty one, which is no JSON.
 
 **What is left.** A command that is cut off still logs its stall first, since a cut and a loss sound alike to it.

@@ -203,6 +203,7 @@ def test_a_stall_that_ends_before_the_login_machine_looks_is_told_there(isolated
     stall_without(command, underway)
     follower.resume()
     wait_until("the stall's line", lambda: "stalled: " in terminal.read_text()[before:], seconds=10)
+    assert_no_epoch_inside_a_stall(underway.run)
 
 
 def test_epochs_are_logged_without_the_command(isolated, short_folder):

@@ -385,7 +385,8 @@ struct Written {
 /// A try at adding the first `taken_bytes` of the unwritten lines.
 #[derive(Debug)]
 struct Attempt {
-    claim: Claim,
+    /// None if witnesses have logged all of them.
+    claim: Option<Claim>,
     taken_bytes: usize,
     after: Written,
 }
@@ -424,7 +425,7 @@ impl Tail {
                 Some(attempt) => attempt,
                 None => undecided.insert(self.next_attempt(written)?),
             };
-            if attempt.claim.append_to(&self.path)? {
+            if attempt.claim.as_ref().map_or(Ok(true), |claim| claim.append_to(&self.path))? {
                 *written = attempt.after;
                 lock(&self.unwritten).drain(..attempt.taken_bytes);
                 let _ = self.syncs.try_send(());
@@ -450,9 +451,11 @@ impl Tail {
             }
         }
         let (own, mut after) = (lock(&self.unwritten).clone(), *written);
-        let lines = own.split_inclusive(|&byte| byte == b'\n').flat_map(|line| after.admit(line)).collect();
-        let claim = Claim::new(written.bytes, lines, added.len() - theirs.len());
-        Ok(Attempt { after: Written { bytes: claim.end(), ..after }, claim, taken_bytes: own.len() })
+        let lines: Vec<_> =
+            own.split_inclusive(|&byte| byte == b'\n').flat_map(|line| after.admit(line)).collect();
+        let claim = (!lines.is_empty()).then(|| Claim::new(written.bytes, lines, added.len() - theirs.len()));
+        let bytes = claim.as_ref().map_or(written.bytes, Claim::end);
+        Ok(Attempt { after: Written { bytes, ..after }, claim, taken_bytes: own.len() })
     }
 }
 
@@ -569,9 +572,12 @@ mod tests {
         let (_scratch, folder, path) = shared_log()?;
         let mut log = Log::open(&path)?;
         add_witnessed(&folder, &"m1".into(), |_| Ok([saved(1), saved(2)]))?;
-        [saved(1), Event::Resumed { epoch: 1 }, saved(2), saved(3)].iter().for_each(|it| log.add(it));
+        log.add(&saved(1));
+        log.flush()?;
+        [Event::Resumed { epoch: 1 }, saved(2), saved(3)].iter().for_each(|it| log.add(it));
         log.flush()?;
         let text = std::fs::read(&path)?;
+        assert!(!text.windows(2).any(|it| it == b"\n\n"), "a line is empty");
         let events = Vec::<Event>::from_iter(text.split_inclusive(|&it| it == b'\n').filter_map(parse_line));
         assert_eq!(events, [saved(1), saved(2), Event::Resumed { epoch: 2 }, saved(3)]);
 
@@ -651,7 +657,11 @@ mod tests {
         frozen.add(&resumed);
         {
             let (written, undecided) = &mut *lock(&frozen.tail.written);
-            undecided.insert(frozen.tail.next_attempt(written)?).claim.publish(&path)?;
+            undecided
+                .insert(frozen.tail.next_attempt(written)?)
+                .claim
+                .iter()
+                .try_for_each(|it| it.publish(&path))?;
         }
         add_witnessed(&folder, &"m1".into(), |_| Ok(Some(stalled.clone())))?;
         assert_eq!(logged(&path)?, [resumed.clone(), stalled.clone()]);

@@ -1,8 +1,9 @@
 //! The saved epochs and the stalls of `events.jsonl`, read a little further each time.
 
 use std::collections::BTreeSet;
-use std::io::{BufRead, BufReader, Read, Seek, SeekFrom};
+use std::io::{BufRead, BufReader, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -11,9 +12,6 @@ use stratum_cluster::events::parse_line;
 use stratum_cluster::run_folder::EVENTS;
 use stratum_protocol::stragglers::Slow;
 use stratum_protocol::{Cause, Epoch, Facts, Stall};
-
-/// So much of a line has its time.
-const OPENING_BYTES: u64 = 64;
 
 /// An `epoch_saved` event.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,9 +109,11 @@ enum Line {
 #[derive(Debug, Default)]
 pub(crate) struct History {
     log: PathBuf,
-    /// Its opening has the time at which the run began, and so tells the run from a later one in the same folder.
+    /// It has the time at which the run began, and so tells the run from a later one in the same folder.
     first_line: Vec<u8>,
     read_bytes: u64,
+    /// The log's length and time when it was last read.
+    seen: Option<(u64, SystemTime)>,
     pub epochs: Vec<Saved>,
     pub outages: Vec<Outage>,
     pub remarks: Vec<Remark>,
@@ -133,9 +133,13 @@ impl History {
         let file = stratum_base::input::open_plain(&self.log)
             .with_context(|| format!("cannot read {}", self.log.display()))?;
         let (mut first_line, mut line) = (Vec::new(), Vec::new());
-        // `stratum train` polls this, and would take a longer read for work that moves.
-        BufReader::new((&file).take(OPENING_BYTES)).read_until(b'\n', &mut first_line)?;
-        let (file_bytes, mut log) = (file.metadata()?.len(), BufReader::new(file));
+        // `stratum train` polls this, and would take its reading for work that moves.
+        let (metadata, mut log) = (file.metadata()?, BufReader::new(file));
+        let (file_bytes, changed) = (metadata.len(), metadata.modified()?);
+        if self.seen == Some((file_bytes, changed)) {
+            return Ok(());
+        }
+        log.read_until(b'\n', &mut first_line)?;
         if first_line != self.first_line || file_bytes < self.read_bytes {
             *self = Self { log: self.log.clone(), first_line, ..Self::default() };
         }
@@ -146,6 +150,7 @@ impl History {
             self.read_bytes += line.len() as u64;
             line.clear();
         }
+        self.seen = Some((file_bytes, changed));
         Ok(())
     }
 

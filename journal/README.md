@@ -496,6 +496,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Rot in a backup or in `kept/` was never mended](bug-rot-in-backup-or-kept-stays.md)
 - [Scores and embeddings were invented](bug-invented-scores-and-embeddings.md)
 - [Shards on Ray's former hosts were never used](bug-ray-former-hosts-shards.md)
+- [Slips of the processor passed where 075f0b3 had caught them](bug-slips-in-entry-wise-work.md)
 - [Sound copies were logged as repaired](bug-sound-copies-logged-as-repaired.md)
 - [Sound modules were refused](bug-sound-modules-refused.md)
 - [Spare tiles were given up after ten tries](bug-spare-tiles-given-up.md)

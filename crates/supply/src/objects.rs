@@ -55,6 +55,17 @@ impl Storage for Bucket {
         };
         match self.names_at(&key(&within)?) {
             Err(Error::PermissionDenied { .. }) => Ok(Vec::new()),
+            // One key with `//` or a control character spoils a listing, so each place of a table's log is asked for.
+            Err(Error::InvalidPath { .. }) if !folder.ends_with("metadata") => {
+                let mut names = Vec::new();
+                for name in ["_delta_log", ".hoodie", "metadata"] {
+                    let inside = self.names_at(&key(format!("{within}/{name}").trim_start_matches('/'))?);
+                    if !inside.map_err(self.cannot("list the folders above", ""))?.is_empty() {
+                        names.push(name.into());
+                    }
+                }
+                Ok(names)
+            }
             names => names.map_err(self.cannot("list the folders above", "")),
         }
     }

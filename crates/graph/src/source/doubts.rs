@@ -6,6 +6,7 @@ use std::collections::{HashMap, HashSet};
 use anyhow::Result;
 use stratum_base::bad_input;
 
+use super::cell::Cell;
 use super::lists::within_brackets;
 
 /// More names than this that are all whole numbers with a unit, as `12 nM` is, are not taken for classes unasked.
@@ -47,14 +48,18 @@ pub(super) fn check_placeholders(place: &str, tally: &Tally, meant: &[String]) -
     Ok(())
 }
 
-/// The two lowest of some numbers that differ.
-pub(super) struct Lowest([f32; 2]);
+/// The two lowest of some numbers that differ, and the lowest as the table writes it.
+pub(super) struct Lowest([f32; 2], String);
 
 impl Lowest {
-    pub const OF_NONE: Self = Self([f32::INFINITY; 2]);
+    pub const OF_NONE: Self = Self([f32::INFINITY; 2], String::new());
 
-    pub fn see(&mut self, value: f32) {
+    pub fn see(&mut self, value: f32, row: &[Cell]) {
         let [first, second] = self.0;
+        if value < first {
+            let cell = row.iter().find(|cell| cell.number().is_some_and(|it| it as f32 == value));
+            self.1 = cell.map_or_else(|| value.to_string(), |it| it.text().into());
+        }
         if value < second && value != first {
             self.0 = [first.min(value), first.max(value)];
         }
@@ -62,14 +67,14 @@ impl Lowest {
 
     /// Refuses a row of nines far below all other labels, as surveys write for a missing one.
     pub fn check_is_no_placeholder(&self, place: &str) -> Result<()> {
-        let [first, second] = self.0;
+        let ([first, second], written) = (self.0, &self.1);
         if [-99.0, -999.0, -9999.0, -99999.0].contains(&first.trunc())
             && second.is_finite()
             && second > first / 2.0
         {
             bad_input!(
-                "{place} have {first} far below all others, which may stand for no label; add --missing-label={first}, \
-                 as the table writes it, if it does, or --task regression if it is a quantity"
+                "{place} have {first} far below all others, which may stand for no label; add --missing-label={written} \
+                 if it does, or --task regression if it is a quantity"
             );
         }
         Ok(())

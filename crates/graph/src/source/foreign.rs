@@ -12,6 +12,12 @@ const LOGS: [(&str, &str); 2] = [("_delta_log", "Delta Lake"), (".hoodie", "Hudi
 /// How the names begin under which Spark, Hadoop and Hive keep parts until their job is done.
 const STAGING: [&str; 5] = ["_temporary", ".spark-staging", ".hive-staging", "_tmp.", "__magic"];
 
+/// Whether it is called as Hive calls a whole version of a table: `base_0000002` or `base_0000002_v0000031`.
+fn is_hive_base(name: &str) -> bool {
+    let number = name.strip_prefix("base_").and_then(|it| it.split("_v").next());
+    number.is_some_and(|it| it.len() == 7 && it.bytes().all(|byte| byte.is_ascii_digit()))
+}
+
 /// `folders` have the table's parts, and lie in `root`. A log further up than a partition's counts only if they `are_parquet`.
 pub(super) fn check(
     root: &Path,
@@ -37,10 +43,12 @@ pub(super) fn check(
             BTreeSet::from_iter(ids.filter(|_| is_own))
         };
         let (started, committed) = (commits("_started_"), commits("_committed_"));
+        let bases = names.iter().filter(|it| is_hive_base(it) && own.contains(folder.join(it).as_path()));
         let log =
             (LOGS.into_iter().find(|(name, _)| has(name)))
                 .or(is_iceberg.then_some(("metadata folder", "Iceberg")))
                 .or((is_own && has("_spark_metadata")).then_some(("_spark_metadata", "a Spark stream")))
+                .or((bases.count() > 1).then_some(("base folder for each of several writes", "Hive")))
                 .or((committed.len() > 1)
                     .then_some(("_committed file for each of several writes", "Databricks")));
         if let Some((log, system)) = log {

@@ -34,6 +34,8 @@ pub(super) struct Ids {
     hashes: Option<Vec<u32>>,
     /// All that has followed the digits of a whole number, such as nothing or `.0`.
     fractions: BTreeSet<String>,
+    /// How those that are in no table have been written with an exponent.
+    notations: BTreeSet<Notation>,
     /// Whether an id of over 15 characters has been found under another spelling.
     has_joined_long_ids: AtomicBool,
 }
@@ -63,6 +65,7 @@ impl Ids {
             unlisted: Vec::new(),
             hashes: are_hashed.then(Vec::new),
             fractions: BTreeSet::new(),
+            notations: BTreeSet::new(),
             has_joined_long_ids: false.into(),
         })
     }
@@ -119,14 +122,18 @@ impl Ids {
     /// Adds a vertex that [`Self::find`] does not know.
     pub fn add_unlisted(&mut self, kind: Option<&str>, id: &str) -> Result<u32> {
         let Some((kind, id)) = self.within_kind(kind, id) else { return self.refuse(kind, id) };
-        let mut spellings = digits_of(id)
-            .into_iter()
-            .flat_map(|digits| self.fractions.iter().map(move |it| format!("{digits}{it}")));
+        let (notation, digits) = Notation::of(id).unzip();
+        let digits = digits.or_else(|| digits_of(id));
+        let mut spellings = digits.iter().flat_map(|digits| {
+            let plain = self.fractions.iter().map(move |it| format!("{digits}{it}"));
+            plain.chain(self.notations.iter().filter_map(move |it| it.spell(digits)))
+        });
         if let Some(other) = spellings.find(|it| self.find_exactly(kind, it).is_some()) {
             bad_input!(
                 "the ids {other:?} and {id:?} are one number; write them alike, or list them in a table of vertices"
             );
         }
+        self.notations.extend(notation);
         self.unlisted.push(kind as u16);
         self.insert(kind, id, Key::of(kind, Cell::Text(id)))
     }
@@ -271,6 +278,33 @@ fn without_exponent(id: &str) -> Option<String> {
     let (mantissa, _) = id.split_once("e+")?;
     let digits = id.parse::<f64>().ok().filter(|it| it.fract() == 0.0)?.to_string();
     (mantissa.len() > digits.len() || id.len() < digits.len()).then_some(digits)
+}
+
+/// A way to write a whole number with an exponent: NumPy's, R's `1e+05` or Java's `1.0E7`.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Notation {
+    decimals: usize,
+    mark: &'static str,
+    exponent_digits: usize,
+}
+
+impl Notation {
+    /// An id's notation, and the digits of its number. `1E10` has none, since it may be a name.
+    fn of(id: &str) -> Option<(Self, String)> {
+        let mark = if id.contains('E') && id.contains('.') { "E" } else { "e+" };
+        let (mantissa, exponent) = id.split_once(mark)?;
+        let digits = digits_of(&id.parse::<f64>().ok()?.to_string())?;
+        let decimals = mantissa.split_once('.').map_or(0, |it| it.1.len());
+        Some((Self { decimals, mark, exponent_digits: exponent.len() }, digits))
+    }
+
+    /// Gives nothing if it would round the number.
+    fn spell(&self, digits: &str) -> Option<String> {
+        let (Self { decimals, mark, exponent_digits }, number) = (self, digits.parse::<f64>().ok()?);
+        let text = format!("{number:.decimals$e}");
+        let (mantissa, exponent) = text.split_once('e')?;
+        (text.parse() == Ok(number)).then(|| format!("{mantissa}{mark}{exponent:0>exponent_digits$}"))
+    }
 }
 
 /// A name within a kind.

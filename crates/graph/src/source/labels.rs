@@ -91,7 +91,7 @@ impl<'a> LabelColumns<'a> {
     }
 
     /// Returns whether the row has a label.
-    pub fn push(&mut self, cells: &mut [Cell]) -> Result<bool> {
+    pub fn push(&mut self, cells: &mut [Cell], is_left_out: bool) -> Result<bool> {
         let is_among = |names: &[String], cell: Cell| names.iter().any(|it| *it == cell.text());
         let as_told = |cell| match cell {
             _ if is_among(&self.tables.missing_labels, cell) => Cell::Empty,
@@ -126,7 +126,9 @@ impl<'a> LabelColumns<'a> {
         self.width.check("labels", row.len())?;
         self.write_pending()?;
         self.values.extend(&row)?;
-        row.iter().for_each(|&it| self.lowest.see(it));
+        if !is_left_out {
+            row.iter().for_each(|&it| self.lowest.see(it, cells));
+        }
         self.row = row;
         Ok(self.row.iter().any(|it| !it.is_nan()))
     }
@@ -293,6 +295,7 @@ impl Terms<'_> {
             self.has_marks_in_names |= names
                 .iter()
                 .any(|it| it.contains(self.separator) || matches!(it, Cow::Owned(_)))
+                || inside == Some("") && text.ends_with(')')
                 || inside.is_none() && text.starts_with(['[', '(', '{']) && text.ends_with([']', ')', '}']);
             names.into_iter().map(Into::into).collect()
         });

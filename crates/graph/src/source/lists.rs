@@ -4,6 +4,9 @@ use std::borrow::Cow;
 
 /// The inside of such a list. Names that only begin and end with brackets, as `[2Fe-2S] binding [GO:1]` does, are none.
 pub(super) fn within_brackets(text: &str) -> Option<&str> {
+    if ["()", "set()", "character(0)", "integer(0)", "numeric(0)"].contains(&text) {
+        return Some("");
+    }
     let brackets = [("[", ']'), ("{", '}'), ("c(", ')')];
     let tuple = text.contains(',').then_some(("(", ')'));
     brackets.into_iter().chain(tuple).find_map(|(open, close)| {

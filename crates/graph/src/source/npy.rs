@@ -16,6 +16,7 @@ use zip::ZipArchive;
 use zip::result::ZipError;
 
 use super::array::{Array, Element};
+use super::parts::joined;
 use super::warn_of_unused;
 use crate::import::version_of;
 use crate::scratch::ScratchFile;
@@ -38,7 +39,10 @@ impl<'a> Arrays<'a> {
             return Ok(Self::Folder(path));
         }
         match ZipArchive::new(open_unchanged(workspace, path)?) {
-            Ok(archive) => Ok(Self::Archive(path, archive)),
+            Ok(mut archive) => {
+                check_is_one_archive(path, &mut archive)?;
+                Ok(Self::Archive(path, archive))
+            }
             Err(error) => bad_input!(
                 "{} is truncated or is not an .npz file ({error}); write it again with numpy.savez, \
                  or name a folder of .npy files (a table of vertices needs --edges)",
@@ -121,6 +125,14 @@ pub(super) fn is_given(path: &Path) -> bool {
     !path
         .symlink_metadata()
         .is_err_and(|it| matches!(it.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory))
+}
+
+/// Refuses an archive that does not list its first member, since a later one of that name, or a later archive, hides it.
+pub(super) fn check_is_one_archive(path: &Path, archive: &mut ZipArchive<File>) -> Result<()> {
+    // A damaged member is refused when it is read.
+    let starts = (0..archive.len()).map(|at| archive.by_index_raw(at).map_or(0, |it| it.header_start()));
+    anyhow::ensure!(starts.min().unwrap_or(0) == 0, joined(path));
+    Ok(())
 }
 
 /// Copies a member to a scratch file, where it can be read by position. This also checks its CRC.

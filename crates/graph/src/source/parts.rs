@@ -103,12 +103,15 @@ impl Part {
             };
             let paths = Vec::from_iter(found.iter().map(|it| real.join(&it.name)));
             let are_parquet = paths.iter().any(|it| is_called_parquet(it));
-            foreign::check(
-                &real,
-                paths.iter().filter_map(|it| it.parent()).collect(),
-                are_parquet,
-                &names_in,
-            )?;
+            let parents = BTreeSet::from_iter(paths.iter().filter_map(|it| it.parent()));
+            // A link may lead into another table.
+            for &folder in parents.iter().filter(|_| storage.is_none()) {
+                let target = folder.canonicalize()?;
+                if target != folder {
+                    foreign::check(&target, BTreeSet::from([target.as_path()]), are_parquet, &names_in)?;
+                }
+            }
+            foreign::check(&real, parents, are_parquet, &names_in)?;
         }
         found.sort_by_cached_key(|it| (with_padded_numbers(&it.name), it.name.clone()));
         if found.is_empty() {

@@ -39,6 +39,10 @@ pub(super) enum QuoteError {
         "a cell on line {0} has a quote after a backslash; add --quotes escaped if that belongs to the cell"
     )]
     Escaped(u64),
+    #[error(
+        "a cell on line {0} has a backslash that escapes nothing, which --quotes escaped would drop; write the table with doubled quotes (in R, with qmethod = 'double'), and leave the option out"
+    )]
+    LoneBackslash(u64),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -89,7 +93,10 @@ impl<R> CheckedQuotes<R> {
                 (self.opening_line, self.seems_escaped) = (self.line, false);
                 Place::Quoted
             }
-            (Place::AfterBackslash, _) if self.is_escaped => Place::Quoted,
+            (Place::AfterBackslash, b'"' | b'\\') if self.is_escaped => Place::Quoted,
+            (Place::AfterBackslash, _) if self.is_escaped => {
+                return Err(io::Error::other(QuoteError::LoneBackslash(self.line)));
+            }
             (Place::Quoted | Place::AfterBackslash, b'"') => {
                 self.seems_escaped |= self.place == Place::AfterBackslash;
                 Place::AfterQuote

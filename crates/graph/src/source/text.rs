@@ -9,8 +9,8 @@ use csv::StringRecord;
 use stratum_base::{BadInput, bad_input, warn};
 
 use super::batch::Column;
-use super::npy::unpack;
-use super::parts::{Part, joined};
+use super::npy::{check_is_one_archive, unpack};
+use super::parts::Part;
 use super::quotes::{CheckedQuotes, QuoteError, Quotes, swallows_rows};
 use crate::Options;
 use crate::workspace::Workspace;
@@ -105,6 +105,8 @@ pub(super) struct Records {
     doubts_quotes: bool,
     /// The table's role, if a row that repeats its header is refused.
     doubts_repeats: Option<Role>,
+    /// Whether the header has pandas' `0` and `1` above cells that are no numbers, so that no row is like it.
+    has_numbers_above_names: bool,
     /// A matrix has no blank rows to skip: its rows are known by their positions.
     is_table: bool,
     /// The columns' names.
@@ -174,6 +176,7 @@ impl Records {
             decimal_comma: format.decimal_comma,
             doubts_quotes: format.quotes.is_none(),
             doubts_repeats: role.filter(|it| has_header && !format.header.contains(it)),
+            has_numbers_above_names: false,
             is_table: role.is_some(),
             columns: Vec::new(),
             first: None,
@@ -202,6 +205,10 @@ impl Records {
             self.columns.insert(0, String::new());
             self.numbered_rows = Some(0);
         }
+        self.has_numbers_above_names = ["0", "1"].iter().all(|number| {
+            let mut cells = self.columns.iter().zip(self.first.iter().flatten());
+            cells.any(|(name, cell)| name == number && cell.trim().parse::<f64>().is_err())
+        });
         Ok(())
     }
 
@@ -274,6 +281,12 @@ impl Records {
         if record[0].starts_with('\u{feff}') {
             bad_input!("{}: it begins with a byte-order mark, {ADVICE}", self.place_of(record));
         }
+        if self.has_numbers_above_names && record.iter().eq(self.columns.iter().map(String::as_str)) {
+            bad_input!(
+                "{}: it repeats the header, {ADVICE}, or rename the columns if it is a row",
+                self.place_of(record)
+            );
+        }
         let is_a_name = |cell: &str| {
             let is_alike = |name: &str| {
                 let [name, cell] = [name, cell].map(|it| it.trim_start_matches(['#', '%']).trim());
@@ -305,7 +318,8 @@ fn check_is_a_table(path: &Path, head: &[u8]) -> Result<()> {
     if head.get(256..262) == Some(b"\0ustar") {
         bad_input!("{} is a tar archive; unpack it, and give the table or its folder", path.display());
     }
-    if head.get(..14).is_some_and(|it| it.eq_ignore_ascii_case(b"%%MatrixMarket")) {
+    let banner = &head[usize::from(head.starts_with(b"%%"))..];
+    if banner.get(..13).is_some_and(|it| it.eq_ignore_ascii_case(b"%MatrixMarket")) {
         bad_input!(
             "{} is in the Matrix Market format; remove its comments and its line of sizes, and add --undirected if it is \
              symmetric",
@@ -325,7 +339,7 @@ fn decompressed(workspace: &Workspace, part: &Part) -> Result<(Text, bool)> {
     }
     if magic.starts_with(b"PK\x03\x04") {
         let mut archive = zip::ZipArchive::new(file).map_err(|error| damaged(error.into()))?;
-        anyhow::ensure!(archive.offset() == 0, joined(&part.path));
+        check_is_one_archive(&part.path, &mut archive)?;
         let names =
             (0..archive.len()).filter_map(|at| Some(archive.by_index_raw(at).ok()?.name_raw().to_vec()));
         let names = names.map(|it| String::from_utf8_lossy(&it).into_owned());

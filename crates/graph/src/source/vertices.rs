@@ -171,7 +171,7 @@ impl<'a> Vertices<'a> {
         if let Some(kind) = kind {
             self.kinds.extend(&[self.kind_names.code_type(kind)?])?;
         }
-        let is_labelled = self.labels.push(labels)?;
+        let is_labelled = self.labels.push(labels, given.or(drawn).is_none())?;
         self.splits.push(given.or(drawn.filter(|_| is_labelled)));
         Ok(())
     }

@@ -438,18 +438,22 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [After a killed restore, a new run pruned the backup](bug-cut-restore-destroys-the-backup.md)
 - [After an upgrade, nothing could reach a detached Ray run](bug-upgrade-strands-a-ray-run.md)
 - [Agents that a run had left vouched for an old epoch](bug-left-agents-vouch.md)
+- [An appended zip archive kept only its last chunk](bug-appended-zip.md)
 - [An assignment that a full disk refused was never written](bug-assignment-never-written.md)
 - [An emptied folder passed for the run that it had held](bug-emptied-folder-keeps-its-spares.md)
 - [An error of reading made a run forget what it had inherited](bug-read-error-forgets-inheritance.md)
+- [An id first seen with an exponent became two vertices](bug-exponent-first.md)
 - [An import lost its folder, or could not publish from it](bug-import-loses-its-folder.md)
 - [An import threw its work away after passing faults](bug-import-discards-its-work.md)
 - [An unreadable shard was never restored, and hid its neighbours](bug-unreadable-shard-never-restored.md)
+- [An unrelated key ended an import from a bucket](bug-unrelated-key.md)
 - [Another `eval_every` ended a run at its best epoch](bug-patience-ends-improving-run.md)
 - [Arguments beside `x_dict` were left out or made up](bug-arguments-beside-x-dict.md)
 - [Attaching to 128 machines flooded `train`](bug-attaching-floods-train.md)
 - [Attaching with a changed job dropped two warnings](bug-attaching-drops-warnings.md)
 - [Draws and filters on edges went wrong](bug-draws-and-filters-on-edges.md)
 - [Dropout was left out of a trace](bug-dropout-left-out.md)
+- [Empty sets became a class](bug-empty-sets.md)
 - [Every release was 0.1.0](bug-one-version-for-all-releases.md)
 - [Harmful rounding in a few rows was saved for up to 15 batches](bug-harm-outside-the-sample.md)
 - [Harmful rounding of gradients, or only in evaluation, passed the guard](bug-harm-in-gradients-and-evaluation.md)
@@ -474,6 +478,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Machines with notice left with the only copies of tiles](bug-notice-takes-the-last-tiles.md)
 - [Made-up counts became a model's numbers](bug-made-up-counts.md)
 - [Many machines never got into a site's etcd](bug-etcd-logins-never-finish.md)
+- [More headers and outdated parts became edges](bug-more-lines-as-edges.md)
 - [New credentials ended the backup](bug-renewed-credentials-end-the-backup.md)
 - [Newcomers outvoted the machines that stayed after a notice](bug-newcomers-outvote-those-that-stay.md)
 - [One `predict` stranded a run that had finished while detached](bug-predict-strands-a-finished-run.md)
@@ -503,6 +508,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [The areas of links depended on the vertices' order, and on `eval_negatives`](bug-link-areas-follow-vertex-order.md)
 - [The best epoch lost its third holder for good](bug-best-epoch-loses-third-holder.md)
 - [The check against torch was skipped in silence](bug-check-against-torch-skipped.md)
+- [The doubt of -999 refused sound tables](bug-nines-refused-wrongly.md)
 - [The page listed accuracies as ROC-AUC](bug-page-lists-another-metric.md)
 - [The page showed a plan that had trained nothing](bug-plan-that-trained-nothing.md)
 - [The time left was over ten times too short](bug-false-time-left.md)
@@ -524,6 +530,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [`--from` left kept epochs out](bug-from-drops-kept-epochs.md)
 - [`--from` refused what Stratum advises, and allowed what it should not](bug-from-refuses-sound-jobs.md)
 - [`--from` went on from a removed run of the same path](bug-from-a-removed-run.md)
+- [`--quotes escaped` dropped backslashes](bug-dropped-backslashes.md)
 - [`disjoint_train_ratio` left a rare type unlearned in silence](bug-disjoint-ratio-leaves-a-type-unlearned.md)
 - [`export --parts` left out a tensor whose name had rotted](bug-parts-drop-a-tensor.md)
 - [`export` did not put good shards together](bug-export-ignores-good-shards.md)

@@ -547,3 +547,4 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [`verify` misjudged backups](bug-verify-misjudges-a-backup.md)
 - [`verify` never ended while one disk hung](bug-verify-waits-for-a-hung-disk.md)
 - [`verify` vouched for an epoch that was not yet saved](bug-verify-ahead-of-status.md)
+- [The tests of same bits starved each other](bug-same-bits-tests-starve-each-other.md)

@@ -443,6 +443,15 @@ fn check_many_with(case: Case, input: Input, usual: u64) {
 }
 
 fn check_many_in(case: Case, input: Input, usual: u64, racks: impl Fn(u64) -> Racks) {
+    // In one process, all tests' nodes would share the lock of one address space, and their references one pool of threads.
+    if std::env::var_os("STRATUM_TEST_IS_ALONE").is_none() {
+        let mut alone = std::process::Command::new(std::env::current_exe().unwrap());
+        alone.args(["--nocapture", "--exact", std::thread::current().name().unwrap()]);
+        let done = alone.envs([("STRATUM_TEST_IS_ALONE", "1"), ("RAYON_NUM_THREADS", "2")]).output().unwrap();
+        let said = String::from_utf8_lossy(&[done.stdout, done.stderr].concat()).into_owned();
+        assert!(done.status.success() && said.contains("1 passed"), "{said}");
+        return;
+    }
     let cases = std::env::var("STRATUM_RANDOM_GRIDS").map_or(usual, |cases| cases.parse().unwrap());
     for (seed, precision) in (0..cases)
         .flat_map(|seed| [Precision::Float32, Precision::Int16, Precision::Int8].map(|it| (seed, it)))

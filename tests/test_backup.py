@@ -231,3 +231,19 @@ def test_the_lag_is_known_though_a_power_cut_has_emptied_the_word_of_it(lab: Lab
     assert status(lab, run)["backup"]["epochs_behind"] == 0
     lab.train(job)
     assert status(lab, run)["backup"]["epochs_behind"] == 0
+
+
+def test_a_restored_run_misses_only_the_epochs_that_its_backup_had(lab: Lab) -> None:
+    job = job_with(lab, files := lab.fresh("backup"), keep_epochs="all", eval_every=0)
+    lab.train(job)
+    # A backup that lags skips epochs.
+    for path in [job.run.folder, *files.glob("*/epochs/00000[245]-*")]:
+        shutil.rmtree(path)
+    for index in files.glob("*/index*"):
+        index.unlink()
+    lab.stratum("train", job, "--redo-lost-epochs")
+    lab.stratum("verify", job.run)
+    lab.stratum("verify", lab.train(job.update(training={"epochs": 7})))
+    for copy in list(job.run.folder.glob("**/epochs/000003")):
+        shutil.rmtree(copy)
+    assert "epoch 3 has 0" in lab.stratum("verify", job.run, code=1).stderr

@@ -85,7 +85,13 @@ fn read_through(place: &Place, archive: &Archive) -> Result<Option<Verification>
         .since(0)
         .iter()
         .map(|record| examine(record, &contents, |it| promise.holders.contains(it)));
-    let is_due = |it: &Finding| it.epoch <= saved && keeps(it.epoch);
+    let best = commit_log.get(saved).and_then(Record::best_epoch).filter(|&best| keeps(best));
+    let restored = archive.assignment.as_ref().and_then(|it| it.standing().subject.restored.as_ref());
+    let is_given_up = |Finding { epoch, good, bad, .. }: &Finding| {
+        (good.is_empty() && bad.is_empty() && best != Some(*epoch))
+            && restored.is_some_and(|it| it.has_given_up(*epoch))
+    };
+    let is_due = |it: &Finding| it.epoch <= saved && keeps(it.epoch) && !is_given_up(it);
     // An epoch that is committed may not be saved yet.
     let saved_by_now =
         if keeps(saved) { saved } else { Archive::open_until(place, |_| true)?.saved.epoch().max(saved) };
@@ -101,7 +107,6 @@ fn read_through(place: &Place, archive: &Archive) -> Result<Option<Verification>
         [] => problems.push(what),
         _ => unchecked.push(format!("{what}, and {} cannot be read", listed(&silent))),
     };
-    let best = commit_log.get(saved).and_then(Record::best_epoch).filter(|&best| keeps(best));
     let needed = BTreeSet::from_iter([0, saved].into_iter().chain(best).filter(|&epoch| keeps(epoch)));
     for epoch in needed.into_iter().filter(|&epoch| commit_log.get(epoch).is_none() && saved > 0) {
         missing(format!("no machine that answers has the record of saved epoch {epoch}"));

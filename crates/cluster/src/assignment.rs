@@ -16,6 +16,7 @@ use stratum_model::{Model, Optimizer, Tape, shard};
 use stratum_node::control::Task;
 use stratum_plan::{Plan, Program, Workload};
 use stratum_planner::{Planned, Resources};
+use stratum_protocol::backup::Restored;
 use stratum_protocol::store::Checksum;
 use stratum_protocol::{AssignmentId, Epoch, Goal, Leeway, Machine, RunSpec, RunState, Training};
 
@@ -53,6 +54,9 @@ pub struct Subject {
     /// What its epochs are known by, from its first assignment on.
     #[serde(default)]
     pub lineage: Lineage,
+    /// Set if the run has gone back to its backup.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored: Option<Restored>,
 }
 
 /// The epochs that a run took over. They may be of other settings, so it never trains them again.
@@ -140,6 +144,7 @@ impl Subject {
             inherited: None,
             id: None,
             lineage: Lineage::default(),
+            restored: None,
         })
     }
 
@@ -285,6 +290,7 @@ impl Subject {
     /// A run that has inherited its epochs never used first weights, so it keeps those that it has on record.
     pub fn carry_on(&mut self, earlier: &Self) {
         (self.inherited, self.lineage) = (earlier.inherited.clone(), earlier.lineage);
+        self.restored.clone_from(&earlier.restored);
         self.keep_record_of_import(earlier);
         if self.inherited.is_some() && self.initial != earlier.initial && self.has_model_of(earlier) {
             (self.initial, self.model) = (earlier.initial, earlier.model.clone());

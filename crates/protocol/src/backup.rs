@@ -1,6 +1,9 @@
 //! What a backup copies, and what it removes. It may lag, so it has no part in what counts as saved.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
 
 use crate::keeping::oldest_kept;
 use crate::{Epoch, Keeping, Record};
@@ -21,6 +24,28 @@ pub fn prerequisites(record: &Record, has_inherited: bool) -> Vec<Epoch> {
 pub fn keeping(newest: &Record, keep: Option<u64>, good: &BTreeSet<Epoch>) -> Keeping {
     let own = oldest_kept(keep, good.range(..=newest.epoch).copied());
     Keeping { from: own.min(newest.kept_from), ..newest.keeping() }
+}
+
+/// What a run found when it last went back to its backup.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Restored {
+    /// The backup's newest epoch. If that was damaged, the run went on from an older one.
+    pub newest: Epoch,
+    /// The epochs that it had skipped or pruned.
+    gaps: Vec<Range<Epoch>>,
+}
+
+impl Restored {
+    /// Of a backup that has reached `newest`. It or the run's folder `had` a copy of these epochs, good or not.
+    pub fn new(newest: Epoch, had: &BTreeSet<Epoch>) -> Self {
+        let gaps = had.iter().zip(had.iter().skip(1)).map(|(one, &next)| one + 1..next);
+        Self { newest, gaps: gaps.filter(|gap| !gap.is_empty() && gap.end <= newest).collect() }
+    }
+
+    /// Whether `epoch` was given up with the old machines, so that the run does not miss it.
+    pub fn has_given_up(&self, epoch: Epoch) -> bool {
+        self.gaps.iter().any(|gap| gap.contains(&epoch))
+    }
 }
 
 #[cfg(test)]

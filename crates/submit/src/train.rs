@@ -120,7 +120,12 @@ fn train_under(
         watchdog.retire();
         let check = || if may_have_a_batch_job { check_dataset().map(drop) } else { Ok(()) };
         // Two commands that begin a run together may draw two ids, and still mean one job. A lineage comes only later.
-        sbatch::train(&Subject { id: None, lineage: Default::default(), ..subject }, &recovery, check, user)?;
+        sbatch::train(
+            &Subject { id: None, lineage: Default::default(), restored: None, ..subject },
+            &recovery,
+            check,
+            user,
+        )?;
         return Ok(store_at(folder.path(KEPT)).survey(0).commit_log);
     }
     job.cluster.etcd.iter().try_for_each(stratum_cluster::etcd::check_site)?;
@@ -224,7 +229,10 @@ fn establish(
     recovery: &Recovery,
     user: &User,
 ) -> Result<()> {
-    restored.map_or(Ok(()), |it| backup::go_back(it, folder, user))?;
+    if let Some(backup) = restored {
+        backup::go_back(backup, folder, user)?;
+        subject.restored = folder.subject()?.and_then(|it| it.restored);
+    }
     let filling = recovery.from.as_ref().map(|old| Filling::From(old.display().to_string()));
     folder.identify(None, filling).map(|id| subject.id = Some(id))
 }

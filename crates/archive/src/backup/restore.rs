@@ -6,7 +6,7 @@ use stratum_cluster::assignment::Assignment;
 use stratum_cluster::disk::{self, Folder, store_at};
 use stratum_cluster::run_folder::{ASSIGNMENT, JOB, KEPT, NAMES, RunFolder};
 use stratum_cluster::run_state::{Filing, FolderState};
-use stratum_protocol::backup::prerequisites;
+use stratum_protocol::backup::{Restored, prerequisites};
 use stratum_protocol::store::{Reading, Store};
 use stratum_protocol::{Epoch, Goal, RunSpec};
 
@@ -36,7 +36,7 @@ impl Backup {
             let which = if epoch == 0 { "first" } else { "best" };
             warn(format_args!("the run's {which} epoch, {epoch}, is lost unless a machine still has it"));
         }
-        let filing = match own {
+        let mut filing = match own {
             // The folder may be an old copy, from before an epoch was found wrong.
             Some(own) => {
                 let mut verdicts = assignment.verdicts;
@@ -55,6 +55,9 @@ impl Backup {
                 Filing { assignment: Assignment { spec, etcd: None, ..assignment }, state }
             }
         };
+        let mut had = &self.epochs() | &[0].into();
+        had.extend(folder.stores().iter().flat_map(|(_, path)| store_at(path).list().unwrap_or_default()));
+        filing.assignment.subject.restored = self.newest().map(|it| Restored::new(it, &had));
         folder.write_durably(ASSIGNMENT, &filing).map(|()| newest)
     }
 

@@ -8,6 +8,7 @@ import socket
 import pytest
 
 import graphs
+from faults import status
 from harness import grid
 from test_foreign_runs import edit_assignment
 from test_supply import bucket as bucket
@@ -61,3 +62,20 @@ def test_a_backup_is_trusted_no_more_than_a_copy(lab, bucket):
     predict = ["predict", (lab.folder / "backup").rename(lab.fresh("given")), "a.npy", "--epoch=1"]
     assert "--dataset" in lab.stratum(*predict, code=2, env=reader).stderr
     lab.stratum(*predict, env=author)
+
+
+def test_a_copy_at_the_very_path_is_not_trusted_and_the_original_needs_no_home(lab, bucket):
+    lab.stratum("import", lab.source(graphs.messy()), "s3://graphs/theirs")
+    training = {"epochs": 1, "backup": "s3://graphs/backup"}
+    job = lab.job("s3://graphs/theirs", training=training, **grid(1, 1, tls=False))
+    run = lab.train(job, env={"XDG_STATE_HOME": "/proc/none"})
+    lab.environment["XDG_STATE_HOME"] = str(lab.fresh("state"))
+    assert "not taken" not in lab.stratum("predict", run, "a.npy").stderr
+    assert not status(lab, run)["backup"]["error"]
+
+    shutil.copytree(run.folder.rename(lab.fresh("theirs")), run)
+    for place in ([run], [training["backup"], "--backup", "--epoch=1"]):
+        assert "--dataset" in lab.stratum("predict", *place, "a.npy", code=2).stderr
+    said = lab.stratum("predict", run, "a.npy", "--dataset=s3://graphs/theirs").stderr
+    assert "`training.backup`, `cluster.tls`" in said
+    assert "is not asked" in status(lab, run)["backup"]["error"]

@@ -19,6 +19,7 @@ pub mod identity;
 pub mod locks;
 pub mod net;
 pub mod parts;
+pub mod places;
 pub mod process;
 pub mod run_folder;
 pub mod run_state;

@@ -358,14 +358,6 @@ impl RunFolder {
     }
 }
 
-/// Whether `folder` is the user's, and lies at the path that its job has `named`. A stranger must guess that to pass.
-pub fn is_in_place(named: &Path, folder: &Path) -> bool {
-    // Any folder is `/proc/self/cwd/NAME` to the one who stands beside it.
-    let is_fixed = named.is_absolute() && !named.iter().any(|step| step == "cwd");
-    let [was, is] = [named, folder].map(|path| path.canonicalize().ok());
-    is_fixed && was.is_some() && was == is && private::check_owner(folder).is_ok()
-}
-
 /// Opens a file of a run's folder, but never through a link, which could lead to any of the user's files.
 pub fn open_own(path: &Path, options: &mut fs::OpenOptions) -> std::io::Result<File> {
     let path = &pinned(path);

@@ -46,7 +46,6 @@ use stratum_protocol::monitor::Event;
 pub use self::elected::plan_for_agent;
 pub use self::machines::check_machines;
 pub use self::parts::export_parts;
-pub use self::places::remember_places;
 pub use self::predict::{Question, open_dataset, predict};
 pub use self::recompute::recompute;
 pub use self::solo::train_alone;

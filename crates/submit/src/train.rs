@@ -234,7 +234,9 @@ fn establish(
         subject.restored = folder.subject()?.and_then(|it| it.restored);
     }
     let filling = recovery.from.as_ref().map(|old| Filling::From(old.display().to_string()));
-    folder.identify(None, filling).map(|id| subject.id = Some(id))
+    subject.id = Some(folder.identify(None, filling)?);
+    crate::places::remember(&subject.job, folder);
+    Ok(())
 }
 
 /// Locks the folder, and checks it again, as another command may have had it meanwhile.

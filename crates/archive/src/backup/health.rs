@@ -9,6 +9,7 @@ use serde::de::IgnoredAny;
 use stratum_base::is_url;
 use stratum_base::timeouts::PROMPT;
 use stratum_cluster::net::Query;
+use stratum_cluster::places;
 use stratum_cluster::process::within;
 use stratum_cluster::run_folder::BACKUP;
 use stratum_job::Job;
@@ -48,7 +49,9 @@ pub(crate) fn lag(archive: &Archive, job: &Job) -> Option<BackupLag> {
     // What `stratum train` has filed holds unless machines have gone on without it.
     let is_final = !job.cluster.launcher.outlives_the_command() || archive.log.ending.is_some();
     let mut is_known = is_kept || (is_final && progress.epoch.is_some());
-    if !is_kept {
+    if !is_kept && !places::may_read(places::BACKUP, &location, &archive.folder) {
+        progress.error.get_or_insert("it is not asked, as you have trained no job with it here".into());
+    } else if !is_kept {
         let id = archive.assignment.as_ref().and_then(|it| it.standing().subject.id.clone());
         // On another host, the same path may lead elsewhere.
         let is_the_place = archive.is_home || is_url(&location);

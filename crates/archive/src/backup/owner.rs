@@ -10,7 +10,7 @@ use stratum_base::{bad_input, is_url, private};
 use stratum_cluster::assignment::Subject;
 use stratum_cluster::disk;
 use stratum_cluster::identity::RunId;
-use stratum_cluster::run_folder::{BACKUP, RunFolder, is_in_place};
+use stratum_cluster::run_folder::{BACKUP, RunFolder};
 use stratum_job::Job;
 use stratum_protocol::REDO;
 use stratum_protocol::store::Reading;
@@ -131,14 +131,6 @@ impl Backup {
     /// Whether it was last written from another folder than this.
     pub fn has_other_home(&self, folder: &RunFolder) -> bool {
         self.owner.iter().flat_map(|it| &it.home).any(|it| resolved(it) != resolved(&folder.0))
-    }
-
-    /// Whether it is this user's, and lies where `job` has put it.
-    pub(super) fn is_in_place(&self, job: &Job) -> bool {
-        job.training.backup.as_ref().is_some_and(|named| match is_url(named) {
-            true => named == self.location(),
-            false => is_in_place(named.as_ref(), self.location().as_ref()),
-        })
     }
 
     /// Fails unless the run in `folder` may write here.

@@ -21,10 +21,7 @@ impl Backup {
     pub fn restore(&self, folder: &RunFolder, is_wanted: impl Fn(Epoch) -> bool) -> Result<Epoch> {
         let Description { mut assignment, last_check, names } = self.description()?;
         assignment.subject.id = folder.run_id()?;
-        // A run that lies where it was trained is trusted. A stranger's backup that is only predicted from must not be.
-        if assignment.subject.id.is_some() || self.is_in_place(&assignment.subject.job) {
-            assignment.subject.job.run.clone_from(&folder.0);
-        }
+        assignment.subject.job.run.clone_from(&folder.0);
         let own = folder.assignment()?;
         if own.is_none() {
             folder.write_durably(JOB, &assignment.subject.job)?;

@@ -42,7 +42,6 @@ pub struct Args {
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
     let job = Job::load(&args.job)?;
-    stratum_submit::remember_places(&job);
     warn_of_unused(&job);
     let progress = Progress::new(&job.training)?;
     let Args { redo_lost_epochs: redo_lost, redo_up_to, new_etcd, gone, from, .. } = args;

@@ -247,3 +247,45 @@ def test_a_restored_run_misses_only_the_epochs_that_its_backup_had(lab: Lab) -> 
     for copy in list(job.run.folder.glob("**/epochs/000003")):
         shutil.rmtree(copy)
     assert "epoch 3 has 0" in lab.stratum("verify", job.run, code=1).stderr
+
+
+def test_an_old_image_of_the_folder_neither_answers_nor_trains_beside_its_backup(lab: Lab) -> None:
+    run = lab.train(job := job_with(lab, lab.fresh("backup")))
+    image = shutil.copytree(run, lab.fresh("image"))
+    saves = lab.train(job.update(training={"epochs": 9})).events("epoch_saved")
+    assert status(lab, image)["epoch"] == 6
+    shutil.rmtree(run)
+    image.rename(run)
+    for command in (["status", run], ["export", run, "out"], ["predict", run, "out.npy"]):
+        assert "which has epoch 9" in lab.stratum(*command, code=1).stderr
+    assert "--redo-lost-epochs" in lab.stratum("train", job, code=2).stderr
+    lab.stratum("train", job, "--redo-lost-epochs")
+    assert [it["seconds"] for it in run.events("epoch_saved")] == [it["seconds"] for it in saves]
+    lab.stratum("verify", run)
+
+
+def test_old_images_of_all_machines_neither_answer_nor_train_beside_the_backup(lab: Lab) -> None:
+    job = job_with(lab, files := lab.fresh("backup")).update(**grid(3, 1, machines=3, **MANUAL))
+    underway = Underway(lab, job)
+    join(lab, job, underway.train, "abc")
+    underway.save_more()
+    lab.close()
+    images = {name: shutil.copytree(lab.folder / name, lab.fresh(name)) for name in "abc"}
+    agent = ["agent", "--join", underway.train.join_address()]
+    agent += ["--credentials", job.run.folder / "credentials"]
+    for name in images:
+        lab.start(*agent, "--name", name, "--dir", name)
+    goal = job.run.latest_epoch() + 100
+    wait_until("the backup", lambda: max(epochs_in(files), default=0) > goal)
+    lab.close()
+    for name, image in images.items():
+        shutil.rmtree(lab.folder / name)
+        lab.start(*agent, "--name", name, "--dir", image.rename(lab.folder / name))
+
+    told = lambda: lab.stratum("status", job.run, code=1).stderr  # noqa: E731
+    wait_until("the advice", lambda: "--redo-lost-epochs" in told(), 60)
+    newest = epochs_in(files)[-1]
+    job.update(training={"epochs": newest + 2})
+    assert f"from epoch {newest}" in lab.stratum("train", job, "--redo-lost-epochs").stderr
+    assert job.run.history() == lab.reference(job).history()
+    assert status(lab, job.run)["epoch"] == newest + 2

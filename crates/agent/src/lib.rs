@@ -92,6 +92,7 @@ struct Loop {
     discovery: Discovery,
     witness: Witness,
     run_log: RunLog,
+    backup: backup::BackupReader,
     port_watch: PortWatch,
     spare_tiles: SpareTiles,
     rounds_due: Time,
@@ -231,6 +232,7 @@ impl Loop {
         if let Some(logged) = self.run_log.last_epoch(now, self.agent.awaits_log(now), &self.context) {
             self.agent.on_log_read(now, logged);
         }
+        self.agent.on_backup(self.backup.poll(now, self.renewed.1, &self.context));
         if self.agent.has_lost_issuer(now)
             && let Some(standing) = self.context.assignment().and_then(|errand| errand.resumes.clone())
         {

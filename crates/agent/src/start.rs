@@ -102,6 +102,7 @@ pub fn run(options: Options, ending: Ending) -> Result<()> {
         discovery: Discovery::new(context.clone(), input.clone()),
         witness: Default::default(),
         run_log: Default::default(),
+        backup: Default::default(),
         port_watch: Default::default(),
         spare_tiles: Default::default(),
         rounds_due: now,

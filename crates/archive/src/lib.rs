@@ -29,6 +29,7 @@ use stratum_cluster::disk::{Folder, store_at};
 use stratum_cluster::events::LogState;
 use stratum_cluster::identity::Filling;
 use stratum_cluster::net::{Client, Directory, Query, Roster, answer_from_store, resolve};
+use stratum_cluster::places;
 use stratum_cluster::process::background;
 use stratum_cluster::run_folder::{ASSIGNMENT, CREDENTIALS, EVENTS, JOB, MACHINES, ROSTER, RunFolder};
 use stratum_cluster::run_state::FolderState;
@@ -37,7 +38,7 @@ use stratum_job::{Job, Launcher};
 use stratum_protocol::agent::Wanted;
 use stratum_protocol::saved::{Answers, Saved, Vantage};
 use stratum_protocol::store::{Contents, Store};
-use stratum_protocol::{Epoch, Goal, Heartbeat, Machine, Part, Record, RunSpec, listed};
+use stratum_protocol::{Epoch, Goal, Heartbeat, Machine, Part, REDO, Record, RunSpec, listed};
 use stratum_wire::Credentials;
 
 use self::backup::{Backup, is_backup};
@@ -121,6 +122,8 @@ pub struct Archive {
     vantage: Vantage,
     /// Records that only a silent machine's mirror has.
     unheard: Vec<Record>,
+    /// What the backup says against a folder that passes for whole.
+    outdated: Option<String>,
     /// The latest saved epoch.
     pub saved: Saved,
 }
@@ -132,6 +135,23 @@ impl Archive {
             let mut workers = answers.run().into_iter().flat_map(|run| &run.placement);
             calls.awaited.is_empty() && workers.all(|it| answers.asked.contains(it))
         })
+        .map(Self::held_to_backup)
+    }
+
+    /// A folder that has come back from an old image has no machine to say so. A copy beside its original is a run of its own.
+    fn held_to_backup(mut self) -> Self {
+        let is_alone = self.is_whole && self.follower.is_none();
+        let job = self.assignment.as_ref().map(|it| &it.subject.job).filter(|job| {
+            (is_alone && job.training.backup.is_some())
+                && (job.run.canonicalize().ok() == self.folder.0.canonicalize().ok()
+                    || !job.run.join(ASSIGNMENT).exists())
+        });
+        let location = job.and_then(|it| it.training.backup.as_ref());
+        self.outdated = location
+            .filter(|it| places::may_read(places::BACKUP, it, &self.folder))
+            .and_then(|it| backup::shows_outdated(it, &self.folder));
+        self.saved = Saved::new(self.saved.epoch(), self.saved.is_latest() && self.outdated.is_none());
+        self
     }
 
     /// The same, but once it knows the latest epoch, it waits for more machines only until `has_heard_enough`.
@@ -205,6 +225,7 @@ impl Archive {
             is_whole,
             vantage: Vantage::Joined,
             unheard,
+            outdated: None,
             saved,
         };
         archive.is_whole = archive.keeps_stores_in_folder() || state.has_ended;
@@ -420,6 +441,15 @@ impl Archive {
             return format!(
                 "the latest saved epoch is not known (it is {} or later), as a backup may lag",
                 self.saved.epoch()
+            );
+        }
+        if let Some(why) = &self.outdated {
+            return format!("the latest saved epoch is not known, as {why}");
+        }
+        if self.assignment.as_ref().is_some_and(|it| self.answers.are_behind_backup(&it.spec)) {
+            return format!(
+                "the latest saved epoch is not known, as the machines that answer are behind the run's backup. Bring back \
+                 those that trained last, or go on from the backup with `stratum train {REDO}`"
             );
         }
         if self.has_moved_on() {

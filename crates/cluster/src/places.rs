@@ -7,14 +7,16 @@
 //! - in the folder, salted with what the kernel gave a new file there, which holds where the home does not last.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 use stratum_base::{is_url, private};
 
-use crate::run_folder::RunFolder;
+use crate::run_folder::{RunFolder, open_own};
 
 /// The key of the job's dataset.
 pub const DATASET: &str = "dataset";
@@ -41,10 +43,12 @@ impl Note {
         home_of_notes().is_some_and(is_at_home) || self.salted(folder).is_some_and(is_in_folder)
     }
 
-    /// No archive or copy can choose a file's inode, or the time at which that last changed.
+    /// No archive or copy can choose a file's inode, or the time at which that last changed. A file system that does not
+    /// keep that time gives the one of the last write instead, which can be chosen.
     fn salted(&self, folder: &RunFolder) -> Option<String> {
         private::check_owner(&folder.0).and(private::check_not_planted(&folder.path(SALTED_NOTES))).ok()?;
-        let salt = folder.path(SALT).symlink_metadata().ok().filter(|it| it.is_file() && it.nlink() == 1)?;
+        let salt = folder.path(SALT).symlink_metadata().ok()?;
+        let salt = Some(salt).filter(|it| it.is_file() && it.nlink() == 1 && it.ctime() != it.mtime())?;
         Some(digest(&(&self.0, salt.ino(), salt.ctime(), salt.ctime_nsec())))
     }
 }
@@ -64,6 +68,8 @@ pub fn remember(notes: &[Note], folder: &RunFolder) {
     }
     if notes[0].salted(folder).is_none() {
         _ = folder.replace(SALT, &[]);
+        _ = open_own(&folder.path(SALT), File::options().write(true))
+            .and_then(|it| it.set_modified(SystemTime::now() - Duration::from_secs(60)));
     }
     let mut all: BTreeSet<String> = folder.read(SALTED_NOTES).ok().flatten().unwrap_or_default();
     all.extend(notes.iter().filter_map(|note| note.salted(folder)));

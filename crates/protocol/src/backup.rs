@@ -1,12 +1,13 @@
-//! What a backup copies, and what it removes. It may lag, so it has no part in what counts as saved.
+//! What a backup copies, what it removes, and what it shows of its run. It may lag, so it has no part in what counts as saved.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use stratum_base::timeouts::{PROMPT, SILENCE};
 
 use crate::keeping::oldest_kept;
-use crate::{Epoch, Keeping, Record};
+use crate::{Epoch, Keeping, Record, Time};
 
 /// What a backup must have before the epoch of `record`, since a run that goes on from there cannot make it again.
 pub fn prerequisites(record: &Record, has_inherited: bool) -> Vec<Epoch> {
@@ -24,6 +25,48 @@ pub fn prerequisites(record: &Record, has_inherited: bool) -> Vec<Epoch> {
 pub fn keeping(newest: &Record, keep: Option<u64>, good: &BTreeSet<Epoch>) -> Keeping {
     let own = oldest_kept(keep, good.range(..=newest.epoch).copied());
     Keeping { from: own.min(newest.kept_from), ..newest.keeping() }
+}
+
+/// What a machine has learnt from the backup, which alone can show that all disks within reach are old.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BackupWord {
+    /// Whether the machine has been away, and is about to hear what was saved meanwhile.
+    pub is_awaited: bool,
+    /// The newest epoch that it has seen there. The run may have saved later ones.
+    pub newest: Epoch,
+}
+
+/// When a machine asks the backup: as it starts, and whenever it is back from a silence in which the run may have left it.
+#[derive(Debug, Default)]
+pub struct BackupInquiry {
+    etcd_heard: Option<Time>,
+    asked: Option<Time>,
+    word: BackupWord,
+}
+
+impl BackupInquiry {
+    /// Whether to ask now, given when etcd was last heard. Nothing waits for an answer for longer than [`PROMPT`].
+    pub fn is_due(&mut self, now: Time, etcd_heard: Option<Time>) -> bool {
+        let before = std::mem::replace(&mut self.etcd_heard, etcd_heard).or(self.asked);
+        let is_due =
+            self.asked.is_none() || before.zip(etcd_heard).is_some_and(|(was, is)| is >= was + SILENCE);
+        if is_due {
+            (self.asked, self.word.is_awaited) = (Some(now), true);
+        }
+        self.word.is_awaited &= self.asked.is_some_and(|asked| now < asked + PROMPT);
+        is_due
+    }
+
+    /// Takes in what came of the question that was `asked` then. An epoch counts however late it comes.
+    pub fn on_answer(&mut self, asked: Time, newest: Option<Epoch>) {
+        self.word.is_awaited &= self.asked != Some(asked);
+        self.word.newest = self.word.newest.max(newest.unwrap_or(0));
+    }
+
+    /// What is known so far.
+    pub fn word(&self) -> BackupWord {
+        self.word
+    }
 }
 
 /// What a run found when it last went back to its backup.

@@ -222,6 +222,8 @@ pub struct Heartbeat {
     pub knows_latest: bool,
     /// Whether `saved` takes in the run's log, which has every epoch that was announced.
     pub knows_log: bool,
+    /// What it has learnt from the job's backup.
+    pub backup: crate::backup::BackupWord,
     /// The epoch up to which `recompute_every` needs nothing more, by a submitter's word or for want of room.
     pub checked: Epoch,
     /// How long its agent has run at most, while that is too short for the machine to have been missed before.

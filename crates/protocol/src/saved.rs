@@ -117,7 +117,16 @@ impl Answers {
             None => (published, self.committed() <= published),
         };
         let is_current = self.heartbeats.values().all(|it| it.assignment <= spec.id);
-        Saved::new(epoch.max(published), is_settled && is_current && self.are_enough(spec, vantage))
+        let await_backup =
+            !self.any_has_caught_up() && self.heartbeats.values().any(|it| it.backup.is_awaited);
+        let are_enough = self.are_enough(spec, vantage) && !await_backup && !self.are_behind_backup(spec);
+        Saved::new(epoch.max(published), is_settled && is_current && are_enough)
+    }
+
+    /// Whether the backup shows that all their disks are old.
+    pub fn are_behind_backup(&self, spec: &RunSpec) -> bool {
+        let given_up = spec.leave.as_ref().map_or(0, |leave| leave.up_to);
+        self.highest(|it| Some(it.backup.newest)) > self.committed().max(given_up)
     }
 
     /// The epoch that a command which is in doubt has the agents remember, and report as saved to later commands.

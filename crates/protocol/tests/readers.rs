@@ -97,6 +97,15 @@ fn a_record_counts_where_nobody_can_remember_that_it_was_announced() {
     assert_eq!(latest("a b c", &[("b", training(7, 0)), ("c", training(7, 0))]), Exactly(7));
 }
 
+/// Alone, it cannot tell a blackout from its own restart. Either answer of its would be wrong in one of the two.
+#[test]
+fn one_machine_that_has_restarted_cannot_know_whether_its_last_record_counts() {
+    let fresh = all_synced(Heartbeat { first_generation: Some(2), ..without_nodes(training(7, 0)) });
+    let beside =
+        |other: Heartbeat| latest("a b c", &[("a", fresh.clone()), ("b", other.clone()), ("c", other)]);
+    assert_eq!([fresh.clone(), training(7, 0)].map(beside), [Exactly(8), Exactly(7)]);
+}
+
 #[test]
 fn two_machines_that_are_cut_off_or_restarted_may_have_witnessed_what_was_committed() {
     let [a, b, c] = ["a", "b", "c"].map(|name| (name, all_synced(training(7, 4))));

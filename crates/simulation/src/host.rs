@@ -8,6 +8,7 @@ use rustix::time::{ClockId, clock_gettime};
 use stratum_base::NodeId;
 use stratum_base::timeouts::{ETCD_REQUEST, HEARTBEAT, LATE, SILENCE};
 use stratum_protocol::agent::{DiskEvent, DiskWork, Gathering, Shards, Supply, Wanted, Work};
+use stratum_protocol::backup::BackupInquiry;
 use stratum_protocol::coordinator::Answer;
 use stratum_protocol::store::{Checksum, Disk, Store, shard_path};
 use stratum_protocol::tenure::Tenure;
@@ -20,6 +21,9 @@ use crate::etcd::Leader;
 use crate::nodes::{Node, Run, weights_at};
 use crate::shards::{INITIAL_SHARDS, decode, encode, weights_in};
 use crate::world::{Message, World};
+
+const BACKUP_LAG_EPOCHS: Epoch = 3;
+const BACKUP_LATENCY: Time = Time::from_millis(2500);
 
 #[derive(Debug)]
 pub struct Host {
@@ -54,6 +58,10 @@ pub struct Up {
     pub ran_at: Time,
     /// What commands have had it remember.
     pub given: Option<Epoch>,
+    pub etcd_heard: Option<Time>,
+    pub inquiry: BackupInquiry,
+    /// When the job's `backup` was asked, if it has yet to answer.
+    pub backup_asked: Option<Time>,
 }
 
 #[derive(Debug)]
@@ -107,6 +115,9 @@ impl World {
             renew_at,
             ran_at,
             given: None,
+            etcd_heard: None,
+            inquiry: BackupInquiry::default(),
+            backup_asked: None,
         });
         self.look_at_disk(index);
     }
@@ -136,6 +147,16 @@ impl World {
             (up.leader, up.renew_at) =
                 (etcd.renew(now, name, up.agent.is_unled(time), candidate), now + HEARTBEAT);
             up.agent.on_lease_renewed(time);
+            up.etcd_heard = Some(time);
+        }
+        if self.setup.has_backup {
+            let saved = up.agent.run().map_or(0, |run| run.witnessed);
+            self.backed_up = self.backed_up.max(saved.saturating_sub(BACKUP_LAG_EPOCHS));
+            if let Some(asked) = up.backup_asked.take_if(|asked| time >= *asked + BACKUP_LATENCY) {
+                up.inquiry.on_answer(asked, Some(self.backed_up));
+            }
+            up.backup_asked = up.inquiry.is_due(time, up.etcd_heard).then_some(time).or(up.backup_asked);
+            up.agent.on_backup(up.inquiry.word());
         }
         if self.setup.sees_log && up.agent.awaits_log(time) {
             up.agent.on_log_read(time, self.monitor.told().epoch);

@@ -47,6 +47,8 @@ pub struct Setup {
     pub has_embeddings: bool,
     /// Whether the machines can read the run's log themselves.
     pub sees_log: bool,
+    /// Whether the job has a `backup`, which they can read.
+    pub has_backup: bool,
     /// How many more nodes than its own each machine has room for.
     pub vacancies: u64,
     /// The one epoch that is evaluated, if any, and so is the best.
@@ -79,6 +81,7 @@ impl Default for Setup {
             splits_stages: false,
             has_embeddings: false,
             sees_log: false,
+            has_backup: false,
             vacancies: 0,
             best: None,
             epoch: HEARTBEAT,
@@ -111,6 +114,8 @@ pub struct Load {
 /// A run that never finishes.
 #[derive(Debug)]
 pub struct World {
+    /// The newest epoch in the job's `backup`.
+    pub(crate) backed_up: Epoch,
     /// Since it was last taken.
     pub load: Load,
     pub(crate) setup: Setup,
@@ -178,6 +183,7 @@ impl World {
         let (now, cuts, checker, requests, starts, sent, events, ids) = Default::default();
         let mut world = Self {
             load: Load::default(),
+            backed_up: 0,
             submitter: Submitter::new(&spec, names.len()),
             hosts: names.into_iter().map(host).collect(),
             monitor: Monitor::new(now, spec.clone(), Told::default()),

@@ -19,7 +19,11 @@ fn seconds(count: u64) -> Duration {
 
 /// A run that trains on `FIRST` with no command attached. Only `SPARES` could take their place.
 fn unattended() -> Result<World, String> {
-    let mut world = World::new(Setup { machines: 2, spares: 5, machines_per_kernel: 2, ..Setup::default() });
+    unattended_with(Setup::default())
+}
+
+fn unattended_with(setup: Setup) -> Result<World, String> {
+    let mut world = World::new(Setup { machines: 2, spares: 5, machines_per_kernel: 2, ..setup });
     world.run_to_epoch(4)?;
     world.change_plan(&FIRST);
     world.run_to_epoch(20)?;
@@ -81,6 +85,15 @@ fn witnesses_wait_beside_an_etcd_from_the_moment_of_their_cut() {
     world.run(seconds(2)).unwrap();
     world.back_up(&ETCD_HOSTS);
     go_on_elsewhere_and_forget(&mut world).unwrap();
+}
+
+#[test]
+fn they_do_wait_if_the_job_has_a_backup() -> Outcome {
+    let mut world = unattended_with(Setup { has_backup: true, ..Setup::default() })?;
+    cut_off(&mut world);
+    world.run(seconds(2))?;
+    world.back_up(&ETCD_HOSTS);
+    go_on_elsewhere_and_forget(&mut world)
 }
 
 #[test]

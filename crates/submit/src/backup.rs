@@ -2,12 +2,13 @@
 
 use anyhow::{Context, Result};
 use stratum_archive::Place;
-use stratum_archive::backup::{Backup, Keeper, Progress};
+use stratum_archive::backup::{Backup, Keeper, Progress, shows_outdated};
 use stratum_base::timeouts::PROMPT;
 use stratum_base::{BadInput, bad_input, is_url};
 use stratum_cluster::assignment::Subject;
 use stratum_cluster::identity::{Filling, RunId};
 use stratum_cluster::locks::is_requeued;
+use stratum_cluster::places;
 use stratum_cluster::process::within;
 use stratum_cluster::run_folder::{BACKUP, KEPT, RunFolder};
 use stratum_graph::{Dataset, Inaccessible};
@@ -17,7 +18,7 @@ use stratum_protocol::Epoch;
 use crate::User;
 use crate::names::Names;
 
-/// Refuses a job whose backup can never work, or is another run's. It writes nothing.
+/// Refuses a job whose backup can never work, is another run's, or is ahead of the run's folder. It writes nothing.
 pub fn check(folder: &RunFolder, job: &Job) -> Result<()> {
     refuse_unless(folder, job, |backup, folder| {
         // The login machine has claimed it, so this host has another folder of that name.
@@ -29,7 +30,15 @@ pub fn check(folder: &RunFolder, job: &Job) -> Result<()> {
             );
         }
         backup.require_open_to(folder)
-    })
+    })?;
+    // Machines that may have gone on since are held to the backup by themselves.
+    if let (Some(location), Some(earlier)) = (&job.training.backup, folder.subject()?)
+        && !folder.may_be_training(&earlier.job)?
+        && let Some(why) = shows_outdated(location, folder)
+    {
+        bad_input!("{why}. To train this copy by itself, give it another `backup`");
+    }
+    Ok(())
 }
 
 /// The same, and makes the backup this run's.
@@ -108,9 +117,10 @@ pub fn go_back(mut backup: Backup, folder: &RunFolder, user: &User) -> Result<()
     Ok(())
 }
 
-/// Whether the job's backup has epochs of the run in `folder`, and so is no place of a stranger's choosing.
+/// Whether the job's backup may be read, and has epochs of the run in `folder`. It then holds nothing else of the user's.
 pub fn is_begun(folder: &RunFolder, job: &Job) -> bool {
-    let backup = job.training.backup.as_ref().and_then(|it| Backup::open(it).ok());
+    let location = job.training.backup.as_ref().filter(|it| places::may_read(places::BACKUP, it, folder));
+    let backup = location.and_then(|it| Backup::open(it).ok());
     backup.is_some_and(|it| it.newest().is_some() && it.require_open_to(folder).is_ok())
 }
 

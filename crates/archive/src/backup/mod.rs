@@ -21,6 +21,7 @@ mod keeper;
 mod owner;
 mod restore;
 mod round;
+mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind, Write};
@@ -42,6 +43,7 @@ pub(crate) use self::health::lag;
 pub use self::keeper::{Keeper, Progress};
 use self::owner::Owner;
 pub use self::owner::{check_place, is_backup};
+pub use self::witness::{newest_of, shows_outdated};
 
 const RUN: &str = "run";
 const INDEX: &str = "index";
@@ -84,10 +86,14 @@ pub struct Backup {
 impl Backup {
     /// Lists what is at `location`, which may be nothing.
     pub fn open(location: &str) -> Result<Self> {
-        let (owner, index, listed, copies) = Default::default();
-        let mut backup = Self { files: Files::open(location)?, owner, index, listed, copies };
+        let mut backup = Self::unlisted(location)?;
         backup.refresh().with_context(|| format!("cannot read the backup at {location}"))?;
         Ok(backup)
+    }
+
+    fn unlisted(location: &str) -> Result<Self> {
+        let (owner, index, listed, copies) = Default::default();
+        Ok(Self { files: Files::open(location)?, owner, index, listed, copies })
     }
 
     /// Where it is.
@@ -101,11 +107,7 @@ impl Backup {
         (self.owner, self.listed) = (owner, BTreeMap::new());
         // It is read before the listing, which thus has all that it names, but for what has since been pruned.
         self.index = self.files.get_either(&self.twins(INDEX)).if_good()?;
-        let id = |name: String| {
-            let (epoch, crc) = name.split_once('-')?;
-            epoch.parse().ok().zip(u32::from_str_radix(crc, 16).ok())
-        };
-        for id in self.files.store.list(&self.path(EPOCHS))?.into_iter().filter_map(id) {
+        for id in self.list_copies()? {
             let copy = Reading::of(known.remove(&id).map_or_else(|| self.read_manifest(id), Ok));
             self.listed.insert(id, !matches!(copy, Reading::Absent));
             if let Reading::Found(copy) = copy {
@@ -113,6 +115,14 @@ impl Backup {
             }
         }
         Ok(())
+    }
+
+    fn list_copies(&self) -> Result<BTreeSet<CopyId>> {
+        let id = |name: String| {
+            let (epoch, crc) = name.split_once('-')?;
+            epoch.parse().ok().zip(u32::from_str_radix(crc, 16).ok())
+        };
+        Ok(self.files.store.list(&self.path(EPOCHS))?.into_iter().filter_map(id).collect())
     }
 
     /// Its newest epoch. The run may have saved later ones.

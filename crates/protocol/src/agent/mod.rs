@@ -28,6 +28,7 @@ pub use self::notice::Departure;
 use self::notice::Notice;
 use self::storage::Storage;
 pub use self::storage::{DiskEvent, DiskWork, Shards};
+use crate::backup::BackupWord;
 use crate::store::Contents;
 use crate::{
     AssignmentId, Cause, CommitLog, Directive, Epoch, GenerationId, Goal, Heartbeat, Incarnation, Location,
@@ -93,6 +94,7 @@ pub struct Agent {
     knows_latest: bool,
     /// When a submitter that keeps the run's log last wrote.
     log_heard: Option<Time>,
+    backup: BackupWord,
     checked: Epoch,
     location: Option<Location>,
     rack: Option<stratum_base::Rack>,
@@ -144,6 +146,7 @@ impl Agent {
             saved: None,
             knows_latest: false,
             log_heard: None,
+            backup: BackupWord::default(),
             checked: 0,
             location: None,
             rack: None,
@@ -315,6 +318,12 @@ impl Agent {
             self.on_reported(Some(logged), false);
             self.on_log(now);
         }
+    }
+
+    /// No coordinator may go back in silence behind an epoch that the backup has either.
+    pub fn on_backup(&mut self, word: BackupWord) {
+        self.on_reported(Some(word.newest).filter(|&epoch| epoch > 0), false);
+        self.backup = word;
     }
 
     /// The submitter has made the checks up to `epoch`, so what was kept for them may go.
@@ -700,6 +709,7 @@ impl Agent {
             saved: self.saved,
             knows_latest: self.knows_latest,
             knows_log: self.knows_log(now),
+            backup: self.backup,
             checked: self.checked,
             location: self.location,
             rack: self.rack,

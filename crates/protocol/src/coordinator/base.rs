@@ -26,7 +26,7 @@ impl Coordinator {
         }
         // A pass is given its epoch.
         if !self.run.knows_latest && !matches!(self.spec.goal, Goal::Predict(_)) {
-            self.read_enough_disks()?;
+            self.read_enough_disks().filter(|()| !self.awaits_backup())?;
             self.run.knows_latest = true;
         }
         // After a loss of power nobody remembers what was declared saved, and it must not be taken for nothing.
@@ -65,11 +65,15 @@ impl Coordinator {
     }
 
     /// Whether silent machines may have saved epochs of which nothing here would know: no log is heard, and etcd
-    /// has lost commits, as it has fewer than a machine knows.
+    /// has lost commits, as it has fewer than a machine knows. Or the backup is about to tell.
     pub(super) fn is_blind(&self) -> bool {
         let known = self.detector.present().map(|(_, it)| it.stored.known);
         let known = known.fold(self.commit_log.next_epoch(), Epoch::max);
-        known > self.known_to_etcd && !self.has_log() && self.could_have_gone_on()
+        ((known > self.known_to_etcd && !self.has_log()) || self.awaits_backup()) && self.could_have_gone_on()
+    }
+
+    fn awaits_backup(&self) -> bool {
+        self.detector.present().any(|(_, it)| it.backup.is_awaited)
     }
 
     /// Whether the machines that have fallen silent since the nodes last ran are enough to save epochs.

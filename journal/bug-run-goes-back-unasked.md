@@ -83,3 +83,19 @@ exempt, and spares that were silent when the nodes started do not count. Nothing
 
 The fix that lets machines believe the log was kept in spite of that. Its case takes a person who restores the folder and the disks, and whose `stratum train` would believe the same log.
 The bug before it took only a blackout and one dead machine, and cost as long as nobody looked.
+
+**Tried again, with the backup as the witness.** The proof above needs every readable byte to be old, and the job's `backup` is not. It may lag, so it can show that disks are old and never that they are new.
+
+- An agent asks it when it starts, and when it hears etcd after 5 s of silence (`BackupInquiry`). Its newest epoch counts as announced, so the coordinator goes on from no older one, and commands give none as the latest.
+  A coordinator that does not know the latest epoch waits for those answers, for 3 s at most, since an outage of the backup must not stop a run. A later answer still stops the nodes.
+- A folder that should hold all of its run is held to the backup by `train`, `status`, `export`, `predict` and `verify`. Before, an old image of it trained saved epochs again.
+- An epoch that a restore has passed over as damaged witnesses nothing.
+
+`simulation/tests/backups.rs`, `they_do_wait_if_the_job_has_a_backup` and the two tests of old images in `tests/test_backup.py` show it.
+It costs a few small reads of the backup for each agent's start and each command on an ended run, and up to 3 s for each while the backup hangs.
+
+What remains is a run with no backup, or whose backup is out of reach or no newer than the images. Nor can the backup end the wait for a command after a blackout: images that were made
+after its last copy have the bytes of a plain blackout, the backup's included. Only a backup that every save waits for could, and then its outage would stop the run.
+
+**One machine after a blackout** once gave its last record as the latest epoch if it heard a coordinator, and now two must answer. `one_machine_that_has_restarted_cannot_know_whether_its_last_record_counts` shows why:
+the same heartbeat goes with epoch 8 if the others have restarted too, and with 7 if they have not.

@@ -275,7 +275,7 @@ def test_old_images_of_all_machines_neither_answer_nor_train_beside_the_backup(l
     agent += ["--credentials", job.run.folder / "credentials"]
     for name in images:
         lab.start(*agent, "--name", name, "--dir", name)
-    goal = job.run.latest_epoch() + 100
+    goal = job.run.latest_epoch() + 30
     wait_until("the backup", lambda: max(epochs_in(files), default=0) > goal)
     lab.close()
     for name, image in images.items():

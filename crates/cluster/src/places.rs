@@ -49,7 +49,13 @@ impl Note {
         private::check_owner(&folder.0).and(private::check_not_planted(&folder.path(SALTED_NOTES))).ok()?;
         let salt = folder.path(SALT).symlink_metadata().ok()?;
         let salt = Some(salt).filter(|it| it.is_file() && it.nlink() == 1 && it.ctime() != it.mtime())?;
-        Some(digest(&(&self.0, salt.ino(), salt.ctime(), salt.ctime_nsec())))
+        Some(digest(&(
+            &self.0,
+            folder.0.canonicalize().ok()?.as_os_str(),
+            salt.ino(),
+            salt.ctime(),
+            salt.ctime_nsec(),
+        )))
     }
 }
 

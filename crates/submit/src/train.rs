@@ -187,7 +187,7 @@ fn train_under(
     let mut run = Run { session, dataset, replanner, checks, slow: None };
     match planned {
         Some((mut assignment, prediction)) => {
-            assignment.subject.id = subject.id;
+            (assignment.subject.id, assignment.subject.restored) = (subject.id, subject.restored);
             let machines = emulated_machines(&mut assignment, &run.session.folder);
             user.note(format!(
                 "{} machines are emulated on this host, so the copies of each epoch share one physical disk",

@@ -23,7 +23,7 @@ def test_a_detached_run_grows_and_shrinks(lab: Lab, bucket: Path, kind: str) -> 
     shutil.copytree(dataset, bucket / "graph")
     cluster = MANUAL | {"machines": 3, "nodes": 3, "max_machines": 4, "cores": 1}
     cluster |= {"link_rate": "10Gbit/s", "link_round_trip_ms": 0.1, "link_core_seconds_per_gb": 0.1}
-    cluster["replace_after_seconds"] = 6
+    cluster["replace_after_seconds"] = 2
     tables = {"cluster": cluster, "plan": {"stages": 1, "use_all_nodes": True}}
     place = "s3://graphs/graph" if kind == "bucket" else dataset
     underway = Underway(lab, job := lab.job(place, model={"hidden_channels": 256}, **tables))

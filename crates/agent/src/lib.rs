@@ -238,8 +238,9 @@ impl Loop {
         {
             self.follow(now, standing.into());
         }
-        if let Some(((spec, run), ours)) =
-            self.agent.resized(now, fastrand::u64(..)).zip(self.context.assignment())
+        let resized = self.agent.resized(now, fastrand::u64(..)).zip(self.context.assignment());
+        if !self.planner.goes_first(now, resized.is_some())
+            && let Some(((spec, run), ours)) = resized
         {
             println!("no `stratum train` is attached, so the nodes move onto {} machines", spec.slots.len());
             self.follow(now, ours.resized(spec, run).into());

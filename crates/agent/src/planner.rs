@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
-use stratum_base::timeouts::STALL_DEADLINE;
+use stratum_base::timeouts::{SILENCE, STALL_DEADLINE};
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::process::{CAP_BYTES, Output, Process, be_nice, itself};
 use stratum_job::Ports;
@@ -48,11 +48,22 @@ pub(crate) struct PlannerProcess {
     serial: u64,
     not_before: Time,
     backoff: Duration,
+    /// Since when the coordinator has called for the nodes to move under the plan that they have.
+    move_due_since: Option<Time>,
 }
 
 impl PlannerProcess {
     pub fn new(inputs: Sender<Input>, niceness: i32) -> Self {
-        Self { inputs, niceness, running: None, serial: 0, not_before: Time::ZERO, backoff: STALL_DEADLINE }
+        let (not_before, backoff) = (Time::ZERO, STALL_DEADLINE);
+        Self { inputs, niceness, running: None, serial: 0, not_before, backoff, move_due_since: None }
+    }
+
+    /// Whether a move under the old plan, if one `is_due`, is to wait for a proposal.
+    ///
+    /// The planner waits for a lost machine as long as the coordinator does, but learns of the loss later.
+    pub fn goes_first(&mut self, now: Time, is_due: bool) -> bool {
+        self.move_due_since = is_due.then(|| self.move_due_since.unwrap_or(now));
+        self.running.is_some() && self.move_due_since.is_some_and(|since| now < since + SILENCE)
     }
 
     /// Starts the process if it `is_wanted`, and ends it unless it `may_stay`.

@@ -43,7 +43,8 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
         Query::Directory => {
             let assignment = context.assignment().map_or(Default::default(), |assignment| assignment.spec.id);
             let etcd = context.etcd.state().endpoints();
-            json_answer(&Directory { assignment, etcd, roster: lock(&context.roster).clone() })
+            let member = context.member_status();
+            json_answer(&Directory { assignment, etcd, member, roster: lock(&context.roster).clone() })
         }
         Query::Epoch(Wanted::FreshShard(generation, epoch, node, offset)) => {
             Ok(Box::new(Cursor::new(context.outbox.piece_of_shard(generation, epoch, node, offset)?)))

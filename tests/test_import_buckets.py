@@ -1,12 +1,14 @@
 """Imports from and to a bucket, while requests fail and other commands use the same prefix."""
 
 import contextlib
+import hashlib
 import http.client
+import os
 import re
 import shutil
-import sys
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -15,7 +17,7 @@ import pytest
 
 from harness import PATIENCE_SECONDS
 from test_import_tasks import digests, made, reach
-from test_import_whole import MEASURE
+from test_import_whole import peak_of
 from test_supply import bucket  # noqa: F401
 from test_tables_as_saved import EDGES, VERTICES, tables, text_of
 
@@ -83,6 +85,59 @@ def test_the_users_objects_are_not_overwritten(lab, proxy):
     (prefix / "labels.bin").rename(prefix / "notes.txt")
     lab.stratum(*SMALL, "s3://graphs/d")
     assert (prefix / "notes.txt").read_text() == "mine"
+
+
+def test_a_dataset_that_may_not_be_read_is_not_taken_for_absent(lab, proxy):
+    (prefix := proxy.folder / "d").mkdir()
+    (prefix / "meta.json").write_text("mine")
+    proxy.rule = lambda it: 403 if re.match("(HEAD|GET) .*meta.json", it.requestline) else None
+    assert "meta.json" in lab.stratum(*SMALL, "s3://graphs/d", code=2).stderr
+    assert [it.read_text() for it in prefix.iterdir()] == ["mine"]
+
+
+def test_no_row_is_taken_from_another_version_than_was_listed(lab, proxy):
+    def put(edges):
+        (proxy.folder / "e.csv").write_text(text := text_of(edges))
+        (about / "etag").write_text(f'"{hashlib.md5(text.encode()).hexdigest()}"')
+        os.utime(proxy.folder / "e.csv", (1, 1))
+
+    (about := next(lab.folder.glob("metadata*")) / "graphs/e.csv/meta").mkdir(parents=True)
+    turned = EDGES | {"target": EDGES["target"][::-1]}
+    proxy.rule = lambda request: put(turned if "Range" in request.headers else EDGES)
+    said = lab.stratum("import", "d", "--edges=s3://graphs/e.csv", code=2).stderr
+    assert "the source changed" in said
+
+
+@pytest.mark.parametrize("name", ["e.csv", "e.parquet"])
+def test_a_downloaded_piece_that_rots_in_scratch_is_not_imported(lab, proxy, name):
+    edges = {"source": ["a" * 1000] * 3000, "target": ["b"] * 3000}
+    (proxy.folder / "e.csv").write_text(text_of(edges))
+    plainly = {"compression": "none", "use_dictionary": False, "write_statistics": False}
+    pq.write_table(pa.table(edges), proxy.folder / "e.parquet", **plainly)
+    asked, goes_on = threading.Event(), threading.Event()
+
+    def rule(request):
+        if re.match(r"bytes=2097\d{3}-", request.headers.get("Range", "")):
+            asked.set()
+            goes_on.wait(PATIENCE_SECONDS)
+
+    proxy.rule = rule
+    running = lab.start("import", "d", f"--edges=s3://graphs/{name}")
+    running.wait_for("its second request", asked.is_set)
+
+    def rot():
+        for file in Path(f"/proc/{running.pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if (
+                    str(file.readlink()).endswith("(deleted)")
+                    and b"aaa" in file.read_bytes()[500:503]
+                ):
+                    with file.open("r+b") as copy:
+                        return os.pwrite(copy.fileno(), b"c", 500)
+
+    running.wait_for("its first piece", rot)
+    goes_on.set()
+    assert "scratch file" in running.finish(code=None) and not (lab.folder / "d").exists()
 
 
 def test_of_two_imports_to_one_prefix_one_is_refused(lab, proxy):
@@ -167,8 +222,7 @@ def test_a_log_above_a_prefix_is_found(lab, proxy):
 
 def test_an_upload_keeps_the_cap(lab, proxy):
     recipe = ["--vertices=15000", "--edges=1000", "--features=1000", "--memory=40MB"]
-    done = lab.run(sys.executable, "-c", MEASURE, lab.binary, "generate", "s3://graphs/d", *recipe)
-    assert 1024 * int(done.stdout.split()[-1]) <= 40e6
+    assert peak_of(lab, "generate", "s3://graphs/d", *recipe)[0] <= 40e6
 
 
 def test_workers_measure_a_tables_pages_between_them(lab, proxy):

@@ -55,6 +55,15 @@ def test_a_users_file_with_a_name_that_datasets_use_stays(lab, name):
     assert own.read_text() == "mine"
 
 
+def test_another_programs_index_stays_and_a_damaged_dataset_is_replaced(lab):
+    (own := lab.fresh("embeddings")).mkdir()
+    for name in "meta.json", "index.bin", "features.bin":
+        (own / name).write_text('{"dim": 1000}')
+    assert "not a dataset" in lab.stratum("generate", own, "--vertices=50", code=2).stderr
+    ((dataset := lab.dataset(graphs.directed())) / "meta.json").write_text("")
+    lab.stratum("generate", dataset, "--vertices=50")
+
+
 def test_a_private_dataset_stays_private(lab):
     (dataset := lab.dataset(graphs.directed())).chmod(0o710)
     (dataset / "features.bin").chmod(0o600)

@@ -123,12 +123,18 @@ def too_large_for_31_mb(lab):
     return lab.source({"num_nodes": np.array(vertices), "edge_index": edges})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only passing the cap shows it")
+def peak_of(lab, *command, code=0) -> tuple[int, str]:
+    """The most bytes that a command held, and what it said."""
+    ran = lab.run(sys.executable, "-c", MEASURE, lab.binary, *command, code=code)
+    return 1024 * int(ran.stdout.split()[-1]), ran.stderr
+
+
 def test_an_import_that_is_refused_has_kept_its_cap(lab):
-    """One that is tried stops only when the kernel has told it of a peak above the cap."""
-    command = [lab.binary, "import", too_large_for_31_mb(lab), lab.fresh("d"), "--memory=31MB"]
-    ran = subprocess.run([sys.executable, "-c", MEASURE, *command], capture_output=True, text=True)
-    assert 1024 * int(ran.stdout) <= 31e6 and "will stop if" not in ran.stderr
+    assert peak_of(lab, "import", too_large_for_31_mb(lab), "d", "--memory=31MB", code=2)[0] <= 31e6
+    # Stopping afterwards would leave this one so far over its cap that no inexact count hides it.
+    path = np.arange(1_999_999) + [[0], [1]]
+    source = lab.source({"num_nodes": np.array(2_000_000), "edge_index": path})
+    assert peak_of(lab, "import", source, "d", "--memory=91MB", code=2)[0] <= 91e6
 
 
 def test_an_import_that_is_tried_and_does_not_fit_is_stopped(lab):

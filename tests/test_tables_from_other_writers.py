@@ -2,14 +2,17 @@
 
 import hashlib
 import json
+import shelve
 import shutil
 import zipfile
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
+import stratum
 import test_supply
-from test_import import imported, refused
+from test_import import imported, refused, warned
 from test_tables_as_saved import (
     EDGES,
     ROWS,
@@ -41,12 +44,16 @@ def test_an_appended_archive_is_refused(lab):
     assert "joined" in refused(lab, arrays)
 
 
-def test_a_backslash_that_escapes_nothing_is_refused(lab):
-    def source(cell):
-        return "--quotes=escaped", "--edges", saved(lab, f'source,target\n"{cell}",b\n')
+def test_a_backslash_is_never_dropped_unasked(lab):
+    def source(cell, quotes):
+        return f"--quotes={quotes}", "--edges", saved(lab, f'source,target\n"{cell}",b\n')
 
-    assert "escapes nothing" in refused(lab, *source(r"C\F"))
-    assert content(lab, *source(r"C\\F"))[1]["ids.txt"] == "C\\F\nb\n"
+    for quotes in "escaped", "escaped-backslashes":
+        assert "escapes nothing" in refused(lab, *source(r"C\F", quotes))
+    said = refused(lab, *source(r"C\\F", "escaped"))
+    assert "--quotes escaped-backslashes" in said and "qmethod" in said
+    assert content(lab, *source(r"C\\F", "escaped-backslashes"))[1]["ids.txt"] == "C\\F\nb\n"
+    assert content(lab, *source(r"C\\F", "enclosing"))[1]["ids.txt"] == "C\\\\F\nb\n"
 
 
 @pytest.mark.parametrize("spelling", ["1e+07", f"{10**7:.18e}", "1.0E7"])
@@ -104,19 +111,71 @@ def test_an_odd_key_above_a_table_hides_neither_it_nor_a_log(lab, bucket):
     assert "Delta Lake" in refused(lab, *source)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second header becomes an edge")
+def test_only_parts_that_databricks_has_replaced_are_refused(lab, bucket):
+    folder = laid_out(lab, "k=1/a.parquet", "k=1/b.parquet").rename(bucket / "bricks")
+
+    def commit(number, added, *removed):
+        note = json.dumps({"added": [added], "removed": removed})
+        (folder / f"k=1/_committed_{number}").write_text(note)
+
+    commit(11, "a.parquet", "vacuumed.parquet")
+    for place in folder, "s3://graphs/bricks":
+        commit(22, "b.parquet")
+        assert imported(lab, *ONLY_EDGES, place)["edges"] == 2 * len(ROWS)
+        commit(22, "b.parquet", "a.parquet")
+        assert "a.parquet is outdated" in refused(lab, *ONLY_EDGES, place)
+    (folder / "k=1/_committed_11").unlink()
+    assert "a.parquet is outdated" in refused(lab, *ONLY_EDGES, folder / "*/*.parquet")
+
+
+def test_a_projects_own_metadata_makes_no_iceberg_table(lab):
+    project = laid_out(lab, "data/a.parquet", "metadata/variants.metadata.json")
+    assert imported(lab, *ONLY_EDGES, project / "data")["edges"] == len(ROWS)
+    (project / "metadata/00001-9c12d441.gz.metadata.json").touch()
+    assert "Iceberg" in refused(lab, *ONLY_EDGES, project / "data")
+
+
 def test_a_repeated_header_of_numbers_is_no_edge_among_numbers(lab):
-    joined = saved(lab, "0,1\n5,6\n0,1\n6,7\n")
-    assert imported(lab, *ONLY_EDGES, joined, *NUMBERED)["edges"] == 2
+    def source(lines):
+        return *ONLY_EDGES, saved(lab, lines.replace(" ", "\n")), *NUMBERED
+
+    for joined in "0,1 5,6 0,1 6,7", "0,1,2 7,6,0.5 0,1,2 2,3,1.0":
+        assert "line 3: it repeats the header" in refused(lab, *source(joined))
+    for in_order in "0,1 0,1 7,3 2,2", "0,1 0,0 0,1 1,0", "0,1 1,0 0,1 2,1":
+        assert "header" not in warned(lab, *source(in_order))[1]
+    assert "may repeat the header" in warned(lab, *source("0,1 7,6 0,1 2,3"))[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are read as Spark's one")
-def test_two_backslashes_from_r_stay_two(lab):
-    edges = saved(lab, '"source","target"\n"a\\\\b","c"\n')
-    assert content(lab, "--quotes=escaped", "--edges", edges)[1]["ids.txt"] == "a\\\\b\nc\n"
+@pytest.mark.parametrize(
+    ("row", "separator"),
+    [("g{} g{} {{'weight': 1, 'year': 2}}", " "), ("g{};g{};0,5", ";"), ("A{}, J\tA{}, J", r"\t")],
+)
+def test_a_comma_in_a_cell_cuts_no_table_that_lacks_a_header(lab, row, separator):
+    def source(row):
+        text = "\n".join(map(row.format, *EDGES.values()))
+        return *ONLY_EDGES, saved(lab, text), "--no-header=edges"
+
+    assert f"--separator '{separator}'" in refused(lab, *source(row))
+    assert imported(lab, *source(row), "--separator", separator)["vertices"] == len(ROWS)
+    assert imported(lab, *source("sp|{}|A B C,sp|{}|A B C"))["vertices"] == len(ROWS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the seal changes with no --replace")
+def test_a_missing_label_is_found_as_a_float_too_or_is_warned_of(lab):
+    vertices = {"id": ROWS, "label": [at / 7 if at % 3 else 999.0 for at in ROWS]}
+    for suffix, mark in (".csv", "999"), (".parquet", "999.0"):
+        source = *tables(lab, vertices, suffix=suffix), "--draw-split=1,0,0", "--task=regression"
+        assert imported(lab, *source, "--missing-label", mark)["train"] == 20
+    assert '"998", which --missing-label names' in warned(lab, *source, "--missing-label=998")[1]
+
+
+@pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
+def test_frames_that_are_loaded_on_demand_keep_their_own_rows(lab):
+    with shelve.Shelf({}) as frames:
+        for count in range(1, 21):
+            frames[f"r{count}"] = pa.table(EDGES)[:count]
+        assert stratum.Dataset.from_tables(None, frames, lab.fresh("d")).meta["edges"] == 210
+
+
 def test_importing_partial_weights_over_an_older_dataset_needs_replace(lab):
     plain, weighted = saved(lab, "source,target\na,b\n"), saved(lab, "source,target,w\nb,a,0.5\n")
     options = f"--edges=x={plain}", f"--edges=y={weighted}", "--weight-column=w"
@@ -129,3 +188,7 @@ def test_importing_partial_weights_over_an_older_dataset_needs_replace(lab):
     names["seal"] = "ac73f920dafde8be0444db145570d75e1233bae7c715467583b8f6016d7d15d1"
     (dataset / "names.json").write_text(json.dumps(names))
     assert "--replace" in lab.stratum("import", dataset, *options, code=2).stderr
+    assert json.loads((dataset / "names.json").read_text()) == names
+    renamed = shutil.copytree(dataset, lab.fresh("dataset"))
+    lab.stratum("import", renamed, f"--edges=z={plain}", *options[1:])
+    assert "resuming" in lab.stratum("import", dataset, *options, "--replace").stderr

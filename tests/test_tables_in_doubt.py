@@ -13,6 +13,7 @@ import pytest
 import graphs
 import stratum
 from test_import import imported, refused, warned
+from test_import_whole import peak_of
 from test_tables_as_saved import (
     EDGES,
     ROWS,
@@ -166,12 +167,25 @@ def test_a_tar_archive_is_named_and_a_skippable_frame_is_skipped(lab):
     assert content(lab, *source, path) == content(lab, *source, edges)
 
 
-def test_a_window_that_passes_the_cap_is_refused(lab):
+def with_long_window(text: bytes, codec: str) -> bytes:
+    if codec == "xz":
+        filters = [{"id": lzma.FILTER_LZMA2, "preset": 0, "dict_size": 64 << 20}]
+        return lzma.compress(text, filters=filters)
+    with pa.CompressedOutputStream(sink := pa.BufferOutputStream(), codec) as stream:
+        stream.write(text)
+    # A streamed frame's sixth byte is its window, here that of `zstd --long`.
+    return (packed := bytes(sink.getvalue()))[:5] + b"\x88" + packed[6:]
+
+
+@pytest.mark.parametrize("codec", ["xz", "zstd"])
+def test_a_window_is_refused_only_if_its_text_would_pass_the_cap(lab, codec):
     *source, edges = tables(lab)
-    filters = [{"id": lzma.FILTER_LZMA2, "preset": 0, "dict_size": 32 << 20}]
-    edges.write_bytes(lzma.compress(edges.read_bytes(), filters=filters))
-    assert "raise --memory" in refused(lab, *source, edges, "--memory=30MB")
-    assert imported(lab, *source, edges)["edges"] == len(ROWS)
+    edges.write_bytes(with_long_window(edges.read_bytes(), codec))
+    assert imported(lab, *source, edges, "--memory=30MB")["edges"] == len(ROWS)
+    edges.write_bytes(with_long_window(b"source,target,\n" + b"1,2,%1000d\n" % 0 * 40_000, codec))
+    peak_bytes, said = peak_of(lab, "import", *source, edges, "data", "--memory=40MB", code=2)
+    assert peak_bytes <= 40e6 and "raise --memory" in said
+    assert peak_of(lab, "import", *source, edges, "data", "--memory=110MB")[0] <= 110e6
 
 
 def test_no_other_table_shows_a_held_out_pair(lab):
@@ -210,6 +224,29 @@ def test_a_row_of_nines_far_below_all_labels_is_doubted(lab):
     assert labels(lab, values, "--task=regression")[1][0] == [-999]
 
 
+@pytest.mark.parametrize(
+    ("values", "task"),
+    [
+        (cycled(1.0, 1.5, 2.0), "regression"),
+        (cycled("USD 5", "USD 10"), "classes"),
+        (cycled("5 €", "10 €"), "classes"),
+        (cycled(0, 1, 999), "classes"),
+        ([at / 7 if at % 9 else 9999 for at in ROWS], "regression"),
+    ],
+)
+def test_labels_with_a_second_reading_need_their_task(lab, values, task):
+    assert f"--task {task}" in refused_labels(lab, values)
+    assert labels(lab, values, "--task", task)[0] == task
+
+
+def test_a_first_vertex_is_not_taken_for_the_header(lab):
+    ids = [f"P{at:05}" for at in ROWS]
+    source = tables(lab, headless({"0": ids}), {"source": ids[1:], "target": ids[1:]})
+    assert "--no-header vertices" in refused(lab, *source, "--id-column=P00000")
+    assert imported(lab, *source, "--no-header=vertices")["vertices"] == 30
+    assert imported(lab, *source, "--id-column=P00000", "--header=vertices")["vertices"] == 29
+
+
 def sorted_since_pandas_saved_it():
     """The ids are only in pandas' note, which outlives a sort."""
     index = {"kind": "range", "name": "id", "start": 0, "stop": len(ROWS), "step": 1}
@@ -222,8 +259,9 @@ def sorted_since_pandas_saved_it():
 @pytest.mark.parametrize(
     ("vertices", "suffix"),
     [
-        pytest.param(VERTICES | {"label": cycled(1.0, 1.5, 2.0)}, ".csv", id="codes on a scale"),
-        pytest.param(VERTICES | {"label": cycled("USD 5", "USD 10")}, ".csv", id="amounts"),
+        pytest.param(
+            VERTICES | {"label": cycled(1.0, 1.5, 2.0, 2.5)}, ".csv", id="codes on a scale"
+        ),
         pytest.param(VERTICES | {"nr": [at * 7919 % 100_003 for at in ROWS]}, ".csv", id="sample"),
         pytest.param(sorted_since_pandas_saved_it(), ".parquet", id="sorted range index"),
         pytest.param(headless({"0": ["id", *ROWS]}), ".csv", id="first vertex called id"),

@@ -231,7 +231,7 @@ class Dataset:
         header: Role | Sequence[Role] = (),
         separator: str | None = None,
         comment: str | None = None,
-        quotes: Literal["enclosing", "escaped", "literal"] | None = None,
+        quotes: Literal["enclosing", "escaped", "escaped-backslashes", "literal"] | None = None,
         decimal_comma: bool = False,
         **options: Unpack[ImportOptions],
     ) -> Self:
@@ -392,7 +392,8 @@ class _TableNames:
     def __init__(self, dataset: Path, stack: contextlib.ExitStack) -> None:
         self._dataset, self._stack = dataset, stack
         # A frame that is both edges and pairs must be one file, for import to hold edges out.
-        self._saved: dict[int, Path] = {}
+        # Each is kept, since a later frame could otherwise get its `id`.
+        self._saved: dict[int, tuple[Path, Frame]] = {}
 
     def __call__(self, tables: Tables | None, role: str) -> list[str]:
         if not isinstance(tables, Mapping):
@@ -406,9 +407,9 @@ class _TableNames:
             return table
         if id(table) not in self._saved:
             folder = self._stack.enter_context(staging_folder(self._dataset))
-            self._saved[id(table)] = folder / f"{role}.parquet"
-            _save_frame(self._saved[id(table)], table)
-        return self._saved[id(table)]
+            self._saved[id(table)] = folder / f"{role}.parquet", table
+            _save_frame(*self._saved[id(table)])
+        return self._saved[id(table)][0]
 
 
 def _save_frame(path: Path, frame: Frame) -> None:

@@ -35,7 +35,7 @@ pub use dataset::{Dataset, Vertex};
 pub use digests::{DIGESTS_FILE, Digests, PART_DIGESTS_FILE};
 pub use fingerprint::Stamp;
 pub use generate::{Recipe, generate};
-pub use import::{Observer, Options, Task, import, import_tables};
+pub use import::{Observer, Options, Task, import, import_tables, source_changed};
 pub use meta::{Labels, MANIFEST_FILE, Meta, Preparation, Uneven};
 pub use names::{
     CLASSES_FILE, Columns, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, NAME_FILES, NAME_LIST_FILE,
@@ -44,8 +44,8 @@ pub use names::{
 pub use pairs::{Candidate, PairEnd, Pairs};
 pub use replace::dataset_file_names;
 pub use source::{
-    DrawnSplit, OpenStorage, Quotes, Role, SimilarNames, Storage, StoredFile, TableFile, Tables, TextFormat,
-    UnknownEnds,
+    DrawnSplit, OpenStorage, PutAt, Quotes, Role, SimilarNames, Storage, StoredFile, TableFile, Tables,
+    TextFormat, UnknownEnds,
 };
 pub use tasks::{Draft, Ended, FolderStore, Inaccessible, Prefix, Sharing, Store, UploadGone};
 pub use workspace::{Cancelled, Progress};

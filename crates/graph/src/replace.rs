@@ -12,13 +12,14 @@ use stratum_base::{BadInput, bad_input, input};
 
 use crate::adjacency::{Direction, INDEX_FILE};
 use crate::meta::{FORMAT, MANIFEST_FILE, Manifest};
-use crate::names::{NAME_FILES, NAME_LIST_FILE, NameList};
+use crate::names::{COLUMNS_FILE, NAME_FILES, NAME_LIST_FILE, NameList};
 use crate::pairs::PAIRS_FILE;
 use crate::summary::SUMMARY_FILE;
 use crate::table::Table;
 
-/// Counts the changes by which import makes another dataset of the same format from some source. Where such a change takes
-/// effect, import calls [`differs_since`](crate::workspace::Workspace::differs_since). A dataset's list of names has it.
+/// Counts the changes by which import makes another dataset of the same format from some source. A dataset's list of names
+/// has it. Where such a change alters the graph or its names, import calls
+/// [`differs_since`](crate::workspace::Workspace::differs_since). Any other is found by [`check_seal_stays`].
 pub(crate) const REVISION: u64 = 1;
 
 const GROUP_BITS: u32 = 0o070;
@@ -50,8 +51,7 @@ pub(crate) fn check_replaceable(destination: &Path) -> Result<()> {
     let list = |folder: &Path| fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>();
     let entries =
         if found.is_dir() { unless_absent(destination, list)?.unwrap_or_default() } else { Vec::new() };
-    let is_dataset = [MANIFEST_FILE, INDEX_FILE].iter().all(|name| destination.join(name).is_file());
-    if !(is_dataset || found.is_dir() && entries.is_empty()) {
+    if !(is_dataset(destination)? || found.is_dir() && entries.is_empty()) {
         bad_input!("{} exists and is not a dataset; name a new folder, or remove it", destination.display());
     }
     let about = rustix::fs::statx(CWD, destination, AtFlags::empty(), StatxFlags::empty());
@@ -73,11 +73,26 @@ pub(crate) fn check_replaceable(destination: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Others save a `meta.json` and an `index.bin` too. So a dataset whose manifest is damaged must have all its tables.
+fn is_dataset(folder: &Path) -> Result<bool> {
+    let has = |name| folder.join(name).is_file();
+    Ok(has(MANIFEST_FILE)
+        && has(INDEX_FILE)
+        && (json_in(folder, MANIFEST_FILE)?["index_checksum"].is_u64()
+            || Table::ALL.map(Table::file_name).into_iter().all(has)))
+}
+
+/// A file of any version's dataset, or null if it is absent or damaged.
+fn json_in(dataset: &Path, name: &str) -> Result<serde_json::Value> {
+    let bytes = unless_absent(&dataset.join(name), input::read_plain)?.unwrap_or_default();
+    Ok(serde_json::from_slice(&bytes).unwrap_or_default())
+}
+
 /// The files that a dataset was made with, as far as it is sound enough to say.
 fn own_files(dataset: &Path) -> Result<Vec<&'static str>> {
-    let read = |name| unless_absent(&dataset.join(name), input::read_plain);
-    let meta = read(MANIFEST_FILE)?.and_then(|it| Manifest::parse(&it).ok()).map(|it| it.meta);
-    let list = read(NAME_LIST_FILE)?.and_then(|it| serde_json::from_slice::<NameList>(&it).ok());
+    let manifest = unless_absent(&dataset.join(MANIFEST_FILE), input::read_plain)?;
+    let (meta, list) =
+        (manifest.and_then(|it| Manifest::parse(&it).ok()).map(|it| it.meta), name_list(dataset)?);
     let is_own = |name: &&str| match (&meta, &list) {
         (Some(meta), _) if *name == PAIRS_FILE => meta.pairs.is_some(),
         (Some(meta), _) if *name == Direction::Out.file_name() => !meta.symmetric,
@@ -89,14 +104,27 @@ fn own_files(dataset: &Path) -> Result<Vec<&'static str>> {
     Ok(dataset_file_names().filter(is_own).collect())
 }
 
+fn name_list(dataset: &Path) -> Result<Option<NameList>> {
+    Ok(serde_json::from_value(json_in(dataset, NAME_LIST_FILE)?).ok())
+}
+
+/// Refuses to give an earlier revision's dataset another seal for the same graph and names, as a job may have pinned it.
+pub(crate) fn check_seal_stays(dataset: &Path, successor: &Path) -> Result<()> {
+    let (Some(mut old), Some(mut new)) = (name_list(dataset)?, name_list(successor)?) else { return Ok(()) };
+    for list in [&mut old, &mut new] {
+        list.sha256.remove(COLUMNS_FILE);
+    }
+    if (old.fingerprint, old.sha256) == (new.fingerprint, new.sha256) && old.seal != new.seal {
+        check_made_since(dataset, REVISION)?;
+    }
+    Ok(())
+}
+
 /// Refuses to replace a dataset of another format, or from before this [`REVISION`]. A run may need it, and this build
 /// cannot make it again.
 pub(crate) fn check_made_since(dataset: &Path, revision: u64) -> Result<()> {
-    let read = |name| {
-        let bytes = unless_absent(&dataset.join(name), input::read_plain)?.unwrap_or_default();
-        anyhow::Ok(serde_json::from_slice::<serde_json::Value>(&bytes).unwrap_or_default())
-    };
-    let (manifest, made_by) = (read(MANIFEST_FILE)?, read(NAME_LIST_FILE)?["revision"].as_u64().unwrap_or(0));
+    let manifest = json_in(dataset, MANIFEST_FILE)?;
+    let made_by = json_in(dataset, NAME_LIST_FILE)?["revision"].as_u64().unwrap_or(0);
     if manifest["format"]
         .as_u64()
         .is_some_and(|it| it != u64::from(FORMAT) || !(revision..=REVISION).contains(&made_by))

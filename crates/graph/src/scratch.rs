@@ -91,11 +91,17 @@ impl Write for ScratchFile {
 impl ReadAt for ScratchFile {
     fn fill(&self, into: &mut [u8], offset: u64) -> Result<()> {
         let ((file, written), end) = (&*self.0, self.bytes());
+        let read = |into: &mut [u8], offset| {
+            file.read_exact_at(into, offset).map_err(|error| match error.kind() {
+                io::ErrorKind::UnexpectedEof => anyhow::Error::from(damaged("of this process")),
+                _ => error.into(),
+            })
+        };
         let margin = |span: Range<u64>| {
             let mut bytes = vec![0; span.clone().count()];
-            file.read_exact_at(&mut bytes, span.start).map(|()| bytes)
+            read(&mut bytes, span.start).map(|()| bytes)
         };
-        file.read_exact_at(into, offset)?;
+        read(into, offset)?;
         for (block, own) in blocks(offset, into.len()).filter(|(_, own)| !own.is_empty()) {
             let before = margin(block * BLOCK_BYTES..offset + own.start as u64)?;
             let after = margin(offset + own.end as u64..end.min((block + 1) * BLOCK_BYTES))?;

@@ -1,5 +1,6 @@
 //! What one process of an import works with: its folders, and threads that together stay within the memory cap.
 
+mod cap;
 mod lifecycle;
 
 use std::collections::BTreeMap;
@@ -11,9 +12,10 @@ use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use stratum_base::{ByteSize, bad_input, lock, peak_resident_bytes, warn};
+use stratum_base::{ByteSize, bad_input, lock, warn};
 use tempfile::TempDir;
 
+pub(crate) use cap::Cap;
 pub use lifecycle::Cancelled;
 
 use crate::Options;
@@ -155,11 +157,7 @@ impl<'a> Workspace<'a> {
         let for_pairs = hidden.map_or(0, |hidden| vertices * MORE_FOR_PAIRS + 8 * hidden);
         let for_bucket = self.options.meeting_place().map_or(0, |_| MORE_FOR_BUCKET_BYTES);
         let held = BASE_BYTES + for_bucket + vertices * vertex_bytes + for_pairs;
-        let Options { memory_bytes, is_memory_a_cap, .. } = *self.options;
-        if !is_memory_a_cap {
-            return Ok(None);
-        }
-        let cap_bytes = memory_bytes.max(LEAST_CAP_BYTES);
+        let Some(Cap { bytes: cap_bytes }) = Cap::of(self.options) else { return Ok(None) };
         if held + LEAST_BUFFER_BYTES > cap_bytes {
             let pairs =
                 hidden.filter(|&it| it > 0).map(|it| format!(", with {it} pairs kept out of the messages,"));
@@ -172,21 +170,30 @@ impl<'a> Workspace<'a> {
             if held / 3 * 2 > cap_bytes {
                 bad_input!("{refusal}");
             }
-            if lock(&self.refusal).replace(refusal).is_none() {
-                warn("this graph may need more than --memory, and import will stop if it does");
-            }
+            warn("this graph may need more than --memory, and import will stop if it does");
+            self.watch_cap(refusal);
         }
         Ok(Some(cap_bytes.saturating_sub(held).max(LEAST_BUFFER_BYTES)))
     }
 
-    /// Ends an import that might have fitted its cap, once it has not.
-    fn check_peak(&self) -> Result<()> {
-        let cap_bytes = self.options.memory_bytes.max(LEAST_CAP_BYTES);
-        let is_over = || peak_resident_bytes().is_ok_and(|peak| peak > cap_bytes);
-        match &*lock(&self.refusal) {
-            Some(refusal) if is_over() => bad_input!("{refusal}"),
+    /// From now on only trying can tell whether the cap will do. This `refusal` is given if it does not.
+    pub fn watch_cap(&self, refusal: String) {
+        cap::keep_no_freed_memory();
+        *lock(&self.refusal) = Some(refusal);
+    }
+
+    /// Ends an import that might have fitted its cap, if so many more bytes would not.
+    fn check_room_for(&self, more_bytes: u64) -> Result<()> {
+        match lock(&self.refusal).as_ref().zip(Cap::of(self.options)) {
+            Some((refusal, cap)) if !cap.has_room_for(more_bytes) => bad_input!("{refusal}"),
             _ => Ok(()),
         }
+    }
+
+    /// The same before arrays are made for so many vertices. Those of a few are within the margin of each report.
+    pub fn check_room_for_arrays(&self, vertices: u64, vertex_bytes: u64) -> Result<()> {
+        let bytes = vertices * vertex_bytes;
+        if bytes < LEAST_BUFFER_BYTES / 8 { Ok(()) } else { self.check_room_for(bytes) }
     }
 
     /// Shrinks the buffers to that room. Fewer tasks run before any gets smaller, as sorting in small pieces is slow.
@@ -206,7 +213,7 @@ impl<'a> Workspace<'a> {
         self.unchecked_file().map(ScratchFile::new)
     }
 
-    /// The same without checksums, for holes, or for a piece of a remote source that a library is about to read.
+    /// The same without checksums, for one that is all holes.
     pub fn unchecked_file(&self) -> Result<File> {
         tempfile::tempfile_in(&self.scratch).context("cannot make a scratch file")
     }
@@ -256,7 +263,7 @@ impl<'a> Workspace<'a> {
 
     /// Tells the user how far a step has come, and fails if they have asked to stop.
     pub fn report(&self, step: &str, done: u64, total: u64) -> Result<()> {
-        self.check_peak()?;
+        self.check_room_for(LEAST_BUFFER_BYTES / 2)?;
         let reported = &mut *lock(&self.reported);
         *reported = (step.into(), done, total);
         let progress = Progress { step, done: done as f64 / total.max(1) as f64 };

@@ -11,11 +11,12 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3;
 use object_store::path::Path;
 use object_store::{
-    Error, OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, RetryConfig, coalesce_ranges,
+    Error, GetOptions, OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, RetryConfig,
+    coalesce_ranges,
 };
 use stratum_base::{BadInput, bad_input};
 use stratum_graph::partial::{Origin, Part, data_files};
-use stratum_graph::{Dataset, Inaccessible, Meta};
+use stratum_graph::{Dataset, Inaccessible, Meta, source_changed};
 use tokio::runtime::Runtime;
 
 use crate::profile::{is_plain_name, settings};
@@ -153,16 +154,19 @@ impl Bucket {
 
     async fn range(&self, name: &str, range: Range<u64>) -> Result<Vec<u8>> {
         stream::iter(pieces(range))
-            .map(|piece| self.piece(name, piece))
+            .map(|piece| self.piece(name, None, piece))
             .buffered(REQUESTS_AT_ONCE)
             .try_concat()
             .await
     }
 
     /// All of a range, in one request. A server answers with less if the object ends within it.
-    pub async fn piece(&self, name: &str, range: Range<u64>) -> Result<Vec<u8>> {
+    /// A source's object must still have the `tag` that it was listed with.
+    pub async fn piece(&self, name: &str, tag: Option<&str>, range: Range<u64>) -> Result<Vec<u8>> {
         let path = self.path(name)?;
-        let bytes = repeated(|| self.store.get_range(&path, range.clone())).await;
+        let options = GetOptions::new().with_range(Some(range.clone())).with_if_match(tag);
+        let bytes = repeated(async || self.store.get_opts(&path, options.clone()).await?.bytes().await).await;
+        ensure!(!matches!(bytes, Err(Error::Precondition { .. })), source_changed());
         let bytes = bytes.map_err(self.cannot("get", name))?;
         ensure!(bytes.len() as u64 == range.end - range.start, self.damaged(format!("{name} is cut short")));
         Ok(bytes.into())

@@ -1,15 +1,13 @@
 //! Reads tables from a bucket, for import.
 
-use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
-use stratum_graph::{Inaccessible, Storage, StoredFile};
+use stratum_graph::{Inaccessible, PutAt, Storage, Store, StoredFile};
 
 use crate::bucket::{Bucket, CHECK_ACCESS, REQUEST_BYTES, REQUESTS_AT_ONCE, if_found, key, pieces};
 use crate::transport::{may_pass, reason};
@@ -28,6 +26,7 @@ impl Storage for Bucket {
             name: it.location.as_ref()[self.prefix.as_ref().len()..].trim_start_matches('/').into(),
             bytes: it.size,
             version: format!("{} {:?}", it.last_modified, it.e_tag),
+            tag: it.e_tag.filter(|tag| !tag.trim_matches('"').is_empty()),
         };
         let listing = async || {
             if !self.prefix.as_ref().is_empty() {
@@ -70,22 +69,30 @@ impl Storage for Bucket {
         }
     }
 
-    fn copy(&self, name: &Path, ranges: &[Range<u64>], into: &File, buffer_bytes: u64) -> Result<()> {
-        let (name, mut joined) = (&name.to_string_lossy(), Vec::<Range<u64>>::new());
+    fn read_whole(&self, names: &[String]) -> Result<Vec<Option<Vec<u8>>>> {
+        self.get(names)
+    }
+
+    fn copy(
+        &self,
+        file: &StoredFile,
+        mut ranges: Vec<Range<u64>>,
+        put: &PutAt,
+        buffer_bytes: u64,
+    ) -> Result<()> {
+        let (name, mut joined) = (&file.name.to_string_lossy(), Vec::<Range<u64>>::new());
+        ranges.sort_by_key(|it| it.start);
         for range in ranges {
             match joined.last_mut() {
-                Some(last) if (last.end..last.end + NEAR_BYTES).contains(&range.start) => {
-                    last.end = range.end
-                }
-                _ => joined.push(range.clone()),
+                Some(last) if range.start < last.end + NEAR_BYTES => last.end = last.end.max(range.end),
+                _ => joined.push(range),
             }
         }
-        let copy =
-            |piece: Range<u64>| async move { anyhow::Ok((piece.start, self.piece(name, piece).await?)) };
+        let copy = |piece: Range<u64>| async move {
+            anyhow::Ok((piece.start, self.piece(name, file.tag.as_deref(), piece).await?))
+        };
         let at_once = ((buffer_bytes / REQUEST_BYTES) as usize).clamp(1, REQUESTS_AT_ONCE);
         let fetched = stream::iter(joined.into_iter().flat_map(pieces)).map(copy).buffer_unordered(at_once);
-        self.runtime.block_on(
-            fetched.try_for_each(|(start, bytes)| async move { Ok(into.write_all_at(&bytes, start)?) }),
-        )
+        self.runtime.block_on(fetched.try_for_each(|(start, bytes)| async move { Ok(put(&bytes, start)?) }))
     }
 }

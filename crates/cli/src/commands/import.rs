@@ -144,8 +144,8 @@ struct Columns {
     /// Skip the lines that begin with this.
     #[arg(long, requires = "edges", value_name = "CHARACTER", value_parser = character)]
     comment: Option<u8>,
-    /// Whether quotation marks enclose cells, do so and follow a backslash within one, or are characters like any other
-    /// [default: they enclose cells, and one that seems to hold rows is refused]
+    /// Whether quotation marks enclose cells, do so and follow a backslash within one, or are characters like any other.
+    /// With escaped-backslashes, two backslashes are also one [default: they enclose cells, and one that seems to hold rows is refused]
     #[arg(long, requires = "edges", value_parser = one_of(QUOTES))]
     quotes: Option<Quotes>,
     /// Numbers are written as 12,5.
@@ -156,8 +156,12 @@ struct Columns {
 const ROLES: &[(&str, Role)] =
     &[("vertices", Role::Vertices), ("edges", Role::Edges), ("pairs", Role::Pairs)];
 const UNKNOWN_ENDS: &[(&str, UnknownEnds)] = &[("add", UnknownEnds::Add), ("skip", UnknownEnds::Skip)];
-const QUOTES: &[(&str, Quotes)] =
-    &[("enclosing", Quotes::Enclosing), ("escaped", Quotes::Escaped), ("literal", Quotes::Literal)];
+const QUOTES: &[(&str, Quotes)] = &[
+    ("enclosing", Quotes::Enclosing),
+    ("escaped", Quotes::Escaped),
+    ("escaped-backslashes", Quotes::EscapedBackslashes),
+    ("literal", Quotes::Literal),
+];
 const SIMILAR_NAMES: &[(&str, SimilarNames)] =
     &[("merge", SimilarNames::Merge), ("keep", SimilarNames::Keep)];
 

@@ -23,7 +23,8 @@ use stratum_base::warn;
 
 pub(crate) use census::{Census, Neighbours};
 pub use labels::Task;
-pub(crate) use stamp::{SourceState, source_changed, version_of};
+pub use stamp::source_changed;
+pub(crate) use stamp::{SourceState, version_of};
 
 use crate::source::{Source, Tables};
 use crate::workspace::{SourceStamp, Workspace};

@@ -77,6 +77,7 @@ pub(crate) fn version_of(file: &Metadata) -> String {
     format!("{:?}", (file.len(), file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec()))
 }
 
-pub(crate) fn source_changed() -> BadInput {
+/// Refuses a source that is no longer as it was when its import began.
+pub fn source_changed() -> BadInput {
     BadInput(format!("{SOURCE_CHANGED}; import it again once it is complete"))
 }

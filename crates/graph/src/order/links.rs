@@ -162,7 +162,9 @@ impl Links {
         let task_bytes = steps.workspace.largest_task_bytes();
         let is_small = lists.bytes() <= (32 * steps.least_task_bytes()).min(task_bytes);
         let lists = if is_small { Place::Held(lists.read_all()?) } else { Place::Stored(lists) };
-        let mut graph = Self::new(lists, heads.bytes() as usize / size_of::<Head>());
+        let vertices = heads.bytes() / size_of::<Head>() as u64;
+        steps.workspace.check_room_for_arrays(vertices, 12)?;
+        let mut graph = Self::new(lists, vertices as usize);
         heads.scan(task_bytes / size_of::<Head>() as u64, |heads| {
             graph.add(heads);
             Ok(())
@@ -315,6 +317,7 @@ impl Links {
             return Ok(Self::held(Lists::of(&(0..count), records, count)));
         }
 
+        steps.workspace.check_room_for_arrays(count.into(), 4)?;
         let mut loads = vec![0u32; count as usize];
         for (vertex, &row) in (0..).zip(name).filter(|(_, row)| **row != NONE) {
             loads[row as usize] = loads[row as usize].saturating_add(self.degree(vertex) as u32);
@@ -343,11 +346,13 @@ impl Links {
     /// The graph of the clusters, and the cluster that each of its vertices stands for. Clusters of vertices without
     /// links are left out, which makes every level much smaller than the last.
     pub fn contract(&self, steps: &Steps, cluster_of: &[u32]) -> Result<(Self, Vec<u32>)> {
+        steps.workspace.check_room_for_arrays(self.vertices().into(), 8)?;
         let linked = || (0..self.vertices()).filter(|&vertex| self.degree(vertex) > 0).map(|it| it as usize);
         let mut coarse_of = vec![NONE; cluster_of.len()];
         linked().for_each(|vertex| coarse_of[cluster_of[vertex] as usize] = 0);
         let clusters = Vec::from_iter((0..self.vertices()).filter(|&it| coarse_of[it as usize] != NONE));
         (0..).zip(&clusters).for_each(|(coarse, &cluster)| coarse_of[cluster as usize] = coarse);
+        steps.workspace.check_room_for_arrays(self.vertices().into(), 4)?;
         let name = Vec::from_iter(cluster_of.iter().map(|&cluster| coarse_of[cluster as usize]));
         drop(coarse_of);
 

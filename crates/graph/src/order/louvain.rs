@@ -46,6 +46,7 @@ impl Rules {
 
 /// The community of each vertex, as a number below the number of vertices.
 pub(super) fn communities(steps: &Steps, graph: &Links, rules: Rules) -> Result<Vec<u32>> {
+    steps.workspace.check_room_for_arrays(graph.vertices().into(), 12)?;
     let mut cluster_of: Vec<u32> = (0..graph.vertices()).collect();
     if improve(steps, graph, &mut cluster_of, 1.0, MERGING_PASSES, rules)? == 0 {
         return Ok(cluster_of);
@@ -56,6 +57,7 @@ pub(super) fn communities(steps: &Steps, graph: &Links, rules: Rules) -> Result<
     }
     let merged = communities(steps, &coarse, rules)?;
     drop(coarse);
+    steps.workspace.check_room_for_arrays(graph.vertices().into(), 8)?;
     let mut merged_into: Vec<u32> = (0..graph.vertices()).collect();
     clusters.iter().zip(merged).for_each(|(&own, into)| merged_into[own as usize] = clusters[into as usize]);
     cluster_of.iter_mut().for_each(|cluster| *cluster = merged_into[*cluster as usize]);
@@ -77,6 +79,7 @@ pub(super) fn places(
 ) -> Result<Vec<u32>> {
     let spread = |rank: u32, count: u32| ((u64::from(rank) << 32) / u64::from(count)) as u32;
     let (coarse, clusters) = graph.contract(steps, cluster_of)?;
+    steps.workspace.check_room_for_arrays(coarse.vertices().into(), 16)?;
     let mut order: Vec<u32> = (0..coarse.vertices()).collect();
     if coarse.link_count() > 0 && resolution > f32::EPSILON {
         let mut parent_of = order.clone();

@@ -117,6 +117,7 @@ impl Communities {
         let mut community_of = louvain::communities(steps, &graph, rules)?;
         let places = louvain::places(steps, &graph, &community_of, 1.0, rules)?;
 
+        steps.workspace.check_room_for_arrays(graph.vertices().into(), 8)?;
         let mut sizes = vec![0; community_of.len()];
         community_of.iter().for_each(|&community| sizes[community as usize] += 1);
         let mut all = Vec::from_iter((0..graph.vertices()).filter(|&it| sizes[it as usize] > 0));

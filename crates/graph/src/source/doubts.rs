@@ -15,6 +15,9 @@ const MOST_GRADES: usize = 20;
 const TELLING_LISTS: usize = 3;
 /// No catalogue has more digits after the point of a code.
 const CODE_DECIMALS: usize = 4;
+/// Fewer values than this fill a scale as often by being codes, such as 0, 0.5 and 1.
+const TELLING_STEPS: usize = 4;
+const CURRENCIES: [&str; 9] = ["$", "€", "£", "¥", "USD", "EUR", "GBP", "JPY", "CNY"];
 /// What people write for a label that they do not know, without case, spaces and marks.
 const PLACEHOLDERS: &str = "na nan nd null nil unk unknown missing unlabeled unlabelled nolabel nodata undefined \
                             notavailable tbd";
@@ -48,33 +51,47 @@ pub(super) fn check_placeholders(place: &str, tally: &Tally, meant: &[String]) -
     Ok(())
 }
 
-/// The two lowest of some numbers that differ, and the lowest as the table writes it.
-pub(super) struct Lowest([f32; 2], String);
+/// The two outermost of some numbers that differ, on one side of zero.
+pub(super) struct Outermost {
+    sign: f32,
+    /// Times that sign, the greater first.
+    values: [f32; 2],
+    /// The first, as the table writes it.
+    written: String,
+}
 
-impl Lowest {
-    pub const OF_NONE: Self = Self([f32::INFINITY; 2], String::new());
+impl Outermost {
+    pub fn on_both_sides() -> [Self; 2] {
+        [-1.0, 1.0].map(|sign| Self { sign, values: [f32::NEG_INFINITY; 2], written: String::new() })
+    }
 
     pub fn see(&mut self, value: f32, row: &[Cell]) {
-        let [first, second] = self.0;
-        if value < first {
+        let ([first, second], outward) = (self.values, self.sign * value);
+        if outward > first {
             let cell = row.iter().find(|cell| cell.number().is_some_and(|it| it as f32 == value));
-            self.1 = cell.map_or_else(|| value.to_string(), |it| it.text().into());
+            self.written = cell.map_or_else(|| value.to_string(), |it| it.text().into());
         }
-        if value < second && value != first {
-            self.0 = [first.min(value), first.max(value)];
+        if outward > second && outward != first {
+            self.values = [first.max(outward), first.min(outward)];
         }
     }
 
-    /// Refuses a row of nines far below all other labels, as surveys write for a missing one.
+    /// Refuses a row of nines far beyond all other labels, as surveys write for a missing one.
     pub fn check_is_no_placeholder(&self, place: &str) -> Result<()> {
-        let ([first, second], written) = (self.0, &self.1);
-        if [-99.0, -999.0, -9999.0, -99999.0].contains(&first.trunc())
+        let ([first, second], written) = (self.values, &self.written);
+        if [99.0, 999.0, 9999.0, 99999.0].contains(&first.trunc())
             && second.is_finite()
-            && second > first / 2.0
+            && second < first / 2.0
         {
+            let (side, or_class) = if self.sign < 0.0 {
+                ("below", "")
+            } else {
+                ("above", ", or --task classes if it is a class")
+            };
             bad_input!(
-                "{place} have {first} far below all others, which may stand for no label; add --missing-label={written} \
-                 if it does, or --task regression if it is a quantity"
+                "{place} have {} far {side} all others, which may stand for no label; add --missing-label={written} \
+                 if it does, or --task regression if it is a quantity{or_class}",
+                self.sign * first
             );
         }
         Ok(())
@@ -118,7 +135,11 @@ pub(super) fn check_are_quantities(place: &str, tally: &Tally) -> Result<()> {
     let (holes, steps): (Vec<_>, Vec<_>) = middle.partition(|it| it[1].0 - it[0].0 > 1.5 * step);
     let repeat =
         2 * codes.iter().filter(|it| it.1 > 1).count() > codes.len() && rows >= 3 * codes.len() as u64;
-    if repeat && (4 * holes.len() > steps.len() || codes.iter().all(|it| it.0.fract() > 0.0)) {
+    if repeat
+        && (codes.len() < TELLING_STEPS
+            || 4 * holes.len() > steps.len()
+            || codes.iter().all(|it| it.0.fract() > 0.0))
+    {
         bad_input!(
             "{place} have only {} values in {rows} rows, such as {example}, which may be the codes of classes; \
              {NAMES_OR_QUANTITIES}",
@@ -142,6 +163,7 @@ fn find_amount<'a>(tally: &Tally<'a>) -> Option<&'a str> {
             let stands_apart = !before.trim_end_matches(['.', '-', '_']).ends_with(char::is_alphabetic);
             let is_currency = before.len() == 3 && before.bytes().all(|it| it.is_ascii_uppercase());
             mostly_differ
+                || CURRENCIES.contains(&name.replace(number, "").trim())
                 || number.contains(['.', ',']) && (stands_apart || is_currency)
                 || are_many && !before.contains(char::is_alphabetic)
         })

@@ -12,7 +12,7 @@ use stratum_base::{bad_input, warn};
 
 use super::cell::Cell;
 use super::doubts::{
-    Lowest, NAMES_OR_QUANTITIES, check_are_classes, check_are_quantities, check_placeholders, find_list,
+    NAMES_OR_QUANTITIES, Outermost, check_are_classes, check_are_quantities, check_placeholders, find_list,
 };
 use super::lists::{names_in, within_brackets};
 use super::names::Coding;
@@ -33,13 +33,17 @@ pub(super) struct LabelColumns<'a> {
     classes: Coding<'a>,
     values: ArrayWriter<f32>,
     row: Vec<f32>,
-    lowest: Lowest,
+    outermost: [Outermost; 2],
     width: Width,
     /// Of each of several columns.
     widths: Vec<Width>,
     /// Unlabelled rows that are not written yet, since only a labelled one tells how long a list is.
     pending_rows: u64,
     has_warned: bool,
+    /// The user's marks for a missing label that no cell has had.
+    unmet_marks: Vec<&'a String>,
+    /// Whether a cell has had one in another spelling.
+    has_respelled_marks: bool,
     /// Whether a class has been a fraction, so that all numbers are names.
     has_codes: bool,
     /// How each of the first numbers was written and how many rows have it, by its bits.
@@ -78,11 +82,13 @@ impl<'a> LabelColumns<'a> {
             classes: Coding::new(workspace, CLASSES_FILE, tables.similar_names),
             values: ArrayWriter::new(workspace)?,
             row: Vec::new(),
-            lowest: Lowest::OF_NONE,
+            outermost: Outermost::on_both_sides(),
             width: Width::default(),
             widths: Vec::new(),
             pending_rows: 0,
             has_warned: false,
+            unmet_marks: tables.missing_labels.iter().collect(),
+            has_respelled_marks: false,
             has_codes: false,
             spellings: HashMap::new(),
             are_typed_as_text: false,
@@ -92,13 +98,13 @@ impl<'a> LabelColumns<'a> {
 
     /// Returns whether the row has a label.
     pub fn push(&mut self, cells: &mut [Cell], is_left_out: bool) -> Result<bool> {
-        let is_among = |names: &[String], cell: Cell| names.iter().any(|it| *it == cell.text());
-        let as_told = |cell| match cell {
-            _ if is_among(&self.tables.missing_labels, cell) => Cell::Empty,
-            Cell::Text(name) if is_among(&self.tables.class_names, cell) => Cell::Name(name),
-            _ => cell,
-        };
-        cells.iter_mut().for_each(|cell| *cell = as_told(*cell));
+        for cell in cells.iter_mut() {
+            *cell = match *cell {
+                cell if self.is_marked_missing(cell) => Cell::Empty,
+                Cell::Text(name) if self.tables.class_names.iter().any(|it| it == name) => Cell::Name(name),
+                cell => cell,
+            };
+        }
         let cells = &*cells;
         if let Some(marker) = cells.iter().find(|cell| cell.says_missing() && !matches!(cell, Cell::Empty))
             && !std::mem::replace(&mut self.has_warned, true)
@@ -127,10 +133,28 @@ impl<'a> LabelColumns<'a> {
         self.write_pending()?;
         self.values.extend(&row)?;
         if !is_left_out {
-            row.iter().for_each(|&it| self.lowest.see(it, cells));
+            for side in &mut self.outermost {
+                row.iter().for_each(|&it| side.see(it, cells));
+            }
         }
         self.row = row;
         Ok(self.row.iter().any(|it| !it.is_nan()))
+    }
+
+    /// Whether a whole number is written as a float depends on its writer and on the others in its column, so both match.
+    fn is_marked_missing(&mut self, cell: Cell) -> bool {
+        let is_spelled = |mark: &&String| **mark == cell.text();
+        let is_respelled = |mark: &&String| {
+            cell.number().is_some_and(|it| it.fract() == 0.0 && mark.parse() == Ok(it))
+                && [mark, &*cell.text()].iter().any(|it| it.contains(['.', ',']))
+        };
+        let mut marks = self.tables.missing_labels.iter();
+        let Some(mark) = marks.clone().find(is_spelled).or_else(|| marks.find(is_respelled)) else {
+            return false;
+        };
+        self.has_respelled_marks |= !is_spelled(&mark);
+        self.unmet_marks.retain(|&it| it != mark);
+        true
     }
 
     fn class_or_number(&mut self, cell: Cell, task: Option<Task>) -> Result<Vec<f32>> {
@@ -249,6 +273,14 @@ impl<'a> LabelColumns<'a> {
     pub fn finish(mut self, place: &str) -> Result<Array> {
         self.write_pending()?;
         self.classes.finish()?;
+        if self.has_respelled_marks {
+            self.workspace.differs_since(1)?;
+        }
+        for mark in self.unmet_marks {
+            warn(format_args!(
+                "none of {place} is {mark:?}, which --missing-label names; check its spelling"
+            ));
+        }
         let names = self.classes.tally();
         check_placeholders(place, &names, &self.tables.class_names)?;
         if let Some(terms) = self.terms {
@@ -268,7 +300,7 @@ impl<'a> LabelColumns<'a> {
         }
         if self.workspace.options.task.is_none() {
             check_are_classes(place, &names)?;
-            self.lowest.check_is_no_placeholder(place)?;
+            self.outermost.iter().try_for_each(|it| it.check_is_no_placeholder(place))?;
             if self.spellings.len() < COMPARED_SPELLINGS {
                 let numbers = self.spellings.values().map(|(text, rows)| (text.as_str(), *rows));
                 check_are_quantities(place, &Vec::from_iter(numbers))?;

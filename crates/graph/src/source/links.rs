@@ -18,6 +18,8 @@ use super::{ArrayWriter, PairList, Role, TableFile, Tables, warn_of_unused};
 use crate::names::PAIR_TYPES_FILE;
 use crate::workspace::Workspace;
 
+/// So many first rows show how a table is cut.
+const TELLING_ROWS: usize = 100;
 const UNPOISONED: &str = "no thread has panicked";
 
 /// A table of edges or pairs, and where it has their ends and their type.
@@ -267,6 +269,9 @@ impl<'a> Links<'a> {
 
     /// All that needs no earlier batch. For a type it gives the batch's first row of that type.
     pub fn convert(&self, batch: &Batch, extras: Extras, ids: &Ids) -> Result<Found> {
+        if batch.position == Some(0) {
+            self.check_separator(batch)?;
+        }
         if self.may_be_shifted && batch.position == Some(0) {
             let number = |row: usize| batch.cell(0, row).number().map(|it| it - row as f64);
             let counts = self.tables.adds_ends()
@@ -305,6 +310,30 @@ impl<'a> Links<'a> {
             Ok(())
         })?;
         Ok(found)
+    }
+
+    /// Refuses first rows that another separator would cut as well, if neither a header nor known ids bear this one out.
+    fn check_separator(&self, batch: &Batch) -> Result<()> {
+        if !self.table.lacks_header() || !self.tables.adds_ends() || self.tables.format.separator.is_some() {
+            return Ok(());
+        }
+        let would_cut = |mark: char, row: usize| {
+            let [source, target] = self.ends.map(|at| batch.cell(at, row).text().matches(mark).count());
+            // Names have spaces and bars too, but then at both ends alike.
+            if "\t;".contains(mark) { source + target > 0 } else { source > target.max(1) }
+        };
+        if let Some(mark) =
+            "\t;| ".chars().find(|&mark| (0..batch.rows.min(TELLING_ROWS)).all(|row| would_cut(mark, row)))
+        {
+            let [source, target] = self.ends.map(|at| batch.cell(at, 0).text());
+            bad_input!(
+                "{} may be cut at the wrong character, as its first row links {source:?} and {target:?}; name the right \
+                 one, as in --separator '{}'",
+                batch.path.display(),
+                mark.escape_default()
+            );
+        }
+        Ok(())
     }
 
     /// Finds, adds or refuses the `vertex` at an end, if it is unknown. It stays so if its row is to be skipped.

@@ -2,8 +2,10 @@
 //!
 //! The footer is a struct in Thrift's compact protocol. Its schema lists the tree's elements, each before its children.
 
-use std::fs::File;
 use std::io::{BufReader, Read, Seek, SeekFrom};
+
+use super::pieces::Pieces;
+use crate::tasks::Reader;
 
 /// Far more than lists of lists need, and far less than a stack holds.
 const MOST_LEVELS: usize = 100;
@@ -12,8 +14,8 @@ const SCHEMA: u64 = 2;
 const CHILDREN: u64 = 5;
 
 /// Whether the schema has more than [`MOST_LEVELS`]. A footer that cannot be read is for the library to complain of.
-pub(super) fn is_too_deep(file: &File) -> bool {
-    let (mut footer, mut length) = (Footer(BufReader::new(file)), [0; 4]);
+pub(super) fn is_too_deep(file: &Pieces) -> bool {
+    let (mut footer, mut length) = (Footer(file.reader()), [0; 4]);
     let mut read = || {
         footer.0.seek(SeekFrom::End(-8)).and_then(|_| footer.0.read_exact(&mut length)).ok()?;
         footer.0.seek(SeekFrom::End(-8 - i64::from(u32::from_le_bytes(length)))).ok()?;
@@ -36,9 +38,9 @@ pub(super) fn is_too_deep(file: &File) -> bool {
     read().is_some()
 }
 
-struct Footer<'a>(BufReader<&'a File>);
+struct Footer(BufReader<Reader<Pieces>>);
 
-impl Footer<'_> {
+impl Footer {
     fn byte(&mut self) -> Option<u8> {
         let mut byte = [0];
         self.0.read_exact(&mut byte).ok().map(|()| byte[0])

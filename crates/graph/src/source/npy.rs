@@ -128,7 +128,10 @@ pub(super) fn is_given(path: &Path) -> bool {
 }
 
 /// Refuses an archive that does not list its first member, since a later one of that name, or a later archive, hides it.
-pub(super) fn check_is_one_archive(path: &Path, archive: &mut ZipArchive<File>) -> Result<()> {
+pub(super) fn check_is_one_archive(
+    path: &Path,
+    archive: &mut ZipArchive<impl Read + io::Seek>,
+) -> Result<()> {
     // A damaged member is refused when it is read.
     let starts = (0..archive.len()).map(|at| archive.by_index_raw(at).map_or(0, |it| it.header_start()));
     anyhow::ensure!(starts.min().unwrap_or(0) == 0, joined(path));
@@ -138,7 +141,7 @@ pub(super) fn check_is_one_archive(path: &Path, archive: &mut ZipArchive<File>) 
 /// Copies a member to a scratch file, where it can be read by position. This also checks its CRC.
 pub(super) fn unpack(
     workspace: &Workspace,
-    archive: &mut ZipArchive<File>,
+    archive: &mut ZipArchive<impl Read + io::Seek>,
     name: &str,
     place: &str,
 ) -> Result<Option<ScratchFile>> {

@@ -1,7 +1,5 @@
 //! Reads chosen columns of a Parquet file's groups of rows, with Arrow's reader.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::{Arc, Once};
@@ -20,6 +18,8 @@ use stratum_base::{BadInput, bad_input};
 use super::batch::Column;
 use super::pandas::Index;
 use super::parts::{Part, is_called_parquet, joined};
+use super::pieces::Pieces;
+use crate::tasks::ReadAt;
 use crate::workspace::Workspace;
 
 /// What Arrow's code and one thread's batches take.
@@ -46,7 +46,7 @@ impl ParquetFile {
     pub fn is_in(workspace: &Workspace, part: &Part) -> Result<bool> {
         let (is_called_so, mut magic) = (is_called_parquet(&part.path), [0; 5]);
         if !is_called_so && part.bytes > 5 {
-            part.open_ranges(workspace, Some(0..5))?.read_exact_at(&mut magic, 0)?;
+            part.open_ranges(workspace, Some(0..5))?.fill(&mut magic, 0)?;
         }
         // Text may begin with the gene PAR1, but does not go on with a field of Thrift.
         Ok(is_called_so || magic == *b"PAR1\x15")
@@ -56,7 +56,7 @@ impl ParquetFile {
         let tail =
             |bytes: u64| part.open_ranges(workspace, Some(part.bytes.saturating_sub(bytes)..part.bytes));
         let (end, mut length) = (tail(8)?, [0; 4]);
-        guarded(&part.path, || end.read_exact_at(&mut length, part.bytes.saturating_sub(8)))?;
+        reading(&part.path, &end, || end.fill(&mut length, part.bytes.saturating_sub(8)))?;
         let file = tail(8 + u64::from(u32::from_le_bytes(length)))?;
         if super::nesting::is_too_deep(&file) {
             bad_input!(
@@ -66,7 +66,7 @@ impl ParquetFile {
         }
         // The writer's own types, such as dictionaries and views, would only be more ways to hold the same values.
         let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
-        let footer = guarded(&part.path, || ArrowReaderMetadata::load(&file, options))?;
+        let footer = reading(&part.path, &file, || ArrowReaderMetadata::load(&file, options))?;
         let groups = Vec::from_iter(footer.metadata().row_groups().iter().map(|it| it.num_rows() as u64));
         if groups.iter().any(|&rows| rows > MOST_ROWS) {
             return Err(miscounted(&part.path));
@@ -76,8 +76,7 @@ impl ParquetFile {
         let accounted =
             chunks.map(end_of).fold(4, u64::max).saturating_add(8 + u64::from(u32::from_le_bytes(length)));
         if let (others @ 4.., mut seam) = (part.bytes.saturating_sub(accounted), [0; 8]) {
-            part.open_ranges(workspace, Some(others - 4..others + 4))?
-                .read_exact_at(&mut seam, others - 4)?;
+            part.open_ranges(workspace, Some(others - 4..others + 4))?.fill(&mut seam, others - 4)?;
             anyhow::ensure!(seam != *b"PAR1PAR1", joined(&part.path));
         }
         let index = Index::of(footer.metadata().file_metadata());
@@ -108,7 +107,13 @@ impl ParquetFile {
             / self.groups[group].max(1)
     }
 
-    fn open_group(&self, workspace: &Workspace, part: &Part, group: usize, wanted: &[usize]) -> Result<File> {
+    fn open_group(
+        &self,
+        workspace: &Workspace,
+        part: &Part,
+        group: usize,
+        wanted: &[usize],
+    ) -> Result<Pieces> {
         let range = |chunk: &ColumnChunkMetaData| {
             let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset()) as u64;
             start..start.saturating_add(chunk.compressed_size() as u64)
@@ -127,16 +132,16 @@ impl ParquetFile {
         mut visit: impl FnMut(usize, Vec<Column>) -> Result<bool>,
     ) -> Result<()> {
         let file = self.open_group(workspace, part, group, wanted)?;
-        let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, self.footer.clone());
+        let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file.clone(), self.footer.clone());
         let builder = builder.with_row_groups(vec![group]).with_projection(self.mask(wanted));
-        let mut batches = guarded(&part.path, || builder.with_batch_size(batch_rows).build())?;
+        let mut batches = reading(&part.path, &file, || builder.with_batch_size(batch_rows).build())?;
         let (fields, mut decoded) =
             (self.footer.parquet_schema().root_schema().get_fields(), wanted.to_vec());
         decoded.sort_unstable();
         decoded.dedup();
         let mut row: u64 = self.groups[..group].iter().sum();
         let end = row + self.groups[group];
-        while let Some(batch) = guarded(&part.path, || batches.next().transpose())? {
+        while let Some(batch) = reading(&part.path, &file, || batches.next().transpose())? {
             let rows = row..row + batch.num_rows() as u64;
             row = rows.end;
             if row > end {
@@ -177,7 +182,7 @@ impl ParquetFile {
             let mut held = self.chunks(group, wanted).map(bound).fold(0, u64::saturating_add);
             if held > little {
                 let file = Arc::new(self.open_group(workspace, part, group, wanted)?);
-                held = guarded(&part.path, || {
+                held = reading(&part.path, &file, || {
                     measure_pages(&file, self.chunks(group, wanted), self.groups[group])
                 })?;
             }
@@ -200,7 +205,7 @@ fn end_of(chunk: &ColumnChunkMetaData) -> u64 {
 }
 
 fn measure_pages<'a>(
-    file: &Arc<File>,
+    file: &Arc<Pieces>,
     chunks: impl Iterator<Item = &'a ColumnChunkMetaData>,
     rows: u64,
 ) -> parquet::errors::Result<u64> {
@@ -229,6 +234,15 @@ fn miscounted(path: &Path) -> anyhow::Error {
 
 fn damaged(path: &Path, problem: &str) -> BadInput {
     BadInput(format!("{} is damaged or truncated ({problem}); write it again", path.display()))
+}
+
+/// Runs a [`guarded`] decoder that reads some `pieces` of the file.
+fn reading<T, E: std::fmt::Display>(
+    path: &Path,
+    pieces: &Pieces,
+    decode: impl FnOnce() -> Result<T, E>,
+) -> Result<T> {
+    guarded(path, decode).or_else(|refusal| pieces.check().and(Err(refusal.into())))
 }
 
 /// Runs a decoder. Its errors are the file's fault, and so are its panics: Parquet's has some for bad data.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
+use std::io::{Read, Seek};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,11 +10,12 @@ use std::sync::Arc;
 use anyhow::Result;
 use glob::{MatchOptions, Pattern};
 use percent_encoding::percent_decode_str;
-use stratum_base::input::{is_special, open_plain, open_text};
+use stratum_base::input::{is_special, open_plain, open_text, read_plain};
 use stratum_base::{BadInput, bad_input, is_url};
 
 use super::foreign;
 use super::npy::open_file;
+use super::pieces::{Pieces, Place};
 use crate::import::{source_changed, version_of};
 use crate::workspace::Workspace;
 
@@ -33,9 +35,20 @@ pub trait Storage: Send + Sync {
     /// The names in any folder of the same bucket, by its URL, as far as the user may list them.
     fn names_in(&self, folder: &Path) -> Result<Vec<String>>;
 
-    /// Copies ranges of one to the same places in a file, holding about `buffer_bytes` at most.
-    fn copy(&self, name: &Path, ranges: &[Range<u64>], into: &File, buffer_bytes: u64) -> Result<()>;
+    /// Each of some small ones, if it exists.
+    fn read_whole(&self, names: &[String]) -> Result<Vec<Option<Vec<u8>>>>;
+
+    /// Hands on each byte of some ranges of one once, holding about `buffer_bytes` at most. It must be as it was listed.
+    fn copy(&self, file: &StoredFile, ranges: Vec<Range<u64>>, put: &PutAt, buffer_bytes: u64) -> Result<()>;
 }
+
+/// Takes some bytes of a file, and their offset.
+pub type PutAt<'a> = dyn Fn(&[u8], u64) -> std::io::Result<()> + 'a;
+
+/// A whole part. Only a zip archive needs to seek.
+pub(super) trait Opened: Read + Seek + Send {}
+
+impl<T: Read + Seek + Send> Opened for T {}
 
 /// A file or an object, as it is listed.
 pub struct StoredFile {
@@ -45,6 +58,8 @@ pub struct StoredFile {
     pub bytes: u64,
     /// Changes whenever it is written.
     pub version: String,
+    /// By which a bucket tells that version from others.
+    pub tag: Option<String>,
 }
 
 /// One file of a table.
@@ -56,8 +71,8 @@ pub(super) struct Part {
     /// How many of those are in the path that the user gave, and so the same for all its parts.
     pub given_keys: usize,
     pub version: String,
-    /// Where it is if it is remote, and its name there.
-    storage: Option<(Arc<dyn Storage>, PathBuf)>,
+    /// Where it is if it is remote, and how it is listed there.
+    storage: Option<(Arc<dyn Storage>, StoredFile)>,
 }
 
 impl Part {
@@ -101,32 +116,40 @@ impl Part {
                     Ok(entries.map(|it| it.file_name().to_string_lossy().into()).collect())
                 }
             };
-            let paths = Vec::from_iter(found.iter().map(|it| real.join(&it.name)));
+            let read = |paths: &[PathBuf]| match &storage {
+                Some(storage) => {
+                    let name = |it: &PathBuf| Ok(it.strip_prefix(&real)?.to_string_lossy().into_owned());
+                    storage.read_whole(&paths.iter().map(name).collect::<Result<Vec<_>>>()?)
+                }
+                None => Ok(paths.iter().map(|it| read_plain(it).ok()).collect()),
+            };
+            let paths = BTreeSet::from_iter(found.iter().map(|it| real.join(&it.name)));
             let are_parquet = paths.iter().any(|it| is_called_parquet(it));
             let parents = BTreeSet::from_iter(paths.iter().filter_map(|it| it.parent()));
             // A link may lead into another table.
             for &folder in parents.iter().filter(|_| storage.is_none()) {
                 let target = folder.canonicalize()?;
                 if target != folder {
-                    foreign::check(&target, BTreeSet::from([target.as_path()]), are_parquet, &names_in)?;
+                    foreign::check(&target, &BTreeSet::from([target.as_path()]), are_parquet, &names_in)?;
                 }
             }
-            foreign::check(&real, parents, are_parquet, &names_in)?;
+            foreign::check(&real, &parents, are_parquet, &names_in)?;
+            foreign::check_commits(&parents, &paths, &names_in, read)?;
         }
         found.sort_by_cached_key(|it| (with_padded_numbers(&it.name), it.name.clone()));
         if found.is_empty() {
             bad_input!("there is no table at {}; check the path", given.display());
         }
-        let part = |StoredFile { name, bytes, version }| {
-            let path = within(root, &name);
+        let part = |file: StoredFile| {
+            let path = within(root, &file.name);
             let keys = keys_in(path.parent().unwrap_or(&path));
             Self {
                 given_keys: keys_in(root).len().min(keys.len()),
                 keys,
                 path,
-                bytes,
-                version,
-                storage: storage.clone().map(|it| (it, name)),
+                bytes: file.bytes,
+                version: file.version.clone(),
+                storage: storage.clone().map(|it| (it, file)),
             }
         };
         Ok(found.into_iter().map(part).collect())
@@ -151,27 +174,34 @@ impl Part {
         self.storage.is_none() && !is_special(&self.path)
     }
 
-    /// A file that holds at least these ranges of it, each in its place.
+    /// At least these ranges of it.
     pub fn open_ranges(
         &self,
         workspace: &Workspace,
         ranges: impl IntoIterator<Item = Range<u64>>,
-    ) -> Result<File> {
-        let Some((storage, name)) = &self.storage else { return self.open_as_listed(open_plain) };
-        let ranges =
-            ranges.into_iter().map(|it| it.start..it.end.min(self.bytes)).filter(|it| !it.is_empty());
-        let file = workspace.unchecked_file()?;
-        file.set_len(self.bytes)?;
-        storage.copy(name, &Vec::from_iter(ranges), &file, 3 * workspace.task_bytes)?;
-        Ok(file)
+    ) -> Result<Pieces> {
+        let bytes = self.bytes;
+        let Some((storage, file)) = &self.storage else {
+            return Ok(Pieces { place: Place::Local(self.open_as_listed(open_plain)?.into()), bytes });
+        };
+        let ranges = ranges.into_iter().map(|it| it.start..it.end.min(bytes));
+        let ranges = Vec::from_iter(ranges.filter(|it| !it.is_empty()));
+        let (copy, start) = (workspace.scratch_file()?, ranges.iter().map(|it| it.start).min().unwrap_or(0));
+        storage.copy(
+            file,
+            ranges,
+            &|piece, at| copy.write_at(piece, at - start),
+            3 * workspace.task_bytes,
+        )?;
+        Ok(Pieces { place: Place::Fetched { copy, start }, bytes })
     }
 
     /// All of it, to be read through once. It may be a pipe.
-    pub fn open(&self, workspace: &Workspace) -> Result<File> {
-        match self.storage {
-            Some(_) => self.open_ranges(workspace, Some(0..self.bytes)),
-            None => self.open_as_listed(open_text),
-        }
+    pub fn open(&self, workspace: &Workspace) -> Result<Box<dyn Opened>> {
+        Ok(match self.storage {
+            Some(_) => Box::new(self.open_ranges(workspace, Some(0..self.bytes))?.reader()),
+            None => Box::new(self.open_as_listed(open_text)?),
+        })
     }
 
     fn open_as_listed(&self, open: fn(&Path) -> std::io::Result<File>) -> Result<File> {
@@ -203,13 +233,18 @@ fn walk(root: &Path, name: &Path, levels: &[Pattern], found: &mut Vec<StoredFile
     let path = within(root, name);
     let unreadable = |error| BadInput(format!("cannot open {}: {error}; check the path", path.display()));
     if is_hidden(name) {
-        found.push(StoredFile { name: name.into(), bytes: 0, version: String::new() });
+        found.push(StoredFile { name: name.into(), bytes: 0, version: String::new(), tag: None });
         return Ok(());
     }
     let place = Path::new(".").join(&path);
     let about = fs::metadata(&place).map_err(unreadable)?;
     if !about.is_dir() {
-        found.push(StoredFile { name: name.into(), bytes: about.len(), version: version_of(&about) });
+        found.push(StoredFile {
+            name: name.into(),
+            bytes: about.len(),
+            version: version_of(&about),
+            tag: None,
+        });
         return Ok(());
     }
     let level = levels.split_first().filter(|it| it.0.as_str() != "**");

@@ -9,10 +9,18 @@ use std::io::{self, Read};
 pub enum Quotes {
     /// They enclose cells, which may hold anything.
     Enclosing,
-    /// The same, and one within a cell follows a backslash, as Spark and R write it.
+    /// The same, and one within a cell follows a backslash, as Spark and R write it. Those disagree on any other backslash.
     Escaped,
+    /// The same, and a backslash within a cell follows another, as only Spark writes it.
+    EscapedBackslashes,
     /// They are characters like any other.
     Literal,
+}
+
+impl Quotes {
+    pub(super) fn are_escaped(self) -> bool {
+        matches!(self, Self::Escaped | Self::EscapedBackslashes)
+    }
 }
 
 /// Whether a record has a cell of several lines that would each be a whole row, if its quotes were only characters.
@@ -43,6 +51,10 @@ pub(super) enum QuoteError {
         "a cell on line {0} has a backslash that escapes nothing, which --quotes escaped would drop; write the table with doubled quotes (in R, with qmethod = 'double'), and leave the option out"
     )]
     LoneBackslash(u64),
+    #[error(
+        "a cell on line {0} has two backslashes, which Spark writes for one and R for two; give --quotes escaped-backslashes if they are one, or else write the table with doubled quotes (in R, with qmethod = 'double'), and leave the option out"
+    )]
+    TwoBackslashes(u64),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -66,13 +78,13 @@ pub(super) struct CheckedQuotes<R> {
     place: Place,
     line: u64,
     opening_line: u64,
-    is_escaped: bool,
+    quotes: Quotes,
     /// Whether this cell has had a quote after a backslash.
     seems_escaped: bool,
 }
 
 impl<R> CheckedQuotes<R> {
-    pub fn new(text: R, delimiter: u8, comment: Option<u8>, is_escaped: bool) -> Self {
+    pub fn new(text: R, delimiter: u8, comment: Option<u8>, quotes: Quotes) -> Self {
         Self {
             text,
             delimiter,
@@ -80,7 +92,7 @@ impl<R> CheckedQuotes<R> {
             place: Place::LineStart,
             line: 1,
             opening_line: 1,
-            is_escaped,
+            quotes,
             seems_escaped: false,
         }
     }
@@ -93,10 +105,11 @@ impl<R> CheckedQuotes<R> {
                 (self.opening_line, self.seems_escaped) = (self.line, false);
                 Place::Quoted
             }
-            (Place::AfterBackslash, b'"' | b'\\') if self.is_escaped => Place::Quoted,
-            (Place::AfterBackslash, _) if self.is_escaped => {
-                return Err(io::Error::other(QuoteError::LoneBackslash(self.line)));
-            }
+            (Place::AfterBackslash, _) if self.quotes.are_escaped() => match (byte, self.quotes) {
+                (b'"', _) | (b'\\', Quotes::EscapedBackslashes) => Place::Quoted,
+                (b'\\', _) => return Err(io::Error::other(QuoteError::TwoBackslashes(self.line))),
+                _ => return Err(io::Error::other(QuoteError::LoneBackslash(self.line))),
+            },
             (Place::Quoted | Place::AfterBackslash, b'"') => {
                 self.seems_escaped |= self.place == Place::AfterBackslash;
                 Place::AfterQuote
@@ -150,7 +163,8 @@ mod tests {
         for text in ["1,\"two\nlines\"\r\n2,\"\"", "\"a \"\"b\"\"\n\",1\n", "1,5\" disk\n2,\"so\" to speak\n"]
         {
             assert_eq!(
-                io::read_to_string(CheckedQuotes::new(text.as_bytes(), b',', None, false)).unwrap(),
+                io::read_to_string(CheckedQuotes::new(text.as_bytes(), b',', None, Quotes::Enclosing))
+                    .unwrap(),
                 text
             );
         }

@@ -199,6 +199,11 @@ impl Table {
         Ok(wanted.iter().map(|&at| place(at)).collect())
     }
 
+    /// Whether the first line is a row.
+    pub fn lacks_header(&self) -> bool {
+        self.header == Header::Absent
+    }
+
     /// Whether the header might be a row.
     pub fn is_header_assumed(&self) -> bool {
         self.header == Header::Assumed
@@ -289,7 +294,7 @@ impl Table {
 
     /// Whether neither a header nor a number says where a column is.
     pub fn is_unplaced(&self, name: &str) -> bool {
-        self.header == Header::Absent && name.parse::<usize>().is_err()
+        self.lacks_header() && name.parse::<usize>().is_err()
     }
 
     /// The same for an option that may be repeated.

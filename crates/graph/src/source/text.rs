@@ -1,28 +1,25 @@
 //! Cuts a CSV or TSV file into records, as data frames and spreadsheets save them.
 
-use std::io::{BufReader, Cursor, ErrorKind, Read};
+use std::io::{Cursor, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use arrow_array::builder::StringBuilder;
 use csv::StringRecord;
-use stratum_base::{BadInput, bad_input, warn};
+use stratum_base::{BadInput, Corrupt, bad_input, warn};
 
 use super::batch::Column;
-use super::npy::{check_is_one_archive, unpack};
+use super::compression::{Text, decompressed, is_for_lack_of_memory};
 use super::parts::Part;
 use super::quotes::{CheckedQuotes, QuoteError, Quotes, swallows_rows};
-use crate::Options;
+use super::repeats::{Repeats, Verdict};
 use crate::workspace::Workspace;
 
 /// The separator is looked for within this much of a file.
 const HEAD_BYTES: u64 = 1 << 16;
 /// A batch of long rows ends after this much.
 const BATCH_BYTES: usize = 1 << 19;
-/// Enough to unpack xz and Zstandard at their usual levels.
-const USUAL_WINDOW_BYTES: u64 = 9 << 20;
-
-type Text = Box<dyn Read + Send>;
+const AS_WHEN_JOINED: &str = "as when files are joined; give those as a folder or a pattern instead";
 
 /// What a table has a row for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,8 +102,7 @@ pub(super) struct Records {
     doubts_quotes: bool,
     /// The table's role, if a row that repeats its header is refused.
     doubts_repeats: Option<Role>,
-    /// Whether the header has pandas' `0` and `1` above cells that are no numbers, so that no row is like it.
-    has_numbers_above_names: bool,
+    repeats: Option<Repeats>,
     /// A matrix has no blank rows to skip: its rows are known by their positions.
     is_table: bool,
     /// The columns' names.
@@ -152,11 +148,10 @@ impl Records {
                 (format.separator_of(first.unwrap_or_default(), &name, role), head)
             }
         };
-        let (text, is_quoted) =
-            (Cursor::new(head.to_vec()).chain(text), format.quotes != Some(Quotes::Literal));
-        let is_escaped = format.quotes == Some(Quotes::Escaped);
+        let quotes = format.quotes.unwrap_or(Quotes::Enclosing);
+        let (text, is_quoted) = (Cursor::new(head.to_vec()).chain(text), quotes != Quotes::Literal);
         let text: Text = if is_quoted {
-            Box::new(CheckedQuotes::new(text, separator, format.comment, is_escaped))
+            Box::new(CheckedQuotes::new(text, separator, format.comment, quotes))
         } else {
             Box::new(text)
         };
@@ -165,7 +160,7 @@ impl Records {
             .delimiter(separator)
             .comment(format.comment)
             .quoting(is_quoted)
-            .escape(is_escaped.then_some(b'\\'))
+            .escape(quotes.are_escaped().then_some(b'\\'))
             .has_headers(false)
             .flexible(true);
         let mut records = Self {
@@ -176,7 +171,7 @@ impl Records {
             decimal_comma: format.decimal_comma,
             doubts_quotes: format.quotes.is_none(),
             doubts_repeats: role.filter(|it| has_header && !format.header.contains(it)),
-            has_numbers_above_names: false,
+            repeats: None,
             is_table: role.is_some(),
             columns: Vec::new(),
             first: None,
@@ -205,10 +200,7 @@ impl Records {
             self.columns.insert(0, String::new());
             self.numbered_rows = Some(0);
         }
-        self.has_numbers_above_names = ["0", "1"].iter().all(|number| {
-            let mut cells = self.columns.iter().zip(self.first.iter().flatten());
-            cells.any(|(name, cell)| name == number && cell.trim().parse::<f64>().is_err())
-        });
+        self.repeats = Repeats::below(&self.columns);
         Ok(())
     }
 
@@ -246,13 +238,7 @@ impl Records {
         if let Some(first) = self.first.take() {
             *record = first;
         } else if !self.read(record)? {
-            if self.numbered_rows.is_some() {
-                let path = self.path.display();
-                warn(format_args!(
-                    "{path} has no name for its first column, which is taken as R's row numbers"
-                ));
-            }
-            return Ok(false);
+            return self.finish().map(|()| false);
         }
         self.check_is_a_row(record)?;
         let mut names = self.columns.len();
@@ -275,17 +261,33 @@ impl Records {
         Ok(true)
     }
 
-    /// Refuses the first line of a second file that was appended to this one.
-    fn check_is_a_row(&self, record: &StringRecord) -> Result<()> {
-        const ADVICE: &str = "as when files are joined; give those as a folder or a pattern instead";
-        if record[0].starts_with('\u{feff}') {
-            bad_input!("{}: it begins with a byte-order mark, {ADVICE}", self.place_of(record));
+    /// Tells what only all the rows together show.
+    fn finish(&self) -> Result<()> {
+        let path = self.path.display();
+        if self.numbered_rows.is_some() {
+            warn(format_args!("{path} has no name for its first column, which is taken as R's row numbers"));
         }
-        if self.has_numbers_above_names && record.iter().eq(self.columns.iter().map(String::as_str)) {
-            bad_input!(
-                "{}: it repeats the header, {ADVICE}, or rename the columns if it is a row",
-                self.place_of(record)
-            );
+        match self.repeats.as_ref().and_then(Repeats::verdict) {
+            Some((line, Verdict::Header)) => {
+                bad_input!(
+                    "{path}, line {line}: it repeats the header, {AS_WHEN_JOINED}, or rename the columns if it is a row"
+                )
+            }
+            Some((line, Verdict::Unsure)) => warn(format_args!(
+                "{path}, line {line}: it is taken as a row, but may repeat the header, {AS_WHEN_JOINED}"
+            )),
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Refuses the first line of a second file that was appended to this one.
+    fn check_is_a_row(&mut self, record: &StringRecord) -> Result<()> {
+        if record[0].starts_with('\u{feff}') {
+            bad_input!("{}: it begins with a byte-order mark, {AS_WHEN_JOINED}", self.place_of(record));
+        }
+        if let Some(repeats) = &mut self.repeats {
+            repeats.see(record, line_of(record));
         }
         let is_a_name = |cell: &str| {
             let is_alike = |name: &str| {
@@ -301,7 +303,7 @@ impl Records {
             && record.iter().any(|it| it.contains(char::is_alphabetic))
         {
             bad_input!(
-                "{}: it repeats the header, {ADVICE}, or add --header {role} if it is a row",
+                "{}: it repeats the header, {AS_WHEN_JOINED}, or add --header {role} if it is a row",
                 self.place_of(record)
             );
         }
@@ -309,8 +311,12 @@ impl Records {
     }
 
     fn place_of(&self, record: &StringRecord) -> String {
-        format!("{}, line {}", self.path.display(), record.position().map_or(1, csv::Position::line))
+        format!("{}, line {}", self.path.display(), line_of(record))
     }
+}
+
+fn line_of(record: &StringRecord) -> u64 {
+    record.position().map_or(1, csv::Position::line)
 }
 
 /// Refuses by name what would otherwise be read as a table, and wrongly.
@@ -329,59 +335,7 @@ fn check_is_a_table(path: &Path, head: &[u8]) -> Result<()> {
     Ok(())
 }
 
-/// The text of a part, whose first bytes name its compression; and whether it had to be unpacked whole.
-fn decompressed(workspace: &Workspace, part: &Part) -> Result<(Text, bool)> {
-    let (mut file, mut magic, place) = (part.open(workspace)?, Vec::new(), part.path.display().to_string());
-    let damaged = |error: std::io::Error| unreadable(&part.path, error.into());
-    file.by_ref().take(10).read_to_end(&mut magic).map_err(damaged)?;
-    if magic.is_empty() {
-        bad_input!("{place} is empty; write or download it again");
-    }
-    if magic.starts_with(b"PK\x03\x04") {
-        let mut archive = zip::ZipArchive::new(file).map_err(|error| damaged(error.into()))?;
-        check_is_one_archive(&part.path, &mut archive)?;
-        let names =
-            (0..archive.len()).filter_map(|at| Some(archive.by_index_raw(at).ok()?.name_raw().to_vec()));
-        let names = names.map(|it| String::from_utf8_lossy(&it).into_owned());
-        let member =
-            match &Vec::from_iter(names.filter(|it| !it.ends_with('/') && !it.starts_with("__MACOSX")))[..] {
-                [only] => unpack(workspace, &mut archive, only, &place)?,
-                _ => None,
-            };
-        let Some(member) = member else {
-            bad_input!(
-                "{place} is a workbook or an archive of several files; save or unpack the table by itself"
-            )
-        };
-        return Ok((Box::new(BufReader::with_capacity(HEAD_BYTES as usize, member.reader())), true));
-    }
-    let whole = Cursor::new(magic.clone()).chain(file);
-    let Options { is_memory_a_cap, memory_bytes, .. } = *workspace.options;
-    let window_bytes =
-        if is_memory_a_cap { (memory_bytes / 3).clamp(USUAL_WINDOW_BYTES, 1 << 31) } else { 1 << 31 };
-    let text: Text = match magic[..] {
-        [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(whole)),
-        // The second is a frame to skip, which `pzstd` puts first.
-        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
-            let mut decoder = zstd::Decoder::new(whole)?;
-            decoder.window_log_max(window_bytes.ilog2())?;
-            Box::new(decoder)
-        }
-        [b'B', b'Z', b'h', _, b'1', b'A', b'Y', ..] => Box::new(bzip2::read::MultiBzDecoder::new(whole)),
-        [0xfd, b'7', b'z', b'X', b'Z', ..] => Box::new(lzma_rust2::XzReader::new_mem_limit(
-            BufReader::new(whole),
-            true,
-            (window_bytes >> 10) as u32,
-        )),
-        [b'A', b'R', b'R', b'O', b'W', b'1', 0, ..] => {
-            bad_input!("{place} is a Feather file; save it as Parquet")
-        }
-        _ => Box::new(whole),
-    };
-    Ok((text, false))
-}
-
-fn unreadable(path: &Path, error: csv::Error) -> anyhow::Error {
+pub(super) fn unreadable(path: &Path, error: csv::Error) -> anyhow::Error {
     let path = path.display();
     let mistake = match error.kind() {
         // That is the disk's fault, and may pass.
@@ -390,11 +344,12 @@ fn unreadable(path: &Path, error: csv::Error) -> anyhow::Error {
         {
             return anyhow::anyhow!("cannot read {path}: {cause}");
         }
-        csv::ErrorKind::Io(cause)
-            if cause.kind() == ErrorKind::OutOfMemory || cause.to_string().contains("too much memory") =>
-        {
+        csv::ErrorKind::Io(cause) if cause.get_ref().is_some_and(|it| it.is::<Corrupt>()) => {
+            return Corrupt(cause.to_string()).into();
+        }
+        csv::ErrorKind::Io(cause) if is_for_lack_of_memory(cause) => {
             format!(
-                "{path} was compressed with a larger window than the memory allows; raise --memory, leave it out, or unpack the file"
+                "{path} was compressed with a larger window than the memory allows; raise --memory, leave it out, lower --threads, or unpack the file"
             )
         }
         csv::ErrorKind::Utf8 { pos, .. } => {

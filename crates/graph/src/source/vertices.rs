@@ -116,6 +116,9 @@ impl<'a> Vertices<'a> {
         let read = features.iter().zip(&watches).filter(|(_, watch)| !is_shared || watch.is_some());
         let wanted = Vec::from_iter(taken.iter().chain(read.map(|(at, _)| at)).copied());
         let convert = |mut batch: Batch<'t>| {
+            table.check_header(
+                batch.position == Some(0) && is_like_the_ids(&table.columns[*id], &batch, *id),
+            )?;
             let mut values = if is_shared { Vec::new() } else { x.of(&batch)? };
             if let Some(position) = batch.position {
                 x.write(position, &std::mem::take(&mut values))?;
@@ -209,4 +212,11 @@ impl<'a> Vertices<'a> {
         let untyped_labels = tables.pairs.is_empty() && tables.label_separator.is_none();
         Ok(Source { node_type, featureless, untyped_labels, ..Source::new(ends, x, y, masks) })
     }
+}
+
+/// Whether a column's `name` has the form of its first ids, as `P04637` has above `Q00987`.
+fn is_like_the_ids(name: &str, batch: &Batch, at: usize) -> bool {
+    let form = |text: &str| Vec::from_iter(text.chars().map(|it| (it.is_ascii_digit(), it.is_alphabetic())));
+    name.contains(|it: char| it.is_ascii_digit())
+        && (0..batch.rows.min(3)).all(|row| form(&batch.cell(at, row).text()) == form(name))
 }

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{LEAST_CAP_BYTES, Limits, MORE_FOR_BUCKET_BYTES, Progress, SourceStamp, Workspace};
 use crate::hidden::{Hidden, resolve};
 use crate::import::{SourceState, source_changed};
-use crate::replace::{check_made_since, check_replaceable};
+use crate::replace::{check_made_since, check_replaceable, check_seal_stays};
 use crate::tasks::{
     Attempt, Ended, FolderStore, Inaccessible, LEADER_POLL, Sharing, Store, TASKS_FOLDER, UploadGone,
     is_damage,
@@ -141,6 +141,7 @@ impl<'a> Workspace<'a> {
         lock(&self.created).clear();
         let complete = || lock(&self.uploads).drain(..).try_for_each(|it| it.complete(&*self.attempt.home));
         let Some(bucket) = self.options.bucket else {
+            self.guarded.iter().try_for_each(|it| check_seal_stays(it, &self.output()))?;
             complete()?;
             return hidden
                 .publish()

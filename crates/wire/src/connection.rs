@@ -9,6 +9,7 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
+use crate::pacing::{Pacing, tcp_info};
 use crate::records::Records;
 use crate::tls::Handshake;
 
@@ -20,13 +21,15 @@ pub(crate) struct Connection {
     /// Until it is over, nothing may be read or written.
     handshake: Option<Box<Handshake>>,
     pub tls: Option<Box<Records>>,
+    /// Each read and write checks it, so try one every heartbeat while bytes are unacknowledged.
+    pacing: Pacing,
 }
 
 impl Connection {
     pub fn new(socket: Arc<TcpStream>, handshake: Handshake) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         socket.set_nodelay(true)?;
-        Ok(Self { socket, handshake: Some(Box::new(handshake)), tls: None })
+        Ok(Self { socket, handshake: Some(Box::new(handshake)), tls: None, pacing: Pacing::new() })
     }
 
     /// Finishes TLS's handshake, or goes as far as it can and fails with `WouldBlock`.
@@ -77,14 +80,7 @@ impl Connection {
 
     /// How long an acknowledgement has lately taken.
     pub fn round_trip(&self) -> Duration {
-        let mut bytes = size_of::<libc::tcp_info>() as libc::socklen_t;
-        // SAFETY: it is made of integers, and the kernel writes at most so many bytes.
-        let info = unsafe {
-            let (mut info, socket) = (std::mem::zeroed::<libc::tcp_info>(), self.socket.as_raw_fd());
-            libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, (&raw mut info).cast(), &raw mut bytes);
-            info
-        };
-        Duration::from_micros(info.tcpi_rtt.into())
+        Duration::from_micros(tcp_info(&self.socket).tcpi_rtt.into())
     }
 
     pub fn interest(&self, events: PollFlags) -> Interest {
@@ -128,6 +124,7 @@ impl Connection {
 
 impl Read for Connection {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.pacing.check(&self.socket);
         match &mut self.tls {
             Some(tls) => tls.read(&self.socket, buffer),
             None => (&*self.socket).read(buffer),
@@ -137,6 +134,7 @@ impl Read for Connection {
 
 impl Write for Connection {
     fn write_vectored(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
+        self.pacing.check(&self.socket);
         let mut socket = &*self.socket;
         match &mut self.tls {
             Some(tls) => tls.write(socket, pieces),

@@ -18,6 +18,7 @@ mod knock;
 mod link;
 mod listener;
 mod loan;
+mod pacing;
 mod records;
 mod tls;
 mod waker;

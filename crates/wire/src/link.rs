@@ -39,7 +39,7 @@ impl Link {
         };
         let (began, mut dial) = (Instant::now(), Dial::start(address, credentials, |_| Ok(()))?);
         while unless_blocked(dial.advance()).map_err(explain)?.is_none() {
-            wait_within(dial.interest(), began, timeout)?;
+            wait_within(dial.interest(), began, timeout, timeout)?;
         }
         Ok(Self::new(dial.greet(greeting, true)?, timeout))
     }
@@ -122,7 +122,8 @@ impl Blocking {
             if let Some(outcome) = unless_blocked(attempt(&mut self.connection))? {
                 return Ok(outcome);
             }
-            wait_within(self.connection.interest(events), began, self.timeout)?;
+            let longest = if self.connection.unacknowledged_bytes() > 0 { HEARTBEAT } else { self.timeout };
+            wait_within(self.connection.interest(events), began, self.timeout, longest)?;
         }
     }
 }
@@ -168,15 +169,11 @@ impl Write for Blocking {
     }
 }
 
-/// Sleeps until `interest` is ready, and fails if it is not by `timeout` after `began`.
-fn wait_within(interest: Interest, began: Instant, timeout: Duration) -> io::Result<()> {
-    let interests = [interest];
-    loop {
-        let left = timeout.saturating_sub(began.elapsed());
-        if wait(None, &interests, left)? {
-            return Ok(());
-        } else if left.is_zero() {
-            return Err(io::Error::new(ErrorKind::TimedOut, "the other end did not answer in time"));
-        }
+/// Sleeps until `interest` is ready, or for the `longest` time. Fails if it is not ready by `timeout` after `began`.
+fn wait_within(interest: Interest, began: Instant, timeout: Duration, longest: Duration) -> io::Result<()> {
+    let left = timeout.saturating_sub(began.elapsed());
+    if !wait(None, &[interest], left.min(longest))? && left.is_zero() {
+        return Err(io::Error::new(ErrorKind::TimedOut, "the other end did not answer in time"));
     }
+    Ok(())
 }

@@ -48,6 +48,8 @@ pub struct FailureDetector {
     late_at: Option<Time>,
     /// Since when nodes' ports have not answered the listener's own calls, if it makes any.
     pub(crate) unanswered: BTreeMap<SocketAddr, Time>,
+    /// The machines for which etcd is late, also where the listener has put that down to their busy links.
+    pub(crate) miss_etcd: BTreeSet<Machine>,
 }
 
 /// A machine has not heard one of its parts, or with no part, has itself not been heard.
@@ -323,7 +325,10 @@ impl FailureDetector {
             [] => ("the coordinator", without_coordinator, Cause::Process),
             _ => ("etcd", without_etcd, Cause::Etcd),
         };
-        if 2 * deaf.len() > placement.len() {
+        let missing = || placement.iter().filter(|it| self.miss_etcd.contains(it) && self.get(it).is_some());
+        if 2 * deaf.len() > placement.len()
+            || (cause == Cause::Etcd && 2 * missing().count() > placement.len())
+        {
             stalls.push(Stall::new(cause, format!("{missed} does not answer")));
         } else if !deaf.is_empty() && self.is_calm_for(at_least) {
             // etcd's members write to the machines' disks, so slow ones make it miss some callers and not others.

@@ -271,6 +271,10 @@ impl Monitor {
     /// Later, on a crowded network, one connection may starve for seconds while others flow, and that may be etcd's.
     fn excuse_busy_links(&mut self, now: Time, machine: &Machine, heartbeat: &mut Heartbeat) {
         self.joining_at.extend(heartbeat.is_joining.then(|| (machine.clone(), now)));
+        match heartbeat.silence_of(&Part::Etcd) >= LATE {
+            true => self.detector.miss_etcd.insert(machine.clone()),
+            false => self.detector.miss_etcd.remove(machine),
+        };
         heartbeat.silences.retain_mut(|(part, length)| {
             if let Part::Link(node, _) = *part {
                 let ends = self.spec.host_of(&self.placement, node).into_iter().chain([machine]);

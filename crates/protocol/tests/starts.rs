@@ -92,6 +92,16 @@ fn so_is_the_way_to_etcd() {
 }
 
 #[test]
+fn an_etcd_that_all_miss_is_no_cut_from_the_machine_that_rests_first() {
+    let missing =
+        |now, is_exchanging| Heartbeat { silences: vec![(Part::Etcd, now)], is_exchanging, ..loading() };
+    for are_exchanging in [[false, true, true], [false, false, true]] {
+        let stall = first_stall(|now| are_exchanging.map(|it| missing(now, it))).expect("a stall");
+        assert_eq!(stall.cause, Cause::Etcd, "{stall:?}");
+    }
+}
+
+#[test]
 fn the_agents_alone_show_nodes_that_cannot_start_and_work_that_stands_still() {
     let stall_by = |heartbeats: [Heartbeat; 3]| {
         Monitor::snapshot(spec(), spec().machines.into_iter().zip(heartbeats).collect()).1

@@ -6,6 +6,7 @@ import shutil
 
 import numpy as np
 import pytest
+from safetensors.numpy import load_file, save_file
 
 import graphs
 from harness import Lab, grid, wait_until
@@ -42,6 +43,38 @@ def test_a_job_in_a_hidden_partition_is_found_again(lab, site, short_folder):
     wait_until("an answer", lambda: "Slurm job" in second.log.read_text())
     assert site.ask("squeue", "--all", "-h", "-o%i") == "1"
     assert "with another job" in second.finish(code=2)
+
+
+def answer_to(lab: Lab, job, *options: str) -> str:
+    """What a `train` first says of the run's job."""
+    train = lab.start("train", job, *options)
+    wait_until("an answer", lambda: re.search(r"Slurm job .*\n", train.log.read_text()))
+    train.kill()
+    return train.log.read_text()
+
+
+def test_a_job_is_known_by_its_files_whichever_release_has_submitted_it(lab, site):
+    job = job_on(lab, site).update(cluster={"sbatch": ["--hold"]})
+    lab.stratum("export", lab.reference(job), weights := lab.folder / "first.safetensors")
+    assert "job 1 is pending" in answer_to(lab, job.update(model={"initial_weights": str(weights)}))
+    # Another release has another key.
+    for key in job.run.folder.glob("slurm/*train.json*"):
+        key.unlink()
+    assert "job 1 already runs this" in answer_to(lab, job)
+    assert "may lack this `--redo-lost-epochs`" in answer_to(lab, job, "--redo-lost-epochs")
+    save_file({name: 2 * tensor for name, tensor in load_file(weights).items()}, weights)
+    assert "`model.initial_weights` has changed" in answer_to(lab, job)
+    assert "`optimizer.lr` was" in answer_to(lab, job.update(optimizer={"lr": 0.5}))
+    assert site.ask("squeue", "-h", "-o%i") == "1"
+
+
+def test_a_job_that_was_renamed_gets_no_second(lab, site):
+    job = job_on(lab, site).update(cluster={"sbatch": ["--hold"]})
+    assert "job 1 is pending" in answer_to(lab, job)
+    site.ask("scontrol", "update", "JobId=1", "JobName=mine")
+    assert "`scancel 1`" in answer_to(lab, job.update(optimizer={"lr": 0.5}))
+    site.ask("scancel", "1")
+    assert "job 2 is pending" in answer_to(lab, job)
 
 
 def test_a_notice_lasts_for_the_grace_time(lab, site):

@@ -344,7 +344,8 @@ impl Subject {
     }
 }
 
-fn differences(key: &str, before: &Value, now: &Value, changes: &mut Vec<String>) {
+/// Adds a sentence to `changes` for each value under `key` that differs.
+pub fn differences(key: &str, before: &Value, now: &Value, changes: &mut Vec<String>) {
     match (before.as_object(), now.as_object()) {
         (Some(old), Some(new)) => {
             for name in old.keys().chain(new.keys()).collect::<BTreeSet<_>>() {

@@ -4,6 +4,7 @@
 //! writes its result under `RUN/slurm/`, which all machines see, and it is followed only by the request that made it.
 
 pub mod parts;
+mod submission;
 
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
@@ -21,21 +22,21 @@ use sha2::{Digest, Sha256};
 use stratum_archive::Place;
 use stratum_archive::status;
 use stratum_base::timeouts::{HEARTBEAT, POLL, SCHEDULER_POLL, SILENCE, STANDSTILL};
-use stratum_base::{BadInput, Corrupt, Diverged, Refused, bad_input};
-use stratum_cluster::assignment::Subject;
+use stratum_base::{BadInput, Corrupt, Diverged, Refused};
 use stratum_cluster::disk;
 use stratum_cluster::events::{Event, LogState, merge_claims, witnessed_since};
 use stratum_cluster::process::executable;
 use stratum_cluster::run_folder::{CREDENTIALS, EVENTS, RunFolder, SLURM, open_own};
 use stratum_cluster::slurm::{
-    CLUSTER, ask, is_in_allocation, is_unknown_job, leave_allocation, on_cluster_of,
+    CLUSTER, ask, is_in_allocation, is_unknown_job, leave_allocation, on_cluster_of, own_start,
 };
 use stratum_job::{ClusterSpec, Job, Launcher};
 use stratum_launcher::machines_with_spares;
-use stratum_launcher::queue::{log_deserted_job, log_end_of_hold, log_hold, note_trainer};
-use stratum_protocol::{Epoch, REDO};
+use stratum_launcher::queue::{log_deserted_job, log_end_of_hold, log_hold, note_trainer, wait_for_job};
+use stratum_protocol::Epoch;
 use stratum_wire::Credentials;
 
+use self::submission::Submission;
 use crate::{Recovery, User};
 
 const TRAIN: &str = "train";
@@ -119,36 +120,11 @@ fn job_name(verb: &str, run_id: impl std::fmt::Display) -> String {
 /// Trains in a batch job, and ends as it ends.
 ///
 /// `check` runs only before a new one is submitted. Ctrl-C may cut it short, and must cancel a job that runs already.
-pub fn train(
-    subject: &Subject,
-    recovery: &Recovery,
-    check: impl FnOnce() -> Result<()>,
-    user: &User,
-) -> Result<()> {
-    let (mut job, folder) = (subject.job.clone(), RunFolder(subject.job.run.clone()));
-    let inputs = folder.path(SLURM).join(TRAIN);
-    let named =
-        [(&mut job.model.graph, "model.json"), (&mut job.model.initial_weights, "initial.safetensors")];
-    let files = Vec::from_iter(named.into_iter().filter_map(|(path, name)| {
-        Some((std::mem::replace(path.as_mut()?, inputs.join(name)), inputs.join(name)))
-    }));
-    let key = key_of(&(Subject { job: job.clone(), ..subject.clone() }, recovery.redo_lost, &recovery.gone))?;
-    let prepare = || {
-        check()?;
-        disk::create_private(&inputs)?;
-        for (original, copy) in &files {
-            disk::replace_durably(copy, |draft| Ok(fs::copy(original, draft).map(drop)?))?;
-        }
-        disk::replace_durably(&inputs.join("job.toml"), |draft| Ok(fs::write(draft, job.to_toml()?)?))?;
-        let mut arguments = vec![inputs.join("job.toml").into()];
-        if recovery.redo_lost {
-            let saved = LogState::read(&folder.path(EVENTS))?.told.epoch;
-            arguments.extend([REDO.into(), format!("--redo-up-to={saved}").into()]);
-        }
-        arguments.extend(recovery.gone.iter().map(|machine| format!("--gone={machine}").into()));
-        Ok(arguments)
-    };
-    run(Request { verb: TRAIN, key, cluster: &job.cluster, folder: &folder }, prepare, user)
+pub fn train(job: &Job, recovery: &Recovery, check: impl FnOnce() -> Result<()>, user: &User) -> Result<()> {
+    let (submission, folder) = (Submission::new(job, recovery), &RunFolder(job.run.clone()));
+    let (key, cluster) = (submission.key()?, &job.cluster);
+    let request = Request { verb: TRAIN, key, submission: Some(&submission), cluster, folder };
+    run(request, || check().and_then(|()| submission.write()), user)
 }
 
 /// Predicts in a batch job, and then copies the rows to `out`, which the job's machines need not see.
@@ -174,11 +150,8 @@ pub fn predict(
         Ok([&folder.0, &target].into_iter().map(OsString::from).chain(options.map(OsString::from)).collect())
     };
     let submit = || {
-        run(
-            Request { verb: PREDICT, key: key.clone(), cluster: &distrust(&job.cluster, user), folder },
-            prepare,
-            user,
-        )
+        let cluster = &distrust(&job.cluster, user);
+        run(Request { verb: PREDICT, key: key.clone(), submission: None, cluster, folder }, prepare, user)
     };
     if in_parts {
         return submit().and_then(|()| parts::deliver(&location()?, folder));
@@ -211,7 +184,7 @@ fn lock_file(folder: &RunFolder, name: &str) -> Result<File> {
 /// Runs `stratum verify --recompute` in a batch job, with further `options`.
 pub fn recompute(job: &Job, folder: &RunFolder, options: Vec<String>, user: &User) -> Result<()> {
     let cluster = &distrust(&job.cluster, user);
-    let request = Request { verb: VERIFY, key: key_of(&options)?, cluster, folder };
+    let request = Request { verb: VERIFY, key: key_of(&options)?, submission: None, cluster, folder };
     let arguments = [folder.0.clone().into()].into_iter().chain(options.into_iter().map(OsString::from));
     run(request, || Ok(arguments.collect()), user)
 }
@@ -219,8 +192,10 @@ pub fn recompute(job: &Job, folder: &RunFolder, options: Vec<String>, user: &Use
 /// What a batch job is to do.
 struct Request<'a> {
     verb: &'static str,
-    /// Equal only for requests that have the same result.
+    /// Equal only for requests that have the same result, given the same `submission`.
     key: String,
+    /// What is to be trained, if anything is.
+    submission: Option<&'a Submission<'a>>,
     cluster: &'a ClusterSpec,
     folder: &'a RunFolder,
 }
@@ -233,11 +208,15 @@ fn key_of(request: &impl Serialize) -> Result<String> {
 ///
 /// A run has one batch job at a time. Another prediction is waited for, but training may take days.
 fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: &User) -> Result<()> {
-    let Request { verb, key, cluster, folder } = request;
+    let Request { verb, key, submission, cluster, folder } = request;
     folder.create()?;
     let run_id = Credentials::create(&folder.path(CREDENTIALS))?.id();
     let name_of = |verb: &str| job_name(verb, &run_id);
     let key_file = |verb: &str| format!("{SLURM}/{verb}.json");
+    let attach = |id: String| {
+        user.note(format!("Slurm job {id} already runs this, and is followed from here"));
+        id
+    };
     let mut awaited = None;
     let id = loop {
         // Held from the look at the queue to the submission.
@@ -248,6 +227,9 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
             .find_map(|verb| queued_as(folder, &name_of(verb)).map(|id| Some((verb, id?))).transpose());
         match queued.transpose()? {
             None => {
+                if let Some(id) = trainer_by_another_name(folder)? {
+                    return Err(refusal(&id, folder, " under a name or a script of your own"));
+                }
                 let arguments = [vec![verb.into()], prepare()?].concat();
                 folder.write_durably(&key_file(verb), &key)?;
                 let id = sbatch(&name_of(verb), &arguments, cluster, folder)?;
@@ -256,18 +238,16 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
                 }
                 break id;
             }
-            Some((theirs, id)) if folder.read(&key_file(theirs))?.as_ref() == Some(&key) => {
-                user.note(format!("Slurm job {id} already runs this, and is followed from here"));
-                break id;
+            Some((TRAIN, id)) => {
+                let their_key: Option<String> = folder.read(&key_file(TRAIN))?;
+                let changes =
+                    submission.ok_or_else(|| refusal(&id, folder, ""))?.changes(their_key.as_deref())?;
+                if !changes.is_empty() {
+                    return Err(refusal(&id, folder, &format!(" with another job ({})", changes.join("; "))));
+                }
+                break attach(id);
             }
-            Some((TRAIN, id)) => bad_input!(
-                "Slurm job {id} is training {}{}; wait for it, or stop it with `scancel{} {id}`",
-                folder.0.display(),
-                if verb == TRAIN { " with another job" } else { "" },
-                String::from_iter(
-                    on_cluster_of(folder, "scancel").get_args().map(|it| format!(" {}", it.display()))
-                )
-            ),
+            Some((theirs, id)) if folder.read(&key_file(theirs))?.as_ref() == Some(&key) => break attach(id),
             Some((_, id)) if awaited.as_ref() == Some(&id) => {}
             Some((_, id)) => user
                 .note(format!("waiting for Slurm job {}, which also works on this run", awaited.insert(id))),
@@ -289,6 +269,26 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
         let _ = log_end_of_hold(folder);
     }
     outcome
+}
+
+/// For a request that cannot be met while job `id` trains the run, and `how` it does.
+fn refusal(id: &str, folder: &RunFolder, how: &str) -> anyhow::Error {
+    let (scancel, run) = (on_cluster_of(folder, "scancel"), folder.0.display());
+    let options = String::from_iter(scancel.get_args().map(|it| format!(" {}", it.display())));
+    BadInput(format!(
+        "Slurm job {id} is training {run}{how}; wait for it, or stop it with `scancel{options} {id}`"
+    ))
+    .into()
+}
+
+/// The id of a job that has yet to finish the run, and that [`queued_as`] does not find. A copy of the folder has none.
+fn trainer_by_another_name(folder: &RunFolder) -> Result<Option<String>> {
+    let is_here = |path: &Path| path.canonicalize().ok() == folder.0.canonicalize().ok();
+    if !folder.subject()?.is_none_or(|it| is_here(&it.job.run)) {
+        return Ok(None);
+    }
+    let stall = wait_for_job(folder, &LogState::read(&folder.path(EVENTS))?, None).transpose()?;
+    Ok(stall.and_then(|it| it.slurm_job).filter(|id| own_start().is_none_or(|(own, _)| own != *id)))
 }
 
 /// The job's own command tells of stalls, unless its host is the one that is lost. Slurm takes minutes to notice that.

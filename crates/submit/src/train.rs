@@ -119,13 +119,7 @@ fn train_under(
         // The job that is submitted runs this command again.
         watchdog.retire();
         let check = || if may_have_a_batch_job { check_dataset().map(drop) } else { Ok(()) };
-        // Two commands that begin a run together may draw two ids, and still mean one job. A lineage comes only later.
-        sbatch::train(
-            &Subject { id: None, lineage: Default::default(), restored: None, ..subject },
-            &recovery,
-            check,
-            user,
-        )?;
+        sbatch::train(&subject.job, &recovery, check, user)?;
         return Ok(store_at(folder.path(KEPT)).survey(0).commit_log);
     }
     job.cluster.etcd.iter().try_for_each(stratum_cluster::etcd::check_site)?;

@@ -15,6 +15,7 @@ from audit.machines import send
 from faults import Underway, assert_no_epoch_inside_a_stall, status
 from harness import grid, wait_until
 from schedulers.slurm_site import SlurmSite
+from test_standstills import drop_calls_to
 
 pytestmark = pytest.mark.skipif(not shutil.which("slurmctld"), reason="needs slurm-wlm and munge")
 
@@ -217,6 +218,25 @@ def test_epochs_are_logged_without_the_command(isolated, short_folder):
     command.resume()
     underway.wait_for("its own lines", lambda: "witness" not in run.events("epoch_saved")[-1])
     underway.conclude()
+
+
+@pytest.mark.skipif(not shutil.which("nft"), reason="a firewall needs nftables")
+def test_a_command_that_is_cut_off_tells_a_stall_only_when_there_is_one(isolated, short_folder):
+    underway, _ = patient_run(lab := isolated, short_folder)
+    run, agents = underway.run, [it for it in lab.processes() if words_of(it)[1:2] == ["agent"]]
+    words = next(words for words in map(words_of, agents) if "--join" in words)
+    drop_calls_to(lab, words[words.index("--join") + 1])
+    before, struck = len(run.events("stalled")), time.time()
+    wait_until("later epochs", lambda: run.events("epoch_saved")[-1]["time"] > struck + 8)
+    assert not run.events("stalled")[before:]
+    send(agents, signal.SIGSTOP)
+    wait_until("the stall", lambda: run.events("stalled")[before:], seconds=10)
+    send(agents, signal.SIGCONT)
+    lab.run("nft", "delete table inet cut")
+    underway.wait_for("its own lines", lambda: "witness" not in run.events("epoch_saved")[-1])
+    epochs = [event["epoch"] for event in run.events("epoch_saved")]
+    assert epochs == list(range(1, len(epochs) + 1))
+    assert_no_epoch_inside_a_stall(run)
 
 
 def watchdogs(lab) -> dict[psutil.Process, str]:

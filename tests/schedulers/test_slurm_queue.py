@@ -15,7 +15,9 @@ from schedulers.test_slurm_batch_host import blind_slurm, hold, take_down, words
 
 pytestmark = pytest.mark.skipif(not shutil.which("slurmctld"), reason="needs slurm-wlm and munge")
 
-NO_WRITER = pytest.mark.xfail(strict=True, reason="no process of the run is left to write the log")
+NO_WRITER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no process of the run is left to log it in time"
+)
 
 
 def start(lab, folder, machines: int = 2, spares: int = 0) -> tuple[SlurmSite, Underway]:
@@ -155,6 +157,36 @@ def test_so_is_the_cancelling_of_a_job_that_waits(isolated, short_folder):
     assert underway.run.events()[-1]["event"] == "stopped"
 
 
+@pytest.mark.parametrize("comer", ["job", "train"])
+def test_a_requeue_that_nobody_saw_is_logged_by_whoever_comes_next(
+    isolated, short_folder, request, comer
+):
+    lab, site = isolated, SlurmSite(isolated, short_folder, machines=4)
+    tables = grid(2, 1, launcher="slurm", scratch="scratch")
+    underway = Underway(lab, lab.job(lab.dataset(graphs.messy()), **tables))
+    underway.save_more()
+    underway.train.kill()
+    site.ask("scontrol", "update", "PartitionName=usual", "State=DOWN")
+    lose_all_at_once(lab, site, request)
+    run, before = underway.run, len(underway.run.events())
+    if comer == "job":
+        site.ask("scontrol", "update", "PartitionName=usual", "State=UP")
+        first = wait_until("its first line", lambda: run.events()[before:])[0]
+        assert first["event"] == "stalled" and "last Slurm job ended" in first["reason"]
+        goal = run.latest_epoch() + 20
+        wait_until("more epochs", lambda: run.latest_epoch() >= goal)
+        assert_no_epoch_inside_a_stall(run)
+    else:
+        train = lab.start("train", underway.job)
+        wait_until("the stall", lambda: "queued job 1" in open_stall(run), seconds=30)
+        train.kill()
+        train.wait()
+        site.ask("scancel", "1")
+        train = lab.start("train", underway.job)
+        train.wait_for("the next job", lambda: "job 2 is pending" in train.log.read_text())
+        assert run.events()[-1]["event"] == "stopped"
+
+
 def test_a_job_that_waits_is_not_called_stopped_if_renamed_or_without_slurm(isolated, short_folder):
     lab, (site, underway) = isolated, start(isolated, short_folder)
     site.ask("scontrol", "requeuehold", "1")
@@ -189,6 +221,7 @@ def test_a_suspended_job_is_a_stall_with_nobody_attached(isolated, short_folder)
     await_state(lab, underway.run, "stalled")
     site.ask("scontrol", "resume", "1")
     await_state(lab, underway.run, "training")
+    wait_until("its line", lambda: underway.run.events("stalled"), seconds=10)
 
 
 def test_the_last_of_six_hosts_logs_the_stall_and_has_the_job_queued_again(

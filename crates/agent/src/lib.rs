@@ -127,7 +127,7 @@ impl Loop {
                         self.reported = self.reported.max(follow.reported);
                         *lock(&self.context.submitter) = Some(from.contact.address);
                     }
-                    self.witness.on_command(now, follow.has_log);
+                    self.witness.on_command(now, follow.has_log && !follow.is_unheard);
                     self.submitters.insert(from.contact.address, (now, follow));
                 }
                 Message::Status(status) if status.lineage.excludes(lineage(&self.context)) => {}

@@ -8,13 +8,13 @@ use anyhow::{Result, ensure};
 use stratum_archive::status::log_untold_stall;
 use stratum_archive::{Place, record_of};
 use stratum_base::lock;
-use stratum_base::timeouts::{LATE, SCHEDULER_POLL, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, OUT_OF_TOUCH, SCHEDULER_POLL, SILENCE};
 use stratum_cluster::disk::store_at;
-use stratum_cluster::events::{Event, add_witnessed};
+use stratum_cluster::events::{Event, Sign, add_witnessed, runs_well};
 use stratum_cluster::process::background;
 use stratum_cluster::run_folder::RunFolder;
 use stratum_job::Launcher;
-use stratum_protocol::{Epoch, Machine, NodesState, Time};
+use stratum_protocol::{Epoch, Machine, Time};
 
 use crate::context::AgentContext;
 
@@ -32,6 +32,9 @@ pub struct Witness {
     /// When to look, unless the command is heard first. `None` until it has shown that it keeps the log.
     due: Option<Time>,
     look: Option<JoinHandle<Result<()>>>,
+    /// Likewise for its [`Sign`]s.
+    sign_due: Option<Time>,
+    signing: Option<JoinHandle<Result<()>>>,
     /// Logs epochs, apart so that it delays no stall.
     logging: Option<JoinHandle<Result<()>>>,
     /// The latest saved epoch at the last turn.
@@ -45,10 +48,26 @@ pub struct Witness {
 }
 
 impl Witness {
-    /// The command has been heard.
+    /// The command has been heard. Unless it `has_log` for what this machine tells it, it may as well be silent.
     pub fn on_command(&mut self, now: Time, has_log: bool) {
-        self.due = (has_log || self.due.is_some()).then_some(now + SILENCE);
-        self.turns = 0;
+        if has_log {
+            (self.due, self.sign_due, self.turns) = (Some(now + SILENCE), Some(now + OUT_OF_TOUCH), 0);
+        }
+    }
+
+    /// Shows a command that may only be cut off that the run goes on, if that is due.
+    fn leave_sign(&mut self, now: Time, context: &AgentContext) {
+        if self.sign_due.is_none_or(|due| now < due) || !is_over(&self.signing) {
+            return;
+        }
+        self.sign_due = Some(now + HEARTBEAT);
+        let run = Some(lock(&context.heartbeat)).filter(|it| runs_well(it)).and_then(|it| it.run.clone());
+        if let Some((run, folder)) = run.zip(shared_folder(context))
+            && run.placement.iter().take(WITNESSES).any(|it| *it == context.name)
+        {
+            let sign = Sign::new(context.name.clone(), run.placement.clone());
+            self.signing = Some(background("witness", move || Ok(sign.write(&folder)?)));
+        }
     }
 
     /// Whether to look now, with that epoch `saved`.
@@ -57,8 +76,9 @@ impl Witness {
             self.has_news |= self.saved.is_some_and(|(_, since)| now >= since + SILENCE);
             self.saved = Some((epoch, now));
         }
-        let is_due = self.due.is_some_and(|due| now >= due) || (self.turns > 0 && self.has_news);
-        let takes_turn = is_due && self.look.as_ref().is_none_or(JoinHandle::is_finished);
+        // A look that began before the news is not awaited, as it cannot log the end of the stall.
+        let takes_turn = (self.due.is_some_and(|due| now >= due) && is_over(&self.look))
+            || (self.turns > 0 && self.has_news);
         if takes_turn {
             (self.due, self.turns, self.has_news) = (Some(now + SCHEDULER_POLL), self.turns + 1, false);
         }
@@ -67,22 +87,19 @@ impl Witness {
 
     /// Looks for a stall or epochs to log, on other threads, if that is due.
     pub fn poll(&mut self, now: Time, context: &AgentContext) {
+        self.leave_sign(now, context);
         let saved = lock(&context.heartbeat).saved;
         if !self.takes_turn(now, saved) {
             return;
         }
-        let is_slurms =
-            context.assignment().is_some_and(|it| it.subject.job.cluster.launcher == Launcher::Slurm);
         let heartbeat = lock(&context.heartbeat).clone();
-        let are_running = heartbeat.nodes == NodesState::Running
-            && heartbeat.is_well_led()
-            && heartbeat.silences.iter().all(|(_, length)| *length < LATE);
+        let are_running = runs_well(&heartbeat);
         let slot =
             heartbeat.run.map_or(Some(0), |run| run.placement.iter().position(|it| *it == context.name));
         let is_called = slot.is_some_and(|slot| is_called(slot, self.turns));
         let has_saved = std::mem::replace(&mut self.saved_before, saved) < saved && self.turns > 1;
-        if let Some(folder) = context.options.run_folder().filter(|_| is_slurms && is_called) {
-            if let Some(saved) = saved.filter(|_| self.logging.as_ref().is_none_or(JoinHandle::is_finished)) {
+        if let Some(folder) = shared_folder(context).filter(|_| is_called) {
+            if let Some(saved) = saved.filter(|_| is_over(&self.logging)) {
                 let (folder, name, store) = (folder.clone(), context.name.clone(), context.dir.clone());
                 let log = move || log_epochs(&folder, &name, &store, saved, has_saved && are_running);
                 self.logging = Some(background("witness", log));
@@ -93,9 +110,19 @@ impl Witness {
     }
 }
 
+fn is_over(thread: &Option<JoinHandle<Result<()>>>) -> bool {
+    thread.as_ref().is_none_or(JoinHandle::is_finished)
+}
+
+/// The run's folder, if the run is Slurm's.
+fn shared_folder(context: &AgentContext) -> Option<RunFolder> {
+    let is_slurms = context.assignment()?.subject.job.cluster.launcher == Launcher::Slurm;
+    context.options.run_folder().filter(|_| is_slurms)
+}
+
 /// Logs the epochs up to `saved` from the records in the `witness`'s `store`.
 ///
-/// A command that is cut off logs a stall that is none. That is ended here, if the witness sees that the run `goes_on`.
+/// A command that is cut off cannot see its stall end. That is done here, if the witness sees that the run `goes_on`.
 fn log_epochs(
     folder: &RunFolder,
     witness: &Machine,
@@ -127,7 +154,7 @@ fn log_epochs(
 
 #[test]
 fn it_looks_at_once_when_saving_begins_again_without_the_command() {
-    let (mut witness, beat) = (Witness::default(), stratum_base::timeouts::HEARTBEAT);
+    let (mut witness, beat) = (Witness::default(), HEARTBEAT);
     witness.on_command(Time::ZERO, true);
     assert!(!witness.takes_turn(Time::ZERO, Some(1)));
     assert!(witness.takes_turn(SILENCE, Some(1)));
@@ -146,11 +173,10 @@ fn every_slot_s_machine_looks_in_turn_and_few_do_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "the news waits")] // Expected to fail: a known issue.
 fn a_look_that_is_under_way_does_not_delay_the_end_of_a_stall() {
     let (mut witness, (_unanswered, answers)) = (Witness::default(), std::sync::mpsc::channel());
     witness.on_command(Time::ZERO, true);
     assert!(!witness.takes_turn(Time::ZERO, Some(1)) && witness.takes_turn(SILENCE, Some(1)));
     witness.look = Some(background("witness", move || Ok(answers.recv()?)));
-    assert!(witness.takes_turn(SILENCE + LATE, Some(2)), "the news waits");
+    assert!(witness.takes_turn(SILENCE + HEARTBEAT, Some(2)), "the news waits");
 }

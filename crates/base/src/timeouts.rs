@@ -8,6 +8,9 @@ pub const HEARTBEAT: Duration = Duration::from_millis(500);
 /// How often a link between nodes does so while it rests. Its silence counts from when that is due.
 pub const RESTING_HEARTBEAT: Duration = Duration::from_millis(1500);
 
+/// How long a command and a machine may not hear each other before they turn to the run's folder, if they share it.
+pub const OUT_OF_TOUCH: Duration = Duration::from_millis(1250);
+
 /// How long a peer may give no sign of life before a node tells its agent.
 pub const LATE: Duration = Duration::from_millis(2500);
 

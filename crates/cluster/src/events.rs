@@ -5,6 +5,7 @@
 
 mod checksum;
 mod claims;
+mod sign;
 
 use std::collections::{HashMap, VecDeque};
 use std::fs::File;
@@ -24,6 +25,7 @@ use stratum_protocol::{Epoch, Facts, Machine, Record, Remedy, Scores, Stall};
 pub use self::checksum::parse_line;
 pub use self::claims::merge_claims;
 use self::claims::{Claim, read_from, whole_lines};
+pub use self::sign::{Sign, runs_well};
 use crate::net::{Part, Service, Started};
 use crate::process::{background, unix_time};
 use crate::run_folder::{EVENTS, RunFolder, SLURM};
@@ -297,6 +299,11 @@ impl LogState {
         state.last_time =
             serde_json::from_slice::<serde_json::Value>(&last).ok().and_then(|it| it["time"].as_f64());
         Ok(state)
+    }
+
+    /// Whether it tells of a run under way, with neither a stall nor an ending.
+    pub fn breaks_off(&self) -> bool {
+        self.told.anything && !self.told.stalled && self.ending.is_none()
     }
 
     /// Where each machine's latest agent listens.

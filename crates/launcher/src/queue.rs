@@ -6,10 +6,11 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use stratum_base::BadInput;
 use stratum_base::timeouts::PROMPT;
-use stratum_cluster::events::{Event, LogState, add_witnessed};
+use stratum_cluster::events::{Event, Log, LogState, add_witnessed};
 use stratum_cluster::process::{host_name, within};
 use stratum_cluster::run_folder::{EVENTS, RunFolder};
 use stratum_cluster::slurm::{ENDS, Start, ask, is_unknown_job, on_cluster_of};
+use stratum_job::Launcher;
 use stratum_protocol::{Cause, RunSpec, Stall};
 
 const TRAINER: &str = "slurm/trainer.json";
@@ -111,6 +112,21 @@ pub fn log_end_of_hold(folder: &RunFolder) -> Result<()> {
         let has_ended = look(folder, &trainer)?.is_none() && folder.follower().is_none();
         Ok(has_ended.then_some(Event::Stopped { epoch: seen.told.epoch }))
     })
+}
+
+/// Logs late that the run's last job left no process to log its end, if that is so. The caller has the folder's lock, and the
+/// new job has yet to start anything.
+pub fn log_missed_stall(folder: &RunFolder, log: &mut Log) -> Result<()> {
+    let assignment = folder.assignment()?.filter(|it| it.subject.job.cluster.launcher == Launcher::Slurm);
+    let trainer = folder.read::<Trainer>(TRAINER).ok().flatten();
+    if let Some((assignment, trainer)) = assignment.zip(trainer).filter(|_| log.state().breaks_off()) {
+        let reason =
+            "the run has stood still since its last Slurm job ended, which left no process to say so";
+        log.add(&Event::stalled(of_all(reason.into(), &trainer, Some(&assignment.spec))));
+        // A line that a full disk refuses waits its turn.
+        let _ = log.flush();
+    }
+    Ok(())
 }
 
 fn of_all(reason: String, Trainer { start: (id, _), .. }: &Trainer, spec: Option<&RunSpec>) -> Stall {

@@ -7,6 +7,7 @@ mod backup;
 mod bequest;
 mod checks;
 mod counting;
+mod cut_off;
 mod elected;
 mod give_back;
 mod ids;

@@ -230,6 +230,7 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
                 if let Some(id) = trainer_by_another_name(folder)? {
                     return Err(refusal(&id, folder, " under a name or a script of your own"));
                 }
+                let _ = log_end_of_hold(folder);
                 let arguments = [vec![verb.into()], prepare()?].concat();
                 folder.write_durably(&key_file(verb), &key)?;
                 let id = sbatch(&name_of(verb), &arguments, cluster, folder)?;
@@ -308,7 +309,9 @@ fn tell_untold_stalls(
         ));
     };
     let (mut bytes, mut grew, mut is_told) = (logged_bytes(), Instant::now(), false);
-    let (mut due, mut ran, mut read_bytes) = (grew + SILENCE, None, bytes);
+    // A log that breaks off is of a job that ran, and that ended with nobody attached.
+    let mut ran = LogState::read(&events).is_ok_and(|log| log.breaks_off()).then_some(grew);
+    let (mut due, mut read_bytes) = (grew + SILENCE, bytes);
     loop {
         if is_running.load(Ordering::Relaxed) {
             ran = Some(Instant::now());

@@ -17,7 +17,7 @@ use stratum_agent::Options;
 use stratum_agent::supervisor::{Ending, supervise};
 use stratum_archive::ALIEN;
 use stratum_base::progress::{self, Pace};
-use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, LATE, OUT_OF_TOUCH, SILENCE};
 use stratum_base::{BadInput, lock, warn};
 use stratum_cluster::assignment::{Assignment, Cluster, Subject};
 use stratum_cluster::disk;
@@ -40,6 +40,7 @@ use stratum_protocol::{AssignmentId, Epoch, Goal, Machine, Stall, Time};
 use stratum_supply::Source;
 use stratum_wire::{Credentials, Listener};
 
+use crate::cut_off::CutOff;
 use crate::ids::Ids;
 use crate::initial::InitialShards;
 use crate::losses::Losses;
@@ -107,6 +108,8 @@ pub struct Session<'a> {
     /// Tells of a standstill while the agents are not heard, and `muster` while there is no monitor yet.
     pub watchdog: Arc<Watchdog>,
     muster: Muster,
+    /// Only Slurm's machines leave signs.
+    cut_off: Option<CutOff>,
     port_watch: PortWatch,
     /// When the command's own work was last looked at.
     looked_at: Time,
@@ -200,6 +203,7 @@ impl<'a> Session<'a> {
             checked: 0,
             watchdog: Arc::default(),
             muster: Muster::default(),
+            cut_off: (job.cluster.launcher == Launcher::Slurm).then(CutOff::default),
             port_watch: PortWatch::default(),
             looked_at: Time::ZERO,
             losses,
@@ -539,9 +543,25 @@ impl<'a> Session<'a> {
             self.placed = (id, monitor.placement().to_vec());
             self.file(PLACEMENT, self.placed.clone());
         }
-        self.tell(&events);
+        let news = self.sift(now, &events);
+        self.tell(&news);
         self.tell_of_one_host(&events);
         Ok(events)
+    }
+
+    /// Leaves out of `events` the stalls of a run that goes on beyond a cut.
+    fn sift(&mut self, now: Time, events: &[Event]) -> Vec<Event> {
+        let Some(mut cut_off) = self.cut_off.take() else { return events.into() };
+        cut_off.look(now, &self.folder, !self.placement().iter().all(|it| self.is_in_touch(now, it)));
+        let heard =
+            |it: &Machine| Some(&self.statuses.get(it)?.heartbeat).filter(|_| self.is_in_touch(now, it));
+        let news = cut_off.sift(now, events, self.told().stalled, heard);
+        self.cut_off = Some(cut_off);
+        news
+    }
+
+    fn is_in_touch(&self, now: Time, machine: &Machine) -> bool {
+        self.heard.get(machine).is_some_and(|heard| now < *heard + OUT_OF_TOUCH)
     }
 
     fn watch_progress(&mut self, now: Time) {
@@ -674,6 +694,7 @@ impl<'a> Session<'a> {
             checked: self.checked,
             done: self.done,
             inheritance: None,
+            is_unheard: false,
         };
         let (placement, has_etcd) =
             (self.placement(), self.renewed.1.is_some_and(|renewed| now < renewed + LATE));
@@ -683,7 +704,9 @@ impl<'a> Session<'a> {
                 || registered.contains(machine)
                 || placement.contains(machine)
             {
-                let follow = Follow { inheritance: self.restorer.order_for(machine), ..follow.clone() };
+                let is_unheard = !self.is_in_touch(now, machine);
+                let follow =
+                    Follow { inheritance: self.restorer.order_for(machine), is_unheard, ..follow.clone() };
                 self.sender.publish(now, contact.address, Message::Follow(follow));
             }
         }

@@ -23,7 +23,7 @@ use stratum_cluster::run_folder::{
 use stratum_job::{Job, Launcher};
 use stratum_launcher::check_open_files;
 use stratum_launcher::machines_with_spares;
-use stratum_launcher::queue::held_by_slurm;
+use stratum_launcher::queue::{held_by_slurm, log_missed_stall};
 use stratum_planner::{Prediction, Resources};
 use stratum_protocol::monitor::{Event, Told};
 use stratum_protocol::stragglers::Slow;
@@ -144,7 +144,8 @@ fn train_under(
         folder.write_durably(JOB, job)?;
     }
     folder.write_durably(DATASET, &subject.dataset)?;
-    let log = Log::open(&folder.path(EVENTS))?;
+    let mut log = Log::open(&folder.path(EVENTS))?;
+    log_missed_stall(&folder, &mut log)?;
     let (earlier, state) = (folder.assignment()?, folder.state()?);
     if let (Some(now), Some(earlier)) = (&subject.arithmetic, &earlier) {
         now.warn_unless_comparable(&earlier.subject);

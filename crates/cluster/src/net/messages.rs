@@ -51,6 +51,9 @@ pub struct Follow {
     pub done: bool,
     /// What this machine is to fetch from it.
     pub inheritance: Option<Inheritance>,
+    /// Whether it misses this machine's statuses, and so cannot log what they tell.
+    #[serde(default)]
+    pub is_unheard: bool,
 }
 
 /// A machine, as the submitter sees it.

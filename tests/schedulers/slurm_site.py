@@ -44,11 +44,11 @@ class SlurmSite:
     Each has a disk of its own at `local`, and so has the login machine, which is the lab.
     """
 
-    def __init__(self, lab: Lab, folder: Path, machines: int):
+    def __init__(self, lab: Lab, folder: Path, machines: int, settings: tuple[str, ...] = ()):
         self.lab, self.local = lab, folder / "local"
         self.local.mkdir()
         numbers = range(1, machines + 1)
-        lines = [
+        lines = [*settings] + [
             f"NodeName=m{n} NodeHostname=m{n} NodeAddr=127.0.0.1 Port={7000 + n}" for n in numbers
         ]
         controller = f"{socket.gethostname().partition('.')[0]}(127.0.0.1)"

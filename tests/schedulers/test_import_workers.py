@@ -27,3 +27,14 @@ def test_a_schedulers_workers_do_the_work_of_a_paused_leader(lab, short_folder, 
     assert digests(lab.folder / "data") == made(lab, "generate", *RECIPE)
     if slurm:
         wait_until("an empty queue", lambda: not slurm.ask("squeue", "-h"))
+
+
+def test_a_worker_gets_all_of_a_slurm_machines_memory(isolated, short_folder):
+    settings = "SelectTypeParameters=CR_Memory", "DefMemPerNode=100"
+    settings += ("NodeName=DEFAULT RealMemory=8000",)
+    lab, slurm = isolated, SlurmSite(isolated, short_folder, machines=1, settings=settings)
+    options = "--launcher=slurm", "--machines=1", "--threads=1"
+    reach(leader := lab.start("generate", "data", *RECIPE, *options), "drawing")
+    leader.send_signal(signal.SIGSTOP)
+    given = wait_until("it", lambda: slurm.ask("squeue", "-h", "-tRUNNING", "-Otres-alloc:99"))
+    assert "mem=8000M" in given

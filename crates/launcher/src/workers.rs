@@ -31,12 +31,15 @@ pub struct Workers {
 impl Workers {
     /// Each machine is asked for by itself, so that it joins as soon as it is free.
     pub fn on_slurm(machines: u32) -> Result<Self> {
+        let names_memory =
+            ["SLURM_MEM_PER_NODE", "SLURM_MEM_PER_CPU"].iter().any(|it| std::env::var_os(it).is_some());
         Self::start((0..machines).map(|number| {
             let mut command = Command::new("srun");
             command.args(["--nodes=1", "--ntasks=1", "--cpu-bind=none"]);
             match is_in_allocation() {
                 true => command.args(["--overlap", "--whole", &format!("--relative={number}")]),
-                false => command.arg("--exclusive"),
+                // `--exclusive` gives all of a machine's cores, but only the site's default of its memory.
+                false => command.arg("--exclusive").args((!names_memory).then_some("--mem=0")),
             };
             // That setting is meant for the client, and would slow a worker down.
             command.args(["--job-name=stratum-import", "env", "--unset=MALLOC_MMAP_THRESHOLD_"]);

@@ -118,6 +118,10 @@ HISTORIES = {
         [saved(n, n + 1) for n in range(2, 8)],
         "nothing saved without a node",
     ),
+    "one epoch into the fault": (
+        [saved(2, 7), STALL, resumed(2, 21)],
+        "nothing committed without a node",
+    ),
     "a stall with no fault": ([STALL, RESUME, stalled(35, 0), resumed(1, 36)], "no false stall"),
 }
 
@@ -188,6 +192,23 @@ def test_a_notice_must_leave_two_copies_and_end_well(tmp_path):
     assert found(0, [0, 1]) == set()
     assert found(0, [0]) == found(0, [1]) == {"a leaver hands its epochs over"}
     assert found(1, [0, 1]) == {"a leaver exits with 0 in 30 s", "a leaver's loss is told"}
+
+
+@pytest.mark.parametrize(
+    ("kind", "usual_seconds", "is_silent"),
+    [("slow_machine", 1, False), ("slow_machine", 0.3, True), ("crawling_node", 1, True)],
+)
+def test_slowness_excuses_only_one_slowed_epoch(tmp_path, kind, usual_seconds, is_silent):
+    slowed = [FREEZE[0] | {"kind": kind, "stall": "may", "slows": True}, *FREEZE[1:]]
+    found = breaches_of(tmp_path, [saved(2, 19, seconds=usual_seconds)], slowed)
+    assert ("no silent stall" in found) == is_silent
+
+
+@pytest.mark.parametrize(("told_at", "is_silent"), [(18.5, False), (19.5, True)])
+def test_a_new_train_has_ten_seconds_while_a_machine_is_away(tmp_path, told_at, is_silent):
+    typed = {"time": 9, "note": "train", "running": True}
+    found = breaches_of(tmp_path, [STALL, stalled(told_at, 2, 3), RESUME], [*FREEZE, typed])
+    assert ("no silent stall" in found) == is_silent
 
 
 def test_silence_counts_after_the_healing_too(tmp_path):

@@ -121,5 +121,9 @@ def test_a_command_may_wait_for_its_scheduler(tmp_path, launcher, before, reason
 def test_a_spare_may_go_on_unlogged_without_the_writer(tmp_path, kind, machine, at, is_sound):
     setup, blow, healed, recovered = fault(kind=kind, machine=machine)
     notes = [setup, blow, healed | {"time": 29}, recovered, *committed(2, at, "m2", "m3")]
+    assert "nothing committed without a node" in breaches_of(tmp_path, [saved(2, 30)], notes)
+    spare = {"pid": 1, "role": "node", "machine": "m3", "started": 8}
+    spare |= {"resident_bytes": 0, "descriptors": 0, "threads": 0}
+    notes.append({"time": 9, "note": "processes", "all": [spare]})
     found = breaches_of(tmp_path, [saved(2, 30)], notes)
     assert ("nothing committed without a node" not in found) == is_sound

@@ -169,7 +169,9 @@ def test_a_hung_disk_whose_copies_are_not_needed_does_not_hold_the_end_up(lab):
     assert time.monotonic() - began < 100
 
 
-@pytest.mark.xfail(strict=True, reason="an epoch is saved only once its mirrors have it too")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an epoch is saved only once its mirrors have it too"
+)
 def test_a_run_goes_on_while_the_file_system_of_its_mirrors_hangs(lab):
     job = lab.job(lab.dataset(graphs.messy()), **grid(2, 1, **MANUAL))
     underway = Underway(lab, job)

@@ -141,7 +141,9 @@ def test_machines_whose_path_to_the_dataset_hangs_get_their_tiles_elsewhere(lab)
 
 
 @pytest.mark.xfail(
-    strict=True, reason="`train` cannot tell its own cut from the loss of the machines"
+    strict=True,
+    raises=AssertionError,
+    reason="`train` cannot tell its own cut from the loss of the machines",
 )
 @pytest.mark.skipif(not shutil.which("nft"), reason="a firewall needs nftables")
 def test_a_train_that_is_cut_off_tells_no_stall_while_the_machines_save(isolated):

@@ -64,7 +64,7 @@ class Calls(Record):
             for fault in self.faults
             if fault.began <= call["returned"]
             and call["called"] - SETTLING_SECONDS <= fault.over + 60 * (fault.kind in SPOILING)
-            and (fault.stall != "never" or "desk" in fault.machines)
+            and (fault.stall != "never" or "desk" in fault.machines or "cut_" in fault.kind)
         ]
 
     def describe(self, call: dict) -> str:

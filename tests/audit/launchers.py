@@ -29,10 +29,12 @@ SCRATCH = "/run/scratch"
 STATE = Path("/run/scheduler")
 #: Machines that can be bought in one audit.
 MOST_MACHINES = 30
-#: The administrator's part. Slurm takes a machine out of service that has rebooted unasked.
+#: The administrator's part. Slurm takes a machine out of service that has rebooted unasked, and
+#: holds a job that has lost its script's host five times.
 RESUME_REBOOTED = """while sleep 2; do
     sinfo -hN -pusual -tdown -o '%N %E' | awk '/reboot/ { print $1 }' |
         xargs -rI@ scontrol update nodename=@ state=resume
+    squeue -h -o '%i %r' | awk '/MaxRequeue/ { print $1 }' | xargs -r scontrol release
 done"""
 #: A driver joins a daemon that it finds among its host's processes, and here it sees them all.
 #: Through any but the desk's own, no large result could reach it.

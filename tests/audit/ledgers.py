@@ -17,9 +17,8 @@ from math import inf
 from pathlib import Path
 
 from .machines import Machine
-from .pauses import REPLACE_AFTER_SECONDS
 from .record import Fault, Notebook, Record
-from .stalls import EPOCHS_THAT_PROVE_RECOVERY, REPORT_SECONDS, RESTARTED, took_the_log
+from .stalls import EPOCHS_THAT_PROVE_RECOVERY, REPORT_SECONDS, RESTARTED, replaced_unlogged
 
 #: Far more than is written between two looks, except by a machine that is catching up.
 TAIL_BYTES = 20_000
@@ -166,7 +165,9 @@ def none_without_a_node(record: Record) -> Iterator[str]:
 
     A commit that was under way may be slow to reach the disks, but it is not saved by that.
     """
-    written, saves = _first_seen(record), record.events("epoch_saved")
+    saves = record.events("epoch_saved")
+    # Only a disk can show that an epoch was committed long before it was announced.
+    written = _first_seen(record) or {event["epoch"]: event["time"] for event in saves}
     for fault, since, until in held_away(record):
         late = {epoch for epoch, at in written.items() if since < at < until}
         if begun := sorted(late - _copied_before(record, _struck(record, fault))):
@@ -185,9 +186,7 @@ def held_away(record: Record) -> Iterator[tuple[Fault, float, float]]:
         is_unseen = "split" in fault.kind or fault.kind.endswith("_unseen")
         if fault.stall == "must" and fault.nodes and fault.kind not in RESTARTED and not is_unseen:
             until = min([fault.healed, *(at for at in starts if at > fault.began)])
-            # Nobody tells of a spare that takes the place of the host that writes the log.
-            if took_the_log(record, fault):
-                until = min(until, fault.began + REPLACE_AFTER_SECONDS)
+            until = min(until, replaced_unlogged(record, fault))
             yield fault, _struck(record, fault) + GRACE_SECONDS, until
 
 

@@ -11,6 +11,7 @@ import time
 import tomllib
 from collections.abc import Callable
 from pathlib import Path
+from statistics import mean
 
 import psutil
 import tomli_w
@@ -131,6 +132,10 @@ class Observer:
         rows = [row for row in rows if row["role"] not in ("scheduler", None)]
         free_bytes = psutil.virtual_memory().available
         self.note("processes", all=rows, host_load=os.getloadavg()[0], host_free_bytes=free_bytes)
+        own, busy = os.sched_getaffinity(0), psutil.cpu_percent(percpu=True)
+        # A container may show its cores under other numbers.
+        busy = [percent for core, percent in enumerate(busy) if core in own] or busy
+        self.note("cores", idle_percent=100 - mean(busy))
         with contextlib.suppress(OSError):
             mounted = [machine for machine in machines if machine.disk.is_present()]
             etcd = {m.host: _stored_bytes(m.etcd_files()) for m in mounted}
@@ -158,6 +163,7 @@ def _describe(machine: Machine) -> list[dict]:
                     "pid": process.pid,
                     "role": role_of(process),
                     "machine": machine.name,
+                    "started": process.create_time(),
                     "resident_bytes": int(kib["VmRSS"]) * 1024,
                     "peak_bytes": int(kib["VmHWM"]) * 1024,
                     "limit_bytes": process.rlimit(psutil.RLIMIT_AS)[0],

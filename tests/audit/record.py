@@ -31,7 +31,8 @@ run on real machines.
 | `terminal` | `line` that `stratum train` printed |
 | `status` | `asked`, and the `reply` |
 | `answer` | the `reply` of a `machine` that came back after epoch `saved` was announced |
-| `processes` | `all`: `pid`, `role`, `machine`, perhaps `born`, and the kernel's figures |
+| `processes` | `all`: `pid`, `role`, `machine`, perhaps `born` or `started`, and its figures |
+| `cores` | `idle_percent` of those that the audit may use, since the last such note |
 | `disks` | `used_bytes` by machine, and `etcd_bytes` of them |
 | `copies` | `epoch` last announced; `hashes`: by machine, what its disk held after power loss |
 | | and `states`: for each of those, the hash of all its tensors if it has moments |
@@ -138,6 +139,11 @@ class Record:
         """From one saved epoch to the next, in the median."""
         seconds = [event["seconds"] for event in self.events("epoch_saved") if "seconds" in event]
         return self.save_every * median(seconds or [0])
+
+    def load(self, since: float, until: float) -> str:
+        """Words that help to tell a standstill from a starved run. They excuse neither."""
+        idle = [n["idle_percent"] for n in self.notes["cores"] if since < n["time"] <= until]
+        return f" (the audit's cores were {median(idle):.0f}% idle)" if idle else ""
 
     def until_moved(self, fault: Fault) -> float:
         """The fault's `over`, or an earlier time at which a saving run chose to change its plan.

@@ -158,7 +158,8 @@ class Audit:
             last = [event for event in self.bed.told[-500:] if event["event"] in kinds]
             last = last[-needed:]
             fresh = [e for e in last if e["event"] == "epoch_saved" and e["epoch"] > before]
-            return len(fresh) == needed
+            # A Slurm job whose machines have to log for it is yet to be queued again.
+            return len(fresh) == needed and not any("witness" in event for event in fresh)
 
         ok = wait_for(training, self.patience_seconds)
         self.note("recovered", ok=ok)

@@ -7,8 +7,18 @@ from itertools import pairwise, takewhile
 from .record import Fault, Record
 
 REPORT_SECONDS = 10
+REPLACE_AFTER_SECONDS = 20
 #: A new command first reads its dataset, starts its launcher and plans, which is work that moves.
+#: It gets no such time while a machine is held away.
 STARTING_SECONDS = 30
+#: How many times as long these faults can make an epoch. Any worse slowness must be reported.
+SLOWDOWNS = {
+    "slow_disk": 7,
+    "saturate_cpu": 9,
+    "slow_machine": 10,
+    "slow_nodes_for_long": 10,
+    "crowded_links": 25,
+}
 #: More than the nodes can have had in hand when a fault struck.
 EPOCHS_THAT_PROVE_RECOVERY = 6
 #: Faults that take the log's writer, so that nothing can be told while they last.
@@ -60,7 +70,8 @@ def nothing_saved_without(record: Record) -> Iterator[str]:
     news = record.seen("epoch_saved", "node_started")
     for fault in record.faults:
         if fault.stall == "must" and fault.nodes and fault.kind not in RESTARTED:
-            during = (event for event in news if fault.began < event["time"] < fault.healed)
+            until = min(fault.healed, replaced_unlogged(record, fault))
+            during = (event for event in news if fault.began < event["time"] < until)
             saved = list(takewhile(lambda event: event["event"] == "epoch_saved", during))
             if len(saved) >= EPOCHS_THAT_PROVE_RECOVERY:
                 yield f"{fault}: {len(saved)} epochs were saved, with no node replaced"
@@ -128,24 +139,39 @@ def blames_rightly(record: Record) -> Iterator[str]:
 
 
 def never_silent(record: Record) -> Iterator[str]:
-    """Except while a machine is slowed, ten seconds never pass without a saved epoch or a stall."""
+    """Ten seconds never pass without a saved epoch or a stall, beyond what a slowed epoch takes."""
     marks = record.seen("epoch_saved", "stalled", "resumed") + record.notes["train"]
     finishes = [event["time"] for event in record.seen("finished")]
     marks.sort(key=lambda mark: mark["time"])
     allowed = REPORT_SECONDS + record.usual_seconds() * record.setup.get("has_long_epochs", 0)
     for before, after in pairwise(marks) if record.faults else []:
-        if before.get("running") and (seconds := after["time"] - before["time"]) > STARTING_SECONDS:
+        seconds = after["time"] - before["time"]
+        if before.get("running") and seconds > _time_to_start(record, before["time"]):
             yield f"a new `train` told nothing for {seconds:.1f} s, until {after['time']:.1f}"
         if before.get("event") not in ("epoch_saved", "resumed"):
             continue
         faults = [f for f in record.faults if f.began < after["time"] and f.over > before["time"]]
-        slowed_until = (fault.healed for fault in faults if fault.slows)
+        slowed_until = (_slowed_until(record, f, before["time"]) for f in faults if f.slows)
         first_began = [fault.began for fault in faults[:1]]
         # A finished run's command may go on for a while, to collect its epochs.
         until = min([after["time"], *(at for at in finishes if at >= before["time"])])
         seconds = until - max([before["time"], *first_began, *slowed_until])
         if seconds > allowed:
-            yield f"{seconds:.1f} s with no epoch and no stall, until {after['time']:.1f}"
+            load = record.load(before["time"], until)
+            yield f"{seconds:.1f} s with no epoch and no stall, until {after['time']:.1f}{load}"
+
+
+def _time_to_start(record: Record, typed: float) -> float:
+    """How long a new command may tell nothing."""
+    held = [f for f in record.faults if f.nodes and _holds_all_away(f) and f.kind not in MUTING]
+    deadlines = ((max(typed, fault.began) + REPORT_SECONDS, fault.healed) for fault in held)
+    return min([STARTING_SECONDS, *(due - typed for due, healed in deadlines if due < healed)])
+
+
+def _slowed_until(record: Record, fault: Fault, since: float) -> float:
+    """Until when that fault can explain that no epoch has followed the one of `since`."""
+    stretched = SLOWDOWNS.get(fault.kind, 0) * record.usual_seconds()
+    return min(fault.healed, max(since, fault.began) + stretched)
 
 
 def causes_true(record: Record) -> Iterator[str]:
@@ -195,6 +221,15 @@ def took_the_log(record: Record, fault: Fault) -> bool:
     """Whether it struck the whole of Slurm's first machine, whose command writes the log."""
     is_of_a_part = re.search("_node|_agent|_coordinator|etcd|corrupt", fault.kind)
     return record.setup.get("launcher") == "slurm" and "m0" in fault.machines and not is_of_a_part
+
+
+def replaced_unlogged(record: Record, fault: Fault) -> float:
+    """When a spare took over from the host that logs nodes' starts, as the kernel shows."""
+    nodes = [row for n in record.notes["processes"] for row in n["all"] if row["role"] == "node"]
+    starts = [row["started"] for row in nodes if row.get("started", 0) > fault.began]
+    if not starts or not took_the_log(record, fault):
+        return float("inf")
+    return max(min(starts), fault.began + REPLACE_AFTER_SECONDS)
 
 
 def _names_both_ends(record: Record, fault: Fault, stall: dict) -> bool:

@@ -57,7 +57,11 @@ def test_a_run_that_finishes_unattended_gives_its_machines_back(lab, site, job):
     assert job.run.history() == lab.reference(job).history()
 
 
-@pytest.mark.xfail(strict=True, reason="the machines have the only copies, and nowhere to put them")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the machines have the only copies, and nowhere to put them",
+)
 def test_a_run_whose_folder_is_out_of_reach_gives_its_machines_back(lab, site, job):
     finish_unattended(lab, job, 50)
     job.run.folder.rename(lab.fresh("away"))

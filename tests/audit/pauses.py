@@ -5,10 +5,8 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from .record import Fault, Record
-from .stalls import EPOCHS_THAT_PROVE_RECOVERY
+from .stalls import EPOCHS_THAT_PROVE_RECOVERY, REPLACE_AFTER_SECONDS
 
-#: The least default, which no audited job changes.
-REPLACE_AFTER_SECONDS = 20
 EXTRA_SECONDS = 3
 #: How far nodes may run ahead of the saving, beyond their staleness.
 UNSAVED_EPOCHS = 4

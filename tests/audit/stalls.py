@@ -7,6 +7,7 @@ from itertools import pairwise, takewhile
 from .record import Fault, Record
 
 REPORT_SECONDS = 10
+#: The least default, which no audited job changes.
 REPLACE_AFTER_SECONDS = 20
 #: A new command first reads its dataset, starts its launcher and plans, which is work that moves.
 #: It gets no such time while a machine is held away.

@@ -279,6 +279,25 @@ def spared_job(lab, **cluster):
     return lab.job(lab.dataset(graphs.messy()), **tables)
 
 
+def test_a_spare_that_has_taken_over_logs_its_loss(isolated, short_folder, request):
+    lab, _ = isolated, SlurmSite(isolated, short_folder, machines=3)
+    # The last to come is the spare. Slurm's m3 is the run's m2.
+    send(late := daemon_of(lab, "m3"), signal.SIGSTOP)
+    underway = Underway(lab, spared_job(lab, replace_after_seconds=2))
+    run = underway.run
+    underway.wait_for("the plan", (run.folder / "assignment.json").exists)
+    send(late, signal.SIGCONT)
+    underway.wait_for("the spare", lambda: underway.pids("agent", machine="m2"))
+    underway.save_more()
+    underway.train.kill()
+    hold(lab, request, "m2")
+    wait_until("its epochs", lambda: "m2" in run.events("epoch_saved")[-1]["machines"])
+    before = len(run.events("stalled"))
+    hold(lab, request, "m1")
+    [stall] = wait_until("the stall", lambda: run.events("stalled")[before:], seconds=15)
+    assert stall["witness"] == "m2"
+
+
 def test_a_job_with_a_spare_is_queued_again_without_it(isolated, short_folder, request):
     lab, site = isolated, SlurmSite(isolated, short_folder, machines=4)
     underway = Underway(lab, spared_job(lab))

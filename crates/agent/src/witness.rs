@@ -12,7 +12,7 @@ use stratum_base::timeouts::{HEARTBEAT, OUT_OF_TOUCH, SCHEDULER_POLL, SILENCE};
 use stratum_cluster::disk::store_at;
 use stratum_cluster::events::{Event, Sign, add_witnessed, runs_well};
 use stratum_cluster::process::background;
-use stratum_cluster::run_folder::RunFolder;
+use stratum_cluster::run_folder::{PLACEMENT, RunFolder};
 use stratum_job::Launcher;
 use stratum_protocol::{Epoch, Machine, Time};
 
@@ -66,7 +66,14 @@ impl Witness {
             && run.placement.iter().take(WITNESSES).any(|it| *it == context.name)
         {
             let sign = Sign::new(context.name.clone(), run.placement.clone());
-            self.signing = Some(background("witness", move || Ok(sign.write(&folder)?)));
+            let placed =
+                (self.turns > 0).then(|| (lock(&context.heartbeat).assignment, sign.placement.clone()));
+            self.signing = Some(background("witness", move || {
+                sign.write(&folder)?;
+                // A spare logs stalls only once the folder shows that it has a slot.
+                let unfiled = placed.filter(|it| folder.read(PLACEMENT).ok().flatten().as_ref() != Some(it));
+                unfiled.map_or(Ok(()), |it| folder.write_durably(PLACEMENT, &it))
+            }));
         }
     }
 

@@ -169,6 +169,10 @@ fn wait_in(line: &str, (id, restarts): &Start) -> Option<Wait> {
     let why = if matches!(why, [] | ["None"]) { String::new() } else { format!(" ({})", why.join(" ")) };
     let now = format!("{}{why}", state.to_lowercase());
     Some(match state {
+        _ if why.contains("MaxRequeue") => Wait::Held(format!(
+            "Slurm holds job {id}, as it has been queued again too often. Have it released, or `scancel {id}` and run \
+             `stratum train` again"
+        )),
         _ if count != restarts => Wait::Held(format!(
             "Slurm has queued job {id} again, which is now {now}. The run goes on once that has started"
         )),
@@ -187,6 +191,8 @@ fn a_run_waits_for_its_own_batch_job_until_that_ends_for_good() {
     for line in again.into_iter().chain(["7 PENDING 1 1 Nodes are DOWN", "7 SUSPENDED 1 1 None"]) {
         assert!(matches!(wait(line), Some(Wait::Held(_))), "{line}");
     }
+    let too_often = wait("7 REQUEUE_HOLD 6 6 JobHoldMaxRequeue");
+    assert!(matches!(too_often, Some(Wait::Held(why)) if why.contains("scancel 7")));
     assert!(matches!(wait("7 RUNNING 1 1 None"), Some(Wait::Running(_))));
     for line in [
         "7 COMPLETING 1 1 None",

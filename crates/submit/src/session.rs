@@ -539,7 +539,9 @@ impl<'a> Session<'a> {
         let ending = events.iter().find(|event| matches!(event, Event::Finished(_) | Event::Failed(_)));
         self.ending = ending.cloned().or(self.ending.take());
         self.stalled_since = monitor.told().stalled.then(|| self.stalled_since.unwrap_or(now));
-        if self.agents_last && (self.placed.0, &*self.placed.1) != (id, monitor.placement()) {
+        // Slurm's machines read it to know who is to log a stall.
+        let is_read = self.agents_last || self.cut_off.is_some();
+        if is_read && (self.placed.0, &*self.placed.1) != (id, monitor.placement()) {
             self.placed = (id, monitor.placement().to_vec());
             self.file(PLACEMENT, self.placed.clone());
         }

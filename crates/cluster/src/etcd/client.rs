@@ -71,6 +71,12 @@ pub(super) enum Denied {
     User(String),
 }
 
+/// Whether an answer is about who asks. etcd gives 400 for a missing or wrong login, but also for a lease that exists.
+fn is_denial(status: u16, text: &str) -> bool {
+    let is_of_the_request = text.contains("etcdserver: ") && !text.contains("auth") && !text.contains("user");
+    matches!(status, 401 | 403) || (status == 400 && !is_of_the_request)
+}
+
 /// Refuses a site's etcd whose files cannot be read here, or that turns the run away. One that is silent is waited for.
 pub fn check_site(spec: &EtcdSpec) -> Result<()> {
     let has_certificates = spec.ca.is_some() || spec.cert.is_some();
@@ -212,7 +218,7 @@ impl Etcd {
             response => response?,
         };
         let text = response.body_mut().read_to_string()?;
-        let is_denied = matches!(response.status().as_u16(), 400 | 401 | 403) && !self.is_bundled();
+        let is_denied = is_denial(response.status().as_u16(), &text) && !self.is_bundled();
         ensure!(!is_denied, Denied::User(text.trim().into()));
         let body: Value = serde_json::from_str(&text)?;
         ensure!(response.status().is_success() && body.get("error").is_none(), "etcd answered {body}");
@@ -318,4 +324,14 @@ fn members_of_another_cluster_are_told_apart() {
     let (old, new) = (AssignmentId(1), AssignmentId(2));
     let name = member_name(&"a".into(), new);
     assert!(is_of(&name, new) && !is_of(&name, old));
+}
+
+#[test]
+fn a_request_that_etcd_finds_wrong_is_no_refused_login() {
+    for why in ["user name is empty", "authentication is not enabled", "revision of auth store is old"] {
+        assert!(is_denial(400, &format!("etcdserver: {why}")), "{why}");
+    }
+    for why in ["lease already exists", "too many operations in txn request"] {
+        assert!(!is_denial(400, &format!("etcdserver: {why}")), "{why}");
+    }
 }

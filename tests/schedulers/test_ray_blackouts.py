@@ -60,6 +60,19 @@ def test_a_detached_run_goes_on_when_ray_has_left_most_of_etcd_s_hosts_idle(lab,
     underway.conclude()
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only the run's folder founds an etcd")
+def test_so_does_one_whose_folder_is_out_of_reach(lab, site, job):
+    start_on_three(lab, site, job, copies=3).train.kill()
+    job.run.folder.rename(lab.fresh("away"))
+    black_out(site)
+    stood_at = latest_on(site, FIRST[0])
+    lab.start("collect", job.run).finish(code=None)
+    try:
+        wait_until("new epochs", lambda: latest_on(site, FIRST[0]) > stood_at + 50, seconds=30)
+    except AssertionError as error:
+        raise TimeoutError from error
+
+
 def test_an_old_leave_founds_no_etcd_beside_hosts_that_may_train_on(lab, site, job):
     site.add_worker(FIRST[2])
     job.update(**grid(3, 1, machines=3))

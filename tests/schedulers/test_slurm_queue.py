@@ -3,7 +3,9 @@
 import json
 import shutil
 import signal
+import time
 
+import psutil
 import pytest
 
 import graphs
@@ -222,6 +224,20 @@ def test_a_suspended_job_is_a_stall_with_nobody_attached(isolated, short_folder)
     site.ask("scontrol", "resume", "1")
     await_state(lab, underway.run, "training")
     wait_until("its line", lambda: underway.run.events("stalled"), seconds=10)
+
+
+def test_a_suspension_is_logged_once_it_is_over(isolated, short_folder):
+    lab, (site, underway) = isolated, start(isolated, short_folder)
+    underway.train.kill()
+    [command] = [it for it in of_the_job(lab) if words_of(it)[1:2] == ["train"]]
+    site.ask("scontrol", "suspend", "1")
+    wait_until("the suspension", lambda: command.status() == psutil.STATUS_STOPPED)
+    # After a longer one, the command may happen to wake first, and miss the machines.
+    time.sleep(3)
+    site.ask("scontrol", "resume", "1")
+    wait_until("its line", lambda: underway.run.events("stalled"), seconds=20)
+    wait_until("its end", lambda: not open_stall(underway.run))
+    assert_no_epoch_inside_a_stall(underway.run)
 
 
 def test_the_last_of_six_hosts_logs_the_stall_and_has_the_job_queued_again(

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use stratum_cluster::process::background;
 use stratum_cluster::run_folder::{CREDENTIALS, RunFolder};
 use stratum_job::{ClusterSpec, Job, Launcher};
-use stratum_protocol::{Epoch, Machine, Record};
+use stratum_protocol::{Epoch, Machine, Record, Stall};
 
 pub use self::open_files::{check_open_files, lift_open_files_limit};
 
@@ -50,12 +50,15 @@ pub struct Launch {
     pub former_hosts: FormerHosts,
     /// Where the scheduler last said that agents listen.
     pub agents: BTreeMap<Machine, SocketAddr>,
+    /// A stall that is over, and in which the scheduler let no process run to log it.
+    pub missed_stall: Option<Stall>,
 }
 
 /// What a launcher tells the command.
 enum Report {
     Note(String),
     Agents(BTreeMap<Machine, SocketAddr>),
+    MissedStall(Stall),
     Failure(String),
 }
 
@@ -218,6 +221,7 @@ impl Launch {
             reports,
             former_hosts: FormerHosts(None),
             agents: BTreeMap::new(),
+            missed_stall: None,
         };
         let needs_collector = is_lasting && !is_collector;
         let site =
@@ -238,6 +242,8 @@ impl Launch {
                         slurm::keep_agent(&site, &host, &name, options.as_slice().as_flattened(), handle)
                     });
                 }
+                let folder = folder.clone();
+                launch.keep(move |handle| slurm::watch_for_suspensions(&folder, handle));
                 launch.keep(move |handle| slurm::keep_place(&site, handle));
             }
         }
@@ -264,6 +270,7 @@ impl Launch {
             match report {
                 Report::Note(note) => notes.push(note),
                 Report::Agents(agents) => self.agents = agents,
+                Report::MissedStall(stall) => self.missed_stall = Some(stall),
                 Report::Failure(why) => bail!(why),
             }
         }

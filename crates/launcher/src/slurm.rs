@@ -9,17 +9,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::process::{Signal, getpid, kill_process};
-use stratum_base::timeouts::{POLL, SCHEDULER_PATIENCE, SCHEDULER_POLL, STALL_DEADLINE};
+use stratum_base::timeouts::{LATE, POLL, PROMPT, SCHEDULER_PATIENCE, SCHEDULER_POLL, STALL_DEADLINE};
 use stratum_base::{BadInput, bad_input};
 use stratum_cluster::disk;
-use stratum_cluster::process::{Exit, Output, Process, executable, gather, host_name};
-use stratum_cluster::run_folder::SLURM;
+use stratum_cluster::events::{Event, witnessed_since};
+use stratum_cluster::process::{Exit, Output, Process, executable, gather, host_name, unix_time, within};
+use stratum_cluster::run_folder::{EVENTS, RunFolder, SLURM};
 use stratum_cluster::slurm::{HOLDER, OUTLIVED, Start, ask, own_start};
 use stratum_job::ClusterSpec;
-use stratum_protocol::Machine;
+use stratum_protocol::{Cause, Machine, Stall};
 
 use crate::queue::note_trainer;
-use crate::{LaunchHandle, Site, apart, machines_with_spares};
+use crate::{LaunchHandle, Report, Site, apart, machines_with_spares};
 
 /// The allocation's hosts. Steps name them, since their numbers shift when one fails.
 pub fn hosts(cluster: &ClusterSpec) -> Result<Vec<String>> {
@@ -113,6 +114,39 @@ pub fn keep_place(Site { folder, is_lasting, .. }: &Site, handle: &LaunchHandle)
         std::thread::sleep(POLL);
     }
     Ok(())
+}
+
+/// Reports each time that Slurm has suspended the job, once that is over, unless the login machine has logged it.
+pub fn watch_for_suspensions(folder: &RunFolder, handle: &LaunchHandle) -> Result<()> {
+    let Some((id, _)) = own_start() else { return Ok(()) };
+    let log = folder.path(EVENTS);
+    let (mut awake_at, mut logged_bytes) = (Instant::now(), 0);
+    while handle.shutdown().is_none() {
+        std::thread::sleep(POLL);
+        let length = log.metadata().map_or(0, |log| log.len());
+        let now = Instant::now();
+        let away = now - std::mem::replace(&mut awake_at, now);
+        let has_stall = |lines: Vec<Event>| lines.iter().any(|it| matches!(it, Event::Stalled { .. }));
+        if away >= LATE
+            && was_resumed_since(&id, unix_time().saturating_sub(away))
+            && !witnessed_since(&log, &mut logged_bytes).is_ok_and(has_stall)
+        {
+            let reason = format!("Slurm had suspended job {id} for the last {} s", away.as_secs());
+            handle.report(Report::MissedStall(Stall::new(Cause::Machine, reason)));
+        }
+        logged_bytes = length;
+    }
+    Ok(())
+}
+
+/// `SuspendTime` is that of the job's last suspension or resumption.
+fn was_resumed_since(id: &str, since: Duration) -> bool {
+    let mut scontrol = Command::new("scontrol");
+    scontrol.args(["--all", "show", "job", id]).env("SLURM_TIME_FORMAT", "%s");
+    let job = within(PROMPT, move || ask(&mut scontrol).ok()).flatten().unwrap_or_default();
+    let mut times =
+        job.split_whitespace().filter_map(|it| it.strip_prefix("SuspendTime=")?.parse::<u64>().ok());
+    times.any(|time| time >= since.as_secs())
 }
 
 fn step(site: &Site, host: &str, name: &Machine, options: &[String]) -> Command {

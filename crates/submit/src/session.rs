@@ -547,6 +547,10 @@ impl<'a> Session<'a> {
         }
         let news = self.sift(now, &events);
         self.tell(&news);
+        let missed = self.launch.as_mut().and_then(|launch| launch.missed_stall.take());
+        if let Some(stall) = missed.filter(|_| self.log.is_some() && !self.told().stalled) {
+            self.tell(&[Event::Stalled(stall), Event::Resumed(self.told().epoch)]);
+        }
         self.tell_of_one_host(&events);
         Ok(events)
     }

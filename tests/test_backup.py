@@ -9,6 +9,9 @@ from pathlib import Path
 import numpy as np
 import psutil
 import pytest
+import torch
+from torch_geometric.nn import SAGEConv
+from torch_geometric.utils import dropout_edge
 
 import graphs
 import stratum
@@ -289,3 +292,27 @@ def test_old_images_of_all_machines_neither_answer_nor_train_beside_the_backup(l
     assert f"from epoch {newest}" in lab.stratum("train", job, "--redo-lost-epochs").stderr
     assert job.run.history() == lab.reference(job).history()
     assert status(lab, job.run)["epoch"] == newest + 2
+
+
+class DropsEdges(torch.nn.Module):
+    def __init__(self) -> None:
+        super().__init__()
+        self.conv = SAGEConv(graphs.FEATURES, graphs.CLASSES)
+
+    def forward(self, x: torch.Tensor, edge_index: torch.Tensor) -> torch.Tensor:
+        return self.conv(x, dropout_edge(edge_index, 0.2, training=self.training)[0])
+
+
+def test_a_module_is_restored_as_an_earlier_tracer_wrote_it(
+    lab: Lab, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    training = stratum.Training(epochs=2, backup=lab.fresh("backup"))
+    job = stratum.Job(
+        lab.dataset(graphs.directed()), lab.fresh("run"), DropsEdges(), training=training
+    )
+    with monkeypatch.context() as earlier:
+        earlier.setattr(stratum.Run, "_trained_operations", lambda _: {"edition": 1})
+        history = job.train(progress=False).history
+    shutil.rmtree(job.run)
+    again = job.train(progress=False, redo_lost_epochs=True).history
+    assert [it.seconds for it in again] == [it.seconds for it in history]

@@ -1,5 +1,6 @@
 """A run's folder is input: it may be a copy, a stranger's, or another build's."""
 
+import contextlib
 import json
 import re
 import shutil
@@ -7,12 +8,15 @@ import signal
 import zlib
 from pathlib import Path
 
+import psutil
 import pytest
 
 import graphs
 from faults import Underway
 from harness import Run, grid, rewrite, wait_until
 from sites import Site
+from test_backup import status_once_known
+from test_from import successor
 
 
 @pytest.fixture
@@ -105,7 +109,22 @@ def test_an_agent_does_not_take_a_run_up_under_other_arithmetic(lab):
     same.wait_for("its port", lambda: "listens at" in same.log.read_text())
     other.wait_for("a word", other.log.read_text)
     assert "computes this job otherwise" in other.log.read_text()
-    other.finish(code=2)
+
+    def has_stopped() -> bool:
+        for process in psutil.Process(other.pid).children(recursive=True):
+            with contextlib.suppress(psutil.Error):
+                assert process.cmdline()[1:] != ["node"]
+        told = lab.start("status", site.run).finish(None)
+        return told.startswith("stopped") and "computes this job otherwise" in told
+
+    other.wait_for("the run to stop", has_stopped)
+    # Its epochs are only on the machines, and so must still be served.
+    epoch = status_once_known(lab, site.run)["epoch"]
+    cluster = {"launcher": None, "listen": None}
+    new = successor(lab, site.underway.job, epoch + 1, cluster=cluster)
+    assert f"after epoch {epoch} " in lab.stratum("train", new, "--from", site.run).stderr
+    lab.stratum("predict", site.run, "rows.npy")
+    assert status_once_known(lab, site.run)["epoch"] == epoch
 
 
 def stop_and_outgrow(lab, site: Site, cap_bytes: int) -> None:

@@ -14,11 +14,12 @@ from torch_geometric.nn import GraphSAGE
 import graphs
 import stratum
 from faults import status
-from harness import Lab, Run, grid, held_port, wait_until
+from harness import Lab, Run, grid, held_port, kill_with_descendants, wait_until
 from sites import MANUAL
 from stratum._job_file import drafted
 from test_backup import epochs_in, job_with, status_once_known
 from test_backup_damage import HARMS, code_of, flip, shard_of, trained
+from test_foreign_runs import forge_assignment
 from test_from import contents, reference_from, successor
 from test_passes import end, job_by_hand, join
 from test_recompute import forge
@@ -149,6 +150,27 @@ def test_a_read_only_backup_is_refused_only_if_it_has_never_worked(lab: Lab) -> 
     assert "cannot write" in lab.run(*read_only, unused, lab.binary, "train", job, code=2).stderr
     assert "not completed" in lab.run(*read_only, backup, lab.binary, "train", moved).stderr
 
+    restored = successor(lab, moved)
+    restore = [lab.binary, "train", restored, "--redo-lost-epochs"]
+    assert "Make it writable" in lab.run(*read_only, backup, *restore, code=2).stderr
+    assert not restored.run.folder.exists()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="naming a host needs root")
+def test_a_copy_on_another_host_takes_the_backup_only_when_told(lab: Lab) -> None:
+    def train_on(host: str, *flags: str, code: int = 0) -> str:
+        there = ["unshare", "--uts", "sh", "-c", 'hostname "$0" && exec "$@"', host]
+        return lab.run(*there, lab.binary, "train", job, *flags, code=code).stderr
+
+    job, backup = trained(lab)
+    train_on("sharing")
+    shutil.copytree(job.run.folder.rename(lab.fresh("unseen")), job.run)
+    job.update(training={"epochs": 7})
+    assert "may be a copy of the run on sharing" in train_on("other", code=2)
+    assert epochs_in(backup)[-1] == 6
+    train_on("other", "--redo-lost-epochs")
+    assert epochs_in(backup)[-1] == 7
+
 
 def test_a_run_in_the_jobs_own_folder_leaves_hidden_files_alone(lab: Lab) -> None:
     (notes := lab.folder / "project/.backup/notes").parent.mkdir(parents=True)
@@ -277,6 +299,30 @@ def test_a_dataset_with_other_ids_is_refused(lab: Lab) -> None:
     ):
         assert "ids.txt" in lab.stratum("train", *command, code=2).stderr
 
+    # Machines have no names.json to put into a backup that only they have described.
+    job = lab.job("data", training={"backup": "theirs", "epochs": 1_000_000})
+    train = lab.start("train", job.update(**grid(3, 1, machines=3, **MANUAL)))
+    join(lab, job, train, "abc")
+    train.wait_for("an epoch", job.run.latest_epoch)
+    train.kill()
+    train.wait()
+    for written in list(lab.folder.glob("theirs/*/[ri]*.json")):
+        written.unlink()
+    wait_until("the backup", lambda: list(lab.folder.glob("theirs/*/index.json")))
+    lab.close()
+    import_with("P")
+    restored = successor(lab, job, 1, cluster={"launcher": None, "listen": None})
+    assert "ids.txt" in lab.stratum("train", restored, "--redo-lost-epochs", code=2).stderr
+
+
+def test_a_reference_goes_on_from_the_latest_epoch_of_another_run_than_the_jobs(lab: Lab) -> None:
+    first = lab.job(lab.dataset(graphs.messy()), training={"epochs": 2}, **grid(2, 1))
+    other = successor(lab, first, 4, optimizer={"lr": 0.03})
+    new = successor(lab, first, 6, optimizer={"lr": 0.001})
+    lab.stratum("train", new, "--from", lab.train(first))
+    lab.train(other)
+    assert reference_from(lab, new, other).history()[:4] == other.run.history()
+
 
 def test_pythons_job_files_go_with_their_project(lab: Lab, monkeypatch: pytest.MonkeyPatch) -> None:
     def job(run: str, epochs: int) -> stratum.Job:
@@ -316,11 +362,14 @@ def test_a_job_that_lost_the_race_for_a_run_leaves_no_file(lab: Lab) -> None:
     assert (run / "job/job.toml").read_text() == left
 
 
-def test_a_machine_with_another_jobs_epochs_stays_out(lab: Lab) -> None:
+@pytest.mark.parametrize("release", ["this", "earlier"])
+def test_a_machine_with_another_jobs_epochs_stays_out(lab: Lab, release: str) -> None:
     old = lab.job(lab.dataset(graphs.messy()), training={"epochs": 30}, **grid(2, 1, **MANUAL))
     agents = join(lab, old, train := lab.start("train", old), "ab")
     train.finish()
     end(*agents)
+    if release == "earlier":
+        forge_assignment(lab, "a", lambda it: it["subject"].pop("lineage"))
     training = {"batches_per_epoch": 100}
     new = successor(lab, old, 1_000_000, optimizer={"lr": 0.001}, training=training)
     shutil.copytree(old.run.folder / "credentials", new.run.folder / "credentials")
@@ -386,3 +435,45 @@ def test_stores_that_cannot_be_listed_are_not_taken_for_none(lab: Lab) -> None:
     (run.folder / "machines").rename(lab.fresh("aside"))
     (run.folder / "machines").symlink_to("machines")
     assert "cannot list" in lab.stratum("status", run, code=1).stderr
+
+
+def test_a_folder_that_has_yet_to_attach_vouches_for_no_epoch(lab: Lab) -> None:
+    first = job_by_hand(lab)
+    lab.start("train", first).join_address()
+    assert status(lab, first.run)["epoch"] == 0
+    job = successor(lab, first)
+    shutil.copytree(first.run.folder / "credentials", job.run.folder / "credentials")
+    lab.start("train", job).join_address()
+    assert "yet to hear" in lab.stratum("status", job.run, code=1).stderr
+    lab.close()
+    assert "yet to hear" in lab.stratum("status", job.run, code=1).stderr
+
+
+def test_a_local_run_that_was_killed_returns_to_machines_that_it_has_had(lab: Lab) -> None:
+    with held_port() as address:
+        job = job_by_hand(lab).update(cluster=(manual := MANUAL | {"listen": address}))
+        join(lab, job, train := lab.start("train", job), "ab")
+        train.finish()
+        job.update(cluster={"launcher": None, "listen": None}, training={"epochs": 1_000_000})
+        (train := lab.start("train", job)).wait_for("an epoch", lambda: job.run.latest_epoch() > 6)
+        kill_with_descendants(train.pid)
+        train.wait()
+        job.update(cluster=manual, training={"epochs": status(lab, job.run)["epoch"] + 2})
+        train = lab.start("train", job)
+        wait_until("its end", lambda: train.poll() is not None, 60)
+        train.finish()
+    assert job.run.history() == lab.reference(job).history()
+
+
+def test_a_job_that_slurm_does_not_take_claims_no_backup(lab: Lab) -> None:
+    (mocks := lab.fresh("mocks")).mkdir()
+    path = {"PATH": str(mocks)}
+    job = job_with(lab, backup := lab.fresh("backup")).update(cluster={"launcher": "slurm"})
+    for queued, code, why in ("", 1, "no such partition"), ("7", 2, "with another job"):
+        scripts = {"squeue": f"echo {queued}", "sbatch": "echo no such partition >&2; false"}
+        for name, script in (dict.fromkeys(["scontrol", "scancel"], "false") | scripts).items():
+            (mocks / name).write_text(f"#!/bin/sh\n{script}")
+            (mocks / name).chmod(0o700)
+        assert why in lab.stratum("train", job, code=code, env=path).stderr
+        assert not list(backup.glob("*"))
+        job.update(training={"epochs": 7})

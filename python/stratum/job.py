@@ -18,7 +18,7 @@ from stratum._command import PathLike, execute, flags
 from stratum._job_file import drafted, relative_to
 from stratum._paths import is_url, local, located
 from stratum._progress import Watcher
-from stratum.errors import BadInputError
+from stratum.errors import BadInputError, StratumError
 from stratum.events import Epoch, Stall
 from stratum.models import Model, TracedModel
 from stratum.optim import Adam, Optimizer
@@ -152,7 +152,7 @@ class Job:
         return functools.partial(self._write, *self._learning(from_run))
 
     def _learning(
-        self, from_run: PathLike | None = None
+        self, from_run: PathLike | None = None, restores: bool = False
     ) -> tuple[Model | TracedModel, dict[str, Any]]:
         """The model, and the `[optimizer]` table."""
         clipping = _plain({"clip_grad_norm": self.clip_grad_norm})
@@ -183,18 +183,24 @@ class Job:
         from stratum.tracing import outside
 
         with outside.refused(self.model, self.loss, self.ignore_state):
-            return self._traced(self.model, clipping, from_run)
+            return self._traced(self.model, clipping, from_run, restores)
 
     def _traced(
-        self, network: "torch.nn.Module", clipping: dict[str, Any], from_run: PathLike | None
+        self,
+        network: "torch.nn.Module",
+        clipping: dict[str, Any],
+        from_run: PathLike | None,
+        restores: bool,
     ) -> tuple[TracedModel, dict[str, Any]]:
         from stratum.tracing import copying, guard, inputs, model, optimizer
 
         meta = json.loads(execute("describe", self._dataset_location()))
         meta = model.with_kinds(network, self._dataset_location(), meta)
         old = dataclasses.replace(self, run=from_run or self.run).open()
-        if begun := self.open()._trained_operations() or old._trained_operations():
-            meta = copying.as_begun(network, meta, begun, not self.open()._trained_operations())
+        backup = self.training.backup if restores else None
+        own = self.open()._trained_operations() or _tracing_in(backup)
+        if begun := own or old._trained_operations() or _tracing_in(from_run):
+            meta = copying.as_begun(network, meta, begun, not own)
         graph = inputs.GraphShape.of(meta)
         if isinstance(self.optimizer, Optimizer):
             learning = guard.Learning(_plain(self.optimizer) | clipping, self.loss)
@@ -276,7 +282,7 @@ class Job:
             {"redo_lost_epochs": redo_lost_epochs, "new_etcd": new_etcd, "gone": list(gone)}
         )
         options += _from_flag(from_run := from_run or salvage)
-        model, optimizer = self._learning(from_run)
+        model, optimizer = self._learning(from_run, redo_lost_epochs)
         write = functools.partial(self._write, model, optimizer)
         with (
             drafted(write, local(self.run, "run"), self._relative_keys()) as (job_file, on_poll),
@@ -315,6 +321,14 @@ class Job:
     def _dataset_location(self) -> PathLike:
         """A bucket's URL, or a path that stays good if the working directory changes."""
         return located(self.dataset) if is_url(self.dataset) else Path(self.dataset).absolute()
+
+
+def _tracing_in(backup: PathLike | None) -> dict[str, Any]:
+    """How the module of a backup's run was traced. The command says what is wrong with a backup."""
+    with contextlib.suppress(StratumError):
+        if backup:
+            return dict(_plain(json.loads(execute("describe", located(backup), "--tracing"))))
+    return {}
 
 
 def _from_flag(run: PathLike | None) -> list[str]:

@@ -70,13 +70,14 @@ def test_it_goes_on_from_its_backup_alone(lab: Lab, name: str) -> None:
     np.testing.assert_equal(lab.export(Run(backup), "--epoch", history[-1][0]), lab.export(run))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the release wrote run.json once, and it has the marks of wrong epochs",
-)
 def test_its_backup_gives_an_epoch_without_its_description(lab: Lab) -> None:
-    run, epoch, _ = unpack(lab, "backups/float32")
+    run, epoch, history = unpack(lab, "backups/float32")
     backup = run.folder.with_suffix(".backup")
     next(backup.glob("*/run.json")).unlink()
-    lab.export(Run(backup), "--epoch", epoch)
+    np.testing.assert_equal(lab.export(Run(backup), "--epoch", epoch), lab.export(run))
+    assert "run.json" in lab.stratum("verify", backup, code=1).stderr
+
+    shutil.rmtree(run)
+    said = lab.stratum("train", f"{run.folder}.toml", "--from", backup.rename(lab.fresh("old")))
+    assert "which epochs were found wrong" in said.stderr
+    assert [it[:3] for it in run.history()] == [it[:3] for it in history]

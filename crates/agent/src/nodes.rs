@@ -10,6 +10,7 @@ use anyhow::Result;
 use stratum_base::NodeId;
 use stratum_base::progress::{Pace, watched};
 use stratum_base::timeouts::HEARTBEAT;
+use stratum_cluster::arithmetic::due_check;
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::net::{Part, Started, Usage};
 use stratum_cluster::process::{Output, Process, background, be_nice, ignore_sigterm, itself};
@@ -217,6 +218,13 @@ fn set_up(
     node: NodeId,
     serial: u64,
 ) -> Result<Setup> {
+    let trains = matches!(assignment.spec.goal, Goal::Train(_))
+        || assignment.task.is_some_and(|task| !matches!(task, Task::Predict { .. }));
+    if let Some(why) =
+        context.options.refusal_to_train.as_ref().filter(|_| trains && due_check(assignment).is_some())
+    {
+        anyhow::bail!("{why}");
+    }
     let job = &assignment.subject.job;
     let (dataset, stamp) = super::tiles::prepare(context, assignment, node)?;
     Ok(Setup {

@@ -10,9 +10,10 @@ use rustix::process::Resource;
 use serde::{Deserialize, Serialize};
 use stratum_base::timeouts::{LATE, RECONNECT};
 use stratum_base::{BadInput, Rack, bad_input};
-use stratum_cluster::assignment::ASSIGNMENT_FILE;
+use stratum_cluster::assignment::{ASSIGNMENT_FILE, Assignment};
 use stratum_cluster::disk::{self, Folder};
 use stratum_cluster::etcd::{Identity, Participant, SUBMITTER};
+use stratum_cluster::identity::Lineage;
 use stratum_cluster::net::{Caller, Client, Contact, Interface, Reserved, Roster, Sender, Server, resolve};
 use stratum_cluster::process::{
     CAP_BYTES, Clock, Keepalive, exit_on_panic, gather, host_name, limit_self, take_precedence,
@@ -62,6 +63,8 @@ pub struct Options {
     pub exit_when_done: bool,
     /// Whether the machine is emulated by the submitter, and so lives and dies with it.
     pub emulated: bool,
+    /// The supervisor's reason why this build must not train the run on the disk. Its epochs may be nowhere else.
+    pub refusal_to_train: Option<String>,
 }
 
 impl Options {
@@ -117,7 +120,11 @@ pub fn run(options: Options, ending: Ending) -> Result<()> {
         super::refounding::watch(context.clone(), input.clone());
         state.take(now, Input::Room(super::probe::room(&context)));
     }
-    if let (false, Ok(assignment)) = (context.options.emulated, context.store.load(ASSIGNMENT_FILE)) {
+    if let (false, Ok(mut assignment)) =
+        (context.options.emulated, context.store.load::<Assignment>(ASSIGNMENT_FILE))
+    {
+        // An earlier release recorded none.
+        assignment.subject.lineage = Lineage::of(&assignment.subject);
         state.follow(now, Arc::new(assignment));
     }
     if !context.options.emulated {

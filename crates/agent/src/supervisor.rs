@@ -73,9 +73,12 @@ fn one_life(
     if term.is_over(clock.now()) || is_pointless(term.left(clock.now())) {
         return Ok(None);
     }
-    if !options.emulated {
-        check_arithmetic(options)?;
-    }
+    let refusal_to_train = if options.emulated { None } else { check_arithmetic(options)? };
+    let options = &Options { refusal_to_train, ..options.clone() };
+    options
+        .refusal_to_train
+        .iter()
+        .for_each(|why| note(format!("{why}. The agent only serves its saved epochs")));
     let mut command = itself();
     command.args(["agent", "--supervised", &serde_json::to_string(options)?]).process_group(0);
     let (sender, outputs) = mpsc::channel();
@@ -116,18 +119,22 @@ fn one_life(
     Ok(exit)
 }
 
-/// Refuses to start an agent that would train the run on its disk under other arithmetic.
-fn check_arithmetic(options: &Options) -> Result<()> {
+/// Says so if an agent would train the run on its disk under other arithmetic. It fails if that has nothing to serve either.
+fn check_arithmetic(options: &Options) -> Result<Option<String>> {
     // The agent itself says what is wrong with its options.
-    let Ok(credentials) = Credentials::load(&options.credentials) else { return Ok(()) };
+    let Ok(credentials) = Credentials::load(&options.credentials) else { return Ok(None) };
     let store = store_at(options.dir.join(credentials.id()));
-    let Ok(assignment) = store.load::<Assignment>(ASSIGNMENT_FILE) else { return Ok(()) };
-    let Some((_, training)) = due_check(&assignment) else { return Ok(()) };
-    if store.survey(0).commit_log.latest().is_some_and(|latest| latest.ends(&training)) {
-        return Ok(());
+    let Ok(assignment) = store.load::<Assignment>(ASSIGNMENT_FILE) else { return Ok(None) };
+    let Some((_, training)) = due_check(&assignment) else { return Ok(None) };
+    let latest = store.survey(0).commit_log.latest().cloned();
+    if latest.as_ref().is_some_and(|latest| latest.ends(&training)) {
+        return Ok(None);
     }
     let subject = &assignment.standing().subject;
-    Arithmetic::of(subject).require_same(subject, &store.0.root)
+    match Arithmetic::of(subject).require_same(subject, &store.0.root) {
+        Err(why) if latest.is_some() => Ok(Some(why.to_string())),
+        outcome => outcome.map(|()| None),
+    }
 }
 
 fn end_group(agent: Process) {

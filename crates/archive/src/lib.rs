@@ -31,7 +31,9 @@ use stratum_cluster::identity::Filling;
 use stratum_cluster::net::{Client, Directory, Query, Roster, answer_from_store, resolve};
 use stratum_cluster::places;
 use stratum_cluster::process::background;
-use stratum_cluster::run_folder::{ASSIGNMENT, CREDENTIALS, EVENTS, JOB, MACHINES, ROSTER, RunFolder};
+use stratum_cluster::run_folder::{
+    ASSIGNMENT, ATTACHING, CREDENTIALS, EVENTS, JOB, MACHINES, ROSTER, RunFolder,
+};
 use stratum_cluster::run_state::FolderState;
 use stratum_cluster::verdicts::Verdicts;
 use stratum_job::{Job, Launcher};
@@ -159,10 +161,9 @@ impl Archive {
         let mut archive = Self::of_folder(RunFolder(place.run.clone()))?;
         if is_backup(&place.run) {
             let backup = Backup::open(&place.run.to_string_lossy())?;
-            let (assignment, saved) =
-                (backup.description()?.assignment, Saved::AtLeast(backup.newest().unwrap_or(0)));
+            let (assignment, saved) = (backup.assignment()?, Saved::AtLeast(backup.newest().unwrap_or(0)));
             let holders = [("the backup".into(), Holder::Backup(backup.into()))].into();
-            return Ok(Self { holders, assignment: Some(assignment), saved, ..archive });
+            return Ok(Self { holders, assignment, saved, ..archive });
         }
         // Beside a command that trains, a disk that fails must hide no stall.
         archive.follower.map_or_else(|| archive.folder.check_can_list_stores(), |_| Ok(()))?;
@@ -370,6 +371,7 @@ impl Archive {
             _ if self.answers.heartbeats.values().any(|it| it.assignment > spec.id) => false,
             _ if self.has_moved_on() => false,
             Some(_) => self.is_whole || saved.is_latest(),
+            None if self.is_unattached() => false,
             // Nothing has been issued yet, or this is a reference.
             None => self.is_home && (self.silent.is_empty() || !self.folder.path(ASSIGNMENT).exists()),
         };
@@ -419,6 +421,11 @@ impl Archive {
         !self.is_home && self.assignment.as_ref().is_some_and(|it| it.is_farewell)
     }
 
+    /// Whether the folder may be for a run whose machines it has yet to hear.
+    fn is_unattached(&self) -> bool {
+        self.assignment.is_none() && self.folder.path(ATTACHING).exists()
+    }
+
     /// Whether nothing tells of the latest epoch but a line of an older log, in which a bit may have flipped.
     fn rests_on_hearsay(&self) -> bool {
         let epoch = self.saved.epoch();
@@ -442,6 +449,9 @@ impl Archive {
                 "the latest saved epoch is not known (it is {} or later), as a backup may lag",
                 self.saved.epoch()
             );
+        }
+        if self.is_unattached() {
+            return "the latest saved epoch is not known, as this folder has yet to hear from the run's machines".into();
         }
         if let Some(why) = &self.outdated {
             return format!("the latest saved epoch is not known, as {why}");

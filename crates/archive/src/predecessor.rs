@@ -33,13 +33,14 @@ impl Predecessor {
     pub fn open(run: &Path, epoch: Option<Epoch>, subject: &Subject) -> Result<Self> {
         let place = Place { run: std::path::absolute(run)?, join: None };
         let archive = Archive::open(&place)?;
-        let Some(theirs) = &archive.assignment else {
+        if let Some(theirs) = &archive.assignment {
+            subject.check_goes_on_from(&theirs.standing().subject, run)?;
+        } else if archive.backup().is_none() {
             bad_input!(
                 "{} holds no run of `stratum train`, so there is nothing to go on from",
                 run.display()
             );
-        };
-        subject.check_goes_on_from(&theirs.standing().subject, run)?;
+        }
         let epoch = epoch.or(archive.verdicts().first_wrong().map(|wrong| wrong.base));
         // Who names a backup means its newest epoch.
         let is_known = epoch.is_some() || archive.saved.is_latest() || archive.backup().is_some();
@@ -53,6 +54,7 @@ impl Predecessor {
     pub fn names(&self) -> Result<Option<serde_json::Value>> {
         self.archive
             .backup()
+            .filter(|_| self.archive.assignment.is_some())
             .map_or_else(|| self.archive.folder.read(NAMES), |it| Ok(it.description()?.names))
     }
 

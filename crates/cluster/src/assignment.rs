@@ -57,6 +57,12 @@ pub struct Subject {
     /// Set if the run has gone back to its backup.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored: Option<Restored>,
+    /// The digest of each of the dataset's files of names, for a backup that only machines have written.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name_digests: Option<BTreeMap<String, String>>,
+    /// The edition of the tracer that wrote `model.graph`. Only that one gives the same model again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub edition: Option<u32>,
 }
 
 /// The epochs that a run took over. They may be of other settings, so it never trains them again.
@@ -131,6 +137,15 @@ pub fn checksum_of_initial_weights(job: &Job) -> Option<Checksum> {
     stratum_base::input::open_plain(job.model.initial_weights.as_ref()?).and_then(Checksum::of_stream).ok()
 }
 
+fn edition_of(job: &Job) -> Option<u32> {
+    #[derive(Deserialize)]
+    struct Traced {
+        edition: u32,
+    }
+    let json = stratum_base::input::read_plain(job.model.graph.as_ref()?).ok()?;
+    serde_json::from_slice(&json).ok().map(|Traced { edition }| edition)
+}
+
 impl Subject {
     /// Holds no weights yet, since a model that is too large must be refused before any are made.
     pub fn new(job: &Job, dataset: &Meta) -> Result<Self> {
@@ -145,6 +160,8 @@ impl Subject {
             id: None,
             lineage: Lineage::default(),
             restored: None,
+            name_digests: None,
+            edition: edition_of(job),
         })
     }
 
@@ -289,7 +306,7 @@ impl Subject {
     ///
     /// A run that has inherited its epochs never used first weights, so it keeps those that it has on record.
     pub fn carry_on(&mut self, earlier: &Self) {
-        (self.inherited, self.lineage) = (earlier.inherited.clone(), earlier.lineage);
+        (self.inherited, self.lineage) = (earlier.inherited.clone(), Lineage::of(earlier));
         self.restored.clone_from(&earlier.restored);
         self.keep_record_of_import(earlier);
         if self.inherited.is_some() && self.initial != earlier.initial && self.has_model_of(earlier) {

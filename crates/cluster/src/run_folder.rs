@@ -3,6 +3,7 @@
 //! ```text
 //! events.jsonl      what happened
 //! identity.json     which run this is, and where it is still getting its first epochs from
+//! attaching.json    the folder began with the credentials alone, so machines may have epochs that it has not heard of
 //! job.json          the job, with every default filled in
 //! dataset.json      what its dataset says of itself: sizes, fingerprint, and what import did to the source
 //! names.json        what its columns and types are called, which a new graph must agree with
@@ -53,6 +54,8 @@ use crate::sealed_json::{has_seal, seal, unseal};
 pub const EVENTS: &str = "events.jsonl";
 /// Which run it holds.
 pub const IDENTITY: &str = "identity.json";
+/// Is there if the folder began with a copy of the credentials, and so may not have seen the run begin.
+pub const ATTACHING: &str = "attaching.json";
 /// The job.
 pub const JOB: &str = "job.json";
 /// The dataset's description.
@@ -248,6 +251,7 @@ impl RunFolder {
         } else if self.is_emptied() {
             let filed = [
                 IDENTITY, JOB, DATASET, PLAN, ASSIGNMENT, IDS, DISMISSED, NAMES, ROSTER, PLACEMENT, UNLOGGED,
+                ATTACHING,
             ];
             filed.into_iter().try_for_each(|name| disk::remove(&spare_of(&self.path(name))))?;
         }

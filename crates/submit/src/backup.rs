@@ -29,7 +29,8 @@ pub fn check(folder: &RunFolder, job: &Job) -> Result<()> {
                 backup.location()
             );
         }
-        backup.require_open_to(folder)
+        backup.require_open_to(folder)?;
+        if crate::sbatch::was_submitted() { Ok(()) } else { backup.require_same_site(folder) }
     })?;
     // Machines that may have gone on since are held to the backup by themselves.
     if let (Some(location), Some(earlier)) = (&job.training.backup, folder.subject()?)
@@ -44,6 +45,11 @@ pub fn check(folder: &RunFolder, job: &Job) -> Result<()> {
 /// The same, and makes the backup this run's.
 pub fn claim(folder: &RunFolder, job: &Job) -> Result<()> {
     refuse_unless(folder, job, Backup::claim)
+}
+
+/// Undoes that for a run which has not begun.
+pub fn release(folder: &RunFolder, job: &Job) {
+    _ = refuse_unless(folder, job, Backup::release);
 }
 
 /// A backup that fails or does not answer holds nothing up, and its keeper tries the same again. Nor does any keep a
@@ -68,7 +74,7 @@ fn refuse_unless(
     }
 }
 
-/// The backup that the job can go back to, if it has any epoch. It writes nothing.
+/// The backup that the job can go back to, if it has any epoch. It changes nothing.
 pub fn find(
     folder: &RunFolder,
     subject: &mut Subject,
@@ -95,7 +101,7 @@ pub fn find(
     if ours.is_none() {
         check_names_of(description.names, dataset, folder)?;
     }
-    Ok(Some(backup))
+    backup.require_writable().map(|()| Some(backup))
 }
 
 /// Refuses a `dataset` with other names than those of the `run` that is gone on from.

@@ -59,8 +59,8 @@ impl Checks {
             return Agenda::default();
         };
         for due in (self.next_due()..=latest.epoch).step_by(self.every as usize) {
-            // Older epochs are not waited for like the latest, so one may be lost.
-            let is_there = |base| latest.keeps(base) && (base >= latest.kept_from || is_held(base));
+            // Older epochs are not waited for like the latest, so one may be lost. The command has epoch 0.
+            let is_there = |base| latest.keeps(base) && (base == 0 || is_held(base));
             match commit_log.covering(due).filter(|record| is_there(record.first_epoch() - 1)) {
                 Some(record) => agenda.records.push(record.clone()),
                 None => agenda.missed.push(due),
@@ -158,6 +158,24 @@ mod tests {
             let lost = checks.agenda(&log, |epoch| epoch != needed[1]);
             assert_eq!((lost.missed[0], lost.records.len()), (checks.next_due(), records.len() - 1));
         }
+    }
+
+    #[test]
+    fn a_kept_epoch_that_is_lost_costs_only_its_own_check() {
+        let cadence = Cadence { epochs: 22, save_every: 1, eval_every: 0 };
+        let (training, mut log) =
+            (Training { cadence, keep: None, ..Training::default() }, CommitLog::default());
+        while log.next_epoch() <= cadence.epochs {
+            log.extend(&[Record::after(
+                log.since(0),
+                &training,
+                String::new(),
+                Vec::new(),
+                Facts::default(),
+            )]);
+        }
+        let Agenda { records, missed } = Checks::new(5, false, 5, 7).agenda(&log, |epoch| epoch != 9);
+        assert_eq!((Vec::from_iter(records.iter().map(|it| it.epoch)), missed), (vec![15, 20], vec![10]));
     }
 
     #[test]

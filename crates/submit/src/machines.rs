@@ -110,8 +110,10 @@ impl Session<'_> {
         let theirs = theirs.standing().clone();
         self.verdicts.update(&theirs.verdicts);
         let is_retired = ours.as_ref().is_some_and(|ours| {
-            ours.etcd.is_none()
-                && !ours.spec.site_etcd
+            // Machines of another launcher have gone with their command, even if that was killed.
+            let have_gone = job.cluster.launcher.outlives_the_command()
+                && !ours.subject.job.cluster.launcher.outlives_the_command();
+            (have_gone || (ours.etcd.is_none() && !ours.spec.site_etcd))
                 && (ours.spec.id >= theirs.spec.id || !matches!(theirs.spec.goal, Goal::Train(_)))
         });
         // Or they may have old disks.

@@ -19,7 +19,7 @@ use stratum_cluster::run_folder::{ASSIGNMENT, RunFolder};
 use stratum_job::Launcher;
 use stratum_planner::{Findings, Move, Running, replan};
 use stratum_protocol::monitor::Event;
-use stratum_protocol::{Cause, Goal, Machine, listed};
+use stratum_protocol::{Cause, Goal, Machine, Phase, listed};
 
 use crate::User;
 use crate::counting::need_to_plan;
@@ -90,7 +90,10 @@ pub fn borrow_machines<'a>(
         session.emulate(&job, &machines)?;
     } else {
         let found = session.find_cluster(&job, false)?;
-        let is_training = found.assignment.as_ref().is_some_and(|theirs| is_wanted(theirs, &session.folder));
+        let runs = session.statuses.values().filter_map(|status| status.heartbeat.run.as_ref());
+        let has_failed = runs.max_by_key(|run| run.version()).is_some_and(|run| run.phase == Phase::Failed);
+        let is_training =
+            !has_failed && found.assignment.as_ref().is_some_and(|theirs| is_wanted(theirs, &session.folder));
         ensure!(
             !(found.is_live && is_training),
             "the machines are still training this run; wait for it, or stop it first"

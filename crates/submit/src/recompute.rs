@@ -127,7 +127,12 @@ impl Session<'_> {
         self.issue(original.errand(Goal::Rest, None))?;
         self.await_rest(RECONNECT)?;
         let folder = self.folder.clone();
-        let collected = move || Ok(folder.kept().map(|(_, path)| disk::store_at(path).epochs()));
+        // Emulated machines' stores are theirs alone to read.
+        let is_emulated = original.subject.job.cluster.launcher == Launcher::Local;
+        let collected = move || {
+            let stores = if is_emulated { folder.kept().into() } else { folder.stores() };
+            Ok(Vec::from_iter(stores.into_iter().map(|(_, path)| disk::store_at(path).epochs())))
+        };
         let collected = self.meanwhile(collected)?;
         let (held, _) = crate::restore::holdings(&self.statuses);
         let is_held = |epoch| collected.iter().chain([&held]).any(|epochs| epochs.contains(&epoch));

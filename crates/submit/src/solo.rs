@@ -5,7 +5,6 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::Result;
-use stratum_archive::Predecessor;
 use stratum_base::{ByteSize, Refused, bad_input, peak_resident_bytes, warn};
 use stratum_cluster::assignment::{Inherited, Subject, training};
 use stratum_cluster::disk::{self, Folder, store_at};
@@ -16,8 +15,10 @@ use stratum_cluster::run_folder::{
 use stratum_job::{ClusterSpec, Job};
 use stratum_model::{Model, Reference, shard};
 use stratum_protocol::store::{Checksum, Manifest, Store, shard_path};
-use stratum_protocol::{CommitLog, Facts, Record, Training};
+use stratum_protocol::{CommitLog, Epoch, Facts, Record, Training};
 use stratum_supply::Need;
+
+use crate::train::origin::{came_from, predecessor};
 
 /// Trains `job` in this process, into `dir`, and returns its commit log. It starts at epoch 0, or goes on `from` a run.
 pub fn train_alone(
@@ -35,7 +36,7 @@ pub fn train_alone(
         warn(format_args!("the job's run went on from {run}, so add --from to compare with it"));
     }
     let predecessor =
-        from.map(|run| Predecessor::open(run, inherited.map(|it| it.epoch), &subject)).transpose()?;
+        from.map(|old| predecessor(old, shared_epoch(old, inherited), &subject, &dataset)).transpose()?;
     let model = subject.model;
     check_memory(Reference::least_memory_bytes(&model, &job.training, dataset.meta()))?;
     // Set beside a run's results, a reference can show what was done to a dataset, so it still trains.
@@ -101,6 +102,20 @@ pub fn train_alone(
             on_saved(&record);
         }
     }
+}
+
+/// The epoch that the job's own run has `inherited`, if that was from the `old` run.
+fn shared_epoch(old: &Path, inherited: Option<Inherited>) -> Option<Epoch> {
+    let inherited = inherited?;
+    let is_from_there = came_from(&inherited, old);
+    if !is_from_there {
+        warn(format_args!(
+            "the job's run went on from {}, and not from the run that is in {} now, so its bits will differ",
+            inherited.run,
+            old.display()
+        ));
+    }
+    is_from_there.then_some(inherited.epoch)
 }
 
 fn check_memory(needed_bytes: u64) -> Result<(), Refused> {

@@ -1,6 +1,6 @@
 //! `stratum train`: begin or resume a run, and follow it to its end.
 
-mod origin;
+pub(crate) mod origin;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use stratum_cluster::held;
 use stratum_cluster::identity::{Filling, Lineage, RunId};
 use stratum_cluster::process::give_back_memory;
 use stratum_cluster::run_folder::{
-    ASSIGNMENT, CREDENTIALS, DATASET, EVENTS, JOB, KEPT, PLAN, RunFolder, SLOW, SLURM,
+    ASSIGNMENT, ATTACHING, CREDENTIALS, DATASET, EVENTS, JOB, KEPT, PLAN, RunFolder, SLOW, SLURM,
 };
 use stratum_job::{Job, Launcher};
 use stratum_launcher::check_open_files;
@@ -81,6 +81,7 @@ fn train_under(
     let has_begun = folder.subject()?.inspect(|earlier| subject.carry_on(earlier)).is_some();
     check_folder(&folder, &subject)?;
     check_names(&folder, &dataset)?;
+    subject.name_digests = Some(dataset.name_digests()?.clone());
     check_place(job)?;
     let is_under_way = job.cluster.launcher != Launcher::Local && folder.path(ASSIGNMENT).exists();
     let check_dataset = || user.check_dataset(&job.dataset, &dataset, Some(job), is_under_way);
@@ -103,14 +104,13 @@ fn train_under(
     if let Some(old) = recovery.from.take_if(|_| !is_new || folder.path(KEPT).exists()) {
         check_began_from(&old, &folder, &subject)?;
     } else if let Some(old) = recovery.from.as_ref().filter(|_| !may_attach) {
-        subject.inherited = Some(predecessor(old, &subject, &dataset)?.inherited());
+        subject.inherited = Some(predecessor(old, None, &subject, &dataset)?.inherited());
     }
     if sbatch::is_needed(&job.cluster) {
         if restored.is_some() || recovery.from.is_some() {
             claim(watchdog, &folder, &subject)?;
         }
         establish(&folder, &mut subject, restored, &recovery, user)?;
-        backup::claim(&folder, job)?;
         if let Some(old) = &recovery.from {
             let (inherited, news) = inherit(old, &folder, &subject, &dataset)?;
             subject.inherited = Some(inherited);
@@ -118,8 +118,17 @@ fn train_under(
         }
         // The job that is submitted runs this command again.
         watchdog.retire();
-        let check = || if may_have_a_batch_job { check_dataset().map(drop) } else { Ok(()) };
-        sbatch::train(&subject.job, &recovery, check, user)?;
+        // A command that only follows a batch job, or is refused for one, claims no backup.
+        let check = || {
+            may_have_a_batch_job.then(check_dataset).transpose()?;
+            backup::claim(&folder, job)
+        };
+        sbatch::train(&subject.job, &recovery, check, user).inspect_err(|_| {
+            if !folder.path(stratum_cluster::slurm::CLUSTER).exists() {
+                // Slurm has never taken a job of this run.
+                backup::release(&folder, job);
+            }
+        })?;
         return Ok(store_at(folder.path(KEPT)).survey(0).commit_log);
     }
     job.cluster.etcd.iter().try_for_each(stratum_cluster::etcd::check_site)?;
@@ -133,6 +142,9 @@ fn train_under(
     let planned = planned.transpose()?;
     claim(watchdog, &folder, &subject)?;
     let _while_it_trains = held::exit_when_lost(&folder.0);
+    if may_attach && !folder.path(JOB).try_exists()? {
+        folder.write_durably(ATTACHING, &true)?;
+    }
     establish(&folder, &mut subject, restored, &recovery, user)?;
     if !may_attach {
         backup::claim(&folder, job)?;
@@ -192,9 +204,10 @@ fn train_under(
             run.begin(assignment, Some(prediction), &recovery)?;
         }
         None => run.join_real_machines(&mut subject, &recovery, may_attach).inspect_err(|error| {
-            // A `--from` that is refused has not begun.
+            // A run that is refused has not begun.
             if error.is::<Refused>() || error.is::<BadInput>() {
                 _ = run.session.folder.identify(None, None);
+                backup::release(&run.session.folder, job);
             }
         })?,
     }
@@ -316,7 +329,7 @@ impl Run<'_> {
         let (mut ours, theirs) = (subject.clone(), theirs.map(|it| it.subject.clone()));
         *subject = self.session.meanwhile(move || {
             let Some(theirs) = theirs else {
-                from.map(|old| predecessor(&old, &ours, &dataset)).transpose()?;
+                from.map(|old| predecessor(&old, None, &ours, &dataset)).transpose()?;
                 return backup::claim(&folder, &ours.job).map(|()| ours);
             };
             ours.carry_on(&theirs);

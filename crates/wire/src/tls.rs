@@ -19,7 +19,7 @@ use crate::records::{KeySchedule, Records};
 use crate::{PemFiles, SERVER_NAME};
 
 /// Ends that speak different versions of the protocol fail the handshake.
-const PROTOCOL: &str = "stratum/4";
+const PROTOCOL: &str = "stratum/5";
 
 /// The most that the other end may have sent of a handshake before rustls can use it.
 const MOST_HANDSHAKE_BYTES: usize = 16 << 10;
@@ -184,6 +184,20 @@ mod tests {
 
     use super::*;
     use crate::Credentials;
+
+    /// Its agents would train with other bits, and its nodes send other frames.
+    #[test]
+    fn the_last_release_is_not_spoken_to() -> Result<()> {
+        let (dir, listener) = (tempfile::tempdir()?, TcpListener::bind("127.0.0.1:0")?);
+        let (credentials, socket) =
+            (Credentials::create(&dir.path().join("tls"))?, TcpStream::connect(listener.local_addr()?)?);
+        let mut earlier = ServerConfig::clone(&credentials.tls().server);
+        earlier.alpn_protocols = vec![b"stratum/4".into()];
+        let (mut theirs, mut accepted) = (ServerConnection::new(earlier.into())?, listener.accept()?.0);
+        std::thread::spawn(move || theirs.complete_io(&mut accepted));
+        assert!(credentials.tls().client()?.advance(&socket).is_err());
+        Ok(())
+    }
 
     #[test]
     fn rustls_reads_our_records_and_we_read_its_across_changes_of_key() -> Result<()> {

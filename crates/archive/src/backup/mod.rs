@@ -25,10 +25,11 @@ mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind, Write};
+use std::sync::Once;
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
-use stratum_base::{Corrupt, bad_input};
+use stratum_base::{Corrupt, bad_input, warn};
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::disk::Folder;
 use stratum_cluster::net::Query;
@@ -145,12 +146,29 @@ impl Backup {
         let Some(description) = self.files.get_either(&twins).if_good()? else {
             bail!(Corrupt(format!(
                 "{}/{} is lost or damaged, and has no good spare, so it is not known what was trained, or which epochs \
-                 were found wrong. `stratum train` in the run's own folder writes it again",
+                 were found wrong. `stratum train` in the run's own folder writes it again{}",
                 self.location(),
-                twins[1]
+                twins[1],
+                if self.is_of_earlier_release() {
+                    ". Until then, only `export` and `--from` take its epochs"
+                } else {
+                    ""
+                }
             )));
         };
         Ok(description)
+    }
+
+    /// The assignment in that. An earlier release wrote it once, and its epochs must not be lost with it.
+    pub(crate) fn assignment(&self) -> Result<Option<Assignment>> {
+        match self.description() {
+            Err(error) if error.is::<Corrupt>() && self.is_of_earlier_release() => {
+                static TOLD: Once = Once::new();
+                TOLD.call_once(|| warn(format_args!("{error}")));
+                Ok(None)
+            }
+            found => Ok(Some(found?.assignment)),
+        }
     }
 
     /// Uploads the copy of an epoch that `store` has, and reads it back. Any other copy of it then goes.

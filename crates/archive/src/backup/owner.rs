@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
@@ -10,6 +11,7 @@ use stratum_base::{bad_input, is_url, private};
 use stratum_cluster::assignment::Subject;
 use stratum_cluster::disk;
 use stratum_cluster::identity::RunId;
+use stratum_cluster::process::host_name;
 use stratum_cluster::run_folder::{BACKUP, RunFolder};
 use stratum_job::Job;
 use stratum_protocol::REDO;
@@ -21,6 +23,7 @@ use crate::{Place, record_of};
 
 const OWNER: &str = "stratum-backup.json";
 const OWNER_AGAIN: &str = "owner.json";
+const PROBE: &str = "probe";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Owner {
@@ -32,6 +35,22 @@ pub(super) struct Owner {
     /// The run's folder, which tells it from a copy of itself. Without it, the rest may be out of date: an earlier
     /// release knew a run by its credentials of the day.
     home: Option<PathBuf>,
+    /// Tells that folder from a copy on a host that does not see it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    site: Option<Site>,
+}
+
+/// Where a folder is, whatever its path.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Site {
+    host: String,
+    inode: u64,
+}
+
+impl Site {
+    fn of(folder: &RunFolder) -> Option<Self> {
+        Some(Self { host: host_name(), inode: folder.0.metadata().ok()?.ino() })
+    }
 }
 
 impl Owner {
@@ -44,7 +63,7 @@ impl Owner {
             (_, []) => return Ok(named.if_good().map(|_| None)?),
         };
         let found = files.get_either::<Self>(&twins(&run)).if_good()?.filter(|it| it.run == run);
-        Ok(Some(found.unwrap_or(Self { run, writer: String::new(), home: None })))
+        Ok(Some(found.unwrap_or(Self { run, writer: String::new(), home: None, site: None })))
     }
 }
 
@@ -131,6 +150,44 @@ impl Backup {
     /// Whether it was last written from another folder than this.
     pub fn has_other_home(&self, folder: &RunFolder) -> bool {
         self.owner.iter().flat_map(|it| &it.home).any(|it| resolved(it) != resolved(&folder.0))
+            || self.unseen_home(folder).is_some()
+    }
+
+    /// The host of the folder that it was last written from, if that is another folder on another host. A shared file
+    /// system gives all hosts the same inode.
+    fn unseen_home(&self, folder: &RunFolder) -> Option<&str> {
+        let (theirs, ours) = (self.owner.as_ref()?.site.as_ref()?, Site::of(folder)?);
+        (theirs.host != ours.host && theirs.inode != ours.inode).then_some(&theirs.host)
+    }
+
+    /// Fails if the run in `folder` has come from another host. Only the user knows whether it is still there too.
+    pub fn require_same_site(&self, folder: &RunFolder) -> Result<()> {
+        if let (Some(host), Some(_), Some(_)) = (self.unseen_home(folder), self.newest(), folder.subject()?) {
+            bad_input!(
+                "{} may be a copy of the run on {host}, and {} is the backup of that one; give the copy another \
+                 `backup`. If the run has moved here, add `{REDO}` once to take this one over",
+                folder.0.display(),
+                self.location()
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_of_earlier_release(&self) -> bool {
+        self.index.is_none() && self.owner.as_ref().is_some_and(|it| it.home.is_none())
+    }
+
+    /// Fails unless it can be taken over. It leaves nothing behind.
+    pub fn require_writable(&self) -> Result<()> {
+        let (probe, location) = (self.path(PROBE), self.location());
+        if let Err(error) = self.files.store.put(&probe, b"\n") {
+            bad_input!(
+                "a restore takes the backup over, and cannot write to {location}: {error:#}. Make it writable, or name \
+                 a copy of it as `backup`"
+            );
+        }
+        _ = self.files.store.remove_file(&probe);
+        Ok(())
     }
 
     /// Fails unless the run in `folder` may write here.
@@ -218,7 +275,8 @@ impl Backup {
             disk::create_private(self.location().as_ref())?;
         }
         let run = self.run().filter(|_| self.newest().is_some()).map_or(run, Into::into);
-        let (paths, owner) = (twins(&run), Owner { run, writer, home: Some(resolved(&folder.0)) });
+        let (paths, owner) =
+            (twins(&run), Owner { run, writer, home: Some(resolved(&folder.0)), site: Site::of(folder) });
         if self.run() != Some(&owner.run) {
             // Each run lays its claim before it looks for others. So of two, at least one sees the other and gives way.
             self.files.put(&paths[0], &owner)?;
@@ -233,6 +291,20 @@ impl Backup {
             self.files.store.remove(&path_in(unused, ""))?;
         }
         if self.owner.as_ref() == Some(&owner) { Ok(()) } else { self.refresh() }
+    }
+
+    /// Gives up the claim of a run that has been refused before it began, so that another may have the place.
+    pub fn release(&mut self, folder: &RunFolder) -> Result<()> {
+        let Some((owner, id)) = self.owner.as_ref().zip(folder.run_id()?) else { return Ok(()) };
+        if owner.writer == id.writer
+            && self.listed.is_empty()
+            && self.index.is_none()
+            && folder.assignment()?.is_none()
+        {
+            self.files.store.remove_file(OWNER)?;
+            self.files.store.remove(&self.path(""))?;
+        }
+        Ok(())
     }
 
     /// Fails unless `writer` may still write here, and mends the files that say so.

@@ -283,6 +283,8 @@ impl Round<'_, '_> {
         verdicts.update(&archive.verdicts());
         let (last_check, names) =
             (archive.state.last_check.or(last_check), archive.folder.read(NAMES)?.or(names));
+        let digests = assignment.subject.name_digests.as_ref();
+        let names = names.or(digests.map(|it| serde_json::json!({ "sha256": it })));
         let assignment = Assignment { verdicts, ..assignment.clone() };
         backup.files.ensure(&twins, &Description { assignment, last_check, names })
     }

@@ -98,6 +98,7 @@ pub fn run(args: Args) -> Result<()> {
         notice_on_stdin: args.notice_on_stdin,
         exit_when_done,
         emulated: false,
+        refusal_to_train: None,
     };
     let [notice, stop] = notice_and_stop()?;
     if let Some((host, seconds)) = args.batch_host.zip(args.watch_every) {

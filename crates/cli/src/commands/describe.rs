@@ -5,6 +5,8 @@ use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use serde_json::json;
+use stratum_archive::backup::Backup;
 use stratum_base::TileId;
 use stratum_graph::{Dataset, Vertex};
 use stratum_supply::Need;
@@ -22,10 +24,19 @@ pub struct Args {
     /// For the tracer: print what there is to know of the kinds of vertex instead.
     #[arg(long, hide = true)]
     kinds: bool,
+    /// For the tracer: take the place for a backup, and print how its run's module was traced.
+    #[arg(long, hide = true)]
+    tracing: bool,
 }
 
 /// Runs the command.
-pub fn run(Args { dataset, learned_pairs, kinds }: Args) -> Result<()> {
+pub fn run(Args { dataset, learned_pairs, kinds, tracing }: Args) -> Result<()> {
+    if tracing {
+        let subject = Backup::open(&dataset)?.description()?.assignment.subject;
+        return print(
+            json!({ "signature": subject.model.signature, "edition": subject.edition }).to_string(),
+        );
+    }
     if kinds {
         return print(crate::kinds::describe(&crate::kinds::open(&dataset)?)?.to_string());
     }

@@ -11,6 +11,7 @@ use stratum_cluster::disk::{self, store_at};
 use stratum_cluster::run_folder::{CREDENTIALS, JOB, KEPT, REFERENCE_MACHINE, ROSTER, RunFolder, SALVAGED};
 use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher};
+use stratum_protocol::Epoch;
 use stratum_protocol::store::Disk;
 use stratum_wire::Credentials;
 
@@ -53,9 +54,14 @@ fn check_is_no_copy(folder: &RunFolder, earlier: &Job, job: &Job) -> Result<()> 
     Ok(())
 }
 
-/// The `old` run, unless `subject` cannot go on from it with this `dataset`.
-pub fn predecessor(old: &Path, subject: &Subject, dataset: &Dataset) -> Result<Predecessor> {
-    let predecessor = Predecessor::open(old, None, subject)?;
+/// The `old` run, unless `subject` cannot go on from its latest or its `epoch` with this `dataset`.
+pub fn predecessor(
+    old: &Path,
+    epoch: Option<Epoch>,
+    subject: &Subject,
+    dataset: &Dataset,
+) -> Result<Predecessor> {
+    let predecessor = Predecessor::open(old, epoch, subject)?;
     check_names_of(predecessor.names()?, dataset, &RunFolder(old.into())).map(|()| predecessor)
 }
 
@@ -66,7 +72,7 @@ pub fn inherit(
     subject: &Subject,
     dataset: &Dataset,
 ) -> Result<(Inherited, String)> {
-    let predecessor = predecessor(old, subject, dataset)?;
+    let predecessor = predecessor(old, None, subject, dataset)?;
     let (inherited, id) = (predecessor.inherited(), subject.id.as_ref().context("the run has no id")?);
     folder.write_durably(JOB, &subject.job)?;
     let (draft, home) = (format!(".weights-{}", id.run), store_at(&folder.0).0);
@@ -85,16 +91,21 @@ pub fn inherit(
     Ok((inherited, news))
 }
 
-/// Fails unless the run began from `old`, which may have been moved or removed since.
+/// Whether epochs were `inherited` from `old`, which may have been moved or removed since.
+pub fn came_from(inherited: &Inherited, old: &Path) -> bool {
+    let place = Place { run: std::path::absolute(old).unwrap_or(old.into()), join: None };
+    match record_of(&place, inherited.epoch) {
+        Ok(found) => found.weights_sha256 == inherited.weights_sha256,
+        // A run is there, which has not saved that epoch.
+        Err(error) if error.is::<BadInput>() && Archive::open(&place).is_ok() => false,
+        Err(_) => Path::new(&inherited.run) == place.run,
+    }
+}
+
+/// Fails unless the run began from `old`.
 pub fn check_began_from(old: &Path, folder: &RunFolder, subject: &Subject) -> Result<()> {
-    let place = Place { run: std::path::absolute(old)?, join: None };
     let did = match &subject.inherited {
-        Some(it) => match record_of(&place, it.epoch) {
-            Ok(found) => found.weights_sha256 == it.weights_sha256,
-            // A run is there, which has not saved that epoch.
-            Err(error) if error.is::<BadInput>() && Archive::open(&place).is_ok() => false,
-            Err(_) => Path::new(&it.run) == place.run,
-        },
+        Some(inherited) => came_from(inherited, old),
         // Earlier builds did not say from where.
         None => folder.path(KEPT).join(SALVAGED).try_exists()?,
     };

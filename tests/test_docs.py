@@ -45,7 +45,9 @@ def test_every_key_of_the_placement_is_documented(lab, table, page):
     assert [key for key in keys if not re.search(f"`{key}`|{key} = ", text)] == []
 
 
-@pytest.mark.xfail(strict=True, reason="the planner's model of time is up to 25% short")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the planner's model of time is up to 25% short"
+)
 def test_the_times_measured_on_real_machines_were_predicted_within_15_percent():
     series = json.loads((ROOT / "benchmarks/scaling.json").read_text())
     runs = [run for curve in series for run in curve["points"].values()]

@@ -88,7 +88,11 @@ def test_the_plan_for_the_survivors_is_looked_for_again(lab):
     underway.save_more()
 
 
-@pytest.mark.xfail(strict=True, reason="only `stratum train` can shrink a run of three machines")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="only `stratum train` can shrink a run of three machines",
+)
 def test_a_detached_run_shrinks(lab):
     site = Site(lab)
     site.underway.train.kill()

@@ -166,7 +166,11 @@ def test_a_folder_that_two_hosts_share_serves_one_machine(lab):
     assert "would share one disk" in refused.finish(code=2)
 
 
-@pytest.mark.xfail(strict=True, reason="nothing is left of an epoch whose copies share one disk")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="nothing is left of an epoch whose copies share one disk",
+)
 def test_an_emulated_run_outlives_the_disk_of_its_machines(lab):
     run = lab.train(small_job(lab, {"epochs": 2}))
     shutil.rmtree(run.folder / "machines")
@@ -226,3 +230,17 @@ def test_a_reference_that_dies_while_it_replaces_another_takes_none_of_its_weigh
     assert json.loads((run.folder / "job.json").read_text()) == earlier
     lab.stratum("reference", job, "--run", run)
     assert run.history() == lab.reference(job).history()
+
+
+def test_a_run_that_has_lost_its_epochs_redoes_them_under_another_launcher(lab) -> None:
+    job = small_job(lab, {"epochs": 3}, machines=2, **MANUAL)
+    train = lab.start("train", job)
+    for name in "ab":
+        join(lab, job, train, name)
+    train.finish()
+    for copies in [*lab.folder.glob("[ab]/*/epochs/*"), *job.run.folder.glob("kept")]:
+        shutil.rmtree(copies)
+    job.update(cluster={"launcher": "local"}, training={"epochs": 5})
+    assert REDO in lab.stratum("train", job, code=1).stderr
+    lab.stratum("train", job, REDO)
+    assert job.run.history()[-1] == lab.reference(job).history()[-1]

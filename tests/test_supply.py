@@ -84,7 +84,9 @@ def test_machines_fetch_only_their_own_tiles_and_repair_them(lab):
     site.assert_same_bits()
 
 
-@pytest.mark.xfail(strict=True, reason="a mirror is given its vertex's features")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a mirror is given its vertex's features"
+)
 def test_no_vertexs_features_are_on_two_machines(lab):
     site = BlindSite(lab, epochs=100_000, spare_tiles=False)
     site.train.wait_for("an epoch", site.job.run.latest_epoch)

@@ -7,7 +7,7 @@ import shutil
 import pytest
 
 from faults import Underway
-from harness import wait_until
+from harness import Lab, held_port, wait_until
 from sites import Site
 
 
@@ -64,3 +64,16 @@ def test_status_vouches_for_no_stall_while_unknown_newcomers_train(lab, request,
         told = json.loads(re.search(r"^\{.*", call.finish(code=None), re.MULTILINE)[0])
         assert newest_copy(site, "e") > before, "the machines train meanwhile"
         assert (call.returncode, told["state"]) != (0, "stalled"), told
+
+
+def test_train_finds_a_run_whose_machines_were_all_replaced_meanwhile(lab: Lab) -> None:
+    with held_port() as listen:
+        site = Site(lab, copies=3, listen=listen)
+        site.underway.train.terminate()
+        site.underway.train.finish(code=1)
+        for name, newcomer in zip("abc", "def", strict=True):
+            replace(site, name, newcomer)
+        underway = Underway(lab, site.underway.job)
+        goal = newest_copy(site, "f") + 3
+        wait_until("the log to catch up", lambda: site.run.latest_epoch() >= goal, 30)
+        underway.conclude()

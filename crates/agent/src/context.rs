@@ -33,6 +33,9 @@ use crate::turns::Turns;
 /// With this and the assignment, real machines carry on after a loss of power without the submitter.
 pub const ROSTER_FILE: &str = "roster";
 
+/// By this a `stratum train` that knows none of the present machines is still found.
+pub const SUBMITTER_FILE: &str = "submitter";
+
 /// The machine whose folder this is.
 pub const NAME_FILE: &str = "name";
 
@@ -65,7 +68,7 @@ pub struct AgentContext {
     pub saving: Mutex<()>,
     pub roster: Mutex<Roster>,
     pub assignment: Mutex<Option<Arc<Assignment>>>,
-    /// Where the submitter was last heard from.
+    /// Where the submitter was last heard from, by this machine or else by one that it has asked.
     pub submitter: Mutex<Option<SocketAddr>>,
     pub heartbeat: Mutex<Heartbeat>,
     /// See [`Query::Give`]. Only commands hear of it.
@@ -113,6 +116,17 @@ impl AgentContext {
                 if context.store.load::<Roster>(ROSTER_FILE).ok().as_ref() != Some(&roster) {
                     let _ = context.store.save(ROSTER_FILE, &roster);
                 }
+            });
+        }
+    }
+
+    /// Takes in where the submitter listens, and saves that if it is news.
+    pub fn note_submitter(self: &Arc<Self>, address: SocketAddr) {
+        if lock(&self.submitter).replace(address) != Some(address) && !self.options.emulated {
+            let context = self.clone();
+            background("submitter", move || {
+                let _alone = lock(&context.saving);
+                let _ = context.store.save(SUBMITTER_FILE, &context.address_of(None).ok());
             });
         }
     }

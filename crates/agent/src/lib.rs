@@ -125,7 +125,7 @@ impl Loop {
                         }
                         self.agent.on_checked(follow.checked);
                         self.reported = self.reported.max(follow.reported);
-                        *lock(&self.context.submitter) = Some(from.contact.address);
+                        self.context.note_submitter(from.contact.address);
                     }
                     self.witness.on_command(now, follow.has_log && !follow.is_unheard);
                     self.submitters.insert(from.contact.address, (now, follow));
@@ -148,6 +148,9 @@ impl Loop {
                 self.discovery.note_answer();
                 let Some(Discovered { directory, assignment }) = found else { return };
                 self.context.update_roster(|roster| roster.merge(directory.roster.contacts()));
+                if let (Err(_), Some(address)) = (self.context.address_of(None), directory.submitter) {
+                    self.context.note_submitter(address);
+                }
                 assignment.into_iter().for_each(|assignment| self.follow(now, assignment));
                 if directory.assignment == self.agent.assignment() {
                     self.context.etcd.state().hints = directory.etcd;
@@ -261,7 +264,7 @@ impl Loop {
         self.agent.watch_sources(now, |machine| silence_of(machine).unwrap_or_default());
         for (&address, (_, follow)) in self.submitters.iter().filter(|(_, (heard, _))| now < *heard + LATE) {
             if let Some(inheritance) = &follow.inheritance {
-                *lock(&context.submitter) = Some(address);
+                context.note_submitter(address);
                 self.agent.inherit(now, inheritance);
             }
         }
@@ -386,8 +389,11 @@ impl Loop {
         }
         let mut listeners: Vec<_> =
             self.submitters.iter().map(|(&at, (_, follow))| (at, follow.known)).collect();
-        if listeners.is_empty() && self.context.join_address != self.context.contact.address {
-            listeners.push((self.context.join_address, Epoch::MAX));
+        if listeners.is_empty() {
+            let AgentContext { join_address, contact, .. } = *self.context;
+            let last = self.context.address_of(None).ok().filter(|&it| it != join_address);
+            let awaited = last.into_iter().chain([join_address]).filter(|&it| it != contact.address);
+            listeners.extend(awaited.map(|address| (address, Epoch::MAX)));
         }
         let itself = Started {
             part: Part::Service(Service::Agent),

@@ -25,7 +25,7 @@ use stratum_protocol::{Agent, Machine, Time};
 use stratum_supply::TileCache;
 use stratum_wire::{Credentials, Listener};
 
-use crate::context::{AgentContext, NAME_FILE, ROSTER_FILE};
+use crate::context::{AgentContext, NAME_FILE, ROSTER_FILE, SUBMITTER_FILE};
 use crate::discovery::Discovery;
 use crate::leader::CoordinatorProcess;
 use crate::nodes::Nodes;
@@ -183,7 +183,7 @@ fn settle(options: Options, input: mpsc::Sender<Input>) -> Result<(AgentContext,
         tile_cache: TileCache::new(name.as_str(), dir.join("dataset"), credentials.key_for("cached tiles")),
         roster: Mutex::new(roster),
         assignment: Mutex::default(),
-        submitter: Mutex::default(),
+        submitter: Mutex::new(store.load(SUBMITTER_FILE).ok()),
         turns: super::turns::Turns::new(),
         heartbeat: Mutex::default(),
         given: Mutex::default(),

@@ -22,6 +22,11 @@ impl Session<'_> {
     ///
     /// Otherwise the machines are kept. That is a failure if the latest epoch is what they are kept for.
     pub fn give_back_machines(&mut self) -> Result<()> {
+        self.give_back(false)
+    }
+
+    /// The same. A latest epoch that no machine has does not keep them if it `is_to_be_redone`.
+    fn give_back(&mut self, is_to_be_redone: bool) -> Result<()> {
         let launcher = self.assignment().subject.job.cluster.launcher;
         if launcher == Launcher::Local {
             return Ok(());
@@ -51,7 +56,10 @@ impl Session<'_> {
             self.user.warn(format!("{why}. To give those epochs up, add `--gone {names}`"));
             return Ok(());
         } else if lacks_latest {
-            bail!("{fate}: no machine has a good copy of these epochs: {epochs}");
+            ensure!(
+                is_to_be_redone,
+                "{fate}: no machine has a good copy of these epochs: {epochs}. To go on without them, run `stratum train {REDO}`"
+            );
         } else if !missing.is_empty() {
             self.user
                 .warn(format_args!("no machine that answers has a copy of these older epochs: {epochs}"));
@@ -200,7 +208,7 @@ fn stop_and_collect(folder: &RunFolder, earlier: &Job, recovery: &Recovery, user
         crate::places::relocate(&mut theirs, earlier);
         session.follow(theirs)?;
         session.rest(SILENCE)?;
-        session.give_back_machines()?;
+        session.give_back(recovery.redo_lost)?;
         ensure!(
             session.done,
             "the run stays with its earlier machines until all that they keep is collected"

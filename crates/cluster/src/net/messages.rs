@@ -104,6 +104,9 @@ pub struct Directory {
     pub member: stratum_protocol::etcd_members::MemberStatus,
     /// Where the agents listen.
     pub roster: Roster,
+    /// Where an agent last knew the submitter to listen.
+    #[serde(default)]
+    pub submitter: Option<SocketAddr>,
 }
 
 /// A running process.

@@ -92,6 +92,17 @@ def test_verify_sees_that_the_latest_epoch_lacks_a_third_holder_and_train_mends_
     lab.stratum("verify", lab.train(job))
 
 
+def test_an_older_epoch_outlives_its_two_holders_and_verify_sees_a_missing_third(lab):
+    training = {"epochs": 4, "eval_every": 0}
+    job = lab.job(lab.dataset(graphs.messy()), training=training, **grid(4, 1, machines=4))
+    weights = lab.export(lab.train(job), "--epoch", 2)
+    first, second = job.run.events("epoch_saved")[1]["machines"]
+    shutil.rmtree(job.run.folder / "machines" / first / "epochs/000002")
+    assert "epoch 2 is on two machines" in lab.stratum("verify", job.run, code=1).stderr
+    shutil.rmtree(job.run.folder / "machines" / second)
+    np.testing.assert_equal(lab.export(job.run, "--epoch", 2), weights)
+
+
 def test_a_redo_saves_the_lost_epoch_though_the_job_would_pass_over_it(lab):
     training = {"epochs": 6, "save_every": 4}
     job = lab.job(lab.dataset(graphs.messy()), training=training, **grid(2, 2))

@@ -61,7 +61,7 @@ def test_either_rack_has_every_row_and_a_run_goes_on_from_one_under_another_plan
     weights = lab.export(lab.train(job))
     first, second = machines_of(job)[:3], machines_of(job)[3:]
     for epoch in (0, 2, 3):
-        assert_spread(first + second, epoch, 3 if epoch == 3 else 2)
+        assert_spread(first + second, epoch, 3 if epoch else 2)
         for rack in (first, second):
             assert len({row for it in rack for row in rows_on(it, epoch)}) == VERTICES
 
@@ -75,7 +75,7 @@ def test_either_rack_has_every_row_and_a_run_goes_on_from_one_under_another_plan
 
     heir = with_table(lab, **grid(5, 1, machines=5)).update(training={"epochs": 6})
     lab.stratum("train", heir, "--from", job.run)
-    assert_spread(machines_of(heir), 5)
+    assert_spread(machines_of(heir), 5, 3)
     assert_as_the_reference(lab, heir)
 
 

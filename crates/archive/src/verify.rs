@@ -122,14 +122,13 @@ fn read_through(place: &Place, archive: &Archive) -> Result<Option<Verification>
         };
         missing(format!("epoch {epoch} has {has} of the {needs} good copies that it needs{hope}"));
     }
-    // An epoch loses its third holder once a later one has taken its place.
-    let is_foremost =
-        |epoch: &Epoch| latest.iter().any(|it| [Some(it.epoch), it.best_epoch()].contains(&Some(*epoch)));
-    for record in BTreeSet::from_iter(best.into_iter().chain([saved]).filter(is_foremost))
-        .into_iter()
-        .filter_map(|it| commit_log.get(it))
-    {
-        if [&contents, &afterwards].iter().all(|found| promise.lacks_third_holder(archive, record, found)) {
+    let foremost = Vec::from_iter(latest.iter().flat_map(|it| it.keeping().bests().chain([it.epoch])));
+    for record in findings.iter().filter_map(|it| commit_log.get(it.epoch)) {
+        let is_older = !foremost.contains(&record.epoch);
+        if [&contents, &afterwards]
+            .iter()
+            .all(|found| promise.lacks_third_holder(archive, record, is_older, found))
+        {
             let epoch = record.epoch;
             missing(format!(
                 "a part of epoch {epoch} is on two machines, and needs a third (`stratum train` copies it)"
@@ -205,6 +204,7 @@ impl Promise {
         &self,
         archive: &Archive,
         record: &Record,
+        is_older: bool,
         contents: &BTreeMap<Machine, Contents>,
     ) -> bool {
         let Some(assignment) = archive.assignment.as_ref().map(|it| it.standing()) else { return false };
@@ -214,7 +214,7 @@ impl Promise {
         let local = others.filter_map(|(machine, it)| Some((machine, it.local.get(&record.epoch)?)));
         let (spec, is_spread) = (&assignment.spec, pieces.layout.is_some());
         record.has_third_holder
-            && spec.wants_third_holder(is_spread)
+            && spec.wants_third_holder(record.epoch, is_older, is_spread)
             && self.holders.len().min(spec.machines.len() + spec.others.len()) > 2
             && pieces.copies() == 2
             // Slurm's stores are read from their mirrors, which have no local shards.

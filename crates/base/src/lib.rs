@@ -33,6 +33,19 @@ impl Room {
     }
 }
 
+/// Which epochs outlive both of their two copies. Only a run of an earlier release may have less than the last.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ThirdHolders {
+    /// The latest and the best, unless they have learned embeddings on several partitions.
+    Unspread,
+    /// The latest and the best.
+    #[default]
+    Foremost,
+    /// All that are kept.
+    Kept,
+}
+
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*

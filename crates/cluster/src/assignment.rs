@@ -54,6 +54,9 @@ pub struct Subject {
     /// What its epochs are known by, from its first assignment on.
     #[serde(default)]
     pub lineage: Lineage,
+    /// See [`Resources::needs_third_holders`].
+    #[serde(default)]
+    pub needs_third_holders: bool,
     /// Set if the run has gone back to its backup.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored: Option<Restored>,
@@ -159,6 +162,7 @@ impl Subject {
             inherited: None,
             id: None,
             lineage: Lineage::default(),
+            needs_third_holders: true,
             restored: None,
             name_digests: None,
             edition: edition_of(job),
@@ -308,6 +312,7 @@ impl Subject {
     pub fn carry_on(&mut self, earlier: &Self) {
         (self.inherited, self.lineage) = (earlier.inherited.clone(), Lineage::of(earlier));
         self.restored.clone_from(&earlier.restored);
+        self.needs_third_holders = earlier.needs_third_holders;
         self.keep_record_of_import(earlier);
         if self.inherited.is_some() && self.initial != earlier.initial && self.has_model_of(earlier) {
             (self.initial, self.model) = (earlier.initial, earlier.model.clone());
@@ -407,6 +412,8 @@ impl Assignment {
             id: AssignmentId::default(),
             goal,
             copies: subject.job.cluster.copies() as usize,
+            third_holders: planned.prediction.third_holders,
+            is_inherited: subject.inherited.is_some(),
             needs,
             stages: plan.stages(),
             slots,

@@ -43,7 +43,8 @@ pub fn measure(folder: &Path, own: &[PathBuf]) -> io::Result<stratum_planner::Di
 /// This host, and the file server that `folder` is on.
 pub fn location_of(folder: &Path) -> Option<Location> {
     let export = folder.metadata().ok().and_then(|found| Export::on(found.dev()));
-    Some(Location { server: export.map(|export| export.server), ..crate::process::location()? })
+    let (server, server_name) = export.map(|it| (it.server, it.name)).unzip();
+    Some(Location { server, server_name, ..crate::process::location()? })
 }
 
 /// The store in `path`.

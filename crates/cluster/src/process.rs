@@ -85,7 +85,12 @@ pub fn host_name() -> String {
 pub fn location() -> Option<Location> {
     let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.replace('-', "");
     let network = std::fs::metadata("/proc/self/ns/net").map_or(0, |namespace| namespace.ino());
-    Some(Location { kernel: u64::from_str_radix(boot_id.get(..16)?, 16).ok()?, network, server: None })
+    Some(Location {
+        kernel: u64::from_str_radix(boot_id.get(..16)?, 16).ok()?,
+        network,
+        server: None,
+        server_name: None,
+    })
 }
 
 /// The time since 1970.

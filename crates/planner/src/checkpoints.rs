@@ -1,6 +1,7 @@
 //! How large a job's checkpoints are, and how many of them can lie in each place at once.
 
-use stratum_job::{Job, KeepEpochs, Launcher};
+use stratum_base::ThirdHolders;
+use stratum_job::{BestBy, Job, KeepEpochs, Launcher};
 use stratum_model::{Model, State};
 use stratum_plan::epochs_in_flight;
 
@@ -55,6 +56,9 @@ pub(crate) struct Checkpoints {
     /// How many of the latest stay, and how many others do: epoch 0, the best, and the two of a check that is due.
     kept: u64,
     lasting: u64,
+    /// Whether a change in the score's definition would leave a former best.
+    is_best_by_score: bool,
+    third_holders: ThirdHolders,
     /// Whether `recompute_every` brings epochs to the run's folder, one at a time, to compare them.
     is_checked: bool,
     /// [`epochs_in_flight`], in checkpoints.
@@ -75,7 +79,7 @@ pub(crate) fn saved_and_kept(Job { training, .. }: &Job) -> [u64; 2] {
 }
 
 impl Checkpoints {
-    /// With as few unsaved epochs as there can be.
+    /// With as few unsaved epochs and third holders as there can be.
     pub fn new(job: &Job, set: SetBytes, partitions: u32, stages: u32) -> Self {
         let (sets, [saved, kept]) =
             (State::sets(&job.optimizer, job.training.staleness), saved_and_kept(job));
@@ -94,6 +98,8 @@ impl Checkpoints {
             saved,
             kept,
             lasting: 1 + u64::from(job.training.eval_every > 0) + 2 * u64::from(is_checked),
+            is_best_by_score: job.training.best_by == BestBy::ValScore,
+            third_holders: ThirdHolders::Unspread,
             is_checked,
             in_flight: epochs_in_flight(stages, &job.training).div_ceil(job.training.save_every),
             unsaved: 1,
@@ -105,13 +111,25 @@ impl Checkpoints {
         Self { unsaved, ..self }
     }
 
+    pub fn with_third_holders(self, third_holders: ThirdHolders) -> Self {
+        Self { third_holders, ..self }
+    }
+
+    /// How many machines have each piece of a kept epoch, if there are so many.
+    pub fn holders(&self) -> u64 {
+        self.copies + u64::from(self.copies == 2 && self.third_holders == ThirdHolders::Kept)
+    }
+
     fn bytes(&self, count: u64) -> u64 {
         count.saturating_mul(self.replicated_bytes + self.table_bytes)
     }
 
     /// How many epochs can have copies at once: those that stay, and those that are being saved.
     fn epochs(&self) -> u64 {
-        (self.saved + 1).min(self.kept.saturating_add(self.lasting + self.unsaved + self.in_flight))
+        // A run that only just fitted under an earlier release has it in the part of the disk that no plan uses.
+        let former_best = u64::from(self.is_best_by_score && self.third_holders > ThirdHolders::Unspread);
+        (self.saved + 1)
+            .min(self.kept.saturating_add(self.lasting + former_best + self.unsaved + self.in_flight))
     }
 
     /// How many can be on a third machine: the latest, the best, the one that is being removed, and those being saved.
@@ -121,14 +139,15 @@ impl Checkpoints {
 
     /// The stores of so many `machines` together, if each has this `chance` of a copy of any piece.
     pub fn store_bytes(&self, machines: u64, chance: f64) -> u64 {
-        let (epochs, machines_each) = (self.epochs(), machines.min(self.copies));
+        let (epochs, machines_each) = (self.epochs(), machines.min(self.holders()));
         if self.is_spread {
             // The other parameters are in the same few shards of every epoch.
             let bytes = |holders: u64| {
                 let tables = (machines as f64 * chance).min(holders as f64) * self.table_bytes as f64;
                 tables.ceil() as u64 + holders * self.replicated_bytes
             };
-            let third = if self.copies == 2 && machines > 2 { bytes(3) - bytes(2) } else { 0 };
+            let has_third = self.copies == 2 && machines > 2 && self.third_holders == ThirdHolders::Foremost;
+            let third = if has_third { bytes(3) - bytes(2) } else { 0 };
             return epochs.saturating_mul(bytes(machines_each)).saturating_add(self.foremost() * third);
         }
         let mean = epochs as f64 * machines as f64 * chance;
@@ -206,12 +225,13 @@ fn local_shards_take_a_few_checkpoints_on_a_machine_that_does_not_hold_every_epo
     Ok(())
 }
 
-/// A known issue: a run from before third holders that is planned anew may be refused on the disk that held it.
 #[test]
-#[should_panic(expected = "more than two copies")]
-fn embeddings_need_no_more_of_a_shared_disk_than_two_copies_of_each_epoch() {
+fn embeddings_need_no_more_of_a_shared_disk_than_two_copies_but_for_their_third_holders() {
     let job = Job::parse("dataset = 'd'\nrun = 'r'\nmodel.num_layers = 2", "job").unwrap();
     let it =
         Checkpoints::new(&job, SetBytes { replicated: 0, tables: 1 << 20, rows: 0, table_names: 0 }, 4, 1);
     assert!(it.store_bytes(4, 1.0) <= it.bytes(2 * it.epochs()), "more than two copies are counted");
+    let thirds = |of| it.with_third_holders(of).store_bytes(4, 1.0) - it.store_bytes(4, 1.0);
+    assert_eq!(thirds(ThirdHolders::Foremost), it.bytes(it.foremost()));
+    assert_eq!(thirds(ThirdHolders::Kept), it.bytes(it.epochs()));
 }

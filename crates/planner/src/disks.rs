@@ -5,6 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use stratum_base::ThirdHolders;
 use stratum_plan::MOST_UNSAVED_EPOCHS;
 
 use crate::checkpoints::Checkpoints;
@@ -84,6 +85,8 @@ pub(crate) struct Tenants<'a> {
     each: Vec<Load>,
     /// The most that any one's chance of a copy of a piece of an epoch can be.
     chance: f64,
+    /// What a third copy adds to that.
+    third_chance: f64,
     /// How many hold checkpoints.
     holders: u64,
 }
@@ -131,17 +134,22 @@ impl<'a> Tenants<'a> {
         let chances =
             (0..copies).map(|earlier| 1.0 / holders.saturating_sub(passed_over(earlier)).max(1) as f64);
         let mut chance = chances.sum::<f64>();
+        let taken = two_largest(hosts.into_values()).max(two_largest(racks.into_values()));
+        let mut third_chance = 1.0 / holders.saturating_sub(taken).max(1) as f64;
         if checkpoints.is_spread {
             // It has its own share and its partners', and one more: as a third holder, or when a machine is lost.
             let largest = each.iter().map(|load| load.share).fold(0.0, f64::max);
             chance = chance.max(copies as f64 * largest) + largest;
+            third_chance = third_chance.max(largest);
         }
-        Self { resources, each, chance: chance.min(1.0), holders: holders as u64 }
+        Self { resources, each, chance, third_chance, holders: holders as u64 }
     }
 
     fn with_checkpoints(&self, load: Load, checkpoints: &Checkpoints) -> Load {
+        let thirds = (checkpoints.holders() - checkpoints.copies) as f64;
         let parts = [
-            checkpoints.store_and_local_bytes(load.machines, self.chance),
+            checkpoints
+                .store_and_local_bytes(load.machines, (self.chance + thirds * self.third_chance).min(1.0)),
             if load.nodes > 0 { checkpoints.outbox_bytes(load.machines, load.share) } else { 0 },
             checkpoints.excerpt_bytes(load.machines, load.share, load.mirrors),
             if load.has_run_folder { checkpoints.run_folder_bytes(self.holders) } else { 0 },
@@ -206,12 +214,26 @@ impl<'a> Tenants<'a> {
         disks.overfull.is_none() && disks.spill_bytes >= spilled_bytes
     }
 
+    /// The most epochs whose third holders there is room for.
+    pub fn third_holders(&self, checkpoints: &Checkpoints, spilled_bytes: u64) -> ThirdHolders {
+        let fits = |&it: &ThirdHolders| self.have_room(&checkpoints.with_third_holders(it), spilled_bytes);
+        let least = self.resources.least_third_holders();
+        [ThirdHolders::Kept, ThirdHolders::Foremost].into_iter().find(fits).map_or(least, |it| it.max(least))
+    }
+
     /// How many unsaved epochs there is room for. Where saving is what nodes wait for, they write the next while the
     /// last is being removed, so it takes room for one more.
     pub fn unsaved_epochs(&self, checkpoints: &Checkpoints, spilled_bytes: u64) -> u64 {
         let fits = |&count: &u64| self.have_room(&checkpoints.with_unsaved(count + 1), spilled_bytes);
         (2..=MOST_UNSAVED_EPOCHS).rfind(fits).unwrap_or(1)
     }
+}
+
+/// How many machines a third copy may pass over, given the `sizes` of the hosts or racks. It goes to a third one, if there is one.
+fn two_largest(sizes: impl Iterator<Item = usize>) -> usize {
+    let mut sizes = Vec::from_iter(sizes);
+    sizes.sort();
+    if let [_, .., second, first] = sizes[..] { first + second } else { 2 }
 }
 
 /// What a grid leaves of its machines' disks.

@@ -76,7 +76,8 @@ impl<'a> Layout<'a> {
             }
         });
         let (classes, stages) = (classes.collect(), placement.machine_of.len() as u32 / split.partitions());
-        let checkpoints = Checkpoints::new(job, programs.set_bytes, split.partitions(), stages);
+        let checkpoints = Checkpoints::new(job, programs.set_bytes, split.partitions(), stages)
+            .with_third_holders(resources.least_third_holders());
         let disks = Tenants::new(resources, &split, &placement.machine_of, &checkpoints).disks(&checkpoints);
         let delta_coding = DeltaCoding::new(job.plan.delta_coding.unwrap_or(false));
         Self { job, programs, graph, split, stages, placement, disks, classes, delta_coding }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use serde::Serialize;
-use stratum_base::{ByteSize, Partition, Room, Stage};
+use stratum_base::{ByteSize, Partition, Room, Stage, ThirdHolders};
 use stratum_job::{Job, Launcher, Precision};
 use stratum_plan::{Cell, MOST_UNSAVED_EPOCHS, Plan, Stash, Workload};
 
@@ -120,6 +120,9 @@ pub struct Prediction {
     pub peak_spill_bytes: u64,
     /// How many epochs the nodes may run ahead of saving.
     pub unsaved_epochs: u64,
+    /// The epochs whose third holders the disks have room for.
+    #[serde(skip)]
+    pub third_holders: ThirdHolders,
     /// Each stage's layers and needs.
     pub by_stage: Vec<StageSummary>,
     /// The best plans on other grids, always with the best that has one stage.
@@ -180,6 +183,8 @@ impl Planned {
             (&winner.layout, prediction.peak_spill_bytes);
         let least = Checkpoints::new(job, programs.set_bytes, split.partitions(), *stages);
         let tenants = Tenants::new(search.resources, split, &placement.machine_of, &least);
+        prediction.third_holders = tenants.third_holders(&least, spilled);
+        let least = least.with_third_holders(prediction.third_holders);
         prediction.unsaved_epochs = tenants.unsaved_epochs(&least, spilled);
         let checkpoints = least.with_unsaved(prediction.unsaved_epochs);
 
@@ -268,6 +273,7 @@ impl Prediction {
             memory: winner.fullest_node(),
             peak_spill_bytes: winner.cut.peak_spill_bytes(),
             unsaved_epochs: MOST_UNSAVED_EPOCHS,
+            third_holders: ThirdHolders::Kept,
             by_stage: winner.stage_summaries(),
             runners_up: runners_up(winner, others),
             warnings: Vec::new(),
@@ -286,7 +292,18 @@ impl Prediction {
         let waits = (self.unsaved_epochs == 1).then(|| {
             "the disks have room for only one unsaved epoch, so training waits while each is saved".to_owned()
         });
-        waits.into_iter().collect()
+        let exposed = match self.third_holders {
+            ThirdHolders::Unspread => Some("learned embeddings, and older epochs,"),
+            ThirdHolders::Foremost => Some("epochs other than the latest and the best"),
+            ThirdHolders::Kept => None,
+        };
+        let exposed = exposed.map(|which| {
+            format!(
+                "the disks have no room for third copies, so {which} stay on two machines as when the run began. \
+                 Free some room, or lower `keep_epochs`"
+            )
+        });
+        waits.into_iter().chain(exposed).collect()
     }
 
     fn missed_aims(&self) -> Vec<String> {

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use stratum_base::{ByteSize, Rack, Room};
+use stratum_base::{ByteSize, Rack, Room, ThirdHolders};
 use stratum_job::{ClusterSpec, Job, PlanSpec};
 
 use crate::cache::Cache;
@@ -113,6 +113,9 @@ pub struct Resources {
     /// For other machines: the disk of the run's folder, if it is known.
     #[serde(default)]
     pub run_disk: Option<Disk>,
+    /// Whether a plan must have room for every kept epoch's third holder. A run of an earlier release has as many as fit.
+    #[serde(default)]
+    pub needs_third_holders: bool,
 }
 
 impl Resources {
@@ -188,15 +191,20 @@ impl Resources {
 
     /// What there would be if the job file were changed to `job`. Added machines are like the first.
     pub(crate) fn restated(&self, job: &Job) -> Self {
+        let needs_third_holders = self.needs_third_holders;
         if let Some(host) = self.host {
-            return Self::emulated(job, host);
+            return Self { needs_third_holders, ..Self::emulated(job, host) };
         }
         let count = job.cluster.machines.map_or(self.machines.len(), |count| count as usize);
         let added = (self.machines[0].name.clone(), Hardware { disk: None, ..self.machines[0].hardware });
         let machines = self.machines.iter().map(|machine| (machine.name.clone(), machine.hardware));
         let separate = Self::separate(job, machines.chain(std::iter::repeat(added)).take(count).collect());
         let cache = if self.cache == Cache::Nothing { Cache::Nothing } else { separate.cache };
-        Self { cache, run_disk: self.run_disk, ..separate }
+        Self { cache, run_disk: self.run_disk, needs_third_holders, ..separate }
+    }
+
+    pub(crate) fn least_third_holders(&self) -> ThirdHolders {
+        if self.needs_third_holders { ThirdHolders::Kept } else { ThirdHolders::Unspread }
     }
 
     /// What the machine at `index` has for itself. Those that share a disk each get a part of it.
@@ -240,6 +248,7 @@ impl Resources {
             cache: Cache::Nothing,
             host: None,
             run_disk: None,
+            needs_third_holders: true,
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use stratum_base::ThirdHolders::{Foremost, Kept, Unspread};
 use stratum_base::{BadInput, NodeId, Partition, Refused, TileId};
 use stratum_graph::testing::{self, InMemoryGraph};
 use stratum_graph::{Dataset, Direction, Labels, Options, Recipe, TileEdges};
@@ -349,6 +350,26 @@ fn tiles_their_spare_copies_and_checkpoints_must_fit_the_disks() {
     let refusal = with_disk(90, "model.hidden_channels = 128").unwrap_err().downcast::<Refused>().unwrap().0;
     assert!(refusal.contains("MB of checkpoints") && refusal.contains("hidden_channels = "), "{refusal}");
     assert!(with_disk(90, "training.epochs = 5000; training.keep_epochs = 5000").is_err());
+}
+
+#[test]
+fn a_run_of_an_earlier_release_gets_the_third_holders_that_fit_and_a_new_one_needs_all() {
+    let folder = TempDir::new().unwrap();
+    let dataset = testing::awkward(folder.path(), 0);
+    let job = job("model.embeddings = 'learned'; cluster.machines = 4; plan.partitions = 4; plan.stages = 1");
+    let model = Model::for_job(&job, dataset.meta()).unwrap();
+    let on = |disk_bytes, needs_third_holders| {
+        let shared = Resources::emulated(&job, Hardware { disk_bytes, ..HARDWARE });
+        let planned = plan(&job, &model, &dataset, &Resources { needs_third_holders, ..shared });
+        planned.ok().map(|it| it.prediction.third_holders)
+    };
+    let sizes = std::iter::successors(Some(1 << 28), |bytes| Some(bytes / 32 * 31));
+    let mut found = Vec::from_iter(sizes.map_while(|bytes| Some((on(bytes, false)?, bytes))));
+    found.dedup_by_key(|it| it.0);
+    assert_eq!(
+        Vec::from_iter(found.into_iter().map(|(earlier, bytes)| (earlier, on(bytes, true)))),
+        [(Kept, Some(Kept)), (Foremost, None), (Unspread, None)]
+    );
 }
 
 #[test]

@@ -111,7 +111,8 @@ impl RunSpec {
 
     /// The slots that the elected agent has `planned`, unless they are fewer than whoever knows only this assignment counts on.
     pub fn replanned(&self, placement: &[Machine], planned: Self, lot: u64) -> Option<Self> {
-        let Self { stages, slots, needs, machines, leeway, planned_epoch_seconds, .. } = planned;
+        let Self { stages, slots, needs, machines, leeway, planned_epoch_seconds, third_holders, .. } =
+            planned;
         let raised = |it: Leeway| Leeway { fewest_slots: it.fewest_slots.max(self.least_machines()), ..it };
         let leeway = self.could_run_on(slots.len()).then(|| leeway.map(raised))?;
         let (id, origin) = (self.issued().id, None);
@@ -124,6 +125,7 @@ impl RunSpec {
             machines,
             leeway,
             planned_epoch_seconds,
+            third_holders,
             ..self.clone()
         };
         Some(Self { origin: Some(next.clone().into()), ..self.succeeded_by(next, placement, lot) })

@@ -10,7 +10,7 @@ use stratum_base::timeouts::LATE;
 use stratum_base::{NodeId, Rack, Room};
 
 use crate::store::{Checksum, LocalShards, LocalState};
-use crate::{AssignmentId, Epoch, Facts, Machine, Origin, Record, Resizing, Share, Spread, Stall};
+use crate::{AssignmentId, Epoch, Facts, Location, Machine, Origin, Record, Resizing, Share, Spread, Stall};
 
 /// Counts the starts and the ends of the nodes' work. etcd holds the current one.
 pub type GenerationId = u64;
@@ -42,18 +42,6 @@ pub struct Incarnation {
     pub agent: u64,
     /// How many failures its nodes have had.
     pub failures: u64,
-}
-
-/// Where a machine and its disk are. Copies that share a host or a file server are lost together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Location {
-    /// Identifies the running kernel.
-    pub kernel: u64,
-    /// Identifies the network namespace in it.
-    pub network: u64,
-    /// Identifies the file server, if the machine's folder is on one.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub server: Option<u64>,
 }
 
 /// A node has died, or has given up on its generation.
@@ -168,7 +156,7 @@ pub struct Heartbeat {
     pub rack: Option<Rack>,
     /// What it had for the run when it last had no nodes. An emulated machine has nothing of its own.
     pub room: Option<Room>,
-    /// Whether the run's own files have ever taken the disk that it had for a slot, while it was a spare.
+    /// Whether, as a spare, it has ever held much of the run and had less disk free than a slot needs.
     #[serde(default)]
     pub is_outgrown: bool,
     /// Whether it has tiles that the run may be unable to get elsewhere.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_base::timeouts::{REPLACE_AFTER, SILENCE};
-use stratum_base::{Cadence, NodeId, Room};
+use stratum_base::{Cadence, NodeId, Room, ThirdHolders};
 
 use crate::{CommitLog, Leeway, Phase, Record, RunState};
 
@@ -159,6 +159,12 @@ pub struct RunSpec {
     pub goal: Goal,
     /// How many machines must hold an epoch.
     pub copies: usize,
+    /// For which epochs the plan has room on a third.
+    #[serde(default)]
+    pub third_holders: ThirdHolders,
+    /// Whether epoch 0 was taken over from another run, so that it cannot be made again.
+    #[serde(default)]
+    pub is_inherited: bool,
     /// The plan's number of stages. Each has at least one shard in an epoch.
     pub stages: u32,
     /// The nodes of each of the plan's machines. A slot keeps its nodes when its machine is replaced.
@@ -271,11 +277,19 @@ impl RunSpec {
         machines >= self.least_machines()
     }
 
-    /// Whether the latest epoch and the best are to outlive both of their two copies, given a third machine.
+    /// Whether `epoch` is to outlive both of its two copies, given a third machine. It `is_older` unless it is the latest or a best.
     ///
-    /// A run on two machines gives a spare no copy, unless its epochs `are_spread`.
-    pub fn wants_third_holder(&self, are_spread: bool) -> bool {
-        self.copies == 2 && (are_spread || self.slots.len() > 2)
+    /// A run on two machines gives a spare no copy, but of a spread epoch that is not older.
+    pub fn wants_third_holder(&self, epoch: Epoch, is_older: bool, is_spread: bool) -> bool {
+        let has_three = self.slots.len() > 2;
+        self.copies == 2
+            && match (is_older, is_spread) {
+                (true, _) => {
+                    self.third_holders == ThirdHolders::Kept && has_three && (epoch > 0 || self.is_inherited)
+                }
+                (false, true) => self.third_holders > ThirdHolders::Unspread && epoch > 0,
+                (false, false) => has_three && epoch > 0,
+            }
     }
 
     /// How many nodes the plan has.

@@ -444,7 +444,7 @@ fn data_on_other_links_hides_no_cut_at_a_start() {
 /// Under Slurm the command shares its host with the first machine.
 #[test]
 fn a_command_that_hears_only_its_own_host_names_the_machine_there() {
-    let on_host = |kernel| Some(Location { kernel, network: 0, server: None });
+    let on_host = |kernel| Some(Location { kernel, network: 0, server: None, server_name: None });
     let names_a = |hosts: [u64; 3], heard: usize, is_led: bool| {
         let spec = RunSpec { others: vec!["c".into()], ..spec() };
         let mut monitor = Monitor::new(Time::ZERO, spec, Told::default()).at(on_host(0));
@@ -494,7 +494,7 @@ fn a_machine_that_is_lost_as_a_stall_is_told_is_no_cut() {
 /// The machines with slots are all on the command's host, and go for a while without a coordinator.
 #[test]
 fn spares_that_were_lost_long_ago_show_no_cut_of_the_commands_host() {
-    let on_host = |kernel| Some(Location { kernel, network: 0, server: None });
+    let on_host = |kernel| Some(Location { kernel, network: 0, server: None, server_name: None });
     let mut monitor = monitor().at(on_host(0));
     for spare in ["c", "d"] {
         monitor.hear(Time::ZERO, &spare.into(), Heartbeat { location: on_host(1), ..running_from(0) });

@@ -93,8 +93,12 @@ impl World {
         let rack = self.rack_of(index).and_then(|rack| format!("r{rack}").parse().ok());
         let (id, host) = (self.next_id(), &mut self.hosts[index]);
         let server = (index < self.setup.on_file_server).then_some(u64::MAX);
-        let location =
-            Location { kernel: (index / self.setup.machines_per_kernel) as u64, network: 0, server };
+        let location = Location {
+            kernel: (index / self.setup.machines_per_kernel) as u64,
+            network: 0,
+            server,
+            server_name: None,
+        };
         let mut agent = Agent::new(Time::ZERO, host.name.clone(), id, host.store.recover())
             .at(Some(location))
             .in_rack(rack);

@@ -158,6 +158,7 @@ impl World {
             id: AssignmentId(1),
             goal: Goal::Train(Training { cadence, keep: Some(2), ..Training::default() }),
             copies: if setup.bug == Some(Bug::OneCopy) { 1 } else { 2 },
+            third_holders: stratum_base::ThirdHolders::Kept,
             stages: STAGES,
             slots: (0..setup.machines as u32).map(slot).collect(),
             machines: names[..setup.machines].to_vec(),

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use stratum_base::Room;
 use stratum_base::timeouts::{HAND_OVER, LATE, REPLACE_AFTER, STALL_DEADLINE};
+use stratum_base::{Room, ThirdHolders};
 use stratum_protocol::Goal;
 use stratum_simulation::Fault::*;
 use stratum_simulation::{Setup, World};
@@ -126,7 +126,7 @@ fn a_full_disk_gives_older_epochs_to_machines_that_have_fewer() -> Outcome {
 }
 
 #[test]
-fn a_lone_spare_in_another_rack_that_lacks_room_goes_on_holding_the_latest_epoch() -> Outcome {
+fn a_lone_spare_in_another_rack_holds_every_epoch_and_saving_stalls_when_it_is_full() -> Outcome {
     // The only other host stands in for the only other rack.
     let setup = Setup { machines: 3, spares: 1, machines_per_kernel: 3, ..Setup::default() };
     let mut world = keeping_all(Setup { has_embeddings: true, ..setup }, 20)?;
@@ -134,9 +134,15 @@ fn a_lone_spare_in_another_rack_that_lacks_room_goes_on_holding_the_latest_epoch
     world.run_to_epoch(30)?;
     world.outgrow(3);
     world.run_to_epoch(100)?;
-    assert!(world.folders(3).len() < 10, "{:?}", world.folders(3));
-    assert_eq!(world.copies_on(world.saved(), &[3]), 1);
-    assert!((0..90).all(|epoch| world.copies_on(epoch, &[0, 1, 2]) == 2));
+    world.strike(FullDisk(3));
+    world.run(STALL_DEADLINE)?;
+    let (said, saved) = (world.transcript().concat(), world.saved());
+    assert!(said.contains("the disk of m3 is full"), "{said}");
+    world.run(3 * REPLACE_AFTER)?;
+    assert_eq!(world.saved(), saved);
+    world.heal(FullDisk(3));
+    world.run_to_epoch(saved + 10)?;
+    assert!((0..=world.saved()).all(|epoch| world.copies_on(epoch, &[3]) == 1));
     Ok(())
 }
 
@@ -229,13 +235,47 @@ fn a_spare_that_has_left_is_not_waited_for_by_the_next_leaver() -> Outcome {
     Ok(())
 }
 
-/// A known issue: only the latest epoch and the best have a third holder.
 #[test]
-#[should_panic(expected = "epoch 3 is lost")]
-fn an_older_kept_epoch_outlives_its_two_holders() {
-    let mut world = at_epoch_4(4, 0, false).unwrap();
-    world.run(LATE).unwrap();
-    assert!(world.holders(3).len() + world.local_folders(3).len() > 2, "epoch 3 is lost");
+fn every_kept_epoch_is_on_three_machines_at_all_times() -> Outcome {
+    for has_embeddings in [false, true] {
+        let mut world = keeping_all(Setup { machines: 4, has_embeddings, ..Setup::default() }, 2)?;
+        while world.saved() < 8 {
+            world.run(Duration::from_millis(10))?;
+            for epoch in 1..=world.saved() {
+                assert!(
+                    world.holders_of_rarest(epoch, &[0, 1, 2, 3]) > 2,
+                    "epoch {epoch} is on two machines"
+                );
+            }
+        }
+        assert_eq!((world.copies_on(3, &[0, 1, 2, 3]), world.local_folders(3).len()), (3, 0));
+    }
+    Ok(())
+}
+
+#[test]
+fn an_older_kept_epoch_and_an_inherited_epoch_0_outlive_any_two_machines() -> Outcome {
+    for pair in (0..4).flat_map(|one| (0..one).map(move |other| [one, other])) {
+        let mut world = keeping_all(Setup { machines: 4, ..Setup::default() }, 2)?;
+        world.amend(|spec| spec.is_inherited = true);
+        world.run_to_epoch(8)?;
+        pair.into_iter().for_each(|host| world.strike(EmptyDisk(host)));
+        pair.into_iter().for_each(|host| world.heal(EmptyDisk(host)));
+        world.run_to_epoch(40)?;
+        assert!((0..8).all(|epoch| world.copies_on(epoch, &[0, 1, 2, 3]) == 3), "{pair:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn no_third_copy_is_made_that_the_plan_has_no_room_for() -> Outcome {
+    for (third_holders, of_latest) in [(ThirdHolders::Unspread, 2), (ThirdHolders::Foremost, 3)] {
+        let mut world = keeping_all(Setup { machines: 4, has_embeddings: true, ..Setup::default() }, 1)?;
+        world.amend(|spec| spec.third_holders = third_holders);
+        world.run_to_epoch(20)?;
+        assert_eq!([10, world.saved()].map(|epoch| world.copies_on(epoch, &[0, 1, 2, 3])), [2, of_latest]);
+    }
+    Ok(())
 }
 
 #[test]

@@ -84,10 +84,7 @@ impl Session<'_> {
             }
             let location = |machine| self.statuses.get(machine)?.heartbeat.location;
             let locations: Option<Vec<Location>> = record.machines.iter().map(location).collect();
-            let Some([first, rest @ ..]) = locations.as_deref() else { continue };
-            if !rest.is_empty()
-                && (rest.iter().all(|it| (it.kernel, it.network) == (first.kernel, first.network))
-                    || rest.iter().all(|it| it.server.is_some() && it.server == first.server))
+            if locations.is_some_and(Location::are_lost_together)
                 && !std::mem::replace(&mut self.losses.has_told_of_one_host, true)
             {
                 self.user.warn(format_args!(

@@ -30,6 +30,7 @@ pub fn plan(
     goal: Goal,
 ) -> Result<(Assignment, Prediction)> {
     check_machines(&subject.job, resources.machines.len())?;
+    let resources = Resources { needs_third_holders: subject.needs_third_holders, ..resources };
     let planned = stratum_planner::plan(&subject.job, &subject.model, dataset, &resources)?;
     Ok((Assignment::new(subject.clone(), &planned, resources, goal), planned.prediction))
 }
@@ -221,17 +222,20 @@ impl Session<'_> {
         subject: &Subject,
         dataset: &Arc<ClusterGraph>,
     ) -> Result<Option<Assignment>> {
-        if stratum_planner::may_need_more_disk(&subject.job, &theirs.subject.job) {
+        let needs_more = stratum_planner::may_need_more_disk(&subject.job, &theirs.subject.job);
+        theirs.subject = subject.clone();
+        if needs_more || theirs.spec.third_holders < stratum_base::ThirdHolders::Kept {
             let (Subject { job, model, .. }, dataset) = (subject.clone(), dataset.clone());
             let (resources, plan) = (theirs.resources.clone(), theirs.plan.clone());
             let refit = move || stratum_planner::refit(&job, &model, &*dataset, &resources, &plan);
-            let Some(planned) = self.meanwhile(refit)? else { return Ok(None) };
+            let Some(planned) = self.meanwhile(refit)? else { return Ok((!needs_more).then_some(theirs)) };
             planned.prediction.disk_warnings().iter().for_each(|warning| self.user.warn(warning));
             let new = Assignment::new(subject.clone(), &planned, theirs.resources.clone(), Goal::Rest).spec;
             (theirs.spec.needs, theirs.spec.leeway) = (new.needs, new.leeway);
+            theirs.spec.third_holders = new.third_holders;
             theirs.plan.unsaved_epochs = planned.plan.unsaved_epochs;
         }
-        Ok(Some(Assignment { subject: subject.clone(), ..theirs }))
+        Ok(Some(theirs))
     }
 
     /// The address to give agents that start elsewhere.

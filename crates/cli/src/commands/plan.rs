@@ -88,13 +88,16 @@ fn with_data(job: &Job) -> Result<Prediction> {
     let dataset = stratum_supply::open(&job.dataset, need)?;
     dataset.check_seal(job.dataset_seal.as_deref(), &job.dataset)?;
     let model = Model::for_job(job, dataset.meta())?;
-    let run_disk = RunFolder(job.run.clone()).disk(job.cluster.launcher)?;
-    let resources = if job.cluster.launcher == Launcher::Local {
+    let folder = RunFolder(job.run.clone());
+    let run_disk = folder.disk(job.cluster.launcher)?;
+    let mut resources = if job.cluster.launcher == Launcher::Local {
         Resources::local(job, run_disk)?
     } else {
         say("The machines are taken to be like this one, except where [cluster] says otherwise.");
         Resources { run_disk: Some(run_disk), ..Resources::imagined(job, Hardware::probe(&job.run)?) }
     };
+    // It is for `stratum train` to refuse a folder that cannot be read.
+    resources.needs_third_holders = folder.subject().ok().flatten().is_none_or(|it| it.needs_third_holders);
     if !need.has_edges(dataset.meta()) {
         say(
             "This is estimated from the dataset's summary. `stratum train` has its machines count every edge first.",

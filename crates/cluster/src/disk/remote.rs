@@ -8,7 +8,10 @@ const CLUSTERED: [&str; 2] = ["gpfs", "beegfs"];
 /// What a file server offers, as hashes of names that are the same on every host.
 #[derive(Debug, PartialEq)]
 pub struct Export {
+    /// The address that this host has connected to.
     pub server: u64,
+    /// What it calls the server.
+    pub name: u64,
     pub path: u64,
 }
 
@@ -38,7 +41,7 @@ impl Export {
         let hash = |text: &str| {
             text.bytes().fold(0_u64, |sum, byte| sum.wrapping_mul(257).wrapping_add(byte.into()))
         };
-        Some(Self { server: hash(server), path: hash(path.trim_end_matches('/')) })
+        Some(Self { server: hash(server), name: hash(name), path: hash(path.trim_end_matches('/')) })
     }
 }
 
@@ -65,7 +68,7 @@ mod tests {
         assert!(["8:1", "0:40", "0:41", "0:5", "0:57"].iter().all(|number| on(number).is_none()));
         let [home, again, scratch, other, share, lustre, gpfs] =
             ["0:50", "0:51", "0:52", "0:53", "0:54", "0:55", "0:56"].map(|number| on(number).unwrap());
-        assert_eq!(home, again);
+        assert_eq!((home.server, home.path), (again.server, again.path));
         assert!([scratch, share].iter().all(|it| it.server == home.server && it.path != home.path));
         assert!([other, lustre, gpfs].iter().all(|it| it.server != home.server));
     }

@@ -187,10 +187,9 @@ impl Agent {
     pub fn on_room(&mut self, room: stratum_base::Room, free_disk_bytes: u64) {
         self.room = Some(room);
         let needed = self.spec.iter().flat_map(|spec| &spec.needs).map(|it| it.disk_bytes).max().unwrap_or(0);
-        // A disk that another program fills passes through this state too, but the run then has little of it.
         self.is_outgrown |= self.run().is_some_and(|run| !run.placement.contains(&self.name))
-            && (free_disk_bytes + 1..=room.disk_bytes).contains(&needed)
-            && room.disk_bytes - free_disk_bytes >= needed / 4;
+            && free_disk_bytes < needed
+            && room.disk_bytes - free_disk_bytes >= needed.min(room.disk_bytes) / 4;
     }
 
     /// Takes in [`Heartbeat::has_tiles`] and [`Heartbeat::lacks_tiles`]. Call it after each directive.

@@ -147,9 +147,8 @@ impl Coordinator {
     fn last_recorded(&self, base: Epoch) -> Epoch {
         let saved = self.run.saved.unwrap_or(0);
         let undeclared = self.commit_log.since(saved.max(base) + 1).iter().map(|it| it.epoch);
-        let is_recorded = |&epoch: &Epoch| {
-            epoch <= self.reached && self.recorders(epoch).all(|it| self.are_enough(epoch, &it))
-        };
+        let is_recorded =
+            |&epoch: &Epoch| epoch <= self.reached && self.recorders(epoch).all(|it| self.are_enough(&it));
         let base = (base > saved
             && self.is_durable(base)
             && self.recorders(base).all(|it| self.domains.are_apart(&it)))
@@ -208,7 +207,7 @@ impl Coordinator {
             let has_third = !self.wants_third(epoch)
                 || holders.iter().filter(|it| !self.is_leaving(it)).count() > self.spec.copies
                 || self.has_synced_local_shards_beside(epoch, &holders);
-            named.extend((has_third && self.are_enough(epoch, &holders)).then_some(holders)?);
+            named.extend((has_third && self.are_enough(&holders)).then_some(holders)?);
         }
         Some((sum.clone(), named.into_iter().take(MOST_NAMED).cloned().collect()))
     }

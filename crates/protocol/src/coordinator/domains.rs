@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use stratum_base::timeouts::SILENCE;
+
 use super::Coordinator;
-use crate::{Location, Machine};
+use crate::{Cause, Heartbeat, Location, Machine, Part, Stall, listed};
 
 /// On how many racks every piece must be, where there are several.
 const RACKS: usize = 2;
@@ -100,20 +102,41 @@ impl Domains {
     }
 }
 
+/// A spare that has run out of room still stands for its host and its rack, unlike one that is broken or gone.
+fn is_filled_up(heartbeat: &Heartbeat) -> bool {
+    heartbeat.is_outgrown && heartbeat.stored.error.is_some() && !heartbeat.is_leaving
+}
+
 impl Coordinator {
-    /// The domains of the machines that are `chosen`.
-    pub(super) fn find_domains(&self, chosen: impl Fn(&Machine) -> bool) -> Domains {
+    pub(super) fn find_domains(&self) -> Domains {
         // A machine with a slot is waited for in any case, until it has been replaced.
         let counts = |machine: &&Machine| {
             (self.run.placement.contains(machine) && !self.is_leaving(machine))
+                || self.detector.get(machine).is_some_and(is_filled_up)
                 || (!self.passed_over.contains_key(*machine)
                     && self.detector.get(machine).is_some_and(|it| self.is_dependable(machine, it)))
         };
-        let counted = Vec::from_iter(self.detector.known().filter(|it| chosen(it)).filter(counts));
+        let counted = Vec::from_iter(self.detector.known().filter(counts));
         let rack = |machine| Some((machine, self.detector.last_heartbeat(machine)?.rack?));
         let racks = Level::new(self.detector.known().filter_map(rack), &counted, RACKS.min(self.spec.copies));
         let has_third = counted.len() > 2;
         Domains { hosts: self.find_hosts(&counted), racks, has_third }
+    }
+
+    /// Why nothing is saved, if the only other host or rack has only spares that are filled up.
+    pub(super) fn lack_of_room(&self) -> Option<Stall> {
+        let is_overdue = |it: &Heartbeat| is_filled_up(it) && it.silence_of(&Part::Disk) >= SILENCE;
+        let full =
+            Vec::from_iter(self.unplaced.iter().filter(|it| self.detector.get(it).is_some_and(is_overdue)));
+        let others = || Vec::from_iter(self.dependable().map(|(it, _)| it).chain(&self.run.placement));
+        (!full.is_empty() && !self.domains.are_apart(&others())).then(|| {
+            let reason = format!(
+                "the disk of {} is full, and no other machine can keep a copy on a second host or in a second rack. Free \
+                 some room, lower `keep_epochs` or start another agent there; or stop that agent to do without",
+                listed(&full)
+            );
+            Stall::new(Cause::Disk, reason).blaming(full)
+        })
     }
 
     /// Network namespaces count as hosts, unless the run has more than one kernel to choose from. A machine that cannot
@@ -124,6 +147,7 @@ impl Coordinator {
     fn find_hosts(&self, counted: &[&Machine]) -> Level {
         let location = |machine| Some((machine, self.detector.last_heartbeat(machine)?.location?));
         let mut found = BTreeMap::from_iter(self.detector.known().filter_map(location));
+        Location::join_servers(found.values_mut());
         if found.values().zip(found.values().skip(1)).any(|(one, next)| one.kernel != next.kernel) {
             found.values_mut().for_each(|host| host.network = 0);
         }

@@ -167,6 +167,7 @@ impl Coordinator {
         if !self.run.knows_latest && self.is_blind() {
             return self.end().filter(|_| self.now >= self.born + SILENCE);
         }
+        self.run.obstacle = self.lack_of_room();
         let commit = self.commit_epochs(generation, &training);
         let last = self.commit_log.latest().filter(|last| self.ends_the_run(last, &training));
         let is_over = last.is_some_and(|last| last.epoch == self.released());

@@ -160,8 +160,6 @@ pub struct Coordinator {
     roll_call: RollCall,
     rolls_called: u64,
     domains: Domains,
-    /// The same without the machines that the run has outgrown, if there are any.
-    roomy_domains: Option<Domains>,
     /// Until when each machine whose disk has refused a write is spared, and the machines that are being rid of older epochs.
     short_of_room: BTreeMap<Machine, Time>,
     crowded: BTreeSet<Machine>,
@@ -216,7 +214,6 @@ impl Coordinator {
             roll_call: RollCall::default(),
             rolls_called: 0,
             domains: Domains::default(),
-            roomy_domains: None,
             short_of_room: BTreeMap::new(),
             crowded: BTreeSet::new(),
             foremost: BTreeSet::new(),
@@ -318,10 +315,7 @@ impl Coordinator {
                 self.pass_over_spares();
                 self.note_crowding();
                 self.foremost = self.find_foremost();
-                self.domains = self.find_domains(|_| true);
-                let has_room = |machine: &Machine| !self.is_outgrown(machine);
-                self.roomy_domains =
-                    (!self.detector.known().all(has_room)).then(|| self.find_domains(has_room));
+                self.domains = self.find_domains();
                 self.step(stored)
             }
         };

@@ -2,8 +2,9 @@
 //!
 //! Nothing goes on suspicion. A copy goes when it is past keeping and a newer epoch has all its copies, or when its
 //! own epoch has all its copies without it. So the last copy of a kept epoch stays, even a bad one. Local shards
-//! go when a newer epoch has all its copies, unless their own is the best, or is kept and lacks one.
+//! go when a newer epoch has all its copies, unless their own is a best, or is kept and lacks a copy or a third.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use super::Coordinator;
@@ -77,9 +78,15 @@ impl Coordinator {
     /// The machines that may remove their local shards of `epoch`. Those of the latest and the best go only if they are bad.
     fn removable_local(&self, epoch: Epoch, keeping: Option<Keeping>) -> Vec<Machine> {
         let is_needless = |it: &Keeping| !it.keeps(epoch) || self.copies_of(epoch) >= self.spec.copies;
-        let Some(Keeping { latest: safe, best, .. }) = keeping.filter(is_needless) else { return Vec::new() };
-        let goes = |state: &LocalState| {
-            (epoch < safe && Some(epoch) != best) || (epoch <= safe && *state == LocalState::Damaged)
+        let Some(keeping) = keeping.filter(is_needless) else { return Vec::new() };
+        let stand_in_for_a_third = LazyCell::new(|| {
+            keeping.keeps(epoch)
+                && self.wants_third(epoch)
+                && self.pieces(epoch).copies_on(|(_, it)| !it.is_leaving) <= self.spec.copies
+        });
+        let goes = |state: &LocalState| match state {
+            LocalState::Damaged => epoch <= keeping.latest,
+            _ => epoch < keeping.latest && keeping.bests().all(|it| it != epoch) && !*stand_in_for_a_third,
         };
         let chosen = self.detector.present().filter(|(_, it)| it.stored.local.get(&epoch).is_some_and(goes));
         chosen.map(|(machine, _)| machine.clone()).collect()
@@ -143,6 +150,6 @@ impl Coordinator {
         // A copy that stands in for one on a failing disk would only be fetched again.
         let mut reliable = self.reliable(epoch, holders);
         reliable.retain(|holder| keepers.contains(holder));
-        (self.are_enough(epoch, &reliable) && keepers.iter().all(follows)).then_some(keepers)
+        (self.are_enough(&reliable) && keepers.iter().all(follows)).then_some(keepers)
     }
 }

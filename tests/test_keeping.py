@@ -10,7 +10,8 @@ import graphs
 from harness import grid, wait_until
 from sites import MANUAL, Site
 from test_disks import Disks, join
-from test_spread import machines_of, with_table
+from test_hung_files import hang_reads
+from test_spread import assert_as_the_reference, machines_of, with_table
 from test_supply import MACHINES, BlindSite
 
 
@@ -101,6 +102,29 @@ def test_an_older_epoch_outlives_its_two_holders_and_verify_sees_a_missing_third
     assert "epoch 2 is on two machines" in lab.stratum("verify", job.run, code=1).stderr
     shutil.rmtree(job.run.folder / "machines" / second)
     np.testing.assert_equal(lab.export(job.run, "--epoch", 2), weights)
+
+
+def test_a_run_resumes_though_every_machine_has_an_unreadable_shard(lab):
+    job = with_table(lab, **grid(4, 1, machines=4))
+    lab.train(job)
+    for number, machine in enumerate(machines_of(job)):
+        (shard := machine / f"epochs/000003/stage-{number}.safetensors").unlink()
+        shard.symlink_to(shard.name)
+    lab.train(job.update(training={"epochs": 4}))
+    assert_as_the_reference(lab, job)
+
+
+@pytest.mark.parametrize("area", ["local/epochs", "epochs"])
+def test_a_run_resumes_though_a_local_shard_hangs(lab, area):
+    switch = hang_reads(lab, "stuck")
+    job = lab.job(lab.dataset(graphs.messy()), **grid(3, 1, machines=3, **MANUAL))
+    train = lab.start("train", job)
+    join(lab, job, train, **{name: lab.folder / name for name in "abc"})
+    train.finish()
+    shard = next(lab.folder.glob(f"?/*/{area}/000006/*.safetensors"))
+    shard.symlink_to(shard.rename(lab.folder / "stuck"))
+    switch.touch()
+    assert lab.train(job.update(training={"epochs": 7})).latest_epoch() == 7
 
 
 def test_a_redo_saves_the_lost_epoch_though_the_job_would_pass_over_it(lab):

@@ -356,7 +356,8 @@ fn tiles_their_spare_copies_and_checkpoints_must_fit_the_disks() {
 fn a_run_of_an_earlier_release_gets_the_third_holders_that_fit_and_a_new_one_needs_all() {
     let folder = TempDir::new().unwrap();
     let dataset = testing::awkward(folder.path(), 0);
-    let job = job("model.embeddings = 'learned'; cluster.machines = 4; plan.partitions = 4; plan.stages = 1");
+    let grid = "cluster.machines = 4; plan.partitions = 4; plan.stages = 1";
+    let job = job(&format!("model.embeddings = 'learned'; model.num_layers = 2; {grid}"));
     let model = Model::for_job(&job, dataset.meta()).unwrap();
     let on = |disk_bytes, needs_third_holders| {
         let shared = Resources::emulated(&job, Hardware { disk_bytes, ..HARDWARE });

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use stratum_base::ThirdHolders;
 use stratum_base::timeouts::SILENCE;
 use stratum_protocol::agent::{DiskWork, Work};
 use stratum_protocol::coordinator::{Answer, Commit};
 use stratum_protocol::store::Contents;
 use stratum_protocol::{
-    Agent, AssignmentId, CommitLog, Coordinator, Directive, Machine, Record, RunSpec, Tasks, Time,
+    Agent, AssignmentId, CommitLog, Coordinator, Directive, Heartbeat, Machine, Record, RunSpec, Tasks, Time,
 };
 
 const EPOCHS: u64 = 600;
@@ -20,7 +21,7 @@ fn spec(machines: usize) -> RunSpec {
 /// One that has every record, and a copy of so many epochs.
 fn agent(spec: &RunSpec, name: &Machine, copies: u64) -> Agent {
     let mut commit_log = CommitLog::default();
-    for _ in 0..EPOCHS {
+    for _ in 0..EPOCHS.max(copies) {
         let (training, facts) = Default::default();
         commit_log.extend(&[Record::after(commit_log.since(0), &training, "w".into(), Vec::new(), facts)]);
     }
@@ -90,4 +91,36 @@ fn a_new_coordinator_copies_nothing_that_a_machine_has_which_it_has_yet_to_hear(
         coordinator.directives().any(|(_, it)| !it.tasks.fetch.is_empty())
     });
     assert_eq!(has_orders, [false, true]);
+}
+
+/// A round is one heartbeat from each machine, and the fetches that it is then given.
+#[test]
+fn a_notice_gets_thousands_of_epochs_their_first_copies_and_then_their_second_in_few_rounds() {
+    let spec = RunSpec { slots: vec![Vec::new(); 6], third_holders: ThirdHolders::Kept, ..spec(6) };
+    let (mut coordinator, now, epochs) = (coordinator(&spec), Time::ZERO, 3000);
+    let mut machines = Vec::from_iter(spec.machines.iter().enumerate().map(|(at, name)| {
+        let (agent, is_leaving) = (agent(&spec, name, epochs), at < 3);
+        let mut stored = agent.heartbeat(now, 0).stored;
+        stored.copies.retain(|_| is_leaving);
+        (name, agent, Heartbeat { assignment: spec.id, is_leaving, stored, ..Heartbeat::default() })
+    }));
+    let (mut rounds, mut known, mut fewest) = (vec![0], 0, 0);
+    while fewest < 2 && rounds[fewest] < 100 {
+        for (name, agent, heartbeat) in &machines {
+            let records = agent.commit_log().since(known).to_vec();
+            coordinator.hear(now, name, Heartbeat { records, records_from: known, ..heartbeat.clone() });
+        }
+        coordinator.decide(now);
+        for ((.., heartbeat), (_, directive)) in machines.iter_mut().zip(coordinator.directives()) {
+            assert!(!directive.may_leave);
+            heartbeat.stored.copies.extend(directive.tasks.fetch.iter().map(|(epoch, _)| epoch));
+            (heartbeat.run, known) = (Some(directive.run), directive.known);
+        }
+        rounds[fewest] += 1;
+        let copies = |epoch| machines[3..].iter().filter(|(.., it)| it.stored.has(epoch)).count();
+        fewest = (0..epochs).map(copies).min().unwrap();
+        rounds.resize(fewest + 1, 0);
+    }
+    // Three machines that fetch 32 at a time need 32 rounds for each.
+    assert!(fewest == 2 && rounds.iter().all(|&it| it <= 40), "{rounds:?}");
 }

@@ -228,3 +228,14 @@ impl Disk for SimulatedDisk {
         self.0.borrow().list(path)
     }
 }
+
+#[test]
+fn a_copy_leaves_its_place_in_one_step_also_after_a_start() -> io::Result<()> {
+    let store = stratum_protocol::store::Store(SimulatedDisk::new(false));
+    store.keep_shard(1, b"shard", "w")?;
+    store.recover();
+    store.discard(1)?;
+    // It can have moved only through this folder, which a start removes.
+    assert!(store.0.list("incoming")?.is_empty() && store.list()?.is_empty());
+    Ok(())
+}

@@ -24,7 +24,7 @@ fn goes_on(world: &mut World) -> Outcome {
 }
 
 #[test]
-fn a_machine_has_its_own_shards_and_those_of_two_others_or_of_one_however_many_racks_there_are() -> Outcome {
+fn a_machine_has_its_own_shards_and_those_of_two_others_however_many_racks_there_are() -> Outcome {
     for racks in [0, 2, 3] {
         let mut world = at_epoch_3(racks, 1)?;
         let mut shares = world.shares(3);
@@ -36,7 +36,7 @@ fn a_machine_has_its_own_shards_and_those_of_two_others_or_of_one_however_many_r
         world.run(seconds(3))?;
         let mut shares = world.shares(3);
         shares.sort();
-        assert_eq!(shares, [0, 2, 2, 2, 2, 3, 3], "{racks} racks");
+        assert_eq!(shares, [0, 3, 3, 3, 4, 4, 4], "{racks} racks");
     }
     Ok(())
 }

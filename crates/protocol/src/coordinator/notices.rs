@@ -4,13 +4,13 @@
 //! that leave are let go together, as one may run this coordinator or a member of etcd that the others still need.
 //! One that has a slot first finishes the epoch under way, if it has the time, while its [successor](super::spares) gets ready.
 
-use std::collections::BTreeSet;
+use std::cell::LazyCell;
+use std::cmp::Reverse;
 
 use stratum_base::timeouts::{LATE, SILENCE};
 
-use super::replication::Holder;
 use super::{Coordinator, Request};
-use crate::{Epoch, Heartbeat, Machine, Phase};
+use crate::{Epoch, Heartbeat, Machine, Phase, Share};
 
 impl Coordinator {
     /// Whether a machine has had notice.
@@ -77,17 +77,30 @@ impl Coordinator {
         }
     }
 
-    /// The `chosen` epochs of which only leavers have some piece: epoch 0, and then newest first.
-    pub(super) fn endangered(&self, chosen: impl Fn(Epoch) -> bool) -> impl Iterator<Item = Epoch> {
-        let leavers = self.detector.present().filter(|(_, it)| it.is_leaving);
-        let mut epochs = BTreeSet::from_iter(leavers.flat_map(|(_, it)| it.stored.copies.iter().copied()));
-        let all_leave =
-            |holders: &Vec<Holder>| !holders.is_empty() && holders.iter().all(|(_, it)| it.is_leaving);
+    /// The leavers' epochs of which the machines that stay have too few copies, each after that number. The fewest come
+    /// first, then epoch 0, and then the newest.
+    pub(super) fn endangered(&self) -> Vec<(usize, Epoch)> {
+        let pieces = |of_leavers: bool| {
+            let machines = self.detector.present().filter(move |(_, it)| it.is_leaving == of_leavers);
+            machines.flat_map(|(_, Heartbeat { stored, .. })| {
+                let copies = stored.copies.iter().map(|&epoch| (epoch, stored.shares.get(&epoch)));
+                copies.flat_map(|(epoch, share)| {
+                    Share::pieces(share).map(move |piece| (epoch, share.map(|it| it.layout), piece))
+                })
+            })
+        };
+        let staying = LazyCell::new(|| {
+            let mut all = Vec::from_iter(pieces(false));
+            all.sort();
+            all
+        });
+        let count =
+            |piece| staying.partition_point(|&it| it <= piece) - staying.partition_point(|&it| it < piece);
+        let counted = pieces(true).map(|piece| (count(piece), piece.0));
+        let mut epochs = Vec::from_iter(counted.filter(|&(copies, _)| copies < self.spec.copies));
+        epochs.sort_by_key(|&(copies, epoch)| (copies, epoch > 0, Reverse(epoch)));
+        epochs.dedup();
         epochs
-            .take(&0)
-            .into_iter()
-            .chain(epochs.into_iter().rev())
-            .filter(move |&epoch| chosen(epoch) && self.pieces(epoch).holders.iter().any(all_leave))
     }
 
     /// Whether the leavers have no vote in etcd left to give away, no tile that is awaited, and no epoch that too few of

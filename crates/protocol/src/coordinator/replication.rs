@@ -38,8 +38,8 @@ pub(super) enum Copying<'a> {
     New(&'a Source),
     /// All that it lacks.
     Repair,
-    /// One of each piece that only leavers have.
-    Rescue,
+    /// One more of each piece that only this many machines have which stay.
+    Rescue(usize),
 }
 
 impl<'a> Copying<'a> {
@@ -49,7 +49,7 @@ impl<'a> Copying<'a> {
 
     /// The most that a piece with these `reliable` holders gets.
     pub(super) fn most(self, reliable: &[&Machine]) -> usize {
-        if let Self::Rescue = self { reliable.is_empty().into() } else { usize::MAX }
+        if let Self::Rescue(copies) = self { (reliable.len() <= copies).into() } else { usize::MAX }
     }
 }
 
@@ -102,8 +102,9 @@ impl Coordinator {
         let urgent = (&self.foremost & &stored).into_iter().rev().filter(|&it| look_after(self, it)).count();
         self.rounds.is_in_haste =
             urgent == 0 && !self.run.leaving.is_empty() && stored.len() > EPOCHS_AT_ONCE;
-        for epoch in Vec::from_iter(self.endangered(is_repaired).take(2 * EPOCHS_AT_ONCE)) {
-            self.assign_copies(epoch, Copying::Rescue);
+        let endangered = self.endangered().into_iter().filter(|&(_, epoch)| is_repaired(epoch));
+        for (copies, epoch) in endangered.take(2 * EPOCHS_AT_ONCE) {
+            self.assign_copies(epoch, Copying::Rescue(copies));
         }
         let due = &(&unsettled & &stored) | &stored.iter().rev().take(EPOCHS_AT_ONCE).copied().collect();
         let mut unsettled =

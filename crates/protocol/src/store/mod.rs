@@ -362,7 +362,9 @@ impl<D: Disk> Store<D> {
 
     fn discard_from(&self, area: Area, epoch: Epoch) -> io::Result<()> {
         let (kept, leaving) = (area.kept(epoch), area.incoming(epoch));
-        let moved = self.0.rename(&kept, &leaving).is_ok();
+        let make_way = self.0.create_folder(area.incoming).and_then(|()| self.0.remove(&leaving));
+        // A full disk may refuse even that.
+        let moved = make_way.and_then(|()| self.0.rename(&kept, &leaving)).is_ok();
         self.0.remove(if moved { &leaving } else { &kept })
     }
 

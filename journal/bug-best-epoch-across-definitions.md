@@ -10,4 +10,4 @@
 
 **Test.** `scores_of_two_definitions_are_never_compared_and_the_old_best_stays` in `crates/protocol/src/commit_log.rs`.
 
-**Cost.** Such a run keeps one more epoch, which its plan does not count.
+**Cost.** Such a run keeps one more epoch, with a third holder like the best. Plans count it for any job that goes by the score, unless [a stored run would then no longer fit](bug-third-holder-refuses-stored-runs.md).

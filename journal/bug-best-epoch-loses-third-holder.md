@@ -10,6 +10,4 @@
 
 **Cost.** A pipeline with one partition on three machines or more now copies each epoch three times. Plans had counted that room already, as local shards.
 
-**Left open.** Other kept epochs have their `copies` and no more.
-
 **Test.** `the_best_epoch_gets_a_third_holder_again_when_its_local_shards_leave_or_rot` in `crates/simulation/tests/keeping.rs`, and `tests/test_keeping.py`.

@@ -24,3 +24,8 @@ not recognised.
 but could not fetch stopped all saving, and nothing replaces a spare. One whose fetch has failed for 2.5 s is now passed over for 20 s,
 in which copies may share a host. `a_spare_that_cannot_fetch_holds_no_epoch_up_for_being_on_another_host` in `simulation/tests/waits.rs`
 failed before (seen). There, 400 schedules with few hosts and one lasting fault found no other wait, and no disk that fills.
+
+**Containers and several addresses.** Placement had always preferred another kernel, but `train` took two namespaces of one kernel for two hosts, and said nothing. It now warns of them.
+A file server is now known by its name as well as by its address, so that mounts of one name that reach different addresses count as one, for placing and for the warning.
+`containers_and_a_servers_several_addresses_hide_no_shared_disk` in `crates/protocol/src/location.rs` shows both. No real NFS was tried.
+A server that is mounted under two names which also lead to two addresses still counts as two, as nothing in the list of mounts joins them. Nor can virtual machines on one computer be told.

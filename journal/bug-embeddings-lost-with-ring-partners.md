@@ -6,8 +6,8 @@
 
 **Cause.** A spread epoch has no local shards, so each shard was on just two machines.
 
-**Fix.** Each shard of the latest epoch and the best is on three, before the commit. The third copy is trimmed when the epoch is neither. A shard's writer is now worked out from the grid, since the earlier estimate left uneven shares after trimming.
+**Fix.** Each shard of the latest epoch and the best is on three, before the commit. At first the third copy was trimmed when the epoch was neither, and [now it stays](bug-older-epochs-lost-with-two-holders.md). A shard's writer is now worked out from the grid, since the earlier estimate left uneven shares after trimming.
 
-**Cost.** Each machine sends its rows twice for a saved epoch, and not once, and writes three shares for two. A plan had counted a third share on every disk, for a lost machine's. It now counts that on shared disks too, for about four epochs. So a stored run that is planned anew on a shared disk with less than that to spare is refused, until room is freed or `keep_epochs` is lowered.
+**Cost.** Each machine sends its rows twice for a saved epoch, and not once, and writes three shares for two. A plan had counted a third share on every disk, for a lost machine's. It now counts that on shared disks too, for about four epochs. That [refused stored runs](bug-third-holder-refuses-stored-runs.md).
 
 **Test.** `embeddings_of_the_latest_epoch_and_the_best_outlive_any_two_machines` in `crates/simulation/tests/keeping.rs`.

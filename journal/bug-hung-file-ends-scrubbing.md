@@ -8,4 +8,4 @@
 
 **Fix.** A check that has not moved for 20 s on a disk that is otherwise sound ends as unreadable, and at most two such threads stay for a copy. A machine's own local shard is given up after 2.5 s for another's copy.
 
-**Test.** `a_check_that_hangs_ends_as_unreadable_and_few_threads_are_left_behind` in `crates/agent/src/checks.rs`.
+**Test.** `a_check_that_hangs_ends_as_unreadable_and_few_threads_are_left_behind` in `crates/agent/src/checks.rs`, and `test_a_run_resumes_though_a_local_shard_hangs` in `tests/test_keeping.py`.

@@ -54,7 +54,7 @@ impl Level {
 pub(super) struct Domains {
     hosts: Level,
     racks: Level,
-    /// Whether there is a third machine for the latest epoch and the best.
+    /// Whether there is a third machine to hold epochs.
     pub(super) has_third: bool,
 }
 

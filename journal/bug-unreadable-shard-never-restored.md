@@ -11,4 +11,4 @@
 **Test.** `an_unreadable_shard_is_restored_and_hides_no_other` and `a_leaver_waits_for_errors_of_reading_to_pass_if_its_copies_are_the_last` in `crates/simulation/tests/keeping.rs`.
 
 The first trial on four machines looked for two that share exactly one shard. With three holders of each, any two share two, so it can no longer be set up.
-`test_a_run_resumes_though_every_machine_has_an_unreadable_shard` in `tests/test_keeping.py` keeps its case: no shard is on a machine that can read its whole share.
+`test_a_run_resumes_though_every_machine_starts_with_an_unreadable_shard` in `tests/test_keeping.py` keeps its case: no shard is on a machine that can read its whole share.

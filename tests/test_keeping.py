@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 
 import numpy as np
 import pytest
@@ -104,18 +105,24 @@ def test_an_older_epoch_outlives_its_two_holders_and_verify_sees_a_missing_third
     np.testing.assert_equal(lab.export(job.run, "--epoch", 2), weights)
 
 
-def test_a_run_resumes_though_every_machine_has_an_unreadable_shard(lab):
-    job = with_table(lab, **grid(4, 1, machines=4))
-    lab.train(job)
-    for number, machine in enumerate(machines_of(job)):
-        (shard := machine / f"epochs/000003/stage-{number}.safetensors").unlink()
+def test_a_run_resumes_though_every_machine_starts_with_an_unreadable_shard(lab):
+    job = with_table(lab, **grid(4, 1, machines=4, **MANUAL))
+    train, folders = lab.start("train", job), {name: lab.folder / name for name in "abcd"}
+    agents = join(lab, job, train, **folders)
+    train.finish()
+    for number, (agent, folder) in enumerate(zip(agents, folders.values(), strict=True)):
+        agent.send_signal(signal.SIGINT)
+        agent.finish()
+        (shard := next(folder.glob(f"*/epochs/000003/stage-{number}.safetensors"))).unlink()
         shard.symlink_to(shard.name)
-    lab.train(job.update(training={"epochs": 4}))
+    train = lab.start("train", job.update(training={"epochs": 4}))
+    join(lab, job, train, **folders)
+    train.finish()
     assert_as_the_reference(lab, job)
 
 
 @pytest.mark.parametrize("area", ["local/epochs", "epochs"])
-def test_a_run_resumes_though_a_local_shard_hangs(lab, area):
+def test_a_run_resumes_though_a_file_of_its_latest_epoch_hangs(lab, area):
     switch = hang_reads(lab, "stuck")
     job = lab.job(lab.dataset(graphs.messy()), **grid(3, 1, machines=3, **MANUAL))
     train = lab.start("train", job)

@@ -9,3 +9,5 @@
 **Fix.** One that has had notice, or that the nodes have run without, does not count.
 
 **Test.** `a_spare_that_has_left_is_not_waited_for_by_the_next_leaver` in `crates/simulation/tests/keeping.rs`.
+
+**What stays.** If machines leave in turn and the coordinator's goes second, the next coordinator does not know that the first had notice. The last then uses its whole notice, in case that one returns, and rightly warns that its disk is needed.

@@ -11,3 +11,7 @@
 A first fix refused every such redo, which broke one that had worked.
 
 **Test.** The three tests of a redo in `tests/test_keeping.py`.
+
+**Another `eval_every`.** The same testing then showed that records which were made again under another `eval_every` named another best than the log, whose own was removed.
+A redo that would not evaluate the log's best is now refused with the setting that mends it. One that evaluates more keeps the log's best up to the log's last epoch.
+`test_a_redo_that_evaluates_other_epochs_keeps_the_best_of_the_log` shows both.

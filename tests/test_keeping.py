@@ -47,11 +47,11 @@ def test_machines_that_were_shut_down_in_turn_go_on_though_the_last_has_lost_its
     if is_attached:
         site.underway.train.kill()
     address = site.agent_address("a")
-    for agent in site.agents.values():
-        agent.terminate()
-        agent.finish()
+    for name in "ab":
+        site.agents[name].terminate()
+        site.agents[name].finish()
+    site.destroy("c")
     site.underway.train.kill()
-    shutil.rmtree(lab.folder / "c")
     (ledger,) = lab.folder.glob("b/*/ledger")
     saved = ledger.read_bytes().count(b"\n")
     for name in "abc":
@@ -115,6 +115,7 @@ def test_a_run_resumes_though_every_machine_starts_with_an_unreadable_shard(lab)
         agent.finish()
         (shard := next(folder.glob(f"*/epochs/000003/stage-{number}.safetensors"))).unlink()
         shard.symlink_to(shard.name)
+    shutil.rmtree(job.run.folder / "kept")
     train = lab.start("train", job.update(training={"epochs": 4}))
     join(lab, job, train, **folders)
     train.finish()
@@ -153,6 +154,22 @@ def test_a_redo_that_would_pass_over_an_epoch_whose_record_is_lost_too_is_refuse
     assert "keeps epoch 6" in lab.stratum("train", job, "--redo-lost-epochs", code=1).stderr
     lab.stratum("train", job.update(training={"save_every": 1}), "--redo-lost-epochs")
     lab.export(job.run, "--epoch", 6)
+
+
+def test_a_redo_that_evaluates_other_epochs_keeps_the_best_of_the_log(lab):
+    tables = grid(2, 1) | {"optimizer": {"lr": 0.05}, "training": {"epochs": 40, "eval_every": 7}}
+    job = lab.job(lab.dataset(graphs.messy()), **tables)
+    best = lab.train(job).events("finished")[-1]["best_epoch"]
+    weights = lab.export(job.run, "--epoch", best)
+    shutil.rmtree(job.run.folder / "machines")
+    redo = ("train", job, "--redo-lost-epochs")
+    job.update(training={"eval_every": 0})
+    assert f"`eval_every` to {best}" in lab.stratum(*redo, code=1).stderr
+    job.update(training={"eval_every": 1})
+    assert lab.reference(job).events("finished")[-1]["best_epoch"] != best
+    lab.stratum(*redo)
+    assert job.run.events("finished")[-1]["best_epoch"] == best
+    np.testing.assert_equal(lab.export(job.run, "--epoch", best), weights)
 
 
 def test_patience_ends_no_redo_before_the_epoch_that_the_run_had_reached(lab):

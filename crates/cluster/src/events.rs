@@ -230,6 +230,8 @@ pub struct LogState {
     pub recent: VecDeque<(Epoch, f64)>,
     /// The best epoch by loss and by score, as a record would have each.
     pub best: [Option<(Epoch, f64)>; 2],
+    /// The definition of the latest score.
+    metric_revision: Option<u32>,
     /// The machines that the present stall has offered to redo lost epochs without.
     pub offered_up: Vec<Machine>,
     /// The last word of that stall.
@@ -322,6 +324,12 @@ impl LogState {
             }
             Event::EpochSaved { epoch, facts, .. } => {
                 self.told.epoch = *epoch;
+                let revision = facts.scores.metric_revision;
+                if facts.scores.val_score.is_some()
+                    && std::mem::replace(&mut self.metric_revision, revision) != revision
+                {
+                    self.best[1] = None;
+                }
                 self.best = [false, true].map(|by_score| {
                     facts.scores.best_with(self.best[usize::from(by_score)], *epoch, by_score)
                 });

@@ -136,6 +136,33 @@ pub struct Leave {
     /// The best epoch in the run's log, by loss and by score. Its record may be lost too.
     #[serde(default)]
     pub best: [Option<Epoch>; 2],
+    /// The last epoch in that log.
+    #[serde(default)]
+    pub logged: Epoch,
+}
+
+impl Leave {
+    /// The log's best epoch, by the measure that `training` goes by.
+    pub fn best_for(&self, training: &Training) -> Option<Epoch> {
+        self.best[usize::from(training.best_by_score)]
+    }
+
+    /// Has a `record` that is made again name that, though the job may now evaluate epochs that the log has no scores of.
+    pub fn hold_to_log(&self, record: &mut Record, previous: &Record, training: &Training) {
+        match self.best_for(training) {
+            Some(best) if best == record.epoch => {
+                record.best = record.facts.scores.best_with(None, best, training.best_by_score)
+            }
+            Some(best)
+                if record.epoch <= self.logged
+                    && previous.best_epoch() == Some(best)
+                    && previous.best_revision == record.best_revision =>
+            {
+                record.best = previous.best
+            }
+            _ => {}
+        }
+    }
 }
 
 /// What the nodes are to do.

@@ -46,7 +46,8 @@ impl Session<'_> {
         let offered = logged.chain(offers.flat_map(|stall| &stall.machines));
         let without = BTreeSet::from_iter(offered).into_iter().cloned().collect();
         let best = self.log.as_ref().map(|log| log.state().best.map(|it| Some(it?.0))).unwrap_or_default();
-        self.losses.leave = Some(Leave { up_to: known.fold(self.told().epoch, u64::max), without, best });
+        let logged = self.told().epoch;
+        self.losses.leave = Some(Leave { up_to: known.fold(logged, u64::max), without, best, logged });
     }
 
     /// Whether that leave still holds. Assignments carry it on for good, but it is spent once the run has got further.

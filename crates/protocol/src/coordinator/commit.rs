@@ -52,7 +52,8 @@ impl Coordinator {
                     if !has_gap && training.cadence.next_saved(previous.epoch) == epoch =>
                 {
                     let earlier = self.commit_log.since(0).iter().chain(&records);
-                    let record = Record::after(earlier, training, sum, holders, facts);
+                    let mut record = Record::after(earlier, training, sum, holders, facts);
+                    self.spec.leave.iter().for_each(|it| it.hold_to_log(&mut record, previous, training));
                     records.push(Record {
                         has_third_holder: self.wants_third(epoch),
                         ..record.checked_up_to(self.checked)

@@ -373,8 +373,7 @@ impl Coordinator {
             (Goal::Train(training), Some(last)) => {
                 let (base, ends) = (self.choose_base(last)?, self.commit_log.latest()?.ends(&training));
                 let goal = self.run.saved.unwrap_or(0).max(last);
-                let best =
-                    self.spec.leave.as_ref().and_then(|it| it.best[usize::from(training.best_by_score)]);
+                let best = self.spec.leave.as_ref().and_then(|it| it.best_for(&training));
                 // With its record lost too, an epoch is made again only if the job saves it.
                 let mut unrecorded =
                     best.into_iter().chain([goal]).filter(|&epoch| last < epoch && epoch <= goal);
@@ -394,7 +393,14 @@ impl Coordinator {
                     Some(lost) => format!(
                         "the run keeps epoch {lost}, which this job would not save; to redo it, set `save_every` to 1"
                     ),
-                    _ => return self.start(base),
+                    None => {
+                        match best.filter(|&it| last < it && it <= goal && !training.cadence.evaluates(it)) {
+                            Some(best) => format!(
+                                "the run's best epoch is {best}, which this job would not evaluate; to redo it, set `eval_every` to {best}"
+                            ),
+                            None => return self.start(base),
+                        }
+                    }
                 };
                 self.fail(Stall::new(Cause::Corrupt, refusal));
             }

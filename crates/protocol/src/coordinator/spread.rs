@@ -92,10 +92,10 @@ impl Coordinator {
             };
             let place = owner.and_then(|it| places.get(it)).map_or(0, |&at| (at + turn) % ring.len());
             let (before, from_owner) = ring.split_at(place);
-            let candidates =
-                [&damaged, from_owner, before, &spares].into_iter().flatten().copied().filter(|it| {
-                    sound.contains_key(it) && pieces.holders[shard].iter().all(|(holder, _)| holder != it)
-                });
+            let in_turn = [from_owner, before, &spares].into_iter().flatten().copied();
+            let candidates = in_turn.clone().filter(|it| damaged.contains(it)).chain(in_turn).filter(|it| {
+                sound.contains_key(it) && pieces.holders[shard].iter().all(|(holder, _)| holder != it)
+            });
             for taker in
                 self.takers(epoch, &reliable, candidates, may_fail).into_iter().take(copying.most(&reliable))
             {

@@ -320,6 +320,9 @@ pub struct RunState {
     pub placement: Vec<Machine>,
     /// Where it stands.
     pub phase: Phase,
+    /// Whether the nodes make a pass, and save nothing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_pass: bool,
     /// What holds it up that only the coordinator can see.
     pub obstacle: Option<Stall>,
     /// The last fault that only the coordinator could see, and the generation that it ended.

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use stratum_base::timeouts::{HEARTBEAT, SILENCE};
 
-use crate::{Epoch, Goal, Heartbeat, Machine, NodesState, Part, Phase, Rival, RunSpec, RunState};
+use crate::{Epoch, Heartbeat, Machine, NodesState, Part, Phase, Rival, RunSpec, RunState};
 
 /// What is known of a run's latest saved epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,7 +101,7 @@ impl Answers {
         let witnessed = witnessed(self.heartbeats.values(), self.witnesses_needed(spec));
         let published = witnessed.max(floor).max(spec.reported.unwrap_or(0));
         let has_caught_up = |epoch: Epoch| epoch.max(published) >= self.committed_before;
-        let (epoch, is_settled) = match self.base_of_training(spec) {
+        let (epoch, is_settled) = match self.base_of_training() {
             // The folder may or may not have a record that is still being written.
             _ if vantage == Vantage::JoinedToMirrors => {
                 let synced = self.highest(|it| it.stored.synced.checked_sub(1));
@@ -131,7 +131,7 @@ impl Answers {
 
     /// The epoch that a command which is in doubt has the agents remember, and report as saved to later commands.
     pub fn rumour(&self, spec: &RunSpec) -> Epoch {
-        let is_final = self.base_of_training(spec).is_none() && self.is_last_commit_final(spec);
+        let is_final = self.base_of_training().is_none() && self.is_last_commit_final(spec);
         self.highest(|it| it.saved).max(if is_final { self.committed() } else { 0 })
     }
 
@@ -141,14 +141,12 @@ impl Answers {
     }
 
     /// The epoch that the nodes started from, if they train. After a blackout etcd may still hold such a generation.
-    fn base_of_training(&self, spec: &RunSpec) -> Option<Epoch> {
+    fn base_of_training(&self) -> Option<Epoch> {
         let run = self.run()?;
         let Phase::Running { base, .. } = run.phase else { return None };
-        let is_a_pass = matches!(spec.goal, Goal::Predict(_))
-            && self.heartbeats.values().any(|it| it.assignment == spec.id);
         let mut workers = self.workers().peekable();
         let is_deserted = workers.peek().is_some() && !workers.any(|it| has_lived_through(it, run));
-        (!is_a_pass && !is_deserted).then_some(base)
+        (!run.is_pass && !is_deserted).then_some(base)
     }
 
     /// Whether they include one that remembers, of whichever machines have witnessed an epoch.

@@ -82,6 +82,12 @@ fn a_machine_that_wakes_during_the_call_has_not_yet_heard_etcd() {
 }
 
 #[test]
+fn a_pass_is_not_taken_for_training_by_a_command_that_knows_the_next_assignment() {
+    let in_a_pass = told(all_synced(training(7, 0)), |run| run.is_pass = true);
+    assert_eq!(latest("a b", &[("a", in_a_pass.clone()), ("b", in_a_pass)]), Exactly(8));
+}
+
+#[test]
 fn disks_that_may_be_old_are_believed_only_all_together() {
     let [a, b, c] = [("a", restarted(3)), ("b", restarted(0)), ("c", restarted(9))];
     assert_eq!(latest("a b c", &[a.clone(), b.clone()]), AtLeast(3));

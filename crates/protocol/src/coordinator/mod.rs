@@ -189,6 +189,7 @@ impl Coordinator {
             run: RunState {
                 coordinator: Some((host, id)),
                 placement,
+                is_pass: matches!(spec.goal, Goal::Predict(_)),
                 saved: spec.reported,
                 ..RunState::default()
             },

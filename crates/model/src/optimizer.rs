@@ -125,6 +125,16 @@ impl Optimizer {
         }
     }
 
+    /// How many of those every checkpoint has. The others may be missing, and then begin at zero, since an earlier
+    /// release stored no velocity if only a schedule had any momentum.
+    pub(crate) fn required_moments(spec: &OptimizerSpec) -> usize {
+        match spec.kind {
+            OptimizerKind::Sgd => 0,
+            OptimizerKind::RmsProp => 1,
+            _ => Self::moments(spec),
+        }
+    }
+
     /// How many numbers `spec`'s schedules list, and the most that an optimizer holds. Each of its groups has its own copy.
     pub fn listed_numbers(spec: &OptimizerSpec) -> [u64; 2] {
         let count = |schedule: &Option<LrSchedule>| match schedule {

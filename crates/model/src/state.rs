@@ -26,6 +26,8 @@ pub struct State {
     /// With weight prediction, where each of `versions` is expected to be `staleness` steps later.
     forecasts: VecDeque<Weights>,
     moments: Vec<Weights>,
+    /// See [`Optimizer::required_moments`].
+    required_moments: usize,
     tables: Vec<Param>,
     held: HeldRows,
     digests: Digests,
@@ -85,6 +87,17 @@ pub(crate) fn row_digest(seed: u64, id: u32, row: &[f32]) -> u64 {
     xxh3_64_with_seed(bytemuck::cast_slice(&[xxh3_64(bytemuck::cast_slice(row)), id.into()]), seed)
 }
 
+/// The term of any tensor of a state. A table has the rows that are `held`.
+pub(crate) fn term_of(name: &str, held: &HeldRows, tensor: &[f32]) -> u64 {
+    if !name.starts_with(ROWS) {
+        progress::note();
+        return tensor_digest(name, tensor);
+    }
+    let (width, seed) = (tensor.len().checked_div(held.ids().len()).unwrap_or(1), seed_of(name));
+    let terms = tensor.chunks(width).zip(held.ids()).map(|(row, &id)| row_digest(seed, id, row));
+    progress::bounded(|| terms.fold(0, u64::wrapping_add))
+}
+
 fn checksum_of<'a>(sets: impl Iterator<Item = &'a Weights>) -> u32 {
     sets.map(Weights::checksum).fold(0, u32::wrapping_add)
 }
@@ -106,6 +119,7 @@ impl State {
             versions: zeros(staleness as usize + 1).collect(),
             forecasts: zeros(Self::forecasts(optimizer, staleness)).collect(),
             moments: zeros(Optimizer::moments(optimizer)).collect(),
+            required_moments: Optimizer::required_moments(optimizer),
             tables: model.tables_of(layers.clone()),
             held,
             digests: Digests::default(),
@@ -246,15 +260,8 @@ impl State {
     fn measure(&self, model: &Model) -> Digests {
         let mut digests = Digests::default();
         for (name, param, tensor) in self.tensors(model) {
-            if self.tables.contains(&param) {
-                let (rows, seed) =
-                    (tensor.chunks(model.table_width(param)).zip(self.held.ids()), seed_of(&name));
-                let terms = rows.map(|(row, &id)| row_digest(seed, id, row));
-                digests.rows = progress::bounded(|| terms.fold(digests.rows, u64::wrapping_add));
-            } else {
-                progress::note();
-                digests.replicated = digests.replicated.wrapping_add(tensor_digest(&name, tensor));
-            }
+            let sum = if self.tables.contains(&param) { &mut digests.rows } else { &mut digests.replicated };
+            *sum = sum.wrapping_add(term_of(&name, &self.held, tensor));
         }
         digests
     }
@@ -282,6 +289,14 @@ impl State {
                     .iter()
                     .map(move |(param, it)| (tensor_name(&prefix, model, param, &self.tables), param, it))
             })
+    }
+
+    /// The names of the tensors that a checkpoint may lack.
+    pub(crate) fn optional_tensors(&self, model: &Model) -> impl Iterator<Item = String> {
+        let prefixes = self.prefixes().into_iter().rev().zip(&self.moments[self.required_moments..]);
+        prefixes.flat_map(move |(prefix, tensors)| {
+            tensors.iter().map(move |(param, _)| tensor_name(&prefix, model, param, &self.tables))
+        })
     }
 
     /// Lets `fill` overwrite every tensor, given its name in a shard. The caller then seals the state.

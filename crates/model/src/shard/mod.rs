@@ -9,7 +9,7 @@ mod index;
 mod initial;
 mod rows;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -23,7 +23,7 @@ pub use self::initial::{Initial, initial_state, write_initial};
 pub use self::rows::TableRows;
 use self::rows::{Parts, RowReader, is_part};
 use crate::graph::Model;
-use crate::state::{State, exported_as, tensor_hasher};
+use crate::state::{State, exported_as, tensor_hasher, term_of};
 pub use crate::tensor_file::ShardBytes;
 use crate::tensor_file::{self, FAR_PIECE_ENTRIES, IDS, PIECE_ENTRIES, Sink, Tensor, TensorFile};
 
@@ -151,7 +151,16 @@ pub fn load(paths: &[PathBuf], model: &Model, version: u64, state: &mut State) -
 /// that had flipped on the way.
 fn fill(shards: &[Shard], model: &Model, version: u64, state: &mut State) -> Result<()> {
     let mut expected = 0u64;
+    let changed = || Corrupt("the weights changed in memory while they were loaded".into());
+    let lacking =
+        BTreeSet::from_iter(state.optional_tensors(model).filter(|it| holder(shards, it).is_none()));
     state.fill(model, |name, held, tensor| {
+        if lacking.contains(name) {
+            tensor.fill(0.0);
+            expected = expected.wrapping_add(term_of(name, held, tensor));
+            ensure!(tensor.iter().all(|it| it.to_bits() == 0), changed());
+            return Ok(());
+        }
         if is_part(name) {
             expected = expected.wrapping_add(Parts::of(shards, name).pick(held.ids(), tensor)?);
             return Ok(());
@@ -162,7 +171,6 @@ fn fill(shards: &[Shard], model: &Model, version: u64, state: &mut State) -> Res
         shard.file.read(index, tensor)
     })?;
     state.seal(model, version);
-    let changed = || Corrupt("the weights changed in memory while they were loaded".into());
     ensure!(state.digest() == expected, changed());
     Ok(())
 }
@@ -292,6 +300,7 @@ mod tests {
     use std::sync::atomic::Ordering::Relaxed;
 
     use stratum_graph::Vertex;
+    use stratum_job::OptimizerKind::{Adam, RmsProp, Sgd};
     use stratum_job::{Job, ModelSpec, OptimizerSpec};
     use stratum_kernels::random::Stream;
 
@@ -464,6 +473,30 @@ mod tests {
         let state = initial_state(&model, &job)?;
         assert_eq!(digest(file.path())?, state.digest());
         assert_eq!(state.weights(0)?, &Weights::random(&model, job.training.seed));
+        Ok(())
+    }
+
+    #[test]
+    fn a_velocity_that_was_never_stored_begins_at_zero_and_no_other_moment_does() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let (model, _, paths) = written_with_table(folder.path())?;
+        let state = |kind, momentum| {
+            let spec = OptimizerSpec { kind, momentum, ..OptimizerSpec::default() };
+            State::initial(&model, &Weights::random(&model, 7), &spec, 0)
+        };
+        let loaded = |kind| {
+            let mut used = state(kind, 0.9);
+            used.fill(&model, |_, _, tensor| {
+                tensor.fill(1.0);
+                Ok(())
+            })?;
+            load(&paths, &model, 0, &mut used).map(|()| used.digest())
+        };
+        for (kind, with_more) in [(Sgd, RmsProp), (RmsProp, Adam)] {
+            write(&paths[0], &model, &state(kind, 0.0), true)?;
+            assert_eq!(loaded(kind)?, state(kind, 0.9).digest());
+            assert!(loaded(with_more).unwrap_err().is::<Corrupt>());
+        }
         Ok(())
     }
 

@@ -190,3 +190,41 @@ def test_a_backup_does_not_call_its_run_stalled(lab: Lab) -> None:
     train = lab.start("train", job_with(lab, backup := lab.fresh("backup"), epochs=1_000_000))
     train.wait_for("a first copy", lambda: list(backup.glob("*/index.json")))
     assert json.loads(lab.stratum("status", backup, "--json", code=1).stdout)["state"] == "unknown"
+
+
+def successor(lab: Lab, job: Job, **training: object) -> Job:
+    tables = job.tables | {"run": lab.fresh("run").name}
+    return Job(lab.fresh("job", ".toml"), tables).update(training=training)
+
+
+def test_from_takes_the_newest_epoch_that_is_not_known_to_be_bad(lab: Lab) -> None:
+    job, backup = trained(lab)
+    flip(shard_of(backup, 6))
+    new, aside = successor(lab, job, backup=None), lab.fresh("shard")
+    shutil.copy(shard := shard_of(backup, 5), aside)
+    HARMS["unreadable"](shard)
+    assert "epoch 5 cannot be" in lab.stratum("train", new, "--from", backup, code=1).stderr
+
+    aside.replace(shard)
+    said = lab.stratum("train", new, "--from", backup).stderr
+    assert "no good copy of epoch 6" in said and "after epoch 5" in said
+    assert new.run.history() == job.run.history()
+
+
+def test_a_backup_with_only_older_inherited_epochs_does_not_pass_for_usable(lab: Lab) -> None:
+    old, _ = trained(lab)
+    job = successor(lab, old, backup="second", epochs=8, eval_every=0, keep_epochs=1)
+    lab.stratum("train", job, "--from", old.run)
+    _, best, newest = epochs_in(backup := lab.folder / "second")
+    assert best < 6 < newest
+    flip(shard := shard_of(backup, newest))
+    lag = status(lab, job.run)["backup"]
+    assert (lag["epoch"], lag["epochs_behind"]) == (None, newest) and "corrupt" in lag["error"]
+
+    # As it was before the first upload of a later epoch had ended.
+    shutil.rmtree(shard.parent)
+    for index in backup.glob("run-*/index*.json"):
+        index.unlink()
+    assert "cannot be restored" in lab.stratum("verify", backup, code=1).stderr
+    third = successor(lab, job, backup=None)
+    assert f"after epoch {best}" in lab.stratum("train", third, "--from", backup).stderr

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use stratum_base::timeouts::STALL_DEADLINE;
 use stratum_base::{BadInput, Corrupt, bad_input, warn};
 use stratum_cluster::assignment::{Inherited, Subject, training};
@@ -24,6 +24,8 @@ pub struct Predecessor {
     archive: Archive,
     /// The record of the last epoch that is taken over.
     last: Record,
+    /// The epoch that it would be if a backup had a good copy of each.
+    wanted: Epoch,
     /// Whether the new job has nothing left to train.
     is_at_its_end: bool,
 }
@@ -41,13 +43,17 @@ impl Predecessor {
                 run.display()
             );
         }
-        let epoch = epoch.or(archive.verdicts().first_wrong().map(|wrong| wrong.base));
-        // Who names a backup means its newest epoch.
-        let is_known = epoch.is_some() || archive.saved.is_latest() || archive.backup().is_some();
-        ensure!(is_known, "{}. Try again", archive.doubt());
-        let last = saved_record(&archive, epoch.unwrap_or(archive.saved.epoch()))?;
+        let bound = epoch.or(archive.verdicts().first_wrong().map(|wrong| wrong.base));
+        let wanted = bound.unwrap_or(archive.saved.epoch());
+        let epoch = match archive.backup() {
+            // Who names a backup means the most that it can give.
+            Some(backup) if epoch.is_none() => backup.newest_good(wanted)?,
+            _ if bound.is_some() || archive.saved.is_latest() => wanted,
+            _ => bail!("{}. Try again", archive.doubt()),
+        };
+        let last = saved_record(&archive, epoch)?;
         archive.verdicts().require_trusted(last.epoch)?;
-        Ok(Self { place, archive, is_at_its_end: last.ends(&training(&subject.job)), last })
+        Ok(Self { place, archive, is_at_its_end: last.ends(&training(&subject.job)), last, wanted })
     }
 
     /// Its `names.json`.
@@ -67,6 +73,12 @@ impl Predecessor {
     /// Fills an empty `store` with the epochs that are still kept, and with the records of all, which are `told`.
     pub fn copy_into(&self, store: &Store<Folder>, mut told: impl FnMut(&Record)) -> Result<()> {
         let (mut last, holders) = (self.last.clone(), self.archive.holders.len());
+        if last.epoch < self.wanted {
+            warn(format_args!(
+                "the backup has no good copy of epoch {}; its newest before that is of epoch {}",
+                self.wanted, last.epoch
+            ));
+        }
         if self.is_at_its_end {
             warn(format_args!(
                 "the job ends at epoch {}, since `epochs` and `patience` count those of {} too; raise them to train on",

@@ -8,6 +8,7 @@ use serde::Serialize;
 use serde::de::IgnoredAny;
 use stratum_base::is_url;
 use stratum_base::timeouts::PROMPT;
+use stratum_cluster::assignment::Subject;
 use stratum_cluster::net::Query;
 use stratum_cluster::places;
 use stratum_cluster::process::within;
@@ -95,8 +96,8 @@ fn glance(location: &str, writer: Option<String>) -> Result<Option<Sight>> {
 
 impl Backup {
     fn glance(&self) -> Sight {
-        let has_inherited = match self.newest().map(|_| self.description()) {
-            Some(Ok(description)) => description.assignment.subject.inherited.is_some(),
+        let subject = match self.newest().map(|_| self.description()) {
+            Some(Ok(description)) => description.assignment.subject,
             other => return (None, other.and_then(Result::err).map(|error| format!("{error:#}"))),
         };
         let mut flaw = None;
@@ -105,8 +106,11 @@ impl Backup {
             outcome.map_err(|error| _ = flaw.get_or_insert(lack(*epoch, &error))).is_ok()
         };
         let newest = self.epochs().into_iter().rev().find(&mut is_good);
-        self.needs(newest, has_inherited).iter().for_each(|epoch| _ = is_good(epoch));
-        (newest, flaw)
+        self.needs(newest, subject.inherited.is_some()).iter().for_each(|epoch| _ = is_good(epoch));
+        match newest.and_then(|it| too_old(it, &subject)) {
+            Some(why) => (None, flaw.or(Some(why))),
+            None => (newest, flaw),
+        }
     }
 
     fn glance_at(&self, epoch: Epoch) -> io::Result<()> {
@@ -152,6 +156,7 @@ impl Backup {
             if is_bad { &mut problems } else { &mut unchecked }
                 .extend(outcome.err().map(|it| lack(epoch, &it)));
         }
+        problems.extend(self.newest().and_then(|it| too_old(it, &assignment.subject)));
         let pages = self.pages()?.into_iter().map(|number| self.page_twins(number));
         for path in
             [self.owner_twins(), self.twins(RUN), self.twins(INDEX)].into_iter().chain(pages).flatten()
@@ -195,6 +200,17 @@ impl Backup {
         ensure!(next > newest, "the backup has lost the records from epoch {next} on");
         Ok(())
     }
+}
+
+/// Why a restore cannot go on from `epoch`, if the run would have to train epochs again that it has inherited.
+fn too_old(epoch: Epoch, subject: &Subject) -> Option<String> {
+    let first = subject.inherited_epoch();
+    (epoch < first).then(|| {
+        format!(
+            "the run began after epoch {first}, and its backup has only reached {epoch}, so it cannot be restored; \
+             --from can go on from that epoch"
+        )
+    })
 }
 
 fn lack(epoch: Epoch, error: &io::Error) -> String {

@@ -58,6 +58,32 @@ impl Backup {
         folder.write_durably(ASSIGNMENT, &filing).map(|()| newest)
     }
 
+    /// The newest epoch up to `last` that can be gone on from.
+    pub(crate) fn newest_good(&self, last: Epoch) -> Result<Epoch> {
+        for &epoch in self.epochs().range(..=last).rev() {
+            if self.has_good_copy(epoch)? && self.is_of_the_run(epoch)? {
+                return Ok(epoch);
+            }
+        }
+        Err(self.has_no_good_copy().into())
+    }
+
+    /// Fails if that cannot be told, since only an epoch that is known to be bad is given up.
+    fn has_good_copy(&self, epoch: Epoch) -> Result<bool> {
+        Reading::of(self.check(epoch, &|| Ok(()))).if_good().map(|it| it.is_some()).with_context(|| {
+            format!("epoch {epoch} cannot be restored; try again, or remove the file to go on without it")
+        })
+    }
+
+    /// The run may have skipped it when it trained that stretch again.
+    fn is_of_the_run(&self, epoch: Epoch) -> Result<bool> {
+        Ok(self.records_from(epoch)?.first().is_some_and(|it| it.epoch == epoch))
+    }
+
+    fn has_no_good_copy(&self) -> Corrupt {
+        Corrupt(format!("the backup at {} has no good copy", self.location()))
+    }
+
     fn copy_into(&self, store: &Store<Folder>, is_wanted: impl Fn(Epoch) -> bool) -> Result<Epoch> {
         let place = Place { run: self.location().into(), join: None };
         let (archive, mut newest) = (Archive::open(&place)?, None);
@@ -67,19 +93,13 @@ impl Backup {
                 newest = newest.or(Some(epoch));
                 continue;
             };
-            let copy = Reading::of(self.check(epoch, &|| Ok(()))).if_good().with_context(|| {
-                format!("epoch {epoch} cannot be restored; try again, or remove the file to go on without it")
-            })?;
-            // The run may have skipped it when it trained that stretch again.
-            let is_of_the_run = self.records_from(epoch)?.first().is_some_and(|it| it.epoch == epoch);
-            match copy.filter(|()| !error.is::<Corrupt>()) {
-                None => warn(format_args!("the backup's copy of epoch {epoch} is damaged")),
-                Some(()) if is_of_the_run => return Err(error),
-                Some(()) => {}
+            if !self.has_good_copy(epoch)? || error.is::<Corrupt>() {
+                warn(format_args!("the backup's copy of epoch {epoch} is damaged"));
+            } else if self.is_of_the_run(epoch)? {
+                return Err(error);
             }
         }
-        let newest =
-            newest.with_context(|| Corrupt(format!("the backup at {} has no good copy", self.location())))?;
+        let newest = newest.with_context(|| self.has_no_good_copy())?;
         let next = store.mend_records(&[])?.next_epoch();
         self.walk_records(next, newest, |page| store.record(page))?;
         ensure!(store.records_from(newest).is_ok(), "the backup has lost the record of epoch {newest}");

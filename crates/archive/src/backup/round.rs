@@ -176,11 +176,12 @@ impl Round<'_, '_> {
 
     /// Adds the latest epoch, or first what a restore from that one would need, and returns the newest that it has seen to.
     ///
-    /// A best epoch is itself one to go on from. So the backup advances even if each is outdone while it is uploaded.
+    /// A best epoch of the run's own is itself one to go on from. So the backup advances even if each is outdone while it
+    /// is uploaded.
     fn advance(&mut self) -> Result<Option<Record>> {
         let (mut latest, mut added) = (saved_record(&self.archive, self.archive.saved.epoch())?, None);
         for epoch in self.lacking_for(&latest) {
-            added = self.copy(epoch)?.filter(|it| it.epoch > 0);
+            added = self.copy(epoch)?.filter(|it| it.epoch > self.assignment.subject.inherited_epoch());
         }
         if self.is_good(latest.epoch) {
             return Ok(Some(latest));
@@ -259,7 +260,8 @@ impl Round<'_, '_> {
     }
 
     fn tell_progress(&self) {
-        self.all.shared.update(|it| it.epoch = self.good().pop_last());
+        let newest = self.good().pop_last().filter(|&it| it >= self.assignment.subject.inherited_epoch());
+        self.all.shared.update(|it| it.epoch = newest);
     }
 
     fn review(&self, newest: &Record) -> Review {

@@ -5,12 +5,14 @@ import json
 import re
 import shutil
 import tarfile
+import tomllib
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from harness import Lab, Run
+from harness import Job, Lab, Run
+from test_foreign_runs import edit_assignment
 
 RUNS = ["float32", "int8", "stale", "embeddings", "traced", "interrupted", "crashed"]
 BACKED_UP = [
@@ -81,3 +83,17 @@ def test_its_backup_gives_an_epoch_without_its_description(lab: Lab) -> None:
     said = lab.stratum("train", f"{run.folder}.toml", "--from", backup.rename(lab.fresh("old")))
     assert "which epochs were found wrong" in said.stderr
     assert [it[:3] for it in run.history()] == [it[:3] for it in history]
+
+
+def test_a_copy_does_not_take_its_backup(lab: Lab) -> None:
+    run, _, _ = unpack(lab, "backups/float32")
+
+    def as_trained_here(assignment: dict) -> None:
+        job = assignment["subject"]["job"]
+        job["run"], job["training"]["backup"] = str(run.folder), f"{run.folder}.backup"
+
+    edit_assignment(run, as_trained_here)
+    tables = tomllib.loads(Path(f"{run.folder}.toml").read_text())
+    copy = Job(lab.fresh("job", ".toml"), tables | {"run": "copy"})
+    shutil.copytree(run, copy.run)
+    assert "is a copy of the run" in lab.stratum("train", copy, code=2).stderr

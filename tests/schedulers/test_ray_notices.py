@@ -7,10 +7,11 @@ import sys
 
 import pytest
 
-from faults import Underway
+from faults import Underway, status
 from harness import wait_until
 from schedulers.ray_site import WORKERS
 from schedulers.test_slurm_batch_host import words_of
+from test_foreign_runs import edit_assignment
 
 pytest.importorskip("ray")
 
@@ -90,3 +91,19 @@ def test_train_replaces_the_agents_of_another_version(lab, site, job):
     underway.save_more()
     assert "another version" in underway.train.log.read_text()
     underway.conclude()
+
+
+def test_a_run_that_only_another_version_can_train_is_stopped_and_collected(lab, site, job):
+    (python := lab.fresh("python")).write_text(AS_ANOTHER_VERSION.format(python=sys.executable))
+    python.chmod(0o700)
+    lab.environment["STRATUM_PYTHON"] = str(python)
+    underway = Underway(lab, job)
+    underway.save_more()
+    underway.train.terminate()
+    underway.train.wait()
+    lab.environment["STRATUM_PYTHON"] = sys.executable
+    edit_assignment(job.run, lambda it: it["subject"]["arithmetic"].update(weights_sha256="other"))
+    assert "computes this job otherwise" in lab.stratum("train", job, code=2).stderr
+    assert status(lab, job.run)["state"] == "stopped"
+    assert not (job.run.folder / "roster.json").exists()
+    lab.stratum("verify", job.run)

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 
 use anyhow::{Result, anyhow};
 use stratum_archive::backup::{Backup, check_place};
-use stratum_base::timeouts::{RECONNECT, SILENCE};
+use stratum_base::timeouts::{RECONNECT, REPLACE_AFTER, SILENCE};
 use stratum_base::{BadInput, Corrupt, Diverged, Refused, bad_input};
 use stratum_cluster::arithmetic::Arithmetic;
 use stratum_cluster::assignment::{Assignment, Subject};
@@ -79,7 +79,15 @@ fn train_under(
     folder.check_is_ours()?;
     subject.arithmetic = Some(Arithmetic::of(&subject));
     let has_begun = folder.subject()?.inspect(|earlier| subject.carry_on(earlier)).is_some();
-    check_folder(&folder, &subject)?;
+    if let Err(refusal) = check_folder(&folder, &subject) {
+        if let Some(earlier) = origin::stranded_job(&folder) {
+            watchdog.lock(&folder)?;
+            watchdog.retire();
+            crate::places::remember(job, &folder);
+            stop_stranded(&folder, &earlier, &recovery, user)?;
+        }
+        return Err(refusal);
+    }
     check_names(&folder, &dataset)?;
     subject.name_digests = Some(dataset.name_digests()?.clone());
     check_place(job)?;
@@ -227,6 +235,23 @@ fn train_under(
         backups.finish(user, || watchdog.feed());
     }
     outcome
+}
+
+/// Stops a run that only the earlier build can train, and collects it. This build cannot even read from that one's agents.
+fn stop_stranded(folder: &RunFolder, earlier: &Job, recovery: &Recovery, user: &User) -> Result<()> {
+    user.note("this build cannot train the run on, so it is stopped, and its epochs are collected");
+    let earlier = &crate::places::distrust(earlier, folder, user);
+    let mut session = Session::open(earlier, None, folder.clone(), user)?;
+    // Only for a command with the log does the launcher replace those agents.
+    session.log = Some(Log::open(&folder.path(EVENTS))?);
+    session.given_up.clone_from(&recovery.gone);
+    let Some(mut theirs) = session.find_cluster(earlier, false)?.assignment else { return Ok(()) };
+    crate::places::relocate(&mut theirs, earlier);
+    session.readdress(&mut theirs);
+    session.follow(theirs)?;
+    session.rest(REPLACE_AFTER)?;
+    session.close_log(&events::Event::Stopped { epoch: session.told().epoch })?;
+    session.give_back_machines()
 }
 
 /// Records which run the folder holds and what it waits for, before any epoch comes.

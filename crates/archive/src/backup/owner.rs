@@ -196,7 +196,12 @@ impl Backup {
         let (location, ours, home) = (self.location(), folder.0.display(), resolved(&folder.0));
         let (id, subject) = (folder.run_id()?, folder.subject()?);
         let is_writer = id.as_ref().is_some_and(|it| it.writer == owner.writer);
-        let elsewhere = owner.home.as_ref().filter(|it| resolved(it) != home);
+        // An earlier release recorded no home, but a copy's own job still names its original.
+        let last_home = owner
+            .home
+            .as_ref()
+            .or(subject.as_ref().map(|it| &it.job.run).filter(|_| self.newest().is_some()));
+        let elsewhere = last_home.filter(|it| resolved(it) != home);
         match (self.newest(), &subject, elsewhere) {
             (None, _, Some(theirs)) if !is_writer => bad_input!(
                 "{location} belongs to another run, in {}, which has yet to save an epoch there; name another \

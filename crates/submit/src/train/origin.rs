@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use stratum_archive::{Archive, Place, Predecessor, record_of};
 use stratum_base::{BadInput, bad_input};
+use stratum_cluster::arithmetic::Arithmetic;
 use stratum_cluster::assignment::{Inherited, Subject};
 use stratum_cluster::disk::{self, store_at};
 use stratum_cluster::run_folder::{CREDENTIALS, JOB, KEPT, REFERENCE_MACHINE, ROSTER, RunFolder, SALVAGED};
@@ -118,4 +119,14 @@ pub fn check_began_from(old: &Path, folder: &RunFolder, subject: &Subject) -> Re
         );
     }
     Ok(())
+}
+
+/// The job of a run that is left on Ray's machines, if this build cannot train it on. No Ctrl-C could ever stop that.
+pub fn stranded_job(folder: &RunFolder) -> Option<Job> {
+    let earlier = folder.subject().ok()??;
+    let is_left_on_ray = earlier.job.cluster.launcher == Launcher::Ray
+        && folder.may_be_training(&earlier.job).ok()?
+        && check_is_no_copy(folder, &earlier.job, &earlier.job).is_ok();
+    (is_left_on_ray && Arithmetic::of(&earlier).require_same(&earlier, &folder.0).is_err())
+        .then_some(earlier.job)
 }

@@ -6,8 +6,8 @@
 
 **Cause.** Frames and bits had changed, and the protocol's name had not.
 
-**Fix.** It is `stratum/5`, so the two fail the handshake.
+**Fix.** It is `stratum/5`, so the two fail the handshake. `train` warns once that it has refused such a caller.
 
 **Cost.** New commands cannot read from agents of the last release either, until those are restarted with the new build.
 
-**Test.** `the_last_release_is_not_spoken_to` in `wire/src/tls.rs`
+**Test.** `the_last_release_is_not_spoken_to` in `wire/src/tls.rs`, and `tests/test_true_answers.py::test_a_caller_of_the_last_release_is_named`

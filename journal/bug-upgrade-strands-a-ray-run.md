@@ -11,3 +11,7 @@
 **Test.** `tests/schedulers/test_ray_notices.py::test_train_replaces_the_agents_of_another_version`.
 
 **Cost.** The epoch under way is trained again, as after a blackout.
+
+**Tried again.** The testing of upgrades found a run that this build refuses for its bits. `train` ended before it reached Ray, so nothing could stop the old agents, or read from them.
+`train` now replaces them, stops the run and collects it before it refuses. That depends on the run's own job alone, so a mistake in the job file stops no sound run
+(`test_a_run_that_only_another_version_can_train_is_stopped_and_collected`).

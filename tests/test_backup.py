@@ -244,7 +244,7 @@ def test_a_restored_run_misses_only_the_epochs_that_its_backup_had(lab: Lab) -> 
         shutil.rmtree(path)
     for index in files.glob("*/index*"):
         index.unlink()
-    lab.stratum("train", job, "--redo-lost-epochs")
+    assert "kept epochs: 2, 4 and 5" in lab.stratum("train", job, "--redo-lost-epochs").stderr
     lab.stratum("verify", job.run)
     lab.stratum("verify", lab.train(job.update(training={"epochs": 7})))
     for copy in list(job.run.folder.glob("**/epochs/000003")):
@@ -316,3 +316,20 @@ def test_a_module_is_restored_as_an_earlier_tracer_wrote_it(
     shutil.rmtree(job.run)
     again = job.train(progress=False, redo_lost_epochs=True).history
     assert [it.seconds for it in again] == [it.seconds for it in history]
+
+
+def test_an_attaching_train_does_not_make_the_backup_look_behind(lab: Lab) -> None:
+    job = job_with(lab, files := lab.fresh("backup")).update(**grid(3, 1, machines=3, **MANUAL))
+    underway = Underway(lab, job)
+    join(lab, job, underway.train, "abc")
+    filed = job.run.folder / "backup.json"
+    underway.wait_for("a copy", lambda: filed.exists() and json.loads(filed.read_text())["epoch"])
+    underway.train.kill()
+    underway.train.wait()
+    goal = job.run.latest_epoch() + 10
+    wait_until("the machines' copy", lambda: epochs_in(files)[-1] > goal)
+    (train := lab.start("train", job)).join_address()
+    while True:
+        assert status_once_known(lab, job.run)["backup"]["epoch"] > goal
+        if job.run.latest_epoch() > goal or train.poll() is not None:
+            break

@@ -41,6 +41,7 @@ def test_no_address_or_path_is_taken_from_a_copy(lab, run):
 
         assert "`cluster.etcd`" in said("predict", copy, "a.npy", "--dataset", dataset)
         assert "`cluster.etcd`" in said("verify", run, "--recompute=1", "--dataset", dataset)
+        assert "`cluster.etcd`" in said("predict", copy, "a.npy", "--new-graph", dataset)
         assert "--dataset" in said("predict", copy, "a.npy", code=2)
 
 

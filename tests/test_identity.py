@@ -477,3 +477,16 @@ def test_a_job_that_slurm_does_not_take_claims_no_backup(lab: Lab) -> None:
         assert why in lab.stratum("train", job, code=code, env=path).stderr
         assert not list(backup.glob("*"))
         job.update(training={"epochs": 7})
+
+
+def test_a_machine_that_was_given_back_still_has_the_run_whose_folder_is_lost(lab: Lab) -> None:
+    train = lab.start("train", job := job_by_hand(lab))
+    for command in [train, *join(lab, job, train, "ab", "--exit-when-done")]:
+        command.finish()
+    shutil.rmtree(job.run)
+    [assignment] = lab.folder.glob("a/*/assignment")
+    shutil.copytree(assignment.parent, job.run.folder / "machines/a")
+    train = lab.start("train", job.update(training={"epochs": 8}), "--gone", "a,b")
+    join(lab, job, train, "xy")
+    assert "up to 6, from the run's folder" in train.finish()
+    assert job.run.history() == lab.reference(job).history()

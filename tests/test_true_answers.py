@@ -4,6 +4,8 @@ import json
 import re
 import shutil
 import signal
+import socket
+import ssl
 import sys
 
 import numpy as np
@@ -14,7 +16,7 @@ import graphs
 import stratum
 from faults import Underway, status
 from harness import grid, wait_until
-from sites import Site
+from sites import MANUAL, Site
 from stratum._command import Command, execute
 from test_foreign_runs import edit_assignment
 from test_report import figure
@@ -141,6 +143,7 @@ def test_runs_of_one_name_are_told_apart_on_the_page(lab, job):
     for parent in "ab":
         lab.stratum("reference", job, "--run", f"{parent}/seed0")
     lab.stratum("report", "a/seed0", "--compare", "b/seed0")
+    assert '/b/seed0"' in lab.stratum("report", "b/seed0", "--metrics").stdout
     assert '"name":"b/seed0"' in (lab.folder / "a/seed0/report.html").read_text()
 
 
@@ -177,7 +180,6 @@ def test_layers_that_add_up_only_by_overflowing_are_refused(lab, job):
     assert "must share" in lab.stratum("plan", job, code=2).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nobody logs the stall's end")
 def test_stalled_seconds_do_not_go_back_when_train_is_killed(lab, job):
     def stalled_seconds() -> float:
         metrics = lab.stratum("report", job.run, "--metrics").stdout
@@ -193,6 +195,29 @@ def test_stalled_seconds_do_not_go_back_when_train_is_killed(lab, job):
     lab.close()
     if stalled_seconds() < during:
         pytest.fail("the counter has gone back")
+    stopped, lines = stalled_seconds(), len(job.run.events())
+    lab.train(job.update(training={"epochs": job.run.latest_epoch() + 20}))
+    later = [it["time"] for it in job.run.events()[lines:] if it["event"] == "resumed"]
+    assert stopped <= stalled_seconds() <= stopped + (later[-1] - later[0])
+
+
+def test_a_name_that_no_machine_had_is_not_given_up(lab, job):
+    lab.train(job)
+    assert "--gone names m7," in lab.stratum("train", job, "--gone=m0,m7", code=2).stderr
+
+
+def test_a_senseless_listen_is_refused_with_any_launcher(lab, job):
+    job.update(cluster={"listen": "somewhere"})
+    assert "`cluster.listen`" in lab.stratum("train", job, code=2).stderr
+
+
+def test_a_caller_of_the_last_release_is_named(lab, job):
+    train = lab.start("train", job.update(cluster=MANUAL))
+    host, _, port = train.join_address().partition(":")
+    (tls := ssl.create_default_context()).set_alpn_protocols(["stratum/4"])
+    with socket.create_connection((host, int(port))) as plain, pytest.raises(OSError):
+        tls.wrap_socket(plain, server_hostname="stratum")
+    wait_until("the warning", lambda: "another version" in train.log.read_text(), 60)
 
 
 def test_agents_that_a_run_has_left_vouch_for_no_epoch(lab):

@@ -25,4 +25,5 @@ pub mod run_folder;
 pub mod run_state;
 pub mod sealed_json;
 pub mod slurm;
+pub mod stall_ends;
 pub mod verdicts;

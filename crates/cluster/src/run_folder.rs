@@ -10,6 +10,7 @@
 //! plan.json         the plan, as `stratum plan --json` prints it
 //! nodes.json        what each node used in the latest epoch
 //! slow.json         the machines that hold the others up now
+//! stalls.json       the ends of stalls that the log lacks
 //! backup.json       how far the job's `backup` has got
 //! trace.json        the timeline, if the job asks for one
 //! assignment.json   what the agents were last given, whether they have stopped, and the last check
@@ -66,6 +67,8 @@ pub const PLAN: &str = "plan.json";
 pub const NODES: &str = "nodes.json";
 /// The machines that are slow now.
 pub const SLOW: &str = "slow.json";
+/// The ends of stalls that the log lacks.
+pub const STALLS: &str = "stalls.json";
 /// How far the backup has got.
 pub const BACKUP: &str = "backup.json";
 /// The timeline.

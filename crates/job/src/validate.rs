@@ -255,6 +255,8 @@ impl Job {
             "cluster.ports",
             "is too narrow; allow one for each of a machine's nodes, and a dozen more",
         )?;
+        let has_port = |it: &String| it.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        require(cluster.listen.as_ref().is_none_or(has_port), "cluster.listen", "is no HOST:PORT")?;
         let Some(etcd) = &cluster.etcd else { return Ok(()) };
         let is_url =
             |it: &String| ["http://", "https://"].iter().any(|start| it.to_lowercase().starts_with(start));

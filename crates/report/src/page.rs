@@ -89,7 +89,7 @@ impl Snapshot<'_> {
             "others": self.others,
             "grad_norms": { "first": norms().next(), "latest": norms().next_back() },
             "latest": Vec::from_iter(latest.map(|it| Saved { facts: self.as_now(&it.facts), ..it.clone() })),
-            "outages": self.history.outages,
+            "outages": Vec::from_iter(self.outages()),
             "remarks": self.history.remarks,
             "stalled_seconds": self.stalled_seconds(),
             "nodes": self.nodes,

@@ -10,10 +10,11 @@ use stratum_archive::Place;
 use stratum_archive::status::{State, Status, status};
 use stratum_base::{NodeId, Partition, Stage, bad_input};
 use stratum_cluster::run_folder::{DATASET, EVENTS, JOB, NODES, PLAN, RunFolder};
+use stratum_cluster::stall_ends::StallEnds;
 use stratum_graph::Meta;
-use stratum_job::Job;
+use stratum_job::{Job, Launcher};
 
-use crate::history::History;
+use crate::history::{History, Outage};
 
 /// An entry of `nodes.json`: what a node used in its latest epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +46,7 @@ pub struct Snapshot<'a> {
     pub(crate) time: f64,
     pub(crate) status: Status,
     pub(crate) history: &'a History,
+    stall_ends: StallEnds,
     pub(crate) job: Option<Job>,
     pub(crate) dataset: Option<Meta>,
     pub(crate) plan: Option<serde_json::Value>,
@@ -76,7 +78,18 @@ impl Observer {
         let (job, dataset, plan) = (run.read(JOB)?, run.read(DATASET)?, run.read(PLAN)?);
         // This one is not synced, and is written anew every few seconds.
         let nodes = run.read(NODES).ok().flatten().unwrap_or_default();
-        Ok(Snapshot { run, time, status, history, job, dataset, plan, nodes, others: Vec::new() })
+        Ok(Snapshot {
+            run,
+            time,
+            status,
+            history,
+            stall_ends: StallEnds::read(run),
+            job,
+            dataset,
+            plan,
+            nodes,
+            others: Vec::new(),
+        })
     }
 }
 
@@ -99,12 +112,25 @@ impl Snapshot<'_> {
         logged.len() + later.take_while(|&epoch| epoch <= self.status.epoch).count()
     }
 
-    /// Time in all stalls so far. One that was never seen to end counts only while the run is stalled.
+    /// The log's stalls. One in which `stratum train` was killed ends there.
+    pub(crate) fn outages(&self) -> impl Iterator<Item = Outage> {
+        let is_over = self.status.state != State::Stalled;
+        self.history.outages.iter().map(move |it| {
+            let ended = self.stall_ends.end_of(it.began, it.ended);
+            Outage { ended: ended.or(is_over.then(|| self.last_seen(it))), ..it.clone() }
+        })
+    }
+
+    fn last_seen(&self, outage: &Outage) -> f64 {
+        self.stall_ends.last_seen.max(outage.began)
+    }
+
+    /// Time in all stalls so far. One that lasts counts as far as is on record, so that the sum never falls.
     pub(crate) fn stalled_seconds(&self) -> f64 {
-        let now = (self.status.state == State::Stalled).then_some(self.time);
-        let lengths =
-            self.history.outages.iter().filter_map(|outage| Some(outage.ended.or(now)? - outage.began));
-        lengths.fold(0.0, |total, seconds| total + seconds)
+        // Under Slurm no command need be alive in a stall, and others log its end.
+        let is_slurms = self.job.as_ref().is_some_and(|job| job.cluster.launcher == Launcher::Slurm);
+        let so_far = |it: &Outage| if is_slurms { self.time } else { self.last_seen(it) };
+        self.outages().fold(0.0, |total, it| total + (it.ended.unwrap_or(so_far(&it)) - it.began))
     }
 
     /// Bytes of the latest epoch, by the machines that they left and reached.

@@ -1,7 +1,10 @@
 //! What the user has said of lost machines and epochs, and is told of copies that could be lost together.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 
+use anyhow::Result;
+use stratum_base::bad_input;
 use stratum_cluster::assignment::Assignment;
 use stratum_job::{Job, Launcher};
 use stratum_protocol::monitor::Event;
@@ -50,7 +53,34 @@ impl Session<'_> {
         self.losses.leave = Some(Leave { up_to: known.fold(logged, u64::max), without, best, logged });
     }
 
-    /// Whether that leave still holds. Assignments carry it on for good, but it is spent once the run has got further.
+    /// Refuses a name in `--gone` that is known neither to the run's folder, nor to its machines and their `assignments`.
+    pub fn check_gone(&self, assignments: &[&Assignment]) -> Result<()> {
+        // Ray's former hosts go by their addresses, and may be listed only on each other's disks.
+        let mut unknown = Vec::from_iter(self.given_up.iter().filter(|it| it.parse::<IpAddr>().is_err()));
+        if unknown.is_empty() {
+            return Ok(());
+        }
+        let (filed, roster, stores) = (self.folder.assignment()?, self.roster(), self.folder.machines());
+        let mut known = BTreeSet::from_iter(roster.contacts().keys().chain(&stores));
+        for Assignment { spec, .. } in filed.iter().chain(assignments.iter().copied()) {
+            known.extend(spec.machines.iter().chain(&spec.others).chain(&spec.gone));
+        }
+        for log in self.log.iter().map(|log| log.state()) {
+            known.extend(
+                log.agents().map(|(name, _)| name).chain(log.stall.iter().flat_map(|it| &it.machines)),
+            );
+        }
+        for run in self.statuses.values().filter_map(|it| it.heartbeat.run.as_ref()) {
+            known.extend(run.placement.iter().chain(run.obstacle.iter().flat_map(|it| &it.machines)));
+        }
+        unknown.retain(|name| !known.contains(&Machine::from(name.as_str())));
+        if !unknown.is_empty() {
+            bad_input!("--gone names {}, but the run knows only of {}", listed(unknown), listed(known));
+        }
+        Ok(())
+    }
+
+    /// Whether the leave still holds. Assignments carry it on for good, but it is spent once the run has got further.
     pub fn may_go_back(&self) -> bool {
         self.losses.leave.as_ref().is_some_and(|leave| self.told().epoch <= leave.up_to)
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Cursor, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::mpsc::{self, Receiver};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -28,9 +28,12 @@ use stratum_cluster::net::{
     Answer, Caller, Client, Contact, Directory, Follow, Interface, MemberAddresses, Message, PortWatch,
     Query, Received, Roster, Sender, Server, ShardFile, Status, bytes_answer, json_answer, resolve,
 };
+use stratum_cluster::process::unix_time;
 use stratum_cluster::process::{Clock, background, gather, location};
+use stratum_cluster::run_folder::STALLS;
 use stratum_cluster::run_folder::{ASSIGNMENT, CREDENTIALS, ETCD, EVENTS, IDS, PLACEMENT, ROSTER, RunFolder};
 use stratum_cluster::run_state::{Filing, FolderState};
+use stratum_cluster::stall_ends::StallEnds;
 use stratum_cluster::verdicts::{Recomputed, Verdicts};
 use stratum_job::{ClusterSpec, EtcdSpec, Job, Launcher, Ports};
 use stratum_launcher::{FormerHosts, Launch, Shutdown};
@@ -576,6 +579,14 @@ impl<'a> Session<'a> {
             return;
         }
         self.looked_at = now;
+        if stratum_wire::has_refused_another_version() {
+            static TOLD: Once = Once::new();
+            TOLD.call_once(|| self.user.warn("a caller was refused, and may be an agent of another version of Stratum; upgrade and restart any such"));
+        }
+        if self.told().stalled {
+            let (folder, seen) = (self.folder.clone(), unix_time().as_secs_f64());
+            self.files.put(STALLS, move || Ok(_ = StallEnds::note(&folder, seen)));
+        }
         if let Some(monitor) = &mut self.monitor {
             (progress::look() == Pace::Moving).then(|| monitor.on_progress(now));
             return;

@@ -20,6 +20,7 @@ use stratum_cluster::process::give_back_memory;
 use stratum_cluster::run_folder::{
     ASSIGNMENT, ATTACHING, CREDENTIALS, DATASET, EVENTS, JOB, KEPT, PLAN, RunFolder, SLOW, SLURM,
 };
+use stratum_cluster::stall_ends::StallEnds;
 use stratum_job::{Job, Launcher};
 use stratum_launcher::check_open_files;
 use stratum_launcher::machines_with_spares;
@@ -166,6 +167,10 @@ fn train_under(
     folder.write_durably(DATASET, &subject.dataset)?;
     let mut log = Log::open(&folder.path(EVENTS))?;
     log_missed_stall(&folder, &mut log)?;
+    // A job that Slurm starts again has been stalled all the while.
+    if job.cluster.launcher != Launcher::Slurm {
+        _ = StallEnds::close(&folder, log.state());
+    }
     let (earlier, state) = (folder.assignment()?, folder.state()?);
     if let (Some(now), Some(earlier)) = (&subject.arithmetic, &earlier) {
         now.warn_unless_comparable(&earlier.subject);
@@ -208,6 +213,7 @@ fn train_under(
                 "{} machines are emulated on this host, so the copies of each epoch share one physical disk",
                 machines.len()
             ));
+            run.session.check_gone(&[&assignment])?;
             run.session.emulate(job, &machines)?;
             run.begin(assignment, Some(prediction), &recovery)?;
         }
@@ -390,6 +396,7 @@ impl Run<'_> {
         may_attach: bool,
     ) -> Result<()> {
         let found = self.session.find_cluster(&subject.job, recovery.new_etcd)?;
+        self.session.check_gone(found.assignment.as_ref().as_slice())?;
         if may_attach {
             self.attach(subject, found.assignment.as_ref(), recovery)?;
         }

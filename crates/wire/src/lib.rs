@@ -30,4 +30,5 @@ pub use frame::{FRAME_OVERHEAD_BYTES, Incoming, Outgoing};
 pub use link::Link;
 pub use listener::Listener;
 pub use loan::Loan;
+pub use tls::has_refused_another_version;
 pub use waker::Waker;

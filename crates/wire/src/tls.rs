@@ -3,6 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -20,6 +21,13 @@ use crate::{PemFiles, SERVER_NAME};
 
 /// Ends that speak different versions of the protocol fail the handshake.
 const PROTOCOL: &str = "stratum/5";
+
+static HAS_REFUSED_ANOTHER_VERSION: AtomicBool = AtomicBool::new(false);
+
+/// Whether this process has refused a caller for that. The caller cannot tell why.
+pub fn has_refused_another_version() -> bool {
+    HAS_REFUSED_ANOTHER_VERSION.load(Relaxed)
+}
 
 /// The most that the other end may have sent of a handshake before rustls can use it.
 const MOST_HANDSHAKE_BYTES: usize = 16 << 10;
@@ -126,6 +134,9 @@ impl Handshake {
     /// Lets rustls use what has come, or make one record. Returns whether it may have more to do.
     fn step(&mut self) -> io::Result<bool> {
         fn follow<T>(status: UnbufferedStatus<T>, unsent: &mut Vec<u8>) -> io::Result<(usize, bool)> {
+            if matches!(status.state, Err(rustls::Error::NoApplicationProtocol)) {
+                HAS_REFUSED_ANOTHER_VERSION.store(true, Relaxed);
+            }
             match status.state.map_err(invalid)? {
                 ConnectionState::EncodeTlsData(mut record) => {
                     let start = unsent.len();

@@ -251,7 +251,7 @@ impl Backup {
         let (folder, place) = (RunFolder(home.into()), |location: &str| resolved(location.as_ref()));
         let named = folder.subject().ok().flatten().and_then(|it| it.job.training.backup);
         named.is_some_and(|it| place(&it) == place(self.location()))
-            && matches!(folder.run_id(), Ok(Some(id)) if id.writer == owner.writer)
+            && (owner.home.is_none() || matches!(folder.run_id(), Ok(Some(id)) if id.writer == owner.writer))
     }
 
     /// Makes it the backup of the run in `folder`, unless it is another's.

@@ -8,7 +8,7 @@ use stratum_cluster::run_folder::{ASSIGNMENT, JOB, KEPT, NAMES, RunFolder};
 use stratum_cluster::run_state::{Filing, FolderState};
 use stratum_protocol::backup::{Restored, prerequisites};
 use stratum_protocol::store::{Reading, Store};
-use stratum_protocol::{Epoch, Goal, RunSpec};
+use stratum_protocol::{Epoch, Goal, RunSpec, listed};
 
 use super::{Backup, Description};
 use crate::export::fetch;
@@ -54,6 +54,13 @@ impl Backup {
         };
         let mut had = &self.epochs() | &[0].into();
         had.extend(folder.stores().iter().flat_map(|(_, path)| store_at(path).list().unwrap_or_default()));
+        let commit_log = store.survey(0).commit_log;
+        let is_skipped =
+            |epoch: &Epoch| !had.contains(epoch) && commit_log.latest().is_some_and(|it| it.keeps(*epoch));
+        let skipped = Vec::from_iter(commit_log.since(0).iter().map(|it| it.epoch).filter(is_skipped));
+        if !skipped.is_empty() && filing.assignment.subject.id.is_some() {
+            warn(format_args!("the backup never had these kept epochs: {}", listed(skipped)));
+        }
         filing.assignment.subject.restored = self.newest().map(|it| Restored::new(it, &had));
         folder.write_durably(ASSIGNMENT, &filing).map(|()| newest)
     }

@@ -10,4 +10,4 @@
 
 **Cost.** New commands cannot read from agents of the last release either, until those are restarted with the new build.
 
-**Test.** `the_last_release_is_not_spoken_to` in `wire/src/tls.rs`, and `tests/test_true_answers.py::test_a_caller_of_the_last_release_is_named`
+**Test.** `the_last_release_is_not_spoken_to` in `wire/src/tls.rs`

@@ -4,8 +4,6 @@ import json
 import re
 import shutil
 import signal
-import socket
-import ssl
 import sys
 
 import numpy as np
@@ -16,7 +14,7 @@ import graphs
 import stratum
 from faults import Underway, status
 from harness import grid, wait_until
-from sites import MANUAL, Site
+from sites import Site
 from stratum._command import Command, execute
 from test_foreign_runs import edit_assignment
 from test_report import figure
@@ -209,15 +207,6 @@ def test_a_name_that_no_machine_had_is_not_given_up(lab, job):
 def test_a_senseless_listen_is_refused_with_any_launcher(lab, job):
     job.update(cluster={"listen": "somewhere"})
     assert "`cluster.listen`" in lab.stratum("train", job, code=2).stderr
-
-
-def test_a_caller_of_the_last_release_is_named(lab, job):
-    train = lab.start("train", job.update(cluster=MANUAL))
-    host, _, port = train.join_address().partition(":")
-    (tls := ssl.create_default_context()).set_alpn_protocols(["stratum/4"])
-    with socket.create_connection((host, int(port))) as plain, pytest.raises(OSError):
-        tls.wrap_socket(plain, server_hostname="stratum")
-    wait_until("the warning", lambda: "another version" in train.log.read_text(), 60)
 
 
 def test_agents_that_a_run_has_left_vouch_for_no_epoch(lab):

@@ -142,6 +142,15 @@ fn all_but_one_know_the_latest_epoch_without_etcd() {
     assert_eq!(latest("a b c", &["a", "c"].map(|name| (name, all_synced(training(7, 4))))), Exactly(7));
 }
 
+/// A known issue. Two that were replaced long ago may have come back a moment ago, as spares that took the last copies.
+#[test]
+#[should_panic(expected = "machines without a slot are missed")]
+fn machines_that_were_replaced_are_not_missed_without_etcd() {
+    let workers = ["a", "b"].map(|name| (name, all_synced(in_an_epoch(7, 4))));
+    assert_eq!(latest("a b", &workers), Exactly(7));
+    assert_eq!(latest("a b c d", &workers), Exactly(7), "machines without a slot are missed");
+}
+
 /// The only one to have heard that epoch 8 is published, `seconds` ago.
 fn first_to_hear(seconds: u64) -> Heartbeat {
     told(all_synced(in_an_epoch(8, seconds)), |run| (run.saved, run.witnessed) = (Some(8), 7))

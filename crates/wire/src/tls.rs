@@ -207,6 +207,14 @@ mod tests {
         let (mut theirs, mut accepted) = (ServerConnection::new(earlier.into())?, listener.accept()?.0);
         std::thread::spawn(move || theirs.complete_io(&mut accepted));
         assert!(credentials.tls().client()?.advance(&socket).is_err());
+
+        let mut earlier = ClientConfig::clone(&credentials.tls().client);
+        earlier.alpn_protocols = vec![b"stratum/4".into()];
+        let mut theirs = rustls::ClientConnection::new(earlier.into(), SERVER_NAME.try_into()?)?;
+        let mut socket = TcpStream::connect(listener.local_addr()?)?;
+        std::thread::spawn(move || theirs.complete_io(&mut socket));
+        assert!(credentials.tls().server()?.advance(&listener.accept()?.0).is_err());
+        assert!(has_refused_another_version());
         Ok(())
     }
 

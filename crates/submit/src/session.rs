@@ -583,7 +583,8 @@ impl<'a> Session<'a> {
             static TOLD: Once = Once::new();
             TOLD.call_once(|| self.user.warn("a caller was refused, and may be an agent of another version of Stratum; upgrade and restart any such"));
         }
-        if self.told().stalled {
+        // Before there is a monitor, any write would pass for the command's own progress.
+        if self.stalled_since.is_some() && self.log.is_some() {
             let (folder, seen) = (self.folder.clone(), unix_time().as_secs_f64());
             self.files.put(STALLS, move || Ok(_ = StallEnds::note(&folder, seen)));
         }

@@ -52,3 +52,17 @@ def test_the_times_measured_on_real_machines_were_predicted_within_15_percent():
     series = json.loads((ROOT / "benchmarks/scaling.json").read_text())
     runs = [run for curve in series for run in curve["points"].values()]
     assert max(abs(run["predicted_seconds"] / run["epoch_seconds"] - 1) for run in runs) <= 0.15
+
+
+@pytest.mark.parametrize(("column", "precision"), [(2, "float32"), (3, "int8")])
+def test_halvards_page_has_the_figures_of_his_plan(lab, column: int, precision: str) -> None:
+    job = lab.fresh("job.toml")
+    text = (ROOT / "examples/halvard/job.toml").read_text()
+    job.write_text(f"{text}\n[training]\nprecision = '{precision}'\n")
+    plan = json.loads(lab.stratum("plan", job, "--vertices=400e6", "--edges=12e9", "--json").stdout)
+    table = (ROOT / "docs/halvard.md").read_text().partition("| at 25 Gbit/s |")[2]
+    assert [row.split("|")[column].strip(" *") for row in table.splitlines()[2:5]] == [
+        f"{plan['epoch_seconds'] / 60:.1f} min",
+        f"{plan['peak_node_bytes'] / 1e9:.0f} GB",
+        f"{plan['expected_bytes'] / 1e12:.0f} TB; {plan['usual_bytes'] / 1e12:.0f} TB",
+    ]

@@ -1,4 +1,4 @@
-# K19: Without `train` a run never shrank (open for three machines, and for full ones)
+# K19: Without `train` a run never shrank (open for three machines)
 
 **How it showed.** With `train` detached, a machine that was lost with no spare stalled the run. The stall was told by `status`, and nothing saved was lost.
 
@@ -39,3 +39,9 @@ The simulation's `--detached` had left out a `train` that is cut off during a pa
 against a stall that it had put into the numbers of the pass. The user was told of all those nodes. It now uses one numbering, and the combination is back.
 
 **Tried again,** by reading `leeway.rs`, `resizing.rs` and how a command takes a shrunk run over. No way to lose an epoch or to hang was found. Nothing was run for it.
+
+**Full machines shrink too.** The elected agent's planner can split the job anew, but it was held to the same least number of machines as a move under the old plan, and that number came from the vacancies.
+So a run with one large node on each machine, like Halvard's, never shrank. The least number is now three quarters, whatever the room.
+That alone did not pass the test. The fastest plan for the survivors used one machine, was too small to be allowed, and was dropped in silence. The planner now tries again with all nodes.
+The cost is that `status` and `--new-etcd` take three quarters of such a run's machines for a possible run too, as they did for all others.
+`test_it_shrinks_onto_machines_that_have_no_room_for_another_node` in `tests/test_planning_alone.py` failed before (seen). Full machines that cannot read the dataset still need `train`.

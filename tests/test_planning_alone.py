@@ -6,8 +6,9 @@ from pathlib import Path
 
 import pytest
 
+import graphs
 from faults import Underway, await_status, status
-from harness import Background, Lab, wait_until
+from harness import Background, Lab, grid, wait_until
 from sites import MANUAL
 from test_passes import end, join
 from test_supply import bucket  # noqa: F401
@@ -43,4 +44,20 @@ def test_a_detached_run_grows_and_shrinks(lab: Lab, bucket: Path, kind: str) -> 
     underway.save_more()
     assert f"onto {machines} machines" in run.events("replanned")[0]["reason"]
     assert json.loads((run.folder / "plan.json").read_text())["partitions"] == machines
+    underway.conclude()
+
+
+def test_it_shrinks_onto_machines_that_have_no_room_for_another_node(lab: Lab) -> None:
+    job = lab.job(lab.dataset(graphs.messy()), **grid(4, 1, machines=4, cores=1, **MANUAL))
+    peak_bytes = json.loads(lab.stratum("plan", job, "--json").stdout)["peak_node_bytes"]
+    room = f"{peak_bytes * 3 // 2}B"
+    underway = Underway(lab, job.update(cluster={"memory": room, "machine_memory": room}))
+    agents = join(lab, job, underway.train, "abcd")
+    underway.save_more()
+    underway.train.kill()
+    end(agents[3])
+    await_word(agents, "onto 3 machines: machine d is gone")
+    await_status(lab, status(lab, job.run)["epoch"] + 3, job.run)
+    underway = Underway(lab, job)
+    underway.save_more()
     underway.conclude()

@@ -40,16 +40,11 @@ impl Leeway {
             let memory = (room.memory_bytes / node_memory_bytes.max(1)).saturating_sub(nodes.len() as u64);
             Some(memory.min(disk / disk_bytes.max(1)))
         };
-        let vacancies =
-            Option::<Vec<_>>::from_iter(rooms.iter().zip(&spec.needs).zip(&spec.slots).map(vacancies))?;
-        let (slots, all) = (spec.slots.len(), vacancies.iter().fold(0u64, |all, &it| all.saturating_add(it)));
-        // A machine that is lost takes its own vacancies along, and its nodes fill others.
-        let cost = |(nodes, own): (&Vec<_>, &u64)| own.saturating_add(nodes.len() as u64);
-        let mut costs = Vec::from_iter(spec.slots.iter().zip(&vacancies).map(cost));
-        costs.sort();
-        let affordable =
-            costs.into_iter().scan(all, |left, cost| left.checked_sub(cost).inspect(|&it| *left = it));
-        let fewest_slots = (slots - affordable.count().min(slots / ONE_IN)).max(spec.copies);
+        let slots = spec.slots.len();
+        let vacancies = Option::from_iter(rooms.iter().zip(&spec.needs).zip(&spec.slots).map(vacancies))
+            .unwrap_or(vec![0; slots]);
+        // Machines with no vacancy may still hold the nodes of another plan.
+        let fewest_slots = (slots - slots / ONE_IN).max(spec.copies);
         let node = Room { memory_bytes: node_memory_bytes, disk_bytes };
         (fewest_slots < slots).then_some(Self { fewest_slots, node, vacancies })
     }
@@ -201,7 +196,9 @@ mod tests {
 
     #[test]
     fn no_machine_is_given_more_than_it_has_room_for() {
-        assert_eq!([spec("a b c d", 29, 999).leeway, spec("a b c d", 999, 69).leeway], [None, None]);
+        for full in [spec("a b c d", 29, 999), spec("a b c d", 999, 69)] {
+            assert_eq!(full.without(&full.machines, &names("c"), 0), None);
+        }
         let (all, room) = (spec("a b c d e f g h", 30, 70), Room { memory_bytes: 30, disk_bytes: 70 });
         let seven = all.without(&all.machines, &names("c"), 0).unwrap();
         assert_eq!(Vec::from_iter(seven.slots.iter().map(Vec::len)), [3, 3, 2, 2, 2, 2, 2]);
@@ -215,12 +212,16 @@ mod tests {
     }
 
     #[test]
-    fn silent_machines_that_lack_the_room_for_all_nodes_are_no_run() {
+    fn machines_that_lack_the_room_for_all_nodes_go_on_only_under_another_plan() {
         let mut all = spec("a b c d e f g h", 20, 999);
         let mut rooms = vec![Room { memory_bytes: 20, disk_bytes: 999 }; 8];
         rooms[0].memory_bytes = 50;
         all.leeway = Leeway::of(&all, 10, &rooms);
-        assert!(all.could_run_on(7) && !all.could_run_on(6));
+        assert!(all.without(&all.machines, &names("h"), 0).is_some());
+        assert_eq!(all.without(&all.machines, &names("g h"), 0), None);
+        let replanned = |machines| all.replanned(&all.machines, spec(machines, 20, 999), 0);
+        assert!(replanned("a b c d e f").is_some() && replanned("a b c d e").is_none());
+        assert!(all.could_run_on(6) && !all.could_run_on(5));
     }
 
     #[test]

@@ -12,6 +12,7 @@ use anyhow::Result;
 use stratum_base::timeouts::{SHRINK_PATIENCE, SILENCE};
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::net::{Client, Usage};
+use stratum_job::{Job, PlanSpec};
 use stratum_plan::Cell;
 use stratum_planner::{Due, Findings, Former, Measured, Move, Prediction, Reviews, Running, Spent, Witness};
 use stratum_protocol::monitor::Event;
@@ -179,11 +180,7 @@ impl Replanner {
                 {
                     complaint.into_iter().for_each(|complaint| run.complain(complaint));
                 }
-                outcome
-                    .ok()
-                    .flatten()
-                    .filter(|it| it.assignment.spec.slots.len() >= run.least_machines())
-                    .map_or(Review::None, |found| Review::Found(found.into()))
+                outcome.ok().flatten().map_or(Review::None, |found| Review::Found(found.into()))
             }
             review => review,
         };
@@ -350,17 +347,27 @@ impl Replanner {
             },
         };
         let (dataset, (sender, windows)) = (self.dataset.clone(), mpsc::channel());
-        let mut scout = self.scout(run, windows);
+        let (mut scout, least_machines) = (self.scout(run, windows), run.least_machines());
         let thread = std::thread::spawn(move || {
             let running = scout.running.clone();
             let link_rates = if probes_links { scout.link_rates() } else { None };
-            review(
-                &running,
-                &dataset,
-                epochs_left,
-                &scout.survey(Findings { link_rates, ..findings }),
-                &mut scout,
-            )
+            let (findings, pins) =
+                (scout.survey(Findings { link_rates, ..findings }), &running.subject.job.plan);
+            let mut best_with = |pins| review(&running, pins, &dataset, epochs_left, &findings, &mut scout);
+            let is_allowed = |it: &Replanned| it.assignment.spec.slots.len() >= least_machines;
+            let mut best = best_with(pins.clone())?;
+            // The fastest plan may leave more machines idle than the run is allowed to do without.
+            if !findings.lost.is_empty() && best.as_ref().is_some_and(|it| !is_allowed(it)) {
+                let (partitions, stages, layers_per_stage) = Default::default();
+                best = best_with(PlanSpec {
+                    use_all_nodes: true,
+                    partitions,
+                    stages,
+                    layers_per_stage,
+                    ..pins.clone()
+                })?;
+            }
+            Ok(best.filter(is_allowed))
         });
         self.review = Review::UnderWay(thread, Some(sender));
     }
@@ -424,13 +431,14 @@ fn timings(Assignment { plan, resources, node_seconds, .. }: &Assignment, window
 
 fn review(
     running: &Assignment,
+    pins: PlanSpec,
     dataset: &ClusterGraph,
     epochs_left: u64,
     findings: &Findings,
     scout: &mut Scout,
 ) -> Result<Option<Replanned>> {
     let Assignment { subject, plan, resources, .. } = running;
-    let (job, model) = (&subject.job, &subject.model);
+    let (job, model) = (&Job { plan: pins, ..subject.job.clone() }, &subject.model);
     let left = resources.machines.len() - findings.lost.len() + findings.joined.len();
     super::check_machines(job, left)?;
     let found = stratum_planner::replan(

@@ -45,3 +45,5 @@ So a run with one large node on each machine, like Halvard's, never shrank. The 
 That alone did not pass the test. The fastest plan for the survivors used one machine, was too small to be allowed, and was dropped in silence. The planner now tries again with all nodes.
 The cost is that `status` and `--new-etcd` take three quarters of such a run's machines for a possible run too, as they did for all others.
 `test_it_shrinks_onto_machines_that_have_no_room_for_another_node` in `tests/test_planning_alone.py` failed before (seen). Full machines that cannot read the dataset still need `train`.
+
+A build that checks for overflow also showed that a shrunk run, with more nodes than seats, counted billions of idle nodes. It now counts none.

@@ -230,7 +230,7 @@ impl Prediction {
         let mut prediction = Self {
             partitions: split.partitions(),
             stages: layout.stages,
-            idle_nodes: resources.nodes() - layout.nodes(),
+            idle_nodes: resources.nodes().saturating_sub(layout.nodes()),
             machines: layout.placement.machines,
             together: layout.placement.together,
             threads: layout.threads(),

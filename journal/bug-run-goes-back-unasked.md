@@ -99,3 +99,6 @@ after its last copy have the bytes of a plain blackout, the backup's included. O
 
 **One machine after a blackout** once gave its last record as the latest epoch if it heard a coordinator, and now two must answer. `one_machine_that_has_restarted_cannot_know_whether_its_last_record_counts` shows why:
 the same heartbeat goes with epoch 8 if the others have restarted too, and with 7 if they have not.
+
+**Tried again.** The testing of that fix found an original that was called outdated, because its copy had trained on with the same backup, as f70ca5ab allowed. The backup is now no witness for readers while another folder
+that last wrote it is still there. The test of the folder's old image has that case.

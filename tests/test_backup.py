@@ -18,6 +18,7 @@ import stratum
 from faults import Underway, status
 from harness import Job, Lab, grid, wait_until
 from sites import MANUAL
+from test_from import successor
 from test_passes import end, join
 from test_supply import bucket  # noqa: F401
 
@@ -257,8 +258,12 @@ def test_an_old_image_of_the_folder_neither_answers_nor_trains_beside_its_backup
     image = shutil.copytree(run, lab.fresh("image"))
     saves = lab.train(job.update(training={"epochs": 9})).events("epoch_saved")
     assert status(lab, image)["epoch"] == 6
-    shutil.rmtree(run)
+    twin = successor(lab, job, 9)
+    run.folder.rename(twin.run)
+    lab.train(twin)
     image.rename(run)
+    assert status(lab, run)["epoch"] == 6
+    shutil.rmtree(twin.run)
     for command in (["status", run], ["export", run, "out"], ["predict", run, "out.npy"]):
         assert "which has epoch 9" in lab.stratum(*command, code=1).stderr
     assert "--redo-lost-epochs" in lab.stratum("train", job, code=2).stderr

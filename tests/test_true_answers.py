@@ -216,3 +216,19 @@ def test_agents_that_a_run_has_left_vouch_for_no_epoch(lab):
     cluster, epochs = {"launcher": "local", "listen": None}, site.run.latest_epoch() + 2
     lab.train(site.underway.job.update(cluster=cluster, training={"epochs": epochs}))
     assert "has left these machines" in lab.stratum("status", *place, code=1).stderr
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="no copy of the record is left"
+)
+def test_a_log_is_completed_though_an_old_record_has_rotted_everywhere(lab, job):
+    run = lab.train(job.update(training={"epochs": 6, "keep_epochs": 1, "eval_every": 0}))
+    (run.folder / "events.jsonl").unlink()
+    for ledger in run.folder.rglob("ledger"):
+        sound = ledger.read_bytes()
+        assert b'"epoch":2,' in sound
+        ledger.write_bytes(sound.replace(b'"epoch":2,', b'"epoch":0,'))
+    logged = [it[0] for it in lab.train(job).history()]
+    assert {1, 3, 4, 5, 6} <= set(logged)
+    if 2 not in logged:
+        pytest.fail("the log skips epoch 2")

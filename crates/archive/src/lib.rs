@@ -140,18 +140,15 @@ impl Archive {
         .map(Self::held_to_backup)
     }
 
-    /// A folder that has come back from an old image has no machine to say so. A copy beside its original is a run of its own.
+    /// A folder that has come back from an old image has no machine to say so.
     fn held_to_backup(mut self) -> Self {
         let is_alone = self.is_whole && self.follower.is_none();
-        let job = self.assignment.as_ref().map(|it| &it.subject.job).filter(|job| {
-            (is_alone && job.training.backup.is_some())
-                && (job.run.canonicalize().ok() == self.folder.0.canonicalize().ok()
-                    || !job.run.join(ASSIGNMENT).exists())
-        });
-        let location = job.and_then(|it| it.training.backup.as_ref());
+        let location = self.assignment.as_ref().and_then(|it| it.subject.job.training.backup.as_ref());
         self.outdated = location
-            .filter(|it| places::may_read(places::BACKUP, it, &self.folder))
-            .and_then(|it| backup::shows_outdated(it, &self.folder));
+            .filter(|it| is_alone && places::may_read(places::BACKUP, it, &self.folder))
+            .and_then(|it| {
+                backup::shows_outdated(it, &self.folder).filter(|_| !backup::is_of_a_twin(it, &self.folder))
+            });
         self.saved = Saved::new(self.saved.epoch(), self.saved.is_latest() && self.outdated.is_none());
         self
     }

@@ -44,7 +44,7 @@ pub(crate) use self::health::lag;
 pub use self::keeper::{Keeper, Progress};
 use self::owner::Owner;
 pub use self::owner::{check_place, is_backup};
-pub use self::witness::{newest_of, shows_outdated};
+pub use self::witness::{is_of_a_twin, newest_of, shows_outdated};
 
 const RUN: &str = "run";
 const INDEX: &str = "index";

@@ -3,6 +3,8 @@
 //! Disks and folders that come back from old images look just like the latest. The backup lies elsewhere, and so can
 //! show that they are not. It may lag, and so never shows that they are.
 
+use std::os::unix::fs::MetadataExt;
+
 use anyhow::{Result, ensure};
 use stratum_base::timeouts::PROMPT;
 use stratum_cluster::assignment::Subject;
@@ -11,7 +13,7 @@ use stratum_cluster::process::within;
 use stratum_cluster::run_folder::RunFolder;
 use stratum_protocol::{Epoch, REDO};
 
-use super::{Backup, Owner};
+use super::{Backup, Description, Owner, RUN};
 use crate::last_recorded;
 
 /// The newest epoch that `writer` has put into the backup at `location`, unless the run of `subject` has gone back
@@ -42,4 +44,20 @@ pub fn shows_outdated(location: &str, folder: &RunFolder) -> Option<String> {
             )
         })
     })?
+}
+
+/// Whether the backup was last written from another folder that is still there. Of a folder and its copy, each is a run of
+/// its own, and an earlier release let both write.
+pub fn is_of_a_twin(location: &str, folder: &RunFolder) -> bool {
+    let (location, ours) = (location.to_owned(), folder.0.clone());
+    let twin = move || {
+        let mut backup = Backup::unlisted(&location).ok()?;
+        backup.owner = Owner::read(&backup.files).ok()?;
+        let described = backup.files.get_either::<Description>(&backup.twins(RUN)).if_good().ok()??;
+        let theirs = RunFolder(described.assignment.subject.job.run);
+        // One folder may be mounted in two places.
+        let [one, other] = [&ours, &theirs.0].map(|it| it.metadata().ok().map(|it| it.ino()));
+        Some(one != other && theirs.is_a_run())
+    };
+    within(PROMPT, twin).flatten().unwrap_or(false)
 }

@@ -293,3 +293,29 @@ fn empty_machines_that_join_as_the_coordinator_leaves_do_not_outvote_those_that_
     assert!(world.committed() > before + 10);
     Ok(())
 }
+
+#[test]
+fn a_machine_that_left_while_no_nodes_trained_is_not_waited_for_after_a_blackout() -> Outcome {
+    for is_in_a_pass in [false, true] {
+        let mut world = at_epoch_4(3, 1, false)?;
+        world.strike(PowerLoss(3));
+        world.run(REPLACE_AFTER)?;
+        if is_in_a_pass {
+            world.begin_pass(&[0, 1, 2]);
+            world.run(LATE)?;
+            world.kill_train();
+            world.suffer(Blackout, Duration::ZERO)?;
+            world.run(STALL_DEADLINE)?;
+            leave(&mut world, 2)?;
+        } else {
+            world.kill_train();
+            leave(&mut world, 2)?;
+            [0, 1].into_iter().for_each(|host| world.strike(PowerLoss(host)));
+            [0, 1, 3].into_iter().for_each(|host| world.heal(PowerLoss(host)));
+        }
+        let before = world.committed();
+        world.run(6 * REPLACE_AFTER)?;
+        assert!(world.committed() > before, "in a pass: {is_in_a_pass}");
+    }
+    Ok(())
+}

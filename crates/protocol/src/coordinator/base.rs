@@ -24,8 +24,13 @@ impl Coordinator {
         if !(all_are_here || has_waited) || self.detector.present().any(|(_, it)| it.stored.known > known) {
             return None;
         }
-        // A pass is given its epoch.
-        if !self.run.knows_latest && !matches!(self.spec.goal, Goal::Predict(_)) {
+        if matches!(self.spec.goal, Goal::Predict(_)) {
+            // A pass is given its epoch, and waits for nobody. But a machine may leave before the training goes on.
+            self.run.knows_latest |=
+                self.unread(|it| it.stored.is_partial).iter().all(|it| self.departed().contains(it))
+                    && !self.recovered.is_empty()
+                    && !self.awaits_backup();
+        } else if !self.run.knows_latest {
             self.read_enough_disks().filter(|()| !self.awaits_backup())?;
             self.run.knows_latest = true;
         }

@@ -63,10 +63,10 @@ impl Coordinator {
         let request = match stored.filter(|it| it.assignment == self.spec.id && it.id >= self.highest_heard())
         {
             None => Some(self.swap(self.newest_placement(), None)),
-            Some(_) if self.run.phase == Phase::Finished => None,
+            Some(generation) if self.run.phase == Phase::Finished => self.note_leavers(&generation),
             Some(generation) => self.replace_overdue().or_else(|| match &generation.start {
                 Some(start) => self.supervise(&generation, start),
-                None => self.prepare(&generation),
+                None => self.prepare(&generation).or_else(|| self.note_leavers(&generation)),
             }),
         };
         self.run.resizing = self.resizing();
@@ -114,6 +114,21 @@ impl Coordinator {
                 from: Some(generation.clone()),
                 to: Generation { departed, joined, ..generation.clone() },
             }
+        })
+    }
+
+    /// While nothing is trained, only a machine that has left with notice is known to have no part in any later epoch.
+    fn note_leavers(&self, generation: &Generation) -> Option<Request> {
+        let latest = self.commit_log.latest().filter(|it| Some(it.epoch) >= self.run.saved)?;
+        let has_departed = |it: &&Machine| self.has_left(it) || generation.departed.contains(it);
+        let departed = Vec::from_iter(self.absent().filter(has_departed).cloned());
+        let is_due = self.now >= self.born + SILENCE
+            && departed != generation.departed
+            && self.has_every_record()
+            && self.is_durable(latest.epoch);
+        is_due.then(|| Request::Swap {
+            from: Some(generation.clone()),
+            to: Generation { departed, joined: self.joined(), ..generation.clone() },
         })
     }
 
@@ -174,7 +189,7 @@ impl Coordinator {
         if is_over || self.is_overtaken(start) {
             self.end()
         } else {
-            commit.or_else(|| self.note_spares(generation))
+            commit.or_else(|| self.note_spares(generation)).or_else(|| self.note_leavers(generation))
         }
     }
 

@@ -50,7 +50,7 @@ pub struct Generation {
     pub placement: Vec<Machine>,
     /// Set if nodes run in it. Otherwise they load and wait.
     pub start: Option<Start>,
-    /// The machines that were silent when nodes last ran. They have had no part in what was saved since.
+    /// The machines that were silent when nodes last ran, or have left with notice. They have had no part in what was saved since.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub departed: Vec<Machine>,
     /// The machines that have been heard though the assignment does not name them.

@@ -121,7 +121,7 @@ impl Coordinator {
     }
 
     /// A coordinator that has just been elected has no records yet, which does not make any epoch uncommitted.
-    fn has_every_record(&self) -> bool {
+    pub(super) fn has_every_record(&self) -> bool {
         let known = self.commit_log.next_epoch();
         self.run.knows_latest
             && self.recovered.last().is_none_or(|last| last.epoch < known)

@@ -11,3 +11,5 @@
 **Cost.** Such leavers stay a few seconds longer, and etcd may have one member until machines join. That brought [another bug](bug-last-machine-takes-etcd.md).
 
 **Test.** `those_that_stay_keep_a_quorum_though_nobody_can_take_the_leavers_votes` in `crates/protocol/src/etcd_members.rs`, and `tests/test_keeping.py`.
+
+An agent with no rack had counted as a third rack for votes. It now may stand in any, which `no_rack_has_most_members` shows.

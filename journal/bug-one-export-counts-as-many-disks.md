@@ -16,3 +16,6 @@ The server stands for the host where copies are placed, and the export for the d
 that had spares, which it did not at e483d90. So could a host with one folder on the server and one of its own (by reading). A heartbeat now tells both. Hosts are joined by
 their server only if that leaves more than one. `spares_take_over_from_a_host_whose_folders_are_on_a_file_server` in `simulation/tests/unattended.rs` failed before (seen).
 A server on a host's loopback, such as a tunnel's end, is no longer taken to be the same on all hosts (by reading). A host with folders on two servers is joined to one of them.
+
+**Exports that share their room.** No fix was built. Equal free room cannot tell one pool from twin volumes, so to join exports by it would refuse jobs that fit. Such a disk that fills stalls the run by name, and loses nothing.
+The test has this case, and a server under two names, as expected failures.

@@ -21,11 +21,19 @@ def test_no_epoch_has_both_copies_on_one_file_server(lab):
     assert all("c" in saved["machines"] for saved in job.run.events("epoch_saved"))
 
 
-def test_machines_on_one_export_share_its_room(lab):
+def unseen(source: str):
+    reason = "nothing in the list of mounts shows that the two are one"
+    return pytest.param(
+        source, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    )
+
+
+@pytest.mark.parametrize("second", [EXPORT, unseen("filer:/same-pool"), unseen("alias:/scratch")])
+def test_machines_on_one_export_share_its_room(lab, second):
     disks, data = Disks(lab), dataset(lab)
 
-    def needed_of(source: str) -> float:
+    def needed_of(one: str, other: str) -> float:
         job = lab.job(data, model=TABLE, **grid(2, 1, **MANUAL))
-        return needed(train_on(lab, job, 3, a=disks.new(5e6, source), b=disks.new(5e6, source)))
+        return needed(train_on(lab, job, 3, a=disks.new(5e6, one), b=disks.new(5e6, other)))
 
-    assert needed_of(EXPORT) > 1.9 * needed_of("disk")
+    assert needed_of(EXPORT, second) > 1.9 * needed_of("disk", "disk")

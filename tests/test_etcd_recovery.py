@@ -141,7 +141,9 @@ def test_a_newcomer_takes_the_place_of_a_silent_machine_with_no_command(lab):
 
 
 @pytest.mark.xfail(
-    strict=True, reason="nobody on this side can know of a machine that joined beyond the cut"
+    strict=True,
+    raises=AssertionError,
+    reason="nobody on this side can know of a machine that joined beyond the cut",
 )
 def test_no_new_etcd_is_founded_beside_machines_that_joined_beyond_the_cut(lab):
     site = Site(lab, copies=3)

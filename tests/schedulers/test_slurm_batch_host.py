@@ -328,6 +328,17 @@ def test_a_job_is_queued_again_without_it_and_its_neighbour(isolated, short_fold
     wait_until("the requeue", lambda: "Restarts=1" in site.ask("scontrol", "show", "job", "1"), 60)
 
 
+def test_a_job_that_has_lost_more_hosts_than_it_can_bear_is_queued_again(isolated, short_folder):
+    lab, site = isolated, SlurmSite(isolated, short_folder, machines=5)
+    underway = Underway(lab, spared_job(lab, replace_after_seconds=2))
+    underway.save_more()
+    site.ask("scontrol", "update", "nodename=m[2-3]", "state=down", "reason=test")
+    wait_until("the requeue", lambda: "Restarts=1" in site.ask("scontrol", "show", "job", "1"), 90)
+    wait_until("new hosts", lambda: site.ask("squeue", "-h", "-o%N") == "m[1,4-5]", 90)
+    underway.save_more(20)
+    underway.conclude()
+
+
 def test_a_job_that_may_not_be_queued_again_ends_without_it(isolated, short_folder, request):
     lab, site = isolated, SlurmSite(isolated, short_folder, machines=3)
     underway = Underway(lab, spared_job(lab, sbatch=["--no-requeue"]))
@@ -385,6 +396,34 @@ def test_an_agent_that_outlives_its_job_is_not_started_again(isolated, short_fol
     send([it for it in agents if it != supervisor], signal.SIGKILL)
     supervisor.resume()
     wait_until("the supervisor's end", lambda: supervisor.status() == psutil.STATUS_ZOMBIE, 30)
+    underway.conclude()
+
+
+def test_agents_that_outlive_their_job_do_not_train_beside_the_next(
+    isolated, short_folder, request
+):
+    """Slurm cannot reach their hosts, which still reach the mirrors, and the command is lost."""
+    lab, site = isolated, SlurmSite(isolated, short_folder, machines=4)
+    tables = grid(2, 1, launcher="slurm", scratch=str(site.local / "scratch"))
+    underway = Underway(lab, lab.job(lab.dataset(graphs.messy()), **tables))
+    underway.save_more()
+    job = [it for it in lab.processes() if "SLURMD_NODENAME" in it.info["environ"]]
+    agents = [it for it in job if words_of(it)[1:2] == ["agent"]]
+    command = [it for it in job if words_of(it)[1:2] == ["train"] or words_of(it)[:1] == ["srun"]]
+    blind_slurm(lab, request)
+    send(command, signal.SIGSTOP)
+    send(command, signal.SIGKILL)
+    send(daemon_of(lab, "m3") + daemon_of(lab, "m4"), signal.SIGCONT)
+    for host in ("m1", "m2"):
+        take_down(lab, site, host)
+
+    def agents_of_next_job() -> list[psutil.Process]:
+        found = (it for it in lab.processes() if "SLURM_RESTART_COUNT" in it.info["environ"])
+        return [it for it in found if words_of(it)[1:2] == ["agent"]]
+
+    wait_until("the next job", agents_of_next_job, seconds=90)
+    assert not any(map(words_of, agents))
+    underway.save_more(20)
     underway.conclude()
 
 

@@ -7,6 +7,7 @@
 
 use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use stratum_cluster::arithmetic::{Arithmetic, due_check};
 use stratum_cluster::assignment::{ASSIGNMENT_FILE, Assignment};
 use stratum_cluster::disk::store_at;
 use stratum_cluster::process::{CAP_BYTES, Clock, Exit, Output, Process, gather, itself, limit_self};
-use stratum_cluster::slurm::is_left_over;
+use stratum_cluster::slurm::{is_left_over, watch_for_successor};
 use stratum_protocol::Time;
 use stratum_wire::Credentials;
 
@@ -43,7 +44,9 @@ pub fn supervise(options: &Options, ending: Ending, note: &dyn Fn(String)) -> Re
     }
     let mut last_complaint = String::new();
     let (mut term, mut clock) = (Term::new(options, ending), Clock::default());
-    while let Some(exit) = one_life(options, &mut term, &mut clock, note)? {
+    let successor = options.run_folder().map(watch_for_successor);
+    let has_successor = || successor.as_ref().is_some_and(|it| it.load(Ordering::Relaxed));
+    while let Some(exit) = one_life(options, &mut term, &mut clock, &has_successor, note)? {
         match exit.code {
             Some(0) => return Ok(()),
             Some(EXIT_CODE_OF_BAD_INPUT) => return Err(BadInput(format!("the agent {}", exit.how)).into()),
@@ -61,11 +64,12 @@ pub fn supervise(options: &Options, ending: Ending, note: &dyn Fn(String)) -> Re
     Ok(())
 }
 
-/// How the agent ended, or `None` if we were told to stop.
+/// How the agent ended, or `None` if we were told to stop or another Slurm job has the run.
 fn one_life(
     options: &Options,
     term: &mut Term,
     clock: &mut Clock,
+    has_successor: &dyn Fn() -> bool,
     note: &dyn Fn(String),
 ) -> Result<Option<Exit>> {
     // With a mirror, a notice is only for the sake of nodes that run.
@@ -109,7 +113,7 @@ fn one_life(
             // A signal would be the agent's second, if the first went to all of the machine's processes.
             agent.tell(&left.as_secs_f64());
         }
-        if term.is_over(clock.now()) || (deadline == Time::MAX && is_pointless(left)) {
+        if term.is_over(clock.now()) || has_successor() || (deadline == Time::MAX && is_pointless(left)) {
             break None;
         } else if clock.now() >= deadline {
             break Some(Exit { code: None, killed: true, how: "froze".into() });

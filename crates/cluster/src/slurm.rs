@@ -1,13 +1,15 @@
 //! Asking Slurm, and finding out whether a process has outlived its job. Commands and agents both need that.
 
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use stratum_base::BadInput;
-use stratum_base::timeouts::PROMPT;
+use stratum_base::timeouts::{PROMPT, SCHEDULER_POLL};
 
-use crate::process::within;
+use crate::process::{background, within};
 use crate::run_folder::RunFolder;
 
 /// Whether this process is part of a Slurm job.
@@ -67,6 +69,26 @@ pub fn is_left_over(folder: &RunFolder) -> bool {
     let has_passed_on =
         |own: &Start| folder.read::<Start>(HOLDER).ok().flatten().is_some_and(|it| it != *own);
     own_start().is_some_and(|own| has_passed_on(&own) && has_ended(&own))
+}
+
+/// The same, for a process that has seen its own job run the run, and so needs no word from Slurm, which it may not reach.
+///
+/// The flag is set once that is so. The folder is watched for as long as the caller keeps the flag.
+pub fn watch_for_successor(folder: RunFolder) -> Arc<AtomicBool> {
+    let has_come = Arc::new(AtomicBool::new(false));
+    let flag = Arc::downgrade(&has_come);
+    let Some(own) = own_start() else { return has_come };
+    background("successor", move || {
+        let mut was_own = false;
+        while let Some(flag) = flag.upgrade() {
+            if let Ok(Some(holder)) = folder.read::<Start>(HOLDER) {
+                was_own |= holder == own;
+                flag.fetch_or(was_own && holder != own, Ordering::Relaxed);
+            }
+            std::thread::sleep(SCHEDULER_POLL);
+        }
+    });
+    has_come
 }
 
 fn has_ended((id, restarts): &Start) -> bool {

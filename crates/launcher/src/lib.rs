@@ -235,6 +235,7 @@ impl Launch {
             }
             Launcher::Slurm => {
                 let hosts = slurm::hosts(&site.cluster)?;
+                let is_known = slurm::take_place(folder);
                 for (name, host) in site.machines().into_iter().zip(hosts.clone()) {
                     let (site, options) =
                         (site.clone(), slurm::watchdog_options(&site.cluster, &hosts, &host));
@@ -244,7 +245,7 @@ impl Launch {
                 }
                 let folder = folder.clone();
                 launch.keep(move |handle| slurm::watch_for_suspensions(&folder, handle));
-                launch.keep(move |handle| slurm::keep_place(&site, handle));
+                launch.keep(move |handle| slurm::keep_place(&site, is_known, handle));
             }
         }
         Ok(launch)

@@ -9,10 +9,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::process::{Signal, getpid, kill_process};
-use stratum_base::timeouts::{LATE, POLL, PROMPT, SCHEDULER_PATIENCE, SCHEDULER_POLL, STALL_DEADLINE};
+use stratum_base::timeouts::{
+    LATE, OUT_OF_TOUCH, POLL, PROMPT, SCHEDULER_PATIENCE, SCHEDULER_POLL, STALL_DEADLINE,
+};
 use stratum_base::{BadInput, bad_input};
 use stratum_cluster::disk;
-use stratum_cluster::events::{Event, witnessed_since};
+use stratum_cluster::events::{Event, Sign, witnessed_since};
 use stratum_cluster::process::{Exit, Output, Process, executable, gather, host_name, unix_time, within};
 use stratum_cluster::run_folder::{EVENTS, RunFolder, SLURM};
 use stratum_cluster::slurm::{HOLDER, OUTLIVED, Start, ask, own_start};
@@ -92,14 +94,34 @@ pub fn watchdog_options(cluster: &ClusterSpec, hosts: &[String], host: &str) -> 
     Some([format!("--batch-host={batch_host}"), format!("--watch-every={}", pause.as_secs())])
 }
 
-/// Ends this command as Slurm would have, once a later one finds that its job is over. Slurm cannot reach a host that is
-/// cut off, which may still reach the run's folder and hold its lock.
-pub fn keep_place(Site { folder, is_lasting, .. }: &Site, handle: &LaunchHandle) -> Result<()> {
-    let Some(own) = own_start() else { return Ok(()) };
-    // Ids may be used again. A full disk must not end the run.
+/// Records that this job runs the run, which ends any agents that have outlived an earlier one, and waits until those have
+/// stopped training. Returns whether it could be recorded, as a full disk must not end the run.
+pub fn take_place(folder: &RunFolder) -> bool {
+    let Some(own) = own_start() else { return false };
+    let mut may_train = folder.read::<Start>(HOLDER).is_ok_and(|it| it.is_some_and(|it| it != own))
+        && folder.state().is_ok_and(|it| !it.has_ended);
+    // Ids may be used again.
     let is_known = disk::create_private(&folder.path(SLURM)).is_ok()
         && folder.write_durably(OUTLIVED, &Start::default()).is_ok()
         && folder.write_durably(HOLDER, &own).is_ok();
+    let began = Instant::now();
+    while may_train && began.elapsed() < 2 * SCHEDULER_PATIENCE {
+        std::thread::sleep(SCHEDULER_POLL);
+        let sign = Sign::read(folder);
+        std::thread::sleep(OUT_OF_TOUCH);
+        may_train = Sign::read(folder) != sign;
+    }
+    is_known
+}
+
+/// Ends this command as Slurm would have, once a later one finds that its job is over. Slurm cannot reach a host that is
+/// cut off, which may still reach the run's folder and hold its lock.
+pub fn keep_place(
+    Site { folder, is_lasting, .. }: &Site,
+    is_known: bool,
+    handle: &LaunchHandle,
+) -> Result<()> {
+    let Some(own) = own_start() else { return Ok(()) };
     if *is_lasting {
         note_trainer(folder, own.clone(), std::env::var("SLURM_JOB_NAME").ok());
     }

@@ -3,6 +3,7 @@
 //! A batch job may start days later, and again whenever it is requeued. So it reads its own copy of the job and
 //! writes its result under `RUN/slurm/`, which all machines see, and it is followed only by the request that made it.
 
+pub mod attrition;
 pub mod parts;
 mod submission;
 

@@ -50,6 +50,7 @@ use crate::losses::Losses;
 use crate::pass::LOST_TOUCH;
 use crate::recall::Recall;
 use crate::restore::{Estate, Restorer};
+use crate::sbatch::attrition::Attrition;
 use crate::split::Split;
 use crate::standstill::{Muster, OwnWork, Watchdog};
 use crate::watched::Watched;
@@ -113,6 +114,7 @@ pub struct Session<'a> {
     muster: Muster,
     /// Only Slurm's machines leave signs.
     cut_off: Option<CutOff>,
+    pub(crate) attrition: Attrition,
     port_watch: PortWatch,
     /// When the command's own work was last looked at.
     looked_at: Time,
@@ -207,6 +209,7 @@ impl<'a> Session<'a> {
             watchdog: Arc::default(),
             muster: Muster::default(),
             cut_off: (job.cluster.launcher == Launcher::Slurm).then(CutOff::default),
+            attrition: Attrition::default(),
             port_watch: PortWatch::default(),
             looked_at: Time::ZERO,
             losses,
@@ -542,8 +545,9 @@ impl<'a> Session<'a> {
         let ending = events.iter().find(|event| matches!(event, Event::Finished(_) | Event::Failed(_)));
         self.ending = ending.cloned().or(self.ending.take());
         self.stalled_since = monitor.told().stalled.then(|| self.stalled_since.unwrap_or(now));
+        let is_slurms = self.cut_off.is_some();
         // Slurm's machines read it to know who is to log a stall.
-        let is_read = self.agents_last || self.cut_off.is_some();
+        let is_read = self.agents_last || is_slurms;
         if is_read && (self.placed.0, &*self.placed.1) != (id, monitor.placement()) {
             self.placed = (id, monitor.placement().to_vec());
             self.file(PLACEMENT, self.placed.clone());
@@ -554,6 +558,7 @@ impl<'a> Session<'a> {
         if let Some(stall) = missed.filter(|_| self.log.is_some() && !self.told().stalled) {
             self.tell(&[Event::Stalled(stall), Event::Resumed(self.told().epoch)]);
         }
+        is_slurms.then(|| self.heed_attrition(now));
         self.tell_of_one_host(&events);
         Ok(events)
     }

@@ -7,7 +7,7 @@ import psutil
 from ..copies import whole_epochs
 from ..departures import NOTICE_SECONDS
 from ..machines import Machine, sh
-from ..stalls import EPOCHS_THAT_PROVE_RECOVERY, REPORT_SECONDS
+from ..stalls import REPORT_SECONDS
 from ..strike import Strike, destroyed, frozen, powered_off
 from ..testbed import wait_for
 from .kinds import fault
@@ -49,8 +49,8 @@ def freeze_agent_of_batch_host(strike):
     """Until a spare has its nodes, which leaves the host idle for the next two faults."""
     host = _batch_host(strike, has_nodes=True)
     strike.announce("must", host)
-    with frozen(host.processes("agent")):
-        await_epochs(strike, 2 * EPOCHS_THAT_PROVE_RECOVERY)
+    with frozen(host.processes("supervisor") + host.processes("agent")):
+        await_epochs(strike)
     yield
 
 

@@ -16,6 +16,10 @@
 | the cause `network` | it needs a fault of the network |
 | Ray and Slurm | `--launcher` runs their real daemons, each machine with its own network and disk, and adds faults of the scheduler |
 | lists of scores, and all but a node's last sample of its spill files | all are judged |
+| any silence while a machine was slowed | only what one slowed epoch takes, and none for a node that crawls or disks that block for seconds |
+| 30 s of silence from a new `train` | 10 s, while a machine is held away |
+| five epochs announced into a fault, in a record without commit logs | none later than 1 s |
+| any commit from 20 s after Slurm's batch host was lost | only once the kernel shows a new node |
 
 **Tests.** `test_audit_calls.py` gives the checker a false history for each, but for the roster and the lists of scores.
 

@@ -14,3 +14,16 @@ could be made true only by having the machines stop without `train`, and losing 
 **Cost.** A longer reason when many machines are really lost.
 
 **Tried again.** The code was read, and nothing was found. No new fault was dealt.
+
+## Under Slurm
+
+There the command and the machines share the run's folder, so a cut and a loss need not sound alike.
+
+**Fix.** A machine in one of the first three slots that has been out of touch with the command for 1.25 s, in either direction, rewrites `RUN/slurm/sign` twice a second while its nodes run well.
+The command holds a stall back while that changes, unless it hears a machine with a slot that is not well. It tells the stall 5 s after the last sign.
+
+**Not chosen.** New epochs in the mirrors would show the same, but only where epochs take less than the 10 s.
+
+**Tests.** `tests/schedulers/test_slurm_batch_host.py::test_a_command_that_is_cut_off_tells_a_stall_only_when_there_is_one`, which failed before, two in `submit/src/cut_off.rs`, and the audit's `cut_machine_that_only_logs`.
+
+**Cost.** One more field in the command's message to agents. Nothing is read or written while all are in touch.

@@ -16,4 +16,4 @@ The audit no longer forgives 60 s without them.
 **What failed.** At first a witness's last epoch could take the place of another's stall, which then waited a whole turn. The stall now goes after such lines.
 And a thawed command whose lines had all been logged wrote an empty one, which is no JSON.
 
-**What is left.** A command that is cut off still logs its stall first, since a cut and a loss sound alike to it.
+A command that was cut off still logged a stall first. That has [its own fix](bug-cut-off-train-tells-a-stall.md#under-slurm).

@@ -32,3 +32,11 @@ passes the first test fails the second. Training on without announcing is what h
 
 The first test is expected to fail. It once passed by mistake, on a very busy host, likely as the log was over 50 epochs behind when the hang began.
 It now counts only epochs that come five seconds or more into the hang.
+
+## Without the host of the run's folder
+
+Both of these were argued, and neither was built. They cost machines or time, and no epoch.
+
+- **Giving the machines back to rely on a `backup`** would leave each epoch with one copy, and none of those that a slow backup has skipped. The machines may go only once every kept epoch has two.
+- **Founding an etcd from another host** needs the folder's counter of ids, its list of former hosts and its lock, which keep two commands from founding two. A host that seems gone may only be cut off.
+  `test_so_does_one_whose_folder_is_out_of_reach` is expected to fail.

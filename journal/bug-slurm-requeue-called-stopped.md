@@ -23,3 +23,13 @@ And another job of the same user that got the same id made a stopped run `stalle
 
 The audit (threads 910001, fault 2) showed a third. A crash of the script's host took every step with it, and Slurm took the job to be running for 33 s more. `status` and the terminal told the stall, but the log did not.
 The command on the login machine now logs what it tells, if no command has the folder. `test_the_login_machine_logs_the_stall_of_a_running_job_that_has_no_process_left` fails without that (seen). With none attached it stays open (`test_so_is_the_end_of_every_step`, expected to fail).
+
+**Logged late.** No process can log in time while none runs, but whoever comes next now does.
+
+| what the log missed | who logs it | test |
+|---|---|---|
+| the end of a job | the next job, as its first line, or a `train` that attaches while that waits | `test_a_requeue_that_nobody_saw_is_logged_by_whoever_comes_next` |
+| the cancelling of a job that waited | the next `train`, before it submits | the same |
+| a suspension | the job's command, which finds a gap on its clock and asks for the job's `SuspendTime` | `test_a_suspension_is_logged_once_it_is_over` |
+
+Both tests failed before. A suspension had been logged only if the command happened to wake before the machines. Such a line has the time of its writing, so the count of stalled seconds lacks the wait.

@@ -10,5 +10,6 @@ before Slurm ended the job, and no `resumed` came before them. It is a sibling o
 **Tests.** `it_looks_at_once_when_saving_begins_again_without_the_command` in `witness.rs`, and `announced_agents_without_a_slot_are_awaited_only_if_a_worker_is_amiss`
 in `roll_call.rs`. Neither can be built without the fix.
 
-**Cost.** One more look for each pause. A look that began while the nodes were starting can still delay `resumed` by up to 3 s.
-`witness.rs` has a test of that, which is expected to fail.
+**Cost.** One more look for each pause.
+
+**Tried again.** A look that had begun while the nodes were starting still delayed `resumed` by up to 3 s. It is no longer awaited (`a_look_that_is_under_way_does_not_delay_the_end_of_a_stall`).

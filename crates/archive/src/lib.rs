@@ -26,13 +26,13 @@ use stratum_base::timeouts::{HEARTBEAT, LATE, PROMPT, STALL_DEADLINE, STORE_SCAN
 use stratum_base::{BadInput, bad_input};
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::disk::{Folder, store_at};
-use stratum_cluster::events::LogState;
+use stratum_cluster::events::{Event, LogState};
 use stratum_cluster::identity::Filling;
 use stratum_cluster::net::{Client, Directory, Query, Roster, answer_from_store, resolve};
 use stratum_cluster::places;
 use stratum_cluster::process::background;
 use stratum_cluster::run_folder::{
-    ASSIGNMENT, ATTACHING, CREDENTIALS, EVENTS, JOB, MACHINES, ROSTER, RunFolder,
+    ASSIGNMENT, ATTACHING, CREDENTIALS, DISMISSED, EVENTS, JOB, MACHINES, ROSTER, RunFolder,
 };
 use stratum_cluster::run_state::FolderState;
 use stratum_cluster::verdicts::Verdicts;
@@ -226,8 +226,23 @@ impl Archive {
             outdated: None,
             saved,
         };
-        archive.is_whole = archive.keeps_stores_in_folder() || state.has_ended;
+        archive.is_whole =
+            archive.keeps_stores_in_folder() || (state.has_ended && !archive.may_have_retried());
         Ok(archive)
+    }
+
+    /// Earlier releases left the machines of a failed run with the order to train, which they follow when restarted.
+    /// One that diverged gets no further. Their logs tell that only in words.
+    fn may_have_retried(&self) -> bool {
+        matches!(&self.log.ending, Some(Event::Failed { reason }) if !reason.contains("not finite"))
+            && self.assignment.as_ref().is_some_and(|it| matches!(it.spec.goal, Goal::Train(_)))
+            && !self.were_machines_dismissed()
+    }
+
+    /// Whether they have gone back to their scheduler, or were told to end.
+    fn were_machines_dismissed(&self) -> bool {
+        let after = self.folder.read(DISMISSED).unwrap_or_default();
+        self.assignment.as_ref().is_some_and(|it| after == Some(it.spec.id))
     }
 
     /// Emulated machines and Slurm's do, and they go with the command that started them.

@@ -7,10 +7,10 @@ use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use stratum_base::timeouts::STORE_SCAN;
 use stratum_cluster::net::Query;
-use stratum_cluster::run_folder::{DISMISSED, JOB};
+use stratum_cluster::run_folder::JOB;
 use stratum_job::{Job, Launcher};
 use stratum_protocol::store::{Contents, LocalState};
-use stratum_protocol::{AssignmentId, Epoch, Machine, Pieces, Record, Source, listed};
+use stratum_protocol::{Epoch, Machine, Pieces, Record, Source, listed};
 
 use crate::export::{ATTEMPTS, longest};
 use crate::{Archive, Place};
@@ -225,10 +225,8 @@ impl Promise {
 
 /// Whether the machines have gone back to their scheduler or were told to end, which leaves the run to its folder.
 fn is_given_back(archive: &Archive) -> bool {
-    let dismissed_after = archive.folder.read::<AssignmentId>(DISMISSED).unwrap_or_default();
-    let was_dismissed =
-        dismissed_after.is_some() && dismissed_after == archive.assignment.as_ref().map(|it| it.spec.id);
-    archive.is_whole && (was_dismissed || (!archive.is_remote() && archive.silent.is_empty()))
+    archive.is_whole
+        && (archive.were_machines_dismissed() || (!archive.is_remote() && archive.silent.is_empty()))
 }
 
 fn examine(

@@ -5,6 +5,7 @@ pub(crate) mod origin;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use stratum_archive::backup::{Backup, check_place};
@@ -26,7 +27,7 @@ use stratum_launcher::check_open_files;
 use stratum_launcher::machines_with_spares;
 use stratum_launcher::queue::{held_by_slurm, log_missed_stall};
 use stratum_planner::{Prediction, Resources};
-use stratum_protocol::monitor::{Event, Told};
+use stratum_protocol::monitor::{Event, Monitor, Told};
 use stratum_protocol::stragglers::Slow;
 use stratum_protocol::{Cause, CommitLog, Epoch, Phase, Stall, Time};
 use stratum_wire::Credentials;
@@ -493,7 +494,7 @@ impl Run<'_> {
             match self.session.ending.clone() {
                 Some(Event::Failed(stall))
                     if stall.cause == Cause::Corrupt && self.session.go_on_from_folder()? => {}
-                Some(Event::Failed(stall)) => return Err(self.fail(failure(stall))),
+                Some(Event::Failed(stall)) => return Err(self.give_up(failure(stall))),
                 // A run has not finished until its last check has passed.
                 _ if !stalled && self.checks.is_due(epoch, has_finished) => self.check(has_finished)?,
                 Some(Event::Finished(last)) => {
@@ -542,19 +543,43 @@ impl Run<'_> {
 
     /// Ends the run at an epoch that is `wrong`. The assignment that stops the machines also brings them the mark.
     fn stop_for_good(&mut self, wrong: Corrupt) -> anyhow::Error {
-        if self.session.rest(SILENCE).is_ok_and(|is_over| is_over) {
-            return self.fail(wrong.into());
-        }
-        let _ = self.session.close_log(&events::Event::Failed { reason: wrong.to_string() });
-        self.session.user.note("not all machines are known to have stopped; the same command tries again");
-        wrong.into()
+        let have_stopped = self.session.rest(SILENCE).unwrap_or(false);
+        self.fail(wrong.into(), have_stopped)
+    }
+
+    /// Ends a run that the coordinator has given up. Agents forget that when they restart, so they are told to rest.
+    fn give_up(&mut self, reason: anyhow::Error) -> anyhow::Error {
+        let stay = self.session.assignment().subject.job.cluster.launcher.outlives_the_command();
+        let have_stopped = !stay || self.keep_machines_at_rest().unwrap_or(false);
+        self.fail(reason, have_stopped)
+    }
+
+    /// Returns whether all have heard. Their own word will do, as the coordinator's never comes if the latest epoch is lost.
+    fn keep_machines_at_rest(&mut self) -> Result<bool> {
+        let machines = Vec::from_iter(self.session.statuses.keys().cloned());
+        self.session.rest(Duration::ZERO)?;
+        let id = self.session.assignment().spec.id;
+        let have_heard = |session: &Session| {
+            session.monitor.as_ref().is_some_and(Monitor::is_over)
+                || machines
+                    .iter()
+                    .all(|it| session.statuses.get(it).is_some_and(|it| it.heartbeat.assignment == id))
+        };
+        self.session.linger(SILENCE, have_heard).map(|()| have_heard(&self.session))
     }
 
     /// Ends the run for this `reason`, which no later trouble may hide.
-    fn fail(&mut self, reason: anyhow::Error) -> anyhow::Error {
+    fn fail(&mut self, reason: anyhow::Error, have_stopped: bool) -> anyhow::Error {
         let _ = self.session.close_log(&events::Event::Failed { reason: reason.to_string() });
-        let _ = self.session.retire_etcd();
-        self.session.try_to_give_back_machines();
+        if have_stopped {
+            let _ = self.session.retire_etcd();
+            self.session.try_to_give_back_machines();
+        } else {
+            let _ = self.session.files.flush();
+            self.session
+                .user
+                .note("not all machines are known to have stopped; the same command tries again");
+        }
         reason
     }
 

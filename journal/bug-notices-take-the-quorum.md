@@ -8,7 +8,7 @@
 
 **Fix.** If those that stay would have no quorum and nobody can take a vote, lost members are removed and then the leavers'. A member is called to see whether it runs: a tester showed that a leaver's lease outlives it, so that the first fix could remove the wrong one. Shrinking waits 2.5 s, in case all machines are leaving. A dismissal counts only if etcd and the coordinator were heard when the notice came, and an agent with no coordinator uses its whole notice.
 
-**Cost.** Such leavers stay a few seconds longer, and etcd may have one member until machines join. That brought [another bug](bug-last-machine-takes-etcd.md).
+**Cost.** Such leavers stay a few seconds longer, and etcd may have one member until machines join. If machines are shut down in turn and the last one's disk is then lost, the run needs `--new-etcd`, where the other two once had a quorum. [Both cannot be had](bug-last-machine-takes-etcd.md).
 
 **Test.** `those_that_stay_keep_a_quorum_though_nobody_can_take_the_leavers_votes` in `crates/protocol/src/etcd_members.rs`, and `tests/test_keeping.py`.
 

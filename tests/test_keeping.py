@@ -38,30 +38,6 @@ def test_two_of_three_machines_leave_and_etcd_keeps_its_quorum(lab, is_attached)
     wait_until("more epochs", lambda: ledger.read_bytes().count(b"\n") > saved + 10)
 
 
-@pytest.mark.parametrize("is_attached", [True, False])
-def test_machines_that_were_shut_down_in_turn_go_on_though_the_last_has_lost_its_disk(
-    lab, is_attached
-):
-    site = Site(lab)
-    # The command is there only before, and takes its vote away, or only after, and has none.
-    if is_attached:
-        site.underway.train.kill()
-    address = site.agent_address("a")
-    for name in "ab":
-        site.agents[name].terminate()
-        site.agents[name].finish()
-    site.destroy("c")
-    site.underway.train.kill()
-    (ledger,) = lab.folder.glob("b/*/ledger")
-    saved = ledger.read_bytes().count(b"\n")
-    for name in "abc":
-        site.join(name, address)
-    if is_attached:
-        train = lab.start("train", site.underway.job)
-        train.wait_for("more epochs", lambda: site.run.latest_epoch() > saved + 10)
-    wait_until("more epochs", lambda: ledger.read_bytes().count(b"\n") > saved + 10)
-
-
 def test_two_neighbours_leave_and_their_tiles_stay(lab):
     site = BlindSite(lab, epochs=100_000)
     site.train.wait_for("an epoch", site.job.run.latest_epoch)

@@ -18,7 +18,6 @@ use stratum_cluster::etcd::{Participant, SUBMITTER};
 use stratum_cluster::net::{Client, Contact, Interface, Query, Roster, ShardFile};
 use stratum_cluster::process::background;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Wanted};
-use stratum_protocol::etcd_members::MemberStatus;
 use stratum_protocol::store::Store;
 use stratum_protocol::{AssignmentId, Heartbeat, Machine, Part, listed};
 use stratum_supply::TileCache;
@@ -82,12 +81,6 @@ impl AgentContext {
     /// The assignment in force.
     pub fn assignment(&self) -> Option<Arc<Assignment>> {
         lock(&self.assignment).clone()
-    }
-
-    /// This machine's part in etcd.
-    pub fn member_status(&self) -> MemberStatus {
-        let lacks_etcd = lock(&self.heartbeat).silence_of(&Part::Etcd) >= SILENCE;
-        self.etcd.state().member_status(lacks_etcd)
     }
 
     /// Writes the assignment in force. It tries until that succeeds, or another is in force.

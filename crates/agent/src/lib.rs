@@ -15,7 +15,6 @@ mod notice;
 mod outbox;
 pub mod planner;
 mod probe;
-mod refounding;
 mod run_log;
 mod serve;
 mod shards;
@@ -41,7 +40,7 @@ use stratum_cluster::etcd::{Leader, SUBMITTER};
 use stratum_cluster::net::{Follow, Message, Part, PortWatch, Received, Sender, Service, Started, Status};
 use stratum_cluster::process::{Keepalive, Output, background};
 use stratum_protocol::agent::{Departure, DiskEvent, Work};
-use stratum_protocol::{Agent, AssignmentId, Epoch, Time};
+use stratum_protocol::{Agent, Epoch, Time};
 
 use self::context::AgentContext;
 use self::discovery::{Discovered, Discovery, lineage};
@@ -62,8 +61,6 @@ enum Input {
     Etcd,
     /// Another process has been asked the way, perhaps in vain.
     Discovered(Option<Discovered>),
-    /// The etcd of the assignment with this id is lost, and that one has another.
-    Refounded(AssignmentId, Arc<Assignment>),
     Node(nodes::Input),
     Disk(DiskEvent),
     /// The machine has been measured, perhaps in vain: its room, and its disk's free bytes.
@@ -154,12 +151,6 @@ impl Loop {
                 assignment.into_iter().for_each(|assignment| self.follow(now, assignment));
                 if directory.assignment == self.agent.assignment() {
                     self.context.etcd.state().hints = directory.etcd;
-                }
-            }
-            Input::Refounded(replaced, assignment) => {
-                if replaced == self.agent.assignment() && self.context.member_status().lacks_etcd {
-                    println!("a disk that etcd could not do without is empty, so a new etcd is founded");
-                    self.follow(now, assignment);
                 }
             }
             Input::Node(input) => {
@@ -407,7 +398,6 @@ impl Loop {
                 origin: self.context.assignment().and_then(|it| Some(it.spec.origin.as_ref()?.id)),
                 etcd: self.context.etcd.addresses(),
                 etcd_folder: self.context.etcd.folder_id(),
-                cluster: self.context.assignment().and_then(|it| it.etcd.clone()),
                 processes: services.into_iter().flatten().chain(self.nodes.processes()).collect(),
                 usage: self.nodes.usage(now),
                 exits_when_done: self.context.options.exit_when_done,

@@ -43,9 +43,8 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
         Query::Directory => {
             let assignment = context.assignment().map_or(Default::default(), |assignment| assignment.spec.id);
             let etcd = context.etcd.state().endpoints();
-            let member = context.member_status();
             let (roster, submitter) = (lock(&context.roster).clone(), context.address_of(None).ok());
-            json_answer(&Directory { assignment, etcd, member, roster, submitter })
+            json_answer(&Directory { assignment, etcd, roster, submitter })
         }
         Query::Epoch(Wanted::FreshShard(generation, epoch, node, offset)) => {
             Ok(Box::new(Cursor::new(context.outbox.piece_of_shard(generation, epoch, node, offset)?)))

@@ -117,7 +117,6 @@ pub fn run(options: Options, ending: Ending) -> Result<()> {
         context: context.clone(),
     };
     if !context.options.emulated {
-        super::refounding::watch(context.clone(), input.clone());
         state.take(now, Input::Room(super::probe::room(&context)));
     }
     if let (false, Ok(mut assignment)) =

@@ -79,7 +79,7 @@ pub struct Inherited {
     pub weights_sha256: String,
 }
 
-/// A bundled etcd, as it was founded. Only etcd itself knows who its members are since.
+/// A bundled etcd, as the submitter founded it. Only etcd itself knows who its members are since.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cluster {
     /// That of the assignment with which it was founded.

@@ -141,33 +141,6 @@ pub fn shrinking(
         .map(|member| Change::Remove(member.id.clone()))
 }
 
-/// A machine's part in etcd, as it tells whoever asks.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct MemberStatus {
-    /// The machines that had a vote, when etcd last listed its members to it. The submitter is left out.
-    pub voters: Vec<Machine>,
-    /// Whether it has no member's files.
-    pub is_empty: bool,
-    /// Whether etcd has long been silent to it.
-    pub lacks_etcd: bool,
-}
-
-impl MemberStatus {
-    /// The voters, if each of them is needed for a quorum, as after [`shrinking`].
-    pub fn indispensable(&self) -> &[Machine] {
-        if self.voters.len() < 3 { &self.voters } else { &[] }
-    }
-}
-
-/// Which of the machines that have given these `answers` founds a new etcd, if the old one can never have a quorum again.
-///
-/// A voter must say by itself that it has lost its files. One that is silent may be a quorum beyond a cut.
-pub fn refounder(answers: &BTreeMap<Machine, MemberStatus>) -> Option<&Machine> {
-    let is_empty = |voter| answers.get(voter).is_some_and(|it| it.is_empty);
-    let (first, _) = answers.iter().find(|(_, it)| it.indispensable().iter().any(is_empty))?;
-    answers.values().all(|it| it.lacks_etcd).then_some(first)
-}
-
 /// Remembers the hosts on which a new member has not caught up in time, so that others are tried.
 #[derive(Debug, Default)]
 pub struct Learners {
@@ -256,23 +229,12 @@ mod tests {
         }
     }
 
+    /// A known issue. The last machine must be a quorum by itself, and two quorums must share a member.
     #[test]
-    fn a_shrunken_etcd_is_founded_anew_only_if_a_voter_says_that_it_has_lost_its_files() {
-        let status = |voters: &str, is_empty| MemberStatus {
-            voters: voters.split_whitespace().map(Machine::from).collect(),
-            is_empty,
-            lacks_etcd: true,
-        };
-        let founder = |known_to_b, c: Option<MemberStatus>| {
-            let answers = [Some(status("a b c", false)), Some(status(known_to_b, true)), c];
-            let named = ["a", "b", "c"].map(Machine::from).into_iter().zip(answers.into_iter().flatten());
-            refounder(&named.collect()).cloned()
-        };
-        assert_eq!(founder("c", Some(status("", true))), Some("b".into()));
-        assert_eq!(founder("c", None), None);
-        assert_eq!(founder("c", Some(status("c", false))), None);
-        assert_eq!(founder("c", Some(MemberStatus { lacks_etcd: false, ..status("", true) })), None);
-        assert_eq!(founder("a b c", Some(status("", true))), None);
+    #[should_panic(expected = "have no quorum")]
+    fn two_of_three_machines_that_were_shut_down_in_turn_have_a_quorum_without_the_last() {
+        let three = ["leaver1", "leaver-gone", "c"];
+        assert!(changes(&three, &three).is_empty(), "the first two have no quorum");
     }
 
     #[test]

@@ -126,19 +126,6 @@ impl RunSpec {
         Some(Self { origin: Some(next.clone().into()), ..self.succeeded_by(next, placement, lot) })
     }
 
-    /// The same under a new etcd, unless those of the `known` machines that do not answer could train under the old one.
-    pub fn with_new_etcd<'a>(
-        &'a self,
-        known: impl Iterator<Item = &'a Machine>,
-        answers: impl Fn(&Machine) -> bool,
-        lot: u64,
-    ) -> Option<Self> {
-        let (rivals, fewest) = (self.silent(known, |_| false), self.fewest_slots(None));
-        let silent = rivals.iter().filter(|it| !answers(it) && !self.gone.contains(it)).count();
-        let next = Self { rivals, earlier_slots: Some(fewest), ..self.clone() };
-        (silent < fewest).then(|| self.succeeded_by(next, &[], lot))
-    }
-
     /// The id is a random step above this one's. So two coordinators do not choose the same, and whatever a command
     /// issues next beats both.
     fn succeeded_by(&self, next: Self, placement: &[Machine], lot: u64) -> Self {
@@ -222,14 +209,6 @@ mod tests {
         let replanned = |machines| all.replanned(&all.machines, spec(machines, 20, 999), 0);
         assert!(replanned("a b c d e f").is_some() && replanned("a b c d e").is_none());
         assert!(all.could_run_on(6) && !all.could_run_on(5));
-    }
-
-    #[test]
-    fn no_etcd_is_founded_while_the_silent_could_fill_the_slots() {
-        let (all, known) = (spec("a b c", 20, 30), names("d e f"));
-        let founds = |answering| all.with_new_etcd(known.iter(), |it| names(answering).contains(it), 0);
-        assert_eq!(founds("a b c"), None);
-        assert_eq!(founds("a b c d").unwrap().rivals, names("a b c d e f"));
     }
 
     #[test]

@@ -304,7 +304,7 @@ impl<'a> Session<'a> {
         let founds_etcd = self.cluster.is_none() && !assignment.spec.site_etcd;
         assignment.etcd = match founds_etcd {
             true => Some(self.found_etcd(&assignment)?),
-            false => self.newest_etcd().filter(|_| !assignment.spec.site_etcd),
+            false => self.cluster.clone().filter(|_| !assignment.spec.site_etcd),
         };
         if let Some(standing) = &mut assignment.resumes {
             self.stamp(standing);
@@ -328,12 +328,6 @@ impl<'a> Session<'a> {
         if let Some(reservation) = self.ids.take_unfiled() {
             self.file(IDS, reservation);
         }
-    }
-
-    /// The machines may have founded another since this command last looked.
-    fn newest_etcd(&self) -> Option<Cluster> {
-        let theirs = self.statuses.values().flat_map(|status| &status.cluster);
-        theirs.chain(&self.cluster).max_by_key(|cluster| cluster.id).cloned()
     }
 
     fn highest_heard(&self) -> AssignmentId {

@@ -460,10 +460,7 @@ impl Run<'_> {
     fn tell_if_resized(&mut self, theirs: &Assignment) -> Result<()> {
         let (Assignment { spec, plan, subject, resources, .. }, dataset) =
             (theirs.clone(), self.dataset.clone());
-        let is_filed = self.session.folder.assignment()?.is_some_and(|it| {
-            let has_only_a_new_etcd = it.etcd != theirs.etcd && it.plan == plan;
-            it.spec.id == spec.id || has_only_a_new_etcd
-        });
+        let is_filed = self.session.folder.assignment()?.is_some_and(|it| it.spec.id == spec.id);
         if spec.origin.is_some() && !is_filed {
             let reason =
                 format!("with no command attached, the nodes moved onto {} machines", spec.slots.len());

@@ -152,8 +152,6 @@ impl Runner<'_> {
             self.wipe()?;
         }
         let saving = if known == self.saved { Ok(()) } else { self.save(&known) };
-        let is_empty = self.log_folder().try_exists().is_ok_and(|exists| !exists);
-        lock(&self.shared.state).is_empty = is_empty;
         let (cluster, members) = &known;
         let place = cluster
             .founders
@@ -183,12 +181,8 @@ impl Runner<'_> {
         saving
     }
 
-    fn log_folder(&self) -> PathBuf {
-        self.shared.me.dir.join(DATA).join("member/wal")
-    }
-
     fn has_data(&self) -> bool {
-        self.log_folder().exists()
+        self.shared.me.dir.join(DATA).join("member/wal").exists()
     }
 
     fn name(&self) -> String {

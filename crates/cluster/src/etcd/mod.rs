@@ -28,7 +28,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use stratum_base::{Rack, lock};
 use stratum_job::EtcdSpec;
-use stratum_protocol::etcd_members::{Member, MemberStatus};
+use stratum_protocol::etcd_members::Member;
 use stratum_protocol::{AssignmentId, Machine};
 use stratum_wire::Credentials;
 
@@ -125,9 +125,7 @@ pub struct State {
     pub registrations: BTreeMap<Machine, Registration>,
     /// The process of this host's member.
     member_pid: Option<u32>,
-    /// Whether this host was last found to have no member's files.
-    is_empty: bool,
-    /// Whether its member runs, if there should be one.
+    /// Whether that member runs, if there should be one.
     pub member_runs: Option<bool>,
     /// Trouble that the user has yet to be told of.
     pub complaints: Vec<String>,
@@ -146,13 +144,6 @@ impl State {
         let is_notice_unread =
             self.is_leaving && self.registrations.get(own).is_some_and(|it| !it.is_leaving);
         !self.members_are_right || (is_listed && (self.member_pid.is_none() || is_notice_unread))
-    }
-
-    /// What this host tells others, given whether it `lacks_etcd`.
-    pub fn member_status(&self, lacks_etcd: bool) -> MemberStatus {
-        let listed = self.members.iter().filter(|it| !it.is_learner && !it.id.is_empty());
-        let voters = listed.filter_map(|it| it.name.clone()).filter(|it| it.as_str() != SUBMITTER).collect();
-        MemberStatus { voters, is_empty: self.is_empty && self.member_pid.is_none(), lacks_etcd }
     }
 
     fn endpoints_and_hints(&self) -> Vec<SocketAddr> {

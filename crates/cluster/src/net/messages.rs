@@ -67,9 +67,6 @@ pub struct Status {
     pub etcd: MemberAddresses,
     /// Tells that member's folder from the machine's earlier and later ones.
     pub etcd_folder: u64,
-    /// The bundled etcd of its assignment, which the machines may have founded by themselves.
-    #[serde(default)]
-    pub cluster: Option<crate::assignment::Cluster>,
     /// Its processes.
     pub processes: Vec<Started>,
     /// Its nodes' latest epochs.
@@ -99,9 +96,6 @@ pub struct Directory {
     pub assignment: AssignmentId,
     /// Where etcd's members listen for clients.
     pub etcd: Vec<SocketAddr>,
-    /// An agent's own part in etcd.
-    #[serde(default)]
-    pub member: stratum_protocol::etcd_members::MemberStatus,
     /// Where the agents listen.
     pub roster: Roster,
     /// Where an agent last knew the submitter to listen.

@@ -12,6 +12,7 @@ import pytest
 from faults import status
 from harness import Job, Lab, Run
 from test_backup import URL, epochs_in, job_with
+from test_from import successor
 from test_recompute import forge
 from test_supply import bucket  # noqa: F401
 
@@ -192,15 +193,10 @@ def test_a_backup_does_not_call_its_run_stalled(lab: Lab) -> None:
     assert json.loads(lab.stratum("status", backup, "--json", code=1).stdout)["state"] == "unknown"
 
 
-def successor(lab: Lab, job: Job, **training: object) -> Job:
-    tables = job.tables | {"run": lab.fresh("run").name}
-    return Job(lab.fresh("job", ".toml"), tables).update(training=training)
-
-
 def test_from_takes_the_newest_epoch_that_is_not_known_to_be_bad(lab: Lab) -> None:
     job, backup = trained(lab)
     flip(shard_of(backup, 6))
-    new, aside = successor(lab, job, backup=None), lab.fresh("shard")
+    new, aside = successor(lab, job, 6, training={"backup": None}), lab.fresh("shard")
     shutil.copy(shard := shard_of(backup, 5), aside)
     HARMS["unreadable"](shard)
     assert "epoch 5 cannot be" in lab.stratum("train", new, "--from", backup, code=1).stderr
@@ -213,7 +209,7 @@ def test_from_takes_the_newest_epoch_that_is_not_known_to_be_bad(lab: Lab) -> No
 
 def test_a_backup_with_only_older_inherited_epochs_does_not_pass_for_usable(lab: Lab) -> None:
     old, _ = trained(lab)
-    job = successor(lab, old, backup="second", epochs=8, eval_every=0, keep_epochs=1)
+    job = successor(lab, old, 8, training={"backup": "second", "eval_every": 0, "keep_epochs": 1})
     lab.stratum("train", job, "--from", old.run)
     _, best, newest = epochs_in(backup := lab.folder / "second")
     assert best < 6 < newest
@@ -226,5 +222,5 @@ def test_a_backup_with_only_older_inherited_epochs_does_not_pass_for_usable(lab:
     for index in backup.glob("run-*/index*.json"):
         index.unlink()
     assert "cannot be restored" in lab.stratum("verify", backup, code=1).stderr
-    third = successor(lab, job, backup=None)
+    third = successor(lab, job, training={"backup": None})
     assert f"after epoch {best}" in lab.stratum("train", third, "--from", backup).stderr

@@ -12,6 +12,7 @@ use sha2::{Digest, Sha256};
 use stratum_base::{ByteSize, NodeId, Room, bad_input};
 use stratum_graph::Meta;
 use stratum_job::{BestBy, ClusterSpec, Job, KeepEpochs, ModelSpec, OptimizerKind, TrainingSpec};
+use stratum_model::links::is_undirected;
 use stratum_model::{Model, Optimizer, Tape, shard};
 use stratum_node::control::Task;
 use stratum_plan::{Plan, Program, Workload};
@@ -202,6 +203,7 @@ impl Subject {
             )
         };
         essence(&self.job) == essence(&other.job)
+            && is_undirected(&self.dataset) == is_undirected(&other.dataset)
             && self.id.as_ref().zip(other.id.as_ref()).is_none_or(|(a, b)| a == b)
     }
 
@@ -332,7 +334,11 @@ impl Subject {
                 self.job.dataset
             ));
         }
-        self.dataset = earlier.dataset.clone();
+        let now = std::mem::replace(&mut self.dataset, earlier.dataset.clone());
+        // An earlier import did not look for this.
+        if let Some((kept, now)) = self.dataset.pairs.as_mut().zip(now.pairs) {
+            kept.symmetric_but_for_types |= now.symmetric_but_for_types;
+        }
     }
 
     /// What the manifests of its checkpoints call it. Jobs that may resume each other's runs have the same.

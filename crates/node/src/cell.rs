@@ -95,7 +95,8 @@ impl Cell {
         let program = Program::compile(model, &tape, layers.clone(), &plan.stash);
         drop(tape);
         let held = MirrorWidths::of(dataset.meta(), &program);
-        let meta = &dataset.meta().clone();
+        // A cached copy may be of an earlier import, which knew less of the same graph.
+        let meta = &setup.meta.clone();
         let workload = Workload { meta, model, training, optimizer: &setup.optimizer, tls: setup.tls };
         let demand = workload.demand(plan, setup.node, &program);
         let part = Part::load(dataset, plan, listed, partition, held, demand.loading_threads(cap_bytes()))?;
@@ -165,7 +166,7 @@ impl Cell {
         let agree = (program, optimizer, training) == (&self.program, &self.optimizer, &self.setup.training);
         ensure_intact(agree, "the job")?;
         if let Some(decoder) = &memory.decoder {
-            let twin = Links::new(&self.setup.model, self.part.dataset.meta(), training)?;
+            let twin = Links::new(&self.setup.model, &self.setup.meta, training)?;
             ensure_intact(twin.as_ref() == Some(&decoder.links), "the job")?;
         }
         self.part.verify(&self.workers)?;

@@ -109,6 +109,27 @@ pub fn check_names_of(names: Option<serde_json::Value>, dataset: &Dataset, run: 
     names.map_or(Ok(()), |names| serde_json::from_value::<Names>(names)?.require_same(dataset, run))
 }
 
+/// The same for a `folder` that attaches to the machines' run. Only the backup has the names of an earlier release's.
+pub fn check_names_of_machines(
+    theirs: &Subject,
+    ours: &Job,
+    dataset: &Dataset,
+    folder: &RunFolder,
+) -> Result<()> {
+    let location =
+        ours.training.backup.as_ref().filter(|&it| Some(it) == theirs.job.training.backup.as_ref());
+    let names = match (&theirs.name_digests, location) {
+        (Some(digests), _) => Some(serde_json::json!({ "sha256": digests })),
+        (None, Some(location)) => {
+            let backup = Backup::open(location)
+                .context("to attach without the backup, take `backup` out of the job")?;
+            backup.newest().map(|_| backup.description()).transpose()?.and_then(|it| it.names)
+        }
+        (None, None) => None,
+    };
+    check_names_of(names, dataset, folder)
+}
+
 /// On the user's word that the machines are gone, takes the backup over and gives its epochs to the locked `folder`.
 pub fn go_back(mut backup: Backup, folder: &RunFolder, user: &User) -> Result<()> {
     // A copy of a run's folder has its original's.

@@ -123,11 +123,16 @@ impl Names {
         let Some(file) = files.iter().find(|file| self.agreement(&new, file) != Agreement::Same) else {
             return Ok(());
         };
+        let way_out = run.path(NAMES).exists().then(|| {
+            format!(
+                ". If the new names are meant, remove {NAMES} and .{NAMES}.spare from {}",
+                run.0.display()
+            )
+        });
         bad_input!(
-            "the dataset at {} has another {file} than the run began with; import or copy it again. If the new names \
-             are meant, remove {NAMES} and .{NAMES}.spare from {}",
+            "the dataset at {} has another {file} than the run began with; import or copy it again{}",
             dataset.folder().display(),
-            run.0.display()
+            way_out.unwrap_or_default()
         )
     }
 }

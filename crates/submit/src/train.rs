@@ -366,6 +366,7 @@ impl Run<'_> {
             };
             ours.carry_on(&theirs);
             ours.check_resumes(&theirs)?;
+            backup::check_names_of_machines(&theirs, &ours.job, &dataset, &folder)?;
             from.map_or(Ok(()), |old| check_began_from(&old, &folder, &ours))?;
             let older = RunId::of_older_run(&Credentials::load(&folder.path(CREDENTIALS))?);
             folder.identify(theirs.id.or(Some(older)), None).map(|id| Subject { id: Some(id), ..ours })

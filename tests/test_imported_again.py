@@ -1,0 +1,63 @@
+"""A dataset that is imported again may keep its fingerprint, and yet say other things."""
+
+import shutil
+
+import pytest
+import torch
+from torch_geometric.data import HeteroData
+from torch_geometric.transforms import ToUndirected
+
+import stratum
+from harness import Lab, grid, held_port
+from sites import MANUAL
+from test_forged_descriptions import redescribe
+from test_passes import join
+from test_seals import strip
+
+pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
+
+
+def test_a_run_learns_of_rev_types_whichever_copy_its_nodes_read(lab: Lab, monkeypatch) -> None:
+    monkeypatch.setenv("STRATUM_BIN", str(lab.binary))
+    torch.manual_seed(0)
+    graph = HeteroData(gene={"x": torch.randn(30, 4)}, drug={"x": torch.randn(3, 4)})
+    pairs = torch.triu_indices(30, 30, 1)[:, torch.randperm(435)[:330]].split([300, 30], 1)
+    graph["gene", "binds", "gene"].edge_index = pairs[0]
+    graph["drug", "hits", "gene"].edge_index = torch.arange(3).repeat(2, 1)
+    graph = ToUndirected()(graph)
+    graph["binds"].train_edge_index, graph["binds"].val_edge_index = pairs
+    new = stratum.Dataset.from_pyg(graph, lab.fresh("data")).path
+    strip(old := shutil.copytree(new, lab.fresh("data")))
+    redescribe(old, lambda it: it["pairs"].pop("symmetric_but_for_types"))
+
+    job = lab.job(old, training={"eval_every": 1}, **grid(2, 1))
+    for epochs, dataset in enumerate([old, new, old], 1):
+        lab.train(job.update(dataset=str(dataset), training={"epochs": epochs}))
+    resumed, fresh = (
+        [(it["val_score"], it.get("metric_revision")) for it in run.events("epoch_saved")]
+        for run in (job.run, lab.reference(job.update(dataset=str(new))))
+    )
+    assert resumed[0][0] < fresh[0][0] and resumed[1:] == fresh[1:]
+
+
+def test_a_new_folder_does_not_attach_under_other_ids(lab: Lab) -> None:
+    def import_with(prefix: str) -> None:
+        splits = ["train", "val", "test"]
+        rows = [f"{prefix}{it},{it % 2},{splits[it % 3]},{it / 7}" for it in range(60)]
+        edges = [f"{prefix}{it},{prefix}{it * 7 % 60}" for it in range(60)]
+        (lab.folder / "nodes.csv").write_text("\n".join(["id,label,split,mass", *rows]))
+        (lab.folder / "edges.csv").write_text("\n".join(["source,target", *edges]))
+        lab.stratum("import", "nodes.csv", "data", "--edges", "edges.csv")
+
+    import_with("P")
+    with held_port() as address:
+        job = lab.job("data", **grid(2, 1)).update(cluster=MANUAL | {"listen": address})
+        join(lab, job, train := lab.start("train", job), "ab")
+        train.finish()
+        history, lost = job.run.history(), job.run.folder.rename(lab.fresh("lost"))
+        shutil.copytree(lost / "credentials", job.run.folder / "credentials")
+        import_with("Q")
+        for _ in range(2):
+            assert "has another ids.txt" in lab.stratum("train", job, code=2).stderr
+        import_with("P")
+        assert lab.train(job).history() == history

@@ -1,5 +1,6 @@
 """A module that takes its graph kind by kind gets what PyG would give it, or is refused."""
 
+import operator
 from dataclasses import replace
 from functools import partial
 
@@ -215,18 +216,43 @@ def test_a_run_of_hgt_from_an_earlier_edition_goes_on(tmp_path, monkeypatch):
     assert longer.reference(longer.run, from_run=job.run).history[-1].epoch == 4
 
 
-STRIPPED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="`int` hides it")
+class Asking(Genes):
+    def __init__(self, question):
+        super().__init__()
+        self.question = question
+
+    def forward(self, data):
+        assert data.num_nodes > 0 and data.num_edges > 0
+        sign = 1 if self.question(data) else -1
+        return sign * super().forward(data.x_dict, data.edge_index_dict)
 
 
-@pytest.mark.parametrize("number", [lambda it: it, pytest.param(int, marks=STRIPPED)])
+@pytest.mark.parametrize("number", [lambda it: it, int, operator.index])
 def test_a_branch_on_a_kinds_size_is_not_kept_for_a_new_graph(tmp_path, number):
-    class Asking(Genes):
-        def forward(self, data):
-            assert data.num_nodes > 0 and data.num_edges > 0
-            sign = 1 if number(data["disease"].num_nodes) > 57 else -1
-            return sign * super().forward(data.x_dict, data.edge_index_dict)
-
-    run = job_of(Asking(), data := labelled(), tmp_path).train(progress=False)
+    module = Asking(lambda data: number(data["disease"].num_nodes) > 57)
+    run = job_of(module, data := labelled(), tmp_path).train(progress=False)
+    data["disease"].num_nodes = 58
+    run.predict(new_graph=stratum.Dataset.from_pyg(data, tmp_path / "alike"))
     data["disease"].num_nodes = 56
+    new = stratum.Dataset.from_pyg(data, tmp_path / "new")
+    with pytest.raises(stratum.BadInputError, match="computes something else there"):
+        run.predict(new_graph=new)
+    with pytest.raises(stratum.BadInputError, match="in Python, which sees whether that matters"):
+        stratum.Run(run.path, run.dataset, None).predict(new_graph=new)
+
+
+def test_nor_is_one_on_a_relations_plain_count(tmp_path):
+    module = Asking(lambda data: int(data[TARGETS].num_edges) > 3)
+    run = job_of(module, data := labelled(), tmp_path).train(progress=False)
+    for name in data[TARGETS].edge_attrs():
+        it = data[TARGETS][name]
+        data[TARGETS][name] = it[:, :2] if name == "edge_index" else it[:2]
     with pytest.raises(stratum.BadInputError, match="computes something else there"):
         run.predict(new_graph=stratum.Dataset.from_pyg(data, tmp_path / "new"))
+
+
+def test_a_branch_that_only_the_true_size_takes_is_refused(tmp_path):
+    data = labelled()
+    data["disease"].num_nodes = 3000
+    module = Asking(lambda data: 2000 < int(data["disease"].num_nodes) < 4000)
+    assert_refused(job_of(module, data, tmp_path), "made a plain number")

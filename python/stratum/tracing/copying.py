@@ -23,7 +23,7 @@ from stratum.tracing.adjacency import Adjacency
 from stratum.tracing.editions import Edition
 from stratum.tracing.inputs import GraphShape
 from stratum.tracing.messages import EdgeSet, Ends
-from stratum.tracing.model import signature, with_kinds
+from stratum.tracing.model import misreads_counts, signature, with_kinds
 from stratum.tracing.module import forget_caches, materialize, record, state_of
 from stratum.tracing.prepared import (
     USUAL_ROLES,
@@ -73,13 +73,16 @@ def signature_on(
     if not _traces_to(module, meta, program.get("signature", "")):
         return None
     other = json.loads(execute("describe", location))
-    if not program.get("asks_for_size"):
-        # A small graph's number of vertices may happen to be a width, and be traced otherwise.
-        other |= {it: meta[it] for it in ("vertices", "edges")}
+    # A small graph's number of vertices may happen to be a width, and be traced otherwise.
+    sizes = {} if program.get("asks_for_size") else {it: meta[it] for it in ("vertices", "edges")}
     with contextlib.suppress(BadInputError):
         other = with_kinds(module, location, other)
         if ("kinds" in other) == ("kinds" in meta):
-            return signature(module, GraphShape.of(meta).on(other))
+            graph = GraphShape.of(meta).on(other | sizes)
+            found = signature(module, graph)
+            if not misreads_counts(module, graph, False):
+                verdict = guard.check_new_graph(module, meta, program, location, other)
+                return "none" if verdict.difference else found
     return "none"
 
 

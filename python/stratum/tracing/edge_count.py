@@ -1,6 +1,8 @@
 """The number of some chosen edges, such as those of one type, which a trace has to make up."""
 
-from collections.abc import Callable
+import contextlib
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 from typing import Any, NoReturn
 
 from stratum.tracing.refusal import Unsupported, is_asked_by_user
@@ -9,6 +11,18 @@ COUNTS_EDGES = (
     "it depends on how many edges were chosen, or vertices, which a trace cannot know. Leave that "
     "out: a sum over no edges is zero. In a shape, write -1 or `size(0)`"
 )
+
+_are_true = ContextVar("are_true", default=False)
+
+
+@contextlib.contextmanager
+def true_when_plain() -> Iterator[None]:
+    """Meanwhile `int` and the like give a kind's true number, which fits no traced shape."""
+    token = _are_true.set(True)
+    try:
+        yield
+    finally:
+        _are_true.reset(token)
 
 
 def _refuse(*_: Any) -> NoReturn:
@@ -38,7 +52,13 @@ def _arithmetic(name: str) -> Callable[..., Any]:
         result = getattr(int, name)(self, other)
         if not isinstance(result, int):
             return result
+
+        def true() -> Any:
+            own, others = self.true(), other.true() if isinstance(other, EdgeCount) else other
+            return None if own is None or others is None else getattr(int, name)(own, others)
+
         count = EdgeCount(result)
+        count.true = true
         if "add" in name and isinstance(other, EdgeCount):
             count.has_any = lambda: self.has_any() or other.has_any() or None
         elif "add" in name and other == 0:
@@ -46,6 +66,15 @@ def _arithmetic(name: str) -> Callable[..., Any]:
         return count
 
     return compute
+
+
+def _conversion(name: str) -> Callable[..., Any]:
+    def convert(self: "EdgeCount", *others: Any) -> Any:
+        # Asking also notes that the module may depend on it.
+        true = self.true() if is_asked_by_user() else None
+        return getattr(int, name)(true if true is not None and _are_true.get() else self, *others)
+
+    return convert
 
 
 class VertexCount(int):
@@ -68,3 +97,5 @@ for _name in ("bool", "eq", "ne", "lt", "le", "gt", "ge"):
 for _name in ("add", "sub", "mul", "floordiv", "mod"):
     for _method in (f"__{_name}__", f"__r{_name}__"):
         setattr(EdgeCount, _method, _arithmetic(_method))
+for _name in ("int", "float", "round", "floor", "ceil", "abs", "neg", "pow", "rshift", "and"):
+    setattr(EdgeCount, f"__{_name}__", _conversion(f"__{_name}__"))

@@ -475,6 +475,67 @@ def would_use(module: Module, dataset: PathLike, meta: Mapping[str, Any], offer:
     return False
 
 
+def parts_when_tiny(module: Module, meta: Mapping[str, Any]) -> bool:
+    """Whether the user's code goes another way for kinds that are smaller than any in a trace."""
+    graph = GraphShape.of(meta)
+
+    def steps(sizes: list[int]) -> Any:
+        made = piece.made_up(meta, sizes)
+        arrays = piece.finished(made, meta, _task(graph), graph.outputs, False)
+        twin = Twin(module, arrays, graph, {"nodes": []})
+        with kept(module):
+            return _steps_of(lambda: twin.call(False))[1]
+
+    with (
+        contextlib.suppress(Exception, Undecided, Unsupported),
+        _on_a_piece(module, graph) as sizes,
+    ):
+        return bool(steps(sizes) != steps([1] * len(sizes)))
+    return False
+
+
+def check_new_graph(
+    module: Module,
+    meta: Mapping[str, Any],
+    program: Mapping[str, Any],
+    dataset: PathLike,
+    other: Mapping[str, Any],
+) -> Verdict:
+    """Whether the run's `program` still predicts as torch does, on a piece of the `other` graph.
+
+    A trace makes up larger counts than the true ones, and a piece has smaller ones. So this finds
+    a limit on a count, however the module has come by that.
+    """
+    graph = GraphShape.of(meta).on(other)
+    sized = replace(graph, kinds=graph.kinds and replace(graph.kinds, sizes=graph.kinds.counts))
+    learned = {it["name"] for it in program["parameters"] if it["role"] == "learned"}
+
+    def compare() -> Verdict:
+        with _on_a_piece(module, sized) as sizes:
+            unprepare(module)
+            width, task = program["nodes"][-1]["width"], _task(graph)
+            made = piece.sampled(dataset, other, sizes, {})
+            made.pop("y", None)
+            arrays = piece.finished(made, meta, task, width, may_take_a_matrix(module))
+            twin = Twin(module, arrays, graph, program)
+            weights = {name: np.nan_to_num(it) for name, it in twin.weights().items()}
+            weights |= _asleep(weights, learned)
+            return _predicted(twin, program, weights, arrays, {"task": task.replace("_", "-")})
+
+    return _judged(compare)
+
+
+def _predicted(
+    twin: Twin, program: Mapping[str, Any], weights: Arrays, arrays: Arrays, options: dict[str, Any]
+) -> Verdict:
+    (told,) = piece.rehearsed({**program, "loss": None}, weights, arrays, options, {}, 0)
+    ours = {PREDICTIONS: told["predictions"]}
+    found = _differences(ours, functools.partial(twin.predict, weights))
+    what = " ".join(f"{name} {_by(it)}" for name, it in found.items())
+    is_clear = found.get(PREDICTIONS, 0) > TOLERANCE_OF_A_COPY
+    return Verdict(what) if is_clear else Verdict(passing=what)
+
+
 def check_copy(module: Module, meta: Mapping[str, Any], program: Mapping[str, Any]) -> Verdict:
     """Whether what `to_pyg` returns predicts as the run's `program` does.
 
@@ -496,14 +557,10 @@ def check_copy(module: Module, meta: Mapping[str, Any], program: Mapping[str, An
             weights = twin.weights()
             if weights.keys() != {it["name"] for it in program["parameters"]}:
                 raise Undecided("the record of the run's operations is another module's")
-            (told,) = piece.rehearsed({**program, "loss": None}, weights, arrays, options, {}, 0)
-            ours = {PREDICTIONS: told["predictions"]}
-            found = _differences(ours, functools.partial(twin.predict, weights))
-            what = " ".join(f"{name} {_by(it)}" for name, it in found.items())
-            is_clear = found.get(PREDICTIONS, 0) > TOLERANCE_OF_A_COPY
-            on_the_piece = is_clear and outline(_shape_of(arrays, graph))
+            verdict = _predicted(twin, program, weights, arrays, options)
+            on_the_piece = verdict.difference and outline(_shape_of(arrays, graph))
         if on_the_piece and on_the_piece != outline(graph):
             raise Undecided("it computes something else on a small graph")
-        return Verdict(what) if is_clear else Verdict(passing=what)
+        return verdict
 
     return _judged(compare)

@@ -17,6 +17,7 @@ from stratum.errors import BadInputError, UnsupportedOperationError
 from stratum.models import TracedModel
 from stratum.tracing import arguments, decoders, guard, kinds, pairs, speedups
 from stratum.tracing.bounds import bounds
+from stratum.tracing.edge_count import true_when_plain
 from stratum.tracing.editions import Edition
 from stratum.tracing.inputs import GraphShape
 from stratum.tracing.layers import Line, needed
@@ -164,6 +165,9 @@ def _trace(
             written = _written(state, learned, sharing, evaluation, graph.vertices)
             verdict = checked(sharing)
     _heed(verdict, module, graph.task, learning.allow_unchecked)
+    asks_for_size = _asks_for_size(module, graph, learned, evaluation) or (
+        graph.kinds and guard.parts_when_tiny(module, meta)
+    )
     if graph.edition >= Edition.NEWEST and (aliases := _aliases(module)):
         rest["aliases"] = aliases
     if graph.kinds:
@@ -180,7 +184,7 @@ def _trace(
         | {"name": type(module).__name__}
         | {"draws": _draws(weights, written["parameters"])}
         | marks
-        | ({"asks_for_size": True} if _asks_for_size(module, graph, learned, evaluation) else {}),
+        | ({"asks_for_size": True} if asks_for_size else {}),
         weights,
     )
 
@@ -414,6 +418,11 @@ def _steady(
             "it computes with the number of vertices or edges, as in `x.sum(0) / x.size(0)`, so "
             "it would be wrong on any other graph. Use `mean(0)`, or write the number out"
         )
+    if misreads_counts(module, graph, True, False):
+        raise Unsupported(
+            "it depends on a kind's size that `int` or the like has made a plain number, which a "
+            "trace cannot follow. Compare the size itself"
+        )
     without_matrix = []
     with suppress(Unsupported, Exception):
         if may_take_a_matrix(module):
@@ -426,6 +435,20 @@ def _steady(
     kept = (it for it in needed([larger[-1].output]) if it.call < len(larger) - 1)
     keeps_its_graph = any(it.by_vertex and it.kind != "embedding" for it in kept)
     return training, evaluation, {"signature": digest.hex(), "keeps_its_graph": keeps_its_graph}
+
+
+def misreads_counts(module: Module, graph: GraphShape, *modes: bool) -> bool:
+    """Whether it computes something else if the kinds' sizes that it makes plain are true."""
+
+    def outlines() -> list[Any]:
+        calls = record(module, graph, set(), *modes)
+        return [it.outline() for it in calls if it.asks_for_counts]
+
+    with suppress(Unsupported, Exception):
+        if graph.kinds and (usual := outlines()):
+            with true_when_plain():
+                return outlines() != usual
+    return False
 
 
 def _asks_for_size(module: Module, graph: GraphShape, learned: set[str], usual: Call) -> bool:

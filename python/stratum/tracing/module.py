@@ -96,7 +96,7 @@ class Call:
     kinds: dict[Value, int | None] = field(default_factory=dict)
     # How many times it draws at random.
     draws: int = 0
-    # Whether it asks if a relation has edges, or how large a kind is.
+    # Whether it compares a made-up count, or makes a plain number of one.
     asks_for_counts: bool = False
 
     @property

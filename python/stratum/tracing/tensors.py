@@ -178,7 +178,7 @@ class Tensors:
     def true_count(self, count: int) -> int | None:
         """How many vertices the kind has that has this made-up number."""
         found = [it for kind, it in enumerate(self.kind_counts) if self._kinds.get(kind) == count]
-        self.asks_for_counts |= bool(found)
+        self.asks_for_counts = True
         return found[0] if found else None
 
     def note_rows(self, result: Traced) -> None:

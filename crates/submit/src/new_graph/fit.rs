@@ -220,7 +220,10 @@ fn check_same_computation(
         let has_masks = meta.pairs.is_none() && old.pairs.is_none();
         of_graph.into_iter().chain(splits(meta).map(|(name, _, count)| (name, has_masks && count > 0)))
     };
-    let resized = model.asks_for_size && (new.vertices, new.edges) != (old.vertices, old.edges);
+    // The sizes of kinds and relations may differ though their sums do not.
+    let is_split_anew = (new.has_kinds || new.edge_types > 0) && new.fingerprint != old.fingerprint;
+    let resized =
+        model.asks_for_size && ((new.vertices, new.edges) != (old.vertices, old.edges) || is_split_anew);
     let mut changes = Vec::from_iter(resized.then(|| {
         format!("the run's module asks for the number of vertices or edges, and {location} has others")
     }));
@@ -241,6 +244,12 @@ fn check_same_computation(
         }
         (Some(change), None) => {
             bad_input!("{change}: use `job.open().predict` in Python, which sees whether that matters")
+        }
+        (None, Some(other)) if other != model.signature => {
+            bad_input!(
+                "the run's module was tried on {location}, and computes something else there, as by a branch on a \
+                 count: predict in torch"
+            )
         }
         _ => Ok(()),
     }

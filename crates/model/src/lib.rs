@@ -25,6 +25,7 @@ mod revisions;
 pub mod rounding;
 pub mod rows;
 mod scores;
+pub mod shadow;
 pub mod shard;
 mod softmax;
 mod state;

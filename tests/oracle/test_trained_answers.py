@@ -55,6 +55,34 @@ def test_embeddings_are_what_the_head_is_given(bench, name):
     np.testing.assert_allclose(run.predict(embeddings=True).values, wanted, atol=1e-5)
 
 
+ENDS = {
+    "a norm": lambda m, early, h, g: m.norm(m.head(h)),
+    "a skip": lambda m, early, h, g: m.head(h) + m.skip(early),
+    "both, with dropout": lambda m, early, h, g: m.norm(m.head(h) + m.skip(m.drop(early))),
+    "a gated skip": lambda m, early, h, g: m.gated(h, g.edge_index),
+}
+
+
+@pytest.mark.parametrize("name", ENDS)
+def test_what_follows_the_head_does_not_choose_the_embeddings(bench, name):
+    class Ending(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.first, self.conv = nn.Linear(FEATURES, WIDTH), pyg.SAGEConv(WIDTH, WIDTH)
+            self.head, self.skip = nn.Linear(WIDTH, CLASSES), nn.Linear(WIDTH, CLASSES)
+            self.norm, self.drop = nn.LayerNorm(CLASSES), nn.Dropout()
+            self.gated = pyg.TransformerConv(WIDTH, CLASSES, beta=True)
+
+        def forward(self, data):
+            early = self.first(data.x).relu()
+            self.last = self.conv(early, data.edge_index).relu()
+            return ENDS[name](self, early, self.last, data)
+
+    run = bench.job(Ending, epochs=1).train(progress=False)
+    call(module := run.to_pyg(), graphs.messy())
+    np.testing.assert_allclose(run.predict(embeddings=True).values, module.last.detach(), atol=1e-5)
+
+
 def test_the_embeddings_of_a_single_matrix_are_the_features(bench):
     run = bench.job(partial(pyg.GCNConv, FEATURES, CLASSES), epochs=1).train(progress=False)
     np.testing.assert_array_equal(run.predict(embeddings=True).values, graphs.messy()["x"])
@@ -106,6 +134,9 @@ SIGMOIDS = {
     "only clamped": lambda it: it.clamp(0, 1),
     "clamped": lambda it: it.sigmoid().clamp(1e-7, 1 - 1e-7),
     "spelled out": lambda it: 1 / (1 + (-it).exp()),
+    "logsigmoid": nn.functional.logsigmoid,
+    "its logarithm": lambda it: it.sigmoid().log(),
+    "log_softmax": lambda it: torch.stack([it / 2, it], 1).log_softmax(1)[:, 1],
 }
 
 
@@ -172,7 +203,6 @@ def test_a_warm_up_is_refused_wherever_it_counts(bench, name):
     bench.assert_refused(r"`self\.held\S*` changes between calls", warming)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no walk leads to the object")
 def test_a_count_in_an_object_that_a_library_returns_is_refused(bench, monkeypatch):
     monkeypatch.setattr(logging.getLogger("counting"), "calls", -1000, raising=False)
     warming = around(lambda m, h, g: h + in_an_attribute(logging.getLogger("counting")))
@@ -186,10 +216,7 @@ def test_a_decoder_outside_the_module_is_the_runs(bench):
     assert run.score_pairs([(0, 1)])[0] == pytest.approx(-float(torch.dist(z[0], z[1])), abs=1e-4)
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no probe shows these ties")
-
-
-@pytest.mark.parametrize("share_ties", [True, pytest.param(False, marks=UNSEEN)])
+@pytest.mark.parametrize("share_ties", [True, False])
 def test_rare_ties_share_their_gradient(bench, share_ties):
     def clipped(m, h, g):
         """Different neighbours tie where a feature is large, which no probe's is."""
@@ -201,3 +228,19 @@ def test_rare_ties_share_their_gradient(bench, share_ties):
     graph["edge_index"][:, :2] = [[5, 6], [7, 7]]
     make = around(clipped, conv=partial(pyg.SimpleConv, "max"))
     bench.assert_trains_as_in_torch(make, graph, share_ties=share_ties)
+
+
+def test_so_do_those_that_round_first_weights_give_rare_features(bench):
+    class Mixing(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.shares, self.last = nn.Parameter(torch.tensor([1, 0.25])), nn.Linear(1, CLASSES)
+            self.conv = pyg.SimpleConv("max")
+
+        def forward(self, x, edge_index):
+            return self.last(self.conv((x[:, :2] * self.shares).sum(1, True), edge_index) / 32)
+
+    graph = graphs.directed(30_000, 30_000)
+    graph["x"][[5, 6], :2], graph["train_mask"] = [[8, 0], [0, 32]], np.arange(30_000) == 7
+    graph["edge_index"][:, :2] = [[5, 6], [7, 7]]
+    bench.assert_trains_as_in_torch(Mixing, graph)

@@ -24,11 +24,34 @@ def before_the_head(t: Tensors, output: Value, is_for_links: bool) -> Value | No
     # A skip from the features, or a table that a kind or a label looks up, is no head.
     of_data = {it for it in products if it.inputs[0] in data}
     heads = [it for it in products if it not in of_data] or products[:1]
-    rows = _head_input(ops, output, ops.applied_to, of_data - {*heads})
+    heads = _without_skips(heads, output)
+    rows = _head_input(ops, output, ops.applied_to, {*products} - {*heads})
     rows = rows or (heads[-1].inputs[0] if heads else None)
     if rows is None or ops.number(mask := _meant_for(t, rows)) == 1:
         return rows
     return ops.side_by_side(ops.where(mask, rows.columns, ops.constant(0)))
+
+
+def _without_skips(products: list[Value], output: Value) -> list[Value]:
+    """Without those at the end that only gate the output, or that skip a matrix on another way."""
+
+    def undropped(rows: Value) -> Value:
+        return undropped(rows.inputs[0]) if rows.kind == "dropout" else rows
+
+    def is_skip(last: Value, others: list[Value]) -> bool:
+        before, rows = {*needed([last])}, undropped(last.inputs[0])
+        if last.width == 1 < output.width:
+            return any(it.width == output.width and it in before for it in others)
+        # For each value that those rows lead to, whether a matrix lies between.
+        is_deeper = {rows: False}
+        for it in needed(beside := [it.inputs[0] for it in others if it not in before]):
+            if ways := [is_deeper[each] for each in it.inputs if each in is_deeper]:
+                is_deeper[it] = any(ways) or it.kind == "mat_mul"
+        return any(map(is_deeper.get, beside))
+
+    while products and is_skip(products[-1], products[:-1]):
+        products = products[:-1]
+    return products
 
 
 def _meant_for(t: Tensors, rows: Value) -> Columns:

@@ -322,8 +322,10 @@ class _Trial:
         is_binary = twin.graph.task == "multi_label"
         is_ranked = twin.graph.task == "classes" and learning.takes_areas
         if is_binary or is_ranked or (_may_hide_a_sigmoid(program) and not learning.loss):
+            steps = [it["op"] for it in program.get("scorer", ())]
+            or_logarithms = is_binary or any({"map": it} in steps for it in ("log", "log1p"))
             with kept(module):
-                if _gives_probabilities(twin, told[0]["weights"], learned, is_binary):
+                if _gives_probabilities(twin, told[0]["weights"], learned, or_logarithms):
                     return Verdict(gives_probabilities=True)
         with kept(module):
             difference, is_lasting = _first_difference(twin, learning, learned, told)

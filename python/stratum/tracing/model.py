@@ -44,8 +44,9 @@ _PROBABILITIES = (
     f"it ends in a sigmoid or otherwise gives probabilities or their logarithms, {LOGITS_WANTED}"
 )
 _SECOND_SIGMOID = (
-    "its scores are probabilities, and their last step is no `sigmoid`, so they would be taken for "
-    "logits. Return the logits, or apply `sigmoid` last, or give `Job` a `loss` of probabilities"
+    "its scores are probabilities or their logarithms, and their last step is no `sigmoid`, so "
+    "they would be taken for logits. Return the logits, or apply `sigmoid` last, or give `Job` a "
+    "`loss` of such scores"
 )
 _SECOND_SOFTMAX = (
     "it gives probabilities, and `roc_auc` and `average_precision` take the model's output for "
@@ -159,6 +160,7 @@ def _trace(
         if sharing.outline() != training.outline() and (
             learning.share_ties
             or any(_repeats_itself(weights[name]) for name in before_maxima)
+            or (graph.edition >= Edition.NEWEST and _may_tie_unequally(training, weights))
             or (verdict.is_of_gradients_alone and checked(sharing) == agree)
             or (checked(training, True).is_of_gradients_alone and checked(sharing, True) == agree)
         ):
@@ -224,9 +226,21 @@ def _heed(verdict: guard.Verdict, module: Module, task: str, allow_unchecked: bo
         warn(f"{doubt} ({verdict.doubt})")
 
 
+def _learned_maxima(call: Call) -> list[Value]:
+    return [it for it in needed([call.output]) if it.kind == "maximum" and it.learned]
+
+
 def _learned_before_maxima(call: Call) -> set[str]:
-    maxima = (it for it in needed([call.output]) if it.kind == "maximum" and it.learned)
-    return {name for it in needed(maxima) for name in it.parameters}
+    return {name for it in needed(_learned_maxima(call)) for name in it.parameters}
+
+
+def _may_tie_unequally(call: Call, weights: Mapping[str, Any]) -> bool:
+    """Whether a maximum follows a gradient that is no derivative, or follows no matrix at all."""
+    maxima, mixed = _learned_maxima(call), set[Value]()
+    for it in (values := needed(maxima)):
+        if mixed.intersection(it.inputs) or any(weights[name].ndim > 1 for name in it.parameters):
+            mixed.add(it)
+    return not mixed.issuperset(maxima) or any(it.kind == "detach" for it in values)
 
 
 def _repeats_itself(weight: np.ndarray[Any, Any]) -> bool:

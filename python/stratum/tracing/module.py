@@ -397,6 +397,7 @@ def record(
     recorder.watch(it for it in state.values() if it.requires_grad)
     results = []
     watches: dict[bool, dict[str, Any]] = {}
+    returned: dict[bool, list[tuple[str, Any]]] = {True: [], False: []}
     with _lent(module, recorder, for_signature), without_randomness(), _plain_pyg():
         state, emptied = state_of(module), forget_caches(module, graph)
         for ops.call, training in enumerate(modes):
@@ -407,7 +408,9 @@ def record(
             extras = {"adj_t": _matrix(inputs)} if with_matrix else {}
             for kind in range(len(graph.kinds.names) if graph.kinds else 0):
                 t.kind(kind)
-            with recorder.recording():
+            is_repeated = training not in watches and modes.count(training) > 1
+            noted = _noting_results(returned[training]) if is_repeated else contextlib.nullcontext()
+            with recorder.recording(), noted:
                 given = graph.kinds.apart(inputs, graph.absent) if graph.kinds else inputs
                 output = call_with(module, given, extras, offer, graph.absent)
                 if graph.kinds:
@@ -436,10 +439,10 @@ def record(
                         "only BatchNorm's statistics are followed"
                     )
             if training in watches:
-                changed = changes(watches[training], readings(module, "self"))
+                changed = changes(watches[training], readings(module, "self", returned[training]))
                 results[-1] = replace(results[-1], changed=tuple(changed))
             elif modes.count(training) > 1:
-                watches[training] = readings(module, "self")
+                watches[training] = readings(module, "self", returned[training])
             if training and (unfilled := [it for part, it in emptied if vars(part)[it] is None]):
                 raise Unsupported(
                     f"`{unfilled[0]}` has a row for each vertex or edge. Put such data into the "
@@ -448,6 +451,17 @@ def record(
             if not with_caches:
                 forget_caches(module, graph)
     return results
+
+
+def _noting_results(found: list[tuple[str, Any]]) -> contextlib.AbstractContextManager[None]:
+    """Meanwhile notes the objects that libraries return to the user's code, such as a logger."""
+
+    def listen(frame: types.FrameType, event: str, result: Any) -> None:
+        if event == "return" and frame.f_back and is_users(frame.f_back) and not is_users(frame):
+            is_object = hasattr(result, "__dict__") and not isinstance(result, torch.Tensor)
+            found.extend([(f"{frame.f_code.co_name}()", result)] * is_object)
+
+    return outside.profiled(listen)
 
 
 def functions_entered(

@@ -229,11 +229,16 @@ def by_attributes(
 # Seeing it change.
 
 
-def readings(root: Any, name: str) -> dict[str, list[Any]]:
-    """All that `root`, which is called `name`, keeps outside its weights, in a form to compare."""
+def readings(
+    root: Any, name: str, returned: Collection[tuple[str, Any]] = ()
+) -> dict[str, list[Any]]:
+    """All that `root`, which is called `name`, keeps outside its weights, in a form to compare.
+
+    That includes what it keeps in the objects that libraries have `returned` to it.
+    """
     walk, found = _Walk(root, True), defaultdict[str, list[Any]](list)
     things = list(walk(root, name))
-    for path, thing in [*things, *_in_libraries(things, walk)]:
+    for path, thing in [*things, *_in_libraries(things, returned, walk)]:
         if not (isinstance(thing, Slot) or path.endswith("num_batches_tracked")):
             parts = []
             if walk.is_holder(thing):
@@ -250,7 +255,9 @@ def readings(root: Any, name: str) -> dict[str, list[Any]]:
     return found
 
 
-def _in_libraries(things: list[tuple[str, Any]], walk: _Walk) -> Iterator[tuple[str, Any]]:
+def _in_libraries(
+    things: list[tuple[str, Any]], returned: Collection[tuple[str, Any]], walk: _Walk
+) -> Iterator[tuple[str, Any]]:
     """Of what a library's module, class or object holds, the part that the user's code names."""
 
     def is_closed(thing: Any) -> bool:
@@ -267,7 +274,9 @@ def _in_libraries(things: list[tuple[str, Any]], walk: _Walk) -> Iterator[tuple[
     names = {name for it in own for name in names_in(it)[1]}
     roots = [it for it in things if is_closed(it[1])]
     known = {id(it) for _, it in things if not isinstance(it, (Number, *_WORDS))}
-    found = by_attributes(roots, names, is_closed)
+    given = {id(it) for _, it in returned} - known
+    known |= given
+    found = by_attributes([*roots, *returned], names, lambda it: id(it) in given or is_closed(it))
     return (it for it in found if id(it[1]) not in known and not isinstance(it[1], io.IOBase))
 
 

@@ -14,9 +14,16 @@ MANUAL = {"launcher": "manual", "listen": "127.0.0.1:0", "replace_after_seconds"
 class Site:
     """A job under way on three machines, each with its own folder and copy of the credentials."""
 
-    def __init__(self, lab: Lab, model: dict | None = None, run: Path | None = None, **cluster):
+    def __init__(
+        self,
+        lab: Lab,
+        model: dict | None = None,
+        run: Path | None = None,
+        graph: dict | None = None,
+        **cluster,
+    ):
         tables = grid(3, 2, machines=3, **MANUAL | cluster)
-        job = lab.job(lab.dataset(graphs.messy()), model=model or {}, **tables)
+        job = lab.job(lab.dataset(graph or graphs.messy()), model=model or {}, **tables)
         if run:
             job = Job(job.path, job.tables | {"run": str(run)})
         self.lab, self.underway, self.run = lab, Underway(lab, job), job.run

@@ -1,5 +1,6 @@
 """Planning a model that is very deep."""
 
+import json
 import os
 
 import pytest
@@ -32,3 +33,12 @@ def test_it_is_refused_before_a_cgroup_would_kill_it(lab):
     )
     assert "planner has run out of memory" in lab.run(*shell, 4_000_000, *plan, code=3).stderr
     lab.run(*shell, 4_000_000_000, *plan)
+
+
+def test_thousands_of_layers_are_planned_with_little_memory(lab):
+    """This took many minutes, and takes seconds."""
+    job = deep_job(lab, 2000).update(cluster={"nodes": 4, "memory": "2GB"}, plan={"stages": 2})
+    roomy = json.loads(lab.stratum("plan", job, "--json").stdout)["peak_node_bytes"]
+    job.update(cluster={"memory": roomy - 5_000_000})
+    limited = ["sh", "-c", 'ulimit -t 100 && exec "$@"', "sh", lab.binary]
+    assert json.loads(lab.run(*limited, "plan", job, "--json").stdout)["peak_node_bytes"] < roomy

@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 import graphs
-from faults import Underway
+from faults import Underway, await_status
 from harness import Run, grid, rewrite, wait_until
 from sites import Site
 from test_backup import status_once_known
@@ -174,9 +174,17 @@ def test_agents_that_have_outgrown_their_plan_say_so_with_no_train(lab):
     underway.conclude()
 
 
-@pytest.mark.xfail(strict=True, reason="only `stratum train` can plan anew")
 def test_agents_that_have_outgrown_their_plan_train_on_with_no_train(lab):
-    assert '"training"' in status_of_outgrown_agents(lab, Site(lab))
+    """The old plan keeps every layer's rows, and the new one cannot."""
+    model = {"kind": "gcnii", "num_layers": 48, "hidden_channels": 32}
+    site = Site(lab, model, graph=graphs.directed(36_000, 36_000))
+    peak_bytes = json.loads((site.run.folder / "plan.json").read_text())["peak_node_bytes"]
+    stop_and_outgrow(lab, site, peak_bytes - 22_000_000)
+    for name in site.agents:
+        site.agents[name] = site.join(name, site.address)
+    await_status(lab, site.run.latest_epoch() + 3, site.run)
+    assert any("needs more memory" in it.log.read_text() for it in site.agents.values())
+    site.underway.conclude()
 
 
 def test_the_trial_of_arithmetic_goes_through_what_the_job_uses(lab):

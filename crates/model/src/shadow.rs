@@ -1,7 +1,7 @@
 //! The real error that rounding leaves in a batch's outputs, on a few fixed pieces of the graph.
 //!
 //! [Each rounding's harm](crate::rounding) does not tell how much later layers magnify it. So the pieces go through the
-//! forward pass twice more, with the batch's weights, dropout and means: rounded as the tape says, and in float32.
+//! forward pass twice more, with the batch's weights and means: rounded as the tape says, and in float32.
 //!
 //! A piece is of one tile, and that tile's owners compute it, stage by stage. So every plan finds the same number.
 
@@ -117,7 +117,9 @@ impl Batch<'_> {
             self.held.look_up(out, &weights[table], &piece.vertices);
             return Ok(());
         }
-        let context = Context { weights, packed, objective, seed, batch: Some(batch), predicts: false };
+        // Dropout makes a few entries huge in a deep model, and so few rows would then read as they happen to fall.
+        let batch = (!matches!(node.op, Op::Dropout { .. })).then_some(batch);
+        let context = Context { weights, packed, objective, seed, batch, predicts: false };
         Graph { dataset, vertices: &piece.vertices, piece: Some(piece) }
             .compute(node, out, inputs, &context)
             .map(drop)

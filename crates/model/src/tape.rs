@@ -186,6 +186,8 @@ struct Writer<'a> {
     learned: Vec<bool>,
     /// Each forward value's gradient so far, as a weighted sum that is not yet computed.
     terms: Vec<Vec<(f32, Value)>>,
+    /// The values that have been given a term since the last [`Writer::settle`].
+    unsettled: BTreeSet<Value>,
     /// For a value that is only read in several slices apart, their gradients so far with their first columns.
     slices: Vec<Option<Vec<(usize, Value)>>>,
     /// For attention's scalars, the rounding error of their gradient so far, in the same form.
@@ -208,6 +210,7 @@ impl<'a> Writer<'a> {
             nodes: nodes.to_vec(),
             learned,
             terms,
+            unsettled: BTreeSet::new(),
             slices: only_sliced(nodes),
             errors,
             gradients,
@@ -282,8 +285,13 @@ impl<'a> Writer<'a> {
         if self.learned[to.0] {
             let term = term(self);
             self.gradients_of.entry(term).or_insert(to);
-            self.terms[to.0].push((factor, term));
+            self.add_term(to, factor, term);
         }
+    }
+
+    fn add_term(&mut self, to: Value, factor: f32, term: Value) {
+        self.terms[to.0].push((factor, term));
+        self.unsettled.insert(to);
     }
 
     /// Computes the sum of what has been contributed to `of`, and forgets the terms.
@@ -349,7 +357,7 @@ impl<'a> Writer<'a> {
 
     /// Adds up every unfinished sum, so that each holds one matrix through an exchange or a hand-off.
     fn settle(&mut self) {
-        for index in 0..self.terms.len() {
+        for Value(index) in std::mem::take(&mut self.unsettled) {
             if self.terms[index].len() > 1 {
                 self.terms[index] = Vec::from_iter(self.gradient(Value(index)).map(|sum| (1.0, sum)));
             }
@@ -570,7 +578,7 @@ impl<'a> Writer<'a> {
             softmax.filter(|it| self.learned[self.nodes[it.denominator.0].inputs[1].0]).cloned()
         {
             // All of its sums' gradients are known once the denominator's is, so they are kept for then.
-            self.terms[y.0].push((1.0, dy));
+            self.add_term(y, 1.0, dy);
             if y == softmax.denominator {
                 self.differentiate_softmax(&softmax, attention);
             }
@@ -651,7 +659,7 @@ impl<'a> Writer<'a> {
             else {
                 continue;
             };
-            self.terms[y.0].push((1.0, dy));
+            self.add_term(y, 1.0, dy);
             let [source, target] = named(self, inputs[1], inputs[2]);
             let (losers, inputs) =
                 (Attention { only: Some(Side::Losers), ..attention }, [inputs[0], source, target]);

@@ -14,10 +14,11 @@ use stratum_job::Job;
 use stratum_kernels::random::Stream;
 use stratum_model::{Model, shard};
 use stratum_plan::{Counts, Flow, Layout, Plan, Routine, Stash};
+use stratum_wire::{Credentials, Listener};
 
 use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
-use crate::control::{FaultKind, Report, Setup};
+use crate::control::{FaultKind, Report, Setup, Start, Task};
 use crate::generation::{Generation, Reporter};
 use crate::handoff::OutgoingMatrix;
 use crate::mesh::Mesh;
@@ -92,6 +93,16 @@ pub(crate) fn cell_on(
         memory.objective.set_masses(&memory.sums.tally);
     }
     Ok((cell, memory))
+}
+
+/// Listeners for so many nodes, and the start of a generation that links them.
+pub(crate) fn listening(folder: &Path, nodes: usize) -> Result<(Vec<Arc<Listener>>, Start)> {
+    let credentials = Credentials::create(&folder.join("credentials"))?;
+    let listen = |_| Listener::bind(([127, 0, 0, 1], 0).into(), credentials.clone()).map(Arc::new);
+    let listeners = (0..nodes).map(listen).collect::<Result<Vec<_>, _>>()?;
+    let (peers, (shards, also_saves)) =
+        (listeners.iter().map(|it| it.local_addr()).collect(), Default::default());
+    Ok((listeners, Start { generation: 1, peers, epoch: 0, shards, task: Task::Train, also_saves }))
 }
 
 /// Runs the first batch, and changes the first `bits` of the `victim` among its exchanges' inputs as it is about to be read.

@@ -26,14 +26,13 @@ use stratum_model::{
     Weights, shard,
 };
 use stratum_plan::{Layout, Stash};
-use stratum_wire::{Credentials, Listener};
 
 use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
-use crate::control::{FaultKind, Report, Start, Task};
+use crate::control::{FaultKind, Report};
 use crate::decoder::Decoder;
 use crate::fetch::{Fetcher, Peers};
-use crate::flipped_bits::{ModelMaker, cell_on};
+use crate::flipped_bits::{ModelMaker, cell_on, listening};
 use crate::generation::{Generation, Reporter};
 use crate::handoff::{Flow, Note, StageLinks, carry_note};
 use crate::mesh::Mesh;
@@ -593,18 +592,7 @@ fn first_of_two_catches(
     work: impl Fn(&mut Linked, bool) -> Result<()> + Sync,
 ) -> Result<bool> {
     let folder = tempfile::tempdir()?;
-    let credentials = Credentials::create(&folder.path().join("credentials"))?;
-    let listen = || Listener::bind(([127, 0, 0, 1], 0).into(), credentials.clone()).map(Arc::new);
-    let listeners = [listen()?, listen()?];
-    let peers = Vec::from_iter(listeners.iter().map(|it| it.local_addr()));
-    let start = Start {
-        generation: 1,
-        peers,
-        epoch: 0,
-        shards: Vec::new(),
-        task: Task::Train,
-        also_saves: Vec::new(),
-    };
+    let (listeners, start) = listening(folder.path(), 2)?;
     let (mut nodes, reports) = (Vec::new(), [(); 2].map(|()| Arc::new(Mutex::new(Vec::new()))));
     for ((listener, reports), node) in listeners.iter().zip(&reports).zip(0..) {
         let (own, lines) = (folder.path().join(node.to_string()), "kind = 'gcn'\nembeddings = 'learned'");

@@ -14,12 +14,10 @@ use stratum_graph::testing::InMemoryGraph;
 use stratum_kernels::random::Stream;
 use stratum_model::Model;
 use stratum_plan::{LANE_FRAMES, Racks, Stash};
-use stratum_wire::{Credentials, Listener};
 
 use crate::all_to_all::{FrameId, Made, Turns};
 use crate::collective::Replicas;
-use crate::control::{Start, Task};
-use crate::flipped_bits::cell_on;
+use crate::flipped_bits::{cell_on, listening};
 use crate::generation::{Generation, Reporter};
 use crate::legs::{Leg, MOST_ROUNDS};
 use crate::mesh::Mesh;
@@ -41,18 +39,7 @@ fn on_replicas(
     work: impl Fn(Replicas) -> Result<()> + Sync,
 ) -> Result<()> {
     let folder = tempfile::tempdir()?;
-    let credentials = Credentials::create(&folder.path().join("credentials"))?;
-    let listen = |_| Listener::bind(([127, 0, 0, 1], 0).into(), credentials.clone()).map(Arc::new);
-    let listeners = (0..count).map(listen).collect::<Result<Vec<_>, _>>()?;
-    let peers = listeners.iter().map(|it| it.local_addr()).collect();
-    let start = Start {
-        generation: 1,
-        peers,
-        epoch: 0,
-        shards: Vec::new(),
-        task: Task::Train,
-        also_saves: Vec::new(),
-    };
+    let (listeners, start) = listening(folder.path(), count)?;
     let model = ("kind = 'gcn'", Model::for_job as _);
     let (mut cell, _) = cell_on(folder.path(), &InMemoryGraph::awkward(0), model, Stash::Keep)?;
     let plan = &mut cell.setup.plan;

@@ -37,7 +37,7 @@ impl Program {
         let with = |unmirrored: &[Value]| {
             let mut backward = backward.clone();
             for (value, register) in cut.kept.iter().zip(backward.from_stash.clone()) {
-                if unmirrored.contains(value) {
+                if unmirrored.binary_search(value).is_ok() {
                     backward.drop_mirrors(register);
                 }
             }
@@ -169,7 +169,7 @@ impl<'a> Cut<'a> {
         spilled
     }
 
-    /// This stage's kept values that mirrors do not read in the `backward` pass, but for the `last` of each width.
+    /// In order, this stage's kept values that mirrors do not read in the `backward` pass, but for the `last` of each width.
     fn unread_on_mirrors(&self, backward: &Listing, last: usize) -> Vec<Value> {
         let mut later = HashMap::<usize, usize>::new();
         let kept = self.kept.iter().copied().zip(backward.stash_read_on_mirrors()).rev();
@@ -211,7 +211,7 @@ impl<'a> Cut<'a> {
             uses.extend(embeds.then_some(Work::Emit { embedding: true }));
             let register = lister.get_measured(value);
             uses.into_iter().for_each(|work| _ = lister.listing.push(work, vec![register], 0));
-            if unmirrored.contains(&value) {
+            if unmirrored.binary_search(&value).is_ok() {
                 let copy = lister.copy(value, register);
                 lister.listing.drop_mirrors(copy);
                 copies.insert(value, copy);

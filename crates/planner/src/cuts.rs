@@ -31,6 +31,9 @@ const FEWEST_SCANNED: usize = 4;
 /// stage's latest starts, and from each this many ends that do not fit.
 const PACKING_SLACK: usize = 3;
 
+/// Stages of many times this many layers give and take as many times more at once.
+const LAYERS_A_STRIDE: usize = 68;
+
 /// Among cuts that take equally long, the more even one leaves room for the next move to gain.
 const UNEVENNESS_WEIGHT: f64 = 1e-3;
 
@@ -122,16 +125,24 @@ impl<'a> Cutter<'a> {
         self.cut(&self.first_lengths())
     }
 
-    /// Moves one layer at a time from the worst stages, while that helps.
+    /// Moves one [stride](Self::stride) of layers at a time from the worst stages, while that helps.
     pub fn improve(&mut self, mut cut: Cut) -> Cut {
         let hopeless = cut.stages.iter().all(|stage| stage.excess > NEAR_MISS);
         if hopeless || self.layout.job.plan.layers_per_stage.is_some() {
             return cut;
         }
-        while let Some(better) = self.better(&cut) {
-            cut = better;
+        let stride = self.stride();
+        for layers in if stride > 1 { vec![16 * stride, 4 * stride, stride] } else { vec![1] } {
+            while let Some(better) = self.better(&cut, layers) {
+                cut = better;
+            }
         }
         cut
+    }
+
+    /// The fewest layers by which it is worth changing a stage.
+    fn stride(&self) -> usize {
+        (self.layout.programs.model.layers() / self.layout.stages as usize / LAYERS_A_STRIDE).max(1)
     }
 
     /// A cut that fits, however slow: each stage takes as many layers as it can. Moves of one layer can miss it.
@@ -159,22 +170,28 @@ impl<'a> Cutter<'a> {
     /// handed on from there.
     fn fitting_ends(&mut self, stage: usize, start: usize, ends: RangeInclusive<usize>) -> Vec<usize> {
         let (head, mut misses) = (self.layout.programs.model.layers() - 1, 0);
+        let (mut first, last) = ends.into_inner();
+        if self.stride() > 1 {
+            let fitting = Vec::from_iter(first..last)
+                .partition_point(|&end| self.fitted(stage, start..end).excess == 0.0);
+            first += fitting.saturating_sub(PACKING_SLACK);
+        }
         let fits = |&end: &usize| {
             let fits =
                 (misses < PACKING_SLACK || end == head) && self.fitted(stage, start..end).excess == 0.0;
             misses += usize::from(!fits);
             fits
         };
-        ends.filter(fits).collect()
+        (first..=last).filter(fits).collect()
     }
 
-    fn better(&mut self, cut: &Cut) -> Option<Cut> {
+    fn better(&mut self, cut: &Cut, layers: usize) -> Option<Cut> {
         let lengths = cut.lengths();
         let pipelined = self.layout.job.training.staleness > 0;
         let strained =
             |stage: &Fitted| stage.excess > 0.0 || stage.stash.iter().any(|&way| way != Stash::Keep);
         let mut givers: Vec<usize> = (0..lengths.len())
-            .filter(|&stage| lengths[stage] > 1 && (pipelined || strained(&cut.stages[stage])))
+            .filter(|&stage| lengths[stage] > layers && (pipelined || strained(&cut.stages[stage])))
             .collect();
         let burden = |&stage: &usize| {
             [cut.stages[stage].excess, cut.stages[stage].time.alone.seconds].map(f64::to_bits)
@@ -184,8 +201,8 @@ impl<'a> Cutter<'a> {
         for giver in givers.into_iter().take(GIVERS) {
             for taker in (0..lengths.len()).filter(|&taker| taker != giver) {
                 let mut moved = lengths.clone();
-                moved[giver] -= 1;
-                moved[taker] += 1;
+                moved[giver] -= layers;
+                moved[taker] += layers;
                 let tried = self.cut(&moved);
                 if tried.badness() < (least.0, least.1 * (1.0 - 1e-9)) {
                     (least, best) = (tried.badness(), Some(tried));

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
-use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, Weighter};
 use stratum_base::progress;
 use stratum_graph::Meta;
 use stratum_job::{Job, OptimizerSpec};
@@ -25,6 +25,8 @@ use crate::{bills, delta_coding};
 
 /// Programs are large, so only those with this many of the model's operations in all are kept: about 100 MB.
 const OPERATIONS_KEPT: usize = 80_000;
+/// But the stages of so many cuts always are, or a deep model would be compiled again for every question.
+const LEAST_CUTS_KEPT: usize = 3;
 
 /// The share of its bound that an exchange sends with new weights, and with trained ones before a ReLU.
 const PACKED_SHARE: [f64; 2] = [0.95, 0.62];
@@ -189,7 +191,14 @@ impl Programs {
         };
         // The first epoch after a start also adds up what each batch's loss is divided by.
         let mass_blocks = score_blocks.max(binned::blocks_for(batches as usize));
-        let layers_kept = (OPERATIONS_KEPT * model.layers() / model.nodes.len()) as u64;
+        let layers_kept =
+            (OPERATIONS_KEPT * model.layers() / model.nodes.len()).max(LEAST_CUTS_KEPT * model.layers());
+        // A shard takes no program that outweighs its own share.
+        let room = OptionsBuilder::new()
+            .shards(1)
+            .estimated_items_capacity(256)
+            .weight_capacity(layers_kept as u64)
+            .build()?;
         Ok(Self {
             tape: progress::bounded(|| Tape::for_job(&model, training, meta.labels)),
             set_bytes: SetBytes::of(&model),
@@ -198,7 +207,7 @@ impl Programs {
             heaviest: epoch(training.eval_every > 0, mass_blocks),
             packed_share: packed_share(&model, training.epochs * batches),
             resemblance: delta_coding::resemblance(&model),
-            recent: Cache::with_weighter(256, layers_kept, Layers),
+            recent: Cache::with_options(room, Layers, Default::default(), Default::default()),
             works: Memo::default(),
             meta: meta.clone(),
             links: Links::new(&model, meta, training)?,

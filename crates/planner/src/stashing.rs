@@ -2,6 +2,9 @@
 
 use stratum_plan::Stash;
 
+/// Each way takes time with the stage's layers to judge, so a deeper stage has no more than about this many in a family.
+const MOST_WAYS: usize = 136;
+
 /// A sequence of ways, each taking less memory than the one before.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Family {
@@ -29,12 +32,25 @@ impl Family {
             |spilled| (0..layers).map(move |at| if at < spilled { Stash::Spill } else { Stash::Keep });
         // With fewer kept layers than this, the gap takes more than they save.
         let fewest_kept = (layers / in_flight).isqrt().max(1);
-        match self {
-            Self::Tapering => (1..layers).rev().map_while(|room| tapering(layers, room)).collect(),
-            Self::Even => (fewest_kept..layers).rev().map(|count| even(layers, count, Stash::Keep)).collect(),
-            Self::Spilling => (1..=layers).map(|spilled| spilling(spilled).collect()).collect(),
-            Self::Mixed => (1..layers).map(|count| even(layers, count, Stash::Spill)).collect(),
-        }
+        let stride = layers.div_ceil(MOST_WAYS);
+        let mut leanest_first: Vec<_> = match self {
+            Self::Tapering => (1..layers)
+                .skip_while(|room| room * (room + 1) / 2 < layers)
+                .step_by(stride)
+                .filter_map(|room| tapering(layers, room))
+                .collect(),
+            Self::Even => {
+                (fewest_kept..layers).step_by(stride).map(|count| even(layers, count, Stash::Keep)).collect()
+            }
+            Self::Spilling => {
+                (1..=layers).rev().step_by(stride).map(|spilled| spilling(spilled).collect()).collect()
+            }
+            Self::Mixed => {
+                (1..layers).rev().step_by(stride).map(|count| even(layers, count, Stash::Spill)).collect()
+            }
+        };
+        leanest_first.reverse();
+        leanest_first
     }
 }
 

@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use stratum_agent::planner::{Briefing, Proposal};
-use stratum_base::lock;
 use stratum_base::timeouts::{HEARTBEAT, SILENCE};
+use stratum_base::{Refused, lock};
 use stratum_cluster::assignment::{Assignment, Subject};
 use stratum_cluster::net::{Client, Directory, Interface, Query, Server, Usage};
 use stratum_cluster::process::{background, exit_on_panic, gather};
@@ -22,7 +22,7 @@ use stratum_supply::Need;
 use stratum_wire::{Credentials, Listener};
 
 use crate::counting::{ClusterGraph, need_to_plan};
-use crate::replan::{Replanned, Replanner};
+use crate::replan::{OUTGROWN, Replanned, Replanner, is_outgrown};
 use crate::session::Offer;
 use crate::watched::Watched;
 
@@ -61,9 +61,7 @@ pub fn plan_for_agent() -> Result<()> {
     let location = assignment.subject.job.dataset.clone();
     let graph =
         ClusterGraph { dataset, location, has_edges, offer: offer.clone(), client: client.clone(), address };
-    let mut replanner = Replanner::new(graph.into(), client.clone());
-    replanner.take_over(&assignment);
-    Polled { assignment, reports: BTreeMap::new(), offer }.follow(replanner, &client, agent)
+    Polled { assignment, reports: BTreeMap::new(), offer }.follow(graph.into(), &client, agent)
 }
 
 /// The dataset, and whether its edges may be read here. Those of a bucket would take a disk that no plan has counted.
@@ -79,7 +77,11 @@ fn open(Subject { job, dataset: meta, .. }: &Subject) -> Result<(Dataset, bool)>
 }
 
 impl Polled {
-    fn follow(mut self, mut replanner: Replanner, client: &Arc<Client>, agent: SocketAddr) -> Result<()> {
+    fn follow(mut self, graph: Arc<ClusterGraph>, client: &Arc<Client>, agent: SocketAddr) -> Result<()> {
+        // Once it has been looked for, what replaces a plan that this build has outgrown.
+        let mut anew = None;
+        let mut replanner = Replanner::new(graph.clone(), client.clone());
+        replanner.take_over(&self.assignment);
         let ((sender, reports), mut due) = (mpsc::channel(), Instant::now());
         let (mut saved, mut was_training, mut has_trained) = (None, None, false);
         loop {
@@ -89,11 +91,21 @@ impl Polled {
                 if lock(&self.offer).directory.assignment != self.assignment.spec.id {
                     self.assignment = client.json(agent, &Query::Assignment)?;
                     replanner.on_assignment();
+                    anew = None;
+                }
+                if anew.is_none() && self.run().is_some() {
+                    anew = Some(self.plan_if_outgrown(&graph)?);
+                }
+                if let Some(Some(assignment)) = &anew {
+                    self.propose(assignment.clone(), OUTGROWN.into())?;
                 }
             }
             self.reports
                 .extend(gather(&reports).into_iter().map(|(machine, it)| (machine, (Instant::now(), it))));
             self.reports.retain(|_, (heard, _)| heard.elapsed() < SILENCE);
+            if self.run().is_some_and(|run| run.phase == Phase::Failed) {
+                continue;
+            }
             let is_training = self.training_generation();
             if std::mem::replace(&mut was_training, is_training) != is_training {
                 replanner.on_stall();
@@ -108,15 +120,28 @@ impl Polled {
                 replanner.on_saved(epoch);
             }
             if let Some(Replanned { assignment, reason, .. }) = replanner.poll(&self) {
-                println!(
-                    "{}",
-                    serde_json::to_string(&Proposal {
-                        replaces: self.assignment.spec.id,
-                        assignment,
-                        reason
-                    })?
-                );
+                self.propose(assignment, reason)?;
             }
+        }
+    }
+
+    fn propose(&self, assignment: Assignment, reason: String) -> Result<()> {
+        let proposal = Proposal { replaces: self.assignment.spec.id, assignment, reason };
+        println!("{}", serde_json::to_string(&proposal)?);
+        Ok(())
+    }
+
+    fn plan_if_outgrown(&self, graph: &ClusterGraph) -> Result<Option<Assignment>> {
+        if !is_outgrown(&self.assignment, graph)? {
+            return Ok(None);
+        }
+        let Assignment { subject, resources, spec, .. } = self.as_placed();
+        match stratum_planner::plan(&subject.job, &subject.model, graph, &resources) {
+            Err(error) if error.is::<Refused>() => {
+                self.complain(format!("{OUTGROWN}, and no other fits: {error:#}"));
+                Ok(None)
+            }
+            planned => Ok(Some(Assignment::new(subject, &planned?, resources, spec.goal))),
         }
     }
 

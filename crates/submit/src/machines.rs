@@ -6,7 +6,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use stratum_base::timeouts::{RECONNECT, SILENCE};
 use stratum_base::{Rack, Refused};
-use stratum_cluster::arithmetic::Arithmetic;
 use stratum_cluster::assignment::{Assignment, Subject};
 use stratum_cluster::events::Event;
 use stratum_cluster::net::{Directory, Query};
@@ -18,6 +17,7 @@ use stratum_protocol::{Goal, Machine, Phase, listed};
 
 use crate::counting::ClusterGraph;
 use crate::probe::{probe, probe_uplinks};
+use crate::replan::{OUTGROWN, is_outgrown};
 use crate::session::Session;
 use crate::split::Split;
 use crate::watched::Watched;
@@ -199,18 +199,10 @@ impl Session<'_> {
         theirs: Assignment,
         dataset: &Arc<ClusterGraph>,
     ) -> Result<Option<Assignment>> {
-        if theirs.subject.arithmetic.as_ref().is_some_and(Arithmetic::is_ours) {
-            return Ok(Some(theirs));
-        }
         let dataset = dataset.clone();
-        let kept = self.meanwhile(move || {
-            let Assignment { subject: Subject { job, model, .. }, resources, plan, .. } = &theirs;
-            Ok(stratum_planner::has_the_memory(job, model, &*dataset, resources, plan)?.then_some(theirs))
-        })?;
+        let kept = self.meanwhile(move || Ok((!is_outgrown(&theirs, &dataset)?).then_some(theirs)))?;
         if kept.is_none() {
-            self.user.note(
-                "this build needs more memory for the run's plan than the nodes have, so it plans anew",
-            );
+            self.user.note(format!("{OUTGROWN}, so it plans anew"));
         }
         Ok(kept)
     }

@@ -36,6 +36,17 @@ const JUST_SAVED_SECONDS: f64 = 0.5;
 /// A machine that was left for speed counts as waited for so many times the run's patience. No epoch would show its recovery.
 const SLOW_QUARANTINE: u32 = 8;
 
+pub(crate) const OUTGROWN: &str = "this build needs more memory for the run's plan than the nodes have";
+
+/// Whether that is so of a plan that another build has made.
+pub(crate) fn is_outgrown(
+    Assignment { subject, resources, plan, .. }: &Assignment,
+    graph: &ClusterGraph,
+) -> Result<bool> {
+    let is_ours = subject.arithmetic.as_ref().is_some_and(|it| it.is_ours());
+    Ok(!is_ours && !stratum_planner::has_the_memory(&subject.job, &subject.model, graph, resources, plan)?)
+}
+
 /// An assignment to issue in place of the running one.
 pub struct Replanned {
     pub assignment: Assignment,

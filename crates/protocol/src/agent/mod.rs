@@ -254,8 +254,11 @@ impl Agent {
 
     /// Whether this machine is the one to look for better plans.
     pub fn may_plan(&self, now: Time) -> bool {
-        let goes_on =
-            |run: &RunState| !matches!(run.phase, Phase::Finishing | Phase::Finished | Phase::Failed);
+        let goes_on = |run: &RunState| match run.phase {
+            // Nodes fail for good if an upgrade has outgrown their plan, which another would cure.
+            Phase::Failed => run.obstacle.as_ref().is_some_and(|it| it.cause == Cause::Process),
+            phase => !matches!(phase, Phase::Finishing | Phase::Finished),
+        };
         self.unattended_run(now).is_some_and(|run| run.knows_latest && goes_on(run))
     }
 

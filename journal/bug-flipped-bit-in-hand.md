@@ -112,3 +112,15 @@ No exact check of this kind is left. A float product rounds at each step, and a 
 
 A label that flipped past the last class ended the node with a panic, and so failed the test of messages in about one run of four. It now spoils the loss, and is
 caught like any other flip (`a_label_that_has_flipped_past_the_last_class_spoils_the_loss`, which was not run without the fix).
+
+### Checking on another machine by default
+
+Only `recompute_every = 1` would catch a single slip, so that was tried as the default. It is not kept. These are five epochs of GCNII 8 x 64 on Pubmed, on two emulated machines of a busy host, in three turns:
+
+| | processor seconds | seconds |
+|---|---|---|
+| no checks | 3.2 to 3.5 | 5.8 to 7.5 |
+| every epoch checked | 8.5 to 9.7 | 19.9 to 24.8 |
+
+A larger job would pay less for its restarts, but never under twice. And the wrong epoch would still be saved: a check comes afterwards, and needs `stratum train`, without which it holds two epochs on disk for each that waits.
+Checking before the save needs a second set of nodes that vouches for each epoch, which halves the cluster. That was not built.

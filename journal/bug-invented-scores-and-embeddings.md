@@ -11,3 +11,16 @@
 **Left.** A stored run keeps the operations that it began with (`editions.py`), and so its embeddings.
 
 **Test.** `tests/oracle/test_kinds_arguments.py`. `tests/oracle/test_trained_answers.py`.
+
+## Skips from hidden layers, gates, and logarithms
+
+**Found by** trying what the testing of models had suspected. A last LayerNorm turned out to be right.
+
+**How it showed.** For `head(h) + skip(early)` the embeddings were `early`, and `h` if the sum was written the other way round. For `TransformerConv(beta=True)` they were its gate's input.
+A decoder that ended in `logsigmoid` or `log_softmax` trained as if that were a logit, so no pair could pass one half.
+
+**Cause.** The head was the product that was traced last. The search for probabilities looked for their logarithms only in labels' outputs.
+
+**Fix.** A last product is passed over if its rows also lead through a matrix to another product beside it, or if it makes one column of a wider output. Those decoders are refused unless the job has a `loss`.
+
+**Tests.** `test_what_follows_the_head_does_not_choose_the_embeddings` and `test_a_decoder_gets_no_second_sigmoid`, seen to fail without the fix.

@@ -24,3 +24,13 @@ Over its peak, a harmed row's useful entries are tiny, and sound rows outweigh t
 **Cost.** A measured value has 8 sums a column for 2, in memory and in each batch's reduction.
 
 **Test.** `test_one_large_vertex_hides_no_harm_to_the_others` in `tests/test_hidden_harm.py`.
+
+## That fix stopped a sound job
+
+**Found by** running the manual's jobs again. GCNII 8 x 64 on Cora's links ended in two int8 seeds of five, though its outputs were under 0.7% off. By class, its rows read up to 2.7%, and 0.4% as they are.
+
+**Cause.** The classes were held to the usual harm of all rows together. An uneven row loses more of its useful part, even where that does not matter.
+
+**Fix.** In 8 bits, the harm by class is divided by 2.5. Harm that is spread over many rows is now also [measured in the outputs](bug-magnified-rounding.md).
+
+**Test.** `test_sound_uneven_rows_do_not_end_the_manuals_job_for_links` in `tests/test_harmful_rounding.py`, seen to fail without the fix.

@@ -32,3 +32,6 @@ The tests are in `tests/oracle/test_unused_decoders.py`, and fail without the fi
 or ignores it. The second is right, so nothing up to the export may refuse, and the export must load. The first is wrong only in a call of a plain `Linear` on an object that Stratum never saw, perhaps in a process without it.
 Leaving the part out of the export, or filling it with NaN, would break the second script (`load_state_dict` is strict, and NaN cannot be tuned), and would still raise nothing under `strict=False`.
 The export equals what torch's own loop would give, which leaves that part untrained too. So the warning stays, and so does the test that is expected to fail.
+
+**Requiring `decoder` to be named** was weighed, and not done. The released manual says what the decoder is when it is left out, so every such script would be refused, those that are right too. And it would change no number:
+whoever then writes `decoder="dot"` and scores by a distance has the same run as before.

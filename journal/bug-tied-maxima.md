@@ -32,3 +32,8 @@ models too. Other datasets keep their fingerprints and bits. The order of such l
 **Tests and cost.** `tests/oracle/test_ties.py`, whose cases for each of these fail without the fix. A module with a maximum is checked once more before its job. Import reads the edges once more if a vertex has several weighted loops, and holds about 25 bytes for each such vertex and type.
 
 **Tried again.** Last loops by type, on an undirected graph and in int8, and weighted ties against the edges in int8, gave the reference's bits with split hubs and with two stages. Runs of e483d90 resumed to their own bits, and were refused once their dataset was imported again.
+
+**Ties that no probe shows.** The argument above needs a gradient that is the derivative, and a drawn matrix before the maximum. New runs now share wherever either is lacking: after a `detach`, and where only vectors of weights lead to it.
+Those models pay for sharing, and runs of earlier releases keep their operations. `test_rare_ties_share_their_gradient[False]` was expected to fail, and it and the test after it fail without the fix.
+
+Counting ties in training was not built. Neighbours that compute the same tie too, as all zeros after a ReLU do, and a count cannot tell those from the ties that matter. Left are ties by a chance of rounding, and matrices that were set by hand without repeating a row.

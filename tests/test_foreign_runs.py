@@ -38,7 +38,7 @@ def copy_of_the_build(lab) -> Path:
 
 
 def forge_assignment(lab, machine: str, change) -> None:
-    [path] = lab.folder.glob(f"{machine}/*/assignment")
+    [path] = lab.folder.glob(f"{machine}/**/assignment")
     assignment = json.loads(path.read_text().partition(" ")[2])
     change(assignment)
     text = json.dumps(assignment)
@@ -127,6 +127,27 @@ def test_an_agent_does_not_take_a_run_up_under_other_arithmetic(lab):
     assert status_once_known(lab, site.run)["epoch"] == epoch
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the trial is a small one")
+def test_nor_under_arithmetic_that_differs_only_beyond_the_trial(lab):
+    """Another seed stands for such a build: the trials agree, and the saved epochs are not ours."""
+    dataset = lab.dataset(graphs.messy())
+    job, other = (
+        lab.job(dataset, training={"seed": it, "epochs": 2}, **grid(2, 1)) for it in (1, 2)
+    )
+    ours = json.loads((lab.train(job).folder / "assignment.json").read_text())["subject"]
+
+    def as_ours(assignment: dict) -> None:
+        assignment["subject"]["arithmetic"] = ours["arithmetic"] | {"executable": 1}
+        assignment["subject"]["job"]["training"]["seed"] = 1
+
+    edit_assignment(lab.train(other), as_ours)
+    for machine in other.run.folder.glob("machines/m*"):
+        forge_assignment(lab, str(machine.relative_to(lab.folder)), as_ours)
+    lab.start("train", other.update(training={"epochs": 3, "seed": 1})).finish(code=None)
+    if other.run.latest_epoch() == 3:
+        pytest.fail("it resumed")
+
+
 def stop_and_outgrow(lab, site: Site, cap_bytes: int) -> None:
     """Leaves the plan of another build, made for nodes of this cap."""
 
@@ -176,10 +197,10 @@ def test_agents_that_have_outgrown_their_plan_say_so_with_no_train(lab):
 
 def test_agents_that_have_outgrown_their_plan_train_on_with_no_train(lab):
     """The old plan keeps every layer's rows, and the new one cannot."""
-    model = {"kind": "gcnii", "num_layers": 48, "hidden_channels": 32}
-    site = Site(lab, model, graph=graphs.directed(36_000, 36_000))
+    model = {"kind": "gcnii", "num_layers": 16, "hidden_channels": 32}
+    site = Site(lab, model, graph=graphs.directed(6000, 6000))
     peak_bytes = json.loads((site.run.folder / "plan.json").read_text())["peak_node_bytes"]
-    stop_and_outgrow(lab, site, peak_bytes - 22_000_000)
+    stop_and_outgrow(lab, site, peak_bytes - 500_000)
     for name in site.agents:
         site.agents[name] = site.join(name, site.address)
     await_status(lab, site.run.latest_epoch() + 3, site.run)

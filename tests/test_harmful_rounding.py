@@ -1,10 +1,12 @@
 """A run whose rounding loses what matters saves nothing more, and predicts nothing."""
 
 import json
+import os
 import re
 import signal
 import time
 import tomllib
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -111,6 +113,20 @@ def test_harm_that_grows_in_training_ends_it_there_and_float32_goes_on(lab, is_s
     lab.stratum("export", job.run, weights := lab.fresh("saved", ".safetensors"))
     wider = lab.job(dataset, model=MODEL | {"initial_weights": str(weights)}, **grid(1, 1))
     assert lab.train(wider).latest_epoch() > 0
+
+
+def test_sound_uneven_rows_do_not_end_the_manuals_job_for_links(lab):
+    """Its outputs are 0.4% off."""
+    if not (cora := Path(os.environ.get("STRATUM_DATASETS", ""), "cora.npz")).exists():
+        pytest.skip("it needs Cora")
+    edges = (graph := np.load(cora))["edge_index"]
+    pairs = np.random.default_rng(0).permutation(edges[:, edges[0] < edges[1]], axis=1)
+    pairs, x = pairs[:, 3 * pairs.shape[1] // 20 :], graph["x"]
+    edges, x = np.hstack([pairs, pairs[::-1]]), x / x.sum(1, keepdims=True)
+    job = lab.job(lab.dataset({"x": x, "edge_index": edges, "train_edge_index": pairs}))
+    model = {"kind": "gcnii", "num_layers": 8, "hidden_channels": 64, "dropout": 0.1}
+    training = INT8 | {"epochs": 38, "eval_every": 0, "metric": "roc_auc", "seed": 4}
+    lab.reference(job.update(model=model, training=training, optimizer={"lr": 0.01}))
 
 
 def test_a_prediction_is_refused_on_a_graph_that_the_weights_cannot_bear(lab):

@@ -17,6 +17,8 @@ import graphs
 import stratum
 from graphs import CLASSES, FEATURES
 from oracle.plain import WIDTH, around, call
+from stratum.tracing import model
+from stratum.tracing.editions import Edition
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
@@ -86,6 +88,20 @@ def test_what_follows_the_head_does_not_choose_the_embeddings(bench, name):
 def test_the_embeddings_of_a_single_matrix_are_the_features(bench):
     run = bench.job(partial(pyg.GCNConv, FEATURES, CLASSES), epochs=1).train(progress=False)
     np.testing.assert_array_equal(run.predict(embeddings=True).values, graphs.messy()["x"])
+
+
+@pytest.mark.parametrize("edition", [Edition.TAMES_POLES, Edition.NEWEST])
+def test_a_run_of_a_single_matrix_resumes(bench, monkeypatch, edition):
+    """The earlier edition took its outputs for its embeddings."""
+    job, describe = bench.job(partial(pyg.GCNConv, FEATURES, CLASSES), epochs=1), model.with_kinds
+    with monkeypatch.context() as earlier:
+        earlier.setattr(model, "with_kinds", lambda *it: describe(*it) | {"edition": edition})
+        before = job.train(progress=False).predict(embeddings=True).values
+    assert before.shape[1] == (FEATURES if edition == Edition.NEWEST else CLASSES)
+    longer = replace(job, training=replace(job.training, epochs=3))
+    whole = replace(longer, run=next(bench.places))
+    runs = longer.train(progress=False), whole.reference(whole.run)
+    assert len({it.history[2].weights_sha256 for it in runs}) == 1
 
 
 def test_an_export_has_every_name_of_a_shared_weight(bench, tmp_path):

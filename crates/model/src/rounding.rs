@@ -40,6 +40,9 @@ const USUAL_OF_WEIGHTS: f64 = 0.02;
 const USUAL_ESTIMATE: f64 = 0.03;
 const USUAL_OF_TERMS: f64 = 0.005;
 
+/// In a sound model some rows are uneven too. As a class of their own, they read up to about this much too high in 8 bits.
+const OVERSTATED_BY_CLASS: f64 = 2.5;
+
 /// A gradient bears more, at either width: its errors change no output.
 const USUAL_OF_GRADIENTS: f64 = 0.1;
 
@@ -47,7 +50,7 @@ const USUAL_OF_GRADIENTS: f64 = 0.1;
 const MOST_EXCESS: f64 = 0.0225;
 
 /// The most that the outputs of the [shadowed pieces](crate::shadow) may be off.
-const MOST_ERROR: f64 = 0.1;
+const MOST_ERROR: f64 = 0.05;
 
 /// A rounding with more excess than this gets its layer widened in the advice.
 const BLAMED_EXCESS: f64 = MOST_EXCESS / 4.0;
@@ -223,8 +226,9 @@ impl Site {
         let harm = match self.of {
             Rounded::Rows { rows, gradient } => {
                 let [as_they_are, over_peaks] = harms_of_rows(gauges[&rows], blocks, &shares(gradient));
+                let is_classed = (rows.1, self.bits) == (Type::Float32, Bits::Eight);
                 // The first is NaN if a square has overflowed, which those of the second cannot.
-                as_they_are.max(over_peaks)
+                as_they_are.max(over_peaks / if is_classed { OVERSTATED_BY_CLASS } else { 1.0 })
             }
             Rounded::Gradient { rows, gradient } => {
                 harms_of_rows(gauges[&gradient], blocks, &shares(rows))[1]
@@ -408,16 +412,6 @@ impl Rounding {
         let mut harm = later;
         if let Some(block) = self.outputs {
             harm.error = binned::value(&blocks[block..], 0).sqrt();
-            if let Ok(path) = std::env::var("SHADOW_LOG") {
-                use std::io::Write;
-                std::fs::OpenOptions::new()
-                    .append(true)
-                    .create(true)
-                    .open(path)
-                    .unwrap()
-                    .write_all(format!("{}\n", harm.error).as_bytes())
-                    .unwrap();
-            } // TEMP
         }
         for site in self.sites.iter().rev() {
             let share = progress::bounded(|| site.harm(&self.gauges, blocks, weights));

@@ -101,6 +101,8 @@ pub(crate) trait Digest: Serialize {
 
 impl Digest for Means {}
 impl Digest for EpochDone {}
+#[cfg(test)]
+impl Digest for f64 {}
 
 /// A note's numbers may be any bits.
 impl Digest for Vec<f64> {

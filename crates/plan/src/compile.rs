@@ -178,7 +178,9 @@ impl<'a> Cut<'a> {
         let is_early = |&value: &Value| {
             *later.entry(self.node(value).words()).and_modify(|it| *it += 1).or_default() >= last
         };
-        unread.map(|(value, _)| value).filter(is_early).collect()
+        let mut unread = Vec::from_iter(unread.map(|(value, _)| value).filter(is_early));
+        unread.reverse();
+        unread
     }
 
     fn spilled_index(&self, value: Value) -> Option<usize> {

@@ -197,33 +197,43 @@ impl Routine {
         matrices
     }
 
-    /// The matrices that are held during each step.
-    fn held_by_step(&self) -> impl Iterator<Item = Matrices> {
+    /// Visits each step's number, with the matrices that are held during it.
+    fn each_step(&self, mut visit: impl FnMut(usize, &Matrices)) {
         let mut held = self.count(&[&self.inbound[..], &self.from_stash].concat());
-        self.steps.iter().map(move |step| {
+        for (at, step) in self.steps.iter().enumerate() {
             step.acquire.iter().for_each(|&slot| *held.entry(self.slots[slot]).or_default() += 1);
-            let during = held.clone();
+            visit(at, &held);
             step.release.iter().for_each(|&slot| *held.entry(self.slots[slot]).or_default() -= 1);
-            during
-        })
+        }
     }
 
     /// The most matrices of each shape that are held at once.
     fn peak(&self) -> Matrices {
-        let first = self.count(&[&self.inbound[..], &self.from_stash].concat());
-        self.held_by_step().fold(first, |peak, held| most([peak, held]))
+        let mut peak = self.count(&[&self.inbound[..], &self.from_stash].concat());
+        self.each_step(|at, held| {
+            for shape in self.steps[at].acquire.iter().map(|&slot| self.slots[slot]) {
+                let most = peak.entry(shape).or_default();
+                *most = held[&shape].max(*most);
+            }
+        });
+        peak
     }
 
     /// How many passes find their matrices of `width` in `pool` while the exchange before them still has its own.
     fn fusable(&self, pool: &Matrices, width: usize) -> usize {
-        let is_fusable = |(pair, mut wanted): (&[Step], Matrices)| {
-            pair[1].acquire.iter().for_each(|&slot| *wanted.entry(self.slots[slot]).or_default() += 1);
-            pair[0].exchange().is_some()
-                && wanted
-                    .iter()
-                    .all(|(shape, count)| shape.width != width || count <= pool.get(shape).unwrap_or(&0))
-        };
-        self.steps.windows(2).zip(self.held_by_step()).map(is_fusable).filter(|&is| is).count()
+        let mut count = 0;
+        self.each_step(|at, held| {
+            let Some(next) = self.steps.get(at + 1).filter(|_| self.steps[at].exchange().is_some()) else {
+                return;
+            };
+            let is_there = |has_mirrors| {
+                let shape = Shape { width, has_mirrors };
+                let more = next.acquire.iter().filter(|&&slot| self.slots[slot] == shape).count();
+                held.get(&shape).unwrap_or(&0) + more <= *pool.get(&shape).unwrap_or(&0)
+            };
+            count += usize::from(is_there(false) && is_there(true));
+        });
+        count
     }
 
     /// Every aggregation, recomputed ones included.
@@ -253,6 +263,10 @@ impl Routine {
         let exchanges = self.steps.iter().filter(|step| step.exchange().is_some());
         exchanges.map(|step| match step.instructions[0].inputs[..] {
             [_, .., own, _peaks] => self.width(step, own),
+            // A maximum has no peaks.
+            [_, own] if step.nodes().any(|it| it.op.formula().is_some_and(|it| it.greatest)) => {
+                self.width(step, own)
+            }
             _ => 0,
         })
     }

@@ -11,7 +11,7 @@ use stratum_plan::{Budget, Stash, in_flight};
 
 use crate::cost::{StageTime, Time};
 use crate::layout::Layout;
-use crate::stashing::Family;
+use crate::stashing::{Family, stride};
 
 /// Only this many of the worst stages are tried as givers of a layer.
 const GIVERS: usize = 3;
@@ -22,17 +22,9 @@ const NEAR_MISS: f64 = 0.02;
 /// A family's last way is not always its smallest, so earlier ones are tried up to this share of the cap.
 const WORTH_SCANNING: f64 = 1.25;
 
-/// A stage has about as many ways as layers, and each takes time with its layers. So a deep one has only some of its ways
-/// scanned, which have about this many layers in all.
-const SCANNED_LAYERS: usize = 136 * 136;
-const FEWEST_SCANNED: usize = 4;
-
 /// A stage with a layer more may need less, since matrices differ in width. So packing tries this many of a
 /// stage's latest starts, and from each this many ends that do not fit.
 const PACKING_SLACK: usize = 3;
-
-/// Stages of many times this many layers give and take as many times more at once.
-const LAYERS_A_STRIDE: usize = 68;
 
 /// Among cuts that take equally long, the more even one leaves room for the next move to gain.
 const UNEVENNESS_WEIGHT: f64 = 1e-3;
@@ -131,18 +123,14 @@ impl<'a> Cutter<'a> {
         if hopeless || self.layout.job.plan.layers_per_stage.is_some() {
             return cut;
         }
-        let stride = self.stride();
-        for layers in if stride > 1 { vec![16 * stride, 4 * stride, stride] } else { vec![1] } {
-            while let Some(better) = self.better(&cut, layers) {
-                cut = better;
-            }
+        while let Some(better) = self.better(&cut, self.stride()) {
+            cut = better;
         }
         cut
     }
 
-    /// The fewest layers by which it is worth changing a stage.
     fn stride(&self) -> usize {
-        (self.layout.programs.model.layers() / self.layout.stages as usize / LAYERS_A_STRIDE).max(1)
+        stride(self.layout.programs.model.layers() / self.layout.stages as usize)
     }
 
     /// A cut that fits, however slow: each stage takes as many layers as it can. Moves of one layer can miss it.
@@ -282,8 +270,7 @@ fn first_to_fit<'w>(
 ) -> Option<&'w Vec<Stash>> {
     let known = vec![OnceCell::new(); ways.len()];
     let needs = |at: usize| known[at].get_or_init(|| layout.needs(stage, layers, &ways[at]));
-    let stride = layers.len().div_ceil((SCANNED_LAYERS / layers.len()).max(FEWEST_SCANNED));
-    let near = || (0..ways.len()).rev().step_by(stride).take_while(|&at| needs(at).fill < WORTH_SCANNING);
+    let near = || (0..ways.len()).rev().take_while(|&at| needs(at).fill < WORTH_SCANNING);
     let Some(last) = near().find(|&at| needs(at).fill <= 1.0) else { return ways.last() };
     let first = Vec::from_iter(0..last).partition_point(|&at| needs(at).fill > 1.0);
     let fitting = [first].into_iter().chain(near()).find(|&at| layout.excess(needs(at)) == 0.0);

@@ -27,6 +27,9 @@ const RUNGS_A_DECADE: u64 = 90;
 /// The ladder ends at this power of ten.
 const DECADES: u64 = 15;
 
+/// Each change that is tried takes a search, whose time grows with the layers. Beyond so many, only more memory is.
+const MOST_LAYERS_ADVISED: usize = 512;
+
 /// A setting that can be eased by steps.
 #[derive(Clone, Copy)]
 enum Knob {
@@ -162,6 +165,12 @@ impl Knob {
             let middle = failing.midpoint(fitting);
             *(if seems_to_fit(middle) { &mut fitting } else { &mut failing }) = middle;
         }
+        self.confirmed(search, fitting)
+    }
+
+    /// The first turn that is accepted, of some from `fitting` on.
+    fn confirmed(self, search: &Search, fitting: u64) -> Option<String> {
+        let most = self.steps(search);
         let further =
             [0, 1, 2, 4, 8, 16, 32].into_iter().map(|extra| fitting + extra).filter(|&steps| steps <= most);
         further.map(|steps| self.turned(search, steps)).find_map(|change| {
@@ -213,6 +222,13 @@ pub(crate) fn explain(search: &Search, closest: &Candidate) -> Result<Refused> {
     describe_disk(&mut text, closest)?;
     let stand_in = search.graph.stand_in();
     let search = &Search { graph: stand_in.as_ref().unwrap_or(search.graph), ..*search };
+    if search.programs.model.layers() > MOST_LAYERS_ADVISED {
+        let steps =
+            (rung_below(closest.cut.peak_node_bytes()) + 1).checked_sub(rung_below(resources.cap_bytes));
+        let change = steps.and_then(|steps| Knob::Memory.confirmed(search, steps));
+        change.into_iter().try_for_each(|change| writeln!(text, "It should fit with {change}"))?;
+        return Ok(Refused(text + "No other change was tried, as the model is very deep."));
+    }
     let changes: Vec<String> = Knob::ALL.par_iter().filter_map(|knob| knob.nearest(search)).collect();
     if changes.is_empty() {
         let lacking = if closest.layout.disks.overfull.is_some() { "disk" } else { "memory" };

@@ -115,6 +115,7 @@ impl Work {
                 self.following_wanted[way] += times * width as f64 * f64::from(follows && told > 0);
                 follows = true;
             }
+            self.answered_bytes[way] += times * (4 * told) as f64;
             if node.op.is_maximum() {
                 self.maximum_words[way] += times * node.width as f64;
             } else {
@@ -123,7 +124,7 @@ impl Work {
                 self.summed_rounded[way] += rounded;
                 self.summed_int16[way] += rounded * f64::from(node.types.operand == Type::Int16);
                 self.summed_words[way] += times * node.width as f64;
-                self.answered_bytes[way] += times * (node.scales_a_row() + 4 * told) as f64;
+                self.answered_bytes[way] += times * node.scales_a_row() as f64;
                 self.scale_bytes[way] += times * node.scales_a_row() as f64;
             }
             self.exchanges[way] += times;

@@ -2,8 +2,15 @@
 
 use stratum_plan::Stash;
 
-/// Each way takes time with the stage's layers to judge, so a deeper stage has no more than about this many in a family.
-const MOST_WAYS: usize = 136;
+/// A stage has about as many ways as layers, and each takes time with its layers to judge. So one of more layers than this
+/// is searched coarsely, in about [`COARSE_STEPS`] steps.
+const DEEP_LAYERS: usize = 136;
+const COARSE_STEPS: usize = 12;
+
+/// The fewest layers by which it is worth changing a stage of so many.
+pub(crate) fn stride(layers: usize) -> usize {
+    if layers > DEEP_LAYERS { layers / COARSE_STEPS } else { 1 }
+}
 
 /// A sequence of ways, each taking less memory than the one before.
 #[derive(Clone, Copy, PartialEq)]
@@ -32,7 +39,7 @@ impl Family {
             |spilled| (0..layers).map(move |at| if at < spilled { Stash::Spill } else { Stash::Keep });
         // With fewer kept layers than this, the gap takes more than they save.
         let fewest_kept = (layers / in_flight).isqrt().max(1);
-        let stride = layers.div_ceil(MOST_WAYS);
+        let stride = stride(layers);
         let mut leanest_first: Vec<_> = match self {
             Self::Tapering => (1..layers)
                 .skip_while(|room| room * (room + 1) / 2 < layers)
@@ -78,6 +85,16 @@ mod tests {
     fn spelt(family: Family, layers: usize) -> Vec<String> {
         let spell = |way: Vec<Stash>| way.iter().map(|stash| format!("{stash:?}").remove(0)).collect();
         family.ways(layers, 1).into_iter().map(spell).collect()
+    }
+
+    #[test]
+    fn a_deep_stage_has_few_ways_and_still_its_leanest() {
+        let kept = Family::ALL.map(|family| {
+            let ways = family.ways(5000, 1);
+            assert!(ways.len() <= COARSE_STEPS + 1);
+            ways[ways.len() - 1].iter().filter(|&&it| it == Stash::Keep).count()
+        });
+        assert_eq!(kept, [100, 70, 0, 0]);
     }
 
     #[test]

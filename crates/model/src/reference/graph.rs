@@ -220,7 +220,7 @@ impl<'a> Graph<'a> {
 
     pub fn rows(&self, tile: TileId) -> Rows<'a> {
         let stored = Stored::Tile(self.piece.map_or_else(|| self.range(tile), |it| it.ids.clone()));
-        Rows { dataset: self.dataset, stored, vertices: self.part(&self.vertices, tile) }
+        Rows { dataset: self.dataset, stored, vertices: self.part(self.vertices, tile) }
     }
 
     pub fn part<'m, T>(&self, matrix: &'m [T], tile: TileId) -> &'m [T] {

@@ -1,0 +1,36 @@
+# The guard passed a model that magnifies the usual rounding
+
+**Found by** reading; it was a known issue.
+
+**How it showed.** In int8, the difference of two products whose weights differ by a hundredth was mostly noise, and the run was saved.
+
+**Cause.** The guard judged each rounding by itself, and none was unusual.
+
+**Fix.** Each batch also takes up to four pieces of 16 vertices through the forward pass, rounded and in float32, with the reference's own code (`model/src/shadow.rs`). Outputs that differ by over 5% end the run.
+A piece is of one tile, and its neighbours are folded onto it. So its owner needs no exchange, its rows travel in the hand-off's note, and every plan finds the same number. No weight changes.
+
+| other ways | why not |
+|---|---|
+| all rows in float32 too | It takes float32's matrices, which int8 is chosen to save. Not built. |
+| errors times gradients, by column | [Tried before](harmful-rounding.md#depth-hid-a-bad-rounding): Cora read 65%. |
+| the pieces with the batch's dropout | Built. It stopped both seeds of Cora that were tried, at 26% and 14%, within 21 epochs. |
+
+Outputs can pass through zero in a sound run, so logits count as at least 0.25, and a regression's outputs as at least the root of its loss. The pieces take the batch's means, since their own would make a norm magnify the little by which a community's rows differ.
+
+These are the manual's jobs under the new measure, each on one node:
+
+| job | precision | seeds | epochs | greatest error in any batch |
+|---|---|---|---|---|
+| GCNII 32 x 64, Cora | int8 | 4 | all | 2.1% |
+| GCNII 8 x 64, Pubmed | int8; int16 | 5 | all | 2.9%; 0.01% |
+| GCNII 8 x 64, Cora's links | int8; int16 | 5 | all, but for two seeds that [the older measure stopped](bug-one-row-blinds-the-guard.md#that-fix-stopped-a-sound-job) | 1.0%; 0.01% |
+| GCNII 16 x 256, Pubmed | int8 | 1 | the first 130 | 1.8% |
+| DeeperGCN 28 x 64 | int8 | 1 | the first 19 | 1.9% |
+
+The others were not run again, for want of processor time.
+
+**Left.** Magnification in a few vertices outside the pieces, in a decoder of pairs, or only in gradients. Errors are a share of the outputs' size, not of their spread: `sin(30 x)` passed with an error of 7% of the spread.
+
+**Cost.** Four forward passes of at most 64 rows a batch on one thread, as each is made twice against flipped bits. That was not timed. The budget and the bound on bytes count the pieces, and hand-offs' notes are longer.
+
+**Tests.** `tests/oracle/test_unmeasured_rounding.py`, whose first case was expected to fail.

@@ -6,6 +6,7 @@ import http.client
 import os
 import re
 import shutil
+import signal
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -260,3 +261,63 @@ def test_datasets_that_differ_only_in_names_share_no_cache(lab, proxy):
     with held_at(lab, proxy, "GET .*ids.txt", "plan", lab.job("s3://graphs/accession")) as first:
         lab.stratum("plan", lab.job("s3://graphs/symbol"))
     first.finish()
+
+
+@pytest.mark.parametrize("name", ["ranking.bin", "summary.bin"])
+def test_a_file_that_rots_before_its_upload_completes_no_dataset(lab, proxy, name):
+    with held_at(lab, proxy, "PUT .*edges_in.bin", *SMALL, "s3://graphs/d") as running:
+        (staged,) = lab.folder.glob(f".*.importing/new/{name}")
+        staged.write_bytes(staged.read_bytes()[::-1])
+    assert "is damaged" in running.finish(code=None)
+    lab.stratum(*SMALL, "s3://graphs/d")
+    assert digests(proxy.folder / "d") == made(lab, *SMALL)
+
+
+@pytest.mark.parametrize(("last", "code"), [("index.bin", 0), ("meta.json", 2)])
+@pytest.mark.parametrize("option", ["--share", "--scratch=."])
+def test_the_same_command_removes_what_a_killed_import_has_left(lab, proxy, last, code, option):
+    def rule(request):
+        if (proxy.folder / "d" / last).exists():
+            running.kill()
+            return 503
+
+    proxy.rule = rule
+    running = lab.start(*(command := [*SMALL, "s3://graphs/d", option]))
+    running.finish(code=-signal.SIGKILL)
+    proxy.rule = lambda _: None
+    lab.stratum(*command, code=code)
+    assert not list(lab.folder.glob(".*.importing")) and not list(proxy.folder.glob("d/.import*"))
+    assert digests(proxy.folder / "d") == made(lab, *SMALL)
+
+
+def test_a_download_ends_on_a_signal(lab, proxy):
+    (proxy.folder / "e.csv").write_text("source,target\n" + "a,b\n" * 3_000_000)
+    command, later = ["import", "d", "--edges=s3://graphs/e.csv", "--memory=20MB"], []
+
+    def rule(request):
+        if re.match("bytes=[1-9]", request.headers.get("Range", "")):
+            later.append(running.terminate())
+
+    proxy.rule = rule
+    running = lab.start(*command)
+    assert "interrupted" in running.finish(code=1) and len(later) < 3
+
+
+def test_many_tables_in_a_bucket_keep_the_cap(lab, proxy):
+    (proxy.folder / "e.csv").write_text(text_of(EDGES))
+    # The relay keeps no connection open.
+    lab.environment["AWS_ENDPOINT_URL"] = f"http://{proxy.upstream}"
+    edges = [f"--edges=r{it}=s3://graphs/e.csv" for it in range(200)]
+    assert peak_of(lab, "import", "d", *edges, "--memory=30MB")[0] <= 30e6
+
+
+def test_a_claim_that_a_busy_bucket_does_not_take_is_made_again(lab, proxy):
+    answers = [500, 503, 429]
+
+    def rule(request):
+        if answers and re.match(r"PUT .*/0\.0 ", request.requestline):
+            return answers.pop()
+
+    proxy.rule = rule
+    lab.stratum(*SMALL, "s3://graphs/d", "--share", "--threads=1")
+    assert not answers and digests(proxy.folder / "d") == made(lab, *SMALL)

@@ -45,6 +45,7 @@ def test_pairs_that_are_now_drawn_otherwise_replace_no_earlier_builds_dataset(la
     lab.stratum(*drawn)
     age()
     assert "--replace" in lab.stratum(*drawn, code=2).stderr
+    assert "--replace" in lab.stratum(*plain, "--quotes=escaped", code=2).stderr
     lab.stratum(*plain)
 
 
@@ -96,6 +97,9 @@ def test_the_work_is_kept_while_the_source_is_out_of_reach(lab):
     reach(running := lab.start(*command), "checking edges")
     away = source.rename(lab.fresh("away"))
     running.finish(code=2)
+    lab.stratum(*command, code=2)
+    source.mkdir()
+    lab.stratum(*command, code=2)
     away.rename(source)
     assert "checking edges" not in lab.stratum(*command).stderr
 

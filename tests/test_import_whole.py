@@ -137,6 +137,12 @@ def test_an_import_that_is_refused_has_kept_its_cap(lab):
     assert peak_of(lab, "import", source, "d", "--memory=91MB", code=2)[0] <= 91e6
 
 
+def test_a_dense_graph_keeps_the_cap(lab):
+    edges = np.random.default_rng(0).integers(6000, size=(2, 1_500_000))
+    source = lab.source({"num_nodes": np.array(6000), "edge_index": edges})
+    assert_fits(lab, 25, source, "--keep-order")
+
+
 def test_an_import_that_is_tried_and_does_not_fit_is_stopped(lab):
     source = too_large_for_31_mb(lab)
     said = lab.stratum("import", source, "dataset", "--memory=31MB", code=2).stderr

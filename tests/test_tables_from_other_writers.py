@@ -2,9 +2,9 @@
 
 import hashlib
 import json
-import shelve
 import shutil
 import zipfile
+from collections import UserDict
 
 import numpy as np
 import pyarrow as pa
@@ -170,10 +170,51 @@ def test_a_missing_label_is_found_as_a_float_too_or_is_warned_of(lab):
 
 @pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
 def test_frames_that_are_loaded_on_demand_keep_their_own_rows(lab):
-    with shelve.Shelf({}) as frames:
-        for count in range(1, 21):
-            frames[f"r{count}"] = pa.table(EDGES)[:count]
-        assert stratum.Dataset.from_tables(None, frames, lab.fresh("d")).meta["edges"] == 210
+    class Frame:
+        # Nothing else has this size, so each gets the address of the last that was freed.
+        __slots__ = ["table", *(f"unused{it}" for it in range(55))]
+
+        def __arrow_c_stream__(self, requested_schema=None):
+            return self.table.__arrow_c_stream__()
+
+    class Catalogue(UserDict):
+        def __getitem__(self, name):
+            (frame := Frame()).table = pa.table(EDGES)[: self.data[name]]
+            return frame
+
+    frames = Catalogue({f"r{count}": count for count in range(1, 21)})
+    assert stratum.Dataset.from_tables(None, frames, lab.fresh("d")).meta["edges"] == 210
+
+
+def test_lists_that_pandas_has_saved_give_no_other_labels(lab):
+    for flags in "[0, 1, None, 0]", "[np.int64(1), np.int64(1)]":
+        assert "are flags" in refused_labels(lab, cycled(flags), "--label-separator=,")
+    assert labels(lab, cycled("[0, 1, nan]", "[1, 0, 1]"), "--task=multi-label")[1][1] == [1, 0, 1]
+    assert "separator ' '" in refused_labels(lab, cycled("['a' 'b']"), "--label-separator=,")
+    with_gap = cycled("['a', None]", "[None]", "['b', 'None']")
+    assert labels(lab, with_gap, "--label-separator=,")[2] == ["a", "b", "None"]
+
+
+def test_parquets_odd_ids_are_taken_or_told_of(lab):
+    def source(*ids):
+        return *ONLY_EDGES, saved(lab, {"source": ids, "target": ids[::-1]}, ".parquet")
+
+    assert imported(lab, *source(b"\xff\x00", b"a\nb"))["vertices"] == 2
+    assert "white space" in warned(lab, *source("the", " the"))[1]
+
+
+@pytest.mark.parametrize("quotes", ["enclosing", "literal"])
+def test_a_comment_ends_with_a_carriage_return(lab, quotes):
+    edges = saved(lab, '# made up\r# source,target\ra,b\r# "second\rb,c\r')
+    assert imported(lab, *ONLY_EDGES, edges, "--comment=#", "--quotes", quotes)["edges"] == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a vertex is drawn by its spelling")
+def test_ids_that_are_floats_draw_the_split_of_integers(lab):
+    def drawn(ids):
+        return content(lab, *tables(lab, {"id": ids, "label": cycled(0, 1)}), DRAW)[0]
+
+    assert drawn(list(map(float, ROWS))) == drawn(ROWS)
 
 
 def test_importing_partial_weights_over_an_older_dataset_needs_replace(lab):

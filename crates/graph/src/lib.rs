@@ -47,8 +47,8 @@ pub use source::{
     DrawnSplit, OpenStorage, PutAt, Quotes, Role, SimilarNames, Storage, StoredFile, TableFile, Tables,
     TextFormat, UnknownEnds,
 };
-pub use tasks::{Draft, Ended, FolderStore, Inaccessible, Prefix, Sharing, Store, UploadGone};
-pub use workspace::{Cancelled, Progress};
+pub use tasks::{Draft, Ended, FolderStore, Inaccessible, Outgoing, Prefix, Sharing, Store, UploadGone};
+pub use workspace::{Cancelled, Progress, remove_finished_work};
 
 #[cfg(target_endian = "big")]
 compile_error!("datasets are little-endian and are read without conversion");

@@ -4,7 +4,7 @@
 //! one pass over its edges. Either way it is made of pieces, each of some tiles, which merge in any order.
 
 use std::collections::BTreeMap;
-use std::io::Read;
+use std::io::{Read, Write};
 
 use anyhow::{Result, ensure};
 use bytemuck::{cast_slice, cast_slice_mut};
@@ -119,9 +119,11 @@ impl Summary {
         (LIKELY_HUB_FACTOR * meta.mean_degree()) as u64
     }
 
-    /// The content of [`SUMMARY_FILE`].
-    pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("plain data serialises")
+    /// Writes [`SUMMARY_FILE`], with a `sample` of so many `drawn` vertices that is serialised already.
+    pub(crate) fn write(&self, drawn: usize, mut sample: impl Read, out: &mut impl Write) -> Result<()> {
+        out.write_all(&postcard::to_stdvec(&(&self.groups, drawn))?)?;
+        std::io::copy(&mut sample, out)?;
+        Ok(out.write_all(&postcard::to_stdvec(&self.lists_by_length)?)?)
     }
 
     /// Whether the planner may index and compute with its numbers.
@@ -240,18 +242,28 @@ impl SummaryPiece {
     pub fn finish(mut self, meta: &Meta, degree: impl Fn(u32) -> u32) -> Summary {
         assert_eq!(self.tiles.len(), meta.tiles() as usize, "every tile is added once");
         progress::bounded(|| self.tiles.sort_unstable_by_key(|(tile, _)| *tile));
-        self.drawn.sort_unstable_by_key(|(vertex, _)| vertex.id);
-        let ends = |ids: &Vec<u32>| ids.iter().map(|&id| End { degree: degree(id), id }).collect();
-        let sampled = |(vertex, lists): (End, Vec<Vec<u32>>)| Sampled {
-            vertex,
-            weight: 1.0 / chance(meta, vertex),
-            neighbours: lists.iter().map(ends).collect(),
-        };
         Summary {
             groups: self.tiles.chunks(Summary::tiles_a_group(meta) as usize).map(Group::of).collect(),
-            sample: self.drawn.into_iter().map(sampled).collect(),
+            sample: self.take_sample(meta, degree).collect(),
             lists_by_length: self.lists_by_length,
         }
+    }
+
+    /// Gives up the vertices that it has drawn so far, by id.
+    pub(crate) fn take_sample(
+        &mut self,
+        meta: &Meta,
+        degree: impl Fn(u32) -> u32,
+    ) -> impl Iterator<Item = Sampled> {
+        self.drawn.sort_unstable_by_key(|(vertex, _)| vertex.id);
+        self.drawn.drain(..).map(move |(vertex, lists)| {
+            let ends = |ids: &Vec<u32>| ids.iter().map(|&id| End { degree: degree(id), id }).collect();
+            Sampled {
+                vertex,
+                weight: 1.0 / chance(meta, vertex),
+                neighbours: lists.iter().map(ends).collect(),
+            }
+        })
     }
 }
 

@@ -215,7 +215,7 @@ pub fn awkward(folder: &Path, seed: u64) -> Dataset {
 
 /// Writes a symmetric dataset of any size that has a summary, and holes for all its parts. It can only be planned for.
 pub fn hollow(folder: &Path, meta: &Meta, summary: &Summary) -> Result<()> {
-    let (summary, tiles) = (summary.to_bytes(), u64::from(meta.tiles()));
+    let (summary, tiles) = (postcard::to_stdvec(summary)?, u64::from(meta.tiles()));
     let index = Vec::from_iter(
         (1..=tiles).map(|done| IndexEntry { edges_so_far: meta.edges * done / tiles, checksum: 1 }),
     );

@@ -16,7 +16,7 @@ use stratum_base::{ByteSize, bad_input, lock, warn};
 use tempfile::TempDir;
 
 pub(crate) use cap::Cap;
-pub use lifecycle::Cancelled;
+pub use lifecycle::{Cancelled, remove_finished_work};
 
 use crate::Options;
 use crate::hidden::BUILT;

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::ops::Range;
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -35,21 +36,12 @@ pub(crate) struct Bucket {
     /// It tries each request once, so all go through [`repeated`].
     pub store: AmazonS3,
     pub prefix: Path,
-    pub runtime: Runtime,
+    pub runtime: Arc<Runtime>,
 }
 
 impl Bucket {
     pub fn open(url: &str) -> Result<Self> {
-        let Some(rest) = url.strip_prefix("s3:/").map(|it| it.trim_start_matches('/')) else {
-            bad_input!("cannot use the URL {url:?}; give a folder, or a bucket as in \"s3://bucket/prefix\"")
-        };
-        let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-        // Ceph puts a tenant and a colon before the name.
-        if bucket.is_empty() || !bucket.split(':').all(is_plain_name) {
-            bad_input!(
-                "{bucket:?} in {url} is no bucket's name; that has only letters, digits, dots and hyphens"
-            );
-        }
+        let (bucket, prefix) = name_and_prefix(url)?;
         let settings =
             settings()?.with_bucket_name(bucket).with_allow_http(true).with_http_connector(Connector);
         Ok(Self {
@@ -59,8 +51,14 @@ impl Bucket {
                 .build()
                 .map_err(|error| BadInput(format!("cannot use {url}: {error}; check the AWS_* variables")))?,
             prefix: key(prefix)?,
-            runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
+            runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?.into(),
         })
+    }
+
+    /// Another prefix of the same bucket, over the same connections.
+    pub fn at(&self, url: &str) -> Result<Self> {
+        let (store, runtime) = (self.store.clone(), self.runtime.clone());
+        Ok(Self { url: url.to_owned(), store, prefix: key(name_and_prefix(url)?.1)?, runtime })
     }
 
     /// The answer to one request.
@@ -175,6 +173,21 @@ impl Bucket {
     pub fn path(&self, name: &str) -> Result<Path, BadInput> {
         key(&format!("{}/{name}", self.prefix))
     }
+}
+
+/// The bucket's name in a URL, and what follows it.
+pub(crate) fn name_and_prefix(url: &str) -> Result<(&str, &str)> {
+    let Some(rest) = url.strip_prefix("s3:/").map(|it| it.trim_start_matches('/')) else {
+        bad_input!("cannot use the URL {url:?}; give a folder, or a bucket as in \"s3://bucket/prefix\"")
+    };
+    let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+    // Ceph puts a tenant and a colon before the name.
+    if bucket.is_empty() || !bucket.split(':').all(is_plain_name) {
+        bad_input!(
+            "{bucket:?} in {url} is no bucket's name; that has only letters, digits, dots and hyphens"
+        );
+    }
+    Ok((bucket, prefix))
 }
 
 /// A key as it is written. `Path::from` would escape some of its letters.

@@ -1,15 +1,20 @@
 //! Reads tables from a bucket, for import.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
+use stratum_base::lock;
 use stratum_graph::{Inaccessible, PutAt, Storage, Store, StoredFile};
 
-use crate::bucket::{Bucket, CHECK_ACCESS, REQUEST_BYTES, REQUESTS_AT_ONCE, if_found, key, pieces};
+use crate::bucket::{
+    Bucket, CHECK_ACCESS, REQUEST_BYTES, REQUESTS_AT_ONCE, if_found, key, name_and_prefix, pieces,
+};
 use crate::transport::{may_pass, reason};
 
 /// Ranges that lie closer than this take one request.
@@ -17,7 +22,12 @@ const NEAR_BYTES: u64 = 1 << 18;
 
 /// The tables at a URL.
 pub fn open_tables(url: &str) -> Result<Arc<dyn Storage>> {
-    Ok(Arc::new(Bucket::open(url)?))
+    /// By name. A graph may have a thousand tables, and each client takes 0.2 MB.
+    static OPENED: Mutex<BTreeMap<String, Bucket>> = Mutex::new(BTreeMap::new());
+    Ok(Arc::new(match lock(&OPENED).entry(name_and_prefix(url)?.0.into()) {
+        Entry::Occupied(known) => known.get().at(url)?,
+        Entry::Vacant(new) => new.insert(Bucket::open(url)?).at(url)?,
+    }))
 }
 
 impl Storage for Bucket {

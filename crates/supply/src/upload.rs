@@ -1,15 +1,12 @@
 //! Puts a dataset under a bucket's prefix, and overwrites nothing there but an unfinished copy of the same dataset.
 
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{Error, ObjectStore, PutMode};
 use stratum_base::bad_input;
-use stratum_graph::{Inaccessible, MANIFEST_FILE, Prefix, Store, dataset_file_names};
+use stratum_graph::{Inaccessible, MANIFEST_FILE, Outgoing, Prefix, Store, dataset_file_names};
 
 use crate::bucket::{Bucket, CHECK_ACCESS, REQUESTS_AT_ONCE};
 
@@ -50,30 +47,48 @@ impl Prefix for Upload {
         self.check_reserved(digest)
     }
 
-    /// The manifest comes last, so that the prefix has all of a dataset or none.
-    fn publish(
+    fn put(
         &self,
         digest: &str,
-        folder: &Path,
+        name: &str,
+        Outgoing { bytes, read }: Outgoing,
         buffer_bytes: u64,
-        go_on: &dyn Fn() -> Result<()>,
     ) -> Result<()> {
-        let put = |name: &str| self.put(folder, name, buffer_bytes, [go_on, &|| self.check_reserved(digest)]);
-        for entry in fs::read_dir(folder)? {
-            let name = entry?.file_name();
-            if name != MANIFEST_FILE {
-                put(&name.to_string_lossy())?;
-            }
+        let (bucket, piece_bytes) = (&self.0, uploaded_piece_bytes(bytes));
+        let mut piece = |number: u64| {
+            let mut piece = vec![0; piece_bytes.min(bytes - number * piece_bytes) as usize];
+            read(&mut piece, number * piece_bytes).map(|()| piece)
+        };
+        if bytes <= piece_bytes {
+            self.check_reserved(digest)?;
+            bucket.put_whole(name, piece(0)?)?;
+        } else {
+            let upload = [name, &bucket.begin_upload(name, "")?];
+            let pieces = (0..bytes.div_ceil(piece_bytes)).map(piece).enumerate();
+            let send = async |(number, piece): (_, Result<_>)| bucket.put_part(upload, number, piece?).await;
+            let at_once = ((buffer_bytes / piece_bytes) as usize).clamp(1, REQUESTS_AT_ONCE);
+            let tags =
+                bucket.runtime.block_on(stream::iter(pieces).map(&send).buffered(at_once).try_collect());
+            tags.and_then(|tags| self.check_reserved(digest).and_then(|()| bucket.complete(upload, tags)))
+                .inspect_err(|_| bucket.abort(upload))?;
         }
-        put(MANIFEST_FILE).map(|()| self.tidy(RESERVATION_FILE))
+        if name == MANIFEST_FILE {
+            self.tidy(RESERVATION_FILE);
+        }
+        Ok(())
     }
 }
 
 impl Upload {
     /// Refuses a prefix that is taken or cannot be used, before any work is done.
-    pub fn to(url: &str) -> Result<Self> {
+    ///
+    /// If it has a dataset, `remove_work` is to clear up after that one's import, and to say whether it found any.
+    pub fn to(url: &str, remove_work: impl Fn(&dyn Store) -> Result<bool>) -> Result<Self> {
         let upload = Self(Bucket::open(url)?.into());
         let check = || {
+            if upload.has(MANIFEST_FILE)? && remove_work(&*upload.0)? {
+                upload.tidy(RESERVATION_FILE);
+            }
             upload.check_vacant()?;
             upload.0.put_whole(TRIAL_FILE, Vec::new())?;
             // To those who may write but not read, every prefix looks vacant.
@@ -134,33 +149,5 @@ impl Upload {
             );
         }
         Ok(())
-    }
-
-    fn put(
-        &self,
-        folder: &Path,
-        name: &str,
-        buffer_bytes: u64,
-        [go_on, may_commit]: [&dyn Fn() -> Result<()>; 2],
-    ) -> Result<()> {
-        let (bucket, file) = (&self.0, File::open(folder.join(name))?);
-        let bytes = file.metadata()?.len();
-        let piece_bytes = uploaded_piece_bytes(bytes);
-        let piece = |number: u64| {
-            let mut piece = vec![0; piece_bytes.min(bytes - number * piece_bytes) as usize];
-            file.read_exact_at(&mut piece, number * piece_bytes)?;
-            go_on().map(|()| piece)
-        };
-        if bytes <= piece_bytes {
-            may_commit()?;
-            return bucket.put_whole(name, piece(0)?);
-        }
-        let upload = [name, &bucket.begin_upload(name, "")?];
-        let send = async |number| bucket.put_part(upload, number as usize, piece(number)?).await;
-        let at_once = ((buffer_bytes / piece_bytes) as usize).clamp(1, REQUESTS_AT_ONCE);
-        let sent = stream::iter(0..bytes.div_ceil(piece_bytes)).map(&send).buffered(at_once);
-        let tags = bucket.runtime.block_on(sent.try_collect());
-        tags.and_then(|tags| may_commit().and_then(|()| bucket.complete(upload, tags)))
-            .inspect_err(|_| bucket.abort(upload))
     }
 }

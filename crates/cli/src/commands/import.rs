@@ -11,7 +11,7 @@ use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use stratum_base::{BadInput, ByteSize, bad_input, is_url, require_local, say};
 use stratum_graph::{
     Cancelled, DrawnSplit, Ended, Meta, Options, Prefix, Progress, Quotes, Role, Sharing, SimilarNames,
-    TableFile, Tables, Task, TextFormat, UnknownEnds,
+    Store, TableFile, Tables, Task, TextFormat, UnknownEnds, remove_finished_work,
 };
 use stratum_launcher::workers::Workers;
 use stratum_supply::Upload;
@@ -349,13 +349,14 @@ pub fn make_dataset(
     signal_hook::flag::register(signal_hook::consts::SIGINT, std::sync::Arc::clone(&ctrl_c))?;
     let (started, interrupted) = (Instant::now(), interruption()?);
     let url = dataset.to_string_lossy();
-    let upload = is_url(&url).then(|| Upload::to(&url)).transpose()?;
     let steps =
         url.split('/').filter(|it| !it.is_empty()).map(|it| it.replace('%', "%25").replace('+', "%2B"));
     let staged = || {
         limits.scratch.clone().unwrap_or_default().join(Vec::from_iter(steps).join("+").replacen(':', "", 1))
     };
-    let folder = if upload.is_some() { staged() } else { dataset.into() };
+    let folder = if is_url(&url) { staged() } else { dataset.into() };
+    let remove_work = |bucket: &dyn Store| remove_finished_work(&folder, limits.scratch.as_deref(), bucket);
+    let upload = is_url(&url).then(|| Upload::to(&url, remove_work)).transpose()?;
     let style = ProgressStyle::with_template("{elapsed:>4} {bar:30} {percent:>3}% {msg}")?;
     let bar = ProgressBar::new(BAR_LENGTH).with_style(style);
     let sharing = limits.sharing();

@@ -104,7 +104,7 @@ impl Options<'_> {
 /// Makes the dataset `destination` from `source`, a folder of `.npy` files, an `.npz` file or an OGB
 /// folder. A dataset that is already there is replaced once the new one is whole.
 pub fn import(source: &Path, destination: &Path, options: &Options) -> Result<Meta> {
-    import_with(destination, options, &|| Ok(SourceState::of_arrays(source)), |workspace| {
+    import_with(destination, options, &|| SourceState::of_arrays(source), |workspace| {
         Source::open(workspace, source)
     })
 }

@@ -6,10 +6,12 @@ use std::io::{self, BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use stratum_base::BadInput;
+use anyhow::Result;
+use stratum_base::{BadInput, bad_input};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::sorter::SOURCE_CHANGED;
+use crate::source::unopened;
 
 /// An OGB folder's files lie no deeper.
 const DEPTH: u32 = 4;
@@ -31,9 +33,15 @@ impl SourceState {
     }
 
     /// That of each array that import may read. There is none if one is no plain file.
-    pub fn of_arrays(source: &Path) -> Option<Self> {
+    ///
+    /// A source whose disk is not mounted is refused here, since another state would end the work that is kept for it.
+    pub fn of_arrays(source: &Path) -> Result<Option<Self>> {
+        fs::metadata(source).map_err(|error| unopened(source.display(), &error))?;
+        if fs::read_dir(source).is_ok_and(|mut it| it.next().is_none()) {
+            bad_input!("{} is empty, and has no edge_index.npy; check the path", source.display());
+        }
         let mut state = Self::default();
-        state.add(source, DEPTH).map(|()| state)
+        Ok(state.add(source, DEPTH).map(|()| state))
     }
 
     fn add(&mut self, path: &Path, depth: u32) -> Option<()> {

@@ -60,7 +60,7 @@ impl Writer<'_> {
         let Self { workspace, meta, .. } = *self;
         let directions = Direction::stored(meta);
         let edges = directions.iter().map(|&it| self.write_edges(it)).collect::<Result<Vec<_>>>()?;
-        let summary = self.summarize(&edges)?.to_bytes();
+        let summary = self.summarize(&edges)?;
         let (mut files, mut index, mut digests, mut pairs) = (Vec::new(), Vec::new(), Vec::new(), None);
         let mut block_files = Vec::from_iter(directions.iter().map(|it| it.file_name()).zip(edges));
         if let Some(census) = self.pairs {
@@ -84,7 +84,7 @@ impl Writer<'_> {
         digests.extend(tables.iter().flat_map(|it| it.notes.iter().flatten()));
 
         let (index, digests) = (cast_slice(&index), digests.as_flattened());
-        let meta = Meta { pairs, summary: Some(format!("{:x}", Sha256::digest(&summary))), ..meta.clone() };
+        let meta = Meta { pairs, summary: Some(summary), ..meta.clone() };
         let fingerprint = fingerprint::begin(&meta, index)?.chain_update(digests).finalize();
         let row_salt = crc32fast::hash(&fingerprint);
         for (table, unsealed) in Table::AS_HASHED.into_iter().zip(tables) {
@@ -99,7 +99,7 @@ impl Writer<'_> {
         }
         workspace.join(&files)?;
 
-        for (name, bytes) in [(INDEX_FILE, index), (SUMMARY_FILE, &summary), (PART_DIGESTS_FILE, digests)] {
+        for (name, bytes) in [(INDEX_FILE, index), (PART_DIGESTS_FILE, digests)] {
             workspace.create(name)?.write_all(bytes)?;
         }
         let meta = Meta { fingerprint: format!("{fingerprint:x}"), ..meta };
@@ -173,8 +173,10 @@ impl Writer<'_> {
         Blocks::write((workspace, meta), "edges", (words, degree), &tasks, records, fill)
     }
 
-    /// Reads back the edges that have been written.
-    fn summarize(&self, edges: &[Blocks]) -> Result<Summary> {
+    /// Reads back the edges that have been written, writes their summary and returns its digest.
+    ///
+    /// A dense graph's sample takes tens of MB, so only a tile's part of it is ever held.
+    fn summarize(&self, edges: &[Blocks]) -> Result<String> {
         let Self { workspace, meta, .. } = *self;
         let (mut is_hub, hub_degree) = (vec![0u8; self.order.len().div_ceil(8)], Summary::hub_degree(meta));
         for row in (0..meta.vertices as u32).filter(|&row| self.degree(row) > hub_degree) {
@@ -184,12 +186,12 @@ impl Writer<'_> {
         let of_hubs = |row: u32| if is_hub[row as usize / 8] >> (row % 8) & 1 == 1 { degree(row) } else { 0 };
         let tasks =
             workspace.buckets(meta.vertices as u32, meta.tile_rows as u32, |row| 8 * self.degree(row) + 8);
-        let pieces = workspace.steps().run("summing up", &tasks, |rows, _| {
+        let pieces = workspace.steps().run("summing up", &tasks, |rows, output| {
             let buffer_bytes = workspace.scan_bytes().min(edges[0].bytes.bytes()) as usize;
             let mut readers = Vec::from_iter(
                 edges.iter().map(|it| BufReader::with_capacity(buffer_bytes, it.bytes.reader())),
             );
-            let mut piece = SummaryPiece::default();
+            let (mut piece, mut drawn) = (SummaryPiece::default(), 0);
             for tile in rows.clone().step_by(meta.tile_rows).map(|first| meta.tile_of(first)) {
                 for (reader, blocks) in readers.iter_mut().zip(edges) {
                     let edges_before =
@@ -198,10 +200,22 @@ impl Writer<'_> {
                     reader.seek_relative(ahead as i64)?;
                 }
                 piece.add_tile(meta, tile, &mut readers, of_hubs)?;
+                for sampled in piece.take_sample(meta, degree) {
+                    output.write_all(&postcard::to_stdvec(&sampled)?)?;
+                    drawn += 1;
+                }
             }
-            Ok(piece)
+            output.end_section();
+            Ok((piece, drawn))
         })?;
-        Ok(pieces.notes.into_iter().fold(SummaryPiece::default(), SummaryPiece::merge).finish(meta, degree))
+        let (sample, mut file) = (pieces.files.section(0), workspace.create(SUMMARY_FILE)?);
+        let (pieces, drawn): (Vec<_>, Vec<usize>) = pieces.notes.into_iter().unzip();
+        let summary =
+            pieces.into_iter().fold(SummaryPiece::default(), SummaryPiece::merge).finish(meta, degree);
+        summary.write(drawn.iter().sum(), BufReader::with_capacity(1 << 20, sample.reader()), &mut file)?;
+        let mut digest = Sha256::new();
+        std::io::copy(&mut file.reader(), &mut digest)?;
+        Ok(format!("{:x}", digest.finalize()))
     }
 
     fn write_table(&self, table: Table) -> Result<Unsealed> {

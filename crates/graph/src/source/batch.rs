@@ -61,7 +61,11 @@ impl Column {
     }
 
     fn of_bytes<'a>(all: impl IntoIterator<Item = Option<&'a [u8]>>) -> Self {
-        let spell = |bytes| str::from_utf8(bytes).map_or_else(|_| hexadecimal(bytes).into(), Cow::from);
+        // One short digest in some thousands is UTF-8 by chance, and no name may have a line end.
+        let is_text = |text: &&str| text.len() > 32 || !text.trim().contains(['\r', '\n']);
+        let spell = |bytes| {
+            str::from_utf8(bytes).ok().filter(is_text).map_or_else(|| hexadecimal(bytes).into(), Cow::from)
+        };
         Self::Text(all.into_iter().map(|it| it.map(spell)).collect())
     }
 
@@ -108,6 +112,11 @@ impl Column {
             }
             _ => Cell::Empty,
         }
+    }
+
+    /// Whether some text has white space around it, which a [`Cell`] leaves out.
+    pub fn is_padded(&self) -> bool {
+        matches!(self, Self::Text(all) if all.iter().flatten().any(|it| it.trim().len() < it.len()))
     }
 
     /// All its numbers, or those in its lists, with NaN for whatever is none.

@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use anyhow::Result;
 use stratum_base::{bad_input, lock};
 
-use super::npy::{check_is_one_archive, unpack};
+use super::npy::{cause_of, check_is_one_archive, unpack};
 use super::parts::Part;
 use super::text::unreadable;
 use crate::workspace::{Cap, Workspace};
@@ -30,7 +30,7 @@ pub(super) fn decompressed(workspace: &Workspace, part: &Part) -> Result<(Text, 
         bad_input!("{place} is empty; write or download it again");
     }
     if magic.starts_with(b"PK\x03\x04") {
-        let mut archive = zip::ZipArchive::new(file).map_err(|error| damaged(error.into()))?;
+        let mut archive = zip::ZipArchive::new(file).map_err(|error| damaged(cause_of(error)))?;
         check_is_one_archive(&part.path, &mut archive)?;
         let names =
             (0..archive.len()).filter_map(|at| Some(archive.by_index_raw(at).ok()?.name_raw().to_vec()));

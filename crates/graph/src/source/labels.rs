@@ -14,7 +14,7 @@ use super::cell::Cell;
 use super::doubts::{
     NAMES_OR_QUANTITIES, Outermost, check_are_classes, check_are_quantities, check_placeholders, find_list,
 };
-use super::lists::{names_in, within_brackets};
+use super::lists::{check_are_names, names_in, within_brackets};
 use super::names::Coding;
 use super::{Array, ArrayWriter, Tables};
 use crate::Task;
@@ -58,7 +58,7 @@ struct Terms<'a> {
     separator: &'a str,
     counts: ArrayWriter<i64>,
     numbers: ArrayWriter<u32>,
-    /// Whether a name has had a separator, a quote or a bracket that might be the list's.
+    /// Whether a name has had a separator, a quote or a bracket that might be the list's, or has been a gap in it.
     has_marks_in_names: bool,
 }
 
@@ -329,11 +329,14 @@ impl Terms<'_> {
                 .any(|it| it.contains(self.separator) || matches!(it, Cow::Owned(_)))
                 || inside == Some("") && text.ends_with(')')
                 || inside.is_none() && text.starts_with(['[', '(', '{']) && text.ends_with([']', ')', '}']);
-            names.into_iter().map(Into::into).collect()
+            // Python prints a name in quotes, and a gap without them.
+            let is_gap = |name: &Cow<str>| {
+                name == "None" && inside.is_some_and(|it| !it.contains("None'") && !it.contains("None\""))
+            };
+            self.has_marks_in_names |= names.iter().any(is_gap);
+            names.into_iter().filter(|it| !is_gap(it)).map(Into::into).collect()
         });
-        if let Some(term) = terms.iter().find(|term| term.contains("', '")) {
-            bad_input!("the label {term:?} is still a list; give --label-separator ','");
-        }
+        check_are_names(&terms)?;
         let numbers = terms.iter().filter(|term| !term.is_empty()).map(|term| names.code_name(term));
         let numbers = numbers.collect::<Result<Vec<_>>>()?;
         self.counts.extend(&[numbers.len() as i64])?;

@@ -272,6 +272,12 @@ impl<'a> Links<'a> {
         if batch.position == Some(0) {
             self.check_separator(batch)?;
         }
+        if self.ends.iter().any(|&at| self.table.is_typed_as_text(at) && batch.column(at).is_padded()) {
+            warn(format_args!(
+                "some ids in {} have white space around them, which is left out; replace it if it tells vertices apart",
+                self.table.path.display()
+            ));
+        }
         if self.may_be_shifted && batch.position == Some(0) {
             let number = |row: usize| batch.cell(0, row).number().map(|it| it - row as f64);
             let counts = self.tables.adds_ends()

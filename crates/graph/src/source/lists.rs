@@ -2,6 +2,11 @@
 
 use std::borrow::Cow;
 
+use anyhow::Result;
+use stratum_base::bad_input;
+
+use super::cell::Cell;
+
 /// The inside of such a list. Names that only begin and end with brackets, as `[2Fe-2S] binding [GO:1]` does, are none.
 pub(super) fn within_brackets(text: &str) -> Option<&str> {
     if ["()", "set()", "character(0)", "integer(0)", "numeric(0)"].contains(&text) {
@@ -54,6 +59,31 @@ pub(super) fn names_in<'a>(list: &'a str, separator: &str) -> Vec<Cow<'a, str>> 
         names.push(name);
     }
     names
+}
+
+/// Refuses what a list was cut into, if that is still a list, or is a flag for each label.
+pub(super) fn check_are_names(terms: &[String]) -> Result<()> {
+    for term in terms {
+        if let Some((_, after)) = quoted(term)
+            && let Some(at) = after.find(['\'', '"']).filter(|&at| at > 0 && quoted(&after[at..]).is_some())
+            && !after[..at].contains(char::is_alphanumeric)
+        {
+            let separator = after[..at].trim().chars().next().unwrap_or(' ');
+            bad_input!("the label {term:?} is still a list; give --label-separator '{separator}'");
+        }
+    }
+    let is_flag = |term: &String| {
+        let bare = term.strip_prefix("np.").and_then(|it| it.split_once('(')?.1.strip_suffix(')'));
+        let cell = Cell::Text(bare.unwrap_or(term));
+        cell.says_missing() || cell.number().is_some_and(|it| it.is_nan() || it == 0.0 || it == 1.0)
+    };
+    if terms.iter().all(is_flag) && (1..terms.len()).any(|at| terms[..at].contains(&terms[at])) {
+        bad_input!(
+            "its labels are flags and no names; write them as in [0, 1, nan], and give --task multi-label in place of \
+             --label-separator"
+        );
+    }
+    Ok(())
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod cell;
 mod compression;
 mod doubts;
 mod edges;
+mod faults;
 mod features;
 mod foreign;
 mod id_map;
@@ -42,6 +43,7 @@ use bytemuck::{Pod, Zeroable, cast_slice, pod_read_unaligned};
 use stratum_base::{bad_input, warn};
 
 pub(crate) use array::{Array, ArrayWriter};
+pub(crate) use faults::unopened;
 pub use names::SimilarNames;
 pub(crate) use pairs::{PAIR_ARRAYS, PairList};
 pub use parts::{OpenStorage, PutAt, Storage, StoredFile};

@@ -10,12 +10,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use stratum_base::bad_input;
 use stratum_base::input::open_plain;
-use stratum_base::{BadInput, bad_input};
 use zip::ZipArchive;
 use zip::result::ZipError;
 
 use super::array::{Array, Element};
+use super::faults::{fault_or, unopened};
 use super::parts::joined;
 use super::warn_of_unused;
 use crate::import::version_of;
@@ -38,17 +39,15 @@ impl<'a> Arrays<'a> {
         if path.is_dir() {
             return Ok(Self::Folder(path));
         }
-        match ZipArchive::new(open_unchanged(workspace, path)?) {
-            Ok(mut archive) => {
-                check_is_one_archive(path, &mut archive)?;
-                Ok(Self::Archive(path, archive))
-            }
-            Err(error) => bad_input!(
+        let mut archive = ZipArchive::new(open_unchanged(workspace, path)?).map_err(|error| {
+            let mistake = format!(
                 "{} is truncated or is not an .npz file ({error}); write it again with numpy.savez, \
                  or name a folder of .npy files (a table of vertices needs --edges)",
                 path.display()
-            ),
-        }
+            );
+            fault_or(path.display(), &cause_of(error), mistake)
+        })?;
+        check_is_one_archive(path, &mut archive).map(|()| Self::Archive(path, archive))
     }
 
     /// Warns of the arrays that are not among `used`.
@@ -111,8 +110,8 @@ impl<'a> Arrays<'a> {
 }
 
 /// Opens a file that the user named.
-pub(crate) fn open_file(path: &Path, open: fn(&Path) -> io::Result<File>) -> Result<File, BadInput> {
-    open(path).map_err(|error| BadInput(format!("cannot open {}: {error}; check the path", path.display())))
+pub(crate) fn open_file(path: &Path, open: fn(&Path) -> io::Result<File>) -> Result<File> {
+    open(path).map_err(|error| unopened(path.display(), &error))
 }
 
 fn open_unchanged(workspace: &Workspace, path: &Path) -> Result<File> {
@@ -138,6 +137,14 @@ pub(super) fn check_is_one_archive(
     Ok(())
 }
 
+/// The library's own conversion hides the system's error code.
+pub(super) fn cause_of(error: ZipError) -> io::Error {
+    match error {
+        ZipError::Io(cause) => cause,
+        other => other.into(),
+    }
+}
+
 /// Copies a member to a scratch file, where it can be read by position. This also checks its CRC.
 pub(super) fn unpack(
     workspace: &Workspace,
@@ -146,10 +153,10 @@ pub(super) fn unpack(
     place: &str,
 ) -> Result<Option<ScratchFile>> {
     let damaged =
-        |error: &dyn std::error::Error| BadInput(format!("{place} is damaged ({error}); write it again"));
+        |error: &io::Error| fault_or(place, error, format!("{place} is damaged ({error}); write it again"));
     let mut member = match archive.by_name(name) {
         Err(ZipError::FileNotFound) => return Ok(None),
-        other => other.map_err(|error| damaged(&error))?,
+        other => other.map_err(|error| damaged(&cause_of(error)))?,
     };
     let (mut file, mut buffer, mut done) = (workspace.scratch_file()?, vec![0; 1 << 20], 0);
     loop {

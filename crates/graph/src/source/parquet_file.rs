@@ -242,7 +242,7 @@ fn reading<T, E: std::fmt::Display>(
     pieces: &Pieces,
     decode: impl FnOnce() -> Result<T, E>,
 ) -> Result<T> {
-    guarded(path, decode).or_else(|refusal| pieces.check().and(Err(refusal.into())))
+    guarded(path, decode).map_err(|refusal| pieces.fault(path).unwrap_or(refusal.into()))
 }
 
 /// Runs a decoder. Its errors are the file's fault, and so are its panics: Parquet's has some for bad data.
@@ -274,6 +274,21 @@ fn guarded<T, E: std::fmt::Display>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_failed_read_is_not_the_files_fault() -> Result<()> {
+        // Nothing is mapped at its start, so reading that fails as a bad disk does.
+        let pieces = Pieces::new(
+            super::super::pieces::Place::Local(std::fs::File::open("/proc/self/mem")?.into()),
+            100,
+        );
+        let footer =
+            reading(Path::new("table"), &pieces, || ArrowReaderMetadata::load(&pieces, Default::default()));
+        assert!(
+            footer.is_err_and(|it| !it.is::<BadInput>() && it.to_string().starts_with("cannot read table"))
+        );
+        Ok(())
+    }
 
     /// It runs itself again, to see all that is printed.
     #[test]

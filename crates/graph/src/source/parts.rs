@@ -13,6 +13,7 @@ use percent_encoding::percent_decode_str;
 use stratum_base::input::{is_special, open_plain, open_text, read_plain};
 use stratum_base::{BadInput, bad_input, is_url};
 
+use super::faults::unopened;
 use super::foreign;
 use super::npy::open_file;
 use super::pieces::{Pieces, Place};
@@ -43,7 +44,7 @@ pub trait Storage: Send + Sync {
 }
 
 /// Takes some bytes of a file, and their offset.
-pub type PutAt<'a> = dyn Fn(&[u8], u64) -> std::io::Result<()> + 'a;
+pub type PutAt<'a> = dyn Fn(&[u8], u64) -> Result<()> + 'a;
 
 /// A whole part. Only a zip archive needs to seek.
 pub(super) trait Opened: Read + Seek + Send {}
@@ -182,24 +183,23 @@ impl Part {
     ) -> Result<Pieces> {
         let bytes = self.bytes;
         let Some((storage, file)) = &self.storage else {
-            return Ok(Pieces { place: Place::Local(self.open_as_listed(open_plain)?.into()), bytes });
+            return Ok(Pieces::new(Place::Local(self.open_as_listed(open_plain)?.into()), bytes));
         };
         let ranges = ranges.into_iter().map(|it| it.start..it.end.min(bytes));
         let ranges = Vec::from_iter(ranges.filter(|it| !it.is_empty()));
         let (copy, start) = (workspace.scratch_file()?, ranges.iter().map(|it| it.start).min().unwrap_or(0));
-        storage.copy(
-            file,
-            ranges,
-            &|piece, at| copy.write_at(piece, at - start),
-            3 * workspace.task_bytes,
-        )?;
-        Ok(Pieces { place: Place::Fetched { copy, start }, bytes })
+        let put = |piece: &[u8], at| {
+            copy.write_at(piece, at - start)?;
+            workspace.report_again()
+        };
+        storage.copy(file, ranges, &put, 3 * workspace.task_bytes)?;
+        Ok(Pieces::new(Place::Fetched { copy, start }, bytes))
     }
 
     /// All of it, to be read through once. It may be a pipe.
     pub fn open(&self, workspace: &Workspace) -> Result<Box<dyn Opened>> {
         Ok(match self.storage {
-            Some(_) => Box::new(self.open_ranges(workspace, Some(0..self.bytes))?.reader()),
+            Some(_) => Box::new(self.open_ranges(workspace, Some(0..self.bytes))?.into_stream()),
             None => Box::new(self.open_as_listed(open_text)?),
         })
     }
@@ -231,7 +231,7 @@ fn within(root: &Path, name: &Path) -> PathBuf {
 /// Lists the files at `name` and below it, leaving out the folders that the `levels` of a pattern rule out.
 fn walk(root: &Path, name: &Path, levels: &[Pattern], found: &mut Vec<StoredFile>) -> Result<()> {
     let path = within(root, name);
-    let unreadable = |error| BadInput(format!("cannot open {}: {error}; check the path", path.display()));
+    let unreadable = |error| unopened(path.display(), &error);
     if is_hidden(name) {
         found.push(StoredFile { name: name.into(), bytes: 0, version: String::new(), tag: None });
         return Ok(());

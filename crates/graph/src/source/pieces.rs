@@ -1,22 +1,27 @@
 //! Some ranges of a table's file, read by position. Those of a remote file lie in scratch, under checksums.
 
 use std::fs::File;
-use std::io::{BufReader, Seek, SeekFrom};
-use std::sync::Arc;
+use std::io::{self, BufReader, Seek, SeekFrom};
+use std::path::Path;
+use std::sync::{Arc, Mutex};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
+use stratum_base::lock;
 
+use super::faults::fault;
 use crate::scratch::ScratchFile;
-use crate::tasks::{ReadAt, Reader};
+use crate::tasks::{ReadAt, Reader, as_io_error};
 
 #[derive(Clone, Debug)]
 pub(super) struct Pieces {
-    pub place: Place,
+    place: Place,
     /// The size of the whole file.
-    pub bytes: u64,
+    bytes: u64,
+    /// The latest read that failed. A library passes on only its words.
+    failure: Arc<Mutex<Option<io::Error>>>,
 }
 
 #[derive(Clone, Debug)]
@@ -30,24 +35,38 @@ pub(super) enum Place {
 }
 
 impl Pieces {
+    pub fn new(place: Place, bytes: u64) -> Self {
+        Self { place, bytes, failure: Arc::default() }
+    }
+
+    /// For a caller that gets each failure as it is.
+    pub fn into_stream(self) -> BufReader<Reader<Place>> {
+        BufReader::with_capacity(1 << 16, Reader::new(self.place, self.bytes))
+    }
+
     pub fn reader(&self) -> BufReader<Reader<Self>> {
         BufReader::new(Reader::new(self.clone(), self.bytes))
     }
 
-    /// Fails if it is a copy that has changed, for which the original is not to blame.
-    pub fn check(&self) -> Result<()> {
-        match &self.place {
-            Place::Local(_) => Ok(()),
-            Place::Fetched { copy, .. } => copy.check("of a remote table"),
-        }
+    /// Why a read of the file at `path` has failed, if the file is not to blame.
+    pub fn fault(&self, path: &Path) -> Option<anyhow::Error> {
+        fault(path.display(), lock(&self.failure).as_ref()?)
     }
 }
 
 impl ReadAt for Pieces {
     fn fill(&self, into: &mut [u8], offset: u64) -> Result<()> {
-        let (copy, start) = match &self.place {
-            Place::Local(file) => return file.fill(into, offset),
-            Place::Fetched { copy, start } => (copy, *start),
+        self.place
+            .fill(into, offset)
+            .map_err(|error| anyhow!("{}", lock(&self.failure).insert(as_io_error(error))))
+    }
+}
+
+impl ReadAt for Place {
+    fn fill(&self, into: &mut [u8], offset: u64) -> Result<()> {
+        let (copy, start) = match self {
+            Self::Local(file) => return file.fill(into, offset),
+            Self::Fetched { copy, start } => (copy, *start),
         };
         into.fill(0);
         let held = offset.max(start)..(offset + into.len() as u64).min(start + copy.bytes());

@@ -1,6 +1,7 @@
-//! Finds stray quotes in CSV text.
+//! Finds stray quotes in CSV text, and blanks its comments.
 //!
 //! The `csv` crate accepts any text, so such a quote makes one cell of all the rows up to the next quote.
+//! It also ends a comment only at a line feed, which some files never have.
 
 use std::io::{self, Read};
 
@@ -70,7 +71,7 @@ enum Place {
     AfterBackslash,
 }
 
-/// Passes text on, and fails at a quoted cell that runs over its line and is not closed properly.
+/// Passes text on, with spaces for its comments, and fails at a quoted cell that runs over its line and is not closed properly.
 pub(super) struct CheckedQuotes<R> {
     text: R,
     delimiter: u8,
@@ -100,8 +101,8 @@ impl<R> CheckedQuotes<R> {
     fn advance(&mut self, byte: u8) -> io::Result<()> {
         self.place = match (self.place, byte) {
             (Place::LineStart, _) if Some(byte) == self.comment => Place::Comment,
-            (Place::Comment, _) if byte != b'\n' => Place::Comment,
-            (Place::LineStart | Place::CellStart, b'"') => {
+            (Place::Comment, _) if !b"\r\n".contains(&byte) => Place::Comment,
+            (Place::LineStart | Place::CellStart, b'"') if self.quotes != Quotes::Literal => {
                 (self.opening_line, self.seems_escaped) = (self.line, false);
                 Place::Quoted
             }
@@ -140,16 +141,22 @@ impl<R: Read> Read for CheckedQuotes<R> {
         if count == 0 && matches!(self.place, Place::Quoted | Place::AfterBackslash) {
             return Err(self.unclosed());
         }
-        let mut text = &buffer[..count];
-        // Whole lines without a quote leave nothing open.
-        if !matches!(self.place, Place::Quoted | Place::AfterQuote | Place::AfterBackslash)
+        let mut text = &mut buffer[..count];
+        // Whole lines without a quote or a comment leave nothing open.
+        if matches!(self.place, Place::LineStart | Place::CellStart | Place::Plain)
+            && self.comment.is_none_or(|mark| !text.contains(&mark))
             && !text.contains(&b'"')
             && let Some(last) = text.iter().rposition(|&byte| byte == b'\n')
         {
             self.line += text.iter().filter(|&&byte| byte == b'\n').count() as u64;
-            (self.place, text) = (Place::LineStart, &text[last + 1..]);
+            (self.place, text) = (Place::LineStart, &mut text[last + 1..]);
         }
-        text.iter().try_for_each(|&byte| self.advance(byte))?;
+        for byte in text {
+            self.advance(*byte)?;
+            if self.place == Place::Comment {
+                *byte = b' ';
+            }
+        }
         Ok(count)
     }
 }

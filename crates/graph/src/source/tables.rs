@@ -112,7 +112,7 @@ impl Tables {
         require_somewhere(listed.iter(), &self.feature_columns, "--feature-column")?;
 
         let is_drawn = self.drawn_split.is_some() && !pairs.is_empty();
-        if is_drawn {
+        if is_drawn || self.format.quotes.is_some_and(|it| it.are_escaped()) {
             workspace.differs_since(1)?;
         }
         let (mut ids, mut vertices) = (Ids::new(workspace, is_drawn)?, Vertices::new(workspace, self)?);

@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use arrow_array::builder::StringBuilder;
 use csv::StringRecord;
-use stratum_base::{BadInput, Corrupt, bad_input, warn};
+use stratum_base::{BadInput, bad_input, warn};
 
 use super::batch::Column;
 use super::compression::{Text, decompressed, is_for_lack_of_memory};
+use super::faults::fault;
 use super::parts::Part;
 use super::quotes::{CheckedQuotes, QuoteError, Quotes, swallows_rows};
 use super::repeats::{Repeats, Verdict};
@@ -67,7 +68,8 @@ impl TextFormat {
             };
             self.separator.into_iter().chain(*b"\t;,| ").any(has_cell)
         };
-        let lines = || head.split_inclusive(|&byte| byte == b'\n');
+        let line_end = if head.contains(&b'\n') { b'\n' } else { b'\r' };
+        let lines = || head.split_inclusive(move |&byte| byte == line_end);
         let comments = Vec::from_iter(lines().take_while(|line| is_mark(line[0])));
         let (last, earlier) = comments.split_last()?;
         let header = &head[earlier.iter().map(|it| it.len()).sum()..];
@@ -150,7 +152,7 @@ impl Records {
         };
         let quotes = format.quotes.unwrap_or(Quotes::Enclosing);
         let (text, is_quoted) = (Cursor::new(head.to_vec()).chain(text), quotes != Quotes::Literal);
-        let text: Text = if is_quoted {
+        let text: Text = if is_quoted || format.comment.is_some() {
             Box::new(CheckedQuotes::new(text, separator, format.comment, quotes))
         } else {
             Box::new(text)
@@ -158,7 +160,6 @@ impl Records {
         let mut builder = csv::ReaderBuilder::new();
         builder
             .delimiter(separator)
-            .comment(format.comment)
             .quoting(is_quoted)
             .escape(quotes.are_escaped().then_some(b'\\'))
             .has_headers(false)
@@ -337,16 +338,12 @@ fn check_is_a_table(path: &Path, head: &[u8]) -> Result<()> {
 
 pub(super) fn unreadable(path: &Path, error: csv::Error) -> anyhow::Error {
     let path = path.display();
+    if let csv::ErrorKind::Io(cause) = error.kind()
+        && let Some(fault) = fault(&path, cause)
+    {
+        return fault;
+    }
     let mistake = match error.kind() {
-        // That is the disk's fault, and may pass.
-        csv::ErrorKind::Io(cause)
-            if cause.raw_os_error().is_some_and(|it| ![libc::EINVAL, libc::ESPIPE].contains(&it)) =>
-        {
-            return anyhow::anyhow!("cannot read {path}: {cause}");
-        }
-        csv::ErrorKind::Io(cause) if cause.get_ref().is_some_and(|it| it.is::<Corrupt>()) => {
-            return Corrupt(cause.to_string()).into();
-        }
         csv::ErrorKind::Io(cause) if is_for_lack_of_memory(cause) => {
             format!(
                 "{path} was compressed with a larger window than the memory allows; raise --memory, leave it out, lower --threads, or unpack the file"

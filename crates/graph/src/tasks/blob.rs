@@ -128,13 +128,17 @@ pub(crate) fn is_damage(error: &anyhow::Error) -> bool {
     error.is::<Corrupt>() || inner.is_some_and(|it| it.is::<Corrupt>())
 }
 
+/// Keeps what tells a failure's kind.
+pub(crate) fn as_io_error(error: anyhow::Error) -> io::Error {
+    error
+        .downcast()
+        .unwrap_or_else(|other| other.downcast::<Corrupt>().map_or_else(io::Error::other, io::Error::other))
+}
+
 impl<T: ReadAt> Read for Reader<T> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         let count = into.len().min(self.bytes.saturating_sub(self.position) as usize);
-        let wrap = |error: anyhow::Error| {
-            error.downcast::<Corrupt>().map_or_else(io::Error::other, io::Error::other)
-        };
-        self.whole.fill(&mut into[..count], self.position).map_err(wrap)?;
+        self.whole.fill(&mut into[..count], self.position).map_err(as_io_error)?;
         self.position += count as u64;
         Ok(count)
     }

@@ -26,11 +26,11 @@ use stratum_base::{lock, warn};
 
 pub(crate) use attempt::{Attempt, TASKS_FOLDER};
 pub use attempt::{Ended, Sharing};
-pub(crate) use blob::{Blob, ReadAt, Reader, is_damage};
+pub(crate) use blob::{Blob, ReadAt, Reader, as_io_error, is_damage};
 pub(crate) use checked::damaged;
 use claims::Claims;
 pub(crate) use shuffle::{Bucket, group_by};
-pub use store::{Draft, FolderStore, Inaccessible, Prefix, Store, UploadGone};
+pub use store::{Draft, FolderStore, Inaccessible, Outgoing, Prefix, Store, UploadGone};
 pub(crate) use uploads::Upload;
 
 use crate::workspace::Workspace;

@@ -36,15 +36,19 @@ pub trait Prefix: Send + Sync {
     fn store(&self) -> Arc<dyn Store>;
     /// Keeps it for the dataset with this digest, or refuses if it has another's files. None is written before that.
     fn reserve(&self, digest: &str) -> Result<()>;
-    /// Completes that dataset with the files of a folder, until `go_on` fails.
-    fn publish(
-        &self,
-        digest: &str,
-        folder: &Path,
-        buffer_bytes: u64,
-        go_on: &dyn Fn() -> Result<()>,
-    ) -> Result<()>;
+    /// Writes one of that dataset's files, holding about `buffer_bytes`. The manifest completes it.
+    fn put(&self, digest: &str, name: &str, file: Outgoing, buffer_bytes: u64) -> Result<()>;
 }
+
+/// A file on its way to a bucket.
+pub struct Outgoing<'a> {
+    /// Its size.
+    pub bytes: u64,
+    /// Fills a buffer from an offset. It is asked for all pieces in order, and the file must not appear if one fails.
+    pub read: &'a mut ReadPiece<'a>,
+}
+
+type ReadPiece<'a> = dyn FnMut(&mut [u8], u64) -> Result<()> + 'a;
 
 /// Files that appear whole or not at all. Their names are relative paths.
 pub trait Store: Send + Sync + std::fmt::Debug {

@@ -2,9 +2,13 @@
 //!
 //! Parts are equally long and begin at multiples of a page, as buckets and NFS need when several hosts write one file.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use crc32fast::Hasher;
 use serde::{Deserialize, Serialize};
 
 use super::{Blob, LEADER_POLL, Sharing, Steps, Store, UploadGone, checked, damaged};
@@ -14,7 +18,9 @@ const ALIGNMENT: u64 = 64 << 10;
 
 /// A file of which all parts are written.
 pub(crate) struct Upload {
-    name: &'static str,
+    pub name: &'static str,
+    pub bytes: u64,
+    checksum: Hasher,
     id: String,
     tags: Vec<String>,
 }
@@ -98,14 +104,34 @@ impl Upload {
                 Ok(())
             })?;
         }
-        let begun =
-            |((name, _), id): (&(_, _), &String)| Self { name: *name, id: id.clone(), tags: Vec::new() };
+        let begun = |((name, blob), id): (&(_, Blob), &String)| Self {
+            name: *name,
+            bytes: blob.bytes(),
+            checksum: Hasher::new(),
+            id: id.clone(),
+            tags: Vec::new(),
+        };
         let mut all = Vec::from_iter(files.iter().zip(ids).map(begun));
-        written.into_iter().for_each(|((file, ..), (_, tag))| all[file].tags.push(tag));
+        for ((file, _, span), (checksum, tag)) in written {
+            all[file].checksum.combine(&Hasher::new_with_initial_len(checksum, span.end - span.start));
+            all[file].tags.push(tag);
+        }
         Ok(all)
     }
 
-    pub fn complete(self, home: &dyn Store) -> Result<()> {
-        home.complete_upload([self.name, &self.id], self.tags)
+    /// Reads its pieces in order, once it is complete in a `folder`. The last fails unless all were as they were written.
+    pub fn reader(&self, folder: &Path) -> Result<impl FnMut(&mut [u8], u64) -> Result<()> + use<'_>> {
+        let (file, mut so_far) = (File::open(folder.join(self.name))?, Hasher::new());
+        Ok(move |piece: &mut [u8], offset| {
+            file.read_exact_at(piece, offset)?;
+            so_far.update(piece);
+            let is_sound = || so_far.clone().finalize() == self.checksum.clone().finalize();
+            ensure!(offset + (piece.len() as u64) < self.bytes || is_sound(), damaged(self.name));
+            Ok(())
+        })
+    }
+
+    pub fn complete(&self, home: &dyn Store) -> Result<()> {
+        home.complete_upload([self.name, &self.id], self.tags.clone())
     }
 }

@@ -9,17 +9,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use sha2::{Digest, Sha256};
+use stratum_base::input::read_plain;
 use stratum_base::private::{self, Access};
 use stratum_base::{BadInput, bad_input, lock, say, warn};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{LEAST_CAP_BYTES, Limits, MORE_FOR_BUCKET_BYTES, Progress, SourceStamp, Workspace};
-use crate::hidden::{Hidden, resolve};
+use crate::hidden::{BUILT, Hidden, resolve};
 use crate::import::{SourceState, source_changed};
 use crate::replace::{check_made_since, check_replaceable, check_seal_stays};
 use crate::tasks::{
-    Attempt, Ended, FolderStore, Inaccessible, LEADER_POLL, Sharing, Store, TASKS_FOLDER, UploadGone,
-    is_damage,
+    Attempt, Ended, FolderStore, Inaccessible, LEADER_POLL, Outgoing, ReadAt, Sharing, Store, TASKS_FOLDER,
+    UploadGone, is_damage,
 };
 use crate::{MANIFEST_FILE, NAME_LIST_FILE, Options, names};
 
@@ -74,11 +75,7 @@ impl<'a> Workspace<'a> {
         check_replaceable(&destination)?;
         guarded.iter().try_for_each(|it| check_made_since(it, 0))?;
         let hidden = Hidden::claim(&destination)?;
-        let claim_scratch = |folder: &Path| {
-            let folder = fs::canonicalize(folder).map_err(|error| unwritable(folder, error))?;
-            Hidden::claim(&folder.join(format!("{:x}", xxh3_64(destination.as_os_str().as_encoded_bytes()))))
-        };
-        let scratch = options.scratch.map(claim_scratch).transpose()?;
+        let scratch = options.scratch.map(|it| claim_scratch(it, &destination)).transpose()?;
         let folders = [&*hidden.folder, &scratch.as_ref().unwrap_or(&hidden).folder];
         let mut new_uploads = 0..MOST_NEW_UPLOADS;
         loop {
@@ -138,9 +135,10 @@ impl<'a> Workspace<'a> {
             1,
         )?;
         self.check_created()?;
-        lock(&self.created).clear();
-        let complete = || lock(&self.uploads).drain(..).try_for_each(|it| it.complete(&*self.attempt.home));
+        let (created, uploads) = (std::mem::take(&mut *lock(&self.created)), lock(&self.uploads));
+        let complete = || uploads.iter().try_for_each(|it| it.complete(&*self.attempt.home));
         let Some(bucket) = self.options.bucket else {
+            drop(created);
             self.guarded.iter().try_for_each(|it| check_seal_stays(it, &self.output()))?;
             complete()?;
             return hidden
@@ -157,16 +155,52 @@ impl<'a> Workspace<'a> {
             Err(error) if error.is::<Cancelled>() => anyhow::bail!("interrupted"),
             outcome => outcome,
         };
-        bucket.publish(&digest, &self.output(), buffer_bytes, &go_on)
+        let put = |name: &str, Outgoing { bytes, read }: Outgoing| {
+            let read = &mut |piece: &mut [u8], offset| go_on().and_then(|()| read(piece, offset));
+            bucket.put(&digest, name, Outgoing { bytes, read }, buffer_bytes)
+        };
+        for file in uploads.iter().filter(|_| self.options.meeting_place().is_none()) {
+            put(file.name, Outgoing { bytes: file.bytes, read: &mut file.reader(&self.output())? })?;
+        }
+        // The manifest comes last, so that the prefix has all of a dataset or none.
+        let mut created = Vec::from_iter(created);
+        created.sort_by_key(|(name, _)| name == MANIFEST_FILE);
+        created.iter().try_for_each(|(name, file)| {
+            put(name, Outgoing { bytes: file.bytes(), read: &mut |piece, offset| file.fill(piece, offset) })
+        })
     }
 
     /// Removes the tasks' results.
     fn discard(&self) {
         let own = FolderStore::new(&self.scratch, Sharing::Alone);
-        if let Err(error) = self.attempt.remove().and_then(|()| own.remove(TASKS_FOLDER)) {
-            warn(format_args!("cannot remove {TASKS_FOLDER}, which is of no more use: {error:#}"));
-        }
+        self.attempt.remove().and_then(|()| own.remove(TASKS_FOLDER)).unwrap_or_else(warn_of_leftovers);
     }
+}
+
+/// Removes what an import left that was killed just after it had completed the dataset in a `bucket`, if there was one.
+pub fn remove_finished_work(destination: &Path, scratch: Option<&Path>, bucket: &dyn Store) -> Result<bool> {
+    let destination = resolve(destination)?;
+    let staged = read_plain(&Hidden::name_for(&destination)?.join(BUILT).join(MANIFEST_FILE)).ok();
+    if staged.is_none() || staged != bucket.get_one(MANIFEST_FILE)? {
+        return Ok(false);
+    }
+    let hidden = Hidden::claim(&destination)?;
+    let scratch = scratch.map(|it| claim_scratch(it, &destination)).transpose()?;
+    for Hidden { folder, .. } in scratch.iter().chain([&hidden]) {
+        FolderStore::new(folder, Sharing::Alone).remove(TASKS_FOLDER)?;
+    }
+    bucket.remove(TASKS_FOLDER).unwrap_or_else(warn_of_leftovers);
+    Ok(true)
+}
+
+fn warn_of_leftovers(error: anyhow::Error) {
+    warn(format_args!("cannot remove {TASKS_FOLDER}, which is of no more use: {error:#}"));
+}
+
+/// The hidden folder, within one for scratch, of the import to `destination`.
+fn claim_scratch(folder: &Path, destination: &Path) -> Result<Hidden> {
+    let folder = fs::canonicalize(folder).map_err(|error| unwritable(folder, error))?;
+    Hidden::claim(&folder.join(format!("{:x}", xxh3_64(destination.as_os_str().as_encoded_bytes()))))
 }
 
 /// A hash of all that an import's tasks depend on: the build, the source and the options.

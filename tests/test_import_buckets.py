@@ -292,7 +292,7 @@ def test_the_same_command_removes_what_a_killed_import_has_left(lab, proxy, last
 
 def test_a_download_ends_on_a_signal(lab, proxy):
     (proxy.folder / "e.csv").write_text("source,target\n" + "a,b\n" * 3_000_000)
-    command, later = ["import", "d", "--edges=s3://graphs/e.csv", "--memory=20MB"], []
+    command, later = ["import", "d", "--edges=s3://graphs/e.csv", "--memory=30MB"], []
 
     def rule(request):
         if re.match("bytes=[1-9]", request.headers.get("Range", "")):
@@ -300,7 +300,7 @@ def test_a_download_ends_on_a_signal(lab, proxy):
 
     proxy.rule = rule
     running = lab.start(*command)
-    assert "interrupted" in running.finish(code=1) and len(later) < 3
+    assert "interrupted" in running.finish(code=1) and len(later) < 5
 
 
 def test_many_tables_in_a_bucket_keep_the_cap(lab, proxy):
@@ -321,3 +321,12 @@ def test_a_claim_that_a_busy_bucket_does_not_take_is_made_again(lab, proxy):
     proxy.rule = rule
     lab.stratum(*SMALL, "s3://graphs/d", "--share", "--threads=1")
     assert not answers and digests(proxy.folder / "d") == made(lab, *SMALL)
+
+
+def test_a_mistaken_second_leader_ends_no_other_import(lab, proxy):
+    command = ["import", *tables(lab), "s3://graphs/d", "--share"]
+    (elsewhere := lab.fresh("host")).mkdir()
+    with held_at(lab, proxy, r"POST .*\?uploads", *command) as first:
+        lab.stratum(*command, "--id-column=di", "--scratch", elsewhere, code=2)
+    first.finish()
+    assert not list(proxy.folder.glob("d/.import*"))

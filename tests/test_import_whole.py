@@ -13,7 +13,7 @@ import pytest
 
 import graphs
 import stratum
-from test_import import imported
+from test_import import imported, refused
 from test_names import table
 
 # A child's peak includes its parent's, so the parent is small.
@@ -141,6 +141,24 @@ def test_a_dense_graph_keeps_the_cap(lab):
     edges = np.random.default_rng(0).integers(6000, size=(2, 1_500_000))
     source = lab.source({"num_nodes": np.array(6000), "edge_index": edges})
     assert_fits(lab, 25, source, "--keep-order")
+
+
+def test_wide_labels_and_features_keep_the_cap(lab):
+    wide, some = np.eye(600, 26_000, dtype="u1"), np.ones(600, bool)
+    source = lab.source({"x": wide, "y": wide, "train_mask": some, "edge_index": PAIRS.T})
+    assert peak_of(lab, "import", source, "d", "--memory=25MB")[0] <= 25e6
+
+
+def test_a_long_footer_is_refused_before_it_passes_the_cap(lab):
+    columns = pyarrow.table(dict.fromkeys(["source", "target", *map(str, range(250))], range(300)))
+    pyarrow.parquet.write_table(columns, lab.folder / "e.parquet", row_group_size=1)
+    peak_bytes, said = peak_of(lab, "import", "d", "--edges=e.parquet", "--memory=30MB", code=2)
+    assert peak_bytes <= 30e6 and "more rows in a group" in said
+
+
+def test_no_import_that_has_passed_its_cap_goes_on(lab):
+    edges = table(lab, ["source", "target"], [("a" * 20_000_000, "b")])
+    assert "raise --memory" in refused(lab, "--memory=20MB", "--edges", edges)
 
 
 def test_an_import_that_is_tried_and_does_not_fit_is_stopped(lab):

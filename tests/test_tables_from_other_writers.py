@@ -233,3 +233,25 @@ def test_importing_partial_weights_over_an_older_dataset_needs_replace(lab):
     renamed = shutil.copytree(dataset, lab.fresh("dataset"))
     lab.stratum("import", renamed, f"--edges=z={plain}", *options[1:])
     assert "resuming" in lab.stratum("import", dataset, *options, "--replace").stderr
+
+
+def test_parts_may_be_named_from_within_and_differ_in_their_index(lab):
+    for year, index in enumerate([{}, {"__index_level_0__": ROWS}, {}]):
+        (folder := lab.folder / f"year={year}").mkdir()
+        saved(lab, EDGES | index, ".parquet").rename(folder / "0.parquet")
+    for pattern, parts in ("year=*/*.parquet", 3), ("year=[12]", 2), ("year=0/*", 1):
+        found = imported(lab, *ONLY_EDGES, pattern)
+        assert (found["edges"], found["edge_types"]) == (parts * len(ROWS), 0)
+
+
+def test_an_older_datasets_leaks_and_reverses_are_told_of(lab):
+    pairs = saved(lab, EDGES | {"split": cycled("train", "test")})
+    back = saved(lab, {"source": EDGES["target"], "target": EDGES["source"]})
+    lab.stratum("import", "data", f"--edges=b:rev_binds:a={back}", f"--pairs=a:binds:b={pairs}")
+    job = lab.job(lab.folder / "data")
+    assert "earlier version" not in lab.stratum("plan", job).stderr
+    names = json.loads((path := lab.folder / "data/names.json").read_text())
+    del names["revision"]
+    path.write_text(json.dumps(names))
+    said = lab.stratum("plan", job).stderr
+    assert "rev_ types" in said and "flatter the model" in said

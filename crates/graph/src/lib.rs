@@ -16,6 +16,7 @@ mod meta;
 mod mirror_rows;
 mod names;
 mod order;
+mod outdated;
 mod pairs;
 pub mod partial;
 mod replace;

@@ -173,10 +173,12 @@ impl Dataset {
     }
 
     /// Refuses a dataset whose seal is lost, wrong, or not the one that a job has `pinned`. Its place is called `location`.
+    /// Each job begins with this, so it also warns of what an earlier import has sealed wrongly.
     ///
     /// Whoever may write to a dataset can give it a new seal, so only one that is kept elsewhere stops a forger.
     pub fn check_seal(&self, pinned: Option<&str>, location: &str) -> Result<()> {
         self.name_list()?;
+        self.warn_if_outdated(location);
         let Some(pinned) = pinned else { return Ok(()) };
         let found = seal(self.meta(), self.name_digests()?);
         if !found.eq_ignore_ascii_case(pinned) {

@@ -104,6 +104,11 @@ fn own_files(dataset: &Path) -> Result<Vec<&'static str>> {
     Ok(dataset_file_names().filter(is_own).collect())
 }
 
+/// The [`REVISION`] that made a dataset.
+pub(crate) fn revision_of(dataset: &Path) -> Result<u64> {
+    Ok(json_in(dataset, NAME_LIST_FILE)?["revision"].as_u64().unwrap_or(0))
+}
+
 fn name_list(dataset: &Path) -> Result<Option<NameList>> {
     Ok(serde_json::from_value(json_in(dataset, NAME_LIST_FILE)?).ok())
 }
@@ -124,7 +129,7 @@ pub(crate) fn check_seal_stays(dataset: &Path, successor: &Path) -> Result<()> {
 /// cannot make it again.
 pub(crate) fn check_made_since(dataset: &Path, revision: u64) -> Result<()> {
     let manifest = json_in(dataset, MANIFEST_FILE)?;
-    let made_by = json_in(dataset, NAME_LIST_FILE)?["revision"].as_u64().unwrap_or(0);
+    let made_by = revision_of(dataset)?;
     if manifest["format"]
         .as_u64()
         .is_some_and(|it| it != u64::from(FORMAT) || !(revision..=REVISION).contains(&made_by))

@@ -115,6 +115,9 @@ impl<'a> Workspace<'a> {
 
     fn run<T: Send>(&mut self, build: impl FnOnce(&mut Self) -> Result<T> + Send) -> Result<T> {
         share_one_malloc_arena();
+        if Cap::of(self.options).is_some_and(|cap| cap.bytes < BYTES_PER_THREAD) {
+            cap::keep_no_freed_memory();
+        }
         let threads = Limits::of(self.options).threads as usize;
         rayon::ThreadPoolBuilder::new().num_threads(threads).build()?.install(|| build(self))
     }
@@ -182,10 +185,16 @@ impl<'a> Workspace<'a> {
         *lock(&self.refusal) = Some(refusal);
     }
 
-    /// Ends an import that might have fitted its cap, if so many more bytes would not.
+    /// Ends an import that may not fit its cap, if so many more bytes would not. One that was reckoned to fit gets all of it.
     fn check_room_for(&self, more_bytes: u64) -> Result<()> {
-        match lock(&self.refusal).as_ref().zip(Cap::of(self.options)) {
-            Some((refusal, cap)) if !cap.has_room_for(more_bytes) => bad_input!("{refusal}"),
+        match (Cap::of(self.options), &*lock(&self.refusal)) {
+            (Some(cap), Some(refusal)) if !cap.has_room_for(more_bytes) => bad_input!("{refusal}"),
+            (Some(cap), None) if cap.bytes == self.options.memory_bytes && !cap.is_kept() => {
+                bad_input!(
+                    "this source needs more than {}; raise --memory, or leave it out",
+                    ByteSize(cap.bytes)
+                )
+            }
             _ => Ok(()),
         }
     }
@@ -303,7 +312,14 @@ impl<'a> Workspace<'a> {
         ranges(count, (self.task_bytes_for(count.saturating_mul(item_bytes)) / item_bytes).max(1))
     }
 
-    /// The same with as few as memory allows.
+    /// The same ranges in runs, each for one task. All notes are held at once, so there are few tasks if theirs are large.
+    pub fn tasks_with_notes(&self, count: u64, item_bytes: u64, note_bytes: u64) -> Vec<Vec<Range<u64>>> {
+        let (pieces, most) =
+            (self.tasks(count, item_bytes), (self.largest_task_bytes() / note_bytes.max(1)).max(1));
+        pieces.chunks(pieces.len().div_ceil(most as usize).max(1)).map(<[_]>::to_vec).collect()
+    }
+
+    /// As [`Self::tasks`], with as few as memory allows.
     pub fn largest_tasks(&self, count: u64, item_bytes: u64) -> Vec<Range<u64>> {
         ranges(count, (self.largest_task_bytes() / item_bytes).max(1))
     }

@@ -230,9 +230,16 @@ impl Columns {
 fn named(arguments: &[OsString]) -> Vec<TableFile> {
     let begins_a_path =
         |name: &str| is_url(name) || name.contains('*') || Path::new(name).parent().is_some_and(Path::is_dir);
+    let is_a_partition = |name: &str, path: &str| {
+        let mut here = std::fs::read_dir(".").into_iter().flatten().flatten();
+        path.split('/')
+            .next()
+            .is_some_and(|it| it.contains(['*', '?', '[']) || Path::new(&format!("{name}={it}")).is_dir())
+            && here.any(|it| it.file_name().to_string_lossy().starts_with(&format!("{name}=")))
+    };
     let each = arguments.iter().map(Path::new).map(|whole| {
         match whole.to_str().and_then(|text| text.split_once('=')) {
-            Some((name, path)) if !whole.exists() && !begins_a_path(name) => {
+            Some((name, path)) if !whole.exists() && !begins_a_path(name) && !is_a_partition(name, path) => {
                 TableFile { name: Some(name.into()), path: path.into() }
             }
             _ => TableFile { name: None, path: whole.into() },

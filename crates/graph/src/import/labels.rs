@@ -168,13 +168,17 @@ impl Survey {
     const MOST_CLASSES: usize = 1 << 16;
 
     fn take(workspace: &Workspace, y: &Array, splits: &[u8]) -> Result<Self> {
-        let survey_rows = |rows: &Range<u64>| {
-            let (mut part, labels) = (Self::default(), y.floats(slice::from_ref(rows))?);
-            let rows = rows.clone().zip(labels.chunks(y.width() as usize));
-            rows.for_each(|(row, values)| part.see(row, values, splits[row as usize] != 0));
+        let survey_rows = |pieces: &[Range<u64>]| {
+            let mut part = Self::default();
+            for rows in pieces {
+                let labels = y.floats(slice::from_ref(rows))?;
+                let rows = rows.clone().zip(labels.chunks(y.width() as usize));
+                rows.for_each(|(row, values)| part.see(row, values, splits[row as usize] != 0));
+            }
             Ok(part)
         };
-        let (tasks, mut whole) = (workspace.tasks(y.shape[0], 8 * y.width()), Self::default());
+        let (tasks, mut whole) =
+            (workspace.tasks_with_notes(y.shape[0], 8 * y.width(), 4 * y.width()), Self::default());
         let parts = workspace.steps().run("checking labels", &tasks, |rows, _| survey_rows(rows))?;
         parts.notes.into_iter().for_each(|part| whole.merge(part));
         Ok(whole)

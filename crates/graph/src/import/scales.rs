@@ -51,12 +51,15 @@ impl Peaks {
 
 /// Checks that all features are finite. Tells whether their scales are far apart, and the [`window`] to store them in.
 pub(super) fn check_features(workspace: &Workspace, x: &Array) -> Result<(bool, Option<usize>)> {
-    let (tasks, mut peaks) = (workspace.tasks(x.shape[0], 8 * x.width()), Peaks::default());
-    let found = workspace.steps().run("checking features", &tasks, |rows, _| {
+    let (tasks, mut peaks) =
+        (workspace.tasks_with_notes(x.shape[0], 8 * x.width(), 4 * x.width()), Peaks::default());
+    let found = workspace.steps().run("checking features", &tasks, |pieces, _| {
         let (mut peaks, mut widest) = (Peaks::default(), 0);
-        for row in read_finite(x, rows)?.chunks(x.width() as usize) {
-            peaks.raise(row);
-            widest = window::used(row).len().max(widest);
+        for rows in pieces {
+            for row in read_finite(x, rows)?.chunks(x.width() as usize) {
+                peaks.raise(row);
+                widest = window::used(row).len().max(widest);
+            }
         }
         Ok((peaks, widest))
     })?;

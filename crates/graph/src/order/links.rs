@@ -18,6 +18,9 @@ const TASKS_PER_SWEEP: u64 = 128;
 /// All notes pass through one process and one file, so a task of a sweep that finds more than this writes it.
 const MOST_NOTED_BYTES: usize = 16 << 10;
 
+/// Stored links are renamed in so many rounds, so that scratch space holds only a part of their records.
+const RENAMING_ROUNDS: usize = 4;
+
 /// One entry of a vertex's list.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
@@ -156,9 +159,11 @@ enum Place {
 }
 
 impl Links {
-    /// The graph whose [`Lists`] a step's tasks have written.
-    pub fn written_to(steps: &Steps, files: &Files) -> Result<Self> {
-        let (lists, heads) = (files.section(0), files.section(1));
+    /// The graph whose [`Lists`] the tasks of one or more steps have written.
+    pub fn written_to(steps: &Steps, files: &[Files]) -> Result<Self> {
+        let [lists, heads] = [0, 1].map(|at| {
+            files[1..].iter().fold(files[0].section(at), |all, more| all.followed_by(&more.section(at)))
+        });
         let task_bytes = steps.workspace.largest_task_bytes();
         let is_small = lists.bytes() <= (32 * steps.least_task_bytes()).min(task_bytes);
         let lists = if is_small { Place::Held(lists.read_all()?) } else { Place::Stored(lists) };
@@ -297,11 +302,13 @@ impl Links {
         name: &[u32],
         end: impl Fn(u32) -> E + Sync,
     ) -> Result<Self> {
-        let records_of = |window: Window| {
+        let records_of = |window: Window, rows: &Range<u32>| {
             let (mut records, mut kept) = (vec![[0; 3]; window.links.len() + 1], 0);
             // A loop of its own keeps many of these reads in flight.
             records[1..].iter_mut().zip(window.links).for_each(|(it, link)| it[1] = name[link.to as usize]);
-            for (vertex, span) in window.spans().filter(|(_, span)| !span.is_empty()) {
+            for (vertex, span) in
+                window.spans().filter(|(it, span)| !span.is_empty() && rows.contains(&name[*it as usize]))
+            {
                 let (row, end) = (name[vertex as usize], end(name[vertex as usize]));
                 for at in span {
                     let to = end(records[at + 1][1]);
@@ -313,7 +320,7 @@ impl Links {
             records.into_flattened()
         };
         if self.is_held() {
-            let records = self.with_window(&(0..self.vertices()), records_of)?;
+            let records = self.with_window(&(0..self.vertices()), |it| records_of(it, &(0..count)))?;
             return Ok(Self::held(Lists::of(&(0..count), records, count)));
         }
 
@@ -324,23 +331,27 @@ impl Links {
         }
         let rows = steps.workspace.buckets(count, 1, |row| 12 * u64::from(loads[row as usize]) + 16);
         drop(loads);
-        let shuffled =
-            steps.shuffle(TITLE, (3, &rows), &self.tasks(steps, 0..self.vertices()), |vertices| {
-                Ok((self.with_window(vertices, records_of)?, ()))
+        let (tasks, mut files) = (self.tasks(steps, 0..self.vertices()), Vec::new());
+        for some in rows.chunks(rows.len().div_ceil(RENAMING_ROUNDS)) {
+            let all = some[0].start..some[some.len() - 1].end;
+            let shuffled = steps.shuffle(TITLE, (3, some), &tasks, |vertices| {
+                Ok((self.with_window(vertices, |it| records_of(it, &all))?, ()))
             })?;
-        let written = steps.run(TITLE, &shuffled.buckets, |bucket, output| {
-            if bucket.rows.len() > 1 {
-                return Lists::of(&bucket.rows, bucket.records.read_all()?, count).write(output);
-            }
-            // A huge cluster has a bucket to itself, which may be of any size.
-            let (mut lists, mut sums) = (Lists::default(), Sums::default());
-            sums.expect(bucket.count() as usize, count as usize);
-            bucket.scan(steps, |records| sums.add(links_of(records)))?;
-            lists.push(&mut sums);
-            lists.write(output)
-        })?;
-        steps.discard(&shuffled.files);
-        Self::written_to(steps, &written.files)
+            let written = steps.run(TITLE, &shuffled.buckets, |bucket, output| {
+                if bucket.rows.len() > 1 {
+                    return Lists::of(&bucket.rows, bucket.records.read_all()?, count).write(output);
+                }
+                // A huge cluster has a bucket to itself, which may be of any size.
+                let (mut lists, mut sums) = (Lists::default(), Sums::default());
+                sums.expect(bucket.count() as usize, count as usize);
+                bucket.scan(steps, |records| sums.add(links_of(records)))?;
+                lists.push(&mut sums);
+                lists.write(output)
+            })?;
+            steps.discard(&shuffled.files);
+            files.push(written.files);
+        }
+        Self::written_to(steps, &files)
     }
 
     /// The graph of the clusters, and the cluster that each of its vertices stands for. Clusters of vertices without
@@ -374,7 +385,7 @@ fn a_sweep_keeps_the_order_of_what_was_noted_and_of_what_was_written() -> Result
             lists.links.push(Link { to: vertex ^ 1, weight: 1.0 });
             lists.end_list();
         }
-        let graph = Links::written_to(steps, &steps.run(TITLE, &[lists], Lists::write)?.files)?;
+        let graph = Links::written_to(steps, &[steps.run(TITLE, &[lists], Lists::write)?.files])?;
         assert!(!graph.is_held());
         let (is_wanted, mut found) = (|&it: &u32| it >> 17 & 1 == 1 || it.is_multiple_of(100), Vec::new());
         graph.sweep(steps, 0..VERTICES, (&mut (), &mut found), |window, (), found| {

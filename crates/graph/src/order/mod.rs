@@ -91,7 +91,7 @@ fn weigh_edges(steps: &Steps, census: &Census, neighbours: &Neighbours) -> Resul
     })?;
     drop(scales);
     neighbours.discard(steps.workspace);
-    Links::written_to(steps, &written.files)
+    Links::written_to(steps, &[written.files])
 }
 
 /// Where splitting ends.

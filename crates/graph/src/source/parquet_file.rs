@@ -20,7 +20,7 @@ use super::pandas::Index;
 use super::parts::{Part, is_called_parquet, joined};
 use super::pieces::Pieces;
 use crate::tasks::ReadAt;
-use crate::workspace::Workspace;
+use crate::workspace::{Cap, Workspace};
 
 /// What Arrow's code and one thread's batches take.
 const READER_BYTES: u64 = 3 << 20;
@@ -28,6 +28,8 @@ const READER_BYTES: u64 = 3 << 20;
 const COLUMN_READER_BYTES: u64 = 1 << 15;
 /// And the most that Zstandard keeps for it.
 const ZSTD_BYTES: u64 = 3 << 16;
+/// A footer and what is parsed from it take at least so many times its size.
+const FOOTER_GROWTH: u64 = 4;
 /// A group that claims more rows is damaged.
 const MOST_ROWS: u64 = 1 << 40;
 
@@ -57,6 +59,17 @@ impl ParquetFile {
             |bytes: u64| part.open_ranges(workspace, Some(part.bytes.saturating_sub(bytes)..part.bytes));
         let (end, mut length) = (tail(8)?, [0; 4]);
         reading(&part.path, &end, || end.fill(&mut length, part.bytes.saturating_sub(8)))?;
+        let footer_bytes = FOOTER_GROWTH * u64::from(u32::from_le_bytes(length)).min(part.bytes);
+        if footer_bytes > READER_BYTES
+            && Cap::of(workspace.options).is_some_and(|it| !it.has_room_for(footer_bytes))
+        {
+            bad_input!(
+                "{} has a footer that takes over {}MB to read; raise --memory, leave it out, or write the file with more \
+                 rows in a group",
+                part.path.display(),
+                footer_bytes / 1_000_000
+            );
+        }
         let file = tail(8 + u64::from(u32::from_le_bytes(length)))?;
         if super::nesting::is_too_deep(&file) {
             bad_input!(

@@ -41,7 +41,7 @@ impl Pieces {
 
     /// For a caller that gets each failure as it is.
     pub fn into_stream(self) -> BufReader<Reader<Place>> {
-        BufReader::with_capacity(1 << 16, Reader::new(self.place, self.bytes))
+        BufReader::with_capacity(1 << 15, Reader::new(self.place, self.bytes))
     }
 
     pub fn reader(&self) -> BufReader<Reader<Self>> {

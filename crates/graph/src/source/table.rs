@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, Weak};
 use anyhow::Result;
 use arrow_schema::DataType;
 use rayon::prelude::*;
+use stratum_base::input::is_special;
 use stratum_base::{bad_input, lock, warn};
 
 use super::Tables;
@@ -14,6 +15,9 @@ use super::parts::Part;
 use super::row_numbers::is_index;
 use super::text::{Records, Role, TextFormat};
 use crate::workspace::Workspace;
+
+/// A part up to this size is rather fetched twice than kept open, with its buffers, among a thousand others.
+const SMALL_PART_BYTES: u64 = 1 << 20;
 
 /// A table of Parquet or text. Its first part names its columns, and the others have the same in any order.
 pub(super) struct Table {
@@ -107,7 +111,9 @@ impl Table {
             };
             let records = Records::open(workspace, &parts[0], format, role, key_column)?;
             let columns = records.columns.clone();
-            opened = (!parts[0].is_plain_file() || records.was_unpacked).then_some(records);
+            let is_costly =
+                (!parts[0].is_plain_file() || records.was_unpacked) && parts[0].bytes > SMALL_PART_BYTES;
+            opened = (is_costly || is_special(&parts[0].path)).then_some(records);
             (columns, header)
         };
         let stored = columns.len();
@@ -176,15 +182,18 @@ impl Table {
     pub fn places_in(&self, part: usize, own: &[String], wanted: &[usize]) -> Result<Vec<Option<usize>>> {
         let (first, part, stored) = (&self.parts[0], &self.parts[part], &self.columns[..self.stored]);
         let is_alike = own == stored;
-        let mut lacking = self.columns[if is_alike { self.stored } else { 0 }..]
+        let lacking = self.columns[if is_alike { self.stored } else { 0 }..]
             .iter()
             .filter(|name| !own.contains(name) && part.keys.iter().all(|it| it.0 != **name));
         let inner_keys = part.keys[part.given_keys..].iter().map(|it| &it.0);
-        let mut added = own.iter().filter(|_| !is_alike).chain(inner_keys).filter(|name| {
+        let added = own.iter().filter(|_| !is_alike).chain(inner_keys).filter(|name| {
             !self.columns.contains(name)
                 || [own, stored].iter().any(|all| all.iter().filter(|it| it == name).count() > 1)
         });
-        if let Some(name) = lacking.next().or_else(|| added.next()) {
+        if let Some(name) = lacking
+            .chain(added)
+            .find(|name| !is_index(name) || wanted.iter().any(|&at| self.columns[at] == **name))
+        {
             bad_input!(
                 "{} and {} differ in the column {name:?}; give all parts of a table the same columns, choose the parts \
                  with a pattern such as '*.parquet', or name its kind or type for each table, as KIND=FILE",

@@ -15,7 +15,6 @@ use crate::workspace::Workspace;
 /// All that tasks make lies in this folder of their store.
 pub(crate) const TASKS_FOLDER: &str = ".import-tasks";
 const PLAN_FOLDER: &str = ".import-tasks/plan";
-const PLAN_FILE: &str = ".import-tasks/plan/plan";
 
 /// A process's part in an import.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,8 +43,16 @@ struct Plan {
 }
 
 impl Plan {
-    fn find(home: &dyn Store) -> Result<Option<Self>> {
-        let found = checked::get_one(home, PLAN_FILE)
+    fn name(identity: &Option<String>) -> &str {
+        identity.as_deref().unwrap_or("unknown")
+    }
+
+    fn file(identity: &Option<String>) -> String {
+        format!("{PLAN_FOLDER}/{}", Self::name(identity))
+    }
+
+    fn find(home: &dyn Store, identity: &Option<String>) -> Result<Option<Self>> {
+        let found = checked::get_one(home, &Self::file(identity))
             .or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) });
         Ok(found?.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
     }
@@ -77,20 +84,27 @@ impl Attempt {
 
     /// The attempt in `home`, if it has this identity.
     pub fn join([home, store]: [Arc<dyn Store>; 2], identity: &Option<String>) -> Result<Option<Self>> {
-        let plan = Plan::find(&*home)?.filter(|plan| identity.is_some() && plan.identity == *identity);
+        let plan =
+            Plan::find(&*home, identity)?.filter(|plan| identity.is_some() && plan.identity == *identity);
         Ok(plan.map(|plan| Self { is_resumed: true, ..Self::new([home, store], plan) }))
     }
 
-    /// The same, or else a new one in place of whatever is there.
-    pub fn lead(stores: [Arc<dyn Store>; 2], identity: Option<String>, task_bytes: u64) -> Result<Self> {
+    /// The same, or else a new one. Where it `has_lock`, that takes the place of whatever is there.
+    pub fn lead(
+        stores: [Arc<dyn Store>; 2],
+        identity: Option<String>,
+        task_bytes: u64,
+        has_lock: bool,
+    ) -> Result<Self> {
         if let Some(earlier) = Self::join(stores.clone(), &identity)? {
             say("resuming an earlier import");
             return Ok(earlier);
         }
         let folder = format!("{TASKS_FOLDER}/{:x}", RandomState::new().hash_one(0));
         let attempt = Self::new(stores, Plan { identity, folder, task_bytes });
-        attempt.remove()?;
-        checked::put(&*attempt.home, PLAN_FILE, &serde_json::to_vec(&attempt.plan)?).map(|()| attempt)
+        attempt.give_up(has_lock)?;
+        checked::put(&*attempt.home, &Plan::file(&attempt.plan.identity), &serde_json::to_vec(&attempt.plan)?)
+            .map(|()| attempt)
     }
 
     /// Where the dataset's files are joined.
@@ -121,14 +135,17 @@ impl Attempt {
 
     /// Fails with [`Ended`] once it has.
     pub fn check_current(&self) -> Result<()> {
-        ensure!(Plan::find(&*self.home)?.as_ref() == Some(&self.plan), Ended);
+        ensure!(Plan::find(&*self.home, &self.plan.identity)?.as_ref() == Some(&self.plan), Ended);
         Ok(())
     }
 
     /// The same for a worker that stops. It removes what it may have written after the end.
     pub fn leave(&self) -> Result<()> {
-        let is_over =
-            || self.store.list(TASKS_FOLDER).is_ok_and(|names| names.iter().all(|name| name != "plan"));
+        let is_over = || {
+            self.home
+                .list(PLAN_FOLDER)
+                .is_ok_and(|names| names.iter().all(|it| it != Plan::name(&self.plan.identity)))
+        };
         self.check_current().inspect_err(|error| {
             if error.is::<Ended>() && is_over() {
                 _ = self.store.remove(&self.plan.folder);
@@ -136,8 +153,17 @@ impl Attempt {
         })
     }
 
-    /// From its first step on, nobody joins or resumes it.
-    pub fn remove(&self) -> Result<()> {
+    /// Removes its work. Unless it `has_lock`, as it cannot in a bucket, another attempt's may be under way, and stays.
+    pub fn give_up(&self, has_lock: bool) -> Result<()> {
+        if has_lock {
+            return self.remove_all();
+        }
+        self.home.remove_file(&Plan::file(&self.plan.identity))?;
+        self.home.remove(&self.plan.folder)
+    }
+
+    /// Removes the work of every attempt. From its first step on, nobody joins or resumes one.
+    pub fn remove_all(&self) -> Result<()> {
         self.home.remove(PLAN_FOLDER)?;
         [&self.store, &self.home].iter().try_for_each(|it| it.remove(TASKS_FOLDER))
     }

@@ -43,7 +43,7 @@ impl Bucket {
 }
 
 impl Steps<'_> {
-    /// Sends the records that `map` gives for each task to the buckets of these `rows`, which cover all from 0 on.
+    /// Sends the records that `map` gives for each task to the buckets of these `rows`, which follow each other.
     pub fn shuffle<T: Sync, N: Note>(
         &self,
         title: &str,

@@ -18,10 +18,13 @@ impl Cap {
         options.is_memory_a_cap.then_some(Self { bytes: options.memory_bytes.max(LEAST_CAP_BYTES) })
     }
 
-    /// Whether it has been kept so far, and would be with so much more than the process holds now.
+    pub fn is_kept(self) -> bool {
+        peak_resident_bytes().unwrap_or(0) <= self.bytes
+    }
+
+    /// Whether it would still be kept with so much more than the process holds now.
     pub fn has_room_for(self, more_bytes: u64) -> bool {
-        let peak_bytes = peak_resident_bytes().unwrap_or(0);
-        peak_bytes.max(resident_bytes().unwrap_or(peak_bytes) + more_bytes + SLACK_BYTES) <= self.bytes
+        self.is_kept() && resident_bytes().unwrap_or(0) + more_bytes + SLACK_BYTES <= self.bytes
     }
 }
 

@@ -77,10 +77,14 @@ impl<'a> Workspace<'a> {
         let hidden = Hidden::claim(&destination)?;
         let scratch = options.scratch.map(|it| claim_scratch(it, &destination)).transpose()?;
         let folders = [&*hidden.folder, &scratch.as_ref().unwrap_or(&hidden).folder];
-        let mut new_uploads = 0..MOST_NEW_UPLOADS;
+        let (mut new_uploads, has_lock) = (0..MOST_NEW_UPLOADS, options.meeting_place().is_none());
         loop {
-            let attempt =
-                Attempt::lead(stores(options, folders), identity.clone(), Limits::of(options).task_bytes)?;
+            let attempt = Attempt::lead(
+                stores(options, folders),
+                identity.clone(),
+                Limits::of(options).task_bytes,
+                has_lock,
+            )?;
             let mut workspace = Self {
                 source: source.clone(),
                 guarded: guarded.clone(),
@@ -95,7 +99,7 @@ impl<'a> Workspace<'a> {
             let is_in_reach = || stamp().is_ok_and(|now| has_files(&now) == has_files(&source));
             let is_refused = built.as_ref().is_err_and(|error| error.is::<BadInput>() && is_in_reach());
             let error = match built.and_then(|built| workspace.publish(&hidden).map(|()| built)) {
-                Ok(built) => return Ok(built).inspect(|_| workspace.discard()),
+                Ok(built) => return Ok(built).inspect(|_| workspace.discard(true)),
                 Err(error) if error.is::<Ended>() => return Err(error),
                 Err(error) => error,
             };
@@ -108,9 +112,9 @@ impl<'a> Workspace<'a> {
                 workspace.attempt.forget_uploads()?;
             } else if is_damage(&error) && workspace.attempt.is_resumed {
                 say("the earlier import's work is damaged, so this one begins anew");
-                workspace.attempt.remove()?;
+                workspace.attempt.give_up(has_lock)?;
             } else if is_in_vain {
-                workspace.discard();
+                workspace.discard(has_lock);
                 return Err(error);
             } else {
                 let place = match (options.meeting_place(), options.sharing, &scratch) {
@@ -170,10 +174,13 @@ impl<'a> Workspace<'a> {
         })
     }
 
-    /// Removes the tasks' results.
-    fn discard(&self) {
+    /// Removes the tasks' results, and those of other imports if the place `is_its_own`.
+    fn discard(&self, is_its_own: bool) {
         let own = FolderStore::new(&self.scratch, Sharing::Alone);
-        self.attempt.remove().and_then(|()| own.remove(TASKS_FOLDER)).unwrap_or_else(warn_of_leftovers);
+        self.attempt
+            .give_up(is_its_own)
+            .and_then(|()| own.remove(TASKS_FOLDER))
+            .unwrap_or_else(warn_of_leftovers);
     }
 }
 

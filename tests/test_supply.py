@@ -34,10 +34,12 @@ def stored_bytes(file: Path) -> int:
 class BlindSite:
     """A job on four machines with a partition each, none of which sees the dataset."""
 
-    def __init__(self, lab: Lab, epochs: int, **cluster):
+    def __init__(self, lab: Lab, epochs: int, bucket: Path | None = None, **cluster):
         self.lab, self.dataset = lab, generate(lab)
         tables = grid(4, 1, {"hub_degree": 2000}, machines=4, **MANUAL, **cluster)
         location = f"{SUBMITTERS_OWN}/{self.dataset.name}"
+        if bucket:
+            location = f"s3://graphs/{shutil.copytree(self.dataset, bucket / 'blind').name}"
         self.job = lab.job(location, training={"epochs": epochs}, **tables)
         self.submit()
         self.agents = {name: self.join(name, self.address) for name in MACHINES}
@@ -172,6 +174,21 @@ def bucket(lab, request):
         running = lab.spawn(server, *options, "posix", metadata, folder.parent)
         running.wait_for("the server", listens)
     return folder
+
+
+def test_a_machine_is_replaced_though_the_bucket_has_lost_its_tiles(lab, bucket):
+    site = BlindSite(lab, epochs=100_000, bucket=bucket)
+    site.train.wait_for("an epoch", site.job.run.latest_epoch)
+    site.train.wait_for("spare tiles", lambda: sum(map(site.share_held, MACHINES)) >= 2)
+    (bucket / "blind/features.bin").unlink()
+    site.agents["d"].send_signal(signal.SIGINT)
+    site.agents["d"].finish()
+    site.join("e", site.address)
+    goal = site.job.run.latest_epoch() + 3
+    site.train.wait_for("more epochs", lambda: site.job.run.latest_epoch() >= goal)
+    site.train.terminate()
+    site.train.finish(code=None)
+    site.assert_same_bits()
 
 
 def test_a_dataset_in_a_bucket_gives_the_same_bits(lab, bucket):

@@ -199,8 +199,9 @@ def test_parquets_odd_ids_are_taken_or_told_of(lab):
     def source(*ids):
         return *ONLY_EDGES, saved(lab, {"source": ids, "target": ids[::-1]}, ".parquet")
 
-    assert imported(lab, *source(b"\xff\x00", b"a\nb"))["vertices"] == 2
-    assert "white space" in warned(lab, *source("the", " the"))[1]
+    assert imported(lab, *source(b"\xff\x00", b"a\nb", b"a\0b"))["vertices"] == 3
+    assert "white space" in refused(lab, *source("the", " the"))
+    assert "white space" in warned(lab, *source("the", "a  "))[1]
 
 
 @pytest.mark.parametrize("quotes", ["enclosing", "literal"])

@@ -35,7 +35,7 @@ struct Slot<'a> {
 pub struct Duties {
     own: BTreeSet<Partition>,
     pub spare: BTreeSet<Partition>,
-    /// The spare ones that no plan has counted, as their own machines all leave.
+    /// The spare ones that no plan has counted, as their own machines all leave or a bucket has them too.
     rescued: BTreeSet<Partition>,
     /// Those of either kind that no other machine which stays need have.
     urgent: BTreeSet<Partition>,
@@ -59,7 +59,10 @@ impl Duties {
                 rack: machine.and_then(|it| roster.contacts().get(it)?.rack).or(hardware.rack),
             })
         });
-        let mut duties = Self::among(slots.collect(), &context.name, subject.job.keeps_spare_tiles());
+        let slots = Vec::from_iter(slots);
+        let own_disk = slots.iter().find(|it| it.machine == Some(&context.name)).and_then(|it| it.planned.1);
+        let on_own_disk = slots.iter().filter(|it| own_disk.is_some() && it.planned.1 == own_disk).count();
+        let mut duties = Self::among(slots, &context.name, subject.job.cluster.spare_tiles != Some(false));
         drop(roster);
         let planned_bytes = spec.needs.iter().map(|it| it.disk_bytes).max().unwrap_or(0);
         let offered_bytes = lock(&context.heartbeat).room.map_or(0, |room| room.disk_bytes / 10 * 9);
@@ -67,7 +70,17 @@ impl Duties {
             let tiles = plan.owners.iter().filter(|&&owner| owner == partition).count() as u64;
             subject.dataset.copy_bytes(tiles, subject.dataset.edges.div_ceil(plan.partitions().into()), 0)
         };
-        duties.fit(offered_bytes.saturating_sub(planned_bytes), bytes, run.is_unattended);
+        if subject.job.keeps_spare_tiles() || !subject.job.reads_a_bucket() {
+            duties.fit(offered_bytes.saturating_sub(planned_bytes), bytes, run.is_unattended);
+        } else {
+            // No plan counts a bucket's spare tiles, and no leaver waits for them.
+            (duties.rescued, duties.urgent) = (duties.spare.clone(), BTreeSet::new());
+            duties.fit(
+                (offered_bytes / on_own_disk.max(1) as u64).saturating_sub(planned_bytes),
+                bytes,
+                false,
+            );
+        }
         duties
     }
 

@@ -65,7 +65,8 @@ fn are_read_in_place(context: &AgentContext, assignment: &Assignment) -> bool {
 /// Whether the machines may have only each other to get tiles from.
 pub fn are_handed_over(context: &AgentContext, assignment: &Assignment) -> bool {
     let job = &assignment.subject.job;
-    (job.keeps_spare_tiles() || !job.reads_a_bucket()) && !are_read_in_place(context, assignment)
+    (job.cluster.spare_tiles != Some(false) || !job.reads_a_bucket())
+        && !are_read_in_place(context, assignment)
 }
 
 /// The partitions that have a node beside `node`.

@@ -115,7 +115,8 @@ impl<'a> Workspace<'a> {
 
     fn run<T: Send>(&mut self, build: impl FnOnce(&mut Self) -> Result<T> + Send) -> Result<T> {
         share_one_malloc_arena();
-        if Cap::of(self.options).is_some_and(|cap| cap.bytes < BYTES_PER_THREAD) {
+        let tight_bytes = if self.options.bucket.is_some() { BYTES_PER_THREAD } else { 2 * LEAST_CAP_BYTES };
+        if Cap::of(self.options).is_some_and(|cap| cap.bytes < tight_bytes) {
             cap::keep_no_freed_memory();
         }
         let threads = Limits::of(self.options).threads as usize;

@@ -151,18 +151,19 @@ impl Bucket {
     }
 
     async fn range(&self, name: &str, range: Range<u64>) -> Result<Vec<u8>> {
+        let any_version = &GetOptions::new();
         stream::iter(pieces(range))
-            .map(|piece| self.piece(name, None, piece))
+            .map(|piece| self.piece(name, any_version, piece))
             .buffered(REQUESTS_AT_ONCE)
             .try_concat()
             .await
     }
 
     /// All of a range, in one request. A server answers with less if the object ends within it.
-    /// A source's object must still have the `tag` that it was listed with.
-    pub async fn piece(&self, name: &str, tag: Option<&str>, range: Range<u64>) -> Result<Vec<u8>> {
+    /// A source's object has changed if it fails the `conditions`.
+    pub async fn piece(&self, name: &str, conditions: &GetOptions, range: Range<u64>) -> Result<Vec<u8>> {
         let path = self.path(name)?;
-        let options = GetOptions::new().with_range(Some(range.clone())).with_if_match(tag);
+        let options = conditions.clone().with_range(Some(range.clone()));
         let bytes = repeated(async || self.store.get_opts(&path, options.clone()).await?.bytes().await).await;
         ensure!(!matches!(bytes, Err(Error::Precondition { .. })), source_changed());
         let bytes = bytes.map_err(self.cannot("get", name))?;

@@ -5,10 +5,11 @@ use std::collections::btree_map::Entry;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use stratum_base::lock;
 use stratum_graph::{Inaccessible, PutAt, Storage, Store, StoredFile};
 
@@ -30,13 +31,24 @@ pub fn open_tables(url: &str) -> Result<Arc<dyn Storage>> {
     }))
 }
 
+/// Asks for an object only if it still has a listed `version`: its time and, from most servers, its tag.
+fn only_of(version: &str) -> Result<GetOptions> {
+    let (time, tag) = version.split_once(' ').unwrap_or_default();
+    if !tag.trim_matches('"').is_empty() {
+        return Ok(GetOptions::new().with_if_match(Some(tag)));
+    }
+    let mut options = GetOptions::new();
+    // The header has only whole seconds.
+    *options.if_unmodified_since.insert(time.parse()?) += Duration::from_secs(1);
+    Ok(options)
+}
+
 impl Storage for Bucket {
     fn list(&self) -> Result<Vec<StoredFile>> {
         let file = |it: ObjectMeta| StoredFile {
             name: it.location.as_ref()[self.prefix.as_ref().len()..].trim_start_matches('/').into(),
             bytes: it.size,
-            version: format!("{} {:?}", it.last_modified, it.e_tag),
-            tag: it.e_tag.filter(|tag| !tag.trim_matches('"').is_empty()),
+            version: format!("{:?} {}", it.last_modified, it.e_tag.unwrap_or_default()),
         };
         let listing = async || {
             if !self.prefix.as_ref().is_empty() {
@@ -91,6 +103,7 @@ impl Storage for Bucket {
         buffer_bytes: u64,
     ) -> Result<()> {
         let (name, mut joined) = (&file.name.to_string_lossy(), Vec::<Range<u64>>::new());
+        let as_listed = &only_of(&file.version)?;
         ranges.sort_by_key(|it| it.start);
         for range in ranges {
             match joined.last_mut() {
@@ -99,7 +112,7 @@ impl Storage for Bucket {
             }
         }
         let copy = |piece: Range<u64>| async move {
-            anyhow::Ok((piece.start, self.piece(name, file.tag.as_deref(), piece).await?))
+            anyhow::Ok((piece.start, self.piece(name, as_listed, piece).await?))
         };
         let at_once = ((buffer_bytes / REQUEST_BYTES) as usize).clamp(1, REQUESTS_AT_ONCE);
         let fetched = stream::iter(joined.into_iter().flat_map(pieces)).map(copy).buffer_unordered(at_once);

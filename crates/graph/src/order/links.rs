@@ -303,18 +303,24 @@ impl Links {
         end: impl Fn(u32) -> E + Sync,
     ) -> Result<Self> {
         let records_of = |window: Window, rows: &Range<u32>| {
-            let (mut records, mut kept) = (vec![[0; 3]; window.links.len() + 1], 0);
+            let spans =
+                || window.spans().filter(|(it, span)| !span.is_empty() && rows.contains(&name[*it as usize]));
+            let mut records = Vec::with_capacity(spans().map(|(_, span)| span.len()).sum());
+            for (vertex, span) in spans() {
+                let row = name[vertex as usize];
+                records.extend(window.links[span].iter().map(|link| [row, link.to, link.weight.to_bits()]));
+            }
             // A loop of its own keeps many of these reads in flight.
-            records[1..].iter_mut().zip(window.links).for_each(|(it, link)| it[1] = name[link.to as usize]);
-            for (vertex, span) in
-                window.spans().filter(|(it, span)| !span.is_empty() && rows.contains(&name[*it as usize]))
-            {
-                let (row, end) = (name[vertex as usize], end(name[vertex as usize]));
-                for at in span {
-                    let to = end(records[at + 1][1]);
-                    records[kept] = [row, to, window.links[at].weight.to_bits()];
-                    kept += usize::from(to != NONE);
+            records.iter_mut().for_each(|it| it[1] = name[it[1] as usize]);
+            let (mut seen, mut kept) = (0, 0);
+            for (vertex, span) in spans() {
+                let end = end(name[vertex as usize]);
+                for at in seen..seen + span.len() {
+                    let [row, other, weight] = records[at];
+                    records[kept] = [row, end(other), weight];
+                    kept += usize::from(records[kept][1] != NONE);
                 }
+                seen += span.len();
             }
             records.truncate(kept);
             records.into_flattened()

@@ -114,9 +114,10 @@ impl Column {
         }
     }
 
-    /// Whether some text has white space around it, which a [`Cell`] leaves out.
-    pub fn is_padded(&self) -> bool {
-        matches!(self, Self::Text(all) if all.iter().flatten().any(|it| it.trim().len() < it.len()))
+    /// Its texts with the white space around them, which a [`Cell`] leaves out.
+    pub fn untrimmed(&self) -> impl Iterator<Item = &str> {
+        let all = if let Self::Text(all) = self { Some(all) } else { None };
+        all.into_iter().flatten().flatten()
     }
 
     /// All its numbers, or those in its lists, with NaN for whatever is none.

@@ -1,12 +1,12 @@
 //! Finds the ends and types in the tables of edges and of pairs.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::RwLock;
 
 use anyhow::Result;
 use stratum_base::{bad_input, warn};
 
-use super::batch::Batch;
+use super::batch::{Batch, Column};
 use super::cell::{Cell, whole_part};
 use super::features::Features;
 use super::ids::{Ids, may_be_rounded};
@@ -272,11 +272,10 @@ impl<'a> Links<'a> {
         if batch.position == Some(0) {
             self.check_separator(batch)?;
         }
-        if self.ends.iter().any(|&at| self.table.is_typed_as_text(at) && batch.column(at).is_padded()) {
-            warn(format_args!(
-                "some ids in {} have white space around them, which is left out; replace it if it tells vertices apart",
-                self.table.path.display()
-            ));
+        for at in
+            self.ends.into_iter().filter(|&at| self.tables.adds_ends() && self.table.is_typed_as_text(at))
+        {
+            self.check_padding(batch.column(at))?;
         }
         if self.may_be_shifted && batch.position == Some(0) {
             let number = |row: usize| batch.cell(0, row).number().map(|it| it - row as f64);
@@ -342,6 +341,24 @@ impl<'a> Links<'a> {
         Ok(())
     }
 
+    /// In Parquet, white space around an id may be padding, or may tell tokens such as `the` and ` the` apart.
+    fn check_padding(&self, ids: &Column) -> Result<()> {
+        let padded =
+            HashSet::<_>::from_iter(ids.untrimmed().filter(|it| it.trim().len() < it.len()).map(str::trim));
+        if padded.is_empty() {
+            return Ok(());
+        }
+        let path = self.table.path.display();
+        if let Some(id) = ids.untrimmed().find(|it| !it.is_empty() && padded.contains(it)) {
+            bad_input!(
+                "{path} has the id {id:?} with and without white space around it; remove that if they are one vertex, or \
+                 write another mark for it"
+            );
+        }
+        warn(format_args!("some ids in {path} have white space around them, which is left out"));
+        Ok(())
+    }
+
     /// Finds, adds or refuses the `vertex` at an end, if it is unknown. It stays so if its row is to be skipped.
     fn settle(&self, batch: &Batch, row: usize, end: usize, vertex: &mut u32, ids: &mut Ids) -> Result<()> {
         let (adds, skips) = (self.tables.adds_ends(), self.tables.unknown_ends == Some(UnknownEnds::Skip));
@@ -360,7 +377,7 @@ impl<'a> Links<'a> {
                     "the end {id:?} may have been rounded to another's id; write ids as integers or as text"
                 )
             }
-            None if id.contains(['\0', '\u{feff}']) => {
+            None if id.contains(['\0', '\u{feff}']) && !self.table.is_typed_as_bytes(self.ends[end]) => {
                 bad_input!(
                     "the end {id:?} has an unseen character; if the file is not damaged, list the id in a table of vertices"
                 )

@@ -59,8 +59,6 @@ pub struct StoredFile {
     pub bytes: u64,
     /// Changes whenever it is written.
     pub version: String,
-    /// By which a bucket tells that version from others.
-    pub tag: Option<String>,
 }
 
 /// One file of a table.
@@ -233,18 +231,13 @@ fn walk(root: &Path, name: &Path, levels: &[Pattern], found: &mut Vec<StoredFile
     let path = within(root, name);
     let unreadable = |error| unopened(path.display(), &error);
     if is_hidden(name) {
-        found.push(StoredFile { name: name.into(), bytes: 0, version: String::new(), tag: None });
+        found.push(StoredFile { name: name.into(), bytes: 0, version: String::new() });
         return Ok(());
     }
     let place = Path::new(".").join(&path);
     let about = fs::metadata(&place).map_err(unreadable)?;
     if !about.is_dir() {
-        found.push(StoredFile {
-            name: name.into(),
-            bytes: about.len(),
-            version: version_of(&about),
-            tag: None,
-        });
+        found.push(StoredFile { name: name.into(), bytes: about.len(), version: version_of(&about) });
         return Ok(());
     }
     let level = levels.split_first().filter(|it| it.0.as_str() != "**");

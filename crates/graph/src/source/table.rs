@@ -240,6 +240,10 @@ impl Table {
         self.types.get(at) == Some(&DataType::Utf8)
     }
 
+    pub fn is_typed_as_bytes(&self, at: usize) -> bool {
+        matches!(self.types.get(at), Some(DataType::Binary | DataType::FixedSizeBinary(_)))
+    }
+
     /// The columns of this name, or else those that have it in another case or after the mark of a comment.
     fn positions(&self, name: &str) -> Vec<usize> {
         let those = |is_it: &dyn Fn(&str) -> bool| {

@@ -12,3 +12,5 @@ the client, the test's relay and the server, was not found.
 **Cost.** A command whose bucket hangs for good fails after 60 s, not 30.
 
 **Tried again.** Its test was repeated, and the client's limits were read. Nothing broke. A bucket that refuses connections is still given up after ten retries at most.
+
+**Read again.** The test's relay can lose a request so: if the server resets its connection, the relay tells the client nothing. Whether that happened is not known.

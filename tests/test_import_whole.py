@@ -161,6 +161,12 @@ def test_no_import_that_has_passed_its_cap_goes_on(lab):
     assert "raise --memory" in refused(lab, "--memory=20MB", "--edges", edges)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no estimate counts one huge cell")
+def test_an_import_that_was_reckoned_to_fit_stops_below_its_cap(lab):
+    edges = table(lab, ["source", "target"], [("a" * 20_000_000, "b")])
+    assert peak_of(lab, "import", "d", "--memory=20MB", "--edges", edges, code=2)[0] <= 20e6
+
+
 def test_an_import_that_is_tried_and_does_not_fit_is_stopped(lab):
     source = too_large_for_31_mb(lab)
     said = lab.stratum("import", source, "dataset", "--memory=31MB", code=2).stderr

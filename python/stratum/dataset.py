@@ -62,7 +62,7 @@ class ImportOptions(TypedDict, total=False):
     threads: int
     """The most threads to use."""
     memory: str
-    """The most memory to use, such as `"2GB"`. A graph with too many vertices for it is refused.
+    """The most memory to use, such as `"2GB"`. A source that needs more is refused.
 
     One that may just fit is tried, with a warning, and is stopped once it has passed the cap.
     """

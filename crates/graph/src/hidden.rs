@@ -174,7 +174,9 @@ mod tests {
     fn import(destination: &Path, manifest: &str) -> Result<()> {
         Workspace::build(destination, &Options::default(), &|| Ok(None), |workspace| {
             anyhow::ensure!(!manifest.is_empty(), "the source is bad");
-            workspace.create(INDEX_FILE)?;
+            for name in crate::table::Table::ALL.map(|it| it.file_name()).into_iter().chain([INDEX_FILE]) {
+                workspace.create(name)?;
+            }
             Ok(io::Write::write_all(&mut workspace.create(MANIFEST_FILE)?, manifest.as_bytes())?)
         })
     }

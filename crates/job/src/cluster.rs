@@ -53,7 +53,7 @@ pub struct ClusterSpec {
     /// Further machines that the launcher starts, which wait to take a lost one's place.
     pub spares: u32,
     /// Whether tiles that only one real machine needs are also cached on a second, so that it can be replaced
-    /// with the submitter gone. Left out: yes, unless the dataset is in a bucket.
+    /// with the submitter gone. Left out: yes, but for a bucket only where disks have room left.
     pub spare_tiles: Option<bool>,
     /// Whether real machines count a plan's edges between them, so that the submitter reads none. Mirrors are then chosen
     /// by degree, which sends about a fifth more. Left out: from 2^30 edges on. See `journal/planning-from-a-summary.md`.

@@ -64,7 +64,7 @@ impl Job {
         }
     }
 
-    /// Whether tiles that only one machine needs are also cached on a second. A bucket outlives any machine.
+    /// Whether plans must have room to cache the tiles that only one machine needs on a second. A bucket seldom fails.
     pub fn keeps_spare_tiles(&self) -> bool {
         self.cluster.spare_tiles.unwrap_or(!self.reads_a_bucket())
     }

@@ -262,7 +262,7 @@ pub struct Limits {
     #[arg(long)]
     threads: Option<usize>,
     /// The most memory to use. A graph with too many vertices for it is refused. One that may just fit is tried, and
-    /// is stopped once it has passed the cap [default: 2GB, and more if the vertices need it]
+    /// is stopped once it nears the cap [default: 2GB, and more if the vertices need it]
     #[arg(long)]
     memory: Option<ByteSize>,
     /// A folder for this host's scratch files. What workers share is always beside the dataset [default: there too, or

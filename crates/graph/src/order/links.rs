@@ -375,6 +375,7 @@ impl Links {
 
         let outward = |own: u32| move |other: u32| if other == own { NONE } else { other };
         let mut coarse = self.renamed(steps, clusters.len() as u32, &name, outward)?;
+        steps.workspace.check_room_for_arrays(clusters.len() as u64, 8)?;
         let mut volumes = vec![0.0; clusters.len()];
         linked().for_each(|vertex| volumes[name[vertex] as usize] += f64::from(self.volumes[vertex]));
         coarse.volumes.iter_mut().zip(volumes).for_each(|(volume, sum)| *volume = sum as f32);

@@ -64,7 +64,7 @@ class ImportOptions(TypedDict, total=False):
     memory: str
     """The most memory to use, such as `"2GB"`. A source that needs more is refused.
 
-    One that may just fit is tried, with a warning, and is stopped once it has passed the cap.
+    One that may just fit is tried, with a warning, and is stopped once it nears the cap.
     """
     replace: bool
     """Replaces even a dataset that another version made, and that this one cannot make again."""

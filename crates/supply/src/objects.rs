@@ -116,6 +116,6 @@ impl Storage for Bucket {
         };
         let at_once = ((buffer_bytes / REQUEST_BYTES) as usize).clamp(1, REQUESTS_AT_ONCE);
         let fetched = stream::iter(joined.into_iter().flat_map(pieces)).map(copy).buffer_unordered(at_once);
-        self.runtime.block_on(fetched.try_for_each(|(start, bytes)| async move { Ok(put(&bytes, start)?) }))
+        self.runtime.block_on(fetched.try_for_each(|(start, bytes)| async move { put(&bytes, start) }))
     }
 }

@@ -338,6 +338,9 @@ pub struct RunState {
     /// The machines that have had notice, each with its agent.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub leaving: BTreeMap<Machine, u64>,
+    /// Those that have left after it, and have not been heard since.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub left: Vec<Machine>,
     /// Rises whenever this coordinator ranks the holders of copies anew.
     #[serde(default)]
     pub ranking: u64,

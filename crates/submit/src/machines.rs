@@ -141,9 +141,9 @@ impl Session<'_> {
         } else if is_retired {
             let ending = self.log.as_ref().and_then(|log| log.state().ending.as_ref());
             let is_done = assignment.spec.goal == Goal::Rest
-                || run.is_some_and(|run| run.phase == Phase::Finished)
+                || run.as_ref().is_some_and(|run| run.phase == Phase::Finished)
                 || matches!(ending, Some(Event::Finished { .. }));
-            self.split = Split::after_end(&assignment, job.cluster.launcher, is_done);
+            self.split = Split::after_end(&assignment, run.as_deref(), job.cluster.launcher, is_done);
         }
         Ok(Found { assignment: Some(assignment), is_live })
     }

@@ -33,10 +33,13 @@ impl Split {
     /// The run has ended as far as its folder knows. But machines that stay may have been set going again from elsewhere.
     /// Those of another launcher were let go when the run left it.
     ///
-    /// Only a run that has failed may be taken up again under `last`, and then shrink. One that `is_done` saves no more.
-    pub fn after_end(last: &Assignment, launcher: Launcher, is_done: bool) -> Self {
+    /// Only a run that has failed may be taken up again under `last`, and then shrink. One that `is_done` saves no more,
+    /// so machines are not feared that have left it with notice, as its coordinator says in `run`.
+    pub fn after_end(last: &Assignment, run: Option<&RunState>, launcher: Launcher, is_done: bool) -> Self {
         let have_stayed = [last.subject.job.cluster.launcher, launcher] == [Launcher::Manual; 2];
-        let rivals = if have_stayed { last.spec.machines.clone() } else { Vec::new() };
+        let has_left =
+            |it| is_done && run.is_some_and(|run| run.left.contains(it) || run.leaving.contains_key(it));
+        let rivals = last.spec.machines.iter().filter(|&it| have_stayed && !has_left(it)).cloned().collect();
         let fewest_slots = if is_done { last.spec.slots.len() } else { last.spec.least_machines() };
         Self { rivals, fewest_slots: Some(fewest_slots) }
     }

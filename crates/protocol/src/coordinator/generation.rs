@@ -96,10 +96,10 @@ impl Coordinator {
         };
         let first_own = self.first_own().or(start.as_ref().map(|start| start.known));
         let (assignment, first_own) = (self.spec.id, first_own.filter(|_| !self.spec.gone.is_empty()));
-        let joined = self.joined();
+        let (left, joined) = (self.run.left.clone(), self.joined());
         Request::Swap {
             from,
-            to: Generation { id, assignment, placement, start, departed, joined, first_own },
+            to: Generation { id, assignment, placement, start, departed, left, joined, first_own },
         }
     }
 
@@ -112,7 +112,7 @@ impl Coordinator {
         (needs_nobody && (&departed, &joined) != (&generation.departed, &generation.joined)).then(|| {
             Request::Swap {
                 from: Some(generation.clone()),
-                to: Generation { departed, joined, ..generation.clone() },
+                to: Generation { departed, left: self.run.left.clone(), joined, ..generation.clone() },
             }
         })
     }
@@ -128,7 +128,12 @@ impl Coordinator {
             && self.is_durable(latest.epoch);
         is_due.then(|| Request::Swap {
             from: Some(generation.clone()),
-            to: Generation { departed, joined: self.joined(), ..generation.clone() },
+            to: Generation {
+                departed,
+                left: self.run.left.clone(),
+                joined: self.joined(),
+                ..generation.clone()
+            },
         })
     }
 

@@ -42,7 +42,7 @@ const SOURCES_OF_RECORDS: usize = 2;
 /// Who runs. It is the value of one key in etcd, and changes only by compare-and-swap.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Generation {
-    /// Higher than all before it. It stays when only `departed` or `joined` changes.
+    /// Higher than all before it. It stays when only `departed`, `left` or `joined` changes.
     pub id: GenerationId,
     /// What it is for.
     pub assignment: AssignmentId,
@@ -53,6 +53,9 @@ pub struct Generation {
     /// The machines that were silent when nodes last ran, or have left with notice. They have had no part in what was saved since.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub departed: Vec<Machine>,
+    /// The machines that have left with notice, and have not been heard since.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub left: Vec<Machine>,
     /// The machines that have been heard though the assignment does not name them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub joined: Vec<Machine>,

@@ -44,6 +44,11 @@ impl Coordinator {
     pub(super) fn note_notices(&mut self) {
         let leavers = self.detector.present().filter(|(_, it)| it.is_leaving);
         self.run.leaving = leavers.map(|(machine, it)| (machine.clone(), it.incarnation.agent)).collect();
+        let left_earlier = |machine| {
+            self.detector.last_heartbeat(machine).is_none()
+                && self.stored.iter().flatten().any(|it| it.left.contains(machine))
+        };
+        self.run.left = self.absent().filter(|&it| self.has_left(it) || left_earlier(it)).cloned().collect();
     }
 
     /// Whether a machine knows who is leaving. Until it does, it may be removing a copy that theirs had made needless.

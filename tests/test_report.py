@@ -176,10 +176,7 @@ def test_prometheus_reads_the_metrics(lab, finished):
     found, last = samples(text), finished.events("epoch_saved")[-1]
     assert found["stratum_saved_epochs_total"][0].value == 10
     assert found["stratum_epoch_loss"][0].value == last["loss"]
-    assert found["stratum_epoch_loss"][0].labels == {
-        "run": finished.folder.name,
-        "folder": str(finished.folder.resolve()),
-    }
+    assert found["stratum_epoch_loss"][0].labels == {"run": finished.folder.name}
     peaks = [sample.value for sample in found["stratum_node_peak_bytes"]]
     assert (len(peaks), max(peaks)) == (6, last["peak_node_bytes"])
     if shutil.which("promtool"):

@@ -7,7 +7,7 @@ use stratum_archive::status::State;
 use crate::history::SCALARS;
 use crate::snapshot::Snapshot;
 
-/// Metrics that all start with `stratum_` and carry the run's name and folder.
+/// Metrics that all start with `stratum_` and carry the run's name.
 struct Metrics(Registry);
 
 impl Metrics {
@@ -34,7 +34,7 @@ impl Metrics {
 impl Snapshot<'_> {
     /// The run's metrics, as Prometheus scrapes them.
     pub fn metrics(&self) -> Result<String> {
-        let run = [("run".to_owned(), self.name()), ("folder".to_owned(), self.run.0.display().to_string())];
+        let run = [("run".to_owned(), self.name())];
         let metrics = Metrics(Registry::new_custom(Some("stratum".into()), Some(run.into()))?);
         self.measure_progress(&metrics)?;
         self.measure_nodes(&metrics)?;

@@ -6,19 +6,9 @@ import numpy as np
 import pytest
 
 import stratum
+from table_files import COUNT, EDGES, ROWS, VERTICES, cycled, headless, saved, tables, text_of
 from test_import import imported, refused, warned
-from test_tables_as_saved import (
-    COUNT,
-    EDGES,
-    ROWS,
-    VERTICES,
-    content,
-    cycled,
-    headless,
-    saved,
-    tables,
-    text_of,
-)
+from test_tables_as_saved import content
 from test_tables_in_parts import zipped
 
 pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")

@@ -10,48 +10,8 @@ import pyarrow.parquet
 import pytest
 
 import stratum
+from table_files import COUNT, EDGES, ROWS, VERTICES, cycled, headless, saved, tables, text_of
 from test_import import imported, refused, warned
-
-COUNT = 30
-ROWS = range(COUNT)
-
-
-def cycled(*values):
-    return [values[at % len(values)] for at in ROWS]
-
-
-VERTICES = {
-    "id": list(ROWS),
-    "label": cycled("nucleus", "membrane", "Golgi é"),
-    "split": cycled("train", "train", "val", "test"),
-    "mass": [at / 8 for at in ROWS],
-}
-EDGES = {"source": list(ROWS), "target": [(at + 1) % COUNT for at in ROWS]}
-
-
-def text_of(columns, separator=","):
-    rows = [list(columns), *zip(*columns.values(), strict=True)]
-    return "".join(separator.join(map(str, row)) + "\n" for row in rows)
-
-
-def headless(columns, separator=","):
-    return text_of(columns, separator).partition("\n")[2]
-
-
-def saved(lab, table, suffix=".csv"):
-    """Writes columns, an Arrow table or finished text."""
-    path = lab.fresh("table", suffix)
-    if suffix.lower() == ".parquet":
-        pyarrow.parquet.write_table(pa.table(table), path)
-    elif isinstance(table, str):
-        path.write_bytes(table.encode())
-    else:
-        path.write_text(text_of(table, "\t" if suffix.lower() == ".tsv" else ","), "utf-8")
-    return path
-
-
-def tables(lab, vertices=VERTICES, edges=EDGES, suffix=".csv"):
-    return [saved(lab, vertices, suffix), "--edges", saved(lab, edges, suffix)]
 
 
 def content(lab, source, *options):

@@ -12,21 +12,10 @@ import pytest
 
 import graphs
 import stratum
+from table_files import EDGES, ROWS, VERTICES, cycled, headless, saved, tables, text_of
 from test_import import imported, refused, warned
 from test_import_whole import peak_of
-from test_tables_as_saved import (
-    EDGES,
-    ROWS,
-    VERTICES,
-    content,
-    cycled,
-    headless,
-    labels,
-    refused_labels,
-    saved,
-    tables,
-    text_of,
-)
+from test_tables_as_saved import content, labels, refused_labels
 
 DRAW = "--draw-split=0.6,0.2,0.2"
 

@@ -17,8 +17,18 @@ _OF_LABELLED = {"y", *(f"{split}_mask" for split in SPLITS)}
 _OF_EDGES = {"edge_index", "edge_weight", "edge_attr", *(f"{it}_edge_index" for it in SPLITS)}
 
 
+def check_unmasked(array: Any, name: str) -> None:
+    """Refuses NumPy's masked entries, whose hidden values any conversion would take."""
+    if isinstance(array, np.ma.MaskedArray) and array.mask.any():
+        raise BadInputError(
+            f"{name} has masked entries, and a dataset cannot hold a mask: "
+            "choose their values with `.filled(value)`, or leave them out"
+        )
+
+
 def array_of(array: Any) -> Array:
     """Dense, and in main memory. numpy has no bfloat16, and float32 holds each exactly."""
+    check_unmasked(array, "an array")
     is_narrow = any(name in str(getattr(array, "dtype", "")) for name in ("bfloat16", "float8"))
     if hasattr(array, "detach"):
         array = array.detach().cpu().to_dense()

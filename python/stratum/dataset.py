@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike, NDArray
 from stratum import _hetero, _ogb_links
 from stratum._command import PathLike, execute, flags, warn
 from stratum._edges import with_edge_index
-from stratum._hetero import array_of
+from stratum._hetero import array_of, check_unmasked
 from stratum._paths import local, located
 from stratum._staging import staging_folder
 from stratum.errors import BadInputError, StratumError
@@ -428,11 +428,7 @@ def _save_frame(path: Path, frame: Frame) -> None:
 
 def _save(path: Path, array: Any) -> None:
     """Writes a `.npy` file. A sparse matrix is made dense only a few rows at a time."""
-    if isinstance(array, np.ma.MaskedArray) and array.mask.any():
-        raise BadInputError(
-            f"{path.stem} has masked entries, and a dataset cannot hold a mask: "
-            "choose their values with `.filled(value)`, or leave them out"
-        )
+    check_unmasked(array, path.stem)
     if hasattr(array, "detach") and "sparse" in str(array.layout) and array.dim() == 2:
         entries = array.detach().cpu().to_sparse_coo().coalesce()
         if entries.dense_dim():

@@ -124,3 +124,11 @@ def test_a_run_that_names_its_loss_resumes_with_an_area_for_its_metric():
         train(epochs=2, metric="roc_auc")
     history = train(epochs=2, metric="roc_auc", loss="cross_entropy").history
     assert [it.metric for it in history] == ["mrr", "roc_auc"]
+
+
+def test_a_kinds_masked_features_are_refused():
+    graph = HeteroData()
+    graph["gene"].x = np.ma.masked_equal([[1.0], [-999.0]], -999)
+    graph["gene", "binds", "gene"].edge_index = torch.tensor([[0], [1]])
+    with pytest.raises(stratum.BadInputError, match="masked entries"):
+        stratum.Dataset.from_pyg(graph, "data")

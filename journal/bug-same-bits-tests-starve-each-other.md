@@ -9,4 +9,6 @@ threads waiting for the lock of its address space. Heartbeats that pile up while
 
 **Fix.** Each test has a process of its own, whose reference has two threads. The limit, the seeds and the cases are the same.
 
+A second reader found the change as strict on bits, though it lightens the load and the reference has fewer threads. That reader also found that a test of several cases ran all of them once for each, which is mended.
+
 **Test.** Those tests.

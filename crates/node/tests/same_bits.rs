@@ -442,15 +442,25 @@ fn check_many_with(case: Case, input: Input, usual: u64) {
     check_many_in(case, input, usual, |_| Racks::default());
 }
 
-fn check_many_in(case: Case, input: Input, usual: u64, racks: impl Fn(u64) -> Racks) {
-    // In one process, all tests' nodes would share the lock of one address space, and their references one pool of threads.
-    if std::env::var_os("STRATUM_TEST_IS_ALONE").is_none() {
+const IS_ALONE: &str = "STRATUM_TEST_IS_ALONE";
+
+/// Runs all of the current test in a process of its own, unless it has done so.
+///
+/// In one process, all tests' nodes would share the lock of one address space, and their references one pool of threads.
+fn run_alone() {
+    thread_local!(static HAS_RUN: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+    if !HAS_RUN.replace(true) {
         let mut alone = std::process::Command::new(std::env::current_exe().unwrap());
         alone.args(["--nocapture", "--exact", std::thread::current().name().unwrap()]);
-        let done = alone.envs([("STRATUM_TEST_IS_ALONE", "1"), ("RAYON_NUM_THREADS", "2")]).output().unwrap();
+        let done = alone.envs([(IS_ALONE, "1"), ("RAYON_NUM_THREADS", "2")]).output().unwrap();
         let said = String::from_utf8_lossy(&[done.stdout, done.stderr].concat()).into_owned();
         assert!(done.status.success() && said.contains("1 passed"), "{said}");
-        return;
+    }
+}
+
+fn check_many_in(case: Case, input: Input, usual: u64, racks: impl Fn(u64) -> Racks) {
+    if std::env::var_os(IS_ALONE).is_none() {
+        return run_alone();
     }
     let cases = std::env::var("STRATUM_RANDOM_GRIDS").map_or(usual, |cases| cases.parse().unwrap());
     for (seed, precision) in (0..cases)

@@ -15,7 +15,7 @@ use stratum_cluster::run_folder::NAMES;
 use stratum_protocol::store::Store;
 use stratum_protocol::{Epoch, Record};
 
-use crate::export::{fetch, require_kept, saved_record};
+use crate::export::{ATTEMPTS, fetch, require_kept, saved_record};
 use crate::{Archive, Place, records_from};
 
 /// The run that another goes on from.
@@ -26,13 +26,15 @@ pub struct Predecessor {
     last: Record,
     /// The epoch that it would be if a backup had a good copy of each.
     wanted: Epoch,
-    /// Whether the new job has nothing left to train.
-    is_at_its_end: bool,
+    /// The epoch that was named, if any.
+    named: Option<Epoch>,
+    /// The new job.
+    subject: Subject,
 }
 
 impl Predecessor {
-    /// Fails unless `subject` can go on from `epoch` of `run`. By default that is the latest before any wrong one.
-    pub fn open(run: &Path, epoch: Option<Epoch>, subject: &Subject) -> Result<Self> {
+    /// Fails unless `subject` can go on from the `named` epoch of `run`. By default that is the latest before any wrong one.
+    pub fn open(run: &Path, named: Option<Epoch>, subject: &Subject) -> Result<Self> {
         let place = Place { run: std::path::absolute(run)?, join: None };
         let archive = Archive::open(&place)?;
         if let Some(theirs) = &archive.assignment {
@@ -43,17 +45,17 @@ impl Predecessor {
                 run.display()
             );
         }
-        let bound = epoch.or(archive.verdicts().first_wrong().map(|wrong| wrong.base));
+        let bound = named.or(archive.verdicts().first_wrong().map(|wrong| wrong.base));
         let wanted = bound.unwrap_or(archive.saved.epoch());
         let epoch = match archive.backup() {
             // Who names a backup means the most that it can give.
-            Some(backup) if epoch.is_none() => backup.newest_good(wanted)?,
+            Some(backup) if named.is_none() => backup.newest_good(wanted)?,
             _ if bound.is_some() || archive.saved.is_latest() => wanted,
             _ => bail!("{}. Try again", archive.doubt()),
         };
         let last = saved_record(&archive, epoch)?;
         archive.verdicts().require_trusted(last.epoch)?;
-        Ok(Self { place, archive, is_at_its_end: last.ends(&training(&subject.job)), last, wanted })
+        Ok(Self { place, archive, last, wanted, named, subject: subject.clone() })
     }
 
     /// Its `names.json`.
@@ -64,14 +66,41 @@ impl Predecessor {
             .map_or_else(|| self.archive.folder.read(NAMES), |it| Ok(it.description()?.names))
     }
 
-    /// What the new run remembers of it.
+    /// What the new run remembers of it. It is final only once the epochs are copied.
     pub fn inherited(&self) -> Inherited {
         let Record { epoch, weights_sha256, .. } = self.last.clone();
         Inherited { run: self.place.run.display().to_string(), epoch, weights_sha256 }
     }
 
+    /// Copies the last epoch, and returns its best if that was copied too.
+    ///
+    /// A run that is training may remove either meanwhile. Its latest epoch then becomes the one to go on from.
+    fn copy_foremost(&mut self, store: &Store<Folder>) -> Result<Option<Epoch>> {
+        for _ in 0..ATTEMPTS {
+            let (last, best) = (self.last.epoch, self.last.best_epoch().filter(|&it| it < self.last.epoch));
+            let copy =
+                |epoch| fetch(&self.place, &self.archive, epoch, store).map(drop).map_err(|it| (epoch, it));
+            let Err((missed, error)) = [last].into_iter().chain(best).try_for_each(copy) else {
+                return Ok(best);
+            };
+            match Self::open(&self.place.run, self.named, &self.subject)? {
+                later if later.last.epoch > last && !later.last.keeps(missed) => *self = later,
+                _ if missed == last => return Err(error),
+                _ => return Ok(None),
+            }
+            if missed != last {
+                store.discard(last)?;
+            }
+        }
+        bail!(
+            "{} removes its epochs faster than they can be copied; stop it, or raise its `keep_epochs`",
+            self.place.run.display()
+        )
+    }
+
     /// Fills an empty `store` with the epochs that are still kept, and with the records of all, which are `told`.
-    pub fn copy_into(&self, store: &Store<Folder>, mut told: impl FnMut(&Record)) -> Result<()> {
+    pub fn copy_into(&mut self, store: &Store<Folder>, mut told: impl FnMut(&Record)) -> Result<()> {
+        let best = self.copy_foremost(store)?;
         let (mut last, holders) = (self.last.clone(), self.archive.holders.len());
         if last.epoch < self.wanted {
             warn(format_args!(
@@ -79,14 +108,13 @@ impl Predecessor {
                 self.wanted, last.epoch
             ));
         }
-        if self.is_at_its_end {
+        if last.ends(&training(&self.subject.job)) {
             warn(format_args!(
                 "the job ends at epoch {}, since `epochs` and `patience` count those of {} too; raise them to train on",
                 last.epoch,
                 self.place.run.display()
             ));
         }
-        fetch(&self.place, &self.archive, last.epoch, store)?;
         // Only an epoch that the old run is known to lack is left out.
         let copy = |epoch| match fetch(&self.place, &self.archive, epoch, store) {
             Ok(_) => Ok(true),
@@ -106,10 +134,14 @@ impl Predecessor {
         while let Some(before) = first.checked_sub(1).filter(|&it| it >= last.kept_from)
             && require_kept(&self.archive, before).is_ok()
         {
-            oldest = if copy(before)? { before } else { oldest };
+            oldest = if Some(before) == best || copy(before)? { before } else { oldest };
             first = saved_record(&self.archive, before)?.first_epoch();
         }
-        for epoch in [0].into_iter().chain(last.keeping().bests()).filter(|&epoch| epoch < first) {
+        for epoch in [0]
+            .into_iter()
+            .chain(last.keeping().bests())
+            .filter(|&epoch| epoch < first && Some(epoch) != best)
+        {
             copy(epoch)?;
         }
         (last.kept_from, last.unchecked) = (oldest, None);

@@ -66,7 +66,7 @@ pub fn train_alone(
     let (mut log, training) =
         (Log::open(&folder.path(EVENTS))?, Training { recompute_every: 0, ..training(job) });
     let mut commit_log = CommitLog::default();
-    if let Some(predecessor) = predecessor {
+    if let Some(mut predecessor) = predecessor {
         predecessor.copy_into(&store, |record| {
             commit_log.restore(record.clone());
             (record.epoch > 0).then(|| log.add(&Event::saved(record)));

@@ -73,21 +73,22 @@ pub fn inherit(
     subject: &Subject,
     dataset: &Dataset,
 ) -> Result<(Inherited, String)> {
-    let predecessor = predecessor(old, None, subject, dataset)?;
-    let (inherited, id) = (predecessor.inherited(), subject.id.as_ref().context("the run has no id")?);
+    let mut predecessor = predecessor(old, None, subject, dataset)?;
+    let id = subject.id.as_ref().context("the run has no id")?;
     folder.write_durably(JOB, &subject.job)?;
     let (draft, home) = (format!(".weights-{}", id.run), store_at(&folder.0).0);
     let store = store_at(folder.path(&draft));
-    let fill = || {
+    let mut fill = || {
         // A command that was killed has left its draft.
         home.remove(&draft)?;
         disk::create_private(&store.0.root)?;
         predecessor.copy_into(&store, |_| {})?;
-        store.save(SALVAGED, &Subject { inherited: Some(inherited.clone()), ..subject.clone() })?;
+        store.save(SALVAGED, &Subject { inherited: Some(predecessor.inherited()), ..subject.clone() })?;
         record_names(folder, dataset)?;
         anyhow::Ok(home.rename(&draft, KEPT).and_then(|()| home.sync(""))?)
     };
     fill().inspect_err(|_| _ = home.remove(&draft))?;
+    let inherited = predecessor.inherited();
     let news = format!("the run goes on after epoch {} of {}", inherited.epoch, old.display());
     Ok((inherited, news))
 }

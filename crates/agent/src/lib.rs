@@ -391,6 +391,10 @@ impl Loop {
             pid: std::process::id(),
             address: self.context.contact.address,
         };
+        let is_current =
+            |(heard, it): &&(Time, Follow)| now < *heard + LATE && it.assignment >= self.agent.assignment();
+        let newest_train =
+            self.submitters.values().filter(is_current).filter_map(|(_, it)| it.trains_since).max();
         for (address, known) in listeners {
             let services = [Some(itself.clone()), self.context.etcd.process(), self.coordinator.process()];
             let status = Status {
@@ -402,6 +406,7 @@ impl Loop {
                 usage: self.nodes.usage(now),
                 exits_when_done: self.context.options.exit_when_done,
                 lineage: lineage(&self.context),
+                newest_train,
                 reported: self.reported,
             };
             self.sender.publish(now, address, Message::Status(status));

@@ -334,14 +334,18 @@ impl<'a> Session<'a> {
         self.statuses.values().map(|status| status.heartbeat.assignment).max().unwrap_or_default()
     }
 
-    /// Deals with machines that have gone on to a newer assignment.
+    /// Deals with machines that have gone on to a newer assignment or command.
     fn keep_up(&mut self) -> Result<()> {
+        const TAKEN_OVER: &str = "another `stratum` command has taken this run over, so this one stops";
         let (heard, Some(ours)) = (self.highest_heard(), lock(&self.offer).assignment.clone()) else {
             return Ok(());
         };
         let newest = self.statuses.values().find(|status| status.heartbeat.assignment == heard);
         let issued = newest.and_then(|status| status.origin).unwrap_or(heard);
         if heard <= ours.spec.id {
+            // A newer `train` of the same job issues nothing. At first, a dead one with a fast clock may pass for that.
+            let is_outdone = self.statuses.values().any(|it| it.newest_train > Some(self.contact.started));
+            ensure!(!is_outdone || self.log.is_none() || self.clock.now() < LATE + SILENCE, TAKEN_OVER);
             Ok(())
         } else if ours.resumes.is_some() && issued == ours.standing().spec.id {
             // They took this command for gone, and have given its errand up.
@@ -351,7 +355,7 @@ impl<'a> Session<'a> {
             // machines that were away when this one came.
             self.issue(self.as_placed())
         } else {
-            bail!("another `stratum` command has taken this run over, so this one stops")
+            bail!(TAKEN_OVER)
         }
     }
 
@@ -702,16 +706,18 @@ impl<'a> Session<'a> {
             (monitor.commit_log().next_epoch(), Some(monitor.told().epoch).filter(|&epoch| epoch > 0))
         });
         let knows_latest = self.losses.knows_latest && self.monitor.is_some();
+        let has_log = self.log.is_some() && self.monitor.is_some();
         let follow = Follow {
             assignment: self.assignment_id(),
             known,
-            has_log: self.log.is_some() && self.monitor.is_some(),
+            has_log,
             reported,
             knows_latest,
             checked: self.checked,
             done: self.done,
             inheritance: None,
             is_unheard: false,
+            trains_since: (has_log && !self.is_collector).then_some(self.contact.started),
         };
         let (placement, has_etcd) =
             (self.placement(), self.renewed.1.is_some_and(|renewed| now < renewed + LATE));

@@ -54,6 +54,8 @@ pub struct Follow {
     /// Whether it misses this machine's statuses, and so cannot log what they tell.
     #[serde(default)]
     pub is_unheard: bool,
+    /// When it [started](super::Contact::started), if it is a `stratum train` that follows the run.
+    pub trains_since: Option<u64>,
 }
 
 /// A machine, as the submitter sees it.
@@ -76,6 +78,8 @@ pub struct Status {
     /// That of its assignment, and so of its epochs.
     #[serde(default)]
     pub lineage: crate::identity::Lineage,
+    /// The latest [`Follow::trains_since`] of the commands that it hears.
+    pub newest_train: Option<u64>,
     /// The last epoch that any submitter has told the user of, since the agent started.
     pub reported: Option<Epoch>,
 }

@@ -16,5 +16,6 @@ Plans count the room, and `verify` tells of a missing third. Epoch 0 gets one on
 | three whole copies before the commit | Saving would wait for a copy that local shards give for nothing. |
 
 **Cost.** Kept epochs take half as much disk again, and each saved epoch is sent once more, after it is saved. Learned embeddings are sent no more than before. [Stored runs](bug-third-holder-refuses-stored-runs.md) get only what fits.
+Two trials of [full disks](bug-hand-over-fills-disks.md), on 60 and 70 MB, are now refused. On 90 and 94 MB both trained on. The time that the third copy takes has not been measured.
 
 **Test.** `every_kept_epoch_is_on_three_machines_at_all_times` and the next in `crates/simulation/tests/keeping.rs`, and `test_an_older_epoch_outlives_its_two_holders_and_verify_sees_a_missing_third` in `tests/test_keeping.py`.

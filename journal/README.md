@@ -383,27 +383,40 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 ### Found at f70ca5ab, or while those were mended
 
 - [A Ctrl-C that no machine heard passed for a stop](bug-unheard-ctrl-c.md)
+- [A Slurm job with spares stalled for good once it had lost too many hosts](bug-slurm-job-runs-out-of-hosts.md)
 - [A `--from` run that was attached from a new folder gave the old run's weights](bug-from-run-attached-from-a-new-folder.md)
+- [A `HeteroData`'s masked array lost its mask](bug-masked-kind-loses-its-mask.md)
 - [A backup could be put in another's place](bug-backup-in-anothers-place.md)
 - [A backup could lack the best epoch](bug-backup-lacks-the-best-epoch.md)
 - [A backup gave epochs that were proved wrong](bug-backup-gives-wrong-epochs.md)
 - [A backup got past the guard on a stranger's places](bug-backup-passes-the-guard-on-places.md)
 - [A backup mixed two histories](bug-backup-mixes-two-histories.md)
+- [A backup of a module that an earlier tracer wrote could not be restored](bug-backup-of-an-earlier-tracer.md)
+- [A backup that only machines had written had no names](bug-backup-without-names.md)
 - [A bucket's refusal put the key's id and token into the report](bug-bucket-refusal-shows-keys.md)
 - [A bucket's renewed keys were never read](bug-bucket-keys-never-renewed.md)
 - [A cgroup's limit killed the planner, where it should have refused](bug-planner-killed-by-a-cgroup.md)
 - [A closed terminal left the log unfinished](bug-closed-terminal.md)
+- [A comma within a cell became the separator](bug-comma-taken-for-the-separator.md)
+- [A command gave an older epoch just as a pass ended](bug-pass-taken-for-training.md)
 - [A command that had lost its folder wrote into another](bug-command-writes-into-another-folder.md)
+- [A comment swallowed all later rows of a file with CR line ends](bug-comment-swallows-rows.md)
 - [A copied project trained the original](bug-copied-project-trains-the-original.md)
 - [A copy of a run's folder shared the original's backup and machines](bug-copy-shares-machines-and-backup.md)
+- [A count in an object that a library returns was not seen](bug-state-in-a-returned-object.md)
 - [A crowded link was told as a stall of etcd](bug-crowded-link-blames-etcd.md)
 - [A detached Ray run was given back in the middle of its last backup](bug-ray-collector-cuts-the-backup-short.md)
+- [A detached run dropped its plan for the survivors](bug-plan-for-the-survivors-is-dropped.md)
 - [A detached run dropped the tiles that its new plan needed](bug-own-plan-drops-needed-tiles.md)
+- [A download ignored SIGTERM and Ctrl-C](bug-download-ignores-signals.md)
 - [A drawn split left held-out pairs among the edges](bug-drawn-split-leaks.md)
 - [A drawn split of pairs depended on the order of the vertices](bug-drawn-pairs-follow-row-order.md)
+- [A failed run trained on, and commands then went back](bug-failed-run-trains-on.md)
+- [A frozen etcd was first called a cut in the network](bug-frozen-etcd-called-a-cut.md)
 - [A hand-over filled the workers' disks for good](bug-hand-over-fills-disks.md)
 - [A job that kept all its epochs was accepted, and filled its disks](bug-all-epochs-fill-the-disks.md)
 - [A killed `from_arrays` left a hidden copy of its arrays](bug-python-leaves-its-arrays.md)
+- [A killed import to a bucket left its folder for good](bug-killed-import-leaves-its-folder.md)
 - [A killed local run waited for its emulated machines](bug-killed-local-run-cannot-move.md)
 - [A label of -999 was trained on](bug-minus-999-is-a-target.md)
 - [A label that was unknown throughout a split counted as an F1 of 0](bug-macro-f1-counts-unknown-labels.md)
@@ -415,42 +428,60 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A lost member of etcd was tried for ever on one bad spare](bug-etcd-member-tried-on-one-spare.md)
 - [A lost rack took both copies of its tiles](bug-lost-rack-takes-tiles.md)
 - [A lower `save_every` removed epochs that were to be kept](bug-lower-save-every-removes-epochs.md)
+- [A machine that had left with notice was waited for after a blackout](bug-leaver-awaited-after-a-blackout.md)
 - [A machine with another job's epochs took a run over](bug-old-disk-of-another-job.md)
 - [A mended dataset was never served](bug-mended-source-never-served.md)
+- [A mistyped `--gone` or `listen` had no effect, and two runs had the same metrics](bug-words-that-had-no-effect.md)
 - [A momentum of zero cleared the velocity](bug-momentum-of-zero.md)
 - [A nearly full disk kept no local shards, in silence](bug-full-disk-ends-local-shards.md)
+- [A new folder attached to a run under other ids and classes](bug-attaching-under-other-names.md)
 - [A new graph's numbers were taken for the run's](bug-new-graphs-numbers-taken-for-the-runs.md)
 - [A notice ignored the scheduler's deadline](bug-notice-ignores-the-schedulers-deadline.md)
 - [A pipe in a backup hung commands](bug-pipe-in-a-backup.md)
 - [A redo trained through a lost epoch without saving it](bug-redo-skips-lost-epoch.md)
 - [A refused Python job replaced the run's module](bug-refused-python-job-replaces-the-module.md)
+- [A refused command claimed the backup, or left half a restore](bug-refused-run-keeps-the-backup.md)
 - [A renewed certificate for etcd was never read](bug-etcd-renewed-certificate.md)
+- [A repeated header `0,1` became an edge](bug-repeated-header-of-numbers.md)
 - [A resumed import missed that its source had changed](bug-changed-source-resumed.md)
 - [A resumed run would have compared scores of two definitions](bug-best-epoch-across-definitions.md)
 - [A run ended well with a backup that could never work](bug-backup-that-can-never-work.md)
+- [A run paused in silence after a crowded link had cleared](bug-pause-after-a-crowded-link.md)
+- [A run that had lost its latest epoch could not move to another launcher](bug-lost-epoch-bars-another-launcher.md)
 - [A run that harmful rounding ended could lack the last sound epochs](bug-sound-epochs-before-harm.md)
+- [A second `train` of the same job did not stop the first](bug-two-trains-of-one-job.md)
 - [A slip in a bucket's settings was a panic](bug-bucket-settings-panic.md)
 - [A slow link or one reset connection ended all use of a bucket](bug-slow-or-reset-bucket.md)
 - [A spare from another rack took the traffic between racks past the plan's bound](bug-spare-passes-the-bound-between-racks.md)
+- [A spare got no tiles once the bucket had lost them](bug-bucket-has-no-spare-tiles.md)
+- [A stored run was refused for want of room for third holders](bug-third-holder-refuses-stored-runs.md)
+- [A stored run without a velocity was called corrupt](bug-stored-run-without-velocity.md)
 - [A trained copy or an export was not the module](bug-copy-and-export.md)
 - [A warm-up in unseen state never ended](bug-warm-up-in-unseen-state.md)
 - [After a cut collection, a run left the machines that had its epochs](bug-cut-collection-leaves-the-machines.md)
 - [After a killed restore, a new run pruned the backup](bug-cut-restore-destroys-the-backup.md)
+- [After an upgrade, a detached run stopped at its nodes' cap](bug-outgrown-plan-with-no-train.md)
 - [After an upgrade, nothing could reach a detached Ray run](bug-upgrade-strands-a-ray-run.md)
 - [Agents that a run had left vouched for an old epoch](bug-left-agents-vouch.md)
+- [An agent of the last release trained a new run with its old bits](bug-old-agent-trains-a-new-run.md)
 - [An appended zip archive kept only its last chunk](bug-appended-zip.md)
 - [An assignment that a full disk refused was never written](bug-assignment-never-written.md)
+- [An earlier version's datasets kept their leaks and low scores in silence](bug-older-datasets-mislead.md)
 - [An emptied folder passed for the run that it had held](bug-emptied-folder-keeps-its-spares.md)
 - [An error of reading made a run forget what it had inherited](bug-read-error-forgets-inheritance.md)
 - [An id first seen with an exponent became two vertices](bug-exponent-first.md)
 - [An import lost its folder, or could not publish from it](bug-import-loses-its-folder.md)
 - [An import threw its work away after passing faults](bug-import-discards-its-work.md)
+- [An older kept epoch was lost with its two holders](bug-older-epochs-lost-with-two-holders.md)
 - [An unreadable shard was never restored, and hid its neighbours](bug-unreadable-shard-never-restored.md)
 - [An unrelated key ended an import from a bucket](bug-unrelated-key.md)
 - [Another `eval_every` ended a run at its best epoch](bug-patience-ends-improving-run.md)
+- [Any 400 from a site's etcd counted as a refused login](bug-etcd-400-taken-for-a-login.md)
 - [Arguments beside `x_dict` were left out or made up](bug-arguments-beside-x-dict.md)
 - [Attaching to 128 machines flooded `train`](bug-attaching-floods-train.md)
 - [Attaching with a changed job dropped two warnings](bug-attaching-drops-warnings.md)
+- [Bytes on their way from and to a bucket were not checked](bug-remote-pieces-unchecked.md)
+- [Doubtful labels, row numbers and headers were taken at face value](bug-tables-taken-at-face-value.md)
 - [Draws and filters on edges went wrong](bug-draws-and-filters-on-edges.md)
 - [Dropout was left out of a trace](bug-dropout-left-out.md)
 - [Empty sets became a class](bug-empty-sets.md)
@@ -461,15 +492,21 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Import believed its own scratch files](bug-import-trusts-its-scratch.md)
 - [Import let other users read ids and datasets](bug-import-opens-data-to-others.md)
 - [Import overwrote or removed the user's own files](bug-import-overwrites-users-files.md)
+- [Import passed `--memory`](bug-import-passes-its-cap.md)
+- [Import took another program's folder for a dataset](bug-import-replaces-anothers-index.md)
 - [Import took more disk, memory and traffic than its page said](bug-import-passes-its-room.md)
 - [Import's refusals named the wrong cause](bug-import-names-wrong-cause.md)
+- [Import's workers got too little from Slurm, and nothing from Ray's autoscaler](bug-import-workers-and-schedulers.md)
+- [Importing `rev_` types again changed nothing on agents](bug-imported-again-on-agents.md)
 - [Importing again after an upgrade destroyed a run's dataset](bug-import-replaces-older-dataset.md)
+- [Importing again changed an earlier dataset's seal or names unasked](bug-import-changes-a-seal.md)
 - [In a hidden partition, a run got two Slurm jobs](bug-slurm-hidden-partition.md)
 - [In int8, a sum's small terms were rounded to nothing, unseen](bug-weak-edges-rounded-away.md)
 - [Learned embeddings were lost with any two neighbours](bug-embeddings-lost-with-ring-partners.md)
 - [Lines that are no rows became edges](bug-lines-that-are-no-rows.md)
 - [Listed learning rates were in no budget](bug-listed-rates-in-no-budget.md)
 - [Listed names were cut at their commas, and escaped quotes garbled ids](bug-names-cut-at-commas.md)
+- [Lists that pandas had saved gave other labels](bug-saved-lists-give-other-labels.md)
 - [Machines that a run had left rewrote its backup](bug-left-machines-rewrite-the-backup.md)
 - [Machines that had gone hid a lack of tiles](bug-gone-machines-hide-lack-of-tiles.md)
 - [Machines that had left counted as heirs](bug-departed-machines-count-as-heirs.md)
@@ -480,13 +517,16 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Many machines never got into a site's etcd](bug-etcd-logins-never-finish.md)
 - [More headers and outdated parts became edges](bug-more-lines-as-edges.md)
 - [New credentials ended the backup](bug-renewed-credentials-end-the-backup.md)
+- [New guards refused sound tables](bug-sound-tables-refused.md)
 - [Newcomers outvoted the machines that stayed after a notice](bug-newcomers-outvote-those-that-stay.md)
+- [Odd ids and ordinary parts were misread](bug-odd-ids-and-parts.md)
 - [One `predict` stranded a run that had finished while detached](bug-predict-strands-a-finished-run.md)
 - [One bad file made a whole backup useless](bug-one-file-loses-the-backup.md)
 - [One column got two roles](bug-column-with-two-roles.md)
 - [One file that hung ended all checks on its machine](bug-hung-file-ends-scrubbing.md)
 - [One flipped bit in the log invented an epoch](bug-log-invents-an-epoch.md)
 - [One large row, or one that was not finite, blinded the guard on rounding](bug-one-row-blinds-the-guard.md)
+- [One lost epoch ended all of `recompute_every`'s checks](bug-lost-epoch-ends-all-checks.md)
 - [Outdated or unfinished parts of other systems' tables were imported](bug-outdated-parts-imported.md)
 - [Parts ignored the umask, and went into a stranger's folder](bug-parts-modes-and-owner.md)
 - [Parts of a source were left out in silence](bug-source-left-out-in-silence.md)
@@ -499,6 +539,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Readers failed as a healthy run removed their epoch](bug-epoch-removed-under-reader.md)
 - [Resuming under Slurm erased the last good copy of a shard](bug-mirror-loses-good-shards.md)
 - [Rot in a backup or in `kept/` was never mended](bug-rot-in-backup-or-kept-stays.md)
+- [Saves are over 10 s apart while a machine runs a tenth of the time (open)](bug-saves-far-apart-on-a-slow-machine.md)
 - [Scores and embeddings were invented](bug-invented-scores-and-embeddings.md)
 - [Shards on Ray's former hosts were never used](bug-ray-former-hosts-shards.md)
 - [Slips of the processor passed where 075f0b3 had caught them](bug-slips-in-entry-wise-work.md)
@@ -506,45 +547,63 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Sound modules were refused](bug-sound-modules-refused.md)
 - [Spare tiles were given up after ten tries](bug-spare-tiles-given-up.md)
 - [The areas of links depended on the vertices' order, and on `eval_negatives`](bug-link-areas-follow-vertex-order.md)
+- [The backup of a `--from` run passed `verify`, and could not be restored](bug-backup-of-inherited-epochs.md)
 - [The best epoch lost its third holder for good](bug-best-epoch-loses-third-holder.md)
 - [The check against torch was skipped in silence](bug-check-against-torch-skipped.md)
 - [The doubt of -999 refused sound tables](bug-nines-refused-wrongly.md)
+- [The guard passed a model that magnifies the usual rounding](bug-magnified-rounding.md)
+- [The last machine to be shut down takes etcd with it](bug-last-machine-takes-etcd.md)
 - [The page listed accuracies as ROC-AUC](bug-page-lists-another-metric.md)
 - [The page showed a plan that had trained nothing](bug-plan-that-trained-nothing.md)
+- [The tests of same bits starved each other](bug-same-bits-tests-starve-each-other.md)
 - [The time left was over ten times too short](bug-false-time-left.md)
 - [The trial of arithmetic missed the operators of large models](bug-trial-misses-large-models.md)
 - [Thousands of kept epochs crashed agents, and outlasted a notice](bug-thousands-of-kept-epochs.md)
+- [Three more ways to lose an import's work](bug-import-deletes-sound-work.md)
 - [Two cases of wrong rates under a scheduler](bug-scheduled-rates.md)
 - [Two imports to one prefix ruined each other](bug-two-imports-one-prefix.md)
 - [Two notices took etcd's quorum](bug-notices-take-the-quorum.md)
 - [Two places in a bucket shared one local folder](bug-prefixes-share-a-folder.md)
 - [Under Ray, an agent that had notice never came back](bug-ray-agent-never-returns.md)
 - [Under Slurm, a backup landed on a compute host](bug-slurm-backup-on-a-compute-host.md)
+- [Under Slurm, a spare that had taken over logged no stall](bug-spare-logs-no-stall.md)
 - [Under Slurm, no epochs were logged while the batch host was away](bug-no-epochs-logged-without-the-batch-host.md)
 - [Under Slurm, results stayed on a compute host](bug-slurm-results-on-a-compute-host.md)
+- [Upgraded agents locked away a run whose bits had changed](bug-upgraded-agents-lock-a-run-away.md)
+- [What a maximum of messages is told was in no plan](bug-told-rows-of-a-maximum.md)
 - [With BatchNorm, the first epoch sent more than the plan's bound](bug-first-epoch-passes-the-bound-on-bytes.md)
 - [With the user's decoder, a known pair's reverse counted as unknown](bug-own-decoder-ignores-reverses.md)
 - [With the user's decoder, a vertex of the tails' kind had no partners](bug-own-decoder-gives-tails-no-partners.md)
 - [Withheld labels were read as class 0](bug-withheld-labels-read-as-zero.md)
+- [Workers that left a finished run were taken for the other side of a cut](bug-leavers-taken-for-a-split.md)
+- [`--from` a run that is training failed, or dropped the best epoch](bug-from-a-training-run.md)
 - [`--from` and a restore accepted a dataset with other ids](bug-other-names-on-from-and-restore.md)
+- [`--from` failed on a backup whose newest epoch was damaged](bug-from-a-damaged-backup.md)
 - [`--from` left kept epochs out](bug-from-drops-kept-epochs.md)
 - [`--from` refused what Stratum advises, and allowed what it should not](bug-from-refuses-sound-jobs.md)
 - [`--from` went on from a removed run of the same path](bug-from-a-removed-run.md)
+- [`--missing-label 999` missed `999.0`](bug-missing-label-misses-its-float.md)
 - [`--quotes escaped` dropped backslashes](bug-dropped-backslashes.md)
 - [`disjoint_train_ratio` left a rare type unlearned in silence](bug-disjoint-ratio-leaves-a-type-unlearned.md)
 - [`export --parts` left out a tensor whose name had rotted](bug-parts-drop-a-tensor.md)
 - [`export` did not put good shards together](bug-export-ignores-good-shards.md)
 - [`export` never asked Ray's former hosts for a record](bug-export-skips-former-hosts-records.md)
+- [`from_tables` gave one relation another's rows](bug-frames-swapped.md)
 - [`parts.json` vouched for another epoch's rows](bug-parts-index-of-other-rows.md)
 - [`predict` and torch disagreed on a new graph with other arrays](bug-new-graph-with-other-arrays.md)
 - [`predict` of a Slurm run always failed on NFS](bug-slurm-predict-fails-on-nfs.md)
 - [`predict` passed on rows that a disk had damaged](bug-damaged-predictions.md)
 - [`predict` sent a file that a stranger's run folder named](bug-predict-sends-a-named-file.md)
 - [`predict` waited for ever for a machine that had left](bug-pass-waits-for-a-machine-that-left.md)
+- [`reference --from` took the epoch of another run](bug-reference-from-another-run.md)
 - [`status` could not tell how a backup stood](bug-status-of-a-backup.md)
+- [`status` vouched for epoch 0 in a folder that had yet to attach](bug-attaching-folder-says-epoch-0.md)
 - [`train` deleted the user's `.backup/`](bug-train-deletes-hidden-backup-folder.md)
+- [`train` never found a run whose machines had all been replaced](bug-train-never-finds-replaced-machines.md)
+- [`train` refused its own job if an earlier release had submitted it, and gave a renamed one a second](bug-slurm-job-of-an-earlier-release.md)
 - [`ulimit -v` hung a run, and `renice` ended one](bug-limits-of-the-shell.md)
+- [`verify` called a copy corrupt while it was being removed](bug-surplus-copy-called-corrupt.md)
+- [`verify` failed on a run that was restored from a backup that lagged](bug-verify-after-a-lagging-backup.md)
 - [`verify` misjudged backups](bug-verify-misjudges-a-backup.md)
 - [`verify` never ended while one disk hung](bug-verify-waits-for-a-hung-disk.md)
 - [`verify` vouched for an epoch that was not yet saved](bug-verify-ahead-of-status.md)
-- [The tests of same bits starved each other](bug-same-bits-tests-starve-each-other.md)

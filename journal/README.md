@@ -137,6 +137,7 @@ Language models wrote and checked all of it: an author, a checker or a second re
 - [giving-back](giving-back.md): giving machines back.
 - [hunt-through-python](hunt-through-python.md): a hunt for wrong answers through the Python API.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes of c4cd5c8's bugs cost together.
+- [main-job-through-faults](main-job-through-faults.md): the main job through a notice and a lost machine.
 
 ## Bugs
 

@@ -24,6 +24,30 @@ which also says how to repeat it. Every node is its own process, and every machi
 
 The last column also counts what the bugs' scripts and the project's own admissions show. Later readings of the documents added rows.
 
+## Under Ray and Slurm, after the fixes for launchers
+
+The author of those fixes ran these, on four cores that they shared with each other and with tests, at a load of 24 to 207 on 32. None had a wrong bit, a lost epoch or a passed cap.
+
+| `--scenario`, seed | build | faults | minutes | dealt | epochs | verdict |
+|---|---|---|---|---|---|---|
+| twins 95001, Slurm | 6ba47e18 | the batch host, cuts, freezes, power | 5.8 | 15 | 223 | **broken**: [a spare logged no stall](bug-spare-logs-no-stall.md), and Slurm held the job |
+| grid 95002, Ray | 6ba47e18 | the usual | 9.4 | 29 | 605 | held |
+| threads 95003, Slurm | 6ba47e18 | the usual | 9.1 | 31 | 364 | **broken**: [a frozen etcd was called a cut](bug-frozen-etcd-called-a-cut.md) |
+| triplets 95004, Slurm | before 1a1226b3 | a batch host with no nodes: three cuts, three losses | 10.0 | 7 | 610 | **failed** on 21 calls; held once the checker was changed |
+| links-racks 95005, agents by hand | just before 1a1226b3 | two holders of learned embeddings | 4.2 | 6 | 113 | held |
+| twins 95001, Slurm | just before 1a1226b3 | as above | 3.7 | 12 | 138 | **broken**: [the job ran out of hosts](bug-slurm-job-runs-out-of-hosts.md) |
+| long 95006, Slurm | just before 1a1226b3 | cuts, the batch host's agent | 9.4 | 6 | 61 | **failed** on a new fault's own wait; not run again |
+| twins 95001, Slurm | just before acca8fef | as above | 7.7 | 16 | 207 | held |
+| threads 95007, Ray | just before acca8fef | the usual | 11.1 | 23 | 473 | held |
+| triplets 95008, Slurm | just before acca8fef | the batch host, cuts, slowness, pre-emption | 11.0 | 18 | 473 | held |
+
+One more start of 95001 was ended within a minute, as it had been given a stale build. These runs changed the audit in four ways:
+
+- **It releases a job that Slurm holds after five lost batch hosts,** as an administrator would. So that stall, which needs a person, can no longer fail it.
+- The first run's epochs on a spare counted as saved without a node, since only the lost command logs nodes' starts. The checker now takes the kernel's word for a node on a machine that had none.
+- In 95004, the new cut that must raise no stall excused no refusal, even of calls to or from the machine that was cut off. It now excuses what other cuts do.
+- In 95006, a new fault waited 120 s for twelve epochs of 8 s, after a stall of 26 s. It now waits for the usual six.
+
 ## The nineteenth check
 
 It ran on 5d0b02b6, which has the fix that followed the eighteenth. No record had a wrong bit, a lost epoch or a passed cap. No seed was repeated, and the audit was not changed.

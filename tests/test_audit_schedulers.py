@@ -127,3 +127,6 @@ def test_a_spare_may_go_on_unlogged_without_the_writer(tmp_path, kind, machine, 
     notes.append({"time": 9, "note": "processes", "all": [spare]})
     found = breaches_of(tmp_path, [saved(2, 30)], notes)
     assert ("nothing committed without a node" not in found) == is_sound
+    worker = {"time": 1.5, "event": "node_started", "node": 0, "machine": "m3"}
+    found = breaches_of(tmp_path, [worker, saved(2, 30)], notes)
+    assert "nothing committed without a node" in found

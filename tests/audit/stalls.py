@@ -226,14 +226,14 @@ def took_the_log(record: Record, fault: Fault) -> bool:
 
 def replaced_unlogged(record: Record, fault: Fault) -> float:
     """When a spare took over from the host that logs nodes' starts, as the kernel shows."""
+    if not took_the_log(record, fault):
+        return float("inf")
     nodes = [row for n in record.notes["processes"] for row in n["all"] if row["role"] == "node"]
     earlier = (event for event in record.seen("node_started") if event["time"] <= fault.began)
     workers = {event["node"]: event["machine"] for event in earlier}.values()
     of_spares = (row for row in nodes if row["machine"] not in workers)
     starts = [row["started"] for row in of_spares if row.get("started", 0) > fault.began]
-    if not starts or not took_the_log(record, fault):
-        return float("inf")
-    return max(min(starts), fault.began + REPLACE_AFTER_SECONDS)
+    return max(min(starts, default=float("inf")), fault.began + REPLACE_AFTER_SECONDS)
 
 
 def _names_both_ends(record: Record, fault: Fault, stall: dict) -> bool:

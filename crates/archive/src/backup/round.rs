@@ -4,6 +4,7 @@
 //! may remove its own copies long before a slow bucket has taken one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -39,6 +40,11 @@ struct Check {
 
 fn next_due(began: Instant) -> Instant {
     Instant::now() + SCRUB_REST.max(SCRUB_PACE * began.elapsed())
+}
+
+fn is_lack_of_room(error: &anyhow::Error) -> bool {
+    let mut kinds = error.chain().filter_map(|it| it.downcast_ref().map(io::Error::kind));
+    kinds.any(|it| matches!(it, ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
 }
 
 /// What lasts from one round to the next.
@@ -91,9 +97,10 @@ impl<'a> Rounds<'a> {
             archive.assignment.as_ref().context("no machine says what it trains")?.standing().clone();
         let store = store_at(&self.scratch);
         let mut round = Round { all: self, backup, archive, assignment, store, trouble: None };
-        round.describe()?;
-        round.tell_progress();
         let outcome = round.run();
+        if outcome.as_ref().is_err_and(is_lack_of_room) && round.make_room()? {
+            return Ok(false);
+        }
         round.tell_progress();
         round.trouble.map_or(outcome, Err)
     }
@@ -152,6 +159,8 @@ struct Round<'a, 'b> {
 
 impl Round<'_, '_> {
     fn run(&mut self) -> Result<bool> {
+        self.describe()?;
+        self.tell_progress();
         let saved = self.archive.saved.epoch();
         self.add_records(saved)?;
         let Some(newest) = self.advance()? else { return Ok(false) };
@@ -309,6 +318,28 @@ impl Round<'_, '_> {
         }
         records_due.get_or_insert(next_due(began));
         Ok(())
+    }
+
+    /// Removes what is past keeping since `keep_epochs` was lowered. A full disk takes no record that would say so, and
+    /// no index until then. Returns whether there was any.
+    fn make_room(&mut self) -> Result<bool> {
+        self.backup.refresh()?;
+        self.all.require_ours(self.backup)?;
+        let latest = saved_record(&self.archive, self.archive.saved.epoch())?;
+        let Some(newest) = self.good().into_iter().rfind(|&it| it <= latest.epoch && self.is_good(it)) else {
+            return Ok(false);
+        };
+        let newest =
+            Record { kept_from: latest.kept_from.min(newest), ..saved_record(&self.archive, newest)? };
+        let surplus = self.review(&newest).surplus;
+        for id in Vec::from_iter(surplus.iter().flat_map(|&epoch| self.backup.ids_of(epoch))) {
+            self.backup.remove(id)?;
+            self.all.shared.step()?;
+        }
+        if !surplus.is_empty() {
+            self.backup.files.ensure(&self.backup.twins(INDEX), &self.backup.epochs())?;
+        }
+        Ok(!surplus.is_empty())
     }
 
     /// The index goes first, so that no reader misses an epoch that is being removed.

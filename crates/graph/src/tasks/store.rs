@@ -222,7 +222,7 @@ impl Write for FolderDraft<'_> {
 
 impl Draft for FolderDraft<'_> {
     fn finish(self: Box<Self>) -> Result<()> {
-        let file = self.file.into_inner()?;
+        let file = self.file.into_inner().map_err(io::IntoInnerError::into_error)?;
         if self.store.access != Access::Owner {
             let permissions = private::masked(self.store.access.file_mode(), &self.path.with_file_name(""))?;
             // Some file systems have no permissions.

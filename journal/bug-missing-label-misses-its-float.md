@@ -6,6 +6,6 @@
 
 **Cause.** Only text was compared, and nobody looked whether a mark was met.
 
-**Fix.** A whole number matches its float. A mark that no cell has is warned of.
+**Fix.** A whole number matches its float, but not among the codes of `--task classes`, where the first fix took the class `999.0` too. A mark that no cell has is warned of.
 
 **Test.** `tests/test_tables_from_other_writers.py::test_a_missing_label_is_found_as_a_float_too_or_is_warned_of`

@@ -6,7 +6,7 @@
 
 **Cause.** Parquet's values went through the rules for text, a name before `=` was tested only for its parent folder, and parts were compared before the index was left out.
 
-**Fix.** An id with and without white space in one batch of a column is refused, and other padding is warned of: keeping it would change datasets from padded SQL columns. Short bytes with a line end are written in hexadecimal, and bytes may hold a NUL. A pattern of folders that exist is a path. An unused index may differ.
+**Fix.** An id with and without white space in one batch of a column is refused, and other padding is warned of: keeping it would change datasets from padded SQL columns. Short bytes with a line end are written in hexadecimal, and bytes may hold a NUL unless trimming would change them, which at first merged packed addresses. A pattern of folders that exist is a path. An unused index may differ.
 
 **Test.** `tests/test_tables_from_other_writers.py::test_parquets_odd_ids_are_taken_or_told_of` and `test_parts_may_be_named_from_within_and_differ_in_their_index`
 

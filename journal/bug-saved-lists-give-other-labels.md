@@ -6,6 +6,6 @@
 
 **Cause.** Any piece of a list was a name, and a leftover list was known by one spelling.
 
-**Fix.** Flags and leftover lists are refused with the way out. A bare `None` in a list is a gap, as in Parquet.
+**Fix.** Flags and leftover lists are refused with the way out. A bare `None` in Python's list is a gap, as in Parquet, with a warning. The first fix also dropped it from PostgreSQL's lists, and took one row `1|1` for flags; the testing of the fixes found both.
 
 **Test.** `tests/test_tables_from_other_writers.py::test_lists_that_pandas_has_saved_give_no_other_labels`

@@ -46,6 +46,8 @@ def test_pairs_that_are_now_drawn_otherwise_replace_no_earlier_builds_dataset(la
     age()
     assert "--replace" in lab.stratum(*drawn, code=2).stderr
     assert "--replace" in lab.stratum(*plain, "--quotes=escaped", code=2).stderr
+    with_returns = "--edges", saved(lab, "source,target\r#\ra,b\r"), "--comment=#"
+    assert "--replace" in lab.stratum("import", "data", *with_returns, code=2).stderr
     lab.stratum(*plain)
 
 

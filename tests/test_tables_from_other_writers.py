@@ -195,11 +195,23 @@ def test_lists_that_pandas_has_saved_give_no_other_labels(lab):
     assert labels(lab, with_gap, "--label-separator=,")[2] == ["a", "b", "None"]
 
 
+def test_sound_tables_are_not_taken_for_those(lab):
+    for lists, options in (("{None}", "{a,None}"), []), (("[None]", "[a]"), ["--class-name=None"]):
+        assert labels(lab, cycled(*lists), "--label-separator=,", *options)[2] == ["None", "a"]
+    assert labels(lab, cycled("1|1", "2|3"), "--label-separator=|")[2] == ["1", "2", "3"]
+    codes = cycled("401.9", "999.0", "999")
+    source = *tables(lab, {"id": ROWS, "label": codes}), "--draw-split=1,0,0", "--task=classes"
+    assert imported(lab, *source, "--missing-label=999")["train"] == 20
+    edges = saved(lab, "Acute myeloid leukemia\tFLT3\n", ".tsv")
+    assert imported(lab, *ONLY_EDGES, edges, "--no-header=edges")["edges"] == 1
+
+
 def test_parquets_odd_ids_are_taken_or_told_of(lab):
     def source(*ids):
         return *ONLY_EDGES, saved(lab, {"source": ids, "target": ids[::-1]}, ".parquet")
 
     assert imported(lab, *source(b"\xff\x00", b"a\nb", b"a\0b"))["vertices"] == 3
+    assert "binary ids" in refused(lab, *source(b"a\0\t", b"a\0 "))
     assert "white space" in refused(lab, *source("the", " the"))
     assert "white space" in warned(lab, *source("the", "a  "))[1]
 

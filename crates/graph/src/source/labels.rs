@@ -14,7 +14,7 @@ use super::cell::Cell;
 use super::doubts::{
     NAMES_OR_QUANTITIES, Outermost, check_are_classes, check_are_quantities, check_placeholders, find_list,
 };
-use super::lists::{check_are_names, names_in, within_brackets};
+use super::lists::{check_are_names, is_flag, names_in, within_brackets};
 use super::names::Coding;
 use super::{Array, ArrayWriter, Tables};
 use crate::Task;
@@ -60,6 +60,9 @@ struct Terms<'a> {
     numbers: ArrayWriter<u32>,
     /// Whether a name has had a separator, a quote or a bracket that might be the list's, or has been a gap in it.
     has_marks_in_names: bool,
+    /// Whether a list has had one flag twice, as no list of names would.
+    repeats_flags: bool,
+    is_none_a_name: bool,
 }
 
 impl<'a> LabelColumns<'a> {
@@ -74,6 +77,8 @@ impl<'a> LabelColumns<'a> {
                 counts: ArrayWriter::new(workspace)?,
                 numbers: ArrayWriter::new(workspace)?,
                 has_marks_in_names: false,
+                repeats_flags: false,
+                is_none_a_name: tables.class_names.iter().any(|it| it == "None"),
             })
         };
         Ok(Self {
@@ -144,8 +149,11 @@ impl<'a> LabelColumns<'a> {
     /// Whether a whole number is written as a float depends on its writer and on the others in its column, so both match.
     fn is_marked_missing(&mut self, cell: Cell) -> bool {
         let is_spelled = |mark: &&String| **mark == cell.text();
+        // Among codes, `999.0` may be a class beside the mark `999`.
+        let may_be_a_code = cell.is_text() && self.workspace.options.task == Some(Task::Classes);
         let is_respelled = |mark: &&String| {
-            cell.number().is_some_and(|it| it.fract() == 0.0 && mark.parse() == Ok(it))
+            !may_be_a_code
+                && cell.number().is_some_and(|it| it.fract() == 0.0 && mark.parse() == Ok(it))
                 && [mark, &*cell.text()].iter().any(|it| it.contains(['.', ',']))
         };
         let mut marks = self.tables.missing_labels.iter();
@@ -287,6 +295,12 @@ impl<'a> LabelColumns<'a> {
             if terms.has_marks_in_names {
                 self.workspace.differs_since(1)?;
             }
+            if terms.repeats_flags && names.iter().all(|it| is_flag(it.0)) {
+                bad_input!(
+                    "{place} are flags and no names; write them as in [0, 1, nan], and give --task multi-label in place \
+                     of --label-separator"
+                );
+            }
             let is_known = |name: &str| names.iter().any(|it| it.0 == name);
             if let Some((name, _)) = names.iter().find(|it| within_brackets(it.0).is_some_and(is_known)) {
                 bad_input!("{place} have {name:?} as one name and as a list of one; remove its brackets");
@@ -330,13 +344,21 @@ impl Terms<'_> {
                 || inside == Some("") && text.ends_with(')')
                 || inside.is_none() && text.starts_with(['[', '(', '{']) && text.ends_with([']', ')', '}']);
             // Python prints a name in quotes, and a gap without them.
-            let is_gap = |name: &Cow<str>| {
-                name == "None" && inside.is_some_and(|it| !it.contains("None'") && !it.contains("None\""))
-            };
-            self.has_marks_in_names |= names.iter().any(is_gap);
+            let is_pythons = inside.is_some()
+                && !text.starts_with('{')
+                && (text.contains('\'') || names.iter().all(|it| it == "None"));
+            let has_gaps =
+                is_pythons && !self.is_none_a_name && !text.contains("None'") && !text.contains("None\"");
+            let is_gap = |name: &Cow<str>| has_gaps && name == "None";
+            if names.iter().any(is_gap) {
+                self.has_marks_in_names = true;
+                warn("None in a list is taken as no label; if it is one, add --class-name None");
+            }
             names.into_iter().filter(|it| !is_gap(it)).map(Into::into).collect()
         });
         check_are_names(&terms)?;
+        self.repeats_flags |=
+            (1..terms.len()).any(|at| is_flag(&terms[at]) && terms[..at].contains(&terms[at]));
         let numbers = terms.iter().filter(|term| !term.is_empty()).map(|term| names.code_name(term));
         let numbers = numbers.collect::<Result<Vec<_>>>()?;
         self.counts.extend(&[numbers.len() as i64])?;

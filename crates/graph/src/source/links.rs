@@ -272,9 +272,9 @@ impl<'a> Links<'a> {
         if batch.position == Some(0) {
             self.check_separator(batch)?;
         }
-        for at in
-            self.ends.into_iter().filter(|&at| self.tables.adds_ends() && self.table.is_typed_as_text(at))
-        {
+        for at in self.ends.into_iter().filter(|&at| {
+            self.tables.adds_ends() && (self.table.is_typed_as_text(at) || self.table.is_typed_as_bytes(at))
+        }) {
             self.check_padding(batch.column(at))?;
         }
         if self.may_be_shifted && batch.position == Some(0) {
@@ -323,9 +323,13 @@ impl<'a> Links<'a> {
             return Ok(());
         }
         let would_cut = |mark: char, row: usize| {
-            let [source, target] = self.ends.map(|at| batch.cell(at, row).text().matches(mark).count());
-            // Names have spaces and bars too, but then at both ends alike.
-            if "\t;".contains(mark) { source + target > 0 } else { source > target.max(1) }
+            let ends = self.ends.map(|at| batch.cell(at, row).text());
+            let [source, target] = ends.each_ref().map(|it| it.matches(mark).count());
+            // Names have spaces and bars too, so those count only if the cut may be within a number or a dictionary.
+            let is_digit = |it: char| it.is_ascii_digit();
+            let is_within_a_value = ends[0].ends_with(is_digit) && ends[1].chars().all(is_digit)
+                || ends[0].contains('{') && !ends[0].contains('}');
+            if "\t;".contains(mark) { source + target > 0 } else { source > 1 && is_within_a_value }
         };
         if let Some(mark) =
             "\t;| ".chars().find(|&mark| (0..batch.rows.min(TELLING_ROWS)).all(|row| would_cut(mark, row)))
@@ -349,6 +353,11 @@ impl<'a> Links<'a> {
             return Ok(());
         }
         let path = self.table.path.display();
+        if padded.iter().any(|it| it.contains('\0')) {
+            bad_input!(
+                "{path} has binary ids that begin or end as white space does; write them as integers or in hexadecimal"
+            );
+        }
         if let Some(id) = ids.untrimmed().find(|it| !it.is_empty() && padded.contains(it)) {
             bad_input!(
                 "{path} has the id {id:?} with and without white space around it; remove that if they are one vertex, or \

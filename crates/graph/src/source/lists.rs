@@ -61,7 +61,7 @@ pub(super) fn names_in<'a>(list: &'a str, separator: &str) -> Vec<Cow<'a, str>> 
     names
 }
 
-/// Refuses what a list was cut into, if that is still a list, or is a flag for each label.
+/// Refuses what a list was cut into, if that is still a list.
 pub(super) fn check_are_names(terms: &[String]) -> Result<()> {
     for term in terms {
         if let Some((_, after)) = quoted(term)
@@ -72,18 +72,14 @@ pub(super) fn check_are_names(terms: &[String]) -> Result<()> {
             bad_input!("the label {term:?} is still a list; give --label-separator '{separator}'");
         }
     }
-    let is_flag = |term: &String| {
-        let bare = term.strip_prefix("np.").and_then(|it| it.split_once('(')?.1.strip_suffix(')'));
-        let cell = Cell::Text(bare.unwrap_or(term));
-        cell.says_missing() || cell.number().is_some_and(|it| it.is_nan() || it == 0.0 || it == 1.0)
-    };
-    if terms.iter().all(is_flag) && (1..terms.len()).any(|at| terms[..at].contains(&terms[at])) {
-        bad_input!(
-            "its labels are flags and no names; write them as in [0, 1, nan], and give --task multi-label in place of \
-             --label-separator"
-        );
-    }
     Ok(())
+}
+
+/// Whether a list's item is a 0, a 1 or a gap, as in a row of flags.
+pub(super) fn is_flag(term: &str) -> bool {
+    let bare = term.strip_prefix("np.").and_then(|it| it.split_once('(')?.1.strip_suffix(')'));
+    let cell = Cell::Text(bare.unwrap_or(term));
+    cell.says_missing() || cell.number().is_some_and(|it| it.is_nan() || it == 0.0 || it == 1.0)
 }
 
 #[test]

@@ -134,6 +134,9 @@ impl Records {
             .map_err(|error| unreadable(path, error.into()))?;
         let head = head.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&head);
         check_is_a_table(path, head)?;
+        if format.comment.is_some() && head.contains(&b'\r') && !head.contains(&b'\n') {
+            workspace.differs_since(1)?;
+        }
         let head = format.commented_header(head, key_column).filter(|_| has_header).unwrap_or(head);
         if !has_header
             && format.comment.is_none()

@@ -92,6 +92,8 @@ impl Table {
         let units = self.units();
         let (threads, spare_bytes) = self.share_memory(workspace, wanted, vertices, units.len())?;
         let step = format!("reading {}", self.path.file_name().unwrap_or_default().display());
+        // A lone reader has no other to wait for, and a tight cap must hold however slowly its results are consumed.
+        let ahead_bytes = spare_bytes / if threads == 1 { 8 } else { 2 };
         let (claim, claims) = mpsc::channel();
         let (unclaimed, map, mut has_rows) = (&Mutex::new(units.iter()), &map, false);
         thread::scope(|scope| {
@@ -107,7 +109,7 @@ impl Table {
                             let (result, bytes) = map(batch)?;
                             let mut is_wanted = give.send(Ok(Some((result, bytes)))).is_ok();
                             held += bytes;
-                            while is_wanted && held as u64 > spare_bytes / 2 {
+                            while is_wanted && held as u64 > ahead_bytes {
                                 is_wanted = released.recv().map(|bytes| held -= bytes).is_ok();
                             }
                             Ok(is_wanted)

@@ -220,6 +220,8 @@ def test_parquets_odd_ids_are_taken_or_told_of(lab):
 def test_a_comment_ends_with_a_carriage_return(lab, quotes):
     edges = saved(lab, '# made up\r# source,target\ra,b\r# "second\rb,c\r')
     assert imported(lab, *ONLY_EDGES, edges, "--comment=#", "--quotes", quotes)["edges"] == 2
+    edges = saved(lab, "source,target\n# not\ra,b\nb,c\n")
+    assert imported(lab, *ONLY_EDGES, edges, "--comment=#", "--quotes", quotes)["edges"] == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a vertex is drawn by its spelling")

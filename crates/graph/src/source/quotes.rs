@@ -75,7 +75,8 @@ enum Place {
 pub(super) struct CheckedQuotes<R> {
     text: R,
     delimiter: u8,
-    comment: Option<u8>,
+    /// What a comment begins and ends with.
+    comment: Option<[u8; 2]>,
     place: Place,
     line: u64,
     opening_line: u64,
@@ -85,7 +86,7 @@ pub(super) struct CheckedQuotes<R> {
 }
 
 impl<R> CheckedQuotes<R> {
-    pub fn new(text: R, delimiter: u8, comment: Option<u8>, quotes: Quotes) -> Self {
+    pub fn new(text: R, delimiter: u8, comment: Option<[u8; 2]>, quotes: Quotes) -> Self {
         Self {
             text,
             delimiter,
@@ -100,8 +101,8 @@ impl<R> CheckedQuotes<R> {
 
     fn advance(&mut self, byte: u8) -> io::Result<()> {
         self.place = match (self.place, byte) {
-            (Place::LineStart, _) if Some(byte) == self.comment => Place::Comment,
-            (Place::Comment, _) if !b"\r\n".contains(&byte) => Place::Comment,
+            (Place::LineStart, _) if self.comment.is_some_and(|[mark, _]| byte == mark) => Place::Comment,
+            (Place::Comment, _) if self.comment.is_some_and(|[_, end]| byte != end) => Place::Comment,
             (Place::LineStart | Place::CellStart, b'"') if self.quotes != Quotes::Literal => {
                 (self.opening_line, self.seems_escaped) = (self.line, false);
                 Place::Quoted
@@ -144,7 +145,7 @@ impl<R: Read> Read for CheckedQuotes<R> {
         let mut text = &mut buffer[..count];
         // Whole lines without a quote or a comment leave nothing open.
         if matches!(self.place, Place::LineStart | Place::CellStart | Place::Plain)
-            && self.comment.is_none_or(|mark| !text.contains(&mark))
+            && self.comment.is_none_or(|[mark, _]| !text.contains(&mark))
             && !text.contains(&b'"')
             && let Some(last) = text.iter().rposition(|&byte| byte == b'\n')
         {

@@ -68,7 +68,7 @@ impl TextFormat {
             };
             self.separator.into_iter().chain(*b"\t;,| ").any(has_cell)
         };
-        let line_end = if head.contains(&b'\n') { b'\n' } else { b'\r' };
+        let line_end = line_end_of(head);
         let lines = || head.split_inclusive(move |&byte| byte == line_end);
         let comments = Vec::from_iter(lines().take_while(|line| is_mark(line[0])));
         let (last, earlier) = comments.split_last()?;
@@ -134,7 +134,8 @@ impl Records {
             .map_err(|error| unreadable(path, error.into()))?;
         let head = head.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&head);
         check_is_a_table(path, head)?;
-        if format.comment.is_some() && head.contains(&b'\r') && !head.contains(&b'\n') {
+        let comment = format.comment.map(|mark| [mark, line_end_of(head)]);
+        if let Some([_, b'\r']) = comment {
             workspace.differs_since(1)?;
         }
         let head = format.commented_header(head, key_column).filter(|_| has_header).unwrap_or(head);
@@ -156,7 +157,7 @@ impl Records {
         let quotes = format.quotes.unwrap_or(Quotes::Enclosing);
         let (text, is_quoted) = (Cursor::new(head.to_vec()).chain(text), quotes != Quotes::Literal);
         let text: Text = if is_quoted || format.comment.is_some() {
-            Box::new(CheckedQuotes::new(text, separator, format.comment, quotes))
+            Box::new(CheckedQuotes::new(text, separator, comment, quotes))
         } else {
             Box::new(text)
         };
@@ -317,6 +318,11 @@ impl Records {
     fn place_of(&self, record: &StringRecord) -> String {
         format!("{}, line {}", self.path.display(), line_of(record))
     }
+}
+
+fn line_end_of(head: &[u8]) -> u8 {
+    let count = |end: u8| head.iter().filter(|&&it| it == end).count();
+    if count(b'\r') > 2 * count(b'\n') { b'\r' } else { b'\n' }
 }
 
 fn line_of(record: &StringRecord) -> u64 {

@@ -24,3 +24,5 @@ A decoder that ended in `logsigmoid` or `log_softmax` trained as if that were a 
 **Fix.** A last product is passed over if its rows also lead through a matrix to another product beside it, or if it makes one column of a wider output. Those decoders are refused unless the job has a `loss`.
 
 **Tests.** `test_what_follows_the_head_does_not_choose_the_embeddings` and `test_a_decoder_gets_no_second_sigmoid`, seen to fail without the fix.
+
+The testing of that fix found that it took the root's matrix of `SAGEConv(project=True)` for a skip. Products of one message-passing layer no longer count as skips of each other.

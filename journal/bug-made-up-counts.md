@@ -26,3 +26,5 @@ Refusing `int` itself would have been shorter, but would have turned away `view(
 **Cost.** `predict(new_graph=...)` samples and rehearses one piece first.
 
 **Tests.** The last three of `tests/oracle/test_kinds_arguments.py`, which fail without the fix.
+
+The testing of that fix found a new graph refused though it took the run's branch on `x.size(0)`, since its piece took the other. A difference now counts only if the piece is traced as the graph is.

@@ -1,12 +1,15 @@
 # The guard passed a model that magnifies the usual rounding
 
+**This is still open.** The measure below was built in 682956fb, and undone. The testing of the fixes found that it ended a sound GCN 8 x 32 on Cora, reading 12% where the whole graph's logits were 0.44% off, and so refused to predict with a stored run.
+It also passed outputs that were 42% off, where few vertices had the labelled kind. The likely causes are that a folded piece is no graph that the model sees, and that pieces are chosen by position. A next attempt should confirm a reading on real rows.
+
 **Found by** reading; it was a known issue.
 
 **How it showed.** In int8, the difference of two products whose weights differ by a hundredth was mostly noise, and the run was saved.
 
 **Cause.** The guard judged each rounding by itself, and none was unusual.
 
-**Fix.** Each batch also takes up to four pieces of 16 vertices through the forward pass, rounded and in float32, with the reference's own code (`model/src/shadow.rs`). Outputs that differ by over 5% end the run.
+**The attempt.** Each batch also takes up to four pieces of 16 vertices through the forward pass, rounded and in float32, with the reference's own code (`model/src/shadow.rs`). Outputs that differ by over 5% end the run.
 A piece is of one tile, and its neighbours are folded onto it. So its owner needs no exchange, its rows travel in the hand-off's note, and every plan finds the same number. No weight changes.
 
 | other ways | why not |
@@ -33,4 +36,4 @@ The others were not run again, for want of processor time.
 
 **Cost.** Four forward passes of at most 64 rows a batch on one thread, as each is made twice against flipped bits. That was not timed. The budget and the bound on bytes count the pieces, and hand-offs' notes are longer.
 
-**Tests.** `tests/oracle/test_unmeasured_rounding.py`, whose first case was expected to fail.
+**Tests.** `tests/oracle/test_unmeasured_rounding.py`, whose last test is expected to fail.

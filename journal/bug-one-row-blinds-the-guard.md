@@ -31,6 +31,6 @@ Over its peak, a harmed row's useful entries are tiny, and sound rows outweigh t
 
 **Cause.** The classes were held to the usual harm of all rows together. An uneven row loses more of its useful part, even where that does not matter.
 
-**Fix.** In 8 bits, the harm by class is divided by 2.5. Harm that is spread over many rows is now also [measured in the outputs](bug-magnified-rounding.md).
+**Fix.** In 8 bits, the harm by class is divided by 2.5. So the guard is that much laxer where one large row hides the others.
 
 **Test.** `test_sound_uneven_rows_do_not_end_the_manuals_job_for_links` in `tests/test_harmful_rounding.py`, seen to fail without the fix.

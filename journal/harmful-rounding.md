@@ -87,4 +87,4 @@ None was stopped, at f6e02ef3. The measure's functions then had 1.5% of `perf`'s
 
 ## Left open
 
-[Magnified rounding](bug-magnified-rounding.md), [gradients](bug-harm-in-gradients-and-evaluation.md), [sums' terms](bug-weak-edges-rounded-away.md) and [all rows](bug-harm-outside-the-sample.md) have been measured since, and [one large row](bug-one-row-blinds-the-guard.md) hides nothing.
+[How much later layers magnify the usual rounding](bug-magnified-rounding.md) is not measured. [Gradients](bug-harm-in-gradients-and-evaluation.md), [sums' terms](bug-weak-edges-rounded-away.md) and [all rows](bug-harm-outside-the-sample.md) have been measured since, and [one large row](bug-one-row-blinds-the-guard.md) hides nothing.

@@ -61,6 +61,7 @@ ENDS = {
     "a norm": lambda m, early, h, g: m.norm(m.head(h)),
     "a skip": lambda m, early, h, g: m.head(h) + m.skip(early),
     "both, with dropout": lambda m, early, h, g: m.norm(m.head(h) + m.skip(m.drop(early))),
+    "no skip": lambda m, early, h, g: m.projecting(h, g.edge_index),
     "a gated skip": lambda m, early, h, g: m.gated(h, g.edge_index),
 }
 
@@ -74,6 +75,7 @@ def test_what_follows_the_head_does_not_choose_the_embeddings(bench, name):
             self.head, self.skip = nn.Linear(WIDTH, CLASSES), nn.Linear(WIDTH, CLASSES)
             self.norm, self.drop = nn.LayerNorm(CLASSES), nn.Dropout()
             self.gated = pyg.TransformerConv(WIDTH, CLASSES, beta=True)
+            self.projecting = pyg.SAGEConv(WIDTH, CLASSES, project=True)
 
         def forward(self, data):
             early = self.first(data.x).relu()
@@ -102,6 +104,13 @@ def test_a_run_of_a_single_matrix_resumes(bench, monkeypatch, edition):
     whole = replace(longer, run=next(bench.places))
     runs = longer.train(progress=False), whole.reference(whole.run)
     assert len({it.history[2].weights_sha256 for it in runs}) == 1
+
+
+def test_a_new_graph_may_take_the_runs_branch_though_a_piece_of_it_does_not(bench):
+    make = around(lambda m, h, g: h * (1 if h.size(0) > 2000 else 0.5))
+    run = bench.job(make, graphs.directed(3000, 6000), epochs=1).train(progress=False)
+    found = run.predict(new_graph=bench.dataset(new := graphs.directed(4000, 8000))).values
+    np.testing.assert_allclose(found, call(run.to_pyg(), new).detach(), atol=1e-5)
 
 
 def test_an_export_has_every_name_of_a_shared_weight(bench, tmp_path):

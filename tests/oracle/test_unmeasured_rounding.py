@@ -1,7 +1,6 @@
 """Harm that no gradient can tell of."""
 
 import contextlib
-import re
 
 import numpy as np
 import pytest
@@ -56,6 +55,7 @@ class Steep(nn.Linear):
         return (100 * super().forward(x)).sin()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no single rounding is unusual")
 @pytest.mark.parametrize("magnifier", [SmallDifference, Steep])
 def test_a_model_that_magnifies_the_usual_rounding_is_stopped_or_right(bench, magnifier):
     torch.manual_seed(0)
@@ -63,31 +63,3 @@ def test_a_model_that_magnifies_the_usual_rounding_is_stopped_or_right(bench, ma
     module.first = nn.Sequential(module.first, magnifier())
     with contextlib.suppress(stratum.DivergedError):
         assert error_in_training(module, bench) < 0.05
-
-
-def steep_job(bench, graph, **options):
-    torch.manual_seed(0)
-    module, training = InUnits(1), stratum.Training(epochs=1, precision="int8")
-    module.first = nn.Sequential(nn.Linear(graphs.FEATURES, WIDTH, bias=False), Steep())
-    module.last = nn.Linear(WIDTH, graphs.CLASSES)
-    return stratum.Job(
-        bench.dataset(graph), next(bench.places), module, training=training, **options
-    )
-
-
-def test_every_plan_finds_the_same_error(bench):
-    grid = {"cluster": {"nodes": 6, "machines": 2}, "pin": {"partitions": 2, "stages": 3}}
-    job, verdicts = steep_job(bench, graphs.directed(1500, 6000), **grid), set()
-    for train in (lambda: job.train(progress=False), lambda: job.reference(next(bench.places))):
-        with pytest.raises(stratum.DivergedError, match=r'magnifies.*= "int16"') as verdict:
-            train()
-        verdicts.add(re.search(r"epoch .*% from", str(verdict.value))[0])
-    assert len(verdicts) == 1
-
-
-def test_nothing_is_predicted_where_only_a_new_graph_has_it_magnified(bench):
-    graph = graphs.messy()
-    run = steep_job(bench, graph | {"x": graph["x"] / 100}).train(progress=False)
-    run.predict()
-    with pytest.raises(stratum.DivergedError, match=r"magnifies.*nothing was predicted"):
-        run.predict(new_graph=bench.dataset(graph))

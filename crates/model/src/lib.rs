@@ -25,7 +25,6 @@ mod revisions;
 pub mod rounding;
 pub mod rows;
 mod scores;
-pub mod shadow;
 pub mod shard;
 mod softmax;
 mod state;

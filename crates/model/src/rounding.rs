@@ -49,9 +49,6 @@ const USUAL_OF_GRADIENTS: f64 = 0.1;
 /// The most that a batch's roundings may do beyond that. Their squares add up, so more layers never hide a bad one.
 const MOST_EXCESS: f64 = 0.0225;
 
-/// The most that the outputs of the [shadowed pieces](crate::shadow) may be off.
-const MOST_ERROR: f64 = 0.05;
-
 /// A rounding with more excess than this gets its layer widened in the advice.
 const BLAMED_EXCESS: f64 = MOST_EXCESS / 4.0;
 
@@ -302,8 +299,6 @@ pub struct Rounding {
     sites: Vec<Site>,
     /// The input and the edges of each sum whose terms are measured. They have the first blocks.
     sums: Vec<(Value, Edges)>,
-    /// The block for the errors of the outputs, if these layers end with them.
-    outputs: Option<usize>,
     blocks: usize,
 }
 
@@ -368,17 +363,7 @@ impl Rounding {
             *gauge = Gauge { reads, width: tape.nodes[value.0].width, first_block: all.blocks, ..*gauge };
             all.blocks = gauge.blocks().end;
         }
-        if tape.rounds_forward && layers.contains(&nodes[tape.forward - 1].layer) {
-            (all.outputs, all.blocks) = (Some(all.blocks), all.blocks + 1);
-        }
         all
-    }
-
-    /// Adds some pieces' [errors](crate::shadow::Shadow::errors) to a batch's sums.
-    pub fn add_errors(&self, blocks: &mut [Block], errors: &[f32]) {
-        if let Some(block) = self.outputs {
-            errors.iter().for_each(|&error| binned::add_one(&mut blocks[block..], 0, error));
-        }
     }
 
     /// The gauge that must be shown each tile of `value` once a batch, while that has the type `held`.
@@ -410,9 +395,6 @@ impl Rounding {
     /// used. Roundings are taken from last to first, as the stages are.
     pub fn add_harm(&self, later: Harm, blocks: &[Block], weights: &Weights) -> Harm {
         let mut harm = later;
-        if let Some(block) = self.outputs {
-            harm.error = binned::value(&blocks[block..], 0).sqrt();
-        }
         for site in self.sites.iter().rev() {
             let share = progress::bounded(|| site.harm(&self.gauges, blocks, weights));
             if share <= site.usual_harm() {
@@ -443,8 +425,6 @@ pub struct Harm {
     param: u64,
     /// The start and the end of the layers that need more bits.
     blamed: [u64; 2],
-    /// By what share the outputs are off.
-    error: f64,
 }
 
 impl Harm {
@@ -473,27 +453,17 @@ impl Harm {
         epoch: u64,
         outcome: &str,
     ) -> Result<(), Diverged> {
-        let finding = if self.excess.sqrt() > MOST_EXCESS {
-            let other = Rounded::OTHERS.into_iter().find(|it| it.0 == self.param);
-            let what = other.map_or_else(|| model.parameters[self.param as usize].name.as_str(), |it| it.1);
-            let [worst, excess, most] = [self.worst, self.excess.sqrt(), MOST_EXCESS].map(|it| 100.0 * it);
-            format!(
-                ", layer {}: rounding {what} loses {worst:.2}% of what the result depends on, and all roundings \
-                 together lose {excess:.2}% more than usual (the limit is {most}%)",
-                model.layer_name(self.layer as usize),
-            )
-        } else if self.error > MOST_ERROR {
-            let [error, most] = [self.error, MOST_ERROR].map(|it| 100.0 * it);
-            format!(
-                ": the model magnifies its rounding, which puts a sample of its outputs {error:.2}% from float32's \
-                 (the limit is {most}%)"
-            )
-        } else {
+        if self.excess.sqrt() <= MOST_EXCESS {
             return Ok(());
-        };
+        }
+        let other = Rounded::OTHERS.into_iter().find(|it| it.0 == self.param);
+        let what = other.map_or_else(|| model.parameters[self.param as usize].name.as_str(), |it| it.1);
+        let [worst, excess, most] = [self.worst, self.excess.sqrt(), MOST_EXCESS].map(|it| 100.0 * it);
         Err(Diverged(format!(
-            "epoch {epoch}{finding}, so {outcome}. Give the job a new `run` and [training] {}, and train it with \
-             `--from OLD_RUN`",
+            "epoch {epoch}, layer {}: rounding {what} loses {worst:.2}% of what the result depends on, and \
+             all roundings together lose {excess:.2}% more than usual (the limit is {most}%), so {outcome}. \
+             Give the job a new `run` and [training] {}, and train it with `--from OLD_RUN`",
+            model.layer_name(self.layer as usize),
             self.remedy(model, training),
         )))
     }
@@ -503,13 +473,10 @@ impl Harm {
         let wider = |it| if it == Precision::Int8 { Precision::Int16 } else { Precision::Float32 };
         let (blamed, precisions) =
             (self.blamed[0] as usize..self.blamed[1] as usize, precision::by_layer(model, training));
-        let is_placed = self.excess.sqrt() > MOST_EXCESS;
-        if !(is_placed && (1..=MOST_NAMED).contains(&blamed.len())) {
-            let narrowest = precisions.iter().copied().fold(Precision::Float32, Precision::max);
-            let too_narrow = if is_placed { precisions[self.layer as usize] } else { narrowest };
+        if !(1..=MOST_NAMED).contains(&blamed.len()) {
             let others =
                 if training.layer_precision.is_some() { " with no narrower layer_precision" } else { "" };
-            return format!("precision = \"{}\"{others}", wider(too_narrow));
+            return format!("precision = \"{}\"{others}", wider(precisions[self.layer as usize]));
         }
         let mut named = training.layer_precision.clone().unwrap_or_default();
         named.extend(blamed.map(|layer| (model.layer_name(layer), wider(precisions[layer]))));

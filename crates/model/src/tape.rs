@@ -4,7 +4,6 @@
 //! here, before any plan exists, so a value that crosses stages is summed alike wherever they are cut.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use stratum_graph::Labels;
 use stratum_job::{Precision, TrainingSpec};
@@ -15,7 +14,7 @@ use crate::graph::{Model, Parameter, Role};
 use crate::loss::Given;
 use crate::messages::{Attention, Side};
 use crate::ops::{Edges, Op, OpNode, Unary, Value};
-use crate::precision::{self, Types};
+use crate::precision;
 use crate::softmax::Softmax;
 
 /// One batch as a straight line of operations: the model's, then its gradient's.
@@ -25,14 +24,7 @@ pub struct Tape {
     pub nodes: Vec<OpNode>,
     /// How many of them are the model's.
     pub forward: usize,
-    /// Whether each value follows cheaply from the dataset alone, like a degree's square root. Such a
-    /// value is never stored or sent: every pass that needs it makes it again.
-    pub ambient: Vec<bool>,
-    /// The other values that several layers make or read, with the first and the last of those.
-    shared: Vec<(Value, [usize; 2])>,
-    /// Whether any of the model's nodes rounds.
-    pub(crate) rounds_forward: bool,
-    /// The gradient of each of the model's nodes, if it has one. A tape that only evaluates has no list.
+    /// The gradient of each of those, if it has one. A tape that only evaluates has no list.
     pub(crate) gradients: Vec<Option<Value>>,
     /// For each backward value that is all or a part of the gradient of one of the model's, that one.
     pub(crate) gradients_of: BTreeMap<Value, Value>,
@@ -88,30 +80,7 @@ impl Tape {
     ) -> Self {
         balance::choose_scales(&mut nodes, model);
         precision::choose_types(&mut nodes, &model.parameters, forward, embedding, precisions);
-        let (mut ambient, mut spans) =
-            (Vec::<bool>::new(), Vec::from_iter(nodes.iter().map(|it| [it.layer; 2])));
-        for node in &nodes {
-            let cheap = node.op.is_row_wise() && node.op.parameter().is_none() && node.width > 0;
-            ambient.push(cheap && node.inputs.iter().all(|input| ambient[input.0]));
-            for input in &node.inputs {
-                let [first, last] = spans[input.0];
-                spans[input.0] = [first.min(node.layer), last.max(node.layer)];
-            }
-        }
-        let shared = (0..)
-            .map(Value)
-            .zip(spans)
-            .filter(|(it, [first, last])| first < last && !ambient[it.0])
-            .collect();
-        let rounds_forward = nodes[..forward].iter().any(|node| node.types != Types::default());
-        let (gradients, gradients_of) = Default::default();
-        Self { nodes, forward, ambient, shared, rounds_forward, gradients, gradients_of, evaluation: None }
-    }
-
-    /// The values in a `part` of the tape that are made on one side of `layer` and used on the other.
-    pub fn crossing(&self, part: Range<usize>, layer: usize) -> BTreeSet<Value> {
-        let across = self.shared.iter().filter(|(_, [first, last])| *first < layer && layer <= *last);
-        across.map(|&(value, _)| value).filter(|value| part.contains(&value.0)).collect()
+        Self { nodes, forward, gradients: Vec::new(), gradients_of: BTreeMap::new(), evaluation: None }
     }
 
     /// Whether a node multiplies rounded rows by a number each. That changes their scales alone, and rounds nothing.

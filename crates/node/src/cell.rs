@@ -10,7 +10,6 @@ use stratum_graph::Dataset;
 use stratum_job::TrainingSpec;
 use stratum_model::links::Links;
 use stratum_model::means::Means;
-use stratum_model::shadow::Piece;
 use stratum_model::{HeldRows, Objective, Optimizer, Packed, State, Tape, Weights};
 use stratum_plan::{Layout, MirrorWidths, Program, Workload};
 
@@ -40,8 +39,6 @@ pub(crate) struct Cell {
     pub layout: Layout,
     pub optimizer: Optimizer,
     pub part: Part,
-    /// Those of the shadowed pieces that the partition owns.
-    pub pieces: Vec<Piece>,
     pub workers: Workers,
     pub pool: Pool,
     pub spill: Spill,
@@ -103,7 +100,6 @@ impl Cell {
         let workload = Workload { meta, model, training, optimizer: &setup.optimizer, tls: setup.tls };
         let demand = workload.demand(plan, setup.node, &program);
         let part = Part::load(dataset, plan, listed, partition, held, demand.loading_threads(cap_bytes()))?;
-        let pieces = program.shadow.pieces(&part.dataset, |tile| plan.owners[tile.index()] == partition)?;
         let layout = demand.layout();
 
         let has_tables = !model.tables_of(layers.clone()).is_empty();
@@ -139,20 +135,7 @@ impl Cell {
         let references = Mutex::new(References::new(&layout)?);
         let twins = (program.clone(), optimizer.clone(), training.clone());
         Ok((
-            Self {
-                setup,
-                stage,
-                program,
-                layout,
-                optimizer,
-                part,
-                pieces,
-                workers,
-                pool,
-                spill,
-                references,
-                twins,
-            },
+            Self { setup, stage, program, layout, optimizer, part, workers, pool, spill, references, twins },
             memory,
         ))
     }

@@ -28,7 +28,7 @@ use crate::mesh::{Mesh, Peer};
 use crate::pool::Matrix;
 use crate::seals::{Guarded, ensure_intact};
 
-/// The numbers that come before a hand-off's matrices. Only clipping and the measure of rounding have any.
+/// The few numbers that come before a hand-off's matrices. Only clipping and the measure of rounding have any.
 pub(crate) type Note = Guarded<Vec<f64>>;
 
 /// Which way a hand-off travels.

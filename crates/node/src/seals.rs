@@ -12,11 +12,8 @@ use serde::Serialize;
 use stratum_base::{Corrupt, progress};
 use stratum_kernels::checksum::{self, Seal};
 use stratum_kernels::scaled;
-use stratum_model::means::Means;
 use stratum_model::twice::twice;
 use xxhash_rust::xxh3::xxh3_64;
-
-use crate::control::EpochDone;
 
 /// How many rows ahead one that will be written over is asked for.
 const ROWS_AHEAD: usize = 2;
@@ -92,28 +89,9 @@ pub(crate) struct Guarded<T> {
     digest: u64,
 }
 
-/// What can be [`Guarded`].
-pub(crate) trait Digest: Serialize {
-    fn digest(&self) -> u64 {
-        xxh3_64(&serde_json::to_vec(self).expect("it is plain data"))
-    }
-}
-
-impl Digest for Means {}
-impl Digest for EpochDone {}
-#[cfg(test)]
-impl Digest for f64 {}
-
-/// A note's numbers may be any bits.
-impl Digest for Vec<f64> {
-    fn digest(&self) -> u64 {
-        xxh3_64(bytemuck::cast_slice(self))
-    }
-}
-
-impl<T: Digest> Guarded<T> {
+impl<T: Serialize> Guarded<T> {
     pub fn new(value: T) -> Self {
-        Self { digest: value.digest(), value }
+        Self { digest: xxh3_64(&serde_json::to_vec(&value).expect("it is plain data")), value }
     }
 
     /// Makes the value [twice], so that it is guarded from before it has a digest.
@@ -132,7 +110,7 @@ impl<T: Digest> Guarded<T> {
     }
 
     pub fn read(&self) -> Result<&T> {
-        ensure_intact(self.value.digest() == self.digest, "a batch's results")?;
+        ensure_intact(Guarded::new(&self.value).digest == self.digest, "a batch's results")?;
         Ok(&self.value)
     }
 }

@@ -9,8 +9,6 @@ use stratum_base::{Diverged, Stage, peak_resident_bytes, progress};
 use stratum_kernels::{binned, checksum};
 use stratum_model::means::{self, Means};
 use stratum_model::rounding::Harm;
-use stratum_model::shadow::Batch;
-use stratum_model::twice::made_twice;
 use stratum_model::{Scores, diverged, rounds_results, shard};
 use stratum_plan::{Action, epochs_in_flight, schedule};
 
@@ -287,52 +285,22 @@ impl<'a> Trainer<'a> {
     }
 
     fn forward(&mut self, batch: u64) -> Result<()> {
+        self.take_means();
+        binned::clear(self.memory.sums.rounding(batch));
         let run = self.batch_run(&self.cell.program.forward, "forward", batch)?;
-        let (stash, shadowed) = self.go_forward(run, batch)?;
+        let mut note = Note::new(Vec::new());
+        let [outbound, stash] = self.perform(run, Flow::Forward, &mut note, Vec::new())?;
         let means = self.take_means();
         self.stashes.push_back((stash, means));
-        let mut loss = 0.0;
+        self.send(Flow::Forward, batch, note, outbound)?;
         if self.has_labels() {
             let tally = &mut self.memory.sums.tally[..1];
             all_reduce(self.replicas, self.timeline, batch, tally)?;
-            loss = self.memory.objective.mean_loss(batch, tally);
+            let loss = self.memory.objective.mean_loss(batch, tally);
             check_sums(tally)?;
             self.record_loss(run.epoch, loss)?;
         }
-        self.add_errors(batch, &shadowed, loss)
-    }
-
-    /// Runs a batch's forward routine, and its [shadow](stratum_model::shadow), and sends both on. Returns the stash, and in
-    /// the last stage the shadow's outputs.
-    fn go_forward(&mut self, run: Run, batch: u64) -> Result<(Vec<Matrix>, Note)> {
-        let Cell { setup, program, part, pieces, .. } = self.cell;
-        self.take_means();
-        binned::clear(self.memory.sums.rounding(batch));
-        let [_, words] = program.shadow.handed_words(&setup.meta);
-        let mut inbound = Note::new(vec![0.0; (pieces.len() * words).div_ceil(2)]);
-        let [outbound, stash] = self.perform(run, Flow::Forward, &mut inbound, Vec::new())?;
-        let Memory { state, objective, means, packed, .. } = &mut *self.memory;
-        let (dataset, model, seed) = (&part.dataset, &setup.model, setup.training.seed);
-        let mut note = Note::made_twice("a sample of the outputs", || {
-            let (weights, held, means) = (run.weights(state)?, state.held(), means.read()?);
-            let given = Batch { dataset, model, weights, held, means, objective, seed, batch };
-            let words = program.shadow.run(pieces, bytemuck::cast_slice(inbound.read()?), given, packed)?;
-            let mut numbers = vec![0.0; words.len().div_ceil(2)];
-            bytemuck::cast_slice_mut(&mut numbers)[..words.len()].copy_from_slice(&words);
-            Ok(numbers)
-        })?;
-        let mut outputs = Note::new(Vec::new());
-        if self.is_last() {
-            std::mem::swap(&mut note, &mut outputs);
-        }
-        self.send(Flow::Forward, batch, note, outbound).map(|()| (stash, outputs))
-    }
-
-    fn add_errors(&mut self, batch: u64, shadowed: &Note, loss: f64) -> Result<()> {
-        let Cell { setup, program, .. } = self.cell;
-        let errors = || Ok(program.shadow.errors(bytemuck::cast_slice(shadowed.read()?), &setup.meta, loss));
-        let measured = self.memory.sums.rounding(batch);
-        made_twice("the outputs' error", errors, |errors| program.rounding.add_errors(measured, errors))
+        Ok(())
     }
 
     fn backward(&mut self, batch: u64) -> Result<()> {
@@ -411,8 +379,11 @@ impl<'a> Trainer<'a> {
             prediction: Some(&nothing),
         };
         let (forward, backward) = (run(&program.forward, "forward"), run(&program.backward, "backward"));
-        let (stash, shadowed) = self.go_forward(forward, version)?;
-        self.add_errors(version, &shadowed, 0.0)?;
+        let mut note = Note::new(Vec::new());
+        self.take_means();
+        binned::clear(self.memory.sums.rounding(version));
+        let [outbound, stash] = self.perform(forward, Flow::Forward, &mut note, Vec::new())?;
+        self.send(Flow::Forward, version, note, outbound)?;
         let mut note = Note::new(vec![0.0; Harm::WORDS]);
         let [outbound, _] = self.perform(backward, Flow::Backward, &mut note, stash)?;
         let harm = self.add_harm(backward, version, note.read()?)?;

@@ -432,9 +432,7 @@ impl Demand<'_> {
             scratch_words,
             tile_buffer_words,
             share_words: share_words.unwrap_or(0),
-            packed_words: steps()
-                .map(|step| Packed::words_for(model, step.nodes()))
-                .fold(program.shadow.packed_words(), usize::max),
+            packed_words: steps().map(|step| Packed::words_for(model, step.nodes())).max().unwrap_or(0),
             pass_blocks: tally_blocks + blocks.unwrap_or(0),
             tally_blocks,
             rounding_blocks: program.rounding.blocks(),
@@ -474,7 +472,6 @@ impl Demand<'_> {
             ("decoder", self.decoder_bytes()),
             ("held-out scores", self.curve_bytes()),
             ("messages", self.formula_bytes()),
-            ("sample in float32", self.program.shadow.room_bytes(self.meta, self.counts.tiles)),
             ("weights and optimizer", self.parameter_bytes(&layout)),
             ("learned embeddings", self.table_bytes(&layout)),
             ("threads' buffers", self.threads as u64 * self.thread_bytes(&layout) + long_sums + band_sums),

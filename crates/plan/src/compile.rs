@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use stratum_model::rounding::Rounding;
-use stratum_model::shadow::Shadow;
 use stratum_model::{Model, Op, OpNode, Tape, Type, Types, Value};
 
 use crate::Stash;
@@ -23,10 +22,6 @@ const MOST_SPILLED_IF_LEAN: usize = 2;
 impl Program {
     /// The program of the stage that holds `layers`. `stash` has an entry for every layer of the model.
     pub fn compile(model: &Model, tape: &Tape, layers: Range<usize>, stash: &[Stash]) -> Self {
-        Self { shadow: Shadow::of(model, tape, layers.clone()), ..Self::leanest(model, tape, layers, stash) }
-    }
-
-    fn leanest(model: &Model, tape: &Tape, layers: Range<usize>, stash: &[Stash]) -> Self {
         let evaluate = Cut::new(model, tape.evaluating(), &layers).forward(false, &[]);
         let mut cut = Cut { rounding: Rounding::of(tape, layers.clone()), ..Cut::new(model, tape, &layers) };
         for (value, spilled) in cut.choose_saved(stash) {
@@ -44,14 +39,7 @@ impl Program {
             (cut.forward(true, unmirrored), backward.allocate())
         };
         let (forward, whole) = with(&[]);
-        let plain = Self {
-            forward,
-            backward: whole,
-            evaluate,
-            spilled,
-            rounding: cut.rounding.clone(),
-            shadow: Shadow::default(),
-        };
+        let plain = Self { forward, backward: whole, evaluate, spilled, rounding: cut.rounding.clone() };
         // The planner tries a great many ways to spill and recompute, and those keep few matrices anyway.
         let count = |way| stash[layers.clone()].iter().filter(|&&it| it == way).count();
         if count(Stash::Recompute) > 0 || count(Stash::Spill) > MOST_SPILLED_IF_LEAN {
@@ -62,14 +50,7 @@ impl Program {
         let mut lean = choices.filter(|values| !values.is_empty()).map(|values| {
             let (forward, backward) = with(&values);
             let (evaluate, spilled) = (plain.evaluate.clone(), plain.spilled.clone());
-            Self {
-                forward,
-                backward,
-                evaluate,
-                spilled,
-                rounding: plain.rounding.clone(),
-                shadow: Shadow::default(),
-            }
+            Self { forward, backward, evaluate, spilled, rounding: plain.rounding.clone() }
         });
         lean.find(|program| program.is_as_lean_as(&plain)).unwrap_or(plain)
     }
@@ -80,6 +61,9 @@ struct Cut<'a> {
     model: &'a Model,
     tape: &'a Tape,
     layers: Range<usize>,
+    /// Whether each value follows cheaply from the dataset alone, like a degree's square root. Such a
+    /// value is never stored or sent: every pass that needs it makes it again.
+    ambient: Vec<bool>,
     /// What the forward pass leaves in memory for the backward pass, in order.
     kept: Vec<Value>,
     /// What it leaves on disk.
@@ -90,8 +74,13 @@ struct Cut<'a> {
 
 impl<'a> Cut<'a> {
     fn new(model: &'a Model, tape: &'a Tape, layers: &Range<usize>) -> Self {
+        let mut ambient = Vec::with_capacity(tape.nodes.len());
+        for node in &tape.nodes {
+            let cheap = node.op.is_row_wise() && node.op.parameter().is_none() && node.width > 0;
+            ambient.push(cheap && node.inputs.iter().all(|input| ambient[input.0]));
+        }
         let (kept, spilled, rounding) = Default::default();
-        Self { model, tape, layers: layers.clone(), kept, spilled, rounding }
+        Self { model, tape, layers: layers.clone(), ambient, kept, spilled, rounding }
     }
 
     /// Whether a value is a mean that this stage makes. It then lasts through the batch as a single row.
@@ -101,7 +90,7 @@ impl<'a> Cut<'a> {
 
     /// Whether any pass can have a value again without a matrix being saved for it.
     fn is_free(&self, value: Value) -> bool {
-        self.tape.ambient[value.0] || self.is_own_mean(value)
+        self.ambient[value.0] || self.is_own_mean(value)
     }
 
     fn node(&self, value: Value) -> &OpNode {
@@ -119,7 +108,16 @@ impl<'a> Cut<'a> {
     /// This stage's values in a part of the tape.
     fn own(&self, part: Range<usize>) -> impl Iterator<Item = Value> {
         part.map(Value)
-            .filter(|&value| !self.tape.ambient[value.0] && self.layers.contains(&self.node(value).layer))
+            .filter(|&value| !self.ambient[value.0] && self.layers.contains(&self.node(value).layer))
+    }
+
+    /// The values in a part of the tape that are made on one side of `layer` and used on the other.
+    fn crossing(&self, part: Range<usize>, layer: usize) -> BTreeSet<Value> {
+        let uses = self.tape.nodes.iter().flat_map(|user| user.inputs.iter().map(move |&v| (user, v)));
+        uses.filter(|&(user, value)| (user.layer < layer) != (self.node(value).layer < layer))
+            .map(|(_, value)| value)
+            .filter(|value| part.contains(&value.0) && !self.ambient[value.0])
+            .collect()
     }
 
     /// The forward values that a layer's backward pass reads, but for those that follow from the others entry by
@@ -189,14 +187,14 @@ impl<'a> Cut<'a> {
 
     /// The `unmirrored` ones of the kept values are stashed for the owned rows alone.
     fn forward(&self, training: bool, unmirrored: &[Value]) -> Routine {
-        let arriving = self.tape.crossing(self.forward_part(), self.layers.start);
+        let arriving = self.crossing(self.forward_part(), self.layers.start);
         let mut lister = Lister::new(self, &arriving, false);
         let (output, has_pairs) = (Value(self.tape.forward - 1), self.model.decoder.is_some());
         let mut copies = HashMap::new();
-        let last = (self.layers.end == self.model.layers() && self.tape.ambient[output.0]).then_some(output);
+        let last = (self.layers.end == self.model.layers() && self.ambient[output.0]).then_some(output);
         // A model's only matrix may be applied to the features themselves.
         let embedded = Some(self.model.embedding).filter(|&it| {
-            !training && it != output && self.tape.ambient[it.0] && self.layers.contains(&self.node(it).layer)
+            !training && it != output && self.ambient[it.0] && self.layers.contains(&self.node(it).layer)
         });
         for value in arriving.iter().copied().chain(self.own(self.forward_part())).chain(last).chain(embedded)
         {
@@ -223,7 +221,7 @@ impl<'a> Cut<'a> {
             let embeddings = lister.get(output);
             lister.listing.push(Work::ScorePairs, vec![embeddings], 0);
         }
-        lister.send(&self.tape.crossing(self.forward_part(), self.layers.end));
+        lister.send(&self.crossing(self.forward_part(), self.layers.end));
         for &value in self.kept.iter().filter(|_| training) {
             let mut register = copies.get(&value).copied().unwrap_or_else(|| lister.get(value));
             // A matrix that is sent on goes back to the pool afterwards, so the stash needs its own.
@@ -236,7 +234,7 @@ impl<'a> Cut<'a> {
     }
 
     fn backward(&self) -> Listing {
-        let arriving = self.tape.crossing(self.backward_part(), self.layers.end);
+        let arriving = self.crossing(self.backward_part(), self.layers.end);
         let mut lister = Lister::new(self, &arriving, true);
         for &value in &self.kept {
             let register = lister.listing.register(self.node(value).words());
@@ -255,7 +253,7 @@ impl<'a> Cut<'a> {
             }
             lister.get_measured(value);
         }
-        lister.send(&self.tape.crossing(self.backward_part(), self.layers.start));
+        lister.send(&self.crossing(self.backward_part(), self.layers.start));
         lister.listing
     }
 }
@@ -357,7 +355,7 @@ impl<'a> Lister<'a> {
     fn awaited_by(&self, value: Value) -> Option<Value> {
         let is_computed = self.restored_index(value).is_none() && !self.cut.is_own_mean(value);
         let mut inputs = self.cut.node(value).inputs.iter().copied().filter(|_| is_computed);
-        inputs.find(|&it| (self.cut.tape.ambient[value.0] || !self.passes(it)) && self.at_hand(it).is_none())
+        inputs.find(|&it| (self.cut.ambient[value.0] || !self.passes(it)) && self.at_hand(it).is_none())
     }
 
     /// The way back to what is saved may be as long as the model, so it is kept in a list and not on the stack.

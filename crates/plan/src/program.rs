@@ -10,7 +10,6 @@
 use std::collections::BTreeMap;
 
 use stratum_model::rounding::{Gauge, Rounding};
-use stratum_model::shadow::Shadow;
 use stratum_model::{Op, OpNode, Value};
 
 use crate::budget::heap_bytes;
@@ -285,8 +284,6 @@ pub struct Program {
     pub spilled: Vec<usize>,
     /// What the first two measure.
     pub rounding: Rounding,
-    /// What it computes in float32 too, to find the error of its outputs.
-    pub shadow: Shadow,
 }
 
 impl Program {
@@ -307,8 +304,7 @@ impl Program {
             let each = steps.iter().map(|step| of_step(step) + step.nodes().map(held_bytes).sum::<u64>());
             each.sum::<u64>() + list_bytes(steps) + 3 * list_bytes(slots)
         };
-        let shadowed = self.shadow.nodes().map(|node| 2 * held_bytes(node) + 3 * size_of::<OpNode>() as u64);
-        self.routines().into_iter().map(of_routine).chain(shadowed).sum::<u64>() + self.rounding.bytes()
+        self.routines().into_iter().map(of_routine).sum::<u64>() + self.rounding.bytes()
     }
 
     /// Whether it needs no more matrices of any width than `other`, and can fuse as many steps.

@@ -6,7 +6,6 @@ use serde::Serialize;
 use stratum_base::{Stage, progress};
 use stratum_kernels::checksum::Seal;
 use stratum_kernels::packing::{FLOAT_HEADER_BITS, HEADER_BITS, TRAILER_WORDS};
-use stratum_model::shadow::Piece;
 use stratum_plan::{Counts, Stash, in_flight};
 use stratum_wire::FRAME_OVERHEAD_BYTES;
 
@@ -211,12 +210,8 @@ impl Layout<'_> {
         let rows = self.graph.rows(counts);
         let tiles = rows.div_ceil(self.graph.meta.tile_rows as u64);
         let beside = size_of::<Seal>() as u64 * tiles + 3 * FRAME_OVERHEAD_BYTES;
-        let pieces = Piece::count(&self.graph.meta).min(counts.tiles) as f64;
-        [0, 1].map(|way| {
-            4.0 * work.handed_words[way] * rows as f64
-                + work.handed_matrices[way] * beside as f64
-                + pieces * work.piece_bytes[way]
-        })
+        [0, 1]
+            .map(|way| 4.0 * work.handed_words[way] * rows as f64 + work.handed_matrices[way] * beside as f64)
     }
 
     /// How much slower cores are for working side by side, if each node at work has `threads`.

@@ -47,8 +47,6 @@ pub(crate) struct Work {
     pub handed_words: [f64; 2],
     /// The matrices that they are in.
     pub handed_matrices: [f64; 2],
-    /// The bytes that go with them for each shadowed piece. These are not for each row.
-    pub piece_bytes: [f64; 2],
     pub spilled_words: f64,
     /// Passes and exchanges.
     pub steps: f64,
@@ -251,7 +249,6 @@ impl Programs {
             parameters: parameters.iter().sum::<usize>() as f64,
             step_flops: Optimizer::product_flops(&self.optimizer, &self.model, layers.clone()),
             summed_bytes: (blocks as f64 + tally) * size_of::<Block>() as f64,
-            piece_bytes: program.shadow.handed_words(&self.meta).map(|words| (8 * words.div_ceil(2)) as f64),
             spilled_words: spilled.sum::<usize>() as f64,
             ..Work::default()
         };

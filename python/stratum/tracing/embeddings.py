@@ -42,6 +42,7 @@ def _without_skips(products: list[Value], output: Value) -> list[Value]:
         before, rows = {*needed([last])}, undropped(last.inputs[0])
         if last.width == 1 < output.width:
             return any(it.width == output.width and it in before for it in others)
+        others = [it for it in others if not last.module or it.module != last.module]
         # For each value that those rows lead to, whether a matrix lies between.
         is_deeper = {rows: False}
         for it in needed(beside := [it.inputs[0] for it in others if it not in before]):

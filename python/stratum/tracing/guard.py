@@ -522,9 +522,17 @@ def check_new_graph(
             twin = Twin(module, arrays, graph, program)
             weights = {name: np.nan_to_num(it) for name, it in twin.weights().items()}
             weights |= _asleep(weights, learned)
-            return _predicted(twin, program, weights, arrays, {"task": task.replace("_", "-")})
+            verdict = _predicted(twin, program, weights, arrays, {"task": task.replace("_", "-")})
+            on_the_piece = verdict.difference and _outline(module, _shape_of(arrays, graph))
+        # Such a branch is one that a trace follows, so the signature tells of it.
+        return Verdict() if on_the_piece and on_the_piece != _outline(module, graph) else verdict
 
     return _judged(compare)
+
+
+def _outline(module: Module, graph: GraphShape) -> Any:
+    with contextlib.suppress(Exception, Unsupported):
+        return record(module, graph, set(), False)[0].outline()
 
 
 def _predicted(
@@ -545,10 +553,6 @@ def check_copy(module: Module, meta: Mapping[str, Any], program: Mapping[str, An
     """
     graph = GraphShape.of(meta)
 
-    def outline(shape: GraphShape) -> Any:
-        with contextlib.suppress(Exception, Unsupported):
-            return record(module, shape, set(), False)[0].outline()
-
     def compare() -> Verdict:
         with _on_a_piece(module, graph) as sizes:
             width, simple = program["nodes"][-1]["width"], may_take_a_matrix(module)
@@ -560,8 +564,8 @@ def check_copy(module: Module, meta: Mapping[str, Any], program: Mapping[str, An
             if weights.keys() != {it["name"] for it in program["parameters"]}:
                 raise Undecided("the record of the run's operations is another module's")
             verdict = _predicted(twin, program, weights, arrays, options)
-            on_the_piece = verdict.difference and outline(_shape_of(arrays, graph))
-        if on_the_piece and on_the_piece != outline(graph):
+            on_the_piece = verdict.difference and _outline(module, _shape_of(arrays, graph))
+        if on_the_piece and on_the_piece != _outline(module, graph):
             raise Undecided("it computes something else on a small graph")
         return verdict
 

@@ -9,7 +9,7 @@ use stratum_kernels::binned::{BLOCK_SUMS, Block};
 use stratum_kernels::strips::{MOST_EDGES, Rows};
 use stratum_kernels::{entries, maximum};
 
-use super::graph::{Graph, sum_by_column};
+use super::{Reference, sum_by_column};
 use crate::formula::{EdgeInput, Formula, Returned, pieces};
 use crate::{Op, OpNode, Packed, Weights, rows};
 
@@ -82,13 +82,16 @@ impl Plain<'_> {
     }
 }
 
-impl Graph<'_> {
+impl Reference<'_> {
     /// Fills `out` with each vertex's sum of messages, or their maxima.
     pub(super) fn send_messages(&self, out: &mut [f32], plain: Plain, inputs: &[&[f32]]) -> Result<()> {
         let (width, targets) = (out.len() / self.vertices.len(), inputs.get(1).copied().unwrap_or_default());
         self.fill_tiles(out, |tile, out| {
-            let lists = self.edges(tile, plain.formula.edges.direction())?;
-            for ((row, vertex), out) in self.range(tile).enumerate().zip(out.chunks_mut(width)) {
+            let mut lists = TileEdges::default();
+            self.dataset.read_edges(tile, plain.formula.edges.direction(), &mut lists)?;
+            for ((row, vertex), out) in
+                self.dataset.meta().tile_range(tile).enumerate().zip(out.chunks_mut(width))
+            {
                 let followed = lists.span(row).filter(|&at| plain.formula.follows(&lists, at, vertex));
                 let edges = Vec::from_iter(followed.map(|at| Edge {
                     at,
@@ -123,8 +126,8 @@ impl Graph<'_> {
         let (sums, targets) = (Mutex::new(sums), inputs.get(2).copied().unwrap_or_default());
         let width = out.len() / self.vertices.len();
         self.fill_tiles(out, |tile, out| {
-            let (lists, first) =
-                (self.edges(tile, formula.edges.back().direction())?, self.range(tile).start);
+            let (mut lists, first) = (TileEdges::default(), self.dataset.meta().tile_range(tile).start);
+            self.dataset.read_edges(tile, formula.edges.back().direction(), &mut lists)?;
             let add_share = &mut |param: crate::Param, first: usize, share: &[f32]| {
                 formula.add_piece(&mut lock(&sums)[param.0][first / BLOCK_SUMS..], share)
             };

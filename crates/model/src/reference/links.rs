@@ -27,11 +27,10 @@ impl Reference<'_> {
         let (pool, drawn) = self.pool(links, z, batch)?;
         let mut normalizers = vec![0.0; self.vertices.len() * links.normalizers()];
         if !normalizers.is_empty() {
-            let decoding =
-                Decoding { weights, pool: &pool, rows: &|vertex| [self.graph().row(z, vertex), &[]] };
+            let decoding = Decoding { weights, pool: &pool, rows: &|vertex| [self.row(z, vertex), &[]] };
             self.each_tile(links, batch, &mut normalizers, |tile, out| links.normalize(tile, decoding, out))?;
         }
-        let rows = &|vertex| [z, &normalizers].map(|matrix| self.graph().row(matrix, vertex));
+        let rows = &|vertex| [z, &normalizers].map(|matrix| self.row(matrix, vertex));
         let mut tally = vec![Block::zeroed(); links.gradient_blocks()];
         let (decoding, sums) =
             (Decoding { weights, pool: &pool, rows }, Mutex::new(LinkSums { tally: &mut tally, relations }));
@@ -55,7 +54,7 @@ impl Reference<'_> {
     ) -> Result<Vec<Block>> {
         let ((pool, _), mut tally) =
             (self.pool(links, z, None)?, vec![Block::zeroed(); links.score_blocks()]);
-        let decoding = Decoding { weights, pool: &pool, rows: &|vertex| [self.graph().row(z, vertex), &[]] };
+        let decoding = Decoding { weights, pool: &pool, rows: &|vertex| [self.row(z, vertex), &[]] };
         let (shared, mut nothing) = (Mutex::new(&mut tally[..]), vec![(); self.vertices.len()]);
         let (census, mut round) = (Mutex::new(Census::default()), Round::default());
         let take = |found| match found {
@@ -85,7 +84,7 @@ impl Reference<'_> {
             let all = meta.tile_range(tile).zip(self.dataset.read_candidates(tile)?);
             drawn.extend(all.filter_map(|(vertex, candidate)| Some((vertex, pool.held_slot(candidate)?))));
         }
-        drawn.iter().for_each(|&(vertex, slot)| pool.put(slot, self.graph().row(z, vertex)));
+        drawn.iter().for_each(|&(vertex, slot)| pool.put(slot, self.row(z, vertex)));
         pool.pack();
         Ok((pool, drawn))
     }

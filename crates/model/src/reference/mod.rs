@@ -3,28 +3,30 @@
 //! This defines the bits that every plan must produce. It has no partitions, mirrors, stages or exchanges.
 
 mod formulas;
-pub(crate) mod graph;
 mod links;
 
 use std::borrow::Cow;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::Result;
 use bytemuck::Zeroable;
-use stratum_base::lock;
-use stratum_graph::{Dataset, Meta, Vertex};
+use rayon::prelude::*;
+use stratum_base::{TileId, lock};
+use stratum_graph::{Dataset, Meta, TileEdges, Vertex};
 use stratum_job::{Job, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
+use stratum_kernels::neighbours::{Scale, round};
+use stratum_kernels::quantized::{Bits, errors};
+use stratum_kernels::{entries, maximum};
 
-use self::graph::{Graph, convert};
 use crate::curves::{Curves, Key};
 use crate::links::Links;
 use crate::means::{self, Means};
-use crate::ops::{Op, OpNode, Value};
-use crate::precision::Type;
-use crate::rounding::{Gauge, Harm, Rounding};
-use crate::rows::{self, Context};
-use crate::shadow::{Batch, Piece, Shadow};
+use crate::ops::{Edges, Loops, Op, OpNode, Value};
+use crate::precision::{Type, Types};
+use crate::rounding::{Gauge, Harm, Rounding, TermBias};
+use crate::rows::{self, Context, Rows, Stored};
 use crate::{Model, Objective, Optimizer, Packed, Scores, State, Tape, Weights, diverged, shard};
 
 /// A training run on one machine.
@@ -34,8 +36,6 @@ pub struct Reference<'a> {
     model: &'a Model,
     tape: Tape,
     rounding: Rounding,
-    shadow: Shadow,
-    pieces: Vec<Piece>,
     objective: Objective,
     links: Option<Links>,
     optimizer: Optimizer,
@@ -54,7 +54,6 @@ struct Outcome {
     pairs_loss: Option<f64>,
     /// The sums that the batch's rounding is judged by.
     measured: Vec<Block>,
-    means: Means,
 }
 
 impl<'a> Reference<'a> {
@@ -69,15 +68,12 @@ impl<'a> Reference<'a> {
         let state = shard::initial_state(model, job)?;
         let links = Links::new(model, meta, &training)?;
         let rounding = Rounding::of(&tape, 0..model.layers());
-        let shadow = Shadow::of(model, &tape, 0..model.layers());
         let mut this = Self {
             dataset,
             vertices,
             model,
             tape,
             rounding,
-            pieces: shadow.pieces(dataset, |_| true)?,
-            shadow,
             objective,
             links,
             optimizer,
@@ -87,16 +83,15 @@ impl<'a> Reference<'a> {
         };
 
         let blocks = binned::blocks_for(this.training.batches_per_epoch as usize);
-        let masses = this
-            .graph()
-            .sum_tiles(blocks, |tile, sums| this.objective.add_masses(&this.graph().rows(tile), sums))?;
+        let masses =
+            this.sum_tiles(blocks, |tile, sums| this.objective.add_masses(&this.rows(tile), sums))?;
         this.objective.set_masses(&masses);
         Ok(this)
     }
 
     /// Trains on however harmful its rounding is, for those who want only the bits.
     pub fn ignoring_harm(self) -> Self {
-        Self { rounding: Rounding::default(), pieces: Vec::new(), ..self }
+        Self { rounding: Rounding::default(), ..self }
     }
 
     /// A lower bound on the memory that training takes: the weights, their gradient's sums, and the most
@@ -133,26 +128,14 @@ impl<'a> Reference<'a> {
             let (batch, model) = (self.state.version(), self.model);
             let epoch = self.optimizer.epoch_of(batch);
             let weights = self.state.training_weights(self.training.version_used_by(batch))?;
-            let Outcome { outputs, gradient, pairs_loss, mut measured, means } =
+            let Outcome { outputs, gradient, pairs_loss, measured } =
                 self.run(&self.tape.nodes, weights, Some(batch))?;
             show(&outputs, &gradient)?;
-            let sums = self.graph().sum_tiles(1, |tile, sums| {
-                self.objective.add_loss(
-                    self.graph().part(&outputs, tile),
-                    &self.graph().rows(tile),
-                    batch,
-                    sums,
-                )
+            let sums = self.sum_tiles(1, |tile, sums| {
+                self.objective.add_loss(self.part(&outputs, tile), &self.rows(tile), batch, sums)
             })?;
-            let loss = pairs_loss.unwrap_or_else(|| self.objective.mean_loss(batch, &sums));
-            total += loss;
+            total += pairs_loss.unwrap_or_else(|| self.objective.mean_loss(batch, &sums));
             anyhow::ensure!(total.is_finite(), diverged(model, "the loss", model.layers() - 1, epoch));
-            let (dataset, held, objective, seed) =
-                (self.dataset, self.state.held(), &self.objective, self.training.seed);
-            let given = Batch { dataset, model, weights, held, means: &means, objective, seed, batch };
-            let shadowed =
-                self.shadow.run(&self.pieces, &[], given, &mut Packed::new(self.shadow.packed_words())?)?;
-            self.rounding.add_errors(&mut measured, &self.shadow.errors(&shadowed, dataset.meta(), loss));
             self.rounding.add_harm(Harm::default(), &measured, weights).check_training(
                 model,
                 &self.training,
@@ -160,9 +143,9 @@ impl<'a> Reference<'a> {
             )?;
             gradient.check_finite(model, "gradient", epoch)?;
             let (held, tables) = (self.state.held(), self.state.tables());
-            let squares = self.graph().sum_tiles(tables.len(), |tile, sums| {
+            let squares = self.sum_tiles(tables.len(), |tile, sums| {
                 for (sum, &table) in sums.iter_mut().zip(tables) {
-                    held.add_squares(sum, &gradient[table], self.graph().rows(tile).vertices);
+                    held.add_squares(sum, &gradient[table], self.rows(tile).vertices);
                 }
                 Ok(())
             })?;
@@ -195,21 +178,17 @@ impl<'a> Reference<'a> {
             let tally = self.score_pairs(links, weights, &outputs, take)?;
             return links.scores(&tally, &areas(), self.model, epoch);
         }
-        let tally = self.graph().sum_tiles(self.objective.score_blocks(), |tile, tally| {
-            let (outputs, rows) = (self.graph().part(&outputs, tile), self.graph().rows(tile));
+        let tally = self.sum_tiles(self.objective.score_blocks(), |tile, tally| {
+            let (outputs, rows) = (self.part(&outputs, tile), self.rows(tile));
             self.objective.add_keys(curves, outputs, &rows, take)?;
             self.objective.add_scores(outputs, &rows, tally)
         })?;
         self.objective.scores(&tally, &areas(), self.model, epoch)
     }
 
-    fn graph(&self) -> Graph<'_> {
-        Graph { dataset: self.dataset, vertices: &self.vertices, piece: None }
-    }
-
     fn run(&self, nodes: &[OpNode], weights: &Weights, batch: Option<u64>) -> Result<Outcome> {
         let (model, output) = (self.model, batch.map_or(nodes.len() - 1, |_| self.model.output().0));
-        let (graph, last_use, mut means) = (self.graph(), last_uses(nodes), Means::new());
+        let (last_use, mut means) = (last_uses(nodes), Means::new());
         let (held, mut sums) = (self.state.held(), vec![Vec::new(); model.parameters.len()]);
         for (param, parameter) in model.replicated_of(0..model.layers()) {
             sums[param.0] = vec![Block::zeroed(); binned::blocks_for(parameter.entries())];
@@ -225,25 +204,51 @@ impl<'a> Reference<'a> {
                 let (from, to) = (nodes[input.0].types.result, node.types.input(position));
                 convert(&values[input.0], nodes[input.0].width, from, to)
             }));
-            let whole = Vec::from_iter(operands.iter().map(|operand| &operand[..]));
-            let inputs = |tile| Vec::from_iter(whole.iter().map(|operand| graph.part(operand, tile)));
+            let inputs = |tile| Vec::from_iter(operands.iter().map(|operand| self.part(operand, tile)));
             let mut out = vec![0.0; self.vertices.len() * node.width];
             if let Some(param) = node.op.gradient_of() {
                 let blocks = node.blocks(sums[param.0].len());
-                let more = self.graph().sum_tiles(blocks.len(), |tile, sums| {
-                    let (mut tile_sum, count) = (
-                        vec![0.0; node.entries(weights[param].len()).len()],
-                        self.graph().rows(tile).vertices.len(),
-                    );
+                let more = self.sum_tiles(blocks.len(), |tile, sums| {
+                    let (mut tile_sum, count) =
+                        (vec![0.0; node.entries(weights[param].len()).len()], self.rows(tile).vertices.len());
                     rows::add_gradient(node, &mut tile_sum, &inputs(tile), count);
                     rows::add_tile_sum(node, sums, &tile_sum);
                     Ok(())
                 })?;
                 binned::merge(&mut sums[param.0][blocks], &more);
-            } else if let Op::MessagesGradient(formula) = &node.op {
+            } else if let Some(formula) = node.op.formula() {
                 packed.fill(model, weights, [node]);
-                let bound = formulas::Plain { formula, weights, packed: &packed };
-                graph.return_messages(&mut out, bound, &whole, &mut sums)?;
+                let (bound, whole) = (
+                    formulas::Plain { formula, weights, packed: &packed },
+                    Vec::from_iter(operands.iter().map(|it| &it[..])),
+                );
+                match node.op {
+                    Op::Messages(_) => self.send_messages(&mut out, bound, &whole)?,
+                    _ => self.return_messages(&mut out, bound, &whole, &mut sums)?,
+                }
+            } else if let Some(edges) = node.op.edges() {
+                let whole = Vec::from_iter(operands.iter().map(|operand| &operand[..]));
+                match node.op {
+                    _ if node.types.operand.is_rounded() => {
+                        let bias = self.sum_rounded(&mut out, node, &whole, edges)?;
+                        self.rounding
+                            .terms_of(node)
+                            .into_iter()
+                            .for_each(|it| bias.add_to(&mut measured[it]));
+                    }
+                    _ if edges.column_scales => self.sum_columns(&mut out, &node.op, &whole, edges)?,
+                    Op::Aggregate(_) => self.aggregate(&mut out, whole[0], edges)?,
+                    Op::Maximum(_) => self.maximum(&mut out, whole[0], whole[1], edges)?,
+                    _ => self.sum_messages(&mut out, &node.op, &whole, edges)?,
+                }
+                if let (Op::Aggregate(_), &[_, wanted]) = (&node.op, &whole[..]) {
+                    let wanted = bytemuck::cast_slice::<_, u32>(wanted).par_chunks(node.width.div_ceil(32));
+                    out.par_chunks_mut(node.width).zip(wanted).for_each(|(row, bits)| {
+                        let unwanted =
+                            row.iter_mut().enumerate().filter(|(c, _)| bits[c / 32] >> (c % 32) & 1 == 0);
+                        unwanted.for_each(|(_, x)| *x = 0.0);
+                    });
+                }
             } else if let Op::Embedding(table) = node.op {
                 held.look_up(&mut out, &weights[table], &self.vertices);
             } else if let Op::EmbeddingGradient(table) = node.op {
@@ -259,7 +264,7 @@ impl<'a> Reference<'a> {
                     relations,
                 )?);
             } else if node.op == Op::Mean {
-                let sums = self.graph().sum_tiles(node.width, |tile, sums| {
+                let sums = self.sum_tiles(node.width, |tile, sums| {
                     means::add_tile(sums, inputs(tile)[0])?;
                     Ok(())
                 })?;
@@ -270,8 +275,9 @@ impl<'a> Reference<'a> {
                 packed.fill(model, weights, [node]);
                 let (objective, seed) = (&self.objective, self.training.seed);
                 let context = Context { weights, packed: &packed, objective, seed, batch, predicts: false };
-                let bias = graph.compute(node, &mut out, &whole, &context)?;
-                self.rounding.terms_of(node).into_iter().for_each(|it| bias.add_to(&mut measured[it]));
+                self.fill_tiles(&mut out, |tile, out| {
+                    rows::compute(node, out, &inputs(tile), &self.rows(tile), &context)
+                })?;
             }
             self.measure(&mut measured, (Value(at), Type::Float32), &out, batch)?;
             values.push(match convert(&out, node.width, Type::Float32, node.types.result) {
@@ -291,7 +297,7 @@ impl<'a> Reference<'a> {
         if batch.is_some() {
             means::track(&mut gradient, model, &means);
         }
-        Ok(Outcome { outputs: values.swap_remove(output), gradient, pairs_loss, measured, means })
+        Ok(Outcome { outputs: values.swap_remove(output), gradient, pairs_loss, measured })
     }
 
     /// Shows a batch's `matrix` to the gauge that reads that value in that type, if any does.
@@ -303,15 +309,212 @@ impl<'a> Reference<'a> {
         batch: Option<u64>,
     ) -> Result<()> {
         let Some(gauge) = batch.and(self.rounding.gauge_of(value, held)) else { return Ok(()) };
-        let sums = self.graph().sum_tiles(gauge.blocks().len(), |tile, sums| {
+        let sums = self.sum_tiles(gauge.blocks().len(), |tile, sums| {
             let mut tile_sums = vec![0.0; gauge.sums()];
-            gauge.add_rows(&mut tile_sums, self.graph().part(matrix, tile));
+            gauge.add_rows(&mut tile_sums, self.part(matrix, tile));
             Gauge::add_tile(sums, &tile_sums);
             Ok(())
         })?;
         measured[gauge.blocks()].copy_from_slice(&sums);
         Ok(())
     }
+
+    /// Each vertex rounds its terms to a scale set by the largest, and adds them as integers.
+    fn aggregate(&self, out: &mut [f32], x: &[f32], edges: Edges) -> Result<()> {
+        let mut peaks = vec![0.0; self.vertices.len()];
+        self.fill_tiles(&mut peaks, |tile, peaks| {
+            entries::peaks(peaks, self.part(x, tile));
+            Ok(())
+        })?;
+        self.fill_from_neighbours(out, edges, |_, terms, out| {
+            let scales = terms.iter().map(|&(u, weight)| Scale::holding(peaks[u as usize] * weight));
+            let (scale, mut sums) = (scales.max().unwrap_or_default(), vec![0; out.len()]);
+            terms.iter().for_each(|&(u, weight)| add_rounded(&mut sums, self.row(x, u), weight, scale));
+            out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * scale.unit());
+        })
+    }
+
+    /// The same, for terms that depend on both ends of their edge.
+    fn sum_messages(&self, out: &mut [f32], op: &Op, inputs: &[&[f32]], edges: Edges) -> Result<()> {
+        self.fill_from_neighbours(out, edges, |destination, terms, out| {
+            let (messages, scale) = self.messages(op, inputs, destination, terms);
+            let mut sums = vec![0; out.len()];
+            messages.iter().for_each(|message| add_rounded(&mut sums, message, 1.0, scale));
+            out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * scale.unit());
+        })
+    }
+
+    /// Either, with a scale for each column.
+    fn sum_columns(&self, out: &mut [f32], op: &Op, inputs: &[&[f32]], edges: Edges) -> Result<()> {
+        self.fill_from_neighbours(out, edges, |destination, terms, out| {
+            let (messages, _) = self.messages(op, inputs, destination, terms);
+            sum_by_column(out, &messages);
+        })
+    }
+
+    /// What each of a destination's edges adds to its sum, and the scale that holds every entry that might have.
+    fn messages(&self, op: &Op, inputs: &[&[f32]], to: u32, terms: &[(u32, f32)]) -> (Vec<Vec<f32>>, Scale) {
+        let mut scale = Scale::default();
+        let message = |(u, weight)| {
+            let (mut message, mut factors) = (self.row(inputs[0], u).to_vec(), vec![weight]);
+            if let Op::Attend(attention) = op {
+                factors
+                    .resize(op.groups(self.row(inputs[1], u).len(), self.row(inputs[2], to).len()), weight);
+                attention.weigh(&mut factors, &[u], inputs[1], self.row(inputs[2], to));
+            }
+            entries::scale_groups(&mut message, self.row(inputs[0], u), &factors);
+            scale = message.iter().map(|&x| Scale::holding(x)).fold(scale, Scale::max);
+            if let Op::Route { .. } = op {
+                let (winners, name) = (self.row(inputs[1], u), self.row(inputs[2], to)[0].to_bits());
+                message
+                    .iter_mut()
+                    .zip(winners)
+                    .filter(|(_, it)| it.to_bits() != name)
+                    .for_each(|(x, _)| *x = 0.0);
+            }
+            message
+        };
+        (op.counted(terms.iter().copied()).map(message).collect(), scale)
+    }
+
+    /// The same two for rounded rows, on a scale that is coarser the fewer neighbours a vertex has.
+    fn sum_rounded(
+        &self,
+        out: &mut [f32],
+        node: &OpNode,
+        inputs: &[&[f32]],
+        edges: Edges,
+    ) -> Result<TermBias> {
+        let [lost, whole] = [0; 2].map(AtomicU64::new);
+        let (op, bits) = (&node.op, node.types.operand.bits().expect("its rows are rounded"));
+        self.fill_from_neighbours(out, edges, |destination, terms, out| {
+            let each_group = |&(u, weight): &(u32, f32)| {
+                let mut factors = vec![weight];
+                if let Op::Attend(attention) = op {
+                    let own = self.row(inputs[2], destination);
+                    factors.resize(op.groups(self.row(inputs[1], u).len(), own.len()), weight);
+                    attention.weigh(&mut factors, &[u], inputs[1], own);
+                }
+                (self.row(inputs[0], u), factors)
+            };
+            let terms = Vec::from_iter(terms.iter().map(each_group));
+            let bounds = terms.iter().flat_map(|(row, factors)| factors.iter().map(|f| bits.bound(row) * f));
+            let degree = op.rounding_degree(edges.degree(&self.vertices[destination as usize]));
+            let (scale, mut sums) = (
+                bounds.map(Scale::holding).max().unwrap_or_default().for_rounded(bits, degree),
+                vec![0; out.len()],
+            );
+            terms.iter().for_each(|(row, factors)| bits.add_term(&mut sums, row, factors, scale));
+            out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * scale.unit());
+            let biases =
+                terms.iter().map(|&(row, _)| errors::term_bias(bits, bits.bound(row), || row, scale));
+            lost.fetch_add(biases.sum(), Relaxed);
+            whole.fetch_add(errors::largest_term(bits, degree), Relaxed);
+        })?;
+        Ok(TermBias { lost: lost.into_inner(), whole: whole.into_inner() })
+    }
+
+    fn maximum(&self, out: &mut [f32], x: &[f32], names: &[f32], edges: Edges) -> Result<()> {
+        self.fill_from_neighbours(out, edges, |_, terms, out| {
+            let mut keys = vec![0; out.len() / 2];
+            for &(u, weight) in terms {
+                maximum::raise(&mut keys, self.row(x, u), weight, names[u as usize].to_bits());
+            }
+            maximum::finish(out, &keys);
+        })
+    }
+
+    /// Calls `fill` with each vertex, its `(neighbour, weight)` pairs and its row of `out`.
+    fn fill_from_neighbours(
+        &self,
+        out: &mut [f32],
+        edges: Edges,
+        fill: impl Fn(u32, &[(u32, f32)], &mut [f32]) + Sync,
+    ) -> Result<()> {
+        let width = out.len() / self.vertices.len();
+        self.fill_tiles(out, |tile, out| {
+            let mut lists = TileEdges::default();
+            self.dataset.read_edges(tile, edges.direction(), &mut lists)?;
+            let rows = self.dataset.meta().tile_range(tile).zip(out.chunks_mut(width));
+            for ((vertex, out), ends) in rows.zip(lists.offsets.windows(2)) {
+                let terms: Vec<(u32, f32)> = (ends[0] as usize..ends[1] as usize)
+                    .filter(|&e| {
+                        edges.loops == Loops::Keep || (lists.neighbours[e] == vertex) == edges.loops.are_all()
+                    })
+                    .filter(|&e| edges.edge_type.is_none_or(|wanted| lists.types[e] == wanted))
+                    .map(|e| (lists.neighbours[e], if edges.weighted { lists.weights[e] } else { 1.0 }))
+                    .chain((edges.loops == Loops::One).then_some((vertex, 1.0)))
+                    .collect();
+                let skipped = if edges.loops == Loops::Last { terms.len().saturating_sub(1) } else { 0 };
+                fill(vertex, &terms[skipped..], out);
+            }
+            Ok(())
+        })
+    }
+
+    fn row<'m>(&self, matrix: &'m [f32], vertex: u32) -> &'m [f32] {
+        let width = matrix.len() / self.vertices.len();
+        &matrix[vertex as usize * width..][..width]
+    }
+
+    fn rows(&self, tile: TileId) -> Rows<'_> {
+        let stored = Stored::Tile(self.dataset.meta().tile_range(tile));
+        Rows { dataset: self.dataset, stored, vertices: self.part(&self.vertices, tile) }
+    }
+
+    fn part<'m, T>(&self, matrix: &'m [T], tile: TileId) -> &'m [T] {
+        let (ids, width) = (self.dataset.meta().tile_range(tile), matrix.len() / self.vertices.len());
+        &matrix[ids.start as usize * width..ids.end as usize * width]
+    }
+
+    /// Waking threads for fewer rows than this costs more than they save.
+    fn tiles_a_task(&self) -> usize {
+        512 / self.dataset.meta().tile_rows
+    }
+
+    fn fill_tiles(
+        &self,
+        matrix: &mut [f32],
+        fill: impl Fn(TileId, &mut [f32]) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let tile_entries = matrix.len() / self.vertices.len() * self.dataset.meta().tile_rows;
+        matrix
+            .par_chunks_mut(tile_entries)
+            .with_min_len(self.tiles_a_task())
+            .enumerate()
+            .try_for_each(|(tile, part)| fill(TileId(tile as u32), part))
+    }
+
+    fn sum_tiles(
+        &self,
+        blocks: usize,
+        add: impl Fn(TileId, &mut [Block]) -> Result<()> + Sync,
+    ) -> Result<Vec<Block>> {
+        let empty = || vec![Block::zeroed(); blocks];
+        (0..self.dataset.meta().tiles())
+            .into_par_iter()
+            .with_min_len(self.tiles_a_task().max(4))
+            .try_fold(empty, |mut sums, tile| add(TileId(tile), &mut sums).map(|()| sums))
+            .try_reduce(empty, |mut sums, more| {
+                binned::merge(&mut sums, &more);
+                Ok(sums)
+            })
+    }
+}
+
+/// A matrix of so many columns, as another type.
+fn convert(matrix: &[f32], columns: usize, from: Type, to: Type) -> Cow<'_, [f32]> {
+    const ROWS: usize = 512;
+    if from == to {
+        return matrix.into();
+    }
+    let mut out = vec![0.0; matrix.len() / from.words(columns) * to.words(columns)];
+    let bits = Types { operand: from, result: to }.converted_bits();
+    let convert = if to.is_rounded() { Bits::quantize } else { Bits::dequantize };
+    let parts =
+        out.par_chunks_mut(ROWS * to.words(columns)).zip(matrix.par_chunks(ROWS * from.words(columns)));
+    parts.for_each(|(out, rows)| convert(bits, out, rows, columns));
+    out.into()
 }
 
 /// For each value, the last of `nodes` that reads it.
@@ -321,4 +524,16 @@ fn last_uses(nodes: &[OpNode]) -> Vec<usize> {
         node.inputs.iter().for_each(|input| last_use[input.0] = at);
     }
     last_use
+}
+
+fn sum_by_column(out: &mut [f32], messages: &[impl AsRef<[f32]>]) {
+    for (column, out) in out.iter_mut().enumerate() {
+        let terms = || messages.iter().map(|message| message.as_ref()[column]);
+        let scale = terms().map(Scale::holding).max().unwrap_or_default();
+        *out = terms().map(|x| i64::from(round(x * scale.factor()))).sum::<i64>() as f32 * scale.unit();
+    }
+}
+
+fn add_rounded(sums: &mut [i64], row: &[f32], weight: f32, scale: Scale) {
+    sums.iter_mut().zip(row).for_each(|(sum, x)| *sum += i64::from(round(x * weight * scale.factor())));
 }

@@ -414,6 +414,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A drawn split of pairs depended on the order of the vertices](bug-drawn-pairs-follow-row-order.md)
 - [A failed run trained on, and commands then went back](bug-failed-run-trains-on.md)
 - [A frozen etcd was first called a cut in the network](bug-frozen-etcd-called-a-cut.md)
+- [A full backup stayed full after `keep_epochs` was lowered](bug-full-backup-never-recovers.md)
 - [A hand-over filled the workers' disks for good](bug-hand-over-fills-disks.md)
 - [A job that kept all its epochs was accepted, and filled its disks](bug-all-epochs-fill-the-disks.md)
 - [A killed `from_arrays` left a hidden copy of its arrays](bug-python-leaves-its-arrays.md)

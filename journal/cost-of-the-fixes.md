@@ -1,6 +1,6 @@
 # What the fixes since f70ca5ab cost
 
-The main job's epoch takes about 2 to 5% longer, which is within the host's noise. Its bits and its bytes between nodes are the same.
+The main job's epoch takes about 2 to 6% longer, which is within the host's noise. Its bits and its bytes between nodes are the same.
 
 `benchmarks/main_job.py --epochs 3` ran in turns on an EPYC of 32 cores. Other tenants took much of the host during the first three runs, so only the last three can be compared.
 
@@ -12,6 +12,13 @@ The main job's epoch takes about 2 to 5% longer, which is within the host's nois
 | 2 | cb0252b5 | 45.9 | 3,930 | 26 |
 | 3 | f70ca5ab | 43.5 | 3,700 | 16 |
 | 3 | cb0252b5 | 44.3 | 3,868 | 12 |
+
+The same was done again on a quiet host once every kept epoch had a third holder. All six runs ended with the hash `70934b2b100b8fca…`.
+
+| commit | seconds an epoch, by turn | processor seconds |
+|---|---|---|
+| f70ca5ab | 44.0, 46.7, 44.5 | 4,376, 4,032, 3,885 |
+| b526e1e2 | 47.0, 47.4, 45.7 | 4,021, 4,114, 3,937 |
 
 That covers the third holder of each epoch, and the work that is done twice against a processor's slips.
 These have changed too, and have not been timed: int8 and int16, attention, widths that fill no register, saving learned embeddings, draws on edges, the evaluation of links, and import.

@@ -11,6 +11,5 @@ The build was of the dev profile, with [third holders for all kept epochs](bug-o
 
 Epoch 1 had by then lost both of its first holders, and was on three other machines. The fullest node took 1.90 GB.
 
-**The hashes have yet to be held to an undisturbed run on the same dataset.** The losses are [the baseline's](baseline.md), but the hashes are not, even that of epoch 1, which came before any fault.
-The baseline's dataset was probably another import: at a tenth of the size, 075f0b3 gives one fingerprint, and f70ca5ab and this build another.
-At 0.4% of the size, f70ca5ab's reference and this build's give the same hash for this model.
+**Epoch 3 has the hash of [six undisturbed runs](cost-of-the-fixes.md),** three of them by f70ca5ab. Only the last epoch's was compared.
+[The baseline's](baseline.md) hashes differ, probably as its dataset came from the import of 075f0b3, which gives another fingerprint.

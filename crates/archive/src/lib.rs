@@ -50,7 +50,7 @@ pub use self::in_place::HeldShard;
 pub use self::keep::{Collected, Collection, mend_kept, records_from};
 pub use self::local_shards::complete_local_shards;
 pub use self::predecessor::Predecessor;
-use self::roll_call::{Calls, RollCall};
+use self::roll_call::{Calls, Deadline, RollCall};
 pub use self::verify::{Finding, Verification, verify};
 
 /// How many machines are asked at once for what any one of them can give.
@@ -275,8 +275,8 @@ impl Archive {
             roster.merge(theirs.roster.contacts());
         }
         self.calls.roster = roster;
-        let mut call = RollCall::begin(client.clone());
-        while call.age() < self.patience() {
+        let (mut call, mut deadline) = (RollCall::begin(client.clone()), Deadline::default());
+        while deadline.allows(call.age(), self.patience()) {
             call.listen(&mut self.calls, &mut self.answers);
             self.learn_assignment(&client);
             self.judge();
@@ -311,18 +311,18 @@ impl Archive {
         heard.map(|(name, it)| (name.clone(), Holder::Agent(client.to(name), it.address))).collect()
     }
 
-    /// How long to go on asking. An election is awaited if only a coordinator's word is missing.
-    fn patience(&self) -> Duration {
+    /// How long to go on asking, if a doubt may yet end. An election is awaited if only a coordinator's word is missing.
+    fn patience(&self) -> Option<Duration> {
         let are_enough =
             self.assignment.as_ref().is_some_and(|it| self.answers.are_enough(&it.spec, self.vantage));
         if self.saved.is_latest() || !self.answers.can_elect() {
-            PROMPT
+            None
         } else if self.follower.is_none() && !self.answers.have_all_caught_up() {
-            2 * STALL_DEADLINE
+            Some(2 * STALL_DEADLINE)
         } else if are_enough && !self.answers.are_led() {
-            STALL_DEADLINE - 2 * HEARTBEAT
+            Some(STALL_DEADLINE - 2 * HEARTBEAT)
         } else {
-            PROMPT
+            Some(PROMPT)
         }
     }
 

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use stratum_base::timeouts::HEARTBEAT;
+use stratum_base::timeouts::{HEARTBEAT, PROMPT};
 use stratum_cluster::net::{Client, Contact, Directory, Query, Roster};
 use stratum_cluster::process::{background, gather};
 use stratum_protocol::saved::Answers;
@@ -36,6 +36,21 @@ enum Reply {
     Alien(Machine),
     /// With the times at which it was asked for and came.
     Heartbeat(Machine, Option<Box<Heartbeat>>, Range<Duration>),
+}
+
+/// When a call gives up.
+#[derive(Default)]
+pub(super) struct Deadline(Duration);
+
+impl Deadline {
+    /// Whether a call of this `age` goes on, given its `patience` by what it has heard so far.
+    ///
+    /// One machine's news of an election ends the wait for that. The others still get [`PROMPT`] to bear it out.
+    pub fn allows(&mut self, age: Duration, patience: Option<Duration>) -> bool {
+        let Some(patience) = patience else { return age < PROMPT };
+        self.0 = self.0.max(patience.min(age + PROMPT));
+        age < self.0
+    }
 }
 
 /// Asks again and again, and hands over what has come.
@@ -130,4 +145,17 @@ impl RollCall {
             }
         });
     }
+}
+
+#[test]
+fn a_call_outlasts_the_election_that_it_has_waited_for() {
+    let gives_up_at = |elected: u64, then: Option<Duration>| {
+        let mut deadline = Deadline::default();
+        let patience = |age| if age <= elected { Some(Duration::from_secs(20)) } else { then };
+        (0..).find(|&age| !deadline.allows(Duration::from_secs(age), patience(age)))
+    };
+    assert_eq!(gives_up_at(8, Some(PROMPT)), Some(11));
+    assert_eq!(gives_up_at(8, None), Some(9));
+    assert_eq!(gives_up_at(19, Some(PROMPT)), Some(20));
+    assert_eq!(gives_up_at(99, None), Some(20));
 }

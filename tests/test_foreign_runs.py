@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 import graphs
-from faults import Underway, await_status
+from faults import Underway
 from harness import Run, grid, rewrite, wait_until
 from sites import Site
 from test_backup import status_once_known
@@ -197,14 +197,20 @@ def test_agents_that_have_outgrown_their_plan_say_so_with_no_train(lab):
 
 def test_agents_that_have_outgrown_their_plan_train_on_with_no_train(lab):
     """The old plan keeps every layer's rows, and the new one cannot."""
-    model = {"kind": "gcnii", "num_layers": 16, "hidden_channels": 32}
-    site = Site(lab, model, graph=graphs.directed(6000, 6000))
+    model = {"kind": "gcnii", "num_layers": 48, "hidden_channels": 32}
+    stated = {"cores": 2, "core_gflops": 100, "disk_rate": "100MB/s"}
+    site = Site(lab, model, graph=graphs.directed(36_000, 36_000), **stated)
     peak_bytes = json.loads((site.run.folder / "plan.json").read_text())["peak_node_bytes"]
-    stop_and_outgrow(lab, site, peak_bytes - 500_000)
-    for name in site.agents:
-        site.agents[name] = site.join(name, site.address)
-    await_status(lab, site.run.latest_epoch() + 3, site.run)
-    assert any("needs more memory" in it.log.read_text() for it in site.agents.values())
+    # More than a budget's slack, so that the old plan's nodes do fail.
+    stop_and_outgrow(lab, site, peak_bytes - 22_000_000)
+    agents = [site.join(name, site.address) for name in site.agents]
+    goal = status_once_known(lab, site.run)["epoch"] + 3
+
+    def has_trained_on() -> bool:
+        return status_once_known(lab, site.run)["epoch"] >= goal
+
+    wait_until("more epochs", has_trained_on)
+    assert any("needs more memory" in it.log.read_text() for it in agents)
     site.underway.conclude()
 
 

@@ -33,6 +33,8 @@ def test_relays_are_chosen_for_narrow_uplinks_and_send_less(lab, precision, pins
     dataset, crossed = lab.fresh("dataset"), []
     lab.stratum("generate", dataset, "--vertices=20000", "--edges=300000", "--mixing=1")
     racks = {"machines": 8, "racks": 2, "link_rate": "1Gbit/s", "uplink_rate": "500Mbit/s"}
+    # Relays do not pay on cores as slow as a busy host's measure.
+    racks |= {"core_gflops": 100, "disk_rate": "1GB/s"}
     for pin in [{}, {"relays": False}]:
         job = lab.job(
             dataset,

@@ -1,6 +1,8 @@
 """A job that Slurm has queued again holds its run up, and nobody has stopped that."""
 
 import json
+import os
+import re
 import shutil
 import signal
 import time
@@ -157,6 +159,46 @@ def test_so_is_the_cancelling_of_a_job_that_waits(isolated, short_folder):
     site.ask("scancel", "1")
     await_state(lab, underway.run, "stopped")
     assert underway.run.events()[-1]["event"] == "stopped"
+
+
+def test_stalled_seconds_grow_while_a_job_waits_and_do_not_fall_when_it_ends_unseen(
+    isolated, short_folder
+):
+    lab, (site, underway) = isolated, start(isolated, short_folder)
+
+    def stalled_seconds() -> float:
+        metrics = lab.start("report", underway.run, "--metrics").finish(code=None)
+        found = re.search(r"^stratum_stalled_seconds_total\S* (\S+)", metrics, re.MULTILINE)
+        return float(found[1]) if found else 0
+
+    site.ask("scontrol", "requeuehold", "1")
+    wait_until("the requeue", lambda: state_of_job(site) == "PENDING")
+    wait_until("the stall", lambda: "queued job 1" in open_stall(underway.run))
+    before = wait_until("a count", stalled_seconds)
+    wait_until("a higher count", lambda: stalled_seconds() > before + 1)
+    underway.train.kill()
+    underway.train.wait()
+    during = wait_until("a count", stalled_seconds)
+    site.ask("scancel", "1")
+    await_state(lab, underway.run, "stopped")
+    assert wait_until("a count", stalled_seconds) >= during
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the limit is the site's to lift")
+def test_a_run_goes_on_though_slurm_holds_its_job_for_too_many_requeues(isolated, short_folder):
+    """It takes five lost hosts, so `squeue` gives that reason for an administrator's hold."""
+    sed = "sed 's/job requeued in held state/JobHoldMaxRequeue/'"
+    script = f'#!/bin/sh\n{shutil.which("squeue")} "$@" | {sed}\n'
+    (squeue := short_folder / "squeue").write_text(script)
+    squeue.chmod(0o755)
+    isolated.environment["PATH"] = f"{short_folder}:{os.environ['PATH']}"
+    lab, (site, underway) = isolated, start(isolated, short_folder)
+    site.ask("scontrol", "requeuehold", "1")
+    await_state(lab, underway.run, "stalled", "Have it released")
+    try:
+        wait_until("a job that runs", lambda: state_of_job(site) == "RUNNING", seconds=5)
+    except AssertionError as error:
+        raise TimeoutError from error
 
 
 @pytest.mark.parametrize("comer", ["job", "train"])

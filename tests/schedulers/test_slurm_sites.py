@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -75,6 +76,21 @@ def test_a_job_that_was_renamed_gets_no_second(lab, site):
     assert "`scancel 1`" in answer_to(lab, job.update(optimizer={"lr": 0.5}))
     site.ask("scancel", "1")
     assert "job 2 is pending" in answer_to(lab, job)
+
+
+BY_A_VARIABLE = pytest.param(
+    "JOB={}; stratum train $JOB",
+    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a shell can tell"),
+)
+
+
+@pytest.mark.parametrize("line", ["exec stratum train {}", BY_A_VARIABLE])
+def test_nor_does_one_of_the_users_own_script_that_has_never_started(lab, site, line):
+    job, other = job_on(lab, site), job_on(lab, site)
+    script = "--wrap=" + line.format(Path(job).name)
+    site.ask("sbatch", "--hold", "--nodes=2", f"--chdir={Path(job).parent}", script)
+    assert "job 1 is training" in answer_to(lab, job)
+    assert "job 2 is" in answer_to(lab, other.update(cluster={"sbatch": ["--hold"]}))
 
 
 def test_a_notice_lasts_for_the_grace_time(lab, site):

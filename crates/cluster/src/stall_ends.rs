@@ -23,7 +23,8 @@ impl StallEnds {
 
     /// The run was still stalled at `last_seen`.
     pub fn note(folder: &RunFolder, last_seen: f64) -> Result<()> {
-        folder.write(STALLS, &Self { last_seen, ..Self::read(folder) })
+        let ends = Self::read(folder);
+        folder.write(STALLS, &Self { last_seen: last_seen.max(ends.last_seen), ..ends })
     }
 
     /// Ends the stall that an earlier command has left open in the `log`, if there is one.

@@ -12,7 +12,7 @@ use stratum_base::{NodeId, Partition, Stage, bad_input};
 use stratum_cluster::run_folder::{DATASET, EVENTS, JOB, NODES, PLAN, RunFolder};
 use stratum_cluster::stall_ends::StallEnds;
 use stratum_graph::Meta;
-use stratum_job::{Job, Launcher};
+use stratum_job::Job;
 
 use crate::history::{History, Outage};
 
@@ -127,10 +127,7 @@ impl Snapshot<'_> {
 
     /// Time in all stalls so far. One that lasts counts as far as is on record, so that the sum never falls.
     pub(crate) fn stalled_seconds(&self) -> f64 {
-        // Under Slurm no command need be alive in a stall, and others log its end.
-        let is_slurms = self.job.as_ref().is_some_and(|job| job.cluster.launcher == Launcher::Slurm);
-        let so_far = |it: &Outage| if is_slurms { self.time } else { self.last_seen(it) };
-        self.outages().fold(0.0, |total, it| total + (it.ended.unwrap_or(so_far(&it)) - it.began))
+        self.outages().fold(0.0, |total, it| total + (it.ended.unwrap_or(self.last_seen(&it)) - it.began))
     }
 
     /// Bytes of the latest epoch, by the machines that they left and reached.

@@ -4,6 +4,7 @@
 //! writes its result under `RUN/slurm/`, which all machines see, and it is followed only by the request that made it.
 
 pub mod attrition;
+mod own_scripts;
 pub mod parts;
 mod submission;
 
@@ -15,7 +16,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
@@ -26,11 +27,12 @@ use stratum_base::timeouts::{HEARTBEAT, POLL, SCHEDULER_POLL, SILENCE, STANDSTIL
 use stratum_base::{BadInput, Corrupt, Diverged, Refused};
 use stratum_cluster::disk;
 use stratum_cluster::events::{Event, LogState, merge_claims, witnessed_since};
-use stratum_cluster::process::executable;
+use stratum_cluster::process::{executable, unix_time};
 use stratum_cluster::run_folder::{CREDENTIALS, EVENTS, RunFolder, SLURM, open_own};
 use stratum_cluster::slurm::{
     CLUSTER, ask, is_in_allocation, is_unknown_job, leave_allocation, on_cluster_of, own_start,
 };
+use stratum_cluster::stall_ends::StallEnds;
 use stratum_job::{ClusterSpec, Job, Launcher};
 use stratum_launcher::machines_with_spares;
 use stratum_launcher::queue::{log_deserted_job, log_end_of_hold, log_hold, note_trainer, wait_for_job};
@@ -228,7 +230,8 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
             .find_map(|verb| queued_as(folder, &name_of(verb)).map(|id| Some((verb, id?))).transpose());
         match queued.transpose()? {
             None => {
-                if let Some(id) = trainer_by_another_name(folder)? {
+                let waiting = || own_scripts::waiting_trainer(folder, cluster);
+                if let Some(id) = trainer_by_another_name(folder)?.or_else(waiting) {
                     return Err(refusal(&id, folder, " under a name or a script of your own"));
                 }
                 let _ = log_end_of_hold(folder);
@@ -259,13 +262,23 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
         ensure!(!user.has_interrupted(), "interrupted");
     };
     let is_running = AtomicBool::new(false);
+    // A job that waits has no command to note that the run's stall lasts.
+    let on_state = |state: &str, asked: Duration| {
+        is_running.store(state.starts_with("running"), Ordering::Relaxed);
+        if verb == TRAIN
+            && ["pending", "suspended"].iter().any(|it| state.starts_with(it))
+            && folder.path(EVENTS).exists()
+        {
+            _ = StallEnds::note(folder, asked.as_secs_f64());
+        }
+    };
     let outcome = std::thread::scope(|scope| {
         let (_following, ended) = mpsc::channel::<()>();
         let (id, is_running) = (&id, &is_running);
         if verb == TRAIN {
             scope.spawn(move || tell_untold_stalls(id, folder, is_running, &ended, user));
         }
-        follow(id, folder, is_running, user)
+        follow(id, folder, on_state, user)
     });
     if verb == TRAIN && outcome.is_err() {
         let _ = log_end_of_hold(folder);
@@ -383,7 +396,9 @@ fn queued_as(folder: &RunFolder, name: &str) -> Result<Option<String>> {
 }
 
 /// Ctrl-C cancels the job and waits for it to go. Any other signal leaves it running.
-fn follow(id: &str, folder: &RunFolder, is_running: &AtomicBool, user: &User) -> Result<()> {
+///
+/// `on_state` gets each state of the job in the queue, with the Unix time just before Slurm was asked for it.
+fn follow(id: &str, folder: &RunFolder, on_state: impl Fn(&str, Duration), user: &User) -> Result<()> {
     let log = &folder.path(format!("slurm-{id}.log"));
     let (mut relay, mut last_state, mut due, mut cancelled) =
         (Relay::default(), String::new(), Instant::now(), false);
@@ -391,7 +406,7 @@ fn follow(id: &str, folder: &RunFolder, is_running: &AtomicBool, user: &User) ->
         if user.stop.load(Ordering::Relaxed) && !std::mem::replace(&mut cancelled, true) {
             ask(on_cluster_of(folder, "scancel").arg(id))?;
         }
-        let mut state = State::Unknown;
+        let (mut state, asked) = (State::Unknown, unix_time());
         if Instant::now() >= due {
             (state, due) = (state_of(id, folder)?, Instant::now() + SCHEDULER_POLL);
         }
@@ -405,7 +420,7 @@ fn follow(id: &str, folder: &RunFolder, is_running: &AtomicBool, user: &User) ->
         }
         relay.pass_on(log, user)?;
         if let State::Queued(state) = &state {
-            is_running.store(state.starts_with("running"), Ordering::Relaxed);
+            on_state(state, asked);
         }
         match state {
             State::Ended(0) => return Ok(()),

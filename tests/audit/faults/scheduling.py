@@ -7,7 +7,7 @@ import psutil
 from ..copies import whole_epochs
 from ..departures import NOTICE_SECONDS
 from ..machines import Machine, sh
-from ..stalls import REPORT_SECONDS
+from ..stalls import EPOCHS_THAT_PROVE_RECOVERY, REPORT_SECONDS
 from ..strike import Strike, destroyed, frozen, powered_off
 from ..testbed import wait_for
 from .kinds import fault
@@ -50,7 +50,7 @@ def freeze_agent_of_batch_host(strike):
     host = _batch_host(strike, has_nodes=True)
     strike.announce("must", host)
     with frozen(host.processes("supervisor") + host.processes("agent")):
-        await_epochs(strike)
+        await_epochs(strike, 2 * EPOCHS_THAT_PROVE_RECOVERY)
     yield
 
 

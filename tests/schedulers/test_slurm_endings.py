@@ -39,6 +39,18 @@ def test_a_cancelled_run_resumes_from_the_mirrors_of_machines_that_it_no_longer_
     assert lab.train(job).history() == lab.reference(job).history()
 
 
+def test_a_copy_of_a_run_does_not_meet_the_originals_stores(lab, job):
+    lab.train(job)
+    copy = shutil.copytree(job.run, lab.fresh("copy"))
+    lab.train(job.update(training={"epochs": 12}))
+    job.update(run=copy.name)
+    for command in (["predict", copy, "a.npy"], ["verify", copy, "--recompute=6"], ["train", job]):
+        assert "is a copy of the run" in lab.stratum(*command, code=2).stderr
+    shutil.rmtree(copy / "credentials")
+    lab.stratum("predict", copy, "a.npy")
+    assert "wrote epoch 6" in lab.stratum("export", copy, "weights").stderr
+
+
 def test_a_node_that_slurm_signals_before_its_agent_is_no_fault(lab, job):
     underway = Underway(lab, job)
     underway.save_more()

@@ -29,6 +29,7 @@ use crate::parts::Parts;
 use crate::pass::{borrow_machines, find_run};
 use crate::sbatch;
 use crate::session::Session;
+use crate::train::origin::check_is_no_copy;
 
 type TakeResults<'a> = Box<dyn FnOnce(&mut Session) -> Result<()> + 'a>;
 
@@ -85,6 +86,7 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
     }
     let (folder, assignment) = find_run(run, dataset, &|| user.go_on())?;
     let job = assignment.subject.job.clone();
+    check_is_no_copy(&folder, &job, &job)?;
     let epoch = latest_saved(&Place { run: run.into(), join: None }, epoch)?.epoch;
     folder.state()?.verdicts(Some(&assignment)).require_trusted(epoch)?;
     check_room(&assignment.subject, embeddings, &folder, (!in_parts).then_some(out))?;

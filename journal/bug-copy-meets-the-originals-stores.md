@@ -1,0 +1,16 @@
+# A copy of a run's folder lost its epochs to the original's later ones
+
+**Found by** the testing of Ray and Slurm.
+
+**How it showed.** A run was copied at epoch 6 and trained on to 40. After a `predict` on the copy, that had the original's last epochs, and its own were pruned.
+
+**Cause.** Hosts keep a run's store in `scratch` under the id of its credentials, which a copy shares. Agents found the original's stores, and the collection took the longest
+commit log. [The guard on copies](bug-copy-shares-machines-and-backup.md) covered only `train`, and left Slurm out because its agents end with the job. Their stores do not.
+
+**Fix.** The guard covers `predict`, `verify --recompute` and Slurm. The user removes the copy's `credentials/`, as the manual already said for training.
+
+**Test.** `tests/schedulers/test_slurm_endings.py::test_a_copy_of_a_run_does_not_meet_the_originals_stores`.
+
+**Not chosen.** Renewing the copy's credentials unasked would cut it off from the machines, should it be put back in the original's place.
+
+**What stays.** Once the original is moved or out of sight, a copy looks like an old image of the run's folder, and catches up with the machines as that must.

@@ -3,12 +3,13 @@
 import shutil
 
 import psutil
+import pytest
 
 import graphs
 from faults import status
 from harness import grid, wait_until
 from sites import MANUAL
-from test_passes import end, join
+from test_passes import end, job_by_hand, join
 
 
 def test_a_prediction_leaves_a_run_that_finished_unattended_readable(lab):
@@ -45,3 +46,14 @@ def test_a_run_whose_collection_was_cut_short_does_not_leave_its_machines(lab):
         for records in list(job.run.folder.glob(f"kept/**/{name}")):
             records.unlink()
     assert "saved epoch 6 is only on them" in lab.stratum("train", job, code=2).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="no other place is known")
+def test_a_run_outlives_its_folders_disk_once_its_machines_are_wiped(lab):
+    train = lab.start("train", job := job_by_hand(lab))
+    for command in [train, *join(lab, job, train, "ab", "--exit-when-done")]:
+        command.finish()
+    for place in (job.run, lab.folder / "a", lab.folder / "b"):
+        shutil.rmtree(place)
+    lab.start("export", job.run, weights := lab.fresh("weights")).finish(code=None)
+    assert weights.read_bytes()

@@ -320,9 +320,10 @@ class Collector:
         state = json.loads(self._stratum("status", "--json") or "{}").get("state", "stalled")
         self.ended = self.ended + 1 if state in ("finished", "stopped") else 0
         self.stalled = self.stalled + 1 if state == "stalled" and self._has_moved() else 0
-        # Ever more rarely in a stall, since machines do not shrink while they hear a command.
-        if self.ended >= LOOKS_AT_THE_END or (self.stalled > 1 and self.stalled.bit_count() == 1):
-            self.ended = 0
+        # Ever more rarely, since a collection that fails may have filled a disk, and machines do
+        # not shrink while they hear a command.
+        turns = self.ended / LOOKS_AT_THE_END, self.stalled / 2
+        if any(it >= 1 and math.log2(it).is_integer() for it in turns):
             self._stratum("collect")
 
     def _has_moved(self) -> bool:

@@ -69,6 +69,16 @@ def test_a_run_whose_folder_is_out_of_reach_gives_its_machines_back(lab, site, j
     assert site.reserved_machines() == 0
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a backup has each epoch only once")
+def test_so_does_one_that_has_a_whole_backup(lab, site, job):
+    finish_unattended(lab, job.update(training={"backup": "backup"}), 50)
+    job.run.folder.rename(lab.fresh("away"))
+    wait_until("the backup", lambda: any(lab.folder.glob("backup/*/epochs/000050*/manifest.json")))
+    lab.start("collect", job.run).finish(code=None)
+    if site.reserved_machines():
+        raise TimeoutError
+
+
 def test_a_collector_leaves_a_run_that_trains_and_the_checks_that_are_due(lab, site, job):
     job.update(cluster={"replace_after_seconds": 600})
     train = lab.start("train", job.update(training={"recompute_every": 290, "epochs": 300}))
@@ -94,15 +104,14 @@ def test_a_collector_completes_the_backup(lab, site, job, command, out):
     (node := psutil.Process(job.run.events("node_started")[-1]["pid"])).suspend()
     train.kill()
     train.wait()
-    # The machines cannot get any further with it.
+    # The machines cannot get any further with it, as only the command will see it again.
     away = (lab.folder / "backup").rename(lab.fresh("away"))
     node.resume()
     wait_until("the end", lambda: status(lab, job.run)["state"] == "finished")
-    shutil.rmtree(lab.folder / "backup", ignore_errors=True)
-    away.rename(lab.folder / "backup")
-    lab.stratum(command, job.run, *out)
+    script = f'mkdir -p backup && mount --bind {away} backup && exec "$@"'
+    lab.run("unshare", "--mount", "sh", "-c", script, "-", lab.binary, command, job.run, *out)
     assert site.reserved_machines() == 0
-    lab.stratum("export", "backup", "weights", "--epoch", 300)
+    lab.stratum("export", away, "weights", "--epoch", 300)
 
 
 def test_a_collector_gives_way_to_the_user(lab, site, job):
@@ -237,14 +246,40 @@ runpy.run_module("stratum._ray", run_name="__main__")
 """
 
 
-def test_a_crash_at_any_step_of_giving_back_loses_no_epoch_and_no_machine(lab, site, job):
-    (source := lab.fresh("shim", ".c")).write_text(KILLED_AT_THE_ROSTER)
+def shim_of(lab, text: str) -> str:
+    (source := lab.fresh("shim", ".c")).write_text(text)
     lab.run("cc", "-shared", "-fPIC", "-o", shim := source.with_suffix(".so"), source)
+    return str(shim)
+
+
+SLOW_BACKUP = """
+#include <unistd.h>
+int rename(const char *from, const char *to) {
+    int (*real)(const char *, const char *) = dlsym(RTLD_NEXT, "rename");
+    if (strstr(to, "/backup/") && strstr(to, "/manifest.json")) sleep(1);
+    return real(from, to);
+}
+"""
+
+
+def test_train_completes_the_backup_first_and_a_collector_takes_over_from_it(lab, site, job):
+    crash = {"LD_PRELOAD": shim_of(lab, KILLED_AT_THE_ROSTER + SLOW_BACKUP), "CRASH": "before"}
+    job.update(training={"epochs": 3, "backup": "backup"})
+    lab.stratum("train", job, env=crash, code=-signal.SIGKILL)
+    for epoch in range(4):
+        lab.stratum("export", "backup", lab.fresh("weights"), "--epoch", epoch)
+    lab.stratum("collect", job.run)
+    assert site.reserved_machines() == 0 and len(job.run.events("finished")) == 1
+    assert exported_epoch(lab, job) == 3
+
+
+def test_a_crash_at_any_step_of_giving_back_loses_no_epoch_and_no_machine(lab, site, job):
+    shim = shim_of(lab, KILLED_AT_THE_ROSTER)
     (python := lab.fresh("python")).write_text(
         KILLED_AT_THE_RESERVATION.format(python=sys.executable)
     )
     python.chmod(0o700)
-    crashes = [{"LD_PRELOAD": str(shim), "CRASH": when} for when in ("before", "after")]
+    crashes = [{"LD_PRELOAD": shim, "CRASH": when} for when in ("before", "after")]
     steps = [
         "before kill",
         "after kill",

@@ -151,31 +151,29 @@ pub fn is_begun(folder: &RunFolder, job: &Job) -> bool {
     backup.is_some_and(|it| it.newest().is_some() && it.require_open_to(folder).is_ok())
 }
 
-/// Keeps the backup of a run that this command follows, if the job has one.
+/// Keeps the backup of a run that this command follows.
 pub struct Backups {
-    keeper: Option<Keeper>,
+    keeper: Keeper,
     has_warned: bool,
 }
 
 impl Backups {
-    pub fn start(folder: &RunFolder, job: &Job) -> Result<Self> {
-        let Some(location) = job.training.backup.clone() else {
-            return Ok(Self { keeper: None, has_warned: false });
-        };
+    /// `None` if the job has no backup.
+    pub fn start(folder: &RunFolder, job: &Job) -> Result<Option<Self>> {
+        let Some(location) = job.training.backup.clone() else { return Ok(None) };
         let RunId { run, writer } = folder.identify(None, None)?;
         // Machines may have got further since. Until the keeper knows, `status` asks the backup.
         folder.remove(BACKUP)?;
         let (place, home) = (Place { run: folder.0.clone(), join: None }, folder.clone());
         let scratch = folder.path(format!(".backup-{run}"));
         let keeper = Keeper::start(place, writer, location, scratch, move |it| _ = home.write(BACKUP, it));
-        Ok(Self { keeper: Some(keeper), has_warned: false })
+        Ok(Some(Self { keeper, has_warned: false }))
     }
 
     /// Takes note of the latest saved epoch, and warns once of each spell of failures. It never waits.
     pub fn poll(&mut self, saved: Epoch, user: &User) {
-        let Some(keeper) = &mut self.keeper else { return };
-        keeper.on_saved(saved);
-        let Progress { location, error, .. } = keeper.progress();
+        self.keeper.on_saved(saved);
+        let Progress { location, error, .. } = self.keeper.progress();
         if let (false, Some(error)) = (std::mem::replace(&mut self.has_warned, error.is_some()), error) {
             user.warn(format_args!("the backup at {location} falls behind, and training goes on: {error}"));
         }
@@ -183,9 +181,7 @@ impl Backups {
 
     /// Brings the backup up to the run's end, with its marks on wrong epochs, unless it fails or falls silent.
     pub fn finish(self, user: &User, meanwhile: impl Fn()) {
-        if let Some(Progress { location, epoch, error: Some(error) }) =
-            self.keeper.map(|it| it.finish(meanwhile))
-        {
+        if let Progress { location, epoch, error: Some(error) } = self.keeper.finish(meanwhile) {
             let has = epoch.map_or(String::new(), |epoch| format!("has epoch {epoch}, and "));
             user.warn(format_args!(
                 "the backup at {location} {has}was not completed: {error}. `stratum train` tries again"

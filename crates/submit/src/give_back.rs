@@ -1,24 +1,27 @@
-//! The one place where machines are let go, which is only after the run's folder has all that they keep.
+//! The one place where machines are let go, which is only after the run's folder and its backup have all that
+//! they keep.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use stratum_archive::{Archive, Collected, Collection, Holder, Place};
 use stratum_base::bad_input;
-use stratum_base::timeouts::{HEARTBEAT, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, REPLACE_AFTER, SILENCE};
 use stratum_cluster::disk::{self, store_at};
+use stratum_cluster::events::{Event, Log};
 use stratum_cluster::process::background;
-use stratum_cluster::run_folder::{DISMISSED, RAY, ROSTER, RunFolder};
+use stratum_cluster::run_folder::{DISMISSED, EVENTS, RAY, ROSTER, RunFolder};
 use stratum_job::{Job, Launcher};
 use stratum_launcher::{Search, release_ray_machines};
 use stratum_protocol::{Epoch, Machine, REDO, listed};
 
 use crate::backup::Backups;
 use crate::session::Session;
-use crate::{Recovery, User};
+use crate::{Recovery, User, places};
 
 impl Session<'_> {
-    /// Collects the kept epochs as two copies, reads them back, and only then lets real machines go.
+    /// Collects the kept epochs as two copies, reads them back, completes the backup, and only then lets real machines go.
     ///
     /// Otherwise the machines are kept. That is a failure if the latest epoch is what they are kept for.
     pub fn give_back_machines(&mut self) -> Result<()> {
@@ -37,7 +40,9 @@ impl Session<'_> {
         };
         let again =
             "run `stratum train` with the run's job again, and stop it with Ctrl-C if it is not to go on";
-        let Collected { latest, missing, awaited, .. } = match self.collect(launcher) {
+        let collected = self.collect(launcher);
+        self.complete_backup()?;
+        let Collected { latest, missing, awaited, .. } = match collected {
             Ok(collected) => collected,
             Err(error) => bail!("{fate}: {error:#}. Once that is mended, {again}"),
         };
@@ -80,11 +85,9 @@ impl Session<'_> {
         self.linger(2 * HEARTBEAT, |session| session.statuses.is_empty())
     }
 
-    /// Returns once the backup of a run that has ended unattended is whole, or has failed and `status` says why.
-    ///
-    /// Its machines leave the backup to any command that they hear.
-    pub fn complete_backup(&mut self, job: &Job) -> Result<()> {
-        let (backups, user) = (Backups::start(&self.folder, job)?, self.user);
+    /// Returns once the backup that this command keeps, if any, is whole, or has failed and said so.
+    pub fn complete_backup(&mut self) -> Result<()> {
+        let (Some(backups), user) = (self.backups.take(), self.user) else { return Ok(()) };
         std::thread::scope(|scope| {
             let thread = scope.spawn(|| backups.finish(user, || {}));
             while !thread.is_finished() {
@@ -97,6 +100,27 @@ impl Session<'_> {
     /// As [`Self::give_back_machines`], for a command whose own outcome must not be hidden by trouble here.
     pub fn try_to_give_back_machines(&mut self) {
         self.give_back_machines().unwrap_or_else(|error| self.user.warn(format!("{error:#}")));
+    }
+
+    /// Stops the machines of the `earlier` job, which the user's `job` cannot go on with. Returns whether they have the run.
+    fn stop_earlier(
+        &mut self,
+        earlier: &Job,
+        job: &Job,
+        recovery: &Recovery,
+        patience: Duration,
+    ) -> Result<bool> {
+        self.given_up.clone_from(&recovery.gone);
+        let Some(mut theirs) = self.find_cluster(earlier, false)?.assignment else { return Ok(false) };
+        places::relocate(&mut theirs, earlier);
+        self.readdress(&mut theirs);
+        self.follow(theirs)?;
+        self.rest(patience)?;
+        // A backup that the run goes back to has more than they do.
+        if job.training.backup == earlier.training.backup && !recovery.redo_lost {
+            self.backups = Backups::start(&self.folder, job)?;
+        }
+        Ok(true)
     }
 
     fn collect(&mut self, launcher: Launcher) -> Result<Collected> {
@@ -159,7 +183,7 @@ pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery
             }
         } else if launcher == Launcher::Ray && folder.path(RAY).exists() && !is_given_up {
             // They were never given back, and Ray knows where they are.
-            stop_and_collect(folder, &earlier, recovery, user)?;
+            say_farewell(folder, &earlier, job, recovery, user)?;
         }
         return Ok(());
     }
@@ -184,7 +208,7 @@ pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery
             "the run cannot leave the machines of its earlier launcher: {why}. Start their agents, or run the job as \
              it was and stop it with Ctrl-C. Only if they are gone for good, add `{flag}`"
         ),
-        None if is_remote => stop_and_collect(folder, &earlier, recovery, user),
+        None if is_remote => say_farewell(folder, &earlier, job, recovery, user),
         None => folder.remove(ROSTER),
     }
 }
@@ -198,16 +222,18 @@ fn uncollected(folder: &RunFolder, saved: Epoch) -> Vec<Epoch> {
     latest.map_or(vec![saved], |it| it.keeping().review(records(), &held, &held).lacking)
 }
 
-fn stop_and_collect(folder: &RunFolder, earlier: &Job, recovery: &Recovery, user: &User) -> Result<()> {
+fn say_farewell(
+    folder: &RunFolder,
+    earlier: &Job,
+    job: &Job,
+    recovery: &Recovery,
+    user: &User,
+) -> Result<()> {
     user.note("the job names another launcher, so the run's machines are stopped and collected from first");
-    let earlier = &crate::places::distrust(earlier, folder, user);
+    let earlier = &places::distrust(earlier, folder, user);
     let mut session = Session::open(earlier, None, folder.clone(), user)?;
-    session.given_up.clone_from(&recovery.gone);
     session.is_farewell = true;
-    if let Some(mut theirs) = session.find_cluster(earlier, false)?.assignment {
-        crate::places::relocate(&mut theirs, earlier);
-        session.follow(theirs)?;
-        session.rest(SILENCE)?;
+    if session.stop_earlier(earlier, job, recovery, SILENCE)? {
         session.give_back(recovery.redo_lost)?;
         ensure!(
             session.done,
@@ -216,4 +242,24 @@ fn stop_and_collect(folder: &RunFolder, earlier: &Job, recovery: &Recovery, user
         session.retire_etcd()?;
     }
     session.forget_roster()
+}
+
+/// Stops a run that only the earlier build can train, and collects it. This build cannot even read from that one's agents.
+pub fn stop_stranded(
+    folder: &RunFolder,
+    earlier: &Job,
+    job: &Job,
+    recovery: &Recovery,
+    user: &User,
+) -> Result<()> {
+    user.note("this build cannot train the run on, so it is stopped, and its epochs are collected");
+    let earlier = &places::distrust(earlier, folder, user);
+    let mut session = Session::open(earlier, None, folder.clone(), user)?;
+    // Only for a command with the log does the launcher replace those agents.
+    session.log = Some(Log::open(&folder.path(EVENTS))?);
+    if session.stop_earlier(earlier, job, recovery, REPLACE_AFTER)? {
+        session.close_log(&Event::Stopped { epoch: session.told().epoch })?;
+        session.give_back_machines()?;
+    }
+    Ok(())
 }

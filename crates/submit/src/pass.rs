@@ -15,13 +15,14 @@ use stratum_base::{NodeId, bad_input};
 use stratum_cluster::assignment::{Assignment, Subject};
 use stratum_cluster::net::{Client, Query};
 use stratum_cluster::parts::Part;
-use stratum_cluster::run_folder::{ASSIGNMENT, RunFolder};
+use stratum_cluster::run_folder::{ASSIGNMENT, RAY, RunFolder};
 use stratum_job::Launcher;
 use stratum_planner::{Findings, Move, Running, replan};
 use stratum_protocol::monitor::Event;
 use stratum_protocol::{Cause, Goal, Machine, Phase, listed};
 
 use crate::User;
+use crate::backup::Backups;
 use crate::counting::need_to_plan;
 use crate::machines::emulated_machines;
 use crate::parts::Rows;
@@ -89,6 +90,8 @@ pub fn borrow_machines<'a>(
         let machines = emulated_machines(&mut assignment, &session.folder);
         session.emulate(&job, &machines)?;
     } else {
+        // The run has ended with no command, or one that was cut short before Ray had the machines back.
+        let is_uncollected = !session.folder.state()?.has_ended || session.folder.path(RAY).exists();
         let found = session.find_cluster(&job, false)?;
         let runs = session.statuses.values().filter_map(|status| status.heartbeat.run.as_ref());
         let has_failed = runs.max_by_key(|run| run.version()).is_some_and(|run| run.phase == Phase::Failed);
@@ -98,9 +101,12 @@ pub fn borrow_machines<'a>(
             !(found.is_live && is_training),
             "the machines are still training this run; wait for it, or stop it first"
         );
+        if is_uncollected && found.assignment.is_some() && job.cluster.launcher.outlives_the_command() {
+            session.backups = Backups::start(&session.folder, &job)?;
+            session.complete_backup()?;
+        }
         assignment = found.assignment.unwrap_or(assignment);
         if found.is_live {
-            session.complete_backup(&job)?;
             session.readdress(&mut assignment);
         }
     }

@@ -29,6 +29,7 @@ use crate::machines::plan;
 use crate::pass::{borrow_machines, find_run};
 use crate::sbatch;
 use crate::session::Session;
+use crate::train::origin::check_is_no_copy;
 use crate::watched::Watched;
 use crate::{News, User};
 
@@ -44,6 +45,7 @@ pub fn recompute(
 ) -> Result<Recomputed> {
     let (folder, assignment) = find_run(run, dataset, &|| user.go_on())?;
     let job = assignment.subject.job.clone();
+    check_is_no_copy(&folder, &job, &job)?;
     let verdict_file = format!("{SLURM}/recomputed.json");
     if let Some(it) = assignment.subject.inherited.as_ref().filter(|it| (1..=it.epoch).contains(&epoch)) {
         bad_input!("epoch {epoch} was taken over from {}, so recompute it in that run", it.run);
@@ -92,11 +94,12 @@ pub fn recompute(
     if job.cluster.launcher == Launcher::Slurm && session.folder.path(SLURM).exists() {
         session.folder.write(&verdict_file, &verdict)?;
     }
-    session.try_to_give_back_machines();
     let is_trusted = session.assignment().subject.job.training.backup.is_some();
     if is_news && (is_trusted || backup::is_begun(&session.folder, &job)) {
-        Backups::start(&session.folder, &job)?.finish(user, || {});
+        session.backups = Backups::start(&session.folder, &job)?;
+        session.complete_backup()?;
     }
+    session.try_to_give_back_machines();
     Ok(verdict)
 }
 

@@ -43,6 +43,7 @@ use stratum_protocol::{AssignmentId, Epoch, Goal, Machine, Stall, Time};
 use stratum_supply::Source;
 use stratum_wire::{Credentials, Listener};
 
+use crate::backup::Backups;
 use crate::cut_off::CutOff;
 use crate::ids::Ids;
 use crate::initial::InitialShards;
@@ -136,6 +137,8 @@ pub struct Session<'a> {
     renewed: (u64, Option<Time>),
     /// Set by [`Self::give_back_machines`] alone, once the agents are no longer needed.
     pub done: bool,
+    /// The backup that this command keeps. It is completed before machines are given back.
+    pub(crate) backups: Option<Backups>,
     /// Whether this is `stratum collect`, which no user has started.
     pub is_collector: bool,
     /// See [`Assignment::is_farewell`].
@@ -222,6 +225,7 @@ impl<'a> Session<'a> {
             etcd: None,
             renewed: (0, None),
             done: false,
+            backups: None,
             is_collector: false,
             is_farewell: false,
             given_up: Vec::new(),

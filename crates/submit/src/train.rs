@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use stratum_archive::backup::{Backup, check_place};
-use stratum_base::timeouts::{RECONNECT, REPLACE_AFTER, SILENCE};
+use stratum_base::timeouts::{RECONNECT, SILENCE};
 use stratum_base::{BadInput, Corrupt, Diverged, Refused, bad_input};
 use stratum_cluster::arithmetic::Arithmetic;
 use stratum_cluster::assignment::{Assignment, Subject};
@@ -36,7 +36,7 @@ use self::origin::{check_began_from, check_folder, inherit, predecessor};
 use crate::backup::{self, Backups};
 use crate::checks::Checks;
 use crate::counting::{ClusterGraph, need_to_plan};
-use crate::give_back::leave_earlier_machines;
+use crate::give_back::{leave_earlier_machines, stop_stranded};
 use crate::machines::{check_machines, emulated_machines, plan};
 use crate::names::{check_names, record_names};
 use crate::replan::{Replanned, Replanner};
@@ -86,7 +86,7 @@ fn train_under(
             watchdog.lock(&folder)?;
             watchdog.retire();
             crate::places::remember(job, &folder);
-            stop_stranded(&folder, &earlier, &recovery, user)?;
+            stop_stranded(&folder, &earlier, job, &recovery, user)?;
         }
         return Err(refusal);
     }
@@ -180,7 +180,7 @@ fn train_under(
     if !folder.may_be_training(job)?
         && let Err(wrong) = state.verdicts(earlier.as_ref()).require_trusted(Epoch::MAX)
     {
-        Backups::start(&folder, job)?.finish(user, || watchdog.feed());
+        Backups::start(&folder, job)?.into_iter().for_each(|it| it.finish(user, || watchdog.feed()));
         return Err(wrong.into());
     }
     recovery.redo_lost &= recovery.redo_up_to.is_none_or(|epoch| log.state().told.epoch <= epoch);
@@ -229,36 +229,20 @@ fn train_under(
     if let Some(used) = used_every.filter(|&it| it != every && it > 0) {
         run.give_up_checks(used, checked.max(inherited));
     }
-    let mut backups = Backups::start(&run.session.folder, job)?;
-    let outcome = run.follow(&mut backups);
+    run.session.backups = Backups::start(&run.session.folder, job)?;
+    let outcome = run.follow();
     // A log that is still open is of machines that go on, and keep the backup themselves.
     let has_ended = run.session.log.is_none();
+    let backups = run.session.backups.take().filter(|_| has_ended);
     drop(run);
     if has_ended && job.cluster.launcher == Launcher::Local {
         let mended = stratum_archive::mend_kept(&RunFolder(job.run.clone()));
         mended.unwrap_or_else(|error| user.warn(format_args!("cannot mend {KEPT}/: {error:#}")));
     }
-    if has_ended {
+    if let Some(backups) = backups {
         backups.finish(user, || watchdog.feed());
     }
     outcome
-}
-
-/// Stops a run that only the earlier build can train, and collects it. This build cannot even read from that one's agents.
-fn stop_stranded(folder: &RunFolder, earlier: &Job, recovery: &Recovery, user: &User) -> Result<()> {
-    user.note("this build cannot train the run on, so it is stopped, and its epochs are collected");
-    let earlier = &crate::places::distrust(earlier, folder, user);
-    let mut session = Session::open(earlier, None, folder.clone(), user)?;
-    // Only for a command with the log does the launcher replace those agents.
-    session.log = Some(Log::open(&folder.path(EVENTS))?);
-    session.given_up.clone_from(&recovery.gone);
-    let Some(mut theirs) = session.find_cluster(earlier, false)?.assignment else { return Ok(()) };
-    crate::places::relocate(&mut theirs, earlier);
-    session.readdress(&mut theirs);
-    session.follow(theirs)?;
-    session.rest(REPLACE_AFTER)?;
-    session.close_log(&events::Event::Stopped { epoch: session.told().epoch })?;
-    session.give_back_machines()
 }
 
 /// Records which run the folder holds and what it waits for, before any epoch comes.
@@ -481,14 +465,14 @@ impl Run<'_> {
         self.session.record(&events::Event::Replanned { epoch, partitions, stages, reason });
     }
 
-    fn follow(&mut self, backups: &mut Backups) -> Result<CommitLog> {
+    fn follow(&mut self) -> Result<CommitLog> {
         let mut usage_due = Time::ZERO;
         while !self.session.user.has_interrupted() {
             self.session.checked = self.checks.settled();
             self.session.pump()?.iter().for_each(|event| self.replanner.hear(event, &self.session));
             let has_finished = matches!(self.session.ending, Some(Event::Finished(_)));
             let Told { epoch, stalled, .. } = self.session.told();
-            backups.poll(epoch, self.session.user);
+            self.session.backups.iter_mut().for_each(|it| it.poll(epoch, self.session.user));
             match self.session.ending.clone() {
                 Some(Event::Failed(stall))
                     if stall.cause == Cause::Corrupt && self.session.go_on_from_folder()? => {}

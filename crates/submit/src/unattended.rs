@@ -6,7 +6,7 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use stratum_base::timeouts::{REPLACE_AFTER, SILENCE};
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::events::{self, Log};
@@ -17,6 +17,7 @@ use stratum_protocol::monitor::Event;
 use stratum_protocol::{Cause, Epoch, Goal};
 
 use crate::User;
+use crate::backup::Backups;
 use crate::pass::open_run;
 use crate::session::Session;
 
@@ -29,19 +30,22 @@ pub fn collect(run: &Path, user: &User) -> Result<()> {
     if folder.read(DISMISSED).unwrap_or_default() == Some(ours.spec.id) && !folder.path(ROSTER).exists() {
         return release_ray_machines(&job.cluster, &folder);
     }
-    // Machines that a command has chosen to keep wait for the user.
+    // A command that has seen the run end may have been cut short, or unable to collect it. Only the user starts that again.
     let state = folder.state()?;
-    ensure!(!state.has_ended, "a command has seen this run end");
     let mut session = Session::open(job, None, folder, user)?;
-    (session.log, session.is_collector) = (Some(Log::open(&path)?), true);
+    session.log = (!state.has_ended).then(|| Log::open(&path)).transpose()?;
+    session.is_collector = true;
     let found = session.find_cluster(job, false)?;
     let theirs = match found.assignment {
         Some(theirs) if !found.is_live => theirs,
+        _ if state.has_ended => bail!("a command has seen this run end"),
         theirs => return revive(&mut session, theirs.unwrap_or_else(|| ours.clone())),
     };
     let (goal, every) = (theirs.spec.goal, theirs.subject.job.training.recompute_every);
     session.follow(theirs)?;
-    session.file_assignment();
+    if !state.has_ended {
+        session.file_assignment();
+    }
     // A run that was stopped has no event for its end.
     while session.ending.is_none() && !(goal == Goal::Rest && session.await_rest(SILENCE)?) {
         ensure!(session.stalled_since.is_none(), "the run is stalled");
@@ -49,6 +53,7 @@ pub fn collect(run: &Path, user: &User) -> Result<()> {
     }
     // The machines know nothing of former hosts, which may have the epoch that they call lost.
     if matches!(&session.ending, Some(Event::Failed(stall)) if stall.cause == Cause::Corrupt)
+        && !state.has_ended
         && session.go_on_from_folder()?
     {
         return see_it_save(&mut session);
@@ -65,7 +70,7 @@ pub fn collect(run: &Path, user: &User) -> Result<()> {
         }
         _ => None,
     };
-    session.complete_backup(job)?;
+    session.backups = Backups::start(&session.folder, job)?;
     session.collect_results()?;
     // Until the log has an ending, this is tried again.
     ending.filter(|_| session.done).map_or(Ok(()), |ending| session.close_log(&ending))

@@ -93,6 +93,18 @@ def test_nor_does_one_of_the_users_own_script_that_has_never_started(lab, site, 
     assert "job 2 is" in answer_to(lab, other.update(cluster={"sbatch": ["--hold"]}))
 
 
+def test_a_waiting_job_never_trains_a_run_that_has_gone_to_another_launcher(lab, site):
+    job = job_on(lab, site).update(cluster={"sbatch": ["--hold"]}, training={"epochs": 12})
+    assert "job 1 is pending" in answer_to(lab, job)
+    job.update(cluster={"launcher": "local", "sbatch": None, "scratch": None})
+    job.update(training={"epochs": 3})
+    assert "`scancel 1`" in lab.stratum("train", job, code=2).stderr
+    lab.run("env", f"PATH={site.local}", lab.binary, "train", job)
+    site.ask("scontrol", "release", "1")
+    wait_until("its end", lambda: not site.ask("squeue", "-h"))
+    assert job.run.latest_epoch() == 3
+
+
 def test_a_notice_lasts_for_the_grace_time(lab, site):
     site.ask("scontrol", "update", "PartitionName=usual", "GraceTime=600")
     train = lab.start("train", job := job_on(lab, site).update(cluster={"launcher": "manual"}))

@@ -296,6 +296,17 @@ fn refusal(id: &str, folder: &RunFolder, how: &str) -> anyhow::Error {
     .into()
 }
 
+/// For a command that trains the locked `folder` itself: refuses it while a batch job waits to train the run.
+///
+/// Under another `launcher` Slurm may be out of reach. So the job that was submitted is then also withdrawn.
+pub fn rule_out_other_jobs(folder: &RunFolder, launcher: Launcher) -> Result<()> {
+    match trainer_by_another_name(folder) {
+        Ok(Some(id)) if !was_submitted() => Err(refusal(&id, folder, ", or waits to")),
+        _ if launcher == Launcher::Slurm => Ok(()),
+        _ => Submission::withdraw(folder),
+    }
+}
+
 /// The id of a job that has yet to finish the run, and that [`queued_as`] does not find. A copy of the folder has none.
 fn trainer_by_another_name(folder: &RunFolder) -> Result<Option<String>> {
     let is_here = |path: &Path| path.canonicalize().ok() == folder.0.canonicalize().ok();

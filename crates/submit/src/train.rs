@@ -151,6 +151,7 @@ fn train_under(
     });
     let planned = planned.transpose()?;
     claim(watchdog, &folder, &subject)?;
+    sbatch::rule_out_other_jobs(&folder, job.cluster.launcher)?;
     let _while_it_trains = held::exit_when_lost(&folder.0);
     if may_attach && !folder.path(JOB).try_exists()? {
         folder.write_durably(ATTACHING, &true)?;

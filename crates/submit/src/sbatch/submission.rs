@@ -12,13 +12,15 @@ use stratum_base::input::open_plain;
 use stratum_cluster::assignment::differences;
 use stratum_cluster::disk;
 use stratum_cluster::events::LogState;
-use stratum_cluster::run_folder::{EVENTS, SLURM};
+use stratum_cluster::run_folder::{EVENTS, RunFolder, SLURM};
 use stratum_job::Job;
 use stratum_protocol::REDO;
 use stratum_protocol::store::Checksum;
 
 use super::{TRAIN, key_of};
 use crate::Recovery;
+
+const JOB_FILE: &str = "job.toml";
 
 pub struct Submission<'a> {
     /// It names the copies.
@@ -39,7 +41,7 @@ impl<'a> Submission<'a> {
         let files = Vec::from_iter(named.into_iter().filter_map(|(key, path, name)| {
             Some((key, std::mem::replace(path.as_mut()?, inputs.join(name)), inputs.join(name)))
         }));
-        Self { job, job_file: inputs.join("job.toml"), files, recovery }
+        Self { job, job_file: inputs.join(JOB_FILE), files, recovery }
     }
 
     /// Stands for the command's options, which the copy does not show.
@@ -63,8 +65,17 @@ impl<'a> Submission<'a> {
         Ok(arguments)
     }
 
+    /// Takes the copy away, so that a batch job that starts later fails at once.
+    pub fn withdraw(folder: &RunFolder) -> Result<()> {
+        let file = folder.path(SLURM).join(TRAIN).join(JOB_FILE);
+        Ok(disk::remove(&file)?)
+    }
+
     /// What this asks for that the job in the queue, which has `their_key`, would not do.
     pub fn changes(&self, their_key: Option<&str>) -> Result<Vec<String>> {
+        if !self.job_file.try_exists()? {
+            return Ok(vec!["it is outdated, as the run has been trained without it".into()]);
+        }
         let (theirs, mut changes) = (Job::load(&self.job_file)?, Vec::new());
         differences("", &to_value(&theirs)?, &to_value(&self.job)?, &mut changes);
         let checksum = |path: &Path| {

@@ -327,8 +327,14 @@ pub struct RunState {
     pub obstacle: Option<Stall>,
     /// The last fault that only the coordinator could see, and the generation that it ended.
     pub fault: Option<(GenerationId, Stall)>,
+    /// Set while work keeps being lost, for a listener that has not seen each loss.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub relapse: Option<Stall>,
     /// Machines that are due to be replaced, while there is no spare.
     pub overdue: Vec<Machine>,
+    /// Those of them whose processes keep being killed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dying: Vec<Machine>,
     /// Whether it trains, and no machine hears a command that would plan for it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unattended: bool,

@@ -621,13 +621,19 @@ impl Monitor {
         }
         // The coordinator may have yet to hear that a machine is back.
         let overdue = Vec::from_iter(self.overdue().iter().filter(|it| !self.detector.has_just_returned(it)));
+        let (dying, overdue): (Vec<_>, Vec<_>) = overdue.into_iter().partition(|it| self.keeps_dying(it));
         let those = |has_sound_disk| {
             let is_so =
                 |it: &&Machine| self.detector.get(it).map(Heartbeat::has_sound_disk) == has_sound_disk;
             overdue.iter().copied().filter(is_so).cloned().collect()
         };
         let [silent, cut_off, bad_disks] = [None, Some(true), Some(false)].map(those);
-        (!overdue.is_empty()).then_some(Remedy::AddMachine { silent, cut_off, bad_disks })
+        let dying = Vec::from_iter(dying.into_iter().cloned());
+        (overdue.len() + dying.len() > 0).then_some(Remedy::AddMachine { silent, cut_off, bad_disks, dying })
+    }
+
+    fn keeps_dying(&self, machine: &Machine) -> bool {
+        self.run.as_ref().is_some_and(|run| run.dying.contains(machine))
     }
 
     /// The fewest machines that could be saving epochs beyond a cut.
@@ -755,7 +761,8 @@ impl Monitor {
         let failures = placed.filter(|it| it.nodes == NodesState::Preparing).flat_map(|it| &it.failures);
         let failing = failures.filter(|failure| failure.strikes > 0).map(|failure| failure.stall.clone());
         let causes = monitor.lasting_causes().into_iter().chain(obstacle).chain(failing);
-        (phase, Stall::merge(causes.collect()).or_else(|| monitor.standstill(STANDSTILL)))
+        let relapse = || monitor.run.as_ref()?.relapse.clone();
+        (phase, Stall::merge(causes.collect()).or_else(|| monitor.standstill(STANDSTILL)).or_else(relapse))
     }
 }
 

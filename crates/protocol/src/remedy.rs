@@ -32,6 +32,9 @@ pub enum Remedy {
         cut_off: Vec<Machine>,
         /// Those whose disks hang or are full.
         bad_disks: Vec<Machine>,
+        /// Those whose processes keep being killed.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        dying: Vec<Machine>,
     },
     /// Go on without what absent machines may know, by `stratum train`.
     GiveUp {
@@ -82,11 +85,12 @@ impl fmt::Display for Remedy {
                 "If it is this host that is cut off, {} may be training, as `stratum status --join` would show",
                 listed(machines)
             ),
-            Self::AddMachine { silent, cut_off, bad_disks } => {
+            Self::AddMachine { silent, cut_off, bad_disks, dying } => {
                 let ways = [
                     ("bring", silent, " back"),
                     ("let the other machines reach", cut_off, ""),
                     ("mend or free the disk of", bad_disks, ""),
+                    ("stop what kills the processes of", dying, ""),
                 ];
                 let ways = ways.into_iter().filter(|(_, machines, _)| !machines.is_empty());
                 let ways = ways.map(|(verb, machines, after)| format!("{verb} {}{after}", listed(machines)));

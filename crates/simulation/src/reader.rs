@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use stratum_base::timeouts::{HEARTBEAT, PROMPT};
+use stratum_protocol::monitor::Monitor;
 use stratum_protocol::saved::{Answers, Saved, Vantage};
-use stratum_protocol::{Epoch, Heartbeat, Time};
+use stratum_protocol::{Epoch, Heartbeat, Stall, Time};
 
 use crate::World;
 
@@ -21,6 +22,15 @@ pub struct Reader {
 }
 
 impl World {
+    /// The stall that `status` tells if every machine that is up answers it at once.
+    pub fn status(&mut self) -> Option<Stall> {
+        let heartbeats = self.hosts.iter_mut().filter_map(|host| {
+            let up = host.up.as_mut()?;
+            Some((host.name.clone(), up.agent.heartbeat_for_command(up.clock.read(self.now))))
+        });
+        Monitor::snapshot(self.spec.clone(), heartbeats.collect()).1
+    }
+
     pub(crate) fn answer_reader(&mut self, index: usize, time: Time) {
         let (asked, age) =
             (self.reader.due.get(&index).copied().unwrap_or_default(), self.now - self.reader.began);

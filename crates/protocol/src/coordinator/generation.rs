@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, LATE, REPLACE_AFTER, SILENCE};
 
+use super::relapses::Relapses;
 use super::roll_call::Ripe;
 use super::{Coordinator, Generation, Request, Start};
 use crate::failure_detector::unreachable;
 use crate::{Cause, Epoch, Failure, Goal, Machine, NodesState, Phase, Remedy, Stall, Time, listed};
 
 /// A node that fails by itself this often, with no epoch committed in between, will not do better next time.
-const MOST_STRIKES: u32 = 5;
+pub(super) const MOST_STRIKES: u32 = 5;
 
 /// Each generation that ends with nothing committed adds a fifth of a heartbeat to the pause before the next.
 const LONGEST_BACK_OFF: u32 = 20;
@@ -24,6 +25,7 @@ const LONGEST_BACK_OFF: u32 = 20;
 #[derive(Debug, Default)]
 pub(super) struct Setbacks {
     generations: u32,
+    pub(super) relapses: Relapses,
     /// The generations that were given up because of their connections.
     cut_off: BTreeSet<u64>,
     /// The end of a cut that the run is to do without, since new connections have done no better.
@@ -58,7 +60,7 @@ impl Coordinator {
             self.look_after_copies();
             return None;
         }
-        (self.run.obstacle, self.run.overdue) = Default::default();
+        (self.run.obstacle, self.run.overdue, self.run.dying) = Default::default();
         self.name_successors();
         let request = match stored.filter(|it| it.assignment == self.spec.id && it.id >= self.highest_heard())
         {
@@ -220,6 +222,10 @@ impl Coordinator {
         let damage = self.overdue_damage(least);
         let is_damaged = damage.is_some();
         stalls.extend(damage);
+        self.run.dying = self.setbacks.relapses.dying(self.now, least, &self.run.placement);
+        let killed =
+            |it| Stall::new(Cause::Machine, format!("processes of {it} keep being killed")).blaming([it]);
+        stalls.extend(self.run.dying.iter().map(killed));
         let hopeless = self.hopeless_failure();
         let is_fatal = |stall: &Stall| !stall.cause.can_pass();
         let worth_a_swap =

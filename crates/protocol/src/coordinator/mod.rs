@@ -11,6 +11,7 @@ mod generation;
 mod local;
 mod notices;
 mod placement;
+mod relapses;
 mod removal;
 mod replication;
 mod resizing;
@@ -246,6 +247,7 @@ impl Coordinator {
         self.run.rollback = self.run.rollback.take().or_else(|| earlier?.rollback.clone());
         self.run.term = self.run.term.max(earlier.map_or(0, |run| run.term + 1));
         self.noticed.extend(earlier.iter().flat_map(|run| run.leaving.keys().cloned()));
+        self.note_relapse(now, machine, &heartbeat);
         self.detector.hear(now, machine, heartbeat);
     }
 
@@ -324,6 +326,7 @@ impl Coordinator {
             }
         };
         self.tell_of_refusals(now);
+        self.run.relapse = self.setbacks.relapses.stall(now);
         self.commit_log.forget(CommitLog::RECENT, self.run.saved.unwrap_or(0));
         if self.run != *self.told {
             self.run.sequence += 1;

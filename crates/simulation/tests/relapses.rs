@@ -1,0 +1,81 @@
+//! Processes that are killed whenever they have started, as by the out-of-memory killer.
+
+use std::time::Duration;
+
+use stratum_base::timeouts::{LATE, REPLACE_AFTER, SILENCE, STALL_DEADLINE};
+use stratum_simulation::Fault::{self, *};
+use stratum_simulation::{Setup, World};
+
+type Outcome = Result<(), String>;
+
+const STEP: Duration = Duration::from_millis(100);
+
+fn training(setup: Setup) -> Result<World, String> {
+    let mut world = World::new(setup);
+    world.run_to_epoch(8).map(|_| world)
+}
+
+/// Deals `fault` whenever the last worker has nodes, and returns how long `status` last called that training.
+fn keep_killing(world: &mut World, fault: fn(usize) -> Fault, span: Duration) -> Result<Duration, String> {
+    let (mut passed, mut untold) = (Duration::ZERO, Duration::ZERO);
+    while passed < span {
+        if world.has_nodes(2) {
+            world.suffer(fault(2), Duration::ZERO)?;
+        }
+        world.run(STEP)?;
+        passed += STEP;
+        untold = if world.status().is_none() { passed } else { untold };
+    }
+    Ok(untold)
+}
+
+#[test]
+fn status_tells_of_the_stall_until_the_kills_end() -> Outcome {
+    let mut world = training(Setup { machines: 3, ..Setup::default() })?;
+    world.kill_train();
+    let untold = keep_killing(&mut world, KillNode, 3 * REPLACE_AFTER)?;
+    assert!(untold < STALL_DEADLINE, "it says that the run trains after {untold:?}");
+    assert!(world.status().is_some_and(|it| it.machines == ["m2".into()]));
+    let committed = world.committed();
+    world.run(SILENCE - STEP)?;
+    assert!(world.committed() > committed);
+    assert_eq!(world.status(), None);
+    Ok(())
+}
+
+#[test]
+fn a_spare_takes_the_slot_once_that_has_gone_on_for_long() -> Outcome {
+    for fault in [KillNode, PowerLoss] {
+        let mut world = training(Setup { machines: 3, spares: 1, ..Setup::default() })?;
+        keep_killing(&mut world, fault, REPLACE_AFTER - LATE)?;
+        assert_eq!(world.placed(), [0, 1, 2]);
+        keep_killing(&mut world, fault, LATE + SILENCE)?;
+        assert_eq!(world.placed(), [0, 1, 3], "{:?}", fault(2));
+        world.run_to_epoch(world.saved() + 2)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn with_no_spare_the_stall_says_what_to_do_and_the_run_does_not_fail() -> Outcome {
+    let mut world = training(Setup { machines: 3, ..Setup::default() })?;
+    keep_killing(&mut world, KillNode, 2 * REPLACE_AFTER)?;
+    assert_eq!(world.overdue(), ["m2"]);
+    let said = world.transcript().concat();
+    assert!(said.contains("stop what kills the processes of m2"), "{said}");
+    world.run_to_epoch(world.committed() + 2)?;
+    assert!(world.overdue().is_empty());
+    Ok(())
+}
+
+#[test]
+fn kills_between_which_epochs_are_saved_cost_no_slot() -> Outcome {
+    let mut world = training(Setup { machines: 3, spares: 1, ..Setup::default() })?;
+    for _ in 0..20 {
+        world.strike(KillNode(2));
+        world.run(LATE)?;
+        world.run_to_epoch(world.saved() + 1)?;
+    }
+    assert_eq!((world.placed(), world.status()), (vec![0, 1, 2], None));
+    Ok(())
+}

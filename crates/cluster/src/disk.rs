@@ -36,14 +36,14 @@ pub struct Folder {
 pub fn measure(folder: &Path, own: &[PathBuf]) -> io::Result<stratum_planner::Disk> {
     let kernel = crate::process::location().map_or_else(|| fastrand::u64(..), |host| host.kernel);
     let disk = stratum_planner::Disk::measure(folder, own, kernel)?;
-    let id = Export::on(disk.id.1).map_or(disk.id, |export| (export.server, export.path));
+    let id = Export::of(folder).map_or(disk.id, |export| (export.server, export.path));
     Ok(stratum_planner::Disk { id, ..disk })
 }
 
-/// This host, and the file server that `folder` is on.
+/// This host, and the file server that an agent's `folder` is on, which is marked for other hosts to know.
 pub fn location_of(folder: &Path) -> Option<Location> {
-    let export = folder.metadata().ok().and_then(|found| Export::on(found.dev()));
-    let (server, server_name) = export.map(|it| (it.server, it.name)).unzip();
+    Export::mark(folder);
+    let (server, server_name) = Export::of(folder).map(|it| (it.server, it.name)).unzip();
     Some(Location { server, server_name, ..crate::process::location()? })
 }
 

@@ -20,7 +20,7 @@ pub struct Location {
 }
 
 impl Location {
-    /// Gives one `server` to all that are linked by an address or by a name.
+    /// Gives one `server` to all that are linked by an address or by a name. The names go, so they set none apart.
     pub fn join_servers<'a>(locations: impl IntoIterator<Item = &'a mut Self>) {
         let mut served = Vec::from_iter(locations.into_iter().filter(|it| it.server_name.is_some()));
         let mut first_named = BTreeMap::new();
@@ -31,6 +31,7 @@ impl Location {
                 served.iter_mut().filter(|it| it.server == own).for_each(|it| it.server = joint);
             }
         }
+        served.into_iter().for_each(|it| it.server_name = None);
     }
 
     /// Whether there are several, and all share a host or a file server. Containers share their host.

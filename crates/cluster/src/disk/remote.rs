@@ -1,6 +1,16 @@
-//! Network file systems. Each host numbers its mounts by itself, so only the name of what is mounted shows that two are one.
+//! Network file systems. Each host numbers its mounts by itself, so only the name of what is mounted shows that two are
+//! one, or a mark that both can see.
 
+use std::io::{self, Read};
 use std::net::IpAddr;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use stratum_base::{input, private};
+
+/// Says under which address and path an agent first saw the export that it lies on.
+const MARK: &str = ".stratum-disk";
+const MOST_MARK_BYTES: u64 = 100;
 
 /// Kinds that are shared between hosts, and whose mounts are named without a server.
 const CLUSTERED: [&str; 2] = ["gpfs", "beegfs"];
@@ -16,8 +26,43 @@ pub struct Export {
 }
 
 impl Export {
+    /// The one that `folder` is on, or will be. Hosts that mount it in other ways agree on all but its name, once one
+    /// has [marked](Self::mark) it.
+    pub fn of(folder: &Path) -> Option<Self> {
+        let (own, home) = Self::with_home(folder)?;
+        let (server, path) = read_mark(&home).unwrap_or((own.server, own.path));
+        Some(Self { server, path, ..own })
+    }
+
+    /// Leaves a mark for all of the user's folders on the export of `folder`, unless there is one or that fails.
+    pub fn mark(folder: &Path) {
+        if let Some((own, home)) = Self::with_home(folder) {
+            _ = own.write_mark(&home);
+        }
+    }
+
+    /// The export as it is mounted here, and the outermost folder on it that the owner of `folder` has around that.
+    fn with_home(folder: &Path) -> Option<(Self, PathBuf)> {
+        let folder = folder.ancestors().find_map(|it| it.canonicalize().ok())?;
+        let own = folder.metadata().ok()?;
+        let is_alike =
+            |it: &&Path| it.metadata().is_ok_and(|it| (it.dev(), it.uid()) == (own.dev(), own.uid()));
+        Some((Self::on(own.dev())?, folder.ancestors().take_while(is_alike).last()?.into()))
+    }
+
+    fn write_mark(&self, home: &Path) -> io::Result<()> {
+        if !home.join(MARK).try_exists()? {
+            let draft = private::draft_in(home)?;
+            // By its inode, a mark that was copied to another server is void.
+            serde_json::to_writer(&draft, &[draft.as_file().metadata()?.ino(), self.server, self.path])?;
+            draft.as_file().sync_all()?;
+            draft.persist_noclobber(home.join(MARK))?;
+        }
+        Ok(())
+    }
+
     /// The one that is mounted as `device`, unless that is the host's own.
-    pub fn on(device: u64) -> Option<Self> {
+    fn on(device: u64) -> Option<Self> {
         let mounts = std::fs::read("/proc/self/mountinfo").ok()?;
         let number = format!("{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
         Self::among(&String::from_utf8_lossy(&mounts), &number)
@@ -43,6 +88,13 @@ impl Export {
         };
         Some(Self { server: hash(server), name: hash(name), path: hash(path.trim_end_matches('/')) })
     }
+}
+
+fn read_mark(home: &Path) -> Option<(u64, u64)> {
+    let file = input::open_plain(&home.join(MARK)).ok()?;
+    let (found, owner) = (file.metadata().ok()?, home.metadata().ok()?.uid());
+    let [inode, server, path]: [u64; 3] = serde_json::from_reader(file.take(MOST_MARK_BYTES)).ok()?;
+    ((found.ino(), found.uid()) == (inode, owner)).then_some((server, path))
 }
 
 #[cfg(test)]
@@ -71,5 +123,16 @@ mod tests {
         assert_eq!((home.server, home.path), (again.server, again.path));
         assert!([scratch, share].iter().all(|it| it.server == home.server && it.path != home.path));
         assert!([other, lustre, gpfs].iter().all(|it| it.server != home.server));
+    }
+
+    #[test]
+    fn the_first_mark_stands_and_a_copy_of_it_is_void() -> io::Result<()> {
+        let [one, other] = [tempfile::tempdir()?, tempfile::tempdir()?];
+        for server in [1, 2] {
+            Export { server, name: 0, path: 7 }.write_mark(one.path())?;
+        }
+        std::fs::copy(one.path().join(MARK), other.path().join(MARK))?;
+        assert_eq!([one, other].map(|it| read_mark(it.path())), [Some((1, 7)), None]);
+        Ok(())
     }
 }

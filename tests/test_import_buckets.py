@@ -27,12 +27,15 @@ SMALL = ["generate", "--vertices=300"]
 
 
 class Relay(BaseHTTPRequestHandler):
-    """Passes a request on, unless the server's `rule` gives a status, or "drop" for no answer."""
+    """Passes a request on, unless the server's `rule` gives a status, one with S3's code of the
+    error, or "drop" for no answer."""
 
     def relay(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         if isinstance(verdict := self.server.rule(self), int):
             return self.send_error(verdict)
+        if isinstance(verdict, tuple):
+            return self.refuse(*verdict)
         with contextlib.closing(http.client.HTTPConnection(self.server.upstream)) as connection:
             connection.request(self.command, self.path, body, dict(self.headers))
             answer = (response := connection.getresponse()).read()
@@ -43,6 +46,11 @@ class Relay(BaseHTTPRequestHandler):
                     self.send_header(name, value)
             self.end_headers()
             self.wfile.write(answer)
+
+    def refuse(self, status: int, code: str):
+        self.send_response_only(status)
+        self.end_headers()
+        self.wfile.write(f"<Error><Code>{code}</Code></Error>".encode())
 
     do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = relay
 
@@ -147,6 +155,14 @@ def test_of_two_imports_to_one_prefix_one_is_refused(lab, proxy):
         second = lab.stratum(*SMALL, "s3://graphs/d", "--seed=1", "--scratch", elsewhere, code=2)
     first.finish()
     assert "another import" in second.stderr and digests(proxy.folder / "d") == made(lab, *SMALL)
+
+
+def test_an_import_that_reserves_a_prefix_too_late_leaves_nothing_there(lab, proxy):
+    (elsewhere := lab.fresh("host")).mkdir()
+    with held_at(lab, proxy, "PUT .*import-reservation", *SMALL, "s3://graphs/d") as late:
+        lab.stratum(*SMALL, "s3://graphs/d", "--seed=1", "--scratch", elsewhere)
+    assert "holds a dataset already" in late.finish(code=2)
+    assert not (proxy.folder / "d/.import-reservation").exists()
 
 
 def test_like_prefixes_share_no_folder_and_others_cannot_read_it(lab, proxy):

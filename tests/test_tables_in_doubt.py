@@ -236,6 +236,21 @@ def test_a_first_vertex_is_not_taken_for_the_header(lab):
     assert imported(lab, *source, "--id-column=P00000", "--header=vertices")["vertices"] == 29
 
 
+@pytest.mark.parametrize(
+    ("name", "others"),
+    [
+        ("V1", {}),
+        ("A1", {"A2": VERTICES["mass"]}),
+        ("A1", {key: VERTICES[key] for key in ("label", "split")}),
+    ],
+    ids=["as R names it", "beside a word above numbers", "beside the split"],
+)
+def test_a_header_that_is_like_its_ids_is_taken_if_the_table_shows_it(lab, name, others):
+    ids = [f"P{at}" for at in ROWS]
+    source = tables(lab, {name: ids} | others, {"source": ids[1:], "target": ids[1:]})
+    assert imported(lab, *source, f"--id-column={name}")["vertices"] == 30
+
+
 def sorted_since_pandas_saved_it():
     """The ids are only in pandas' note, which outlives a sort."""
     index = {"kind": "range", "name": "id", "start": 0, "stop": len(ROWS), "step": 1}

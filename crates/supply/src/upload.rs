@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{Error, ObjectStore, PutMode};
-use stratum_base::bad_input;
+use stratum_base::{BadInput, bad_input};
 use stratum_graph::{Inaccessible, MANIFEST_FILE, Outgoing, Prefix, Store, dataset_file_names};
 
 use crate::bucket::{Bucket, CHECK_ACCESS, REQUESTS_AT_ONCE};
@@ -128,6 +128,8 @@ impl Upload {
         self.check_no_dataset()?;
         for name in dataset_file_names() {
             if self.has(name)? && !self.has(RESERVATION_FILE)? {
+                // Another import may have ended meanwhile.
+                self.check_no_dataset()?;
                 bad_input!(
                     "{} holds a {name}, which is the name of a dataset's file; name a new prefix, or move that away",
                     self.0.url
@@ -139,8 +141,12 @@ impl Upload {
 
     fn check_reserved(&self, digest: &str) -> Result<()> {
         let is_ours = self.reservation()?.is_some_and(|it| it == digest.as_bytes());
-        // A reservation goes only after its dataset's manifest has come.
-        self.check_no_dataset()?;
+        // A reservation goes only after its dataset's manifest has come. This import may have laid another since.
+        self.check_no_dataset().inspect_err(|error| {
+            if error.is::<BadInput>() {
+                self.tidy(RESERVATION_FILE);
+            }
+        })?;
         if !is_ours {
             bad_input!(
                 "another import is copying its dataset to {}; name a new prefix, or if that import was given up, delete \

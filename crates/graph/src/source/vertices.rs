@@ -5,7 +5,7 @@ use std::io::Write;
 use anyhow::Result;
 use stratum_base::bad_input;
 
-use super::batch::Batch;
+use super::batch::{Batch, Column};
 use super::cell::{Cell, whole_part};
 use super::features::{Block, Features, side_by_side};
 use super::ids::{Ids, keys_of, qualified};
@@ -73,6 +73,19 @@ impl VertexColumns {
         }
         Ok(Self { id, kind, split, labels, taken, features })
     }
+
+    /// Whether nothing tells the header from the `first` rows.
+    fn may_be_named_by_a_row(&self, table: &Table, first: &Batch) -> bool {
+        let is_word_above_number = |(name, column): (&String, &Option<Box<Column>>)| {
+            let name = Cell::of_text(name);
+            let is_number = |it: &Column| it.cell(0).number().is_some_and(f64::is_finite);
+            name.number().is_none() && !name.says_missing() && column.as_deref().is_some_and(is_number)
+        };
+        first.rows > 0
+            && is_like_the_ids(&table.columns[self.id], first, self.id)
+            && self.split.is_none()
+            && !table.columns.iter().zip(&first.columns).any(is_word_above_number)
+    }
 }
 
 impl<'a> Vertices<'a> {
@@ -116,9 +129,7 @@ impl<'a> Vertices<'a> {
         let read = features.iter().zip(&watches).filter(|(_, watch)| !is_shared || watch.is_some());
         let wanted = Vec::from_iter(taken.iter().chain(read.map(|(at, _)| at)).copied());
         let convert = |mut batch: Batch<'t>| {
-            table.check_header(
-                batch.position == Some(0) && is_like_the_ids(&table.columns[*id], &batch, *id),
-            )?;
+            table.check_header(batch.position == Some(0) && columns.may_be_named_by_a_row(table, &batch))?;
             let mut values = if is_shared { Vec::new() } else { x.of(&batch)? };
             if let Some(position) = batch.position {
                 x.write(position, &std::mem::take(&mut values))?;
@@ -217,6 +228,9 @@ impl<'a> Vertices<'a> {
 /// Whether a column's `name` has the form of its first ids, as `P04637` has above `Q00987`.
 fn is_like_the_ids(name: &str, batch: &Batch, at: usize) -> bool {
     let form = |text: &str| Vec::from_iter(text.chars().map(|it| (it.is_ascii_digit(), it.is_alphabetic())));
+    // R calls columns `V1`, `V2` and so on.
+    let is_rs = name == format!("V{}", at + 1) && !batch.cell(at, 0).text().starts_with('V');
     name.contains(|it: char| it.is_ascii_digit())
+        && !is_rs
         && (0..batch.rows.min(3)).all(|row| form(&batch.cell(at, row).text()) == form(name))
 }

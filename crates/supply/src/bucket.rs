@@ -3,7 +3,7 @@
 //! The endpoint and the credentials come from the usual `AWS_*` variables, from `~/.aws` or from the machine's role.
 
 use std::collections::BTreeMap;
-use std::io::Write;
+use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -21,7 +21,7 @@ use stratum_graph::{Dataset, Inaccessible, Meta, source_changed};
 use tokio::runtime::Runtime;
 
 use crate::profile::{is_plain_name, settings};
-use crate::transport::{Connector, may_pass, reason, repeated};
+use crate::transport::{Connector, lacks_room, may_pass, reason, repeated};
 
 /// The client joins ranges up to 1 MiB apart into one request, so a call can hold that much for each range.
 const RANGES_PER_CALL: usize = 64;
@@ -71,6 +71,10 @@ impl Bucket {
         move |error| {
             let place = format!("{}/{name}", self.url.trim_end_matches('/'));
             let why = format!("cannot {act} {}: {}", place.trim_end_matches('/'), reason(&error));
+            if lacks_room(&error) {
+                let full = anyhow::Error::new(io::Error::from(ErrorKind::StorageFull));
+                return full.context(Inaccessible { why, may_pass: true });
+            }
             Inaccessible { why, may_pass: may_pass(&error) }.into()
         }
     }

@@ -55,6 +55,18 @@ pub(crate) fn may_pass(error: &Error) -> bool {
     fault_of(error).is_some()
 }
 
+/// Whether a request was refused for a quota, or by a server that is full.
+pub(crate) fn lacks_room(error: &Error) -> bool {
+    is_code_of_no_room(&error.to_string())
+}
+
+/// Whether `text` ends with such a code of Ceph, MinIO or VersityGW. Amazon's buckets do not fill.
+fn is_code_of_no_room(text: &str) -> bool {
+    ["QuotaExceeded", "StorageFull", "InsufficientCapacity", "InsufficientStorage"]
+        .iter()
+        .any(|code| text.ends_with(code))
+}
+
 /// A failure that may pass.
 #[derive(Debug, thiserror::Error)]
 #[error("{what}")]
@@ -137,7 +149,11 @@ impl Watched {
         let code = error_code(&String::from_utf8_lossy(&answer));
         let may_pass = matches!(head.status.as_u16(), 200 | 408 | 429 | 500 | 502..)
             || matches!(&*code, "RequestTimeout" | "ConditionalRequestConflict" | "OperationAborted");
-        anyhow::ensure!(!may_pass, "{}", format!("{} {code}", head.status).trim_end());
+        anyhow::ensure!(
+            !may_pass || is_code_of_no_room(&code),
+            "{}",
+            format!("{} {code}", head.status).trim_end()
+        );
         Ok(HttpResponse::from_parts(head, code.into()))
     }
 }

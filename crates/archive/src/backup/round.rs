@@ -172,9 +172,11 @@ impl Round<'_, '_> {
         let held = self.archive.ask_all::<BTreeSet<Epoch>>(Query::Epochs, PROMPT);
         let is_any_silent = held.len() < self.archive.holders.len();
         let may_be_held = |epoch: &Epoch| is_any_silent || held.values().any(|it| it.contains(epoch));
-        for epoch in
-            self.review(&newest).lacking.into_iter().filter(|&it| newest.keeps(it)).filter(may_be_held)
-        {
+        // A run that has finished keeps what it did, though `keep_epochs` is lowered.
+        let saved = self.all.recorded.since(0).iter().map(|it| it.epoch).collect();
+        let asked = keeping(&Record { kept_from: newest.epoch, ..newest.clone() }, self.keep(), &saved);
+        let is_wanted = |&epoch: &Epoch| newest.keeps(epoch) && asked.keeps(epoch);
+        for epoch in self.review(&newest).lacking.into_iter().filter(is_wanted).filter(may_be_held) {
             is_done &= began.elapsed() < ROUND;
             if began.elapsed() < ROUND {
                 self.copy(epoch)?;
@@ -273,10 +275,14 @@ impl Round<'_, '_> {
         self.all.shared.update(|it| it.epoch = newest);
     }
 
+    fn keep(&self) -> Option<u64> {
+        training(&self.assignment.subject.job).keep
+    }
+
     fn review(&self, newest: &Record) -> Review {
         let (good, labels) = (self.good(), self.backup.copies.values().map(|it| &it.record));
         let held = self.backup.listed.keys().map(|id| id.0).chain(self.backup.epochs()).collect();
-        let keeping = keeping(newest, training(&self.assignment.subject.job).keep, &good);
+        let keeping = keeping(newest, self.keep(), &good);
         keeping.review(labels.chain(self.all.recorded.since(0)), &held, &good)
     }
 
@@ -320,26 +326,31 @@ impl Round<'_, '_> {
         Ok(())
     }
 
-    /// Removes what is past keeping since `keep_epochs` was lowered. A full disk takes no record that would say so, and
-    /// no index until then. Returns whether there was any.
+    /// Removes the copies that were never finished, and what is past keeping since `keep_epochs` was lowered. A full
+    /// disk takes no record that would say so, and no index until then.
+    ///
+    /// Returns whether the next round has more room than this one had.
     fn make_room(&mut self) -> Result<bool> {
+        let earlier = Vec::from_iter(self.backup.listed.keys().copied());
         self.backup.refresh()?;
         self.all.require_ours(self.backup)?;
-        let latest = saved_record(&self.archive, self.archive.saved.epoch())?;
-        let Some(newest) = self.good().into_iter().rfind(|&it| it <= latest.epoch && self.is_good(it)) else {
-            return Ok(false);
-        };
-        let newest =
-            Record { kept_from: latest.kept_from.min(newest), ..saved_record(&self.archive, newest)? };
-        let surplus = self.review(&newest).surplus;
-        for id in Vec::from_iter(surplus.iter().flat_map(|&epoch| self.backup.ids_of(epoch))) {
+        let saved = self.archive.saved.epoch();
+        let mut surplus = BTreeSet::new();
+        if let Some(newest) = self.good().into_iter().rfind(|&it| it <= saved && self.is_good(it)) {
+            surplus =
+                self.review(&Record { kept_from: newest, ..saved_record(&self.archive, newest)? }).surplus;
+        }
+        let needless =
+            self.backup.listed.iter().filter(|&(id, is_finished)| !is_finished || surplus.contains(&id.0));
+        for id in Vec::from_iter(needless.map(|(&id, _)| id)) {
             self.backup.remove(id)?;
             self.all.shared.step()?;
         }
         if !surplus.is_empty() {
-            self.backup.files.ensure(&self.backup.twins(INDEX), &self.backup.epochs())?;
+            self.backup.files.ensure(&self.backup.twins(INDEX), &(&self.backup.epochs() - &surplus))?;
         }
-        Ok(!surplus.is_empty())
+        let left = self.backup.list_copies()?;
+        Ok(earlier.iter().any(|id| !left.contains(id)))
     }
 
     /// The index goes first, so that no reader misses an epoch that is being removed.

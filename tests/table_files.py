@@ -43,3 +43,13 @@ def saved(lab, table, suffix=".csv"):
 
 def tables(lab, vertices=VERTICES, edges=EDGES, suffix=".csv"):
     return [saved(lab, vertices, suffix), "--edges", saved(lab, edges, suffix)]
+
+
+def import_with_ids(lab, prefix: str) -> None:
+    """Makes `data`, whose arrays are the same whatever the `prefix` of its ids."""
+    splits = ["train", "val", "test"]
+    rows = [f"{prefix}{it},{it % 2},{splits[it % 3]},{it / 7}" for it in range(60)]
+    edges = [f"{prefix}{it},{prefix}{it * 7 % 60}" for it in range(60)]
+    (lab.folder / "nodes.csv").write_text("\n".join(["id,label,split,mass", *rows]))
+    (lab.folder / "edges.csv").write_text("\n".join(["source,target", *edges]))
+    lab.stratum("import", "nodes.csv", "data", "--edges", "edges.csv")

@@ -17,6 +17,7 @@ from faults import status
 from harness import Lab, Run, grid, held_port, kill_with_descendants, wait_until
 from sites import MANUAL
 from stratum._job_file import drafted
+from table_files import import_with_ids
 from test_backup import epochs_in, job_with, status_once_known
 from test_backup_damage import HARMS, code_of, flip, shard_of, trained
 from test_foreign_runs import forge_assignment
@@ -281,17 +282,9 @@ def test_a_from_run_is_attached_from_a_new_folder_with_its_own_epochs(lab: Lab) 
 
 
 def test_a_dataset_with_other_ids_is_refused(lab: Lab) -> None:
-    def import_with(prefix: str) -> None:
-        splits = ["train", "val", "test"]
-        rows = [f"{prefix}{it},{it % 2},{splits[it % 3]},{it / 7}" for it in range(60)]
-        edges = [f"{prefix}{it},{prefix}{it * 7 % 60}" for it in range(60)]
-        (lab.folder / "nodes.csv").write_text("\n".join(["id,label,split,mass", *rows]))
-        (lab.folder / "edges.csv").write_text("\n".join(["source,target", *edges]))
-        lab.stratum("import", "nodes.csv", "data", "--edges", "edges.csv")
-
-    import_with("P")
+    import_with_ids(lab, "P")
     lab.train(job := lab.job("data", training={"backup": "backup"}, **grid(2, 1)))
-    import_with("Q")
+    import_with_ids(lab, "Q")
     for command in (
         [job],
         [successor(lab, job, training={"backup": None}), "--from", job.run],
@@ -310,7 +303,7 @@ def test_a_dataset_with_other_ids_is_refused(lab: Lab) -> None:
         written.unlink()
     wait_until("the backup", lambda: list(lab.folder.glob("theirs/*/index.json")))
     lab.close()
-    import_with("P")
+    import_with_ids(lab, "P")
     restored = successor(lab, job, 1, cluster={"launcher": None, "listen": None})
     assert "ids.txt" in lab.stratum("train", restored, "--redo-lost-epochs", code=2).stderr
 

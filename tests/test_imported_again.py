@@ -10,6 +10,7 @@ from torch_geometric.transforms import ToUndirected
 import stratum
 from harness import Lab, grid, held_port
 from sites import MANUAL
+from table_files import import_with_ids
 from test_forged_descriptions import redescribe
 from test_passes import join
 from test_seals import strip
@@ -41,23 +42,15 @@ def test_a_run_learns_of_rev_types_whichever_copy_its_nodes_read(lab: Lab, monke
 
 
 def test_a_new_folder_does_not_attach_under_other_ids(lab: Lab) -> None:
-    def import_with(prefix: str) -> None:
-        splits = ["train", "val", "test"]
-        rows = [f"{prefix}{it},{it % 2},{splits[it % 3]},{it / 7}" for it in range(60)]
-        edges = [f"{prefix}{it},{prefix}{it * 7 % 60}" for it in range(60)]
-        (lab.folder / "nodes.csv").write_text("\n".join(["id,label,split,mass", *rows]))
-        (lab.folder / "edges.csv").write_text("\n".join(["source,target", *edges]))
-        lab.stratum("import", "nodes.csv", "data", "--edges", "edges.csv")
-
-    import_with("P")
+    import_with_ids(lab, "P")
     with held_port() as address:
         job = lab.job("data", **grid(2, 1)).update(cluster=MANUAL | {"listen": address})
         join(lab, job, train := lab.start("train", job), "ab")
         train.finish()
         history, lost = job.run.history(), job.run.folder.rename(lab.fresh("lost"))
         shutil.copytree(lost / "credentials", job.run.folder / "credentials")
-        import_with("Q")
+        import_with_ids(lab, "Q")
         for _ in range(2):
             assert "has another ids.txt" in lab.stratum("train", job, code=2).stderr
-        import_with("P")
+        import_with_ids(lab, "P")
         assert lab.train(job).history() == history

@@ -75,6 +75,19 @@ def test_a_record_that_has_rotted_in_every_log_costs_no_epoch(lab):
     assert len({json.loads(path.read_text().partition(" ")[2])["job"] for path in manifests}) == 1
 
 
+NO_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no copy of it is left")
+
+
+@pytest.mark.parametrize("backup", ["backup", pytest.param(None, marks=NO_COPY)])
+def test_the_log_skips_no_epoch_whose_old_record_has_rotted_on_every_machine(lab, backup):
+    job = small_job(lab, {"epochs": 12, "keep_epochs": 1, "eval_every": 0, "backup": backup})
+    history = lab.train(job).history()
+    (job.run.folder / "events.jsonl").unlink()
+    for ledger in job.run.folder.glob("machines/*/ledger"):
+        ledger.write_bytes(ledger.read_bytes().replace(b'{"epoch":3,', b'{"epoch":4,'))
+    assert lab.train(job).history() == history
+
+
 def test_a_redo_with_too_few_epochs_is_refused(lab):
     job = without_its_last_epoch(lab)
     refusal = lab.stratum("train", job.update(training={"epochs": 5}), REDO, code=1).stderr

@@ -212,6 +212,7 @@ def test_stalled_seconds_do_not_go_back_when_train_is_killed(lab, job):
 def test_a_name_that_no_machine_had_is_not_given_up(lab, job):
     lab.train(job)
     assert "--gone names m7," in lab.stratum("train", job, "--gone=m0,m7", code=2).stderr
+    assert "--gone names 10.0.0.7," in lab.stratum("train", job, "--gone=10.0.0.7", code=2).stderr
 
 
 def test_a_senseless_listen_is_refused_with_any_launcher(lab, job):

@@ -143,12 +143,12 @@ impl Archive {
     /// A folder that has come back from an old image has no machine to say so.
     fn held_to_backup(mut self) -> Self {
         let is_alone = self.is_whole && self.follower.is_none();
-        let location = self.assignment.as_ref().and_then(|it| it.subject.job.training.backup.as_ref());
-        self.outdated = location
-            .filter(|it| is_alone && places::may_read(places::BACKUP, it, &self.folder))
-            .and_then(|it| {
-                backup::shows_outdated(it, &self.folder).filter(|_| !backup::is_of_a_twin(it, &self.folder))
-            });
+        self.outdated = self.assignment.as_ref().filter(|_| is_alone).and_then(|it| {
+            let (job, folder) = (&it.subject.job, &self.folder);
+            let location =
+                job.training.backup.as_ref().filter(|it| places::may_read(places::BACKUP, it, folder))?;
+            backup::shows_outdated(location, folder).filter(|_| !backup::is_of_a_twin(location, folder, job))
+        });
         self.saved = Saved::new(self.saved.epoch(), self.saved.is_latest() && self.outdated.is_none());
         self
     }

@@ -79,3 +79,6 @@ pub const SHRINK_PATIENCE: u32 = 2;
 
 /// How long a command that trains nothing waits for a stall to end, before it gives up.
 pub const ERRAND_STALL: Duration = Duration::from_secs(600);
+
+/// How long a run that trains on keeps a check due, whose base only machines that are away may have. A reboot takes less.
+pub const HOLDERS_AWAY: Duration = Duration::from_secs(600);

@@ -85,6 +85,16 @@ impl Restored {
         Self { newest, gaps: gaps.filter(|gap| !gap.is_empty() && gap.end <= newest).collect() }
     }
 
+    /// Takes back the epochs that machines turn out to have `held` on to.
+    pub fn except(&mut self, held: &BTreeSet<Epoch>) {
+        let split = |gap: Range<Epoch>| {
+            let cuts = held.range(gap.clone()).copied();
+            let starts = [gap.start].into_iter().chain(cuts.clone().map(|it| it + 1));
+            starts.zip(cuts.chain([gap.end])).map(|(start, end)| start..end)
+        };
+        self.gaps = self.gaps.drain(..).flat_map(split).filter(|gap| !gap.is_empty()).collect();
+    }
+
     /// Whether `epoch` was given up with the old machines, so that the run does not miss it.
     pub fn has_given_up(&self, epoch: Epoch) -> bool {
         self.gaps.iter().any(|gap| gap.contains(&epoch))
@@ -119,6 +129,13 @@ mod tests {
         let backed_up = [0, 2, 4, 7, 11, 15, 20, 26];
         assert_eq!(review(Some(3), &backed_up).surplus, [2, 7].into());
         assert_eq!(review(None, &backed_up).surplus, [].into());
+    }
+
+    #[test]
+    fn a_restore_gives_up_only_what_nobody_has() {
+        let mut restored = Restored::new(9, &[0, 5, 7, 9].into());
+        restored.except(&[1, 3, 5, 6, 12].into());
+        assert_eq!(Vec::from_iter((0..14).filter(|&it| restored.has_given_up(it))), [2, 4, 8]);
     }
 
     #[test]

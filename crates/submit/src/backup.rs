@@ -8,7 +8,6 @@ use stratum_base::{BadInput, bad_input, is_url};
 use stratum_cluster::assignment::Subject;
 use stratum_cluster::identity::{Filling, RunId};
 use stratum_cluster::locks::is_requeued;
-use stratum_cluster::places;
 use stratum_cluster::process::within;
 use stratum_cluster::run_folder::{BACKUP, KEPT, RunFolder};
 use stratum_graph::{Dataset, Inaccessible};
@@ -144,13 +143,6 @@ pub fn go_back(mut backup: Backup, folder: &RunFolder, user: &User) -> Result<()
     Ok(())
 }
 
-/// Whether the job's backup may be read, and has epochs of the run in `folder`. It then holds nothing else of the user's.
-pub fn is_begun(folder: &RunFolder, job: &Job) -> bool {
-    let location = job.training.backup.as_ref().filter(|it| places::may_read(places::BACKUP, it, folder));
-    let backup = location.and_then(|it| Backup::open(it).ok());
-    backup.is_some_and(|it| it.newest().is_some() && it.require_open_to(folder).is_ok())
-}
-
 /// Keeps the backup of a run that this command follows.
 pub struct Backups {
     keeper: Keeper,
@@ -170,13 +162,15 @@ impl Backups {
         Ok(Some(Self { keeper, has_warned: false }))
     }
 
-    /// Takes note of the latest saved epoch, and warns once of each spell of failures. It never waits.
-    pub fn poll(&mut self, saved: Epoch, user: &User) {
+    /// Takes note of the latest saved epoch, warns once of each spell of failures, and tells how far it is. It never waits.
+    pub fn poll(&mut self, saved: Epoch, user: &User) -> Progress {
         self.keeper.on_saved(saved);
-        let Progress { location, error, .. } = self.keeper.progress();
+        let progress = self.keeper.progress();
+        let Progress { location, error, .. } = &progress;
         if let (false, Some(error)) = (std::mem::replace(&mut self.has_warned, error.is_some()), error) {
             user.warn(format_args!("the backup at {location} falls behind, and training goes on: {error}"));
         }
+        progress
     }
 
     /// Brings the backup up to the run's end, with its marks on wrong epochs, unless it fails or falls silent.

@@ -3,7 +3,8 @@
 //! A check that could not be made stays due, and the machines keep what it needs (`Unchecked`). If they have lost that or
 //! had no room for it, the check is named, so that it can be told of.
 
-use stratum_protocol::{CommitLog, Epoch, Record};
+use stratum_base::timeouts::HOLDERS_AWAY;
+use stratum_protocol::{CommitLog, Epoch, Record, Time};
 
 /// How often a check that keeps failing is tried once the run has no more epochs to train.
 const TRIES_AT_THE_END: u32 = 3;
@@ -17,6 +18,8 @@ pub struct Checks {
     not_before: Epoch,
     failures: u32,
     failures_at_the_end: u32,
+    /// Since when a check that is due has found its base on no machine.
+    awaits_since: Option<Time>,
 }
 
 /// What to do in one pause of the training.
@@ -26,6 +29,8 @@ pub struct Agenda {
     pub records: Vec<Record>,
     /// The epochs that are due, but whose starting points are no longer kept.
     pub missed: Vec<Epoch>,
+    /// Whether one of those should be, and so may be on a machine that is away.
+    pub lacks_a_kept_epoch: bool,
 }
 
 impl Checks {
@@ -33,7 +38,14 @@ impl Checks {
     /// check so often, it owes no check but the latest.
     pub fn new(every: u64, is_new: bool, checked: Epoch, saved: Epoch) -> Self {
         let settled = if is_new { checked.max(saved.saturating_sub(every)) } else { checked };
-        Self { every, settled, not_before: saved + 1, failures: 0, failures_at_the_end: 0 }
+        Self {
+            every,
+            settled,
+            not_before: saved + 1,
+            failures: 0,
+            failures_at_the_end: 0,
+            awaits_since: None,
+        }
     }
 
     /// Whether to pause now, with `saved` as the latest epoch.
@@ -60,10 +72,13 @@ impl Checks {
         };
         for due in (self.next_due()..=latest.epoch).step_by(self.every as usize) {
             // Older epochs are not waited for like the latest, so one may be lost. The command has epoch 0.
-            let is_there = |base| latest.keeps(base) && (base == 0 || is_held(base));
-            match commit_log.covering(due).filter(|record| is_there(record.first_epoch() - 1)) {
+            let kept = commit_log.covering(due).filter(|record| latest.keeps(record.first_epoch() - 1));
+            match kept.filter(|record| record.first_epoch() == 1 || is_held(record.first_epoch() - 1)) {
                 Some(record) => agenda.records.push(record.clone()),
-                None => agenda.missed.push(due),
+                None => {
+                    agenda.missed.push(due);
+                    agenda.lacks_a_kept_epoch |= kept.is_some();
+                }
             }
         }
         if agenda.missed.last().copied() > agenda.records.last().map(|record| record.epoch) {
@@ -73,9 +88,15 @@ impl Checks {
         agenda
     }
 
+    /// Whether to wait for machines that are away, rather than give up the checks whose bases they may have.
+    pub fn awaits_holders(&mut self, now: Time, agenda: &Agenda) -> bool {
+        self.awaits_since = agenda.lacks_a_kept_epoch.then(|| self.awaits_since.unwrap_or(now));
+        self.awaits_since.is_some_and(|since| now < since + HOLDERS_AWAY)
+    }
+
     /// All that was due up to `epoch` has been checked, or told of as missed.
     pub fn settle(&mut self, epoch: Epoch) {
-        (self.settled, self.failures) = (epoch, 0);
+        (self.settled, self.failures, self.awaits_since) = (epoch, 0, None);
     }
 
     /// A try has failed. The next comes after one more epoch, and then ever later, so that the run still trains.
@@ -93,8 +114,8 @@ mod tests {
 
     use super::*;
 
-    /// The epochs to check and those missed, in a run that has saved up to `latest`.
-    fn agenda(checks: &Checks, save_every: u64, keep: Option<u64>, latest: Epoch) -> [Vec<Epoch>; 2] {
+    /// That of a run which has saved up to `latest`.
+    fn log_of(save_every: u64, keep: Option<u64>, latest: Epoch) -> CommitLog {
         let cadence = Cadence { epochs: latest, save_every, eval_every: 0 };
         let (training, mut log) = (Training { cadence, keep, ..Training::default() }, CommitLog::default());
         while log.next_epoch() <= latest {
@@ -106,8 +127,16 @@ mod tests {
                 Facts::default(),
             )]);
         }
-        let Agenda { records, missed } = checks.agenda(&log, |_| true);
+        log
+    }
+
+    /// The epochs to check, and those missed.
+    fn epochs_of(Agenda { records, missed, .. }: Agenda) -> [Vec<Epoch>; 2] {
         [records.iter().map(|record| record.epoch).collect(), missed]
+    }
+
+    fn agenda(checks: &Checks, save_every: u64, keep: Option<u64>, latest: Epoch) -> [Vec<Epoch>; 2] {
+        epochs_of(checks.agenda(&log_of(save_every, keep, latest), |_| true))
     }
 
     #[test]
@@ -148,7 +177,7 @@ mod tests {
                 log.forget(CommitLog::RECENT, Epoch::MAX);
             }
             let checks = Checks::new(every, false, 112, 112);
-            let Agenda { records, missed } = checks.agenda(&log, |_| true);
+            let Agenda { records, missed, .. } = checks.agenda(&log, |_| true);
             assert_eq!(missed, [0; 0]);
             let mut needed = Vec::from_iter(records.iter().flat_map(|it| [it.first_epoch() - 1, it.epoch]));
             needed.insert(0, 0);
@@ -162,20 +191,17 @@ mod tests {
 
     #[test]
     fn a_kept_epoch_that_is_lost_costs_only_its_own_check() {
-        let cadence = Cadence { epochs: 22, save_every: 1, eval_every: 0 };
-        let (training, mut log) =
-            (Training { cadence, keep: None, ..Training::default() }, CommitLog::default());
-        while log.next_epoch() <= cadence.epochs {
-            log.extend(&[Record::after(
-                log.since(0),
-                &training,
-                String::new(),
-                Vec::new(),
-                Facts::default(),
-            )]);
-        }
-        let Agenda { records, missed } = Checks::new(5, false, 5, 7).agenda(&log, |epoch| epoch != 9);
-        assert_eq!((Vec::from_iter(records.iter().map(|it| it.epoch)), missed), (vec![15, 20], vec![10]));
+        let agenda = Checks::new(5, false, 5, 7).agenda(&log_of(1, None, 22), |epoch| epoch != 9);
+        assert_eq!(epochs_of(agenda), [vec![15, 20], vec![10]]);
+    }
+
+    #[test]
+    fn a_check_waits_for_its_holders_but_not_for_ever() {
+        let mut checks = Checks::new(5, false, 5, 7);
+        let [away, pruned] = [None, Some(4)].map(|keep| checks.agenda(&log_of(1, keep, 22), |it| it != 9));
+        assert!(!checks.awaits_holders(Time::ZERO, &pruned));
+        let waits = [1, 2, 3].map(|turn| checks.awaits_holders(Time::ZERO + turn * HOLDERS_AWAY / 2, &away));
+        assert_eq!(waits, [true, true, false]);
     }
 
     #[test]

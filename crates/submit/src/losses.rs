@@ -6,6 +6,7 @@ use std::net::IpAddr;
 use anyhow::Result;
 use stratum_base::bad_input;
 use stratum_cluster::assignment::Assignment;
+use stratum_cluster::run_folder::RAY;
 use stratum_job::{Job, Launcher};
 use stratum_protocol::monitor::Event;
 use stratum_protocol::{Heartbeat, Leave, Location, Machine, Remedy, RunSpec, listed};
@@ -55,12 +56,15 @@ impl Session<'_> {
 
     /// Refuses a name in `--gone` that is known neither to the run's folder, nor to its machines and their `assignments`.
     pub fn check_gone(&self, assignments: &[&Assignment]) -> Result<()> {
-        // Ray's former hosts go by their addresses, and may be listed only on each other's disks.
-        let mut unknown = Vec::from_iter(self.given_up.iter().filter(|it| it.parse::<IpAddr>().is_err()));
-        if unknown.is_empty() {
+        if self.given_up.is_empty() {
             return Ok(());
         }
         let (filed, roster, stores) = (self.folder.assignment()?, self.roster(), self.folder.machines());
+        // Ray's former hosts go by their addresses, and may be listed only on each other's disks.
+        let knows_ray = self.folder.path(RAY).exists()
+            || filed.as_ref().is_some_and(|it| it.subject.job.cluster.launcher == Launcher::Ray);
+        let may_be_a_host = |name: &&String| knows_ray && name.parse::<IpAddr>().is_ok();
+        let mut unknown = Vec::from_iter(self.given_up.iter().filter(|it| !may_be_a_host(it)));
         let mut known = BTreeSet::from_iter(roster.contacts().keys().chain(&stores));
         for Assignment { spec, .. } in filed.iter().chain(assignments.iter().copied()) {
             known.extend(spec.machines.iter().chain(&spec.others).chain(&spec.gone));

@@ -3,6 +3,7 @@
 //! A command that has no job file takes only those of which `stratum train` has left a [`Note`].
 
 use serde::Serialize;
+use stratum_archive::backup::find_folder;
 use stratum_base::is_url;
 use stratum_cluster::assignment::Assignment;
 use stratum_cluster::places::{self, BACKUP, DATASET, Note};
@@ -41,9 +42,12 @@ pub(crate) fn may_open_dataset(job: &Job, folder: &RunFolder) -> bool {
     places::may_read(DATASET, &job.dataset, folder)
 }
 
-/// The folder's `job`, without the places that the user is not known to have named.
+/// The folder's `job`, without the places that the user is not known to have named. A backup that is seen to be the
+/// run's own needs no note.
 pub(crate) fn distrust(job: &Job, folder: &RunFolder, user: &User) -> Job {
+    let own_backup = find_folder(job, folder);
     let (mut job, mut left_out) = (Job { run: folder.0.clone(), ..job.clone() }, Vec::new());
+    job.training.backup.take_if(|_| own_backup.is_some());
     sift(&mut job, |key, note| {
         let is_kept = note.is_known(folder);
         left_out.extend((!is_kept).then(|| format!("`{key}`")));
@@ -55,6 +59,7 @@ pub(crate) fn distrust(job: &Job, folder: &RunFolder, user: &User) -> Job {
             left_out.join(", ")
         ));
     }
+    job.training.backup = own_backup.or(job.training.backup);
     job
 }
 

@@ -4,13 +4,15 @@
 //! processor that is wrong now and then, or a bug that depends on the plan. The run's own machines do the work, so
 //! this serves runs of any size. To the coordinator it is a prediction, and so it can save nothing.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use stratum_archive::{Place, digest_of, latest_saved, record_of};
-use stratum_base::timeouts::RECONNECT;
+use stratum_base::timeouts::{RECONNECT, REPLACE_AFTER};
 use stratum_base::{BadInput, Refused, bad_input};
 use stratum_cluster::arithmetic::Arithmetic;
 use stratum_cluster::assignment::{Assignment, Subject};
@@ -20,9 +22,9 @@ use stratum_cluster::{disk, events};
 use stratum_job::{Job, Launcher, PlanSpec, Stash};
 use stratum_model::shard::Snapshot;
 use stratum_node::control::Task;
-use stratum_protocol::{Epoch, Goal, Record};
+use stratum_protocol::{Epoch, Goal, Machine, Record, listed};
 
-use crate::backup::{self, Backups};
+use crate::backup::Backups;
 use crate::checks::{Agenda, Checks};
 use crate::counting::{ClusterGraph, need_to_plan};
 use crate::machines::plan;
@@ -94,9 +96,8 @@ pub fn recompute(
     if job.cluster.launcher == Launcher::Slurm && session.folder.path(SLURM).exists() {
         session.folder.write(&verdict_file, &verdict)?;
     }
-    let is_trusted = session.assignment().subject.job.training.backup.is_some();
-    if is_news && (is_trusted || backup::is_begun(&session.folder, &job)) {
-        session.backups = Backups::start(&session.folder, &job)?;
+    if is_news {
+        session.backups = Backups::start(&session.folder, &session.assignment().subject.job)?;
         session.complete_backup()?;
     }
     session.try_to_give_back_machines();
@@ -122,7 +123,12 @@ fn recomputable(run: &Path, epoch: Epoch) -> Result<Record> {
 impl Session<'_> {
     /// `recompute_every`: pauses the run, and trains the epochs that are due again, until one is wrong. Whatever
     /// comes of it, the machines may be left on an errand.
-    pub fn pause_to_recompute(&mut self, checks: &mut Checks, dataset: &Arc<ClusterGraph>) -> Result<()> {
+    pub fn pause_to_recompute(
+        &mut self,
+        checks: &mut Checks,
+        dataset: &Arc<ClusterGraph>,
+        has_finished: bool,
+    ) -> Result<()> {
         let original = self.as_placed();
         // Planning may take minutes, in which the run trains on.
         let other = self.plan_another(vec![original.clone()], dataset)?;
@@ -137,10 +143,7 @@ impl Session<'_> {
             Ok(Vec::from_iter(stores.into_iter().map(|(_, path)| disk::store_at(path).epochs())))
         };
         let collected = self.meanwhile(collected)?;
-        let (held, _) = crate::restore::holdings(&self.statuses);
-        let is_held = |epoch| collected.iter().chain([&held]).any(|epochs| epochs.contains(&epoch));
-        let monitor = self.monitor.as_ref().context("nothing is followed")?;
-        let Agenda { records, mut missed } = checks.agenda(monitor.commit_log(), is_held);
+        let Agenda { records, mut missed, .. } = self.agenda(checks, &collected, has_finished)?;
         ensure!(!records.is_empty(), "the machines have not told of their epochs");
         for record in records {
             let began = std::time::Instant::now();
@@ -162,6 +165,36 @@ impl Session<'_> {
             }
         }
         Ok(())
+    }
+
+    /// What can be checked from the machines' epochs and those `collected`. It fails while more is worth waiting for.
+    fn agenda(
+        &mut self,
+        checks: &mut Checks,
+        collected: &[BTreeSet<Epoch>],
+        has_finished: bool,
+    ) -> Result<Agenda> {
+        let look = |session: &Self, checks: &Checks| {
+            let (held, _) = crate::restore::holdings(&session.statuses);
+            let is_held = |epoch| collected.iter().chain([&held]).any(|epochs| epochs.contains(&epoch));
+            session.monitor.as_ref().map(|it| checks.agenda(it.commit_log(), is_held)).unwrap_or_default()
+        };
+        // A run that has finished has no later epoch to try again at.
+        let patience = if has_finished { REPLACE_AFTER } else { Duration::ZERO };
+        self.linger(patience, |it| !look(it, checks).lacks_a_kept_epoch || it.away().is_empty())?;
+        let (agenda, away) = (look(self, checks), self.away());
+        ensure!(
+            has_finished || away.is_empty() || !checks.awaits_holders(self.clock.now(), &agenda),
+            "no machine that answers has an epoch that a check starts from; it is tried again, as one may be on {}",
+            listed(&away)
+        );
+        Ok(agenda)
+    }
+
+    /// The machines that are not heard, and that the user has not given up.
+    fn away(&self) -> Vec<Machine> {
+        let is_away = |it: &&Machine| !self.statuses.contains_key(*it) && !self.losses.gone.contains(*it);
+        self.roster().contacts().keys().filter(is_away).cloned().collect()
     }
 
     fn tell_missed(&mut self, missed: &[Epoch], checked: Epoch) {

@@ -16,6 +16,7 @@ use serde::Serialize;
 use stratum_agent::Options;
 use stratum_agent::supervisor::{Ending, supervise};
 use stratum_archive::ALIEN;
+use stratum_archive::backup::Progress;
 use stratum_base::progress::{self, Pace};
 use stratum_base::timeouts::{HEARTBEAT, LATE, OUT_OF_TOUCH, SILENCE};
 use stratum_base::{BadInput, lock, warn};
@@ -65,6 +66,8 @@ pub(crate) struct Offer {
     initial: Option<Arc<InitialShards>>,
     estate: Arc<Estate>,
     pub directory: Directory,
+    /// How far this command has got with the job's `backup`.
+    pub backup: Option<Progress>,
     /// As JSON, for as long as each is being counted.
     pub splits: Vec<std::sync::Weak<[u8]>>,
 }
@@ -196,7 +199,7 @@ impl<'a> Session<'a> {
                 move |query| progress::watched(|| answer(&offered, &dataset, query)),
             ),
             client: Arc::new(Client::new(credentials.clone())),
-            recall: Recall::default(),
+            recall: Recall::new(job, &folder),
             sender: Sender::new(credentials.clone(), &Caller { name: SUBMITTER.into(), contact }),
             statuses: BTreeMap::new(),
             heard: BTreeMap::new(),
@@ -267,6 +270,12 @@ impl<'a> Session<'a> {
     /// Offers what the run's folder has and the machines lack.
     pub fn offer_estate(&self, estate: Estate) {
         lock(&self.offer).estate = Arc::new(estate);
+    }
+
+    /// Tells the backup's keeper of the latest `saved` epoch, and offers its word to a `status` that has no folder.
+    pub fn poll_backup(&mut self, saved: Epoch) {
+        let progress = self.backups.as_mut().map(|it| it.poll(saved, self.user));
+        lock(&self.offer).backup = progress;
     }
 
     /// The way to hosts that the scheduler has taken from the run.
@@ -853,6 +862,7 @@ fn answer(offer: &Mutex<Offer>, dataset: &Source, query: Query) -> io::Result<An
     let offer = lock(offer);
     match query {
         Query::Assignment => json_answer(&offer.assignment),
+        Query::Backup => json_answer(&offer.backup),
         Query::Directory => json_answer(&offer.directory),
         Query::Partitioning(number) => offer.split(number),
         Query::Epoch(wanted) => {

@@ -40,6 +40,7 @@ use crate::give_back::{leave_earlier_machines, stop_stranded};
 use crate::machines::{check_machines, emulated_machines, plan};
 use crate::names::{check_names, record_names};
 use crate::replan::{Replanned, Replanner};
+use crate::restore::holdings;
 use crate::sbatch;
 use crate::session::Session;
 use crate::standstill::Watchdog;
@@ -206,7 +207,7 @@ fn train_under(
     session.given_up.clone_from(&recovery.gone);
     session.losses.gone.extend(recovery.gone.iter().map(|name| name.as_str().into()));
     let replanner = Replanner::new(dataset.clone(), session.client.clone());
-    let mut run = Run { session, dataset, replanner, checks, slow: None };
+    let mut run = Run { session, dataset, replanner, checks, slow: None, has_claimed: !may_attach };
     match planned {
         Some((mut assignment, prediction)) => {
             (assignment.subject.id, assignment.subject.restored) = (subject.id, subject.restored);
@@ -223,7 +224,7 @@ fn train_under(
             // A run that is refused has not begun.
             if error.is::<Refused>() || error.is::<BadInput>() {
                 _ = run.session.folder.identify(None, None);
-                backup::release(&run.session.folder, job);
+                run.has_claimed.then(|| backup::release(&run.session.folder, job));
             }
         })?,
     }
@@ -276,6 +277,8 @@ struct Run<'a> {
     checks: Checks,
     /// What the folder was last told of slow machines.
     slow: Option<Vec<Slow>>,
+    /// Whether this command has claimed the backup. A folder that attaches finds the claim of the machines' run.
+    has_claimed: bool,
 }
 
 impl Run<'_> {
@@ -319,6 +322,8 @@ impl Run<'_> {
             );
         }
         self.checks.settle(self.checks.settled().max(subject.inherited_epoch()));
+        // A restore runs before any machine is heard, and takes all of them for lost.
+        subject.restored.iter_mut().for_each(|it| it.except(&holdings(&self.session.statuses).0));
         if subject.inherited.is_none() {
             self.session.offer_initial(subject);
         }
@@ -344,6 +349,7 @@ impl Run<'_> {
         let (folder, dataset, from) =
             (self.session.folder.clone(), self.dataset.clone(), recovery.from.clone());
         let (mut ours, theirs) = (subject.clone(), theirs.map(|it| it.subject.clone()));
+        self.has_claimed = theirs.is_none();
         *subject = self.session.meanwhile(move || {
             let Some(theirs) = theirs else {
                 from.map(|old| predecessor(&old, None, &ours, &dataset)).transpose()?;
@@ -473,7 +479,7 @@ impl Run<'_> {
             self.session.pump()?.iter().for_each(|event| self.replanner.hear(event, &self.session));
             let has_finished = matches!(self.session.ending, Some(Event::Finished(_)));
             let Told { epoch, stalled, .. } = self.session.told();
-            self.session.backups.iter_mut().for_each(|it| it.poll(epoch, self.session.user));
+            self.session.poll_backup(epoch);
             match self.session.ending.clone() {
                 Some(Event::Failed(stall))
                     if stall.cause == Cause::Corrupt && self.session.go_on_from_folder()? => {}
@@ -510,7 +516,7 @@ impl Run<'_> {
 
     /// Lends the machines to `recompute_every`, and then trains on. A check that cannot be made stays due.
     fn check(&mut self, has_finished: bool) -> Result<()> {
-        let outcome = self.session.pause_to_recompute(&mut self.checks, &self.dataset);
+        let outcome = self.session.pause_to_recompute(&mut self.checks, &self.dataset, has_finished);
         if let Err(wrong) = self.session.verdicts.require_trusted(Epoch::MAX) {
             return Err(self.stop_for_good(wrong));
         }

@@ -9,7 +9,7 @@ use serde::de::IgnoredAny;
 use stratum_base::is_url;
 use stratum_base::timeouts::PROMPT;
 use stratum_cluster::assignment::Subject;
-use stratum_cluster::net::Query;
+use stratum_cluster::net::{Directory, Query};
 use stratum_cluster::places;
 use stratum_cluster::process::within;
 use stratum_cluster::run_folder::BACKUP;
@@ -18,8 +18,8 @@ use stratum_protocol::backup::prerequisites;
 use stratum_protocol::store::{Reading, is_verdict};
 use stratum_protocol::{Epoch, Machine};
 
-use super::{Backup, INDEX, Progress, RUN};
-use crate::{Archive, Finding, Verification, ask_at_once};
+use super::{Backup, INDEX, Progress, RUN, find_folder};
+use crate::{Archive, Finding, Holder, Verification, ask_at_once};
 
 /// `status` reads a copy through if it is no larger. Of any other it sees that each shard is there to its end.
 const BYTES_AT_A_GLANCE: u64 = 16 << 20;
@@ -37,9 +37,9 @@ pub struct BackupLag {
 /// Asks whoever keeps the backup now, who sees it all the time, and else the backup itself.
 pub(crate) fn lag(archive: &Archive, job: &Job) -> Option<BackupLag> {
     let location = job.training.backup.clone().filter(|_| archive.backup().is_none())?;
-    let elected = archive.answers.run().and_then(|run| archive.holders.get(&run.coordinator.as_ref()?.0));
-    let theirs = ask_at_once::<_, Progress>(elected.map(|it| ((), it.clone())), Query::Backup, PROMPT).next();
-    let [filed, theirs] = [archive.folder.read(BACKUP).unwrap_or_default(), theirs.map(|((), it)| it)]
+    let has_moved = archive.is_home && job.run.canonicalize().ok() != archive.folder.0.canonicalize().ok();
+    let location = has_moved.then(|| find_folder(job, &archive.folder)).flatten().unwrap_or(location);
+    let [filed, theirs] = [archive.folder.read(BACKUP).unwrap_or_default(), ask_keeper(archive)]
         .map(|word| word.filter(|it: &Progress| it.location == location));
     let has_seen_it = |word: &Option<Progress>| word.as_ref().is_some_and(|it| it.epoch.is_some());
     let is_kept = (archive.follower.is_some() && has_seen_it(&filed)) || has_seen_it(&theirs);
@@ -74,6 +74,17 @@ pub(crate) fn lag(archive: &Archive, job: &Job) -> Option<BackupLag> {
     }
     let epochs_behind = is_known.then(|| archive.saved.epoch().saturating_sub(progress.epoch.unwrap_or(0)));
     Some(BackupLag { progress, epochs_behind })
+}
+
+/// The keeper is the elected agent, unless that hears a `stratum train`. One that works in this folder files its word.
+fn ask_keeper(archive: &Archive) -> Option<Progress> {
+    let name = &archive.answers.run()?.coordinator.as_ref()?.0;
+    let mut keeper = archive.holders.get(name)?.clone();
+    if archive.follower.is_none() && archive.answers.heartbeats.get(name).is_some_and(|it| it.knows_log) {
+        let ((), directory) = ask_at_once::<_, Directory>([((), keeper)], Query::Directory, PROMPT).next()?;
+        keeper = Holder::Agent(archive.client().ok()?, directory.submitter?);
+    }
+    ask_at_once([((), keeper)], Query::Backup, PROMPT).next().map(|((), it)| it)
 }
 
 /// The epoch that a restore would go on from, and the first flaw that it would meet.

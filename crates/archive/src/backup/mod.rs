@@ -43,8 +43,8 @@ pub use self::health::BackupLag;
 pub(crate) use self::health::lag;
 pub use self::keeper::{Keeper, Progress};
 use self::owner::Owner;
-pub use self::owner::{check_place, is_backup};
-pub use self::witness::{is_of_a_twin, newest_of, shows_outdated};
+pub use self::owner::{check_place, find_folder, is_backup};
+pub use self::witness::{is_of_a_twin, newest_of, records_in, shows_outdated};
 
 const RUN: &str = "run";
 const INDEX: &str = "index";

@@ -7,11 +7,12 @@ use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
+use stratum_base::timeouts::PROMPT;
 use stratum_base::{bad_input, is_url, private};
 use stratum_cluster::assignment::Subject;
 use stratum_cluster::disk;
 use stratum_cluster::identity::RunId;
-use stratum_cluster::process::host_name;
+use stratum_cluster::process::{host_name, within};
 use stratum_cluster::run_folder::{BACKUP, RunFolder};
 use stratum_job::Job;
 use stratum_protocol::REDO;
@@ -130,6 +131,22 @@ fn resolved(path: &Path) -> PathBuf {
         }
         so_far.canonicalize().unwrap_or(so_far)
     })
+}
+
+/// The folder that has the backup of the run in `folder`, with epochs of it. It then holds nothing else of the user's.
+///
+/// The run's own `job` has absolute paths, and the two may have been moved or copied together since.
+pub fn find_folder(job: &Job, folder: &RunFolder) -> Option<String> {
+    let named = job.training.backup.clone().filter(|it| !is_url(it))?;
+    let (old, folder) = (job.run.clone(), folder.clone());
+    within(PROMPT, move || {
+        let (old, backup, new) = (resolved(&old), resolved(named.as_ref()), resolved(&folder.0));
+        let beside = |(was, is): (&Path, &Path)| Some(is.join(backup.strip_prefix(was).ok()?));
+        let moved = old.ancestors().zip(new.ancestors()).find_map(beside).filter(|it| *it != backup);
+        let is_its = |it: Backup| it.newest().is_some() && it.require_open_to(&folder).is_ok();
+        let mut places = moved.and_then(|it| it.to_str().map(String::from)).into_iter().chain([named]);
+        places.find(|it| Backup::open(it).is_ok_and(is_its))
+    })?
 }
 
 impl Backup {

@@ -11,7 +11,8 @@ use stratum_cluster::assignment::Subject;
 use stratum_cluster::disk::store_at;
 use stratum_cluster::process::within;
 use stratum_cluster::run_folder::RunFolder;
-use stratum_protocol::{Epoch, REDO};
+use stratum_job::Job;
+use stratum_protocol::{Epoch, REDO, Record};
 
 use super::{Backup, Description, Owner, RUN};
 use crate::last_recorded;
@@ -25,6 +26,15 @@ pub fn newest_of(location: &str, writer: &str, subject: &Subject) -> Result<Opti
     let passed_over = subject.restored.as_ref().map_or(0, |it| it.newest);
     let mut later = backup.list_copies()?.into_iter().rev().take_while(|id| id.0 > passed_over);
     Ok(later.find(|&id| backup.read_manifest(id).is_ok()).map(|id| id.0))
+}
+
+/// Some records from `epoch` on, by the backup at `location`, if that is of the run in `folder` and soon answers.
+pub fn records_in(location: &str, folder: &RunFolder, epoch: Epoch) -> Option<Vec<Record>> {
+    let (location, folder) = (location.to_owned(), folder.clone());
+    within(PROMPT, move || {
+        let backup = Backup::open(&location).ok().filter(|it| it.require_open_to(&folder).is_ok())?;
+        backup.records_from(epoch).ok()
+    })?
 }
 
 /// Says so if the backup at `location` shows that `folder`, which should have all of its run, is an old copy.
@@ -46,18 +56,22 @@ pub fn shows_outdated(location: &str, folder: &RunFolder) -> Option<String> {
     })?
 }
 
-/// Whether the backup was last written from another folder that is still there. Of a folder and its copy, each is a run of
-/// its own, and an earlier release let both write.
-pub fn is_of_a_twin(location: &str, folder: &RunFolder) -> bool {
-    let (location, ours) = (location.to_owned(), folder.0.clone());
+/// Whether the backup was last written from another folder that is still there, and of which or from which `folder` may
+/// be a copy. Each of those is a run of its own, and an earlier release let both write.
+///
+/// A folder that has attached to the machines of `job` is no such twin, but has gone on with the same run.
+pub fn is_of_a_twin(location: &str, folder: &RunFolder, job: &Job) -> bool {
+    let (location, ours, job) = (location.to_owned(), folder.0.clone(), job.clone());
     let twin = move || {
         let mut backup = Backup::unlisted(&location).ok()?;
         backup.owner = Owner::read(&backup.files).ok()?;
         let described = backup.files.get_either::<Description>(&backup.twins(RUN)).if_good().ok()??;
         let theirs = RunFolder(described.assignment.subject.job.run);
         // One folder may be mounted in two places.
-        let [one, other] = [&ours, &theirs.0].map(|it| it.metadata().ok().map(|it| it.ino()));
-        Some(one != other && theirs.is_a_run())
+        let [one, other, own] = [&ours, &theirs.0, &job.run].map(|it| it.metadata().ok().map(|it| it.ino()));
+        let may_be_a_copy =
+            own == other || !job.cluster.launcher.outlives_the_command() || backup.is_of_earlier_release();
+        Some(one != other && theirs.is_a_run() && may_be_a_copy)
     };
     within(PROMPT, twin).flatten().unwrap_or(false)
 }

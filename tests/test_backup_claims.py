@@ -1,0 +1,85 @@
+"""A run and its backup know each other, whichever folder, host or command reaches them."""
+
+import json
+import shutil
+
+import graphs
+from faults import Underway, status
+from harness import Job, Lab, grid, held_port, wait_until
+from test_backup import URL, status_once_known
+from test_from import successor
+from test_passes import end, job_by_hand, join
+from test_recompute import forge
+from test_supply import bucket  # noqa: F401
+
+
+def test_a_restore_gives_up_no_epoch_that_the_machines_still_have(lab: Lab) -> None:
+    with held_port() as address:
+        job = job_by_hand(lab, keep_epochs="all", backup="backup", eval_every=0)
+        join(lab, job, train := lab.start("train", job.update(cluster={"listen": address})), "ab")
+        train.finish()
+        # As if the backup had been too slow for epoch 3, and the folder had never collected it.
+        for copy in [*lab.folder.glob("backup/*/epochs/000003-*"), job.run.folder / "kept"]:
+            shutil.rmtree(copy)
+        for index in lab.folder.glob("backup/*/index*.json"):
+            index.unlink()
+        lab.stratum("train", job, "--redo-lost-epochs")
+    for copy in list(lab.folder.glob("**/epochs/000003")):
+        shutil.rmtree(copy)
+    assert "epoch 3 has 0 of" in lab.stratum("verify", job.run, code=1).stderr
+
+
+def test_a_refused_attach_leaves_the_claim_of_a_run_in_its_first_epoch(lab: Lab) -> None:
+    with held_port() as address:
+        job = job_by_hand(lab, backup="backup", epochs=10**9, save_every=10**9, eval_every=0)
+        join(lab, job, train := lab.start("train", job.update(cluster={"listen": address})), "ab")
+        train.wait_for("the nodes", lambda: job.run.events("node_started"))
+        train.kill()
+        train.wait()
+        claim = json.loads((owner := lab.folder / "backup/stratum-backup.json").read_text())
+        lost = job.run.folder.rename(lab.fresh("lost"))
+        shutil.copytree(lost / "credentials", job.run.folder / "credentials")
+        lab.stratum("train", job.update(cluster={"memory": "1MB"}), code=3)
+        lab.stratum("train", job, "--gone=nobody", code=2)
+    assert json.loads(owner.read_text()) == claim
+
+
+def test_the_mark_of_a_wrong_epoch_follows_a_project_that_has_moved(lab: Lab) -> None:
+    (project := lab.fresh("paper")).mkdir()
+    tables = lab.job(lab.dataset(graphs.messy()), **grid(2, 1)).tables | {"run": "runs/a"}
+    job = Job(project / "job.toml", tables).update(training={"backup": "backups/a"})
+    lab.train(job)
+    forge(job, lr=0.0100001)
+    moved = project.rename(lab.fresh("moved"))
+    lag = status(lab, moved / "runs/a")["backup"]
+    lab.stratum("verify", moved / "runs/a", "--recompute", 5, code=1)
+    refusal = lab.stratum("export", moved / "backups/a", "w.safetensors", "--epoch=6", code=1)
+    assert "epoch 5 DIFFERS" in refusal.stderr and not project.exists()
+    assert (lag["location"], lag["epoch"], lag["error"]) == (str(moved / "backups/a"), 6, None)
+
+
+def test_a_host_that_only_joins_learns_the_lag_from_an_attached_train(lab: Lab, bucket) -> None:  # noqa: F811
+    lab.environment["XDG_STATE_HOME"] = str(lab.fresh("state"))
+    underway = Underway(lab, job := job_by_hand(lab, backup=URL))
+    join(lab, job, underway.train, "ab")
+    underway.save_more()
+    credentials = shutil.copytree(job.run.folder / "credentials", lab.fresh("credentials"))
+    lab.environment["XDG_STATE_HOME"] = str(lab.fresh("state"))
+    place = [credentials, "--join", job.run.address_of("agent", "a")]
+    wait_until("the lag", lambda: status_once_known(lab, *place)["backup"]["epoch"], 60)
+
+
+def test_a_folder_gives_no_latest_epoch_once_another_has_gone_on_with_its_run(lab: Lab) -> None:
+    with held_port() as address:
+        job = job_by_hand(lab, backup="backup").update(cluster={"listen": address})
+        agents = join(lab, job, train := lab.start("train", job), "ab")
+        train.finish()
+        copy, later = shutil.copytree(job.run, lab.fresh("copy")), successor(lab, job, 9)
+        lab.train(job.update(training={"epochs": 7}))
+        shutil.copytree(job.run.folder / "credentials", later.run.folder / "credentials")
+        end(*agents)
+        assert status(lab, copy)["epoch"] == 6
+        agents = join(lab, later, train := lab.start("train", later), "ab")
+        train.finish()
+        end(*agents)
+    assert "older than its backup" in lab.stratum("export", job.run, "weights", code=1).stderr

@@ -26,3 +26,15 @@ A decoder that ended in `logsigmoid` or `log_softmax` trained as if that were a 
 **Tests.** `test_what_follows_the_head_does_not_choose_the_embeddings` and `test_a_decoder_gets_no_second_sigmoid`, seen to fail without the fix.
 
 The testing of that fix found that it took the root's matrix of `SAGEConv(project=True)` for a skip. Products of one message-passing layer no longer count as skips of each other.
+
+## That refusal stranded stored runs
+
+**Found by** reading the fix, and then shown with a run that f70ca5ab saved.
+
+**How it showed.** Python refused to resume a run whose decoder ends in `logsigmoid` or `-softplus`, and to go on from it, though that release's manual said that such a score is a logit.
+
+**Cause.** Every `train` traces the module again, and the refusal did not ask whether the run had begun.
+
+**Fix.** A job that resumes or goes on from a run is warned, and is still held against torch. Its operations and bits are those that it began with.
+
+**Test.** `test_but_a_run_that_began_with_one_resumes_and_goes_on`, seen to fail without the fix.

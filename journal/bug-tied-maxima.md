@@ -36,4 +36,11 @@ models too. Other datasets keep their fingerprints and bits. The order of such l
 **Ties that no probe shows.** The argument above needs a gradient that is the derivative, and a drawn matrix before the maximum. New runs now share wherever either is lacking: after a `detach`, and where only vectors of weights lead to it.
 Those models pay for sharing, and runs of earlier releases keep their operations. `test_rare_ties_share_their_gradient[False]` was expected to fail, and it and the test after it fail without the fix.
 
-Counting ties in training was not built. Neighbours that compute the same tie too, as all zeros after a ReLU do, and a count cannot tell those from the ties that matter. Left are ties by a chance of rounding, and matrices that were set by hand without repeating a row.
+Counting ties in training was not built. Neighbours that compute the same tie too, as all zeros after a ReLU do, and a count cannot tell those from the ties that matter.
+
+**Matrices that were set by hand.** `[[1, 0.25]]` repeats no row, and lets the features `[8, 0]` and `[0, 32]` tie. A matrix now counts as drawn only if over half of its numbers differ and have all their digits.
+Weights that were once in 16 bits thus share too, rightly, since their columns hold equal numbers. `test_and_those_after_a_matrix_that_was_set_by_hand` fails without the fix.
+
+**Ties by a chance of rounding stay open,** with `test_and_those_by_a_chance_of_rounding` expected to fail. Its features are made from the drawn weights, so nothing but those two rows tells it from any other job.
+Only sharing always would mend it, at three times the traffic of every maximum, and `share_ties=True` does that. The harm is that of rounding itself: the two values differ in exact numbers, where one of them
+gets the whole gradient, and torch gives ours if the winner's input moves up by its last digit.

@@ -222,6 +222,7 @@ class Job:
             learning,
             allow_unchecked=self.allow_unchecked,
             share_ties=self.share_ties,
+            has_begun=bool(begun),
             takes_areas="roc_auc" in metrics or "average_precision" in metrics,
         )
         traced = model.trace(network, self._dataset_location(), meta, learning)

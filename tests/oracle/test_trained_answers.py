@@ -17,7 +17,7 @@ import graphs
 import stratum
 from graphs import CLASSES, FEATURES
 from oracle.plain import WIDTH, around, call
-from stratum.tracing import model
+from stratum.tracing import guard, model
 from stratum.tracing.editions import Edition
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -165,14 +165,33 @@ SIGMOIDS = {
 }
 
 
-@pytest.mark.parametrize("name", SIGMOIDS)
-def test_a_decoder_gets_no_second_sigmoid(bench, name):
+def ending_in(last_step):
     class Scoring(Encoder):
         def forward(self, x, edge_index, edge_label_index):
             z = super().forward(x, edge_index)
-            return SIGMOIDS[name]((z[edge_label_index[0]] * z[edge_label_index[1]]).sum(1))
+            return last_step((z[edge_label_index[0]] * z[edge_label_index[1]]).sum(1))
 
-    bench.assert_refused("its scores are probabilities", Scoring, linked())
+    return Scoring
+
+
+@pytest.mark.parametrize("name", SIGMOIDS)
+def test_a_decoder_gets_no_second_sigmoid(bench, name):
+    bench.assert_refused("its scores are probabilities", ending_in(SIGMOIDS[name]), linked())
+
+
+def test_but_a_run_that_began_with_one_resumes_and_goes_on(bench, monkeypatch):
+    job = bench.job(ending_in(nn.functional.logsigmoid), linked(), epochs=1)
+    longer, describe = replace(job, training=replace(job.training, epochs=2)), model.with_kinds
+    with monkeypatch.context() as earlier:
+        old = {"edition": Edition.TAMES_POLES}
+        earlier.setattr(model, "with_kinds", lambda *it: describe(*it) | old)
+        earlier.setattr(guard, "_may_hide_a_sigmoid", lambda _: False)
+        job.train(progress=False)
+        whole = longer.reference(next(bench.places))
+    with pytest.warns(stratum.StratumWarning, match="takes them for logits"):
+        successor = replace(longer, run=(folder := next(bench.places)))
+        runs = successor.reference(folder, from_run=job.run), longer.train(progress=False)
+    assert {it.history[1].weights_sha256 for it in runs} == {whole.history[1].weights_sha256}
 
 
 @pytest.mark.parametrize("second", [{}, {"lr": 1e-3}])
@@ -269,3 +288,33 @@ def test_so_do_those_that_round_first_weights_give_rare_features(bench):
     graph["x"][[5, 6], :2], graph["train_mask"] = [[8, 0], [0, 32]], np.arange(30_000) == 7
     graph["edge_index"][:, :2] = [[5, 6], [7, 7]]
     bench.assert_trains_as_in_torch(Mixing, graph)
+
+
+def assert_a_rare_tie_is_shared(bench, matrix, features):
+    """Of two vertices with those features, after a first matrix that is given or else drawn."""
+
+    class Mixing(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.first, self.last = nn.Linear(2, 1, bias=False), nn.Linear(1, CLASSES)
+            self.conv = pyg.SimpleConv("max")
+            if matrix:
+                self.first.weight.data = torch.tensor([matrix])
+
+        def forward(self, x, edge_index):
+            return self.last(self.conv(self.first(x[:, :2]), edge_index) / 32)
+
+    torch.manual_seed(0)
+    graph, weights = graphs.directed(30_000, 30_000), Mixing().first.weight.tolist()[0]
+    graph["x"][[5, 6], :2], graph["train_mask"] = features(*weights), np.arange(30_000) == 7
+    graph["edge_index"][:, :2] = [[5, 6], [7, 7]]
+    bench.assert_trains_as_in_torch(Mixing, graph, epochs=1)
+
+
+def test_and_those_after_a_matrix_that_was_set_by_hand(bench):
+    assert_a_rare_tie_is_shared(bench, [1, 0.25], lambda *_: [[8, 0], [0, 32]])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one neighbour gets the gradient")
+def test_and_those_by_a_chance_of_rounding(bench):
+    assert_a_rare_tie_is_shared(bench, None, lambda a, b: [[32 / a, 0], [0, 32 / b]])

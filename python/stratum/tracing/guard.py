@@ -100,6 +100,9 @@ class Learning:
     share_ties: bool = False
     # Whether a metric ranks vertices by the softmax of their outputs.
     takes_areas: bool = False
+    # Whether it resumes a run or goes on from one, whose module can no longer be changed.
+    has_begun: bool = False
+    allows_probabilities: bool = False
 
 
 def _size(x: Any) -> float:
@@ -321,7 +324,10 @@ class _Trial:
         told = rehearsed(learning if learning.optimizer else brisk, weights)
         is_binary = twin.graph.task == "multi_label"
         is_ranked = twin.graph.task == "classes" and learning.takes_areas
-        if is_binary or is_ranked or (_may_hide_a_sigmoid(program) and not learning.loss):
+        takes_logits = (
+            is_binary or is_ranked or (_may_hide_a_sigmoid(program) and not learning.loss)
+        )
+        if takes_logits and not learning.allows_probabilities:
             steps = [it["op"] for it in program.get("scorer", ())]
             or_logarithms = is_binary or any({"map": it} in steps for it in ("log", "log1p"))
             with kept(module):

@@ -48,6 +48,10 @@ _SECOND_SIGMOID = (
     "they would be taken for logits. Return the logits, or apply `sigmoid` last, or give `Job` a "
     "`loss` of such scores"
 )
+_TAKEN_FOR_LOGITS = (
+    "the module's scores look like probabilities or their logarithms, and the run takes them for "
+    "logits, as it did when it began. If they are none, begin a new run that returns the logits"
+)
 _SECOND_SOFTMAX = (
     "it gives probabilities, and `roc_auc` and `average_precision` take the model's output for "
     "logits. Return the logits, or their `log_softmax`"
@@ -151,6 +155,10 @@ def _trace(
         return guard.check_training(module, dataset, meta, *given, provokes_ties)
 
     verdict = checked(training)
+    if verdict.gives_probabilities and graph.task == "links" and learning.has_begun:
+        warn(_TAKEN_FOR_LOGITS)
+        learning = replace(learning, allows_probabilities=True)
+        verdict = checked(training)
     if before_maxima := _learned_before_maxima(training) & learned:
         with _explained(module):
             (sharing,) = record(module, graph, learned, True, shares_ties=True)
@@ -235,12 +243,19 @@ def _learned_before_maxima(call: Call) -> set[str]:
 
 
 def _may_tie_unequally(call: Call, weights: Mapping[str, Any]) -> bool:
-    """Whether a maximum follows a gradient that is no derivative, or follows no matrix at all."""
+    """Whether a maximum follows a gradient that is no derivative, or follows no drawn matrix."""
     maxima, mixed = _learned_maxima(call), set[Value]()
     for it in (values := needed(maxima)):
-        if mixed.intersection(it.inputs) or any(weights[name].ndim > 1 for name in it.parameters):
+        if mixed.intersection(it.inputs) or any(_is_drawn(weights[name]) for name in it.parameters):
             mixed.add(it)
     return not mixed.issuperset(maxima) or any(it.kind == "detach" for it in values)
+
+
+def _is_drawn(weight: np.ndarray[Any, Any]) -> bool:
+    """Whether it is a matrix whose numbers mostly differ, and have all their digits."""
+    some = weight.ravel()[:4096]
+    is_round = (some.view("u4") % 256 == 0) | (some == some.astype("f8").round(4).astype("f4"))
+    return weight.ndim > 1 and 2 * len(np.unique(np.abs(some[~is_round]))) > len(some)
 
 
 def _repeats_itself(weight: np.ndarray[Any, Any]) -> bool:

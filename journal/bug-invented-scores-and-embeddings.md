@@ -31,10 +31,10 @@ The testing of that fix found that it took the root's matrix of `SAGEConv(projec
 
 **Found by** reading the fix, and then shown with a run that f70ca5ab saved.
 
-**How it showed.** Python refused to resume a run whose decoder ends in `logsigmoid` or `-softplus`, and to go on from it, though that release's manual said that such a score is a logit.
+**How it showed.** Python refused to resume a run whose decoder ends in `logsigmoid` or `-softplus`, and to go on from it, though that release's manual said that such a score is a logit. So it did for probabilities of classes with `roc_auc`.
 
 **Cause.** Every `train` traces the module again, and the refusal did not ask whether the run had begun.
 
 **Fix.** A job that resumes or goes on from a run is warned, and is still held against torch. Its operations and bits are those that it began with.
 
-**Test.** `test_but_a_run_that_began_with_one_resumes_and_goes_on`, seen to fail without the fix.
+**Test.** `test_but_a_run_that_began_with_one_resumes_and_goes_on`, seen to fail without the fix, and `test_areas_take_no_second_softmax`. Runs of f70ca5ab itself resumed and went on to that release's bits.

@@ -1,6 +1,27 @@
 # The guard passed a model that magnifies the usual rounding
 
-**This is still open.** The measure below was built in 682956fb, and undone. The testing of the fixes found that it ended a sound GCN 8 x 32 on Cora, reading 12% where the whole graph's logits were 0.44% off, and so refused to predict with a stored run.
+**Decision.** Python tries a module's first weights on a real piece of the graph, rounded and in float32, and refuses a new run whose outputs are over 10% apart. Weights that magnify only later still pass.
+
+| int8 module, first weights, on Cora | piece | whole graph | the engine's guard |
+|---|---|---|---|
+| GCN, GraphSAGE, GIN of 3 layers | 1.2, 0.6, 0.3% | 1.3, 0.6, 1.2% | passes |
+| 20 layers with LayerNorm | 1.4, 2.1, 1.8% | 2.9, 2.9, 4.6% | passes |
+| 8 with PairNorm | 4.2, 4.9, 6.6% | 4.6, 4.6, 12% | passes |
+| 8 with BatchNorm | 2.2, 4.4, 9.0% | 2.7, 4.1, 11% | passes |
+| 20 with BatchNorm | **17, 29, 50%** | 20, 25, 69% | passes |
+| DeeperGCN of 10 | 0.6% | 0.6% | passes |
+| the tests' two magnifiers, on their own graph | **15, 13%** | 15, 13% | passes |
+
+So plain models of PyG were harmed too. The piece is the one that the check against torch uses, of 509 real vertices. It never read more than 1.2 times the whole graph's error. The limit is twice the guard's 5%, and a run that has
+begun is only warned, so no run is ended and no prediction refused. Those were the faults of the first attempt.
+
+**Cost.** Two more steps on the piece whenever a rounded module is traced.
+
+**Tests.** `tests/oracle/test_unmeasured_rounding.py`. The two magnifiers were expected to fail, and are now refused. Its last test, of later weights, is expected to fail.
+
+## The first attempt, in every batch
+
+The measure below was built in 682956fb, and undone. The testing of the fixes found that it ended a sound GCN 8 x 32 on Cora, reading 12% where the whole graph's logits were 0.44% off, and so refused to predict with a stored run.
 It also passed outputs that were 42% off, where few vertices had the labelled kind. The likely causes are that a folded piece is no graph that the model sees, and that pieces are chosen by position. A next attempt should confirm a reading on real rows.
 
 **Found by** reading; it was a known issue.
@@ -35,5 +56,3 @@ The others were not run again, for want of processor time.
 **Left.** Magnification in a few vertices outside the pieces, in a decoder of pairs, or only in gradients. Errors are a share of the outputs' size, not of their spread: `sin(30 x)` passed with an error of 7% of the spread.
 
 **Cost.** Four forward passes of at most 64 rows a batch on one thread, as each is made twice against flipped bits. That was not timed. The budget and the bound on bytes count the pieces, and hand-offs' notes are longer.
-
-**Tests.** `tests/oracle/test_unmeasured_rounding.py`, whose last test is expected to fail.

@@ -217,12 +217,14 @@ class Job:
         batches = max(int(batches), 1) if isinstance(batches, Integral) else 1
         learning = dataclasses.replace(learning, batches=batches, ignore_state=self.ignore_state)
         learning = dataclasses.replace(learning, names_its_decoder=self.decoder is not None)
+        precisions = {k: it for k, it in _plain(self.training).items() if k.endswith("precision")}
         metrics = str((self.training.metric, self.training.metrics))
         learning = dataclasses.replace(
             learning,
             allow_unchecked=self.allow_unchecked,
             share_ties=self.share_ties,
             has_begun=bool(begun),
+            precisions=None if precisions == {"precision": "float32"} else precisions,
             takes_areas="roc_auc" in metrics or "average_precision" in metrics,
         )
         traced = model.trace(network, self._dataset_location(), meta, learning)

@@ -71,6 +71,11 @@ def test_areas_take_no_second_softmax(bench):
     with pytest.raises(stratum.UnsupportedOperationError, match="it gives probabilities"):
         replace(job, training=stratum.Training(metrics=["roc_auc"])).plan()
 
+    # A run that has begun may have chosen its best epoch by one, and can then change neither.
+    job.reference(job.run)
+    with pytest.warns(stratum.StratumWarning, match="takes them for logits"):
+        replace(job, training=stratum.Training(metrics=["roc_auc"])).plan()
+
 
 def test_weights_may_be_chosen_by_the_mask_of_dropout_edge(bench):
     class Dropping(pyg.GraphConv):

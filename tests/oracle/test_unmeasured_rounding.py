@@ -1,16 +1,19 @@
 """Harm that no gradient can tell of."""
 
 import contextlib
+from dataclasses import replace
 
 import numpy as np
 import pytest
 import torch
+from safetensors.torch import save_file
 from torch import nn
 
 import graphs
 import stratum
 from oracle.plain import call
 from oracle.test_int8_digits import WIDTH, InUnits, error_in_training
+from stratum._command import execute
 
 
 class LargeInEvaluation(nn.Module):
@@ -55,11 +58,52 @@ class Steep(nn.Linear):
         return (100 * super().forward(x)).sin()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no single rounding is unusual")
 @pytest.mark.parametrize("magnifier", [SmallDifference, Steep])
-def test_a_model_that_magnifies_the_usual_rounding_is_stopped_or_right(bench, magnifier):
+def test_a_model_that_magnifies_the_usual_rounding_is_refused(bench, magnifier):
     torch.manual_seed(0)
     module = InUnits(1)
     module.first = nn.Sequential(module.first, magnifier())
+    with pytest.raises(stratum.UnsupportedOperationError, match="magnifies rounding"):
+        error_in_training(module, bench)
+
+
+def test_but_not_in_int16_nor_once_its_run_has_begun(bench):
+    def make():
+        module = InUnits(1)
+        module.first, module.last = (
+            nn.Sequential(module.first, Steep()),
+            nn.Linear(WIDTH, graphs.CLASSES),
+        )
+        return module
+
+    job = bench.job(make)
+    wide, narrow = (
+        replace(job, training=stratum.Training(epochs=1, precision=it)) for it in ("int16", "int8")
+    )
+    wide.train(progress=False)
+    with pytest.warns(stratum.StratumWarning, match="magnifies rounding"):
+        narrow.reference(next(bench.places), from_run=wide.run)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a module's first weights are tried"
+)
+def test_weights_that_come_to_magnify_it_are_stopped_or_right(bench):
+    """Weights that the job file names stand for those that a run has learned."""
+    torch.manual_seed(0)
+    module, graph = InUnits(1), graphs.messy()
+    module.first = nn.Sequential(module.first, SmallDifference())
+    y = call(module, graph).detach().numpy()
+    save_file(module.state_dict(), later := next(bench.places))
+    module.first[1].other.weight.data *= -1
+    module.first[1].one.weight.data /= 100
+    module.first[1].other.weight.data /= 100
+    training = stratum.Training(epochs=1, eval_every=0, precision="int8")
+    job = stratum.Job(
+        bench.dataset(graph | {"y": y}), next(bench.places), module, training=training
+    )
+    file = job.save(next(bench.places).with_suffix(".toml"))
+    later.replace(file.with_suffix(".initial.safetensors"))
     with contextlib.suppress(stratum.DivergedError):
-        assert error_in_training(module, bench) < 0.05
+        execute("reference", file, "--run", job.run)
+        assert np.sqrt(job.open().history[0].loss / y.var(0).mean()) < 0.05

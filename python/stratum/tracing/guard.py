@@ -24,7 +24,7 @@ from torch.nn import Module
 
 from stratum._command import PathLike
 from stratum._paths import is_url
-from stratum.errors import BadInputError
+from stratum.errors import BadInputError, StratumError
 from stratum.tracing import guesses, piece
 from stratum.tracing.inputs import GraphShape
 from stratum.tracing.layers import needed
@@ -103,6 +103,8 @@ class Learning:
     # Whether it resumes a run or goes on from one, whose module can no longer be changed.
     has_begun: bool = False
     allows_probabilities: bool = False
+    # The job's `precision` and `layer_precision`, if it has other ones than float32.
+    precisions: Mapping[str, Any] | None = None
 
 
 def _size(x: Any) -> float:
@@ -221,20 +223,9 @@ def _task(graph: GraphShape) -> str:
     return "regression" if graph.task == "links" else graph.task
 
 
-def check_training(
-    module: Module,
-    dataset: PathLike,
-    meta: Mapping[str, Any],
-    learning: Learning,
-    learned: set[str],
-    calls: tuple[Call, Call],
-    program_for: Callable[[Sequence[Call], int], Mapping[str, Any]],
-    provokes_ties: bool = False,
-) -> Verdict:
-    """`calls` train and evaluate, and `program_for` writes such for a number of vertices."""
-    trial = _Trial(module, dataset, meta, learning, learned, calls, program_for, provokes_ties)
+def check_training(trial: "Trial") -> Verdict:
     verdict = _judged(trial.run)
-    if verdict.doubt and not provokes_ties:
+    if verdict.doubt and not trial.provokes_ties:
         return _judged(replace(trial, times=_TIMES_LARGER).run)
     return verdict
 
@@ -249,8 +240,11 @@ def without_unset(weights: Arrays, calls: Sequence[Call]) -> Arrays:
 
 
 @dataclass(frozen=True)
-class _Trial:
-    """A check on a piece that is some `times` as large as usual."""
+class Trial:
+    """A check on a piece that is some `times` as large as usual.
+
+    `calls` train and evaluate, and `program_for` writes such for a number of vertices.
+    """
 
     module: Module
     dataset: PathLike
@@ -259,7 +253,7 @@ class _Trial:
     learned: set[str]
     calls: Sequence[Call]
     program_for: Callable[[Sequence[Call], int], Mapping[str, Any]]
-    provokes_ties: bool
+    provokes_ties: bool = False
     times: int = 1
 
     def reads(self, kind: str) -> bool:
@@ -310,6 +304,26 @@ class _Trial:
         if {*steps} != {*_steps_of(lambda: trace(module, graph, self.learned, True, False))[1]}:
             raise Undecided("its code goes another way on a small graph")
         return replace(self, calls=again).run()
+
+    def error_of_rounding(self) -> float:
+        """How far the job's precisions move the first outputs, as a share of their size.
+
+        It is 0 if the engine does not take that step. The job itself will say why.
+        """
+        module, graph = self.module, GraphShape.of(self.meta)
+        with contextlib.suppress(Undecided, StratumError), _on_a_piece(module, graph) as sizes:
+            arrays, program = self.arrays(graph, sizes), self.program_for(self.calls, sum(sizes))
+            weights = without_unset(Twin(module, arrays, graph, program).weights(), self.calls)
+            options = {"task": _task(graph).replace("_", "-")}
+            exact, rounded = (
+                piece.rehearsed({**program, "loss": None}, weights, arrays, options, {}, 1, it)[0]
+                for it in (None, self.learning.precisions)
+            )
+            if "loss" in exact and "loss" in rounded:
+                both = np.stack([it["outputs"] for it in (exact, rounded)])
+                both = both[:, np.isfinite(both[0])]
+                return _size(both[1] - both[0]) / max(_size(both[0]), 1e-30)
+        return 0
 
     def compare(self, twin: Twin, arrays: Arrays, program: Mapping[str, Any]) -> Verdict:
         module, learning, learned = self.module, self.learning, self.learned

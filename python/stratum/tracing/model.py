@@ -49,14 +49,17 @@ _SECOND_SIGMOID = (
     "`loss` of such scores"
 )
 _TAKEN_FOR_LOGITS = (
-    "the module's scores look like probabilities or their logarithms, and the run takes them for "
-    "logits, as it did when it began. If they are none, begin a new run that returns the logits"
+    "the module seems to give probabilities or their logarithms, and the run takes them for logits "
+    "in its loss of pairs, `roc_auc` or `average_precision`. To mend that, return the logits in a "
+    "new run"
 )
 _SECOND_SOFTMAX = (
     "it gives probabilities, and `roc_auc` and `average_precision` take the model's output for "
     "logits. Return the logits, or their `log_softmax`"
 )
 _MOST_NAMED = 20
+# Twice what the engine's guard allows, since a piece may read otherwise than its graph.
+_MOST_ERROR_OF_ROUNDING = 0.1
 
 
 def trace(
@@ -150,12 +153,15 @@ def _trace(
     def program_for(calls: Sequence[Call], vertices: int) -> dict[str, Any]:
         return _written(state, learned, calls[0], calls[1], vertices) | rest
 
+    def trial(training: Call) -> guard.Trial:
+        calls = training, evaluation
+        return guard.Trial(module, dataset, meta, learning, learned, calls, program_for)
+
     def checked(training: Call, provokes_ties: bool = False) -> guard.Verdict:
-        given = learning, learned, (training, evaluation), program_for
-        return guard.check_training(module, dataset, meta, *given, provokes_ties)
+        return guard.check_training(replace(trial(training), provokes_ties=provokes_ties))
 
     verdict = checked(training)
-    if verdict.gives_probabilities and graph.task == "links" and learning.has_begun:
+    if verdict.gives_probabilities and learning.has_begun and graph.task != "multi_label":
         warn(_TAKEN_FOR_LOGITS)
         learning = replace(learning, allows_probabilities=True)
         verdict = checked(training)
@@ -173,8 +179,10 @@ def _trace(
             or (checked(training, True).is_of_gradients_alone and checked(sharing, True) == agree)
         ):
             written = _written(state, learned, sharing, evaluation, graph.vertices)
-            verdict = checked(sharing)
+            training, verdict = sharing, checked(sharing)
     _heed(verdict, module, graph.task, learning.allow_unchecked)
+    if learning.precisions:
+        _heed_rounding(trial(training).error_of_rounding(), module, learning)
     asks_for_size = _asks_for_size(module, graph, learned, evaluation) or (
         graph.kinds and guard.parts_when_tiny(module, meta)
     )
@@ -232,6 +240,21 @@ def _heed(verdict: guard.Verdict, module: Module, task: str, allow_unchecked: bo
                 f"`allow_unchecked=True` to `Job`{definition(module.forward)}"
             )
         warn(f"{doubt} ({verdict.doubt})")
+
+
+def _heed_rounding(error: float, module: Module, learning: guard.Learning) -> None:
+    if error <= _MOST_ERROR_OF_ROUNDING:
+        return
+    harm = (
+        f"{type(module).__name__} magnifies rounding: on a piece of the graph, its first outputs "
+        f"are {error:.0%} from float32's. Train it in a wider `precision`"
+    )
+    if not (learning.has_begun or learning.allow_unchecked):
+        raise UnsupportedOperationError(
+            f"{harm}, or if that much will do, pass `allow_unchecked=True` to `Job`"
+            f"{definition(module.forward)}"
+        )
+    warn(harm)
 
 
 def _learned_maxima(call: Call) -> list[Value]:

@@ -235,10 +235,12 @@ def rehearsed(
     options: Mapping[str, Any],
     optimizer: Mapping[str, Any],
     steps: int,
+    precisions: Mapping[str, Any] | None = None,
 ) -> list[dict[str, Any]]:
     """For each step and for the end, all that `stratum rehearse` tells. Nothing is dropped out.
 
-    `options` are import's, and `weights` decide how many rows a table has.
+    `options` are import's, `precisions` are keys of `[training]`, and `weights` decide how many
+    rows a table has.
     """
     if owners := program.get("kinds", {}).get("tables", {}):
         weights = weights | widened(weights, owners, np.bincount(piece["node_type"]))
@@ -250,10 +252,10 @@ def rehearsed(
     shapes = {it["name"]: it["shape"] for it in program["parameters"]}
     pairs = [piece[it] for it in ("edge_label_index", "edge_label_type") if it in piece]
     piece = {name: it for name, it in piece.items() if not name.startswith(("edge_label", "neg"))}
-    training, asked = {}, []
+    training, asked = dict(precisions or {}), []
     if "scorer" in program:
         # With every vertex as a negative, nothing is left to chance.
-        training = {"loss": "binary_cross_entropy", "negatives": len(piece["y"])}
+        training |= {"loss": "binary_cross_entropy", "negatives": len(piece["y"])}
         piece = {name: it for name, it in piece.items() if name not in LABELS}
         for name, it in zip(("train_edge_index", "train_edge_type"), pairs, strict=False):
             piece[name] = it[..., :PAIRS]

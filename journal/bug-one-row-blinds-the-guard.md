@@ -31,6 +31,16 @@ Over its peak, a harmed row's useful entries are tiny, and sound rows outweigh t
 
 **Cause.** The classes were held to the usual harm of all rows together. An uneven row loses more of its useful part, even where that does not matter.
 
-**Fix.** In 8 bits, the harm by class is divided by 2.5. So the guard is that much laxer where one large row hides the others.
+**First fix.** In 8 bits, the harm by class was divided by 2.5. That made the guard as much laxer wherever one large row hides the others.
 
-**Test.** `test_sound_uneven_rows_do_not_end_the_manuals_job_for_links` in `tests/test_harmful_rounding.py`, seen to fail without the fix.
+**Fix.** In the sound job, 37 to 82% of the rows were even, and the others lost 2 to 5%. So uneven rows are now spared 5%, times the root of the even rows' share. Nothing is spared if all rows are uneven, and next to nothing if few are.
+
+| uneven rows | the harm by class at which one rounding ends a run: before either fix | first fix | now |
+|---|---|---|---|
+| all, or very few | 2.7% | 6.8% | 2.7% |
+| a tenth, or nine tenths | 2.7% | 6.8% | 3.1% |
+| half | 2.7% | 6.8% | 3.7% |
+
+The last row cannot stay at 2.7%, since that is what the sound job reads. The third release had no harm by class, so the guard is nowhere laxer than that release's.
+
+**Tests.** `test_sound_uneven_rows_do_not_end_the_manuals_job_for_links` in `tests/test_harmful_rounding.py` fails with neither fix, and `test_nor_a_slight_harm_to_a_quarter_of_them` in `tests/test_hidden_harm.py` with the first.

@@ -1,6 +1,7 @@
 """Harmful rounding that a look at whole columns of sampled rows would miss."""
 
 import json
+import re
 
 import numpy as np
 import pytest
@@ -69,6 +70,14 @@ def test_one_large_vertex_hides_no_harm_to_the_others(lab, precision, size, outl
     dataset = lab.dataset(graph)
     model, training = with_unread_column(lab, dataset, size), {"precision": precision}
     assert "epoch 1," in references_verdict(lab, lab.job(dataset, model=model, training=training))
+
+
+def test_nor_a_slight_harm_to_a_quarter_of_them(lab):
+    graph = regular() | {"edge_index": np.arange(600)[None].repeat(2, 0)}
+    graph["x"][-1] *= 1e4 * np.arange(16).clip(0, 1)
+    dataset = lab.dataset(graph)
+    job = lab.job(dataset, model=with_unread_column(lab, dataset, 30), training=INT8)
+    assert re.match("epoch 1, .*rounding its rows", references_verdict(lab, job))
 
 
 def test_harm_in_one_row_of_a_large_graph_shows_in_the_first_batch(lab):

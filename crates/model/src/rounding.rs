@@ -40,8 +40,8 @@ const USUAL_OF_WEIGHTS: f64 = 0.02;
 const USUAL_ESTIMATE: f64 = 0.03;
 const USUAL_OF_TERMS: f64 = 0.005;
 
-/// In a sound model some rows are uneven too. As a class of their own, they read up to about this much too high in 8 bits.
-const OVERSTATED_BY_CLASS: f64 = 2.5;
+/// In a sound model some rows are uneven too. In 8 bits they may lose this much more, as far as the other rows are even.
+const USUAL_OF_UNEVEN_ROWS: f64 = 0.05;
 
 /// A gradient bears more, at either width: its errors change no output.
 const USUAL_OF_GRADIENTS: f64 = 0.1;
@@ -222,13 +222,14 @@ impl Site {
         };
         let harm = match self.of {
             Rounded::Rows { rows, gradient } => {
-                let [as_they_are, over_peaks] = harms_of_rows(gauges[&rows], blocks, &shares(gradient));
-                let is_classed = (rows.1, self.bits) == (Type::Float32, Bits::Eight);
+                let spared = if self.bits == Bits::Eight { USUAL_OF_UNEVEN_ROWS } else { 0.0 };
+                let [as_they_are, over_peaks] =
+                    harms_of_rows(gauges[&rows], blocks, &shares(gradient), spared);
                 // The first is NaN if a square has overflowed, which those of the second cannot.
-                as_they_are.max(over_peaks / if is_classed { OVERSTATED_BY_CLASS } else { 1.0 })
+                as_they_are.max(over_peaks)
             }
             Rounded::Gradient { rows, gradient } => {
-                harms_of_rows(gauges[&gradient], blocks, &shares(rows))[1]
+                harms_of_rows(gauges[&gradient], blocks, &shares(rows), 0.0)[1]
             }
             Rounded::Terms(block) => TermBias::share(&blocks[block..]),
             Rounded::Weights { param, transposed, rows, gradient } => {
@@ -260,8 +261,8 @@ fn harm_of_weights(matrix: &[f32], transposed: bool, shares: &[f64], gradients: 
     ratio(lost, whole).sqrt()
 }
 
-/// That of the rows as they are, and over their peaks.
-fn harms_of_rows(gauge: Gauge, blocks: &[Block], column_weights: &[f64]) -> [f64; 2] {
+/// That of the rows as they are, and over their peaks. In the latter, uneven rows are `spared` some harm among even ones.
+fn harms_of_rows(gauge: Gauge, blocks: &[Block], column_weights: &[f64], spared: f64) -> [f64; 2] {
     let ([steps, own], width) = (gauge.totals(blocks), gauge.width);
     let weigh = |sums: &[f64]| -> f64 { sums.iter().zip(column_weights).map(|(sum, by)| sum * by).sum() };
     let squares = if gauge.reads.is_rounded() {
@@ -277,7 +278,9 @@ fn harms_of_rows(gauge: Gauge, blocks: &[Block], column_weights: &[f64]) -> [f64
             let view = &own[at * (2 * width + 1)..];
             (ratio(weigh(&view[width..]), weigh(view)), view[2 * width])
         });
-        [all, ratio(classes.iter().map(|(square, rows)| square * rows).sum(), rows)]
+        let (lost, even) = (classes.iter().map(|(square, rows)| square * rows).sum::<f64>(), classes[0].1);
+        let usual = spared * spared * ratio(even, rows) * (rows - even);
+        [all, ratio(lost - usual.min(lost), rows)]
     };
     squares.map(f64::sqrt)
 }

@@ -16,9 +16,27 @@
 
 **Fix.** The cache has one shard and holds three cuts, and those loops are linear. Stages of over 136 layers are cut and stashed in twelfths, and packed by bisection. A refusal of over 512 layers tries only more memory.
 
-**Left open.** In the development build, 5,000 layers on four nodes take 29 processor seconds with memory to spare. Where they cannot all be kept it is still minutes: 2,000 layers in two stages had not ended after 60,
-and refusing 600 took 46. Each cut that is tried compiles about 16 programs a stage, and the search fits the same cut several times.
-
 **Cost.** Such a stage may recompute or spill up to a twelfth more of its layers than it must.
 
-**Tests.** `a_deep_stage_has_few_ways_and_still_its_leanest` in `planner/src/stashing.rs`, and the last of `tests/test_deep_plans.py`.
+## It still did where nodes cannot keep them all
+
+**Found by** the test of that fix, which had been dropped for taking too long.
+
+**Cause.** Fitting a stage asks for some fifty programs, and the cache held three. So each layout compiled them all again, and then walked each for its budget.
+
+**Fix.** A budget now reads only a program's outline (`plan/src/outline.rs`), which is small, and the planner keeps outlines and no programs. Stages of over 256 layers get fewer steps, down to three.
+
+| GCNII, 16 wide, with too little memory to keep all | layers compiled | processor seconds |
+|---|---|---|
+| 2,000 layers in two stages, before | | not ended after 55, in a release build |
+| the same with outlines alone | 400,000 | 62 |
+| the same with fewer steps too | 123,000 | 21 |
+| 2,000 layers, refused on 4 nodes | 275,000 | 37 |
+| 2,000 layers on 16 nodes, and on 64 | 328,000 and 827,000 | 49 and 131 |
+| 10,000 layers, the most that a job may have, in two stages | 560,000 | 134 |
+
+Each is one run. All but the first are of the development build, on a host with seven times as much work as cores. The search spreads over all cores.
+
+**Cost.** A stage of over 768 layers may recompute or spill up to a third more of its layers than it must. Its leanest way is still tried.
+
+**Tests.** `a_deep_stage_has_few_ways_and_still_its_leanest` in `planner/src/stashing.rs`, and the last two of `tests/test_deep_plans.py`.

@@ -1,5 +1,6 @@
 """Planning a model that is very deep."""
 
+import json
 import os
 import re
 
@@ -41,3 +42,12 @@ def test_one_that_does_not_fit_is_told_only_the_memory_that_would_do(lab):
     refusal = lab.stratum("plan", job, code=3).stderr
     memory = re.search(r'should fit with \[cluster\] memory = "(.*)"', refusal)[1]
     lab.stratum("plan", job.update(cluster={"memory": memory}))
+
+
+def test_thousands_of_layers_are_planned_with_little_memory(lab):
+    """This took many minutes, and takes seconds."""
+    job = deep_job(lab, 2000).update(cluster={"nodes": 4, "memory": "2GB"}, plan={"stages": 2})
+    roomy = json.loads(lab.stratum("plan", job, "--json").stdout)["peak_node_bytes"]
+    job.update(cluster={"memory": roomy - 5_000_000})
+    limited = ["sh", "-c", 'ulimit -t 100 && exec "$@"', "sh", lab.binary]
+    assert json.loads(lab.run(*limited, "plan", job, "--json").stdout)["peak_node_bytes"] < roomy

@@ -1,7 +1,7 @@
 //! A node's memory, item by item. The planner refuses by this, and the node allocates by it.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::Serialize;
 use stratum_base::{NodeId, Stage};
@@ -9,17 +9,15 @@ use stratum_graph::{Meta, Vertex};
 use stratum_job::{OptimizerSpec, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::dense;
-use stratum_kernels::neighbours::SWEEP_COLUMNS;
 use stratum_kernels::{Pages, packing};
 use stratum_model::curves::{Curves, Key};
-use stratum_model::rounding::Gauge;
-use stratum_model::{Model, Objective, Op, OpNode, Optimizer, Packed, State};
+use stratum_model::{Model, Objective, Op, Optimizer, State};
 
 use crate::fetching::Fetching;
 use crate::grid::{Counts, Plan};
-use crate::program::{Matrices, Program, Routine, Shape, Step, held_bytes};
+use crate::outline::Outline;
+use crate::program::{Matrices, Program, Shape, Step, held_bytes};
 use crate::racks::{LANE_FRAMES, Racks};
-use crate::room::{Room, share_words};
 use crate::schedule::in_flight;
 
 /// The stack of each of a node's threads.
@@ -122,8 +120,8 @@ pub struct Demand<'a> {
     pub training: &'a TrainingSpec,
     /// The job's optimizer.
     pub optimizer: &'a OptimizerSpec,
-    /// The stage's program.
-    pub program: &'a Program,
+    /// That of the stage's program.
+    pub outline: Arc<Outline>,
     /// The stage's layers.
     pub layers: Range<usize>,
     /// Which stage it is.
@@ -169,14 +167,14 @@ pub struct Workload<'a> {
 
 impl<'a> Workload<'a> {
     /// The demand of one of a plan's nodes, whose stage has `program`.
-    pub fn demand(self, plan: &'a Plan, node: NodeId, program: &'a Program) -> Demand<'a> {
+    pub fn demand(self, plan: &'a Plan, node: NodeId, program: &Program) -> Demand<'a> {
         let (Self { meta, model, training, optimizer, tls }, (partition, stage)) = (self, plan.cell_of(node));
         Demand {
             meta,
             model,
             training,
             optimizer,
-            program,
+            outline: Arc::new(Outline::of(program, model, meta)),
             layers: plan.layers[stage.index()].clone(),
             stage,
             stages: plan.stages(),
@@ -343,52 +341,28 @@ impl Layout {
 impl Demand<'_> {
     /// Sizes the node's arrays.
     pub fn layout(&self) -> Layout {
-        let Self { program, model, training, counts, .. } = *self;
-        let tile_rows = self.meta.tile_rows;
+        let (Self { training, counts, threads, .. }, outline) = (self, &*self.outline);
+        let (tile_rows, width) = (self.meta.tile_rows, outline.widest_exchange);
         let in_flight = in_flight(self.stage, self.stages, training.staleness);
-        let steps = || program.routines().into_iter().flat_map(|routine| &routine.steps);
-
-        let exchanges = || program.routines().into_iter().flat_map(Routine::exchanges);
-        let width = exchanges().map(|node| node.width).max().unwrap_or(1);
         let round_tiles = Layout::round_tiles(self.meta, width, self.partitions);
         let round_rows = round_tiles * tile_rows;
-        let told = program.routines().into_iter().flat_map(Routine::told_words).max().unwrap_or(0);
 
         let on_disk = |width: usize| (4 * tile_rows * width).next_multiple_of(DISK_BLOCK_BYTES);
-        let spilled_tile_bytes: Vec<_> = program.spilled.iter().copied().map(on_disk).collect();
+        let spilled_tile_bytes: Vec<_> = outline.spilled.iter().copied().map(on_disk).collect();
 
-        let means = program.routines().into_iter().flat_map(Routine::mean_widths);
-        let tally_blocks = means.fold(self.objective_blocks(), usize::max);
-        let entries = |node: &OpNode| {
-            node.op.gradient_of().map_or(0, |p| node.entries(model.parameters[p.0].entries()).len())
-        };
-        let rooms = program.routines().into_iter().flat_map(|routine| {
-            routine.steps.iter().map(move |step| Room::for_step(routine, step, model, tile_rows))
-        });
-        let (scratch_words, tile_buffer_words) = rooms.fold((0, 0), |(scratch, tile_buffers), room| {
-            (
-                room.scratch.iter().sum::<usize>().max(scratch),
-                room.tile_buffers.iter().sum::<usize>().max(tile_buffers),
-            )
-        });
-        let sums = |step: &Step| {
-            step.nodes().map(entries).chain(step.gauges().map(Gauge::sums)).map(binned::blocks_for).sum()
-        };
-        let blocks = steps().map(sums).max();
-        let (threads, owned_words) = (self.threads, counts.tiles as usize * tile_rows * width);
+        let tally_blocks = outline.widest_mean.max(self.objective_blocks());
+        let owned_words = counts.tiles as usize * tile_rows * width;
         let most_share_words = owned_words / threads / MATRIX_WORDS_A_SHARE_WORD;
-        let shares = steps().map(|step| step.nodes().map(|node| share_words(node, model)).sum());
-        let share_words = shares
-            .map(|words| binned::share_stride(words) * binned::shares_at_once(most_share_words, words))
+        let share_words = outline
+            .share_words
+            .iter()
+            .map(|&words| binned::share_stride(words) * binned::shares_at_once(most_share_words, words))
             .max();
-        let is_banded = exchanges().any(|it| it.width > SWEEP_COLUMNS && !it.types.operand.is_rounded());
-        let banded_rounds = if is_banded { counts.tiles as usize / round_tiles } else { 0 };
+        let banded_rounds = if outline.is_banded { counts.tiles as usize / round_tiles } else { 0 };
         let clipped = self.optimizer.clip_grad_norm.is_some();
         // A pass that is fused to an exchange writes new peaks and wanted columns while the exchange reads the old.
-        let mut matrices = program.matrices(in_flight, training.staleness > 0);
-        let masked =
-            exchanges().filter(|node| matches!((&node.op, node.inputs.len()), (Op::Aggregate(_), 2)));
-        for width in BTreeSet::from_iter(masked.map(|node| node.width.div_ceil(32)).chain([1])) {
+        let mut matrices = outline.held.matrices(in_flight, training.staleness > 0);
+        for &width in &outline.peak_and_mask_words {
             matrices.entry(Shape::whole(width)).and_modify(|count| *count += 1);
         }
         let rows = (counts.tiles as usize + (counts.mirrors as usize).div_ceil(tile_rows)) * tile_rows;
@@ -399,8 +373,7 @@ impl Demand<'_> {
             share.clamp(LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES).min(most).max(TWO_PACKETS_BYTES)
         };
         let hubs = counts.mirrored.min(self.hubs).min(64 + 2 * self.hubs / u64::from(self.partitions));
-        let delta_width = program.routines().into_iter().filter_map(Routine::delta_width).max();
-        let delta_width = delta_width.filter(|_| self.delta_coding);
+        let delta_width = outline.delta_width.filter(|_| self.delta_coding);
         let coded_eighths = 8usize.saturating_sub(self.uncoded_eighths.into());
         let [forward, backward] = [counts.forward, counts.backward].map(|it| it.rows_out + it.rows_in);
         Layout {
@@ -410,17 +383,16 @@ impl Demand<'_> {
             matrices,
             hub_words: width * (hubs + counts.listed) as usize,
             round_tiles,
-            banding: Banding::new(threads, banded_rounds, round_rows, width),
+            banding: Banding::new(*threads, banded_rounds, round_rows, width),
             frame_words: packing::room_for(2 * round_rows, width).max(packing::room_for(1, HANDOFF_WORDS)),
             relay_frames: LANE_FRAMES * self.racks.most_lanes(),
-            scales_a_row: exchanges().map(OpNode::scales_a_row).max().unwrap_or(1),
+            scales_a_row: outline.scales_a_row,
             window_bytes: share_of(ALL_WINDOWS_BYTES),
             unread_bytes: share_of(if self.tls { ALL_UNREAD_BYTES } else { ALL_WINDOWS_BYTES }),
             widest_exchange: width,
             wide_sums: round_rows * width,
-            narrow_sums: round_rows
-                * exchanges().filter(|it| it.types.result.is_rounded()).map(|it| it.width).max().unwrap_or(0),
-            told_words: told * counts.forward.rows_out.max(counts.backward.rows_out) as usize,
+            narrow_sums: round_rows * outline.widest_rounded_exchange,
+            told_words: outline.told_words * counts.forward.rows_out.max(counts.backward.rows_out) as usize,
             delta_width,
             coded_eighths,
             reference_bytes: delta_width.map_or(0, packing::reference_bytes)
@@ -429,13 +401,13 @@ impl Demand<'_> {
             last_wanted_words: delta_width
                 .map_or(0, |width| width.div_ceil(32) * counts.tiles as usize * tile_rows),
             fetching: self.fetching(),
-            scratch_words,
-            tile_buffer_words,
+            scratch_words: outline.scratch_words,
+            tile_buffer_words: outline.tile_buffer_words,
             share_words: share_words.unwrap_or(0),
-            packed_words: steps().map(|step| Packed::words_for(model, step.nodes())).max().unwrap_or(0),
-            pass_blocks: tally_blocks + blocks.unwrap_or(0),
+            packed_words: outline.packed_words,
+            pass_blocks: tally_blocks + outline.pass_blocks,
             tally_blocks,
-            rounding_blocks: program.rounding.blocks(),
+            rounding_blocks: outline.rounding_blocks,
             gradients: if clipped { crate::in_flight(Stage(0), self.stages, training.staleness) } else { 1 },
             spilled_tile_bytes,
         }
@@ -458,7 +430,7 @@ impl Demand<'_> {
             .matrices
             .iter()
             .map(|(&shape, &count)| count as u64 * Pages::<f32>::bytes_for(layout.words(shape) as u64));
-        let held = layout.matrices.values().sum::<usize>() + layout.in_flight * self.program.spilled.len();
+        let held = layout.matrices.values().sum::<usize>() + layout.in_flight * self.outline.spilled.len();
         // A checksum for each block, and a pass's list of what each block holds.
         let checksums = tiles * (8 * held + LOAN_BYTES * layout.matrices.values().sum::<usize>()) as u64;
         let long_sums = MOST_LONG_LISTS as u64 * heap_bytes(8 * layout.widest_exchange as u64);
@@ -486,7 +458,7 @@ impl Demand<'_> {
         // The kernel holds at most a window of what a link sends.
         let socket_bytes =
             (layout.window_bytes + layout.unread_bytes) as u64 * (u64::from(self.partitions) + 1);
-        let held = MirrorWidths::of(self.meta, self.program);
+        let held = self.outline.mirror_widths;
         let mut items = training.to_vec();
         items.extend([
             ("graph", self.graph_bytes(&layout)),
@@ -546,7 +518,7 @@ impl Demand<'_> {
         // Each copy lists all of the model's tensors, and a shard's header names them.
         let names = 512 * copies * self.model.parameters.len() as u64;
         // A batch's means, and the text that their digest is taken of.
-        let means = self.program.routines().into_iter().flat_map(Routine::mean_widths).sum::<usize>();
+        let means = self.outline.mean_words;
         let measured = layout.in_flight * layout.rounding_blocks * size_of::<Block>();
         let stepping = Optimizer::buffer_bytes(optimizer, self.model, self.layers.clone());
         each.sum::<u64>()
@@ -603,15 +575,13 @@ impl Demand<'_> {
         let labels = 4 * self.meta.tile_rows * self.meta.labels.outputs()
             + loss
             + (layout.tally_blocks + self.objective_blocks()) * size_of::<Block>();
-        let steps = self.program.routines().into_iter().flat_map(|routine| &routine.steps);
-        let notes = steps.map(|step| NOTE_BYTES * (step.instructions.len() + step.scratch.len())).max();
         words.map(|words| Pages::<f32>::bytes_for(words as u64)).iter().sum::<u64>()
             + Pages::<i64>::bytes_for(layout.wide_sums as u64)
             + Pages::<i64>::bytes_for(layout.widest_exchange as u64)
             + 2 * Pages::<i32>::bytes_for(layout.widest_exchange as u64)
             + heap_bytes(dense::THREAD_BYTES as u64)
             + Pages::<Block>::bytes_for(layout.pass_blocks as u64)
-            + (4 * PREDICTED_WORDS + notes.unwrap_or(0)) as u64
+            + (4 * PREDICTED_WORDS + NOTE_BYTES * self.outline.notes) as u64
             + (STACK_BYTES + (32 << 10) + labels + 16 * layout.round_tiles * self.meta.tile_rows) as u64
     }
 
@@ -679,7 +649,7 @@ impl Demand<'_> {
         // As text, a number takes several times its own bytes.
         let each = self.model.nodes.iter().chain(&self.model.evaluation).map(|it| 4096 + 12 * held_bytes(it));
         each.sum::<u64>()
-            + PROGRAM_COPIES * self.program.bytes()
+            + PROGRAM_COPIES * self.outline.bytes
             + 1024 * (nodes + self.racks.each().len() as u64)
             + 32 * u64::from(self.meta.tiles())
             // Short lists of mirrors are on the heap, which may keep their room.

@@ -466,7 +466,7 @@ mod tests {
     fn needs(kind: &str, layers: Range<usize>, stash: impl Fn(usize) -> Stash) -> (usize, usize) {
         let program = program(kind, layers, stash);
         (
-            program.matrices(1, false).iter().filter(|it| it.0.width == 256).map(|it| it.1).sum(),
+            program.held().matrices(1, false).iter().filter(|it| it.0.width == 256).map(|it| it.1).sum(),
             program.forward.exchanges().count() + program.backward.exchanges().count(),
         )
     }
@@ -492,7 +492,7 @@ mod tests {
     #[test]
     fn most_stashes_have_no_rows_for_mirrors() {
         for layers in [0..9, 9..17, 25..34] {
-            let matrices = program("gcnii", layers, |_| Stash::Keep).matrices(1, false);
+            let matrices = program("gcnii", layers, |_| Stash::Keep).held().matrices(1, false);
             assert_eq!([false, true].map(|has_mirrors| matrices[&Shape { width: 256, has_mirrors }]), [6, 4]);
         }
     }

@@ -8,7 +8,6 @@ use stratum_model::links::Links;
 use stratum_model::{Attention, Op, OpNode};
 
 use crate::budget::{Demand, heap_bytes};
-use crate::program::Step;
 
 /// A round fetches up to this many words, so that it has tiles for all threads, unless one task needs more.
 const ROUND_WORDS: u64 = 4 << 20;
@@ -77,26 +76,17 @@ impl Demand<'_> {
     }
 
     pub(crate) fn fetching(&self) -> Fetching {
-        let (routine, piece) = (&self.program.backward, self.meta.vertices.min(PIECE_EDGES as u64));
-        let for_messages = routine
-            .steps
-            .iter()
-            .filter_map(|step| Some(Fetching::of(self.meta, piece, routine.fetched_words(step)?)));
+        let piece = self.meta.vertices.min(PIECE_EDGES as u64);
+        let for_messages = self.outline.fetched_words.iter().map(|&it| Fetching::of(self.meta, piece, it));
         let all = for_messages.chain(self.links().map(|links| Fetching::for_pairs(self.meta, &links)));
         all.filter(|_| self.partitions > 1).fold(Fetching::default(), Fetching::or_more)
     }
 
     /// Each thread's batch, its scratch for formulas, its tile's edges and a copy of its tile's gradient, one more tile's, and the list of their pieces.
     pub(crate) fn formula_bytes(&self) -> u64 {
-        let nodes =
-            || self.program.routines().into_iter().flat_map(|routine| &routine.steps).flat_map(Step::nodes);
-        let batches = self.threads as u64 * nodes().filter_map(BatchSize::bytes).max().unwrap_or(0);
-        let Some(scratch) = nodes().filter_map(|node| Some(node.op.formula()?.scratch_words())).max() else {
-            return batches;
-        };
-        let widest =
-            nodes().filter(|node| matches!(node.op, Op::MessagesGradient(_))).map(|node| node.width).max();
-        let copy = heap_bytes((4 * self.meta.tile_rows * widest.unwrap_or(0)) as u64);
+        let batches = self.threads as u64 * self.outline.batch_bytes;
+        let Some(scratch) = self.outline.formula_words else { return batches };
+        let copy = heap_bytes((4 * self.meta.tile_rows * self.outline.widest_messages_gradient) as u64);
         let tile = self.largest_tile_edges * self.meta.edge_bytes() + (64 << 10);
         let pieces = self.counts.tiles + self.meta.edges / PIECE_EDGES as u64;
         batches + self.threads as u64 * (4 * scratch as u64 + tile + copy) + tile + 96 * pieces

@@ -6,6 +6,7 @@ mod compile;
 mod fetching;
 mod grid;
 mod mirrors;
+mod outline;
 mod program;
 mod racks;
 mod registers;
@@ -19,7 +20,8 @@ pub use budget::{
 pub use fetching::{BatchSize, Fetching};
 pub use grid::{Cell, Counts, Flow, MOST_UNSAVED_EPOCHS, Plan};
 pub use mirrors::{Choices, Cover, ListedMirrors, MirrorIndex, VertexSet};
-pub use program::{Instruction, Matrices, Place, Program, Routine, Shape, Step, Work};
+pub use outline::Outline;
+pub use program::{Held, Instruction, Matrices, Place, Program, Routine, Shape, Step, Work};
 pub use racks::{LANE_FRAMES, MOST_LANES, Racks};
 pub use room::Room;
 pub use schedule::{Action, epochs_in_flight, in_flight, schedule};

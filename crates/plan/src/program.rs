@@ -310,7 +310,7 @@ impl Program {
     /// Whether it needs no more matrices of any width than `other`, and can fuse as many steps.
     pub(crate) fn is_as_lean_as(&self, other: &Self) -> bool {
         [false, true].into_iter().all(|overlap| {
-            let [ours, theirs] = [self, other].map(|program| (program, program.matrices(1, overlap)));
+            let [ours, theirs] = [self, other].map(|program| (program, program.held().matrices(1, overlap)));
             ours.1.keys().filter(|shape| !shape.has_mirrors).all(|&Shape { width, .. }| {
                 let [ours, theirs] = [&ours, &theirs].map(|(program, pool)| {
                     let count = pool.iter().filter(|it| it.0.width == width).map(|it| it.1).sum::<usize>();
@@ -321,18 +321,33 @@ impl Program {
         })
     }
 
-    /// The matrices that suffice at the worst moment of the schedule, with `in_flight` batches stashed.
-    /// If hand-offs `overlap`, one routine's are still being sent while the next one's arrive.
-    pub fn matrices(&self, in_flight: usize, overlap: bool) -> Matrices {
+    /// The matrices that it holds.
+    pub fn held(&self) -> Held {
         let stash = self.forward.count(&self.forward.to_stash);
-        let mut moments = self.routines().map(Routine::peak).to_vec();
-        if overlap {
-            let sending = most(self.routines().map(|routine| routine.count(&routine.outbound)));
-            let [forward, backward, evaluate] =
-                self.routines().map(|routine| routine.count(&routine.inbound));
-            moments.push(sum([sending, most([forward, evaluate, sum([backward, stash.clone()])])]));
-        }
-        sum(std::iter::repeat_n(stash, in_flight - 1).chain([most(moments)]))
+        let sending = most(self.routines().map(|routine| routine.count(&routine.outbound)));
+        let [forward, backward, evaluate] = self.routines().map(|routine| routine.count(&routine.inbound));
+        let handing = sum([sending, most([forward, evaluate, sum([backward, stash.clone()])])]);
+        Held { stash, working: most(self.routines().map(Routine::peak)), handing }
+    }
+}
+
+/// The matrices that a program holds for one batch.
+#[derive(Clone, Debug)]
+pub struct Held {
+    /// Between its forward and its backward pass.
+    stash: Matrices,
+    /// At the worst moment of any routine.
+    working: Matrices,
+    /// While one routine's are still being sent, and the next one's arrive.
+    handing: Matrices,
+}
+
+impl Held {
+    /// The matrices that suffice at the worst moment of the schedule, with `in_flight` batches stashed, and hand-offs
+    /// that may `overlap`.
+    pub fn matrices(&self, in_flight: usize, overlap: bool) -> Matrices {
+        let moments = [&self.working].into_iter().chain(overlap.then_some(&self.handing)).cloned();
+        sum(std::iter::repeat_n(self.stash.clone(), in_flight - 1).chain([most(moments)]))
     }
 }
 

@@ -167,7 +167,7 @@ impl<'a> Layout<'a> {
             model: &self.programs.model,
             training: &self.job.training,
             optimizer: &self.job.optimizer,
-            program: &self.programs.program(layers, stash),
+            outline: self.programs.outline(layers, stash),
             layers: layers.clone(),
             stage: Stage(stage as u32),
             stages: self.stages,

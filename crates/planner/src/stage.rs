@@ -15,18 +15,15 @@ use stratum_kernels::packing::PIECE;
 use stratum_model::curves::Curves;
 use stratum_model::links::Links;
 use stratum_model::{Model, Objective, Op, Optimizer, Tape, Type};
-use stratum_plan::{Program, Routine, Stash};
+use stratum_plan::{Outline, Program, Routine, Stash};
 
 use crate::checkpoints::SetBytes;
 use crate::fetching::Fetches;
-use crate::memo::Memo;
 use crate::prices::{Bill, Unit};
 use crate::{bills, delta_coding};
 
-/// Programs are large, so only those with this many of the model's operations in all are kept: about 100 MB.
-const OPERATIONS_KEPT: usize = 80_000;
-/// But the stages of so many cuts always are, or a deep model would be compiled again for every question.
-const LEAST_CUTS_KEPT: usize = 3;
+/// Programs are large, so only their summaries are kept, up to about this much.
+const SUMMARY_BYTES_KEPT: u64 = 100 << 20;
 
 /// The share of its bound that an exchange sends with new weights, and with trained ones before a ReLU.
 const PACKED_SHARE: [f64; 2] = [0.95, 0.62];
@@ -140,13 +137,19 @@ impl Work {
 /// A stage's first layer, and how it and each later one stashes.
 type Key = (usize, Vec<Stash>);
 
-/// Weighs a program by its layers.
-#[derive(Clone)]
-struct Layers;
+/// All that the search reads of a program.
+struct Summary {
+    outline: Arc<Outline>,
+    work: Work,
+}
 
-impl Weighter<Key, Arc<Program>> for Layers {
-    fn weight(&self, (_, stash): &Key, _: &Arc<Program>) -> u64 {
-        stash.len() as u64
+/// Weighs a summary with its key, roughly.
+#[derive(Clone)]
+struct Bytes;
+
+impl Weighter<Key, Arc<Summary>> for Bytes {
+    fn weight(&self, (_, stash): &Key, _: &Arc<Summary>) -> u64 {
+        (size_of::<Summary>() + 2048 + 16 * stash.len()) as u64
     }
 }
 
@@ -175,8 +178,7 @@ pub(crate) struct Programs {
     pub packed_share: f64,
     /// The share of its sums that the sum before predicts.
     pub resemblance: f64,
-    recent: Cache<Key, Arc<Program>, Layers>,
-    works: Memo<Key, Work>,
+    summaries: Cache<Key, Arc<Summary>, Bytes>,
 }
 
 impl Programs {
@@ -190,13 +192,11 @@ impl Programs {
         };
         // The first epoch after a start also adds up what each batch's loss is divided by.
         let mass_blocks = score_blocks.max(binned::blocks_for(batches as usize));
-        let layers_kept =
-            (OPERATIONS_KEPT * model.layers() / model.nodes.len()).max(LEAST_CUTS_KEPT * model.layers());
-        // A shard takes no program that outweighs its own share.
+        // A shard takes nothing that outweighs its own share.
         let room = OptionsBuilder::new()
             .shards(1)
             .estimated_items_capacity(256)
-            .weight_capacity(layers_kept as u64)
+            .weight_capacity(SUMMARY_BYTES_KEPT)
             .build()?;
         Ok(Self {
             tape: progress::bounded(|| Tape::for_job(&model, training, meta.labels)),
@@ -206,8 +206,7 @@ impl Programs {
             heaviest: epoch(training.eval_every > 0, mass_blocks),
             packed_share: packed_share(&model, training.epochs * batches),
             resemblance: delta_coding::resemblance(&model),
-            recent: Cache::with_options(room, Layers, Default::default(), Default::default()),
-            works: Memo::default(),
+            summaries: Cache::with_options(room, Bytes, Default::default(), Default::default()),
             meta: meta.clone(),
             links: Links::new(&model, meta, training)?,
             curves: Curves::new(meta, training),
@@ -217,29 +216,40 @@ impl Programs {
     }
 
     /// `stash` has an entry for each of `layers`.
-    pub fn program(&self, layers: &Range<usize>, stash: &[Stash]) -> Arc<Program> {
-        let compile = || {
-            let mut whole = vec![Stash::Keep; self.model.layers()];
-            whole[layers.clone()].copy_from_slice(stash);
-            let compile = || Program::compile(&self.model, &self.tape, layers.clone(), &whole);
-            Ok::<_, Infallible>(Arc::new(progress::bounded(compile)))
+    pub fn program(&self, layers: &Range<usize>, stash: &[Stash]) -> Program {
+        let mut whole = vec![Stash::Keep; self.model.layers()];
+        whole[layers.clone()].copy_from_slice(stash);
+        progress::bounded(|| Program::compile(&self.model, &self.tape, layers.clone(), &whole))
+    }
+
+    fn summary(&self, layers: &Range<usize>, stash: &[Stash]) -> Arc<Summary> {
+        let summarize = || {
+            let program = self.program(layers, stash);
+            let outline = Arc::new(Outline::of(&program, &self.model, &self.meta));
+            let work = self.work_in(self.usual, layers, &program);
+            progress::note();
+            Ok::<_, Infallible>(Arc::new(Summary { outline, work }))
         };
-        let Ok(program) = self.recent.get_or_insert_with(&(layers.start, stash.to_vec()), compile);
-        program
+        let Ok(summary) = self.summaries.get_or_insert_with(&(layers.start, stash.to_vec()), summarize);
+        summary
+    }
+
+    /// What budgets read of that program.
+    pub fn outline(&self, layers: &Range<usize>, stash: &[Stash]) -> Arc<Outline> {
+        self.summary(layers, stash).outline.clone()
     }
 
     /// The stage's work for a batch of a usual epoch.
     pub fn work(&self, layers: &Range<usize>, stash: &[Stash]) -> Work {
-        *self.works.get((layers.start, stash.to_vec()), |_| self.work_in(self.usual, layers, stash))
+        self.summary(layers, stash).work
     }
 
     /// The same in the epoch that sends the most.
     pub fn heaviest_work(&self, layers: &Range<usize>, stash: &[Stash]) -> Work {
-        self.work_in(self.heaviest, layers, stash)
+        self.work_in(self.heaviest, layers, &self.program(layers, stash))
     }
 
-    fn work_in(&self, epoch: Epoch, layers: &Range<usize>, stash: &[Stash]) -> Work {
-        let program = self.program(layers, stash);
+    fn work_in(&self, epoch: Epoch, layers: &Range<usize>, program: &Program) -> Work {
         let parameters: Vec<_> =
             self.model.replicated_of(layers.clone()).map(|(_, it)| it.entries()).collect();
         let blocks: usize = parameters.iter().copied().map(binned::blocks_for).sum();

@@ -3,13 +3,17 @@
 use stratum_plan::Stash;
 
 /// A stage has about as many ways as layers, and each takes time with its layers to judge. So one of more layers than this
-/// is searched coarsely, in about [`COARSE_STEPS`] steps.
+/// is searched coarsely.
 const DEEP_LAYERS: usize = 136;
-const COARSE_STEPS: usize = 12;
+
+/// It gets as many steps as have this many layers in all, within those bounds.
+const LAYERS_JUDGED: usize = 3072;
+const COARSE_STEPS: [usize; 2] = [3, 12];
 
 /// The fewest layers by which it is worth changing a stage of so many.
 pub(crate) fn stride(layers: usize) -> usize {
-    if layers > DEEP_LAYERS { layers / COARSE_STEPS } else { 1 }
+    let [fewest, most] = COARSE_STEPS;
+    if layers > DEEP_LAYERS { layers / (LAYERS_JUDGED / layers).clamp(fewest, most) } else { 1 }
 }
 
 /// A sequence of ways, each taking less memory than the one before.
@@ -91,7 +95,7 @@ mod tests {
     fn a_deep_stage_has_few_ways_and_still_its_leanest() {
         let kept = Family::ALL.map(|family| {
             let ways = family.ways(5000, 1);
-            assert!(ways.len() <= COARSE_STEPS + 1);
+            assert!(ways.len() <= COARSE_STEPS[0] + 1);
             ways[ways.len() - 1].iter().filter(|&&it| it == Stash::Keep).count()
         });
         assert_eq!(kept, [100, 70, 0, 0]);

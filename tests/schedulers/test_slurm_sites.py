@@ -105,6 +105,16 @@ def test_a_waiting_job_never_trains_a_run_that_has_gone_to_another_launcher(lab,
     assert job.run.latest_epoch() == 3
 
 
+def test_a_host_that_gets_another_name_frees_its_former_store(isolated, short_folder):
+    lab, site = isolated, SlurmSite(isolated, short_folder, machines=3)
+    lab.train(job := job_on(lab, site).update(cluster={"sbatch": ["--nodelist=m1,m2"]}))
+    former = "disk-m2/scratch/m1/*/epochs/*"
+    assert any(short_folder.glob(former))
+    lab.train(job.update(cluster={"sbatch": ["--nodelist=m2,m3"]}, training={"epochs": 8}))
+    assert not any(short_folder.glob(former))
+    assert job.run.history() == lab.reference(job).history()
+
+
 def test_a_notice_lasts_for_the_grace_time(lab, site):
     site.ask("scontrol", "update", "PartitionName=usual", "GraceTime=600")
     train = lab.start("train", job := job_on(lab, site).update(cluster={"launcher": "manual"}))

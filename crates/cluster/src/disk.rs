@@ -1,5 +1,6 @@
 //! The checkpoint store on a real file system, and files that are replaced whole or not at all.
 
+mod former;
 mod mirror;
 mod remote;
 
@@ -65,6 +66,10 @@ pub fn machine_store(
     let lock = File::open(dir)?;
     lock.try_lock().with_context(|| format!("another agent is using {}", dir.display()))?;
     let Some(mirror) = mirror else { return Ok((store_at(dir), lock)) };
+    if let Ok(host) = std::env::var("SLURMD_NODENAME") {
+        // It only makes room.
+        _ = former::take_place_of_former(dir, mirror, &host);
+    }
     let failed = || format!("cannot mirror {} in {}", dir.display(), mirror.display());
     Ok((mirror::mirrored(dir, mirror).with_context(failed)?, lock))
 }

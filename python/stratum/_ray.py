@@ -188,7 +188,7 @@ class Machine:
         """When this machine began, and where its agent listens or why it has none."""
         began = {"born": self.born, "is_reborn": self.is_reborn, "ip": self.ip}
         agent = {"version": self.request.version, "address": self.address, "trouble": self.trouble}
-        return began | agent
+        return began | agent | {"scratch": self.request.scratch}
 
     def attend(self, command: str, submitter: str) -> dict[str, Any]:
         """The same. A new command gets an agent, even if the last one has dismissed it."""
@@ -657,6 +657,9 @@ class Reservation:
         ]:
             self._replace(actors[name])
             del self.members[name]
+        for name, member in list(self.members.items()):
+            if request.collect_into and member.get("scratch", request.scratch) != request.scratch:
+                self._leave_scratch(actors[name], self.members.pop(name))
         agents = {name: it["address"] for name, it in self.members.items() if it["address"]}
         self.say("agents", json.dumps({"agents": agents}, sort_keys=True))
         for name, member in self.members.items():
@@ -682,6 +685,14 @@ class Reservation:
             ray.kill(actor)
         else:
             self.say("version", json.dumps({"failure": f"{why}; run `stratum train` first"}))
+
+    def _leave_scratch(self, actor: Any, member: dict[str, Any]) -> None:
+        """A command that knows of the change has collected the run first, if any agent works."""
+        if member["address"]:
+            why = f"the run's machines have their epochs in {member['scratch']}"
+            self.say("scratch", json.dumps({"failure": f"{why}; name that as `scratch`"}))
+        elif member["trouble"]:
+            ray.kill(actor)
 
     def _start_actor(self, index: int, name: str) -> Any:
         request = self.request

@@ -150,6 +150,17 @@ def test_coming_back_to_a_run_whose_first_actor_is_dead_and_roster_lost_keeps_it
     underway.conclude()
 
 
+def test_a_run_that_trains_moves_to_another_scratch_folder(lab, site, job):
+    underway = Underway(lab, job)
+    underway.save_more()
+    underway.train.kill()
+    underway.train.wait()
+    underway = Underway(lab, job.update(cluster={"scratch": str(new := lab.fresh("scratch"))}))
+    underway.wait_for("epochs there", lambda: any(new.glob("*/*/epochs/*")))
+    underway.save_more()
+    underway.conclude()
+
+
 def test_holders_that_restart_after_ray_has_replaced_them_are_waited_for_and_read(lab, site, job):
     underway = Underway(lab, job)
     underway.save_more(20)

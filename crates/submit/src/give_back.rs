@@ -165,17 +165,20 @@ impl Session<'_> {
     }
 }
 
-/// Before a run moves to another launcher: stops the machines that it has, collects from them, and lets them go.
+/// Before a run moves to another launcher, or another `scratch` under Ray: stops the machines that it has, collects from them, and lets them go.
 pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery, user: &User) -> Result<()> {
     let Some((id, earlier)) = folder.assignment()?.map(|it| (it.spec.id, it.subject.job)) else {
         return Ok(());
     };
     let launcher = earlier.cluster.launcher;
-    if launcher == job.cluster.launcher || !launcher.outlives_the_command() {
+    // Ray's machines keep the folder that they began with, and former hosts are searched only in the job's.
+    let moves_scratch = [launcher, job.cluster.launcher] == [Launcher::Ray; 2]
+        && earlier.cluster.scratch != job.cluster.scratch;
+    if (launcher == job.cluster.launcher && !moves_scratch) || !launcher.outlives_the_command() {
         return Ok(());
     }
+    let is_given_up = recovery.redo_lost || !recovery.gone.is_empty();
     if !folder.path(ROSTER).exists() {
-        let is_given_up = recovery.redo_lost || !recovery.gone.is_empty();
         if launcher == Launcher::Ray && folder.read(DISMISSED).unwrap_or_default() == Some(id) {
             // A command was cut short after it had collected all, and before Ray had its machines back.
             if let Err(error) = release_ray_machines(&earlier.cluster, folder) {
@@ -202,6 +205,9 @@ pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery
         (!archive.saved.is_latest() && !is_gone).then(|| (archive.doubt(), format!("--gone {silent}")))
     };
     match obstacle.filter(|_| !recovery.redo_lost) {
+        _ if moves_scratch && (is_remote || !is_given_up) => {
+            say_farewell(folder, &earlier, job, recovery, user)
+        }
         // The roster stays, so the new machines wait for the old ones as for any of their own.
         Some(_) if !is_remote && job.cluster.launcher.outlives_the_command() => Ok(()),
         Some((why, flag)) => bad_input!(
@@ -229,7 +235,7 @@ fn say_farewell(
     recovery: &Recovery,
     user: &User,
 ) -> Result<()> {
-    user.note("the job names another launcher, so the run's machines are stopped and collected from first");
+    user.note("the job names another launcher or `scratch`, so the run's machines are stopped and collected from first");
     let earlier = &places::distrust(earlier, folder, user);
     let mut session = Session::open(earlier, None, folder.clone(), user)?;
     session.is_farewell = true;

@@ -10,6 +10,7 @@ use std::path::Path;
 use stratum_base::private;
 use stratum_protocol::store::shard_path;
 
+use super::mirror::is_past;
 use super::{remove, store_at};
 
 /// Names the host that last had the store, since several may share one `scratch`. The dot keeps it out of the mirror.
@@ -42,10 +43,11 @@ fn clear(former: &Path, mirror: &Path, host: &str) -> io::Result<()> {
         return Ok(());
     }
     let (store, mirror) = (store_at(former), store_at(mirror));
-    let log = mirror.survey(0).commit_log;
+    let in_mirror = mirror.survey(0);
     for epoch in store.list()? {
-        let is_past = log.latest().is_some_and(|it| epoch < it.epoch && !it.keeps(epoch));
-        if is_past || mirror.check(epoch).is_ok_and(|it| store.manifest(epoch).is_ok_and(|own| own == it)) {
+        if is_past(epoch, &in_mirror)
+            || mirror.check(epoch).is_ok_and(|it| store.manifest(epoch).is_ok_and(|own| own == it))
+        {
             store.discard(epoch)?;
         }
     }

@@ -61,6 +61,11 @@ pub fn mirrored(own: &Path, mirror: &Path) -> io::Result<Store<Folder>> {
     let standing = |found: &Contents| (found.commit_log.next_epoch(), found.commit_log_intact);
     let [ahead, behind] =
         if standing(&in_mirror) < standing(&in_own) { [&sides[1], &sides[0]] } else { sides.each_ref() };
+    // A host that has been away has no room for both its old epochs and the new, and the mirror no use for the old.
+    if is_whole && standing(&in_own) < standing(&in_mirror) {
+        let old = &behind.epochs() - &ahead.epochs();
+        old.into_iter().filter(|&it| is_past(it, &in_mirror)).try_for_each(|it| behind.discard(it))?;
+    }
     // Checkpoints come first, so that no record is ever without its own.
     for epoch in &ahead.epochs() | &behind.epochs() {
         merge(&sides, epoch)?;
@@ -70,6 +75,11 @@ pub fn mirrored(own: &Path, mirror: &Path) -> io::Result<Store<Folder>> {
     let watched = Arc::downgrade(&mirror);
     background("mirror", move || scrub(&sides, &watched));
     Ok(Store(Folder { root: own.into(), mirror: Some(mirror) }))
+}
+
+/// Whether the run has gone on so far beyond `epoch`, by what is in a `mirror`, that it no longer keeps that.
+pub(super) fn is_past(epoch: Epoch, mirror: &Contents) -> bool {
+    mirror.commit_log.latest().is_some_and(|it| epoch < it.epoch && !it.keeps(epoch))
 }
 
 /// Gives each side every good shard of `epoch` that either has. Of two copies that differ, the mirror's is taken.
@@ -230,6 +240,35 @@ mod tests {
         for found in [&own, &mirror].map(|side| store_at(side).survey(usize::MAX)) {
             assert_eq!((found.copies.len(), found.commit_log.since(0).len()), (3, 3));
         }
+        Ok(())
+    }
+
+    #[test]
+    fn a_host_that_comes_back_brings_no_epoch_that_is_past_keeping() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let [first, second, mirror] = ["first", "second", "mirror"].map(|name| folder.path().join(name));
+        let open = |host: &Path| create_private(host).and_then(|()| mirrored(host, &mirror));
+        let mut latest = None;
+        for (host, epochs) in [(&first, 0..3), (&second, 3..6)] {
+            let store = open(host)?;
+            for epoch in epochs {
+                store.keep_shard(epoch, b"weights", "w")?;
+                let next = Record::after(
+                    latest.as_ref(),
+                    &Default::default(),
+                    "w".into(),
+                    Vec::new(),
+                    Facts::default(),
+                );
+                store.record(&[latest
+                    .insert(Record { kept_from: epoch.saturating_sub(1), ..next })
+                    .clone()])?;
+            }
+        }
+        // The mirror has also lost epoch 0, which is kept.
+        (0..4).try_for_each(|epoch| store_at(&mirror).discard(epoch))?;
+        open(&first)?;
+        assert_eq!([&first, &mirror].map(|it| Vec::from_iter(store_at(it).epochs())), [[0, 4, 5]; 2]);
         Ok(())
     }
 

@@ -1,0 +1,11 @@
+# A Slurm job that came back to its earlier hosts never started
+
+**Found by** the testing of Ray and Slurm.
+
+**How it showed.** The run took 160 MB of each host's 270. It was requeued onto other hosts, trained 24 epochs, and was requeued back. No agent started, and the old epochs were in `RUN/machines/` again.
+
+**Cause.** Opening a store gave it and its mirror every epoch that either had, before a coordinator could prune any.
+
+**Fix.** A store that is behind a whole mirror first drops the epochs that the mirror lacks and that its latest record no longer keeps.
+
+**Test.** `a_host_that_comes_back_brings_no_epoch_that_is_past_keeping` in `crates/cluster/src/disk/mirror.rs`.

@@ -1,5 +1,6 @@
 """Fixtures for every test. Their tools are in `harness.py`, and the graphs in `graphs.py`."""
 
+import ctypes
 import os
 import shutil
 import signal
@@ -13,8 +14,25 @@ pytest.register_assert_rewrite("harness")
 
 from harness import Lab  # noqa: E402
 
+CLONE_NEWNET = 0x4000_0000
+
+# Slurm resolves no name on a host that has only 127.0.0.1. All of 10.0.0.x becomes local.
+LOOPBACK_UP = "ip link set lo up && ip address add 10.0.0.1/24 dev lo"
+
 
 def pytest_configure() -> None:
+    heed_signals()
+    if "PYTEST_XDIST_WORKER" in os.environ:
+        take_own_ports()
+
+
+def take_own_ports() -> None:
+    """Keeps other workers' tests from the ports of an agent that is down. It takes root."""
+    if shutil.which("ip") and ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0:
+        subprocess.run(LOOPBACK_UP, shell=True, check=True)
+
+
+def heed_signals() -> None:
     """A shell's background job ignores Ctrl-C, and `nohup` a hang-up. What tests start must not."""
     if signal.getsignal(signal.SIGINT) == signal.SIG_IGN:
         signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -50,8 +68,7 @@ def isolated(lab):
     """A lab whose commands all run in a new network namespace."""
     if not shutil.which("ip") or subprocess.run(["unshare", "--net", "true"]).returncode != 0:
         pytest.skip("a network namespace needs root and iproute2")
-    # Slurm resolves no name on a host that has only 127.0.0.1. All of 10.0.0.x becomes local.
-    script = "ip link set lo up && ip address add 10.0.0.1/24 dev lo && echo up && sleep 3600"
+    script = f"{LOOPBACK_UP} && echo up && sleep 3600"
     holder = lab.spawn("unshare", "--net", "sh", "-c", script)
     holder.wait_for("its loopback was up", holder.log.read_text)
     lab.prefix = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]

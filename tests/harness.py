@@ -27,6 +27,9 @@ PATIENCE_SECONDS = 300
 # For a Python of its own, which is to import the package under test.
 PACKAGE_PATH = {"PYTHONPATH": str(Path(__file__).parents[1] / "python")}
 
+# For a test of what the planner chooses. A busy host measures as many times slower.
+RATES = {"core_gflops": 100, "disk_rate": "1GB/s"}
+
 SMALL_JOB = {
     "model": {"kind": "gcnii", "num_layers": 4, "hidden_channels": 24, "dropout": 0.3},
     "optimizer": {"kind": "adam", "lr": 0.01},

@@ -10,8 +10,8 @@ import numpy as np
 import pytest
 
 import graphs
-from harness import Background, Job, Lab, grid, wait_until
-from test_plans import RANDOM_JOBS, RATES
+from harness import RATES, Background, Job, Lab, grid, wait_until
+from test_plans import RANDOM_JOBS
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
 

@@ -15,7 +15,7 @@ import pytest
 
 import graphs
 from faults import Underway, named, status
-from harness import Lab, grid, wait_until
+from harness import RATES, Lab, grid, wait_until
 
 
 @pytest.fixture
@@ -66,7 +66,7 @@ def test_a_killed_node_is_named_and_only_it_starts_again(underway):
 
 
 def test_a_new_node_is_sent_the_edges_that_it_sums_for_others(lab):
-    tables = grid(5, 1, {"random_tiles": 1}, machines=5, link_rate="100Mbit/s")
+    tables = grid(5, 1, {"random_tiles": 1}, machines=5, link_rate="100Mbit/s", **RATES)
     underway = Underway(lab, lab.job(lab.dataset(graphs.messy()), **tables))
     underway.save_more()
     assert json.loads((underway.run.folder / "plan.json").read_text())["listed_vertices"] > 0

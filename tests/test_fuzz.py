@@ -24,9 +24,9 @@ import tomli_w
 import torch
 
 import graphs
-from harness import PATIENCE_SECONDS, Lab, grid, rewrite
+from harness import PATIENCE_SECONDS, RATES, Lab, grid, rewrite
 from test_import import table_arguments, tables_of
-from test_plans import RATES, Deep, OnEdges, traced_job
+from test_plans import Deep, OnEdges, traced_job
 
 TRIALS = int(os.environ.get("STRATUM_FUZZ", "20"))
 FIRST_SEED = int(os.environ.get("STRATUM_FUZZ_FROM", "0"))

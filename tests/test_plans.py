@@ -21,10 +21,9 @@ from torch_geometric.nn import GATConv, GCNConv, GINEConv, SAGEConv
 
 import graphs
 import stratum
-from harness import Job, Lab, grid, wait_until
+from harness import RATES, Job, Lab, grid, wait_until
 
 RANDOM_JOBS = int(os.environ.get("STRATUM_RANDOM_JOBS", "20"))
-RATES = {"core_gflops": 100, "disk_rate": "1GB/s"}
 
 
 def plan_of(lab: Lab, job: Job) -> dict | None:

@@ -7,7 +7,7 @@ import pytest
 
 import graphs
 from faults import Underway, named
-from harness import grid, kill_with_descendants
+from harness import RATES, grid, kill_with_descendants
 from test_same_bits import assert_same_bits
 
 
@@ -33,14 +33,12 @@ def test_relays_are_chosen_for_narrow_uplinks_and_send_less(lab, precision, pins
     dataset, crossed = lab.fresh("dataset"), []
     lab.stratum("generate", dataset, "--vertices=20000", "--edges=300000", "--mixing=1")
     racks = {"machines": 8, "racks": 2, "link_rate": "1Gbit/s", "uplink_rate": "500Mbit/s"}
-    # Relays do not pay on cores as slow as a busy host's measure.
-    racks |= {"core_gflops": 100, "disk_rate": "1GB/s"}
     for pin in [{}, {"relays": False}]:
         job = lab.job(
             dataset,
             model={"kind": "gcnii", "num_layers": 3, "hidden_channels": 64},
             training={"precision": precision, "epochs": 2},
-            **grid(8, 1, pins | pin, **racks),
+            **grid(8, 1, pins | pin, **racks, **RATES),
         )
         assert_same_bits(lab, job)
         plan, last = plan_of(job), job.run.events("epoch_saved")[-1]
@@ -56,7 +54,8 @@ def test_relays_are_chosen_for_narrow_uplinks_and_send_less(lab, precision, pins
 def test_a_killed_relay_and_a_frozen_one_change_no_bit(lab):
     dataset, pins = lab.fresh("dataset"), {"relays": True}
     lab.stratum("generate", dataset, "--vertices=6000", "--edges=60000", "--mixing=1")
-    job = lab.job(dataset, **grid(5, 2, pins, machines=5, racks=2, uplink_rate="20Mbit/s"))
+    tables = grid(5, 2, pins, machines=5, racks=2, uplink_rate="20Mbit/s", **RATES)
+    job = lab.job(dataset, **tables)
     underway = Underway(lab, job)
     underway.save_more()
     assert plan_of(job)["relays"] and plan_of(job)["listed_vertices"] > 0

@@ -5,7 +5,7 @@ import json
 import pytest
 
 import graphs
-from harness import grid
+from harness import RATES, grid
 
 MODELS = ["gcn", "sage", "gcnii"]
 
@@ -45,7 +45,7 @@ def test_random_tiles_threads_and_hub_thresholds(lab, kind, threads, hub_degree)
     ("kind", "precision"), [("gcnii", "float32"), ("sage", "int8"), ("gcn", "int16")]
 )
 def test_mirrors_that_the_planner_lists(lab, kind, precision):
-    tables = grid(5, 2, {"random_tiles": 1}, machines=5, link_rate="100Mbit/s")
+    tables = grid(5, 2, {"random_tiles": 1}, machines=5, link_rate="100Mbit/s", **RATES)
     job = lab.job(
         lab.dataset(graphs.messy()),
         model={"kind": kind},
@@ -65,7 +65,7 @@ def test_delta_coding_is_chosen_for_slow_links_and_sends_less(lab, precision):
             dataset,
             model={"kind": "gcnii", "num_layers": 24, "hidden_channels": 128, "dropout": 0.0},
             training={"precision": precision, "epochs": 2},
-            **grid(4, 1, pin | {"hub_degree": 1000}, machines=4, link_rate="100Mbit/s"),
+            **grid(4, 1, pin | {"hub_degree": 1000}, machines=4, link_rate="100Mbit/s", **RATES),
         )
         assert_same_bits(lab, job)
         assert json.loads((job.run.folder / "plan.json").read_text())["delta_coding"] == (not pin)

@@ -13,9 +13,9 @@ import torch
 from torch_geometric.nn import GCNConv
 
 import graphs
-from harness import grid, rewrite, wait_until
+from harness import RATES, grid, rewrite, wait_until
 from test_fuzz import holder
-from test_plans import RATES, traced_job
+from test_plans import traced_job
 
 
 def pipe_in_place_of(path):

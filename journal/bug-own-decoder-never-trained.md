@@ -33,5 +33,6 @@ or ignores it. The second is right, so nothing up to the export may refuse, and 
 Leaving the part out of the export, or filling it with NaN, would break the second script (`load_state_dict` is strict, and NaN cannot be tuned), and would still raise nothing under `strict=False`.
 The export equals what torch's own loop would give, which leaves that part untrained too. So the warning stays, and so does the test that is expected to fail.
 
-**Requiring `decoder` to be named** was weighed, and not done. The released manual says what the decoder is when it is left out, so every such script would be refused, those that are right too. And it would change no number:
-whoever then writes `decoder="dot"` and scores by a distance has the same run as before.
+**Requiring `decoder` to be named** was built, and removed. The released manual says what the decoder is when it is left out, and the released `examples/knowledge_graph.py` leaves it out. Every such script is refused, those that are right too.
+And it changed no number: with `decoder="dot"`, the script that scores by a distance still got 0.16 from the run for a pair that it puts at -1.30. That script and a right one give Stratum the same job, so nothing can tell them apart.
+`test_a_decoder_outside_the_module_is_the_runs` stays expected to fail.

@@ -13,6 +13,11 @@ The first version cut a kept layer off from the output when the next one was lef
 
 **What is left.** A change that only large data, wide products, late steps or evaluation show must still be named in `model/src/revisions.rs`. So must any change for runs that were stored without the hash, until they have resumed once.
 
-**Test.** `tests/oracle/test_abridged_trial.py`.
+**Why no check on resuming is complete.** Two builds can agree on every epoch that a run has saved, and differ in the next, at a number that it alone reaches. Training the last epoch again would see more than the trial does.
+That was not built: it needs the epoch before, which a run need not keep, and costs an epoch on all machines.
+
+So the rule is held where it can be, before a release. `tests/released/test_large_bits.py` has f70ca5ab's hashes and validation losses for wide products, many tiles, a hub, attention and a maximum. A build that changes one of those fails it.
+
+**Tests.** `tests/oracle/test_abridged_trial.py`. `test_nor_under_arithmetic_that_differs_only_beyond_the_trial` is expected to fail.
 
 **Cost.** One more tiny training when such a job starts.

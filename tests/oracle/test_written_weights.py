@@ -182,3 +182,13 @@ def test_parameters_that_were_kept_before_the_run_was_resumed_may_be_copied_back
 def test_a_bound_by_other_means_that_the_first_weights_keep_is_an_error(train):
     with pytest.raises(stratum.UnsupportedOperationError):
         train(lambda m, _: m.gate.data.abs_())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it leaves no trace")
+def test_so_is_one_through_numpy(train):
+    def bounding(m, _):
+        numbers = m.first.weight.detach().numpy()
+        numbers[:] = numbers.clip(-1, 1)
+
+    with pytest.raises(stratum.UnsupportedOperationError):
+        train(bounding)

@@ -21,7 +21,7 @@ Five shapes of graph with 600,000 and 2M vertices were each imported under risin
 
 **Cost.** Under a cap of 20 MB, returning freed blocks takes a quarter to a half more CPU time. That is done under 40 MB, under 120 MB for a bucket, and in an import that is tried.
 
-**Left.** What no estimate counts, such as one huge cell or the list of 15,000 parts, passes the cap before it stops.
+**Left.** What no estimate counts, such as one huge cell or the list of 15,000 parts, passes the cap before it stops. Both are expected failures in `tests/test_import_whole.py`.
 
 **Tried again.** The testing of the fixes saw a Parquet table refused under 25 MB in 5 of 16 runs on a loaded host. Its peak comes while it is read, and varies by about the 3 MB that the reader may be ahead.
-A lone reader now stays within a quarter of that. This has no test, as the refusal did not show again.
+A lone reader now stays within a quarter of that. The refusal did not show again, so `a_lone_reader_is_never_far_ahead_of_a_slow_consumer` in `source/scan.rs` tests that bound alone.

@@ -108,6 +108,18 @@ def test_what_cannot_carry_over_is_refused_by_name(lab):
     assert "holds no run" in lab.stratum("train", new, "--from", missing, code=2).stderr
 
 
+def test_an_older_epoch_that_a_backup_has_lost_is_left_out_and_never_missed(lab):
+    training = {"keep_epochs": "all", "eval_every": 0, "backup": "backup"}
+    lab.train(old := lab.job(lab.dataset(graphs.messy()), training=training, **grid(2, 1)))
+    shutil.rmtree(*lab.folder.glob("backup/*/epochs/000003-*"))
+    new = successor(lab, old, 7, training={"backup": None})
+    assert "lacks epoch 3" in lab.stratum("train", new, "--from", "backup").stderr
+    assert "epoch 2: good" in lab.stratum("verify", new.run).stdout
+    for copy in list(new.run.folder.glob("**/epochs/000002")):
+        shutil.rmtree(copy)
+    assert "epoch 2 has 0" in lab.stratum("verify", new.run, code=1).stderr
+
+
 def test_a_kill_halfway_loses_nothing(lab):
     old = lab.job(lab.dataset(graphs.messy()), training={"keep_epochs": "all", "epochs": 40})
     lab.train(old)

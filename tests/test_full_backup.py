@@ -79,3 +79,11 @@ def test_half_copies_keep_no_backup_full(lab):
     shutil.copytree(copy, copy.with_name("000003-00000000"), ignore=half)
     lab.train(job.update(training={"epochs": 4}))
     assert "epoch 4: good" in lab.stratum("verify", disk / "backup").stdout
+
+
+def test_one_that_stays_full_is_sound_and_train_ends_with_a_warning(lab, proxy):  # noqa: F811
+    lab.train(job := job_with(lab, URL, epochs=8, keep_epochs=4, eval_every=0))
+    proxy.rule = lambda it: (403, "QuotaExceeded") if it.command == "PUT" else None
+    said = lab.stratum("train", job.update(training={"epochs": 12, "keep_epochs": 3})).stderr
+    assert "was not completed" in said and epochs_in(proxy.folder / "backups/one") == [0, 6, 7, 8]
+    lab.stratum("verify", URL, "--backup")

@@ -198,6 +198,19 @@ def test_a_shared_import_resumes_from_its_last_moments_though_uploads_expire(lab
     assert digests(proxy.folder / "d") == made(lab, *SMALL)
 
 
+def test_a_shared_import_uploads_anew_if_its_server_disowns_a_parts_tag(lab, proxy):
+    """Under SSE-KMS, a part that two workers have sent has only the later one's tag."""
+    refusals = [(400, "InvalidPart")]
+
+    def rule(request):
+        if refusals and re.search("POST .*features.bin.uploadId", request.requestline):
+            return refusals.pop()
+
+    proxy.rule = rule
+    lab.stratum(*SMALL, "s3://graphs/d", "--share", "--threads=1")
+    assert not refusals and digests(proxy.folder / "d") == made(lab, *SMALL)
+
+
 def test_each_kind_of_request_may_lose_its_answer(lab, proxy):
     kinds = [
         r"PUT .*/0\.0 ",

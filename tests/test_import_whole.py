@@ -167,6 +167,16 @@ def test_an_import_that_was_reckoned_to_fit_stops_below_its_cap(lab):
     assert peak_of(lab, "import", "d", "--memory=20MB", "--edges", edges, code=2)[0] <= 20e6
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no estimate counts the parts' list")
+def test_an_import_of_very_many_parts_stays_below_its_cap(lab):
+    (folder := lab.fresh("parts")).mkdir()
+    for at in range(15_000):
+        (folder / f"part-{at}-{'0' * 100}.csv").write_text(f"source,target\n{at},{at + 1}\n")
+    command = ["import", "d", "--memory=20MB", "--edges", folder]
+    said = lab.spawn(sys.executable, "-c", MEASURE, lab.binary, *command).finish(code=None)
+    assert 1024 * int(*re.findall(r"(?m)^\d+$", said)) <= 20e6
+
+
 def test_an_import_that_is_tried_and_does_not_fit_is_stopped(lab):
     source = too_large_for_31_mb(lab)
     said = lab.stratum("import", source, "dataset", "--memory=31MB", code=2).stderr

@@ -11,8 +11,9 @@ import stratum
 from harness import Lab, grid, held_port
 from sites import MANUAL
 from table_files import import_with_ids
+from test_foreign_runs import forge_assignment
 from test_forged_descriptions import redescribe
-from test_passes import join
+from test_passes import end, join
 from test_seals import strip
 
 pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
@@ -41,12 +42,25 @@ def test_a_run_learns_of_rev_types_whichever_copy_its_nodes_read(lab: Lab, monke
     assert resumed[0][0] < fresh[0][0] and resumed[1:] == fresh[1:]
 
 
-def test_a_new_folder_does_not_attach_under_other_ids(lab: Lab) -> None:
+def forget_names(assignment: dict) -> None:
+    del assignment["subject"]["name_digests"]
+
+
+LOST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its folder had the names")
+
+
+@pytest.mark.parametrize("release", ["this", pytest.param("earlier", marks=LOST)])
+def test_a_new_folder_does_not_attach_under_other_ids(lab: Lab, release: str) -> None:
     import_with_ids(lab, "P")
     with held_port() as address:
         job = lab.job("data", **grid(2, 1)).update(cluster=MANUAL | {"listen": address})
-        join(lab, job, train := lab.start("train", job), "ab")
+        agents = join(lab, job, train := lab.start("train", job), "ab")
         train.finish()
+        if release == "earlier":
+            end(*agents)
+            for name, agent in zip("ab", agents, strict=True):
+                forge_assignment(lab, name, forget_names)
+                lab.spawn(*agent.args)
         history, lost = job.run.history(), job.run.folder.rename(lab.fresh("lost"))
         shutil.copytree(lost / "credentials", job.run.folder / "credentials")
         import_with_ids(lab, "Q")

@@ -270,3 +270,21 @@ def test_an_older_datasets_leaks_and_reverses_are_told_of(lab):
     path.write_text(json.dumps(names))
     said = lab.stratum("plan", job).stderr
     assert "rev_ types" in said and "flatter the model" in said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its stored runs need those edges")
+def test_a_new_run_on_an_older_dataset_sees_no_held_out_pair_as_an_edge(lab):
+    """An earlier import kept the reverses of the pairs that it drew, as these edges are kept."""
+    pairs = saved(lab, EDGES | {"split": cycled("train", "val", "test")})
+
+    def weights_with(rows: slice) -> list[str]:
+        back = saved(lab, {"source": EDGES["target"][rows], "target": EDGES["source"][rows]})
+        vertices = saved(lab, {key: VERTICES[key] for key in ("id", "mass")})
+        data = lab.fresh("data")
+        lab.stratum("import", vertices, data, "--keep-order", "--edges", back, "--pairs", pairs)
+        names = json.loads((path := data / "names.json").read_text())
+        path.write_text(json.dumps({key: it for key, it in names.items() if key != "revision"}))
+        return [it[1] for it in lab.reference(lab.job(data, training={"epochs": 2})).history()]
+
+    leaky, clean = weights_with(slice(None)), weights_with(slice(None, None, 3))
+    assert leaky == clean

@@ -98,10 +98,20 @@ impl Predecessor {
         )
     }
 
+    /// Whether the old run is known to have no copy of `epoch`. A backup also lists those that it has lost.
+    fn is_nowhere(&self, epoch: Epoch) -> bool {
+        if let Some(backup) = self.archive.backup() {
+            return matches!(backup.has_good_copy(epoch), Ok(false));
+        }
+        let held = self.archive.ask_all::<BTreeSet<Epoch>>(Query::Epochs, STALL_DEADLINE);
+        let lacking = held.values().filter(|it| !it.contains(&epoch)).count();
+        self.archive.silent.is_empty() && lacking == self.archive.holders.len()
+    }
+
     /// Fills an empty `store` with the epochs that are still kept, and with the records of all, which are `told`.
     pub fn copy_into(&mut self, store: &Store<Folder>, mut told: impl FnMut(&Record)) -> Result<()> {
         let best = self.copy_foremost(store)?;
-        let (mut last, holders) = (self.last.clone(), self.archive.holders.len());
+        let mut last = self.last.clone();
         if last.epoch < self.wanted {
             warn(format_args!(
                 "the backup has no good copy of epoch {}; its newest before that is of epoch {}",
@@ -119,10 +129,7 @@ impl Predecessor {
         let copy = |epoch| match fetch(&self.place, &self.archive, epoch, store) {
             Ok(_) => Ok(true),
             Err(error) => {
-                let held = self.archive.ask_all::<BTreeSet<Epoch>>(Query::Epochs, STALL_DEADLINE);
-                let is_nowhere = self.archive.silent.is_empty()
-                    && held.values().filter(|it| !it.contains(&epoch)).count() == holders;
-                if !(is_nowhere || error.is::<Corrupt>() || error.is::<BadInput>()) {
+                if !(error.is::<Corrupt>() || error.is::<BadInput>() || self.is_nowhere(epoch)) {
                     return Err(error.context(format!("cannot take over epoch {epoch}")));
                 }
                 warn(format_args!("the new run lacks epoch {epoch}: {error:#}"));

@@ -69,7 +69,7 @@ impl BackupInquiry {
     }
 }
 
-/// What a run found when it last went back to its backup.
+/// What a run found when it last went back to its backup, or else when it began with another's epochs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Restored {
     /// The backup's newest epoch. If that was damaged, the run went on from an older one.

@@ -123,8 +123,8 @@ fn train_under(
         }
         establish(&folder, &mut subject, restored, &recovery, user)?;
         if let Some(old) = &recovery.from {
-            let (inherited, news) = inherit(old, &folder, &subject, &dataset)?;
-            subject.inherited = Some(inherited);
+            let (heir, news) = inherit(old, &folder, &subject, &dataset)?;
+            subject = heir;
             user.note(news);
         }
         // The job that is submitted runs this command again.
@@ -292,12 +292,12 @@ impl Run<'_> {
         if let (Some(old), Some(_)) = (recovery.from.clone(), self.session.folder.filling()?) {
             let (folder, subject, dataset) =
                 (self.session.folder.clone(), assignment.subject.clone(), self.dataset.clone());
-            let (inherited, news) = self.session.meanwhile(move || {
+            let (heir, news) = self.session.meanwhile(move || {
                 inherit(&old, &folder, &subject, &dataset)
                     .and_then(|it| folder.identify(None, None).map(|_| it))
             })?;
             self.session.user.note(news);
-            assignment.subject.inherited = Some(inherited);
+            assignment.subject = heir;
             assignment.spec.goal = assignment.subject.goal();
         }
         self.take_up(&mut assignment.subject)?;

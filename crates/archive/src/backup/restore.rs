@@ -76,7 +76,7 @@ impl Backup {
     }
 
     /// Fails if that cannot be told, since only an epoch that is known to be bad is given up.
-    fn has_good_copy(&self, epoch: Epoch) -> Result<bool> {
+    pub(crate) fn has_good_copy(&self, epoch: Epoch) -> Result<bool> {
         Reading::of(self.check(epoch, &|| Ok(()))).if_good().map(|it| it.is_some()).with_context(|| {
             format!("epoch {epoch} cannot be restored; try again, or remove the file to go on without it")
         })

@@ -342,12 +342,18 @@ impl Round<'_, '_> {
         }
         let needless =
             self.backup.listed.iter().filter(|&(id, is_finished)| !is_finished || surplus.contains(&id.0));
-        for id in Vec::from_iter(needless.map(|(&id, _)| id)) {
+        let needless = Vec::from_iter(needless.map(|(&id, _)| id));
+        let (twins, index) = (self.backup.twins(INDEX), &self.backup.epochs() - &surplus);
+        // Another program may take the room that is freed. With no index, no reader misses what has gone.
+        if !surplus.is_empty() && self.backup.files.ensure(&twins, &index).is_err() {
+            twins.iter().try_for_each(|path| self.backup.files.store.remove_file(path))?;
+        }
+        for id in needless {
             self.backup.remove(id)?;
             self.all.shared.step()?;
         }
         if !surplus.is_empty() {
-            self.backup.files.ensure(&self.backup.twins(INDEX), &(&self.backup.epochs() - &surplus))?;
+            self.backup.files.ensure(&twins, &index)?;
         }
         let left = self.backup.list_copies()?;
         Ok(earlier.iter().any(|id| !left.contains(id)))

@@ -262,3 +262,32 @@ impl<'t> Reader<'t> {
         Ok(())
     }
 }
+
+#[test]
+fn a_lone_reader_is_never_far_ahead_of_a_slow_consumer() -> Result<()> {
+    use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+    let folder = tempfile::tempdir()?;
+    let path = folder.path().join("numbers.csv");
+    std::fs::write(&path, "1\n".repeat(20 * BATCH_ROWS as usize))?;
+    let (held, most) = (AtomicU64::new(0), AtomicU64::new(0));
+    // Nothing is built, so it ends as if it were stopped.
+    let read = |workspace: &mut Workspace| -> Result<()> {
+        let table = Table::open_matrix(workspace, &path)?;
+        let result_bytes = table.share_memory(workspace, &[0], 0, 1)?.1 / 32;
+        let map = |_| {
+            most.fetch_max(held.fetch_add(1, SeqCst) + 1, SeqCst);
+            Ok(((), result_bytes as usize))
+        };
+        let consume = |()| {
+            thread::sleep(std::time::Duration::from_millis(10));
+            Ok(_ = held.fetch_sub(1, SeqCst))
+        };
+        table.scan(workspace, &[0], 0, map, consume).and(Err(crate::Cancelled.into()))
+    };
+    let ended = Workspace::build(&folder.path().join("dataset"), &Default::default(), &|| Ok(None), read);
+    assert!(ended.is_err_and(|it| it.is::<crate::Cancelled>()));
+    // An eighth of its memory, and the result that passes that.
+    assert!(matches!(most.into_inner(), 1..=5));
+    Ok(())
+}

@@ -13,6 +13,7 @@ use stratum_cluster::run_folder::{CREDENTIALS, JOB, KEPT, REFERENCE_MACHINE, ROS
 use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher};
 use stratum_protocol::Epoch;
+use stratum_protocol::backup::Restored;
 use stratum_protocol::store::Disk;
 use stratum_wire::Credentials;
 
@@ -67,13 +68,13 @@ pub fn predecessor(
     check_names_of(predecessor.names()?, dataset, &RunFolder(old.into())).map(|()| predecessor)
 }
 
-/// Gives the locked `folder` the epochs of the `old` run, all at once. Returns them, and what to tell of that.
+/// Gives the locked `folder` the epochs of the `old` run, all at once. Returns its subject with them, and what to tell.
 pub fn inherit(
     old: &Path,
     folder: &RunFolder,
     subject: &Subject,
     dataset: &Dataset,
-) -> Result<(Inherited, String)> {
+) -> Result<(Subject, String)> {
     let mut predecessor = predecessor(old, None, subject, dataset)?;
     let id = subject.id.as_ref().context("the run has no id")?;
     folder.write_durably(JOB, &subject.job)?;
@@ -84,14 +85,18 @@ pub fn inherit(
         home.remove(&draft)?;
         disk::create_private(&store.0.root)?;
         predecessor.copy_into(&store, |_| {})?;
-        store.save(SALVAGED, &Subject { inherited: Some(predecessor.inherited()), ..subject.clone() })?;
+        let inherited = predecessor.inherited();
+        // As after a restore, the run does not miss what the old one no longer had.
+        let restored = Some(Restored::new(inherited.epoch, &(&store.list()? | &[0].into())));
+        let subject = Subject { inherited: Some(inherited), restored, ..subject.clone() };
+        store.save(SALVAGED, &subject)?;
         record_names(folder, dataset)?;
-        anyhow::Ok(home.rename(&draft, KEPT).and_then(|()| home.sync(""))?)
+        home.rename(&draft, KEPT).and_then(|()| home.sync(""))?;
+        anyhow::Ok(subject)
     };
-    fill().inspect_err(|_| _ = home.remove(&draft))?;
-    let inherited = predecessor.inherited();
-    let news = format!("the run goes on after epoch {} of {}", inherited.epoch, old.display());
-    Ok((inherited, news))
+    let subject = fill().inspect_err(|_| _ = home.remove(&draft))?;
+    let news = format!("the run goes on after epoch {} of {}", subject.inherited_epoch(), old.display());
+    Ok((subject, news))
 }
 
 /// Whether epochs were `inherited` from `old`, which may have been moved or removed since.

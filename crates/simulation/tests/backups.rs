@@ -17,8 +17,10 @@ fn training(sees_log: bool) -> Result<World, String> {
     world.run_to_epoch(20).map(|_| world)
 }
 
-/// The spare stays away, and the others come back with their images. No command may be given an older epoch meanwhile.
+/// The workers are imaged now, and later come back with those images while the spare stays away. No command may
+/// be given an older epoch meanwhile.
 fn stands_still_on_old_disks(mut world: World) -> Outcome {
+    world.back_up(&[0, 1]);
     world.run(seconds(30))?;
     world.kill_train();
     let faults = [PowerLoss(2), OldDisk(0), OldDisk(1), OldEtcd];
@@ -38,7 +40,6 @@ fn stands_still_on_old_disks(mut world: World) -> Outcome {
 fn disks_from_before_a_holder_came_start_nothing() -> Outcome {
     let mut world = training(false)?;
     world.suffer(Unplug(2), seconds(7))?;
-    world.back_up(&[0, 1]);
     stands_still_on_old_disks(world)
 }
 
@@ -46,7 +47,6 @@ fn disks_from_before_a_holder_came_start_nothing() -> Outcome {
 fn nor_does_a_log_that_is_as_old_as_they_are() -> Outcome {
     let mut world = training(true)?;
     world.kill_train();
-    world.back_up(&[0, 1]);
     stands_still_on_old_disks(world)
 }
 

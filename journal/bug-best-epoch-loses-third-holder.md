@@ -11,3 +11,4 @@
 **Cost.** A pipeline with one partition on three machines or more now copies each epoch three times. Plans had counted that room already, as local shards.
 
 **Test.** `the_best_epoch_gets_a_third_holder_again_when_its_local_shards_leave_or_rot` in `crates/simulation/tests/keeping.rs`, and `tests/test_keeping.py`.
+`the_former_best_keeps_its_third_holder_though_the_plan_has_room_for_no_older_epochs` holds the best epoch under an earlier definition of the score to the same.

@@ -10,4 +10,4 @@
 
 **Test.** `a_spare_that_has_left_is_not_waited_for_by_the_next_leaver` in `crates/simulation/tests/keeping.rs`.
 
-**What stays.** If machines leave in turn and the coordinator's goes second, the next coordinator does not know that the first had notice. The last then uses its whole notice, in case that one returns, and rightly warns that its disk is needed.
+**Since then,** coordinators also [pass on who has left](bug-leavers-forgotten-by-the-next-coordinator.md), so the next one knows of a machine that went before its predecessor.

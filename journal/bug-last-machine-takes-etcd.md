@@ -24,3 +24,4 @@ Whatever lets them train in that case lets them train beside d, e and f. Only a 
 | **shrink** | **goes on** | **stalls until `--new-etcd`** |
 
 **Test.** `two_of_three_machines_that_were_shut_down_in_turn_have_a_quorum_without_the_last` in `crates/protocol/src/etcd_members.rs` is expected to fail.
+So is `test_machines_that_were_shut_down_in_turn_go_on_though_the_last_has_lost_its_disk` in `tests/test_keeping.py`, on the real programs. It also holds that the stall names `--new-etcd`, and that the run goes on with it.

@@ -16,3 +16,7 @@ are merely silent.
 cut, and a copy of the credentials trains them there, the run's own folder does not notice.
 
 **Test.** `tests/test_notices_after_the_end.py`.
+
+**Tried for `--new-etcd`, and not done.** There, machines that left with notice still count among the silent, so a run that has been through many must name them with `--gone`.
+But a notice also comes before every restart, and a run that trains takes such a machine back unasked. In `a_leaver_may_be_back_beyond_a_cut_and_so_counts_against_a_new_etcd`
+(`crates/simulation/tests/leavers.rs`) a leaver returns beyond a cut, and that side saves with it. Leaving it out of the count would found a second etcd beside that. The refusal gives the whole command.

@@ -38,6 +38,40 @@ def test_two_of_three_machines_leave_and_etcd_keeps_its_quorum(lab, is_attached)
     wait_until("more epochs", lambda: ledger.read_bytes().count(b"\n") > saved + 10)
 
 
+class NeededACommandError(Exception):
+    """The run went on only after `--new-etcd`."""
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=NeededACommandError,
+    reason="only the lost disk knew whether newcomers had joined the last machine",
+)
+def test_machines_that_were_shut_down_in_turn_go_on_though_the_last_has_lost_its_disk(lab):
+    site = Site(lab)
+    site.underway.train.kill()
+    address = site.agent_address("a")
+    for name in "ab":
+        site.agents[name].terminate()
+        assert "could not hand" not in site.agents[name].finish()
+    site.destroy("c")
+    ledgers = lab.folder.glob("[ab]/*/ledger")
+    goal = max(ledger.read_bytes().count(b"\n") for ledger in ledgers) + 10
+    for name in "abc":
+        site.join(name, address)
+    train = lab.start("train", site.underway.job)
+
+    def has_gone_on() -> bool:
+        return site.run.latest_epoch() > goal
+
+    train.wait_for("an outcome", lambda: has_gone_on() or "--new-etcd" in train.log.read_text())
+    if not has_gone_on():
+        train.kill()
+        train.wait()
+        lab.start("train", site.underway.job, "--new-etcd").wait_for("more epochs", has_gone_on)
+        raise NeededACommandError
+
+
 def test_two_neighbours_leave_and_their_tiles_stay(lab):
     site = BlindSite(lab, epochs=100_000)
     site.train.wait_for("an epoch", site.job.run.latest_epoch)

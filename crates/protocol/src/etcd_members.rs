@@ -58,14 +58,16 @@ pub enum Change {
 
 /// The hosts that should run a member, given the members that there are.
 ///
-/// No rack gets most of them if that can be helped, for which the submitter counts as the third beside two. Machines
-/// with neighbouring names tend to be lost together too, so a new member goes far from the others.
+/// No rack gets most of them if that can be helped, for which the submitter counts as the third beside two. It also gives
+/// the last machine its quorum. Machines with neighbouring names tend to be lost together too, so a new member goes far
+/// from the others.
 pub fn choose<'a>(hosts: &'a [Host], members: &[Member]) -> Vec<&'a Host> {
     let has_member = |host: &Host| members.iter().any(|member| member.peer_url == host.peer_url);
     let mut hosts: Vec<_> = hosts.iter().filter(|host| host.is_live || has_member(host)).collect();
     hosts.sort_by_key(|host| (host.is_submitter, host.name.as_str().len(), &host.name));
     let machines = || hosts.iter().filter(|host| host.is_live && !host.is_submitter);
     let racks = BTreeSet::from_iter(machines().filter_map(|host| host.rack)).len();
+    let needs_submitter = racks == 2 || machines().count() == 1;
     let place = |host: &Host| (host.is_submitter, host.rack);
     // Two members would be no safer than one.
     let count = match hosts.len() {
@@ -83,7 +85,7 @@ pub fn choose<'a>(hosts: &'a [Host], members: &[Member]) -> Vec<&'a Host> {
             let nearness: usize = chosen.iter().map(|it| u32::MAX as usize / it.abs_diff(at).pow(2)).sum();
             // One that names no rack may stand in any.
             let crowding = beside(at, &chosen) + usize::from(racks > 1 && place(host) == (false, None));
-            (host.is_submitter && racks != 2, !host.is_live, crowding, !has_member(host), nearness)
+            (host.is_submitter && !needs_submitter, !host.is_live, crowding, !has_member(host), nearness)
         };
         chosen.extend((0..hosts.len()).filter(|at| !chosen.contains(at)).min_by_key(rank));
     }
@@ -96,37 +98,39 @@ pub fn choose<'a>(hosts: &'a [Host], members: &[Member]) -> Vec<&'a Host> {
 
 /// The next step, if the members are not those that [`choose`] wants.
 ///
-/// A member that works stays until its successor votes. One whose host is lost goes first, if the others can do without
-/// it, since a learner cannot join while a member that is stuck gives it an old list.
-pub fn next_change(hosts: &[Host], members: &[Member]) -> Option<Change> {
+/// A member that works stays until its successor votes, as does a leaver's that still `lingers`. One whose host is lost
+/// goes first, if the others can do without it, since a learner cannot join while a member that is stuck gives it an old list.
+pub fn next_change(hosts: &[Host], members: &[Member], lingers: impl Fn(&Member) -> bool) -> Option<Change> {
     let chosen = choose(hosts, members);
     let is_chosen = |member: &Member| chosen.iter().any(|host| host.peer_url == member.peer_url);
     if let Some(learner) = members.iter().find(|member| member.is_learner) {
         let change = if is_chosen(learner) { Change::Promote } else { Change::Remove };
         return Some(change(learner.id.clone()));
     }
-    let surplus = members.iter().find(|member| !is_chosen(member));
     let newcomer = chosen.iter().find(|host| members.iter().all(|member| member.peer_url != host.peer_url));
     let is_live = |member: &Member| hosts.iter().any(|host| host.is_live && host.peer_url == member.peer_url);
+    let surplus = members.iter().filter(|member| !is_chosen(member));
+    let surplus =
+        surplus.map(|member| (member, is_live(member) || lingers(member))).min_by_key(|&(_, works)| works);
     let can_spare_one =
         members.len() >= 3 && 2 * members.iter().filter(|member| is_live(member)).count() > members.len();
     match (surplus, newcomer) {
-        (Some(member), Some(_)) if !is_live(member) && can_spare_one => {
+        (Some((member, false)), Some(_)) if can_spare_one => Some(Change::Remove(member.id.clone())),
+        (Some((member, _)), _) if members.len() > chosen.len().max(3) => {
             Some(Change::Remove(member.id.clone()))
         }
-        (Some(member), _) if members.len() > chosen.len().max(3) => Some(Change::Remove(member.id.clone())),
         (_, host) => host.map(|host| Change::AddLearner(host.peer_url.clone())),
     }
 }
 
 /// The member to remove, if those that stay would have no quorum without the `leavers`, and no host can take a vote over.
 ///
-/// One that no longer `runs` goes first, as the others' votes are needed for that. Its lease may say that it is still leaving.
+/// One that no longer `lingers` goes first, as the others' votes are needed for that. Its lease may say that it is still leaving.
 pub fn shrinking(
     hosts: &[Host],
     members: &[Member],
     leavers: &[&Machine],
-    runs: impl Fn(&Member) -> bool,
+    lingers: impl Fn(&Member) -> bool,
 ) -> Option<Change> {
     let host = |member: &Member| hosts.iter().find(|host| host.is_live && host.peer_url == member.peer_url);
     let leaves = |member: &&Member| member.name.as_ref().is_some_and(|name| leavers.contains(&name));
@@ -137,7 +141,7 @@ pub fn shrinking(
     going
         .into_iter()
         .filter(|_| is_due)
-        .min_by_key(|it| leaves(it) && runs(it))
+        .min_by_key(|it| lingers(it))
         .map(|member| Change::Remove(member.id.clone()))
 }
 
@@ -194,8 +198,9 @@ mod tests {
         let leavers = Vec::from_iter(hosts.iter().filter(|it| !it.is_live).map(|it| &it.name));
         let mut members: Vec<_> = members.iter().map(|id| member(id, false)).collect();
         let step = || {
-            let change = next_change(&hosts, &members)
-                .or_else(|| shrinking(&hosts, &members, &leavers, |it| it.id != "leaver-gone"))?;
+            let lingers = |it: &Member| it.id.starts_with("leaver") && it.id != "leaver-gone";
+            let change = next_change(&hosts, &members, lingers)
+                .or_else(|| shrinking(&hosts, &members, &leavers, lingers))?;
             match &change {
                 Change::AddLearner(url) => members.push(member(url, true)),
                 Change::Promote(_) => members.iter_mut().for_each(|member| member.is_learner = false),
@@ -217,16 +222,24 @@ mod tests {
     fn those_that_stay_keep_a_quorum_though_nobody_can_take_the_leavers_votes() {
         let three = ["leaver1", "leaver2", "c"];
         assert_eq!(changes(&three, &three), ["Remove(leaver1)", "Remove(leaver2)"]);
-        assert_eq!(
-            changes(&["leaver1", "leaver2", "c", "submitter"], &three),
-            ["Remove(leaver1)", "AddLearner(submitter)", "Promote(submitter)"]
-        );
         assert_eq!(changes(&three[1..], &["leaver2", "c", "lost"]), ["Remove(lost)", "Remove(leaver2)"]);
         let one_has_left = ["leaver1", "leaver-gone", "c"];
         assert_eq!(changes(&one_has_left, &one_has_left), ["Remove(leaver-gone)", "Remove(leaver1)"]);
         for members in [["leaver1", "b", "c"], ["leaver1", "leaver2", "submitter"]] {
             assert!(changes(&members, &members).is_empty());
         }
+    }
+
+    /// Two members outlive the loss of neither.
+    #[test]
+    fn a_leaver_votes_until_its_successor_does() {
+        assert_eq!(
+            changes(&["leaver1", "leaver2", "c", "submitter"], &["leaver1", "leaver2", "c"]),
+            ["AddLearner(submitter)", "Promote(submitter)", "Remove(leaver2)"]
+        );
+        let with_a_spare = |leaver| changes(&[leaver, "b", "c", "d"], &[leaver, "b", "c"]);
+        assert_eq!(with_a_spare("leaver1"), ["AddLearner(d)", "Promote(d)", "Remove(leaver1)"]);
+        assert_eq!(with_a_spare("leaver-gone"), ["Remove(leaver-gone)", "AddLearner(d)", "Promote(d)"]);
     }
 
     /// A known issue. The last machine must be a quorum by itself, and two quorums must share a member.
@@ -243,7 +256,7 @@ mod tests {
         for second in 0..2 * REPLACE_AFTER.as_secs() {
             let mut hosts = ["b", "c", "d", "f"].map(host).to_vec();
             learners.pass_over(Time::from_secs(second), &members, &mut hosts);
-            match next_change(&hosts, &members) {
+            match next_change(&hosts, &members, |_| false) {
                 Some(Change::AddLearner(url)) => members.push(member(&url, true)),
                 Some(Change::Promote(id)) if id != "f" => members[2].is_learner = false,
                 // A member that cannot start removes itself.

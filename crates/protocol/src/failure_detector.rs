@@ -110,6 +110,13 @@ impl FailureDetector {
         self.well_at.retain(|&at| now < at + STALL_DEADLINE);
     }
 
+    /// A listener that has only just come goes by the machines' own word on whether an outage has only just ended.
+    pub(crate) fn recall_outage(&mut self) {
+        if self.present().all(|(_, it)| it.is_newly_led || it.run.is_none() || !it.is_led()) {
+            self.unled_at = Some(self.now);
+        }
+    }
+
     /// The stall rule, as of the last [`observe`](Self::observe).
     pub fn is_stalled(&self) -> bool {
         let since = self.well_at.last().copied().unwrap_or(self.now.saturating_sub(STALL_DEADLINE));

@@ -182,6 +182,9 @@ pub struct Heartbeat {
     pub walled: Vec<SocketAddr>,
     /// Whether its agent or a node was away a moment ago, for a listener that has not seen that.
     pub is_just_back: bool,
+    /// Likewise, whether it has only just found etcd or a coordinator.
+    #[serde(default)]
+    pub is_newly_led: bool,
     /// Whether it has had notice.
     pub is_leaving: bool,
     /// If so, the last epoch that it has the time to finish, or zero.
@@ -347,6 +350,9 @@ pub struct RunState {
     /// Those that have left after it, and have not been heard since.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub left: Vec<Machine>,
+    /// The machines that the nodes have run without, and that are still silent.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub departed: Vec<Machine>,
     /// Rises whenever this coordinator ranks the holders of copies anew.
     #[serde(default)]
     pub ranking: u64,

@@ -753,6 +753,7 @@ impl Monitor {
         let (joining, others): (Vec<_>, Vec<_>) = heartbeats.into_iter().partition(|(_, it)| it.is_joining);
         joining.into_iter().chain(others).for_each(|(machine, it)| monitor.hear(STANDSTILL, &machine, it));
         monitor.detector.observe(STANDSTILL, &monitor.placement);
+        monitor.detector.recall_outage();
         let (phase, obstacle) = (monitor.phase(), monitor.obstacle());
         if phase == Phase::Failed {
             return (phase, obstacle);

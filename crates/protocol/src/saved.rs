@@ -218,6 +218,26 @@ impl Answers {
         (self.are_led && is_unrivalled)
             || silent == 0
             || (silent < spec.copies && has_all_records && are_the_run)
+            || (has_all_records && unread == 0 && self.miss_only_the_departed(spec))
+    }
+
+    /// Whether the nodes train, and every machine answers but some that they have run without.
+    ///
+    /// Those may be back beyond a cut. So they must be too few to train, and have had no time to end the generation.
+    fn miss_only_the_departed(&self, spec: &RunSpec) -> bool {
+        let (Some(run), silent) = (self.run(), self.silent(spec)) else { return false };
+        let is_at_work = |machine| {
+            self.heartbeats.get(machine).is_some_and(|it| {
+                (it.assignment, it.generation(), &it.nodes) == (spec.id, run.generation, &NodesState::Running)
+                    && !it.is_just_back
+                    && leaderless_for(it) < spec.patience(&Default::default()) + SILENCE
+            })
+        };
+        self.base_of_training().is_some()
+            && run.rival.is_none()
+            && run.placement.iter().all(is_at_work)
+            && silent.iter().all(|it| run.departed.contains(it))
+            && !spec.could_run_on(silent.len())
     }
 
     fn highest(&self, epoch_of: impl Fn(&Heartbeat) -> Option<Epoch>) -> Epoch {

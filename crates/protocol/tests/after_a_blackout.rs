@@ -78,7 +78,8 @@ fn a_snapshot_shows_a_cut_only_if_others_are_led() {
 }
 
 #[test]
-#[should_panic(expected = "it is called a cut")] // Expected to fail: a known issue.
 fn nor_if_they_have_only_just_been() {
-    assert_ne!(cause_in_snapshot(ELECTION), Some(Cause::Network), "it is called a cut");
+    for now in [ELECTION, ELECTION + SILENCE - HEARTBEAT] {
+        assert_eq!(cause_in_snapshot(now), Some(Cause::Etcd));
+    }
 }

@@ -332,3 +332,19 @@ fn a_coordinator_that_a_new_etcd_may_have_left_behind_is_believed_only_in_the_fo
     assert_eq!(answers.saved(&old, 0, Vantage::Folder), Exactly(7));
     assert_eq!(answers.saved(&new, 0, Vantage::Folder), AtLeast(7));
 }
+
+#[test]
+fn machines_that_were_replaced_long_ago_raise_no_doubt_while_etcd_is_briefly_away() {
+    let given = |departed: &str, seconds, silent: &str| {
+        let (others, departed, workers) = (spec(silent).machines, spec(departed).machines, spec("a b c"));
+        let heartbeat = told(in_an_epoch(7, seconds), |run| {
+            (run.placement, run.departed) = (workers.machines.clone(), departed.clone())
+        });
+        let answers = hearing(PROMPT, &["a", "b", "c"].map(|name| (name, heartbeat.clone())));
+        answers.saved(&RunSpec { others, slots: vec![Vec::new(); 3], ..workers }, 0, Vantage::Folder)
+    };
+    assert_eq!(given("x y", 4, "x y"), Exactly(7));
+    assert_eq!(given("x", 4, "x y"), AtLeast(7), "y may have witnessed a later one");
+    assert_eq!(given("x y z", 4, "x y z"), AtLeast(7), "they are enough to be training");
+    assert_eq!(given("x y", 30, "x y"), AtLeast(7), "they may have ended the generation");
+}

@@ -128,6 +128,11 @@ impl World {
             let mut facts =
                 Facts { seconds: epoch_length.as_secs_f64() / save_every as f64, ..Facts::default() };
             facts.scores.val_loss = (self.setup.best == Some(run.epoch)).then_some(0.0);
+            if self.setup.rescored.is_some()
+                && [self.setup.best, self.setup.rescored].contains(&Some(run.epoch))
+            {
+                (facts.scores.val_score, facts.scores.metric_revision) = (Some(0.0), Some(run.epoch as u32));
+            }
             let (shard, is_replica) =
                 (shard.as_deref().map(Checksum::of), id.0 >= STAGES && piece == Some(WHOLE));
             let ack = EpochAck { node: id, epoch: run.epoch, digest: run.weights, shard, is_replica, facts };

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use stratum_base::{NodeId, Room};
 use stratum_protocol::agent::NodeEvent;
 use stratum_protocol::monitor::{Event, Monitor, Told};
-use stratum_protocol::{AssignmentId, Cause, Goal, Leeway, Machine, RunSpec, Stall};
+use stratum_protocol::{AssignmentId, Cause, Goal, Leeway, Machine, Phase, RunSpec, Stall};
 
 use crate::etcd::Etcd;
 use crate::world::{STAGES, World};
@@ -147,6 +147,11 @@ impl World {
     /// The latest epoch that etcd holds, whether or not anybody has been told.
     pub fn committed(&self) -> u64 {
         self.etcd.data.commit.records.last().map_or(0, |record| record.epoch)
+    }
+
+    /// Why the run has failed, if the first host has been told so.
+    pub fn failure(&self) -> Option<Stall> {
+        self.hosts[0].up.as_ref()?.agent.run().filter(|run| run.phase == Phase::Failed)?.obstacle.clone()
     }
 
     /// The machines that the run would replace if it had a spare.

@@ -53,6 +53,8 @@ pub struct Setup {
     pub vacancies: u64,
     /// The one epoch that is evaluated, if any, and so is the best.
     pub best: Option<Epoch>,
+    /// A later one that is scored by another definition, so that `best` is the former best from then on.
+    pub rescored: Option<Epoch>,
     /// How long the nodes take from one saved epoch to the next.
     pub epoch: Duration,
     /// The job's `save_every`.
@@ -84,6 +86,7 @@ impl Default for Setup {
             has_backup: false,
             vacancies: 0,
             best: None,
+            rescored: None,
             epoch: HEARTBEAT,
             save_every: 1,
             has_late_requests: false,
@@ -156,7 +159,12 @@ impl World {
         let cadence = Cadence { epochs: Epoch::MAX, save_every: setup.save_every, eval_every: 0 };
         let spec = RunSpec {
             id: AssignmentId(1),
-            goal: Goal::Train(Training { cadence, keep: Some(2), ..Training::default() }),
+            goal: Goal::Train(Training {
+                cadence,
+                keep: Some(2),
+                best_by_score: setup.rescored.is_some(),
+                ..Training::default()
+            }),
             copies: if setup.bug == Some(Bug::OneCopy) { 1 } else { 2 },
             third_holders: stratum_base::ThirdHolders::Kept,
             stages: STAGES,

@@ -180,3 +180,33 @@ fn so_does_one_that_keeps_damaging_what_it_receives() -> Outcome {
         world.saved() > 4
     })
 }
+
+#[test]
+fn a_run_that_has_failed_with_no_train_stays_so_until_one_comes() -> Outcome {
+    for cause in [Cause::Diverged, Cause::Process] {
+        let mut world = training(Setup { epoch: 4 * SECOND, ..Setup::default() })?;
+        world.kill_train();
+        for _ in 0..600 {
+            world.fail_node(1, cause, None);
+            world.run(STEP)?;
+        }
+        let starts = world.starts();
+        for fault in [KillCoordinator, PowerLoss(0), Blackout] {
+            world.suffer(fault, 7 * SECOND)?;
+            world.run(30 * SECOND)?;
+            assert_eq!(world.starts(), starts, "{cause:?} is tried again after {fault:?}");
+            assert_eq!(world.failure().map(|it| it.cause), Some(cause));
+        }
+        // One that is there before the coordinator cannot see that the run has failed, and only follows it.
+        world.strike(Blackout);
+        world.restart_train();
+        world.run(SECOND)?;
+        world.heal(Blackout);
+        trains_on(&mut world)?;
+        world.kill_train();
+        world.suffer(Blackout, SECOND)?;
+        let goal = world.committed() + 3;
+        within(60, &mut world, "more epochs", |world| world.committed() >= goal)?;
+    }
+    Ok(())
+}

@@ -83,6 +83,20 @@ fn the_best_epoch_gets_a_third_holder_again_when_its_local_shards_leave_or_rot()
 }
 
 #[test]
+fn the_former_best_keeps_its_third_holder_though_the_plan_has_room_for_no_older_epochs() -> Outcome {
+    for has_embeddings in [false, true] {
+        let setup = Setup { machines: 4, spares: 2, has_embeddings, ..Setup::default() };
+        let mut world = World::new(Setup { best: Some(BEST), rescored: Some(BEST + 2), ..setup });
+        world.amend(|spec| spec.third_holders = ThirdHolders::Foremost);
+        world.run_to_epoch(20)?;
+        assert!(world.holders_of_rarest(BEST, &[0, 1, 2, 3, 4, 5]) >= 3);
+        [0, 3].into_iter().try_for_each(|host| leave(&mut world, host))?;
+        assert!(world.holders_of_rarest(BEST, &[1, 2, 4, 5]) >= 3);
+    }
+    Ok(())
+}
+
+#[test]
 fn embeddings_of_the_latest_epoch_and_the_best_outlive_any_two_machines() -> Outcome {
     for pair in (0..5).flat_map(|one| (0..one).map(move |other| [one, other])) {
         let mut world = at_epoch_4(5, 0, true)?;

@@ -217,13 +217,16 @@ impl Lease<'_> {
         self.learners.pass_over(self.began.elapsed(), &members, &mut hosts);
         let leavers =
             Vec::from_iter(registrations.iter().filter(|(_, it)| it.is_leaving).map(|(name, _)| name));
-        let (replacement, shrinking) = (
-            next_change(&hosts, &members),
-            shrinking(&hosts, &members, &leavers, |it| !self.leads || self.shared.answers(cluster, it)),
-        );
+        let lingers = |member: &Member| {
+            member.name.as_ref().is_some_and(|name| leavers.contains(&name))
+                && (!self.leads || self.shared.answers(cluster, member))
+        };
+        let (replacement, shrinking) =
+            (next_change(&hosts, &members, lingers), shrinking(&hosts, &members, &leavers, lingers));
         self.shrinks_since = shrinking.as_ref().map(|_| self.shrinks_since.unwrap_or_else(Instant::now));
         // Notices come in batches, and if all machines leave, all their members are to come back.
-        let is_early = replacement.is_none() && self.shrinks_since.is_some_and(|it| it.elapsed() < LATE);
+        let is_alone = hosts.iter().filter(|it| it.is_live && !it.is_submitter).count() == 1;
+        let is_early = is_alone && self.shrinks_since.is_some_and(|it| it.elapsed() < LATE);
         let change = replacement.or(shrinking).filter(|_| etcd.is_bundled());
         let is_settled = change.is_none();
         {

@@ -104,6 +104,8 @@ pub struct Agent {
     lacks_tiles: bool,
     coordinator_heard: Time,
     etcd_heard: Time,
+    /// When it last found either, for the first time or after it was late.
+    led_since: Time,
     /// When the command that issued the assignment last wrote.
     issuer_heard: Time,
     /// Whether etcd has answered under the present assignment.
@@ -156,6 +158,7 @@ impl Agent {
             lacks_tiles: false,
             coordinator_heard: now,
             etcd_heard: now,
+            led_since: now,
             issuer_heard: now,
             has_found_etcd: false,
             moved_at: now,
@@ -381,6 +384,9 @@ impl Agent {
         if self.directive.as_ref().is_none_or(|last| last.run.placement != run.placement) {
             self.moved_at = now;
         }
+        if self.directive.is_none() || now >= self.coordinator_heard + LATE {
+            self.led_since = now;
+        }
         (self.directive, self.coordinator_heard) = (Some(directive), now);
     }
 
@@ -509,7 +515,9 @@ impl Agent {
 
     /// The machine's lease in etcd has just been renewed.
     pub fn on_lease_renewed(&mut self, now: Time) {
-        self.etcd_heard = now;
+        if now >= std::mem::replace(&mut self.etcd_heard, now) + LATE {
+            self.led_since = now;
+        }
         if !std::mem::replace(&mut self.has_found_etcd, true) {
             self.moved_at = now;
         }
@@ -697,6 +705,7 @@ impl Agent {
                 .map(|(&at, _)| at)
                 .collect(),
             is_just_back: self.returned_at.is_some_and(|at| now < at + SILENCE),
+            is_newly_led: now < self.led_since + SILENCE,
             is_leaving: self.is_leaving(),
             stays_for: self.stays_for(now),
             etcd_member: self.etcd_member,

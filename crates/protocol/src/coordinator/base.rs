@@ -62,7 +62,7 @@ impl Coordinator {
         if self.is_blind() {
             return false;
         }
-        let is_let_go = |machine| self.noticed.contains(machine) && self.detector.get(machine).is_none();
+        let is_let_go = |machine| self.run.left.contains(machine) && self.detector.get(machine).is_none();
         let is_outvoted = witnesses == 1 && self.could_have_gone_on();
         let unheard = if self.now < self.born + SILENCE || is_outvoted { self.absent().count() } else { 0 };
         witnesses > restarted.count() + unheard
@@ -271,7 +271,7 @@ impl Coordinator {
         self.own_generation()?.first_own
     }
 
-    fn own_generation(&self) -> Option<&Generation> {
+    pub(super) fn own_generation(&self) -> Option<&Generation> {
         self.stored.iter().flatten().find(|generation| generation.assignment == self.spec.id)
     }
 

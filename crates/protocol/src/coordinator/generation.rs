@@ -99,9 +99,11 @@ impl Coordinator {
         let first_own = self.first_own().or(start.as_ref().map(|start| start.known));
         let (assignment, first_own) = (self.spec.id, first_own.filter(|_| !self.spec.gone.is_empty()));
         let (left, joined) = (self.run.left.clone(), self.joined());
+        let earlier_failure = || self.own_generation()?.failure.clone();
+        let failure = self.setbacks.fatal.clone().or_else(earlier_failure).filter(|_| start.is_none());
         Request::Swap {
             from,
-            to: Generation { id, assignment, placement, start, departed, left, joined, first_own },
+            to: Generation { id, assignment, placement, start, departed, left, joined, first_own, failure },
         }
     }
 
@@ -377,6 +379,9 @@ impl Coordinator {
     fn prepare(&mut self, generation: &Generation) -> Option<Request> {
         self.run.phase = Phase::Waiting;
         if let Some(fatal) = self.setbacks.fatal.clone() {
+            if generation.failure.is_none() {
+                return self.end();
+            }
             // The nodes may have failed too soon to declare the epoch that they started from.
             let last = self.commit_log.latest().map(|it| it.epoch).filter(|&it| self.is_durable(it));
             self.run.saved = self.run.saved.max(last);
@@ -384,6 +389,11 @@ impl Coordinator {
             return None;
         }
         self.learn_commit_log()?;
+        // A `stratum train` that finds no coordinator cannot see the failure, and only follows. That too asks for another try.
+        if generation.failure.is_some() && self.run.is_unattended {
+            self.setbacks.fatal = generation.failure.clone().filter(|_| self.now >= self.born + SILENCE);
+            return None;
+        }
         match (self.spec.goal, self.commit_log.latest().map(|latest| latest.epoch)) {
             (Goal::Rest, None) => self.run.phase = Phase::Finished,
             (Goal::Rest, Some(last)) => self.finish(last),

@@ -64,6 +64,9 @@ pub struct Generation {
     /// part in that epoch or a later one is back.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_own: Option<Epoch>,
+    /// Why the nodes were given up, so that the next coordinator does not start them again unasked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failure: Option<Stall>,
 }
 
 /// One start of all nodes.
@@ -318,6 +321,8 @@ impl Coordinator {
                 self.tasks.clear();
                 self.unplaced = self.find_unplaced();
                 self.note_notices();
+                self.run.departed =
+                    self.departed().iter().filter(|it| self.detector.get(it).is_none()).cloned().collect();
                 self.pass_over_spares();
                 self.note_crowding();
                 self.foremost = self.find_foremost();

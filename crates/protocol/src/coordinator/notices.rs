@@ -44,9 +44,16 @@ impl Coordinator {
     pub(super) fn note_notices(&mut self) {
         let leavers = self.detector.present().filter(|(_, it)| it.is_leaving);
         self.run.leaving = leavers.map(|(machine, it)| (machine.clone(), it.incarnation.agent)).collect();
+        // etcd learns of a leaver only while the latest epoch has its copies, so coordinators also pass that on. A word
+        // from an earlier generation may be of a machine that has been back since.
+        let words = self.detector.present().filter_map(|(_, it)| it.run.as_ref());
+        let inherited =
+            words.filter(|it| it.coordinator != self.run.coordinator && it.generation >= self.run.generation);
+        self.noticed.extend(inherited.flat_map(|it| it.left.iter().cloned()));
         let left_earlier = |machine| {
             self.detector.last_heartbeat(machine).is_none()
-                && self.stored.iter().flatten().any(|it| it.left.contains(machine))
+                && (self.noticed.contains(machine)
+                    || self.stored.iter().flatten().any(|it| it.left.contains(machine)))
         };
         self.run.left = self.absent().filter(|&it| self.has_left(it) || left_earlier(it)).cloned().collect();
     }

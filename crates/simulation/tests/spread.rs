@@ -132,3 +132,39 @@ fn planted_bugs_are_caught() {
         assert!(broken.contains(&format!("committed when synced on {copies} machines")), "{broken}");
     }
 }
+
+/// A link carries only so much in a notice's time.
+#[test]
+fn the_shards_of_neighbours_that_leave_are_dealt_over_all_that_stay() -> Outcome {
+    for (spares, racks, leavers) in [(0, 0, 8..16), (0, 2, 12..16), (8, 0, 0..16)] {
+        let setup =
+            Setup { machines: 16, spares, racks, epoch: seconds(60), best: Some(1), ..Setup::default() };
+        let mut world = World::new(Setup { has_embeddings: true, ..setup });
+        world.run_to_epoch(3)?;
+        let (leavers, before) = (Vec::from_iter(leavers), [1, 2, 3].map(|epoch| world.shares(epoch)));
+        leavers.iter().for_each(|&host| world.give_notice(host));
+        world.run_until_gone(&leavers)?;
+        let stayers = Vec::from_iter((0..16 + spares).filter(|it| !leavers.contains(it)));
+        for (epoch, before) in (1..).zip(before) {
+            let after = world.shares(epoch);
+            let gains = Vec::from_iter(stayers.iter().map(|&it| after[it].saturating_sub(before[it])));
+            let mean = gains.iter().sum::<usize>().div_ceil(gains.len());
+            assert!(gains.iter().all(|&it| it <= mean + 2), "{leavers:?}, epoch {epoch}: {gains:?}");
+            assert_eq!(world.copies_on(epoch, &stayers), 3);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn no_shard_is_copied_twice_while_only_leavers_have_another() -> Outcome {
+    let mut world = at_epoch_3(0, 0)?;
+    let held = |world: &World| world.shares(3)[..3].iter().sum::<usize>();
+    let before = held(&world);
+    (3..6).for_each(|host| world.give_notice(host));
+    while world.copies_on(3, &[0, 1, 2]) == 0 {
+        world.run(Duration::from_millis(10))?;
+    }
+    assert_eq!(held(&world), before + 1);
+    Ok(())
+}

@@ -85,7 +85,7 @@ impl Domains {
 
     /// Puts machines in a ring, round which those of each rack, and within that of each host, are spaced evenly.
     /// So a machine's successor is in another domain, and is the successor of no other.
-    pub(super) fn ring<'a>(&self, machines: &'a [Machine]) -> Vec<&'a Machine> {
+    pub(super) fn ring<'a>(&self, machines: impl Iterator<Item = &'a Machine>) -> Vec<&'a Machine> {
         let mut ring = Vec::from_iter(machines);
         for level in [&self.hosts, &self.racks] {
             let mut domains = BTreeMap::<_, Vec<_>>::new();

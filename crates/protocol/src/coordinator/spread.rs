@@ -3,6 +3,7 @@
 //! The hash of the weights covers all shards. So the first `copies` machines that take a share also read the other shards'
 //! weights where they lie, and hash them. Once they agree, the rest are given their shares together with that hash.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Coordinator;
@@ -61,17 +62,33 @@ impl Coordinator {
         let new = copying.source();
         let at_hand = pieces.holders.iter().enumerate().filter(|(_, it)| new.is_some() || !it.is_empty());
         let reliable = at_hand.map(|(shard, holders)| (shard, self.reliable(epoch, holders)));
-        let (lacking, mut shares) = (
-            Vec::from_iter(reliable.filter(|(_, it)| !self.is_well_placed(epoch, it))),
-            BTreeMap::<_, BTreeSet<_>>::new(),
-        );
+        let mut lacking = Vec::from_iter(reliable.filter(|(_, it)| !self.is_well_placed(epoch, it)));
+        let mut shares = BTreeMap::<_, BTreeSet<_>>::new();
         if lacking.is_empty() {
             return shares;
         }
-        let (placement, sound) = (&self.run.placement, BTreeMap::from_iter(self.dependable()));
-        let mut ring = self.domains.ring(placement);
-        ring.retain(|it| sound.contains_key(it) || !self.is_older(epoch));
-        let places = BTreeMap::from_iter(ring.iter().copied().zip(0..));
+        // An epoch is lost with any one shard, so no second copy may take a link from a first.
+        let is_doomed = |(shard, _): &(usize, _)| pieces.holders[*shard].iter().all(|(_, it)| it.is_leaving);
+        let copying = if new.is_none() && lacking.iter().any(is_doomed) {
+            lacking.retain(is_doomed);
+            Copying::Rescue(0)
+        } else {
+            copying
+        };
+        let sound = BTreeMap::from_iter(self.dependable());
+        let owner = |shard: usize| match new {
+            Some(Source::Outboxes(all)) => &all[shard].0,
+            _ => &self.run.placement[self.slot_of_shard(shard, pieces.holders.len())],
+        };
+        let owners = Vec::from_iter((0..pieces.holders.len()).map(owner));
+        // A new epoch waits for a worker that is in trouble, so its ring does not change for that.
+        let stays = |it: &&Machine| sound.contains_key(it) || (new.is_some() && !self.is_leaving(it));
+        let workers = self.domains.ring(self.run.placement.iter().filter(stays));
+        let places = BTreeMap::from_iter(workers.iter().copied().zip(0..));
+        let spares = Vec::from_iter(sound.keys().copied().filter(|it| !places.contains_key(it)));
+        // Shards whose owners are not in the ring are spaced evenly round it. A notice has the use of the spares' links too.
+        let orphans = Vec::from_iter((0..owners.len()).filter(|&it| !places.contains_key(owners[it])));
+        let everyone = LazyCell::new(|| self.domains.ring(workers.iter().chain(&spares).copied()));
         let having = |state: &dyn Fn(&Heartbeat) -> bool| {
             Vec::from_iter(sound.iter().filter(|(_, it)| state(it)).map(|(&machine, _)| machine))
         };
@@ -81,17 +98,16 @@ impl Coordinator {
             having(&|it| new.is_none() && (it.stored.damaged.contains(&epoch) || is_in_part(&it.stored)));
         let unreadable = having(&|it| it.stored.unreadable.contains(&epoch) && !is_in_part(&it.stored));
         let may_fail = |it: &Machine| self.passed_over.contains_key(it) || unreadable.contains(&it);
-        let spares = Vec::from_iter(sound.keys().copied().filter(|it| !places.contains_key(it)));
         // What a lost machine had of all the older epochs would fill its neighbour's disk.
-        let turn =
-            ring.first().filter(|_| self.is_older(epoch)).map_or(0, |it| (lot(epoch, it) >> 32) as usize);
+        let turn = (lot(epoch, workers.first().unwrap_or(&owners[0])) >> 32) as usize;
         for (shard, reliable) in lacking {
-            let owner = match new {
-                Some(Source::Outboxes(all)) => Some(&all[shard].0),
-                _ => placement.get(self.slot_of_shard(shard, pieces.holders.len())),
+            let ring = if self.is_leaving(owners[shard]) { &*everyone } else { &workers };
+            let place = match places.get(owners[shard]) {
+                Some(&at) if self.is_older(epoch) => at + turn,
+                Some(&at) => at,
+                None => orphans.partition_point(|&it| it < shard) * ring.len() / orphans.len() + turn,
             };
-            let place = owner.and_then(|it| places.get(it)).map_or(0, |&at| (at + turn) % ring.len());
-            let (before, from_owner) = ring.split_at(place);
+            let (before, from_owner) = ring.split_at(place % ring.len().max(1));
             let in_turn = [from_owner, before, &spares].into_iter().flatten().copied();
             let candidates = in_turn.clone().filter(|it| damaged.contains(it)).chain(in_turn).filter(|it| {
                 sound.contains_key(it) && pieces.holders[shard].iter().all(|(holder, _)| holder != it)

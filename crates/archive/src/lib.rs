@@ -155,7 +155,17 @@ impl Archive {
 
     /// The same, but once it knows the latest epoch, it waits for more machines only until `has_heard_enough`.
     fn open_until(place: &Place, has_heard_enough: impl Fn(&Self) -> bool) -> Result<Self> {
+        Self::open_sparing(place, BTreeSet::new(), has_heard_enough)
+    }
+
+    /// The same, with no call to the `spared`.
+    fn open_sparing(
+        place: &Place,
+        spared: BTreeSet<Machine>,
+        has_heard_enough: impl Fn(&Self) -> bool,
+    ) -> Result<Self> {
         let mut archive = Self::of_folder(RunFolder(place.run.clone()))?;
+        archive.calls.spared = spared;
         if is_backup(&place.run) {
             let backup = Backup::open(&place.run.to_string_lossy())?;
             let (assignment, saved) = (backup.assignment()?, Saved::AtLeast(backup.newest().unwrap_or(0)));

@@ -28,6 +28,8 @@ pub(crate) struct Calls {
     pub alien: BTreeSet<Machine>,
     /// Where they all listen.
     pub roster: Roster,
+    /// Those that count as silent without a call. One to a host that is gone holds a thread and a socket for long.
+    pub spared: BTreeSet<Machine>,
 }
 
 enum Reply {
@@ -99,9 +101,11 @@ impl RollCall {
     fn call_newcomers(&mut self, calls: &mut Calls, answers: &mut Answers) {
         for (machine, &Contact { address, .. }) in calls.roster.contacts() {
             if self.called.insert((machine.clone(), address)) {
-                calls.awaited.insert(machine.clone());
                 answers.asked.insert(machine.clone());
-                self.keep_asking(machine.clone(), address);
+                if !calls.spared.contains(machine) {
+                    calls.awaited.insert(machine.clone());
+                    self.keep_asking(machine.clone(), address);
+                }
             }
         }
     }
@@ -158,4 +162,18 @@ fn a_call_outlasts_the_election_that_it_has_waited_for() {
     assert_eq!(gives_up_at(8, None), Some(9));
     assert_eq!(gives_up_at(19, Some(PROMPT)), Some(20));
     assert_eq!(gives_up_at(99, None), Some(20));
+}
+
+#[test]
+fn a_machine_that_is_spared_the_call_still_counts_as_silent() -> anyhow::Result<()> {
+    let (folder, gone) = (tempfile::tempdir()?, Machine::from("gone"));
+    let credentials = stratum_wire::Credentials::create(&folder.path().join("credentials"))?;
+    let never_answers = std::net::TcpListener::bind("127.0.0.1:0")?;
+    let (mut calls, mut answers) =
+        (Calls { spared: [gone.clone()].into(), ..Calls::default() }, Answers::default());
+    calls.roster.meet(&gone, Contact::new(never_answers.local_addr()?));
+    RollCall::begin(Client::new(credentials).into()).listen(&mut calls, &mut answers);
+    assert!(calls.awaited.is_empty());
+    assert_eq!(answers.silent(&Default::default()), [gone]);
+    Ok(())
 }

@@ -18,7 +18,7 @@ use stratum_cluster::run_folder::{NAMES, RunFolder};
 use stratum_protocol::agent::Wanted;
 use stratum_protocol::backup::{keeping, prerequisites};
 use stratum_protocol::store::{Manifest, Store, is_verdict};
-use stratum_protocol::{CommitLog, Epoch, Record, Review};
+use stratum_protocol::{CommitLog, Epoch, Machine, Record, Review};
 
 use super::keeper::Shared;
 use super::{Backup, Description, INDEX, Owner, RUN};
@@ -60,18 +60,33 @@ pub(super) struct Rounds<'a> {
     /// The run's records, as far as the backup's have been held to them, and when that is to begin again.
     recorded: CommitLog,
     records_due: Option<Instant>,
+    /// The machines that the run did without at the last look, if that left no doubt.
+    departed: BTreeSet<Machine>,
 }
 
 impl<'a> Rounds<'a> {
     pub fn new(place: Place, writer: String, location: String, scratch: PathBuf, shared: &'a Shared) -> Self {
-        let (backup, claimed, checks, recorded, records_due) = Default::default();
-        Self { place, writer, location, scratch, shared, backup, claimed, checks, recorded, records_due }
+        let (backup, claimed, checks, recorded, records_due, departed) = Default::default();
+        Self {
+            place,
+            writer,
+            location,
+            scratch,
+            shared,
+            backup,
+            claimed,
+            checks,
+            recorded,
+            records_due,
+            departed,
+        }
     }
 
     /// Has all read again.
     pub fn doubt_all(&mut self) {
         self.checks.values_mut().for_each(|it| it.due = Instant::now());
         self.records_due = None;
+        self.departed.clear();
     }
 
     /// Returns whether it has left nothing for the next round.
@@ -105,8 +120,14 @@ impl<'a> Rounds<'a> {
         round.trouble.map_or(outcome, Err)
     }
 
-    fn open_run(&self) -> Result<Archive> {
-        self.shared.read_run(|| Archive::open_until(&self.place, crate::status::has_heard_the_workers))
+    fn open_run(&mut self) -> Result<Archive> {
+        let spared = std::mem::take(&mut self.departed);
+        let archive = self
+            .shared
+            .read_run(|| Archive::open_sparing(&self.place, spared, crate::status::has_heard_the_workers))?;
+        let run = archive.answers.run().filter(|_| archive.saved.is_latest());
+        self.departed.extend(run.into_iter().flat_map(|run| run.departed.clone()));
+        Ok(archive)
     }
 
     /// Only the run's folder claims a backup.

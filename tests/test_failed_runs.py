@@ -1,12 +1,16 @@
 """A run that has failed stays where it is until the user trains it again."""
 
+import contextlib
 import json
+import signal
 import time
+
+import psutil
 
 import graphs
 from faults import status
-from harness import grid, rewrite
-from sites import MANUAL
+from harness import grid, rewrite, wait_until
+from sites import MANUAL, Site
 from test_passes import end, join
 
 
@@ -49,3 +53,26 @@ def test_a_failed_run_that_an_earlier_release_left_to_train_has_no_certain_epoch
     log.write_text(lines.replace("not finite", "killed"))
     assert "cannot be reached" in lab.stratum("status", job.run, code=1).stderr
     assert lab.export(job.run, "--epoch", job.run.latest_epoch())
+
+
+def test_a_run_that_has_failed_while_detached_keeps_its_reason_through_predict(lab):
+    site = Site(lab)
+    site.underway.train.kill()
+
+    def crash_nodes() -> None:
+        for process in psutil.Process(site.agents["c"].pid).children(recursive=True):
+            with contextlib.suppress(psutil.Error):  # It has just ended.
+                if process.cmdline()[1:2] == ["node"]:
+                    process.rlimit(psutil.RLIMIT_CORE, (0, 0))
+                    process.send_signal(signal.SIGABRT)
+
+    def has_failed() -> bool:
+        asking = lab.start("status", site.run, "--json")
+        wait_until("an answer", lambda: crash_nodes() or asking.poll() is not None)
+        return '"stopped"' in asking.log.read_text()
+
+    wait_until("the failure", has_failed)
+    lab.stratum("predict", site.run, lab.fresh("predictions", ".npy"))
+    told = status(lab, site.run)
+    assert (told["state"], told["epoch"]) == ("stopped", site.run.latest_epoch())
+    assert "5 times in a row" in told["reason"]

@@ -13,9 +13,10 @@ use anyhow::{Context, Result, bail, ensure};
 use stratum_base::timeouts::{ERRAND_STALL, HEARTBEAT, RECONNECT, REPLACE_AFTER};
 use stratum_base::{NodeId, bad_input};
 use stratum_cluster::assignment::{Assignment, Subject};
+use stratum_cluster::events::{self, Log};
 use stratum_cluster::net::{Client, Query};
 use stratum_cluster::parts::Part;
-use stratum_cluster::run_folder::{ASSIGNMENT, RAY, RunFolder};
+use stratum_cluster::run_folder::{ASSIGNMENT, EVENTS, RAY, RunFolder};
 use stratum_job::Launcher;
 use stratum_planner::{Findings, Move, Running, replan};
 use stratum_protocol::monitor::Event;
@@ -101,6 +102,11 @@ pub fn borrow_machines<'a>(
             !(found.is_live && is_training),
             "the machines are still training this run; wait for it, or stop it first"
         );
+        if let Some(theirs) =
+            found.assignment.as_ref().filter(|it| has_failed && is_wanted(it, &session.folder))
+        {
+            session.log_failure(theirs.clone())?;
+        }
         if is_uncollected && found.assignment.is_some() && job.cluster.launcher.outlives_the_command() {
             session.backups = Backups::start(&session.folder, &job)?;
             session.complete_backup()?;
@@ -113,6 +119,24 @@ pub fn borrow_machines<'a>(
     places::relocate(&mut assignment, &job);
     (assignment.spec.goal, assignment.task, assignment.resumes) = (Goal::Rest, None, None);
     Ok((session, assignment))
+}
+
+impl Session<'_> {
+    /// Completes the log of a run that has failed with no command attached. The machines forget why at their next assignment.
+    fn log_failure(&mut self, theirs: Assignment) -> Result<()> {
+        let log = Log::open(&self.folder.path(EVENTS))?;
+        if log.state().ending.is_some() {
+            return Ok(());
+        }
+        self.log = Some(log);
+        self.follow(theirs)?;
+        self.linger(REPLACE_AFTER, |session| session.ending.is_some() || session.user.has_interrupted())?;
+        if let Some(Event::Failed(stall)) = self.ending.take() {
+            self.close_log(&events::Event::Failed { reason: stall.to_string() })?;
+        }
+        (self.log, self.monitor) = (None, None);
+        Ok(())
+    }
 }
 
 /// Whether anybody still waits for what the machines are doing.

@@ -8,8 +8,10 @@
 All three copies of each shard were ordered at once, and an order counts only when all its shards have come.
 
 **Fix.** The ring is made of the machines that stay, so racks still alternate round it. Shards whose owners are not in it are spaced evenly, from a place that differs with the epoch. A leaver's may also go to spares, which had
-the same funnel when every worker left. While only leavers have some shard of an epoch, only such shards of it are ordered, once each.
+the same funnel when every worker left. While only leavers have some piece of any kept epoch, only such pieces are ordered, once each.
 
-**Cost.** One more round trip for each epoch in such a hand-over.
+**What failed.** That order first held only within each epoch. With 8 of 16 machines leaving over links of 10 Mbit/s, the latest epoch then got its three copies while two older ones were still lost.
+
+**Cost.** One more round trip in such a hand-over, and the latest epoch has one copy that stays for longer.
 
 **Tests.** `the_shards_of_neighbours_that_leave_are_dealt_over_all_that_stay` and `no_shard_is_copied_twice_while_only_leavers_have_another` in `crates/simulation/tests/spread.rs`, both seen to fail before.

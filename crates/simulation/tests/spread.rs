@@ -159,12 +159,16 @@ fn the_shards_of_neighbours_that_leave_are_dealt_over_all_that_stay() -> Outcome
 #[test]
 fn no_shard_is_copied_twice_while_only_leavers_have_another() -> Outcome {
     let mut world = at_epoch_3(0, 0)?;
-    let held = |world: &World| world.shares(3)[..3].iter().sum::<usize>();
+    let kept = [0, 2, 3];
+    let held = |world: &World| {
+        [2, 3].iter().flat_map(|&epoch| world.shares(epoch).into_iter().take(3)).sum::<usize>()
+    };
     let before = held(&world);
     (3..6).for_each(|host| world.give_notice(host));
-    while world.copies_on(3, &[0, 1, 2]) == 0 {
+    while kept.iter().any(|&epoch| world.copies_on(epoch, &[0, 1, 2]) == 0) {
         world.run(Duration::from_millis(10))?;
+        // Of each of the two epochs, only leavers had one shard.
+        assert!(held(&world) <= before + 2, "{:?}", kept.map(|epoch| world.shares(epoch)));
     }
-    assert_eq!(held(&world), before + 1);
     Ok(())
 }

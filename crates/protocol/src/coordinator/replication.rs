@@ -87,6 +87,8 @@ impl Coordinator {
     }
 
     /// Hands out repairs and removals: for the latest epoch and the best, then what would leave with a machine, then newest first.
+    ///
+    /// While only leavers have some piece, no other is repaired, as that would take the links from it.
     pub(super) fn look_after_copies(&mut self) {
         let (keeping, stored, may_repair) = (self.keeping(), self.stored_epochs(), self.may_repair());
         let committed = self.commit_log.next_epoch().max(1);
@@ -94,6 +96,10 @@ impl Coordinator {
         if let Phase::Preparing { base } = self.run.phase {
             self.hand_out_base(base);
         }
+        let mut endangered = self.endangered();
+        endangered.retain(|&(_, epoch)| is_repaired(epoch));
+        let is_rescuing = self.rescue_last_copies(&endangered, stored.len());
+        let is_repaired = |epoch| !is_rescuing && is_repaired(epoch);
         let look_after = |this: &mut Self, epoch| {
             (is_repaired(epoch) && this.assign_copies(epoch, Copying::Repair))
                 | this.order_removals(epoch, keeping)
@@ -102,8 +108,7 @@ impl Coordinator {
         let urgent = (&self.foremost & &stored).into_iter().rev().filter(|&it| look_after(self, it)).count();
         self.rounds.is_in_haste =
             urgent == 0 && !self.run.leaving.is_empty() && stored.len() > EPOCHS_AT_ONCE;
-        let endangered = self.endangered().into_iter().filter(|&(_, epoch)| is_repaired(epoch));
-        for (copies, epoch) in endangered.take(2 * EPOCHS_AT_ONCE) {
+        for &(copies, epoch) in endangered.iter().filter(|_| !is_rescuing).take(2 * EPOCHS_AT_ONCE) {
             self.assign_copies(epoch, Copying::Rescue(copies));
         }
         let due = &(&unsettled & &stored) | &stored.iter().rev().take(EPOCHS_AT_ONCE).copied().collect();
@@ -126,6 +131,19 @@ impl Coordinator {
         if self.must_remake_initial() {
             self.assign_copies(0, Copying::New(&Source::Submitter));
         }
+    }
+
+    /// Orders one copy of each piece that only leavers have, of so many `stored` epochs. Returns whether there is any.
+    fn rescue_last_copies(&mut self, endangered: &[(usize, Epoch)], stored: usize) -> bool {
+        let doomed = endangered.iter().filter(|&&(copies, _)| copies == 0).map(|&(_, epoch)| epoch);
+        let (mut foremost, older): (Vec<_>, Vec<_>) = doomed.partition(|it| self.foremost.contains(it));
+        foremost.retain(|&epoch| self.assign_copies(epoch, Copying::Rescue(0)));
+        self.rounds.is_in_haste = foremost.is_empty() && stored > EPOCHS_AT_ONCE;
+        let ordered = older
+            .into_iter()
+            .take(2 * EPOCHS_AT_ONCE)
+            .filter(|&it| self.assign_copies(it, Copying::Rescue(0)));
+        ordered.count() + foremost.len() > 0
     }
 
     /// Whether a copy that no heartbeat lists is missing. A new coordinator may only have yet to hear its holder.

@@ -62,19 +62,11 @@ impl Coordinator {
         let new = copying.source();
         let at_hand = pieces.holders.iter().enumerate().filter(|(_, it)| new.is_some() || !it.is_empty());
         let reliable = at_hand.map(|(shard, holders)| (shard, self.reliable(epoch, holders)));
-        let mut lacking = Vec::from_iter(reliable.filter(|(_, it)| !self.is_well_placed(epoch, it)));
+        let lacking = Vec::from_iter(reliable.filter(|(_, it)| !self.is_well_placed(epoch, it)));
         let mut shares = BTreeMap::<_, BTreeSet<_>>::new();
         if lacking.is_empty() {
             return shares;
         }
-        // An epoch is lost with any one shard, so no second copy may take a link from a first.
-        let is_doomed = |(shard, _): &(usize, _)| pieces.holders[*shard].iter().all(|(_, it)| it.is_leaving);
-        let copying = if new.is_none() && lacking.iter().any(is_doomed) {
-            lacking.retain(is_doomed);
-            Copying::Rescue(0)
-        } else {
-            copying
-        };
         let sound = BTreeMap::from_iter(self.dependable());
         let owner = |shard: usize| match new {
             Some(Source::Outboxes(all)) => &all[shard].0,

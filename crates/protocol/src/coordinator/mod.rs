@@ -96,6 +96,7 @@ pub type FencingToken = (u64, u64);
 
 /// One etcd transaction. Each does nothing unless this coordinator is still the elected one.
 #[derive(Clone, Debug, PartialEq)]
+#[allow(clippy::large_enum_variant, reason = "there is one at a time")]
 pub enum Request {
     /// Stores the token, and reads the generation and the last commit.
     Load,

@@ -33,14 +33,17 @@ Over its peak, a harmed row's useful entries are tiny, and sound rows outweigh t
 
 **First fix.** In 8 bits, the harm by class was divided by 2.5. That made the guard as much laxer wherever one large row hides the others.
 
-**Fix.** In the sound job, 37 to 82% of the rows were even, and the others lost 2 to 5%. So uneven rows are now spared 5%, times the root of the even rows' share. Nothing is spared if all rows are uneven, and next to nothing if few are.
+**Fix.** In the sound job, over a third of the rows were always even. Either the others lost 2 to 5%, or a handful lost half of a tiny part. So the harm by class is now spared 4%, as a square, times the even rows' share.
 
 | uneven rows | the harm by class at which one rounding ends a run: before either fix | first fix | now |
 |---|---|---|---|
-| all, or very few | 2.7% | 6.8% | 2.7% |
-| a tenth, or nine tenths | 2.7% | 6.8% | 3.1% |
-| half | 2.7% | 6.8% | 3.7% |
+| all | 2.7% | 6.8% | 2.7% |
+| half | 2.7% | 6.8% | 3.9% |
+| a few | 2.7% | 6.8% | 4.8% |
 
-The last row cannot stay at 2.7%, since that is what the sound job reads. The third release had no harm by class, so the guard is nowhere laxer than that release's.
+The last two rows cannot stay at 2.7%, since that ends the sound job. The third release had no harm by class, so the guard is nowhere laxer than that release's.
+
+**Failed attempt.** Sparing only the uneven rows, by 5% each, kept the last row at 2.7%. It passed the manual's five seeds, and ended seed 6, in which five rows of 2,300 lost half.
+Telling that from real harm would take knowing whether a few large rows make most of the plain sums, which no gauge measures.
 
 **Tests.** `test_sound_uneven_rows_do_not_end_the_manuals_job_for_links` in `tests/test_harmful_rounding.py` fails with neither fix, and `test_nor_a_slight_harm_to_a_quarter_of_them` in `tests/test_hidden_harm.py` with the first.

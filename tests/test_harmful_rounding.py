@@ -115,8 +115,9 @@ def test_harm_that_grows_in_training_ends_it_there_and_float32_goes_on(lab, is_s
     assert lab.train(wider).latest_epoch() > 0
 
 
-def test_sound_uneven_rows_do_not_end_the_manuals_job_for_links(lab):
-    """Its outputs are 0.4% off."""
+@pytest.mark.parametrize("seed", [4, 6])
+def test_sound_uneven_rows_do_not_end_the_manuals_job_for_links(lab, seed):
+    """Its outputs are 0.4% off. With one seed many rows lose a little, with one a few much."""
     if not (cora := Path(os.environ.get("STRATUM_DATASETS", ""), "cora.npz")).exists():
         pytest.skip("it needs Cora")
     edges = (graph := np.load(cora))["edge_index"]
@@ -125,7 +126,7 @@ def test_sound_uneven_rows_do_not_end_the_manuals_job_for_links(lab):
     edges, x = np.hstack([pairs, pairs[::-1]]), x / x.sum(1, keepdims=True)
     job = lab.job(lab.dataset({"x": x, "edge_index": edges, "train_edge_index": pairs}))
     model = {"kind": "gcnii", "num_layers": 8, "hidden_channels": 64, "dropout": 0.1}
-    training = INT8 | {"epochs": 38, "eval_every": 0, "metric": "roc_auc", "seed": 4}
+    training = INT8 | {"epochs": 38, "eval_every": 0, "metric": "roc_auc", "seed": seed}
     lab.reference(job.update(model=model, training=training, optimizer={"lr": 0.01}))
 
 

@@ -76,7 +76,7 @@ def test_nor_a_slight_harm_to_a_quarter_of_them(lab):
     graph = regular() | {"edge_index": np.arange(600)[None].repeat(2, 0)}
     graph["x"][-1] *= 1e4 * np.arange(16).clip(0, 1)
     dataset = lab.dataset(graph)
-    job = lab.job(dataset, model=with_unread_column(lab, dataset, 30), training=INT8)
+    job = lab.job(dataset, model=with_unread_column(lab, dataset, 40), training=INT8)
     assert re.match("epoch 1, .*rounding its rows", references_verdict(lab, job))
 
 

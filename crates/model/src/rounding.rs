@@ -40,8 +40,8 @@ const USUAL_OF_WEIGHTS: f64 = 0.02;
 const USUAL_ESTIMATE: f64 = 0.03;
 const USUAL_OF_TERMS: f64 = 0.005;
 
-/// In a sound model some rows are uneven too. In 8 bits they may lose this much more, as far as the other rows are even.
-const USUAL_OF_UNEVEN_ROWS: f64 = 0.05;
+/// In a sound model some rows are uneven too. In 8 bits they may add this much harm, as far as the rows are even.
+const USUAL_OF_UNEVEN_ROWS: f64 = 0.04;
 
 /// A gradient bears more, at either width: its errors change no output.
 const USUAL_OF_GRADIENTS: f64 = 0.1;
@@ -279,7 +279,7 @@ fn harms_of_rows(gauge: Gauge, blocks: &[Block], column_weights: &[f64], spared:
             (ratio(weigh(&view[width..]), weigh(view)), view[2 * width])
         });
         let (lost, even) = (classes.iter().map(|(square, rows)| square * rows).sum::<f64>(), classes[0].1);
-        let usual = spared * spared * ratio(even, rows) * (rows - even);
+        let usual = spared * spared * even;
         [all, ratio(lost - usual.min(lost), rows)]
     };
     squares.map(f64::sqrt)

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import sys
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -84,3 +85,13 @@ def test_keys_may_be_in_a_profile(lab, bucket):  # noqa: F811
     own = {"AWS_ACCESS_KEY_ID": "researcher", "AWS_SECRET_ACCESS_KEY": "secret"}
     lab.stratum("plan", job, env={"AWS_PROFILE": "Lab"} | own)
     assert "no keys" in lab.stratum("plan", job, code=2, env={"AWS_PROFILE": "other"}).stderr
+
+
+def test_a_machine_with_no_keys_says_so(isolated):
+    lab, server = isolated, "http://127.0.0.1:8000"
+    serving = lab.spawn(sys.executable, "-u", "-m", "http.server", "--bind=127.0.0.1", 8000)
+    serving.wait_for("the server", serving.log.read_text)
+    lab.environment = {key: it for key, it in lab.environment.items() if "AWS_" not in key}
+    env = {"AWS_ENDPOINT_URL": server, "AWS_METADATA_ENDPOINT": server, "HOME": str(lab.folder)}
+    said = lab.stratum("verify", "s3://models/one", "--backup", code=1, env=env).stderr
+    assert "a machine that has no keys" in said

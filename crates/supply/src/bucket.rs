@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3;
+use object_store::aws::{AmazonS3, AmazonS3ConfigKey};
 use object_store::path::Path;
 use object_store::{
     Error, GetOptions, OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, RetryConfig,
@@ -29,6 +29,7 @@ const PIECE_BYTES: u64 = 16 << 20;
 /// One connection to S3 carries under 100 MB/s, so a longer range than this is fetched over several.
 pub(crate) const REQUEST_BYTES: u64 = 2 << 20;
 pub(crate) const REQUESTS_AT_ONCE: usize = 8;
+const WITHOUT_KEYS: &str = " by the role of a machine that has no keys in AWS_ACCESS_KEY_ID or ~/.aws";
 pub(crate) const CHECK_ACCESS: &str = "check your permissions, and AWS_PROFILE or AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
 
 pub(crate) struct Bucket {
@@ -37,6 +38,7 @@ pub(crate) struct Bucket {
     pub store: AmazonS3,
     pub prefix: Path,
     pub runtime: Arc<Runtime>,
+    has_keys: bool,
 }
 
 impl Bucket {
@@ -46,6 +48,7 @@ impl Bucket {
             settings()?.with_bucket_name(bucket).with_allow_http(true).with_http_connector(Connector);
         Ok(Self {
             url: url.to_owned(),
+            has_keys: settings.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_some(),
             store: settings
                 .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
                 .build()
@@ -58,7 +61,7 @@ impl Bucket {
     /// Another prefix of the same bucket, over the same connections.
     pub fn at(&self, url: &str) -> Result<Self> {
         let (store, runtime) = (self.store.clone(), self.runtime.clone());
-        Ok(Self { url: url.to_owned(), store, prefix: key(name_and_prefix(url)?.1)?, runtime })
+        Ok(Self { url: url.to_owned(), store, prefix: key(name_and_prefix(url)?.1)?, runtime, ..*self })
     }
 
     /// The answer to one request.
@@ -70,7 +73,8 @@ impl Bucket {
     pub fn cannot<'a>(&'a self, act: &'a str, name: &'a str) -> impl Fn(Error) -> anyhow::Error + 'a {
         move |error| {
             let place = format!("{}/{name}", self.url.trim_end_matches('/'));
-            let why = format!("cannot {act} {}: {}", place.trim_end_matches('/'), reason(&error));
+            let as_whom = if self.has_keys { "" } else { WITHOUT_KEYS };
+            let why = format!("cannot {act} {}{as_whom}: {}", place.trim_end_matches('/'), reason(&error));
             if lacks_room(&error) {
                 let full = anyhow::Error::new(io::Error::from(ErrorKind::StorageFull));
                 return full.context(Inaccessible { why, may_pass: true });

@@ -15,7 +15,10 @@
 So plain models of PyG were harmed too. The piece is the one that the check against torch uses, of 509 real vertices. It never read more than 1.2 times the whole graph's error. The limit is twice the guard's 5%, and a run that has
 begun is only warned, so no run is ended and no prediction refused. Those were the faults of the first attempt.
 
-**Cost.** Two more steps on the piece whenever a rounded module is traced.
+The testing of this fix found that a last `log_softmax` hid the error: it shifts each row, which adds to the outputs' size, and a GIN of 12 layers read 4% for 16%. Rows of classes are now centred first. The table is from before that.
+A regression's large mean can still hide an error. Centring its columns would refuse deep models whose first outputs hardly differ between vertices.
+
+**Cost.** Two more steps on the piece whenever a rounded module is traced. A model can be over the limit and still learn well: a GIN of 10 layers with BatchNorm read 11%, and scored as well on Cora as in float32. It now takes `allow_unchecked=True`.
 
 **Tests.** `tests/oracle/test_unmeasured_rounding.py`. The two magnifiers were expected to fail, and are now refused. Its last test, of later weights, is expected to fail.
 

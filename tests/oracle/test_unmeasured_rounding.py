@@ -67,16 +67,21 @@ def test_a_model_that_magnifies_the_usual_rounding_is_refused(bench, magnifier):
         error_in_training(module, bench)
 
 
-def test_but_not_in_int16_nor_once_its_run_has_begun(bench):
-    def make():
-        module = InUnits(1)
-        module.first, module.last = (
-            nn.Sequential(module.first, Steep()),
-            nn.Linear(WIDTH, graphs.CLASSES),
-        )
-        return module
+def steep_classifier():
+    module = InUnits(1)
+    module.first = nn.Sequential(module.first, Steep())
+    module.last = nn.Sequential(nn.Linear(WIDTH, graphs.CLASSES), nn.LogSoftmax(1))
+    return module
 
-    job = bench.job(make)
+
+def test_also_if_it_ends_in_log_softmax(bench):
+    job = replace(bench.job(steep_classifier), training=stratum.Training(precision="int8"))
+    with pytest.raises(stratum.UnsupportedOperationError, match="magnifies rounding"):
+        job.save(next(bench.places))
+
+
+def test_but_not_in_int16_nor_once_its_run_has_begun(bench):
+    job = bench.job(steep_classifier)
     wide, narrow = (
         replace(job, training=stratum.Training(epochs=1, precision=it)) for it in ("int16", "int8")
     )

@@ -314,14 +314,19 @@ class Trial:
         with contextlib.suppress(Undecided, StratumError), _on_a_piece(module, graph) as sizes:
             arrays, program = self.arrays(graph, sizes), self.program_for(self.calls, sum(sizes))
             weights = without_unset(Twin(module, arrays, graph, program).weights(), self.calls)
-            options = {"task": _task(graph).replace("_", "-")}
+            options, width = {"task": _task(graph).replace("_", "-")}, self.calls[0].output.width
             exact, rounded = (
                 piece.rehearsed({**program, "loss": None}, weights, arrays, options, {}, 1, it)[0]
                 for it in (None, self.learning.precisions)
             )
             if "loss" in exact and "loss" in rounded:
                 both = np.stack([it["outputs"] for it in (exact, rounded)])
-                both = both[:, np.isfinite(both[0])]
+                is_finite = np.isfinite(both[0])
+                if graph.task == "classes":
+                    # What a row's logits have in common counts for nothing.
+                    rows = np.where(is_finite, both, np.nan).reshape(2, -1, width)
+                    both = (rows - np.nanmean(rows, 2, keepdims=True)).reshape(2, -1)
+                both = both[:, is_finite]
                 return _size(both[1] - both[0]) / max(_size(both[0]), 1e-30)
         return 0
 

@@ -27,4 +27,5 @@ Refusing `int` itself would have been shorter, but would have turned away `view(
 
 **Tests.** The last three of `tests/oracle/test_kinds_arguments.py`, which fail without the fix.
 
-The testing of that fix found a new graph refused though it took the run's branch on `x.size(0)`, since its piece took the other. A difference now counts only if the piece is traced as the graph is.
+The testing of that fix found a new graph refused though it took the run's branch on `x.size(0)`, since its piece took the other. A difference then counted only if the piece was traced as the graph is.
+The testing of that found that such a branch hid a limit on a plain count beside it, and every logit had the wrong sign. The piece is now held against its own trace. `test_nor_is_one_on_a_relations_plain_count[AskingTwice]` fails without that.

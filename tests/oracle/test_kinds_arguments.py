@@ -241,9 +241,19 @@ def test_a_branch_on_a_kinds_size_is_not_kept_for_a_new_graph(tmp_path, number):
         stratum.Run(run.path, run.dataset, None).predict(new_graph=new)
 
 
-def test_nor_is_one_on_a_relations_plain_count(tmp_path):
-    module = Asking(lambda data: int(data[TARGETS].num_edges) > 3)
-    run = job_of(module, data := labelled(), tmp_path).train(progress=False)
+class AskingTwice(Asking):
+    """A piece of a large graph also takes another branch that a trace follows."""
+
+    def forward(self, data):
+        return super().forward(data) * (1 if data["disease"].num_nodes > 2000 else 0.5)
+
+
+@pytest.mark.parametrize("kind", [Asking, AskingTwice])
+def test_nor_is_one_on_a_relations_plain_count(tmp_path, kind):
+    module, data = kind(lambda data: int(data[TARGETS].num_edges) > 3), labelled()
+    if kind is AskingTwice:
+        data["disease"].num_nodes = 3000
+    run = job_of(module, data, tmp_path).train(progress=False)
     for name in data[TARGETS].edge_attrs():
         it = data[TARGETS][name]
         data[TARGETS][name] = it[:, :2] if name == "edge_index" else it[:2]

@@ -23,7 +23,7 @@ from stratum.tracing.adjacency import Adjacency
 from stratum.tracing.editions import Edition
 from stratum.tracing.inputs import GraphShape
 from stratum.tracing.messages import EdgeSet, Ends
-from stratum.tracing.model import misreads_counts, signature, with_kinds
+from stratum.tracing.model import misreads_counts, signature, with_calls, with_kinds
 from stratum.tracing.module import forget_caches, materialize, record, state_of
 from stratum.tracing.prepared import (
     USUAL_ROLES,
@@ -81,7 +81,8 @@ def signature_on(
             graph = GraphShape.of(meta).on(other | sizes)
             found = signature(module, graph)
             if not misreads_counts(module, graph, False):
-                verdict = guard.check_new_graph(module, meta, program, location, other)
+                retraced = functools.partial(with_calls, module, program)
+                verdict = guard.check_new_graph(module, meta, program, location, other, retraced)
                 return "none" if verdict.difference else found
     return "none"
 

@@ -527,6 +527,7 @@ def check_new_graph(
     program: Mapping[str, Any],
     dataset: PathLike,
     other: Mapping[str, Any],
+    program_for: Callable[[Sequence[Call], int], Mapping[str, Any]],
 ) -> Verdict:
     """Whether the run's `program` still predicts as torch does, on a piece of the `other` graph.
 
@@ -547,10 +548,14 @@ def check_new_graph(
             twin = Twin(module, arrays, graph, program)
             weights = {name: np.nan_to_num(it) for name, it in twin.weights().items()}
             weights |= _asleep(weights, learned)
-            verdict = _predicted(twin, program, weights, arrays, {"task": task.replace("_", "-")})
-            on_the_piece = verdict.difference and _outline(module, _shape_of(arrays, graph))
-        # Such a branch is one that a trace follows, so the signature tells of it.
-        return Verdict() if on_the_piece and on_the_piece != _outline(module, graph) else verdict
+            given = weights, arrays, {"task": task.replace("_", "-")}
+            if not (verdict := _predicted(twin, program, *given)).difference:
+                return verdict
+            # A branch that a trace follows is told by the signature, so the piece may take its own.
+            with contextlib.suppress(Exception, Unsupported):
+                calls = record(module, _shape_of(arrays, graph), learned, True, False)
+                return _predicted(twin, program_for(calls, sum(sizes)), *given)
+            return verdict
 
     return _judged(compare)
 

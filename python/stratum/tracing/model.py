@@ -207,6 +207,14 @@ def _trace(
     )
 
 
+def with_calls(
+    module: Module, program: Mapping[str, Any], calls: Sequence[Call], vertices: int
+) -> dict[str, Any]:
+    """A run's `program`, with the operations of other `calls` that train and evaluate."""
+    learned = {it["name"] for it in program["parameters"] if it["role"] == "learned"}
+    return {**program, **_written(state_of(module), learned, calls[0], calls[1], vertices)}
+
+
 def _aliases(module: Module) -> dict[str, str]:
     """The further names of shared tensors, each with its first."""
     first = {id(it): name for name, it in state_of(module).items()}

@@ -384,6 +384,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 ### Found at f70ca5ab, or while those were mended
 
 - [A Ctrl-C that no machine heard passed for a stop](bug-unheard-ctrl-c.md)
+- [A Slurm job that came back to its earlier hosts never started](bug-slurm-returning-host-fills-its-disk.md)
 - [A Slurm job with spares stalled for good once it had lost too many hosts](bug-slurm-job-runs-out-of-hosts.md)
 - [A `--from` run that was attached from a new folder gave the old run's weights](bug-from-run-attached-from-a-new-folder.md)
 - [A `HeteroData`'s masked array lost its mask](bug-masked-kind-loses-its-mask.md)
@@ -394,15 +395,18 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A backup mixed two histories](bug-backup-mixes-two-histories.md)
 - [A backup of a module that an earlier tracer wrote could not be restored](bug-backup-of-an-earlier-tracer.md)
 - [A backup that only machines had written had no names](bug-backup-without-names.md)
+- [A backup's own half copies kept it full for good](bug-half-copies-fill-the-backup.md)
 - [A bucket's refusal put the key's id and token into the report](bug-bucket-refusal-shows-keys.md)
 - [A bucket's renewed keys were never read](bug-bucket-keys-never-renewed.md)
 - [A cgroup's limit killed the planner, where it should have refused](bug-planner-killed-by-a-cgroup.md)
+- [A check was given up while its holders were away for a moment](bug-check-given-up-for-absent-holders.md)
 - [A closed terminal left the log unfinished](bug-closed-terminal.md)
 - [A comma within a cell became the separator](bug-comma-taken-for-the-separator.md)
 - [A command gave an older epoch just as a pass ended](bug-pass-taken-for-training.md)
 - [A command that had lost its folder wrote into another](bug-command-writes-into-another-folder.md)
 - [A comment swallowed all later rows of a file with CR line ends](bug-comment-swallows-rows.md)
 - [A copied project trained the original](bug-copied-project-trains-the-original.md)
+- [A copy of a run's folder lost its epochs to the original's later ones](bug-copy-meets-the-originals-stores.md)
 - [A copy of a run's folder shared the original's backup and machines](bug-copy-shares-machines-and-backup.md)
 - [A count in an object that a library returns was not seen](bug-state-in-a-returned-object.md)
 - [A crowded link was told as a stall of etcd](bug-crowded-link-blames-etcd.md)
@@ -413,9 +417,13 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A drawn split left held-out pairs among the edges](bug-drawn-split-leaks.md)
 - [A drawn split of pairs depended on the order of the vertices](bug-drawn-pairs-follow-row-order.md)
 - [A failed run trained on, and commands then went back](bug-failed-run-trains-on.md)
+- [A fetch from a leaver that had vanished held the next start up (open)](bug-fetch-from-a-vanished-leaver.md)
+- [A folder gave an old epoch as the latest after another had gone on with its run](bug-first-folder-taken-for-a-twin.md)
 - [A frozen etcd was first called a cut in the network](bug-frozen-etcd-called-a-cut.md)
 - [A full backup stayed full after `keep_epochs` was lowered](bug-full-backup-never-recovers.md)
+- [A full backup stayed full if it was a bucket, or the run had finished](bug-full-bucket-or-finished-run.md)
 - [A hand-over filled the workers' disks for good](bug-hand-over-fills-disks.md)
+- [A header `V1` above the ids `P0` and `P1` was refused](bug-header-like-its-ids.md)
 - [A job that kept all its epochs was accepted, and filled its disks](bug-all-epochs-fill-the-disks.md)
 - [A killed `from_arrays` left a hidden copy of its arrays](bug-python-leaves-its-arrays.md)
 - [A killed import to a bucket left its folder for good](bug-killed-import-leaves-its-folder.md)
@@ -431,6 +439,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A lost rack took both copies of its tiles](bug-lost-rack-takes-tiles.md)
 - [A lower `save_every` removed epochs that were to be kept](bug-lower-save-every-removes-epochs.md)
 - [A machine that had left with notice was waited for after a blackout](bug-leaver-awaited-after-a-blackout.md)
+- [A machine whose processes kept being killed held the run up for good, and `status` said `training`](bug-processes-that-keep-being-killed.md)
 - [A machine with another job's epochs took a run over](bug-old-disk-of-another-job.md)
 - [A mended dataset was never served](bug-mended-source-never-served.md)
 - [A mistyped `--gone` or `listen` had no effect, and two runs had the same metrics](bug-words-that-had-no-effect.md)
@@ -439,16 +448,21 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A new folder attached to a run under other ids and classes](bug-attaching-under-other-names.md)
 - [A new graph's numbers were taken for the run's](bug-new-graphs-numbers-taken-for-the-runs.md)
 - [A notice ignored the scheduler's deadline](bug-notice-ignores-the-schedulers-deadline.md)
+- [A notice left etcd with two members while a third caught up](bug-notice-leaves-two-members.md)
 - [A pipe in a backup hung commands](bug-pipe-in-a-backup.md)
 - [A redo trained through a lost epoch without saving it](bug-redo-skips-lost-epoch.md)
 - [A refused Python job replaced the run's module](bug-refused-python-job-replaces-the-module.md)
+- [A refused attach removed a live run's claim on its backup](bug-refused-attach-drops-the-claim.md)
 - [A refused command claimed the backup, or left half a restore](bug-refused-run-keeps-the-backup.md)
 - [A renewed certificate for etcd was never read](bug-etcd-renewed-certificate.md)
 - [A repeated header `0,1` became an edge](bug-repeated-header-of-numbers.md)
+- [A requeue that shifted the machines' names filled their scratch disks](bug-slurm-former-stores-fill-the-scratch.md)
+- [A restore on healthy machines gave up epochs that they still had](bug-restore-gives-up-held-epochs.md)
 - [A resumed import missed that its source had changed](bug-changed-source-resumed.md)
 - [A resumed run would have compared scores of two definitions](bug-best-epoch-across-definitions.md)
 - [A run ended well with a backup that could never work](bug-backup-that-can-never-work.md)
 - [A run paused in silence after a crowded link had cleared](bug-pause-after-a-crowded-link.md)
+- [A run that had failed while detached tried again](bug-detached-failure-forgotten.md)
 - [A run that had lost its latest epoch could not move to another launcher](bug-lost-epoch-bars-another-launcher.md)
 - [A run that harmful rounding ended could lack the last sound epochs](bug-sound-epochs-before-harm.md)
 - [A second `train` of the same job did not stop the first](bug-two-trains-of-one-job.md)
@@ -458,8 +472,11 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A spare got no tiles once the bucket had lost them](bug-bucket-has-no-spare-tiles.md)
 - [A stored run was refused for want of room for third holders](bug-third-holder-refuses-stored-runs.md)
 - [A stored run without a velocity was called corrupt](bug-stored-run-without-velocity.md)
+- [A test could take the port of another's agent](bug-tests-shared-ports.md)
 - [A trained copy or an export was not the module](bug-copy-and-export.md)
+- [A waiting Slurm job trained its old job over a run that had changed launchers](bug-slurm-job-outlives-a-change-of-launcher.md)
 - [A warm-up in unseen state never ended](bug-warm-up-in-unseen-state.md)
+- [A write through NumPy that changes no number raises no error](bug-write-through-numpy.md)
 - [After a cut collection, a run left the machines that had its epochs](bug-cut-collection-leaves-the-machines.md)
 - [After a killed restore, a new run pruned the backup](bug-cut-restore-destroys-the-backup.md)
 - [After an upgrade, a detached run stopped at its nodes' cap](bug-outgrown-plan-with-no-train.md)
@@ -473,6 +490,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [An error of reading made a run forget what it had inherited](bug-read-error-forgets-inheritance.md)
 - [An id first seen with an exponent became two vertices](bug-exponent-first.md)
 - [An import lost its folder, or could not publish from it](bug-import-loses-its-folder.md)
+- [An import that came too late left its reservation](bug-late-import-leaves-its-reservation.md)
 - [An import threw its work away after passing faults](bug-import-discards-its-work.md)
 - [An older kept epoch was lost with its two holders](bug-older-epochs-lost-with-two-holders.md)
 - [An unreadable shard was never restored, and hid its neighbours](bug-unreadable-shard-never-restored.md)
@@ -512,12 +530,15 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Machines that a run had left rewrote its backup](bug-left-machines-rewrite-the-backup.md)
 - [Machines that had gone hid a lack of tiles](bug-gone-machines-hide-lack-of-tiles.md)
 - [Machines that had left counted as heirs](bug-departed-machines-count-as-heirs.md)
+- [Machines that were replaced long ago made commands refuse](bug-replaced-machines-make-commands-refuse.md)
 - [Machines were let go with an epoch in their local shards](bug-collection-ignores-local-shards.md)
+- [Machines with no keys for a bucket gave an error that named no cause](bug-keyless-machine-names-no-cause.md)
 - [Machines with notice left a failed run with its epochs](bug-failed-run-hands-nothing-over.md)
 - [Machines with notice left with the only copies of tiles](bug-notice-takes-the-last-tiles.md)
 - [Made-up counts became a model's numbers](bug-made-up-counts.md)
 - [Many machines never got into a site's etcd](bug-etcd-logins-never-finish.md)
 - [More headers and outdated parts became edges](bug-more-lines-as-edges.md)
+- [Neighbours with notice sent all their shards through one machine](bug-notice-funnels-shards.md)
 - [New credentials ended the backup](bug-renewed-credentials-end-the-backup.md)
 - [New guards refused sound tables](bug-sound-tables-refused.md)
 - [Newcomers outvoted the machines that stayed after a notice](bug-newcomers-outvote-those-that-stay.md)
@@ -525,6 +546,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [One `predict` stranded a run that had finished while detached](bug-predict-strands-a-finished-run.md)
 - [One bad file made a whole backup useless](bug-one-file-loses-the-backup.md)
 - [One column got two roles](bug-column-with-two-roles.md)
+- [One file server under several names counted as several disks](bug-file-server-under-other-names.md)
 - [One file that hung ended all checks on its machine](bug-hung-file-ends-scrubbing.md)
 - [One flipped bit in the log invented an epoch](bug-log-invents-an-epoch.md)
 - [One large row, or one that was not finite, blinded the guard on rounding](bug-one-row-blinds-the-guard.md)
@@ -548,13 +570,17 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Sound copies were logged as repaired](bug-sound-copies-logged-as-repaired.md)
 - [Sound modules were refused](bug-sound-modules-refused.md)
 - [Spare tiles were given up after ten tries](bug-spare-tiles-given-up.md)
+- [Tests rested on how fast a busy host measured](bug-tests-rested-on-measured-speeds.md)
 - [The areas of links depended on the vertices' order, and on `eval_negatives`](bug-link-areas-follow-vertex-order.md)
 - [The backup of a `--from` run passed `verify`, and could not be restored](bug-backup-of-inherited-epochs.md)
+- [The backup of a moved project served a wrong epoch](bug-moved-backup-misses-the-mark.md)
 - [The best epoch lost its third holder for good](bug-best-epoch-loses-third-holder.md)
 - [The check against torch was skipped in silence](bug-check-against-torch-skipped.md)
 - [The doubt of -999 refused sound tables](bug-nines-refused-wrongly.md)
 - [The guard passed a model that magnifies the usual rounding](bug-magnified-rounding.md)
+- [The last machine did not train on with newcomers](bug-leavers-forgotten-by-the-next-coordinator.md)
 - [The last machine to be shut down takes etcd with it](bug-last-machine-takes-etcd.md)
+- [The log skipped an epoch whose record had rotted on every machine](bug-log-skips-a-rotten-record.md)
 - [The page listed accuracies as ROC-AUC](bug-page-lists-another-metric.md)
 - [The page showed a plan that had trained nothing](bug-plan-that-trained-nothing.md)
 - [The tests of same bits starved each other](bug-same-bits-tests-starve-each-other.md)
@@ -566,14 +592,17 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Two imports to one prefix ruined each other](bug-two-imports-one-prefix.md)
 - [Two notices took etcd's quorum](bug-notices-take-the-quorum.md)
 - [Two places in a bucket shared one local folder](bug-prefixes-share-a-folder.md)
+- [Under Ray a new `scratch` was ignored, and the run was later called lost](bug-ray-ignores-a-new-scratch.md)
 - [Under Ray, an agent that had notice never came back](bug-ray-agent-never-returns.md)
 - [Under Slurm, a backup landed on a compute host](bug-slurm-backup-on-a-compute-host.md)
 - [Under Slurm, a spare that had taken over logged no stall](bug-spare-logs-no-stall.md)
 - [Under Slurm, no epochs were logged while the batch host was away](bug-no-epochs-logged-without-the-batch-host.md)
 - [Under Slurm, results stayed on a compute host](bug-slurm-results-on-a-compute-host.md)
+- [Under Slurm, the count of stalled seconds could fall](bug-slurm-stalled-seconds-fall.md)
 - [Upgraded agents locked away a run whose bits had changed](bug-upgraded-agents-lock-a-run-away.md)
 - [What a maximum of messages is told was in no plan](bug-told-rows-of-a-maximum.md)
 - [With BatchNorm, the first epoch sent more than the plan's bound](bug-first-epoch-passes-the-bound-on-bytes.md)
+- [With a full backup, `train` never ended](bug-full-backup-never-ends-train.md)
 - [With the user's decoder, a known pair's reverse counted as unknown](bug-own-decoder-ignores-reverses.md)
 - [With the user's decoder, a vertex of the tails' kind had no partners](bug-own-decoder-gives-tails-no-partners.md)
 - [Withheld labels were read as class 0](bug-withheld-labels-read-as-zero.md)
@@ -582,8 +611,10 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [`--from` and a restore accepted a dataset with other ids](bug-other-names-on-from-and-restore.md)
 - [`--from` failed on a backup whose newest epoch was damaged](bug-from-a-damaged-backup.md)
 - [`--from` left kept epochs out](bug-from-drops-kept-epochs.md)
+- [`--from` refused a backup that lacked one older epoch, or left a hole that failed `verify`](bug-from-and-a-missing-older-epoch.md)
 - [`--from` refused what Stratum advises, and allowed what it should not](bug-from-refuses-sound-jobs.md)
 - [`--from` went on from a removed run of the same path](bug-from-a-removed-run.md)
+- [`--gone` took any IP address](bug-gone-takes-any-address.md)
 - [`--missing-label 999` missed `999.0`](bug-missing-label-misses-its-float.md)
 - [`--quotes escaped` dropped backslashes](bug-dropped-backslashes.md)
 - [`disjoint_train_ratio` left a rare type unlearned in silence](bug-disjoint-ratio-leaves-a-type-unlearned.md)
@@ -593,16 +624,22 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [`from_tables` gave one relation another's rows](bug-frames-swapped.md)
 - [`parts.json` vouched for another epoch's rows](bug-parts-index-of-other-rows.md)
 - [`predict` and torch disagreed on a new graph with other arrays](bug-new-graph-with-other-arrays.md)
+- [`predict` erased the failure of a detached run](bug-predict-erases-a-failure.md)
 - [`predict` of a Slurm run always failed on NFS](bug-slurm-predict-fails-on-nfs.md)
 - [`predict` passed on rows that a disk had damaged](bug-damaged-predictions.md)
 - [`predict` sent a file that a stranger's run folder named](bug-predict-sends-a-named-file.md)
 - [`predict` waited for ever for a machine that had left](bug-pass-waits-for-a-machine-that-left.md)
 - [`reference --from` took the epoch of another run](bug-reference-from-another-run.md)
+- [`status --join` knew no lag beside an attached `train`](bug-joined-status-knows-no-lag.md)
+- [`status` briefly reported a cut that was none](bug-status-calls-a-return-a-cut.md)
 - [`status` could not tell how a backup stood](bug-status-of-a-backup.md)
+- [`status` gave up just as the election that it had waited for ended](bug-status-gave-up-after-the-election.md)
 - [`status` vouched for epoch 0 in a folder that had yet to attach](bug-attaching-folder-says-epoch-0.md)
 - [`train` deleted the user's `.backup/`](bug-train-deletes-hidden-backup-folder.md)
+- [`train` kept threads and sockets for machines that were gone](bug-backup-calls-lost-machines.md)
 - [`train` never found a run whose machines had all been replaced](bug-train-never-finds-replaced-machines.md)
 - [`train` refused its own job if an earlier release had submitted it, and gave a renamed one a second](bug-slurm-job-of-an-earlier-release.md)
+- [`train` submitted a job beside a waiting one of the user's own script](bug-slurm-own-script-gets-a-second-job.md)
 - [`ulimit -v` hung a run, and `renice` ended one](bug-limits-of-the-shell.md)
 - [`verify` called a copy corrupt while it was being removed](bug-surplus-copy-called-corrupt.md)
 - [`verify` failed on a run that was restored from a backup that lagged](bug-verify-after-a-lagging-backup.md)

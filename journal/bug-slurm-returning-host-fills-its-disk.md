@@ -9,3 +9,6 @@
 **Fix.** A store that is behind a whole mirror first drops the epochs that the mirror lacks and that its latest record no longer keeps.
 
 **Test.** `a_host_that_comes_back_brings_no_epoch_that_is_past_keeping` in `crates/cluster/src/disk/mirror.rs`.
+
+**Also.** Nothing named the full disk, as a step's stderr is read only when the step ends, and a supervisor outlives its agents. The launcher now passes its notes of failed agents on
+(`tests/schedulers/test_slurm_sites.py::test_an_agent_that_cannot_start_says_why`).

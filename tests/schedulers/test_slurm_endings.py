@@ -9,6 +9,7 @@ import signal
 import pytest
 
 import graphs
+from audit.machines import send
 from faults import Underway
 from harness import grid, rewrite
 from schedulers.slurm_site import SlurmSite
@@ -49,6 +50,24 @@ def test_a_copy_of_a_run_does_not_meet_the_originals_stores(lab, job):
     shutil.rmtree(copy / "credentials")
     lab.stratum("predict", copy, "a.npy")
     assert "wrote epoch 6" in lab.stratum("export", copy, "weights").stderr
+
+
+def test_a_predictions_agents_do_not_train_on_where_a_killed_job_left_off(lab, site, job):
+    # A command waits a moment for the third machine, before it tells the others what to do.
+    lab.train(job.update(**grid(3, 1, machines=3)))
+    underway = Underway(lab, job.update(**grid(2, 1)))
+    underway.save_more()
+    of_the_job = [it for it in lab.processes() if "SLURMD_NODENAME" in it.info["environ"]]
+    send(of_the_job, signal.SIGSTOP)
+    send(of_the_job, signal.SIGKILL)
+    underway.train.finish(code=1)
+
+    def newest_copy() -> str:
+        return max(it.parent.name for it in job.run.folder.glob("machines/*/epochs/*/manifest"))
+
+    before = newest_copy()
+    lab.stratum("predict", job.run, "logits.npy")
+    assert newest_copy() <= before
 
 
 def test_a_node_that_slurm_signals_before_its_agent_is_no_fault(lab, job):

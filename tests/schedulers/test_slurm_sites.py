@@ -115,6 +115,15 @@ def test_a_host_that_gets_another_name_frees_its_former_store(isolated, short_fo
     assert job.run.history() == lab.reference(job).history()
 
 
+def test_an_agent_that_cannot_start_says_why(lab, site, short_folder):
+    lab.train(job := job_on(lab, site))
+    [store] = short_folder.glob("disk-m2/scratch/m1/*")
+    shutil.rmtree(store)
+    store.touch()
+    train = lab.start("train", job.update(training={"epochs": 8}))
+    train.wait_for("its words", lambda: "machine m1 on m2: the agent" in train.log.read_text())
+
+
 def test_a_notice_lasts_for_the_grace_time(lab, site):
     site.ask("scontrol", "update", "PartitionName=usual", "GraceTime=600")
     train = lab.start("train", job := job_on(lab, site).update(cluster={"launcher": "manual"}))

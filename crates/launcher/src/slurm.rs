@@ -24,6 +24,9 @@ use stratum_protocol::{Cause, Machine, Stall};
 use crate::queue::note_trainer;
 use crate::{LaunchHandle, Report, Site, apart, machines_with_spares};
 
+/// How a supervisor's note of a failed agent ends.
+const RESTARTING: &str = "starting it again";
+
 /// The allocation's hosts. Steps name them, since their numbers shift when one fails.
 pub fn hosts(cluster: &ClusterSpec) -> Result<Vec<String>> {
     let hosts: Vec<_> =
@@ -62,7 +65,16 @@ pub fn keep_agent(
             });
             running = Some(step.context("cannot run srun")?);
         }
-        if let Some(Output::Exit(exit)) = gather(&outputs).pop() {
+        for output in gather(&outputs) {
+            let exit = match output {
+                Output::Exit(exit) => exit,
+                // A step lasts while its agent fails again and again.
+                Output::Line(line) if line.ends_with(RESTARTING) => {
+                    handle.note(format!("machine {name} on {host}: {line}"));
+                    continue;
+                }
+                Output::Line(_) => continue,
+            };
             // Options that have served for a while are not wrong: a shared file system may only be away.
             if exit.code == Some(BadInput::EXIT_CODE.into()) && began.elapsed() < SCHEDULER_PATIENCE {
                 bad_input!("the step of machine {name} on {host} {}", exit.how);

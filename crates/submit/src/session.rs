@@ -336,6 +336,7 @@ impl<'a> Session<'a> {
         assignment.spec.reported = Some(self.told().epoch).filter(|&epoch| epoch > 0);
         assignment.verdicts.clone_from(&self.verdicts);
         assignment.is_farewell = self.is_farewell;
+        assignment.slurm_start = stratum_cluster::slurm::own_start();
         self.stamp_losses(&mut assignment.spec);
         self.stamp_split(&mut assignment.spec);
         if let Some(reservation) = self.ids.take_unfiled() {

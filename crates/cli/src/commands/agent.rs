@@ -1,5 +1,6 @@
 //! `stratum agent`.
 
+use std::io::Write;
 use std::path::{PathBuf, absolute};
 use std::time::Duration;
 
@@ -104,5 +105,12 @@ pub fn run(args: Args) -> Result<()> {
     if let Some((host, seconds)) = args.batch_host.zip(args.watch_every) {
         watch(host, Duration::from_secs(seconds));
     }
-    supervise(&options, Ending { notice: &notice, stop: &stop }, &|note| say(note))
+    // The Slurm launcher reads stdout as it comes, and stderr only once the step has ended.
+    let tell = |note: String| {
+        if options.mirror.is_some() {
+            _ = writeln!(std::io::stdout(), "{note}");
+        }
+        say(note)
+    };
+    supervise(&options, Ending { notice: &notice, stop: &stop }, &tell)
 }

@@ -161,6 +161,23 @@ def test_a_run_that_trains_moves_to_another_scratch_folder(lab, site, job):
     underway.conclude()
 
 
+def test_train_outlives_its_client_of_ray_and_still_gives_the_machines_back(lab, site, job):
+    """Ray ends that client once it has been without the head for a minute."""
+
+    def clients() -> set[psutil.Process]:
+        return {it for it in lab.processes() if "stratum._ray" in words_of(it)}
+
+    underway = Underway(lab, job)
+    underway.save_more()
+    underway.wait_for("its word", lambda: "has reserved" in underway.train.log.read_text())
+    for client in (first := clients()):
+        client.kill()
+    underway.wait_for("another", lambda: clients() - first)
+    underway.save_more()
+    underway.conclude()
+    assert site.reserved_machines() == 0
+
+
 def test_holders_that_restart_after_ray_has_replaced_them_are_waited_for_and_read(lab, site, job):
     underway = Underway(lab, job)
     underway.save_more(20)

@@ -10,8 +10,8 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde_json::json;
-use stratum_base::timeouts::SCHEDULER_PATIENCE;
-use stratum_cluster::process::{Output, Process, executable, gather};
+use stratum_base::timeouts::{SCHEDULER_PATIENCE, SCHEDULER_POLL};
+use stratum_cluster::process::{Exit, Output, Process, executable, gather};
 use stratum_cluster::run_folder::{DISMISSED, RAY};
 use stratum_protocol::Machine;
 use stratum_wire::Credentials;
@@ -86,7 +86,32 @@ pub fn release(site: &Site) -> Result<()> {
 }
 
 /// Reserves machines, or finds the run's reservation, and settles it when the command ends.
+///
+/// Ray ends a client that has been without its head for a minute. Once a run has had its machines, that ends no command.
 pub fn keep_machines(site: &Site, searches: &Receiver<SearchRequest>, handle: &LaunchHandle) -> Result<()> {
+    let (mut has_served, mut has_told) = (false, false);
+    loop {
+        let mut serves = false;
+        let Some(exit) = run_launcher(site, searches, handle, &mut serves)? else { return Ok(()) };
+        has_served |= serves;
+        ensure!(has_served && site.is_lasting, "the Ray launcher {}", exit.how);
+        if !std::mem::replace(&mut has_told, true) || serves {
+            handle.note(format!("the Ray launcher {}. It is started again until Ray answers", exit.how));
+        }
+        std::thread::sleep(SCHEDULER_POLL);
+        if handle.shutdown().is_some() {
+            return Ok(());
+        }
+    }
+}
+
+/// One life of the launcher, which `serves` once it has named an agent. Returns its exit, if it was not told to end.
+fn run_launcher(
+    site: &Site,
+    searches: &Receiver<SearchRequest>,
+    handle: &LaunchHandle,
+    serves: &mut bool,
+) -> Result<Option<Exit>> {
     let (launcher, outputs) = start(site, &site.machines())?;
     let (mut told, mut searchers): (Option<Instant>, _) = (None, VecDeque::new());
     while told.is_none_or(|told| told.elapsed() < SCHEDULER_PATIENCE) {
@@ -97,16 +122,25 @@ pub fn keep_machines(site: &Site, searches: &Receiver<SearchRequest>, handle: &L
         for output in gather(&outputs) {
             match output {
                 Output::Line(line) => match serde_json::from_str(&line) {
-                    Ok(Line::Agents(addresses)) => handle.report(Report::Agents(addresses)),
+                    Ok(Line::Agents(addresses)) => {
+                        *serves |= !addresses.is_empty();
+                        handle.report(Report::Agents(addresses))
+                    }
                     Ok(Line::Absent(absent)) => drop(searchers.pop_front().map(|reply| reply.send(absent))),
                     Ok(Line::Failure(why)) => handle.report(Report::Failure(why)),
                     Err(_) => handle.note(line),
                 },
+                Output::Exit(exit) if told.is_none() => {
+                    // Any former host may have what they look for.
+                    for reply in searchers {
+                        _ = reply.send(Absent { hosts: vec!["Ray".into()], forgotten: Vec::new() });
+                    }
+                    return Ok(Some(exit));
+                }
                 Output::Exit(exit) => {
-                    ensure!(told.is_some(), "the Ray launcher {}", exit.how);
                     let is_released =
                         matches!((handle.shutdown(), exit.code), (Some(Shutdown::Done), Some(0)));
-                    return if is_released { site.folder.remove(DISMISSED) } else { Ok(()) };
+                    return is_released.then(|| site.folder.remove(DISMISSED)).transpose().map(|_| None);
                 }
             }
         }
@@ -115,7 +149,7 @@ pub fn keep_machines(site: &Site, searches: &Receiver<SearchRequest>, handle: &L
             told = Some(Instant::now());
         }
     }
-    Ok(())
+    Ok(None)
 }
 
 /// The Python that this binary was installed for, unless `STRATUM_PYTHON` names another.

@@ -12,3 +12,6 @@ A silent or absent Slurm must not keep a run from moving, so another launcher al
 **Test.** `tests/schedulers/test_slurm_sites.py::test_a_waiting_job_never_trains_a_run_that_has_gone_to_another_launcher`.
 
 **Cost.** One `squeue`, for a run whose last Slurm job has not finished it.
+
+**Tried again.** The testing of this fix did the same with a waiting job of [the user's own script](bug-slurm-own-script-gets-a-second-job.md). Another launcher now looks for that too, if the run's folder has `slurm/`.
+A command in a job does not, since jobs of one script are often chained.

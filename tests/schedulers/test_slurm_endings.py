@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import time
 
 import pytest
 
@@ -13,6 +14,7 @@ from audit.machines import send
 from faults import Underway
 from harness import grid, rewrite
 from schedulers.slurm_site import SlurmSite
+from schedulers.test_slurm_batch_host import words_of
 
 pytestmark = pytest.mark.skipif(not shutil.which("slurmctld"), reason="needs slurm-wlm and munge")
 
@@ -47,26 +49,31 @@ def test_a_copy_of_a_run_does_not_meet_the_originals_stores(lab, job):
     job.update(run=copy.name)
     for command in (["predict", copy, "a.npy"], ["verify", copy, "--recompute=6"], ["train", job]):
         assert "is a copy of the run" in lab.stratum(*command, code=2).stderr
-    shutil.rmtree(copy / "credentials")
+    lab.train(lab.job(job.tables["dataset"], run=copy.name))
+    lab.train(job.update(training={"epochs": 6}))
     lab.stratum("predict", copy, "a.npy")
     assert "wrote epoch 6" in lab.stratum("export", copy, "weights").stderr
 
 
-def test_a_predictions_agents_do_not_train_on_where_a_killed_job_left_off(lab, site, job):
-    # A command waits a moment for the third machine, before it tells the others what to do.
-    lab.train(job.update(**grid(3, 1, machines=3)))
-    underway = Underway(lab, job.update(**grid(2, 1)))
-    underway.save_more()
-    of_the_job = [it for it in lab.processes() if "SLURMD_NODENAME" in it.info["environ"]]
-    send(of_the_job, signal.SIGSTOP)
-    send(of_the_job, signal.SIGKILL)
-    underway.train.finish(code=1)
+def test_a_later_jobs_agents_do_not_train_on_where_a_killed_job_left_off(lab, job):
+    """They are started here with no command, as if that were slow to say what the job is for."""
 
     def newest_copy() -> str:
         return max(it.parent.name for it in job.run.folder.glob("machines/*/epochs/*/manifest"))
 
-    before = newest_copy()
-    lab.stratum("predict", job.run, "logits.npy")
+    underway = Underway(lab, job)
+    underway.save_more()
+    of_the_job = [it for it in lab.processes() if "SLURMD_NODENAME" in it.info["environ"]]
+    steps = {tuple(it) for it in map(words_of, of_the_job) if it[:1] == ["srun"]}
+    send(of_the_job, signal.SIGSTOP)
+    send(of_the_job, signal.SIGKILL)
+    underway.train.finish(code=1)
+    before, later = newest_copy(), {"SLURM_JOB_ID": "99"}
+    agents = [lab.start(*it[it.index("agent") :], env=later) for it in steps]
+    assert len(agents) == 2
+    for agent in agents:
+        agent.wait_for("it listened", lambda: "listens" in agent.log.read_text())  # noqa: B023
+    time.sleep(8)
     assert newest_copy() <= before
 
 

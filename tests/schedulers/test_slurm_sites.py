@@ -90,6 +90,8 @@ def test_nor_does_one_of_the_users_own_script_that_has_never_started(lab, site, 
     script = "--wrap=" + line.format(Path(job).name)
     site.ask("sbatch", "--hold", "--nodes=2", f"--chdir={Path(job).parent}", script)
     assert "job 1 is training" in answer_to(lab, job)
+    local = lab.job(job.tables["dataset"], run=job.tables["run"])
+    assert "job 1 is training" in lab.stratum("train", local, code=2).stderr
     assert "job 2 is" in answer_to(lab, other.update(cluster={"sbatch": ["--hold"]}))
 
 

@@ -27,7 +27,7 @@ use stratum_base::timeouts::{HEARTBEAT, POLL, SCHEDULER_POLL, SILENCE, STANDSTIL
 use stratum_base::{BadInput, Corrupt, Diverged, Refused};
 use stratum_cluster::disk;
 use stratum_cluster::events::{Event, LogState, merge_claims, witnessed_since};
-use stratum_cluster::process::{executable, unix_time};
+use stratum_cluster::process::{executable, unix_time, within};
 use stratum_cluster::run_folder::{CREDENTIALS, EVENTS, RunFolder, SLURM, open_own};
 use stratum_cluster::slurm::{
     CLUSTER, ask, is_in_allocation, is_unknown_job, leave_allocation, on_cluster_of, own_start,
@@ -230,7 +230,7 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
             .find_map(|verb| queued_as(folder, &name_of(verb)).map(|id| Some((verb, id?))).transpose());
         match queued.transpose()? {
             None => {
-                let waiting = || own_scripts::waiting_trainer(folder, cluster);
+                let waiting = || own_scripts::waiting_trainer(folder, machines_with_spares(cluster));
                 if let Some(id) = trainer_by_another_name(folder)?.or_else(waiting) {
                     return Err(refusal(&id, folder, " under a name or a script of your own"));
                 }
@@ -300,8 +300,14 @@ fn refusal(id: &str, folder: &RunFolder, how: &str) -> anyhow::Error {
 ///
 /// Under another `launcher` Slurm may be out of reach. So the job that was submitted is then also withdrawn.
 pub fn rule_out_other_jobs(folder: &RunFolder, launcher: Launcher) -> Result<()> {
-    match trainer_by_another_name(folder) {
-        Ok(Some(id)) if !was_submitted() => Err(refusal(&id, folder, ", or waits to")),
+    // Jobs of one script may wait for one another, and a run that has never been near Slurm asks it nothing.
+    let may_have_script = !is_in_allocation() && folder.path(SLURM).exists();
+    let of_script = || {
+        let folder = may_have_script.then(|| folder.clone())?;
+        within(SILENCE, move || own_scripts::waiting_trainer(&folder, 1)).flatten()
+    };
+    match trainer_by_another_name(folder).ok().flatten().or_else(of_script) {
+        Some(id) if !was_submitted() => Err(refusal(&id, folder, ", or waits to")),
         _ if launcher == Launcher::Slurm => Ok(()),
         _ => Submission::withdraw(folder),
     }

@@ -157,7 +157,12 @@ fn train_under(
     if may_attach && !folder.path(JOB).try_exists()? {
         folder.write_durably(ATTACHING, &true)?;
     }
+    let is_copy = folder.subject()?.is_some_and(|it| origin::is_copy(&folder, &it.job));
     establish(&folder, &mut subject, restored, &recovery, user)?;
+    if is_copy {
+        // It trains on this host, and is about to forget its original. It must not meet that one's machines later.
+        stratum_cluster::disk::remove(&folder.path(CREDENTIALS))?;
+    }
     if !may_attach {
         backup::claim(&folder, job)?;
     }

@@ -4,13 +4,12 @@ use std::path::{Path, PathBuf};
 
 use stratum_cluster::run_folder::RunFolder;
 use stratum_cluster::slurm::{ask, on_cluster_of};
-use stratum_job::{ClusterSpec, Job};
-use stratum_launcher::machines_with_spares;
+use stratum_job::Job;
 
 /// The id of a waiting job whose script plainly trains the run.
 ///
-/// One with too few machines trains nothing itself, and a script that Slurm does not show is taken for another run's.
-pub fn waiting_trainer(folder: &RunFolder, cluster: &ClusterSpec) -> Option<String> {
+/// One with fewer than the run's `machines` trains nothing itself, and a script that Slurm does not show is taken for another run's.
+pub fn waiting_trainer(folder: &RunFolder, machines: usize) -> Option<String> {
     let options = ["--me", "--all", "--noheader", "--states=pending,configuring", "--format=%A %D %Z"];
     let (queue, run) =
         (ask(on_cluster_of(folder, "squeue").args(options)).ok()?, folder.0.canonicalize().ok()?);
@@ -19,7 +18,7 @@ pub fn waiting_trainer(folder: &RunFolder, cluster: &ClusterSpec) -> Option<Stri
     };
     queue.lines().find_map(|line| {
         let [id, nodes, start] = Vec::from_iter(line.splitn(3, ' '))[..] else { return None };
-        nodes.parse().ok().filter(|&nodes: &usize| nodes >= machines_with_spares(cluster))?;
+        nodes.parse().ok().filter(|&nodes: &usize| nodes >= machines)?;
         let script = ask(on_cluster_of(folder, "scontrol").args(["write", "batch_script", id, "-"])).ok()?;
         job_files(&script, start.as_ref()).iter().any(is_ours).then(|| id.into())
     })

@@ -38,23 +38,25 @@ pub fn check_folder(folder: &RunFolder, subject: &Subject) -> Result<()> {
 /// Machines and a site's etcd know a run by its credentials. So with those, a copy of a folder would meet the original's
 /// epochs, even under Slurm, whose hosts keep their stores. Each would then give up its own for the other's later ones.
 pub fn check_is_no_copy(folder: &RunFolder, earlier: &Job, job: &Job) -> Result<()> {
-    let original = RunFolder(earlier.run.clone());
-    let keys = |of: &RunFolder| Credentials::load(&of.path(CREDENTIALS)).ok().map(|it| it.id());
-    // One folder may be mounted in two places.
-    let inode = |of: &RunFolder| of.0.metadata().ok().map(|it| it.ino());
     let shares = |job: &Job| job.cluster.launcher != Launcher::Local || job.cluster.etcd.is_some();
-    if (shares(job) || folder.path(ROSTER).try_exists()?)
-        && inode(&original) != inode(folder)
-        && keys(folder).is_some_and(|ours| Some(ours) == keys(&original))
-    {
+    if (shares(job) || folder.path(ROSTER).try_exists()?) && is_copy(folder, earlier) {
         bad_input!(
             "{} is a copy of the run in {}, and would use that one's machines; remove {} to make it a run of its own",
             folder.0.display(),
-            original.0.display(),
+            earlier.run.display(),
             folder.path(CREDENTIALS).display()
         );
     }
     Ok(())
+}
+
+/// Whether `folder` has the credentials of another, which its `earlier` job names.
+pub fn is_copy(folder: &RunFolder, earlier: &Job) -> bool {
+    let original = RunFolder(earlier.run.clone());
+    let keys = |of: &RunFolder| Credentials::load(&of.path(CREDENTIALS)).ok().map(|it| it.id());
+    // One folder may be mounted in two places.
+    let inode = |of: &RunFolder| of.0.metadata().ok().map(|it| it.ino());
+    inode(&original) != inode(folder) && keys(folder).is_some_and(|ours| Some(ours) == keys(&original))
 }
 
 /// The `old` run, unless `subject` cannot go on from its latest or its `epoch` with this `dataset`.

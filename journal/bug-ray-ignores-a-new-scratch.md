@@ -12,3 +12,6 @@ earlier job, as one that attaches from a new folder, is told the machines' `scra
 **Test.** `tests/schedulers/test_ray_giving_back.py::test_a_run_that_trains_moves_to_another_scratch_folder`.
 
 **Cost.** The machines go back to Ray for a moment, and fetch their tiles again.
+
+**Tried again.** The testing of this fix added `--gone` for one host, which skipped the collection if no agent answered, and the run was called lost. Now only `--gone` together with
+`--redo-lost-epochs` skips it (`test_so_does_one_that_has_lost_its_roster_and_gives_a_host_up`).

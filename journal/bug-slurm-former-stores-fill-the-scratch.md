@@ -14,3 +14,5 @@ A copy goes only if that name's mirror gives the same, read through, or the mirr
 **Not chosen.** Names that stay with their hosts would save the copying, but a host that comes back after its name was given away still has two stores.
 
 **Cost.** After such a requeue each mirror is read once more. The stores of an earlier release have no mark until an agent of this one has opened them, and stay.
+
+**Tried again.** The testing of this fix found that it removed local shards, which no mirror has, and which had been the last good copy of an epoch. They now stay until their epoch is past keeping.

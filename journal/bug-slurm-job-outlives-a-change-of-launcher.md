@@ -15,3 +15,4 @@ A silent or absent Slurm must not keep a run from moving, so another launcher al
 
 **Tried again.** The testing of this fix did the same with a waiting job of [the user's own script](bug-slurm-own-script-gets-a-second-job.md). Another launcher now looks for that too, if the run's folder has `slurm/`.
 A command in a job does not, since jobs of one script are often chained.
+It also found that the fix refused a copy of the folder for its original's job. The note of the job now has the folder's path and inode, and holds for no folder that has neither.

@@ -161,6 +161,22 @@ def test_a_run_that_trains_moves_to_another_scratch_folder(lab, site, job):
     underway.conclude()
 
 
+def test_so_does_one_that_has_lost_its_roster_and_gives_a_host_up(lab, site, job):
+    underway = Underway(lab, job)
+    underway.save_more(10)
+    underway.train.kill()
+    underway.train.wait()
+    site.destroy(WORKERS[1])
+    site.add_worker(OTHERS[0])
+    for roster in job.run.folder.glob("*roster.json*"):
+        roster.unlink()
+    job.update(cluster={"scratch": str(new := lab.fresh("scratch"))})
+    underway = Underway(lab, job, "--gone", WORKERS[1])
+    underway.wait_for("epochs there", lambda: any(new.glob("*/*/epochs/*")))
+    underway.save_more()
+    underway.conclude()
+
+
 def test_train_outlives_its_client_of_ray_and_still_gives_the_machines_back(lab, site, job):
     """Ray ends that client once it has been without the head for a minute."""
 

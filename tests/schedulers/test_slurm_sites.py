@@ -101,6 +101,8 @@ def test_a_waiting_job_never_trains_a_run_that_has_gone_to_another_launcher(lab,
     job.update(cluster={"launcher": "local", "sbatch": None, "scratch": None})
     job.update(training={"epochs": 3})
     assert "`scancel 1`" in lab.stratum("train", job, code=2).stderr
+    copy = shutil.copytree(job.run, lab.fresh("copy"))
+    lab.train(lab.job(job.tables["dataset"], run=copy.name))
     lab.run("env", f"PATH={site.local}", lab.binary, "train", job)
     site.ask("scontrol", "release", "1")
     wait_until("its end", lambda: not site.ask("squeue", "-h"))

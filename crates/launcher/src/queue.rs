@@ -1,6 +1,7 @@
 //! A run whose Slurm job waits in the queue has no command and no agents, but nobody has stopped it. Only Slurm can tell.
 
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,13 @@ struct Trainer {
     name: Option<String>,
     /// How long the log was by then.
     logged_bytes: u64,
+    /// The path and the inode of the run's folder. A copy has neither.
+    #[serde(default)]
+    home: Option<(PathBuf, u64)>,
+}
+
+fn home_of(folder: &RunFolder) -> Option<(PathBuf, u64)> {
+    Some((folder.0.canonicalize().ok()?, folder.0.metadata().ok()?.ino()))
 }
 
 /// Notes that this `start` of a job is to train the run. A full disk must not end the run, so it may fail.
@@ -30,7 +38,10 @@ pub fn note_trainer(folder: &RunFolder, start: Start, name: Option<String>) {
     // `squeue` would take it for a list.
     let name = name.filter(|it| !it.is_empty() && !it.contains(','));
     let logged_bytes = folder.path(EVENTS).metadata().map_or(0, |log| log.len());
-    let _ = folder.write_durably(TRAINER, &Trainer { start, name, logged_bytes });
+    let _ = folder.write_durably(
+        TRAINER,
+        &Trainer { start, name, logged_bytes, home: home_of(folder).filter(|it| it.0.to_str().is_some()) },
+    );
 }
 
 /// How a job that is to train the run keeps it waiting.
@@ -47,6 +58,14 @@ enum Wait {
 /// A Slurm that is silent leaves that to the `log`, if that ends in a stall.
 pub fn wait_for_job(folder: &RunFolder, log: &LogState, spec: Option<&RunSpec>) -> Option<Result<Stall>> {
     let trainer: Trainer = folder.read(TRAINER).ok()??;
+    if trainer
+        .home
+        .as_ref()
+        .zip(home_of(folder))
+        .is_some_and(|(its, ours)| its.0 != ours.0 && its.1 != ours.1)
+    {
+        return None;
+    }
     let ending = log.ending.as_ref().filter(|_| log.bytes > trainer.logged_bytes);
     if matches!(ending, Some(Event::Finished { .. } | Event::Failed { .. })) {
         return None;

@@ -177,7 +177,9 @@ pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery
     if (launcher == job.cluster.launcher && !moves_scratch) || !launcher.outlives_the_command() {
         return Ok(());
     }
-    let is_given_up = recovery.redo_lost || !recovery.gone.is_empty();
+    // Ray can start agents in the earlier `scratch` of any host that is left, unless the user has no hope of any.
+    let words = [recovery.redo_lost, !recovery.gone.is_empty()];
+    let is_given_up = if moves_scratch { words == [true; 2] } else { words.contains(&true) };
     if !folder.path(ROSTER).exists() {
         if launcher == Launcher::Ray && folder.read(DISMISSED).unwrap_or_default() == Some(id) {
             // A command was cut short after it had collected all, and before Ray had its machines back.

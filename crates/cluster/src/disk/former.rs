@@ -8,7 +8,7 @@ use std::io;
 use std::path::Path;
 
 use stratum_base::private;
-use stratum_protocol::store::shard_path;
+use stratum_protocol::store::{LOCAL_FOLDER, shard_path};
 
 use super::mirror::is_past;
 use super::{remove, store_at};
@@ -51,13 +51,22 @@ fn clear(former: &Path, mirror: &Path, host: &str) -> io::Result<()> {
             store.discard(epoch)?;
         }
     }
-    let holds_copies = |folder: &Path| former.join(shard_path(0, 0)).starts_with(folder);
+    // No mirror has local shards.
+    store
+        .list_local()?
+        .into_iter()
+        .filter(|&it| is_past(it, &in_mirror))
+        .try_for_each(|it| store.discard_local(it))?;
+    let holds_copies =
+        |folder: &Path| folder.ends_with(LOCAL_FOLDER) || former.join(shard_path(0, 0)).starts_with(folder);
     let entries = fs::read_dir(former)?.flatten().map(|it| it.path());
     entries.filter(|it| it.is_dir() && !holds_copies(it)).try_for_each(|it| remove(&it))
 }
 
 #[test]
 fn a_host_keeps_of_its_former_stores_only_what_no_mirror_has() -> io::Result<()> {
+    use stratum_protocol::store::{Checksum, LocalShards};
+
     let root = tempfile::tempdir()?;
     let own = |name: &str| root.path().join("scratch").join(name).join("run");
     let mirror = |name: &str| root.path().join("machines").join(name);
@@ -67,10 +76,13 @@ fn a_host_keeps_of_its_former_stores_only_what_no_mirror_has() -> io::Result<()>
         let store = super::mirror::mirrored(&own(name), &mirror(name))?;
         (0..3).try_for_each(|epoch| store.keep_shard(epoch, b"weights", "w").map(drop))?;
     }
+    let local = LocalShards::among(2, &[Checksum::of(b"shard")], [0]);
+    store_at(own("m1")).keep_local(&local, |_, _| Ok(b"shard".into()))?;
     fs::write(mirror("m1").join(shard_path(1, 0)), "rot")?;
     super::create_private(&own("m0"))?;
     take_place_of_former(&own("m0"), &mirror("m0"), "here")?;
     let left = |name| (Vec::from_iter(store_at(own(name)).epochs()), own(name).join("dataset").exists());
     assert_eq!(["m1", "m2"].map(left), [(vec![1], false), (vec![0, 1, 2], true)]);
+    assert_eq!(store_at(own("m1")).list_local()?, [2].into());
     Ok(())
 }

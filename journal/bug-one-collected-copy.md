@@ -19,3 +19,4 @@ an epoch is unchanged.
 **Tried again,** for the loss of that file system. Without a `backup`, Stratum knows only two places: the run's folder and the machines. Keeping the machines would hold a cluster for ever, and a folder of its own choosing, such as the
 user's home, is one that no plan has measured. Giving back removes nothing from the machines, and `test_a_machine_that_was_given_back_still_has_the_run_whose_folder_is_lost` shows that a run goes on from such a store.
 What remains is a scheduler that wipes them, and a folder that is then lost.
+`test_a_run_outlives_its_folders_disk_once_its_machines_are_wiped` shows that, and is expected to fail.

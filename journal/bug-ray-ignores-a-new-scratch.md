@@ -15,3 +15,6 @@ earlier job, as one that attaches from a new folder, is told the machines' `scra
 
 **Tried again.** The testing of this fix added `--gone` for one host, which skipped the collection if no agent answered, and the run was called lost. Now only `--gone` together with
 `--redo-lost-epochs` skips it (`test_so_does_one_that_has_lost_its_roster_and_gives_a_host_up`).
+An earlier release's run has no note that its `scratch` was the user's choice, so the collection looked in the default folder. That move is now refused until the job has run once with the old `scratch`.
+
+**What stays.** The collection needs agents in the old folder. If that is read-only and Ray has restarted, the command fails and says so, and the epochs stay there. This has no test.

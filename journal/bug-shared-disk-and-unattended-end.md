@@ -35,8 +35,12 @@ It now counts only epochs that come five seconds or more into the hang.
 
 ## Without the host of the run's folder
 
-Both of these were argued, and neither was built. They cost machines or time, and no epoch.
+Both of these were tried by hand, and neither was built. They cost machines or time, and no epoch.
 
 - **Giving the machines back to rely on a `backup`** would leave each epoch with one copy, and none of those that a slow backup has skipped. The machines may go only once every kept epoch has two.
+  In the trial the backup was whole, the reservation was released and the hosts were wiped. The folder came back, and neither `status` nor `export` could give an epoch from it.
+  The backup gave the last, until one bit of it was flipped, and then it was lost. `test_so_does_one_that_has_a_whole_backup` is expected to fail.
 - **Founding an etcd from another host** needs the folder's counter of ids, its list of former hosts and its lock, which keep two commands from founding two. A host that seems gone may only be cut off.
+  In the trial, two copies of the folder ran `stratum collect` at once after the blackout. One founded an etcd, the other gave way, and the run went on. So a fix is possible, though one trial does not rule
+  out two etcds. It needs a copy of the folder that is kept current on another host, and a rule that such a stand-in never collects into its own disk. That was not built.
   `test_so_does_one_whose_folder_is_out_of_reach` is expected to fail.

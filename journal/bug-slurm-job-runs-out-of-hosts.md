@@ -13,3 +13,7 @@
 **Not chosen.** Queueing the job again as soon as the spares are used up would trade a smaller plan for days in the queue.
 
 **Also.** After its fifth lost batch host, Slurm held that audit's job (`JobHoldMaxRequeue`), and the stall promised that it would go on. It now says what to do. The limit is the site's, so Stratum does not submit anew by itself.
+
+**Tried again.** By Slurm's source, only a requeue for a failed script or its host counts towards that limit (`batch_flag`, `MAX_BATCH_REQUEUE`), and it then sets the job's priority to 0, as an administrator's hold does.
+A new job would start the count afresh, and so would let a job that crashes its hosts do that for ever. So the audit still releases such a job, and
+`test_slurm_queue.py::test_a_run_goes_on_though_slurm_holds_its_job_for_too_many_requeues` is expected to fail.

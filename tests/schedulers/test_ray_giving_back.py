@@ -151,11 +151,18 @@ def test_coming_back_to_a_run_whose_first_actor_is_dead_and_roster_lost_keeps_it
 
 
 def test_a_run_that_trains_moves_to_another_scratch_folder(lab, site, job):
+    lab.environment["XDG_STATE_HOME"] = str(lab.fresh("state"))
     underway = Underway(lab, job)
     underway.save_more()
     underway.train.kill()
     underway.train.wait()
-    underway = Underway(lab, job.update(cluster={"scratch": str(new := lab.fresh("scratch"))}))
+    job.update(cluster={"scratch": str(new := lab.fresh("scratch"))})
+    # As after an earlier release, nothing shows that the user chose the first.
+    for notes in job.run.folder.glob(".places*"):
+        notes.unlink()
+    refused = lab.stratum("train", job, env={"XDG_STATE_HOME": str(lab.fresh("state"))}, code=2)
+    assert f"epochs in {site.scratch}" in refused.stderr
+    underway = Underway(lab, job)
     underway.wait_for("epochs there", lambda: any(new.glob("*/*/epochs/*")))
     underway.save_more()
     underway.conclude()

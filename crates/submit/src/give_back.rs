@@ -180,6 +180,17 @@ pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery
     // Ray can start agents in the earlier `scratch` of any host that is left, unless the user has no hope of any.
     let words = [recovery.redo_lost, !recovery.gone.is_empty()];
     let is_given_up = if moves_scratch { words == [true; 2] } else { words.contains(&true) };
+    let has_machines = [ROSTER, RAY].iter().any(|it| folder.path(it).exists());
+    if let Some(scratch) =
+        earlier.cluster.scratch.as_ref().filter(|_| moves_scratch && has_machines && !is_given_up)
+        && places::distrust(&earlier, folder, user).cluster.scratch.is_none()
+    {
+        bad_input!(
+            "the run's folder says that its machines have their epochs in {}. If you trust that, run the job with that \
+             `scratch` once, and then change it",
+            scratch.display()
+        );
+    }
     if !folder.path(ROSTER).exists() {
         if launcher == Launcher::Ray && folder.read(DISMISSED).unwrap_or_default() == Some(id) {
             // A command was cut short after it had collected all, and before Ray had its machines back.

@@ -1,6 +1,6 @@
 # The guard passed a model that magnifies the usual rounding
 
-**Decision.** Python tries a module's first weights on a real piece of the graph, rounded and in float32, and refuses a new run whose outputs are over 10% apart. Weights that magnify only later still pass.
+**Decision.** Python tries a module's first weights on a real piece of the graph, rounded and in float32, and refuses a new run whose outputs are over 10% apart. Weights that magnify only later, or only on a new graph, still pass.
 
 | int8 module, first weights, on Cora | piece | whole graph | the engine's guard |
 |---|---|---|---|
@@ -20,7 +20,7 @@ A regression's large mean can still hide an error. Centring its columns would re
 
 **Cost.** Two more steps on the piece whenever a rounded module is traced. A model can be over the limit and still learn well: a GIN of 10 layers with BatchNorm read 11%, and scored as well on Cora as in float32. It now takes `allow_unchecked=True`.
 
-**Tests.** `tests/oracle/test_unmeasured_rounding.py`. The two magnifiers were expected to fail, and are now refused. Its last test, of later weights, is expected to fail.
+**Tests.** `tests/oracle/test_unmeasured_rounding.py`. The two magnifiers were expected to fail, and are now refused. Its last two tests, of later weights and of a new graph, are expected to fail.
 
 ## The first attempt, in every batch
 

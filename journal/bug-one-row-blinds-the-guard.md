@@ -43,6 +43,8 @@ Over its peak, a harmed row's useful entries are tiny, and sound rows outweigh t
 
 The last two rows cannot stay at 2.7%, since that ends the sound job. The third release had no harm by class, so the guard is nowhere laxer than that release's.
 
+Twenty further seeds of that job then ran to their ends.
+
 **Failed attempt.** Sparing only the uneven rows, by 5% each, kept the last row at 2.7%. It passed the manual's five seeds, and ended seed 6, in which five rows of 2,300 lost half.
 Telling that from real harm would take knowing whether a few large rows make most of the plain sums, which no gauge measures.
 

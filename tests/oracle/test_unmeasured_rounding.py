@@ -112,3 +112,19 @@ def test_weights_that_come_to_magnify_it_are_stopped_or_right(bench):
     with contextlib.suppress(stratum.DivergedError):
         execute("reference", file, "--run", job.run)
         assert np.sqrt(job.open().history[0].loss / y.var(0).mean()) < 0.05
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the run's own graph is tried")
+def test_so_is_a_prediction_on_a_new_graph_that_has_it_magnified(bench):
+    def make():
+        module = steep_classifier()
+        module.first[0] = nn.Linear(graphs.FEATURES, WIDTH, bias=False)
+        return module
+
+    graph, training = graphs.messy(), stratum.Training(epochs=0, precision="int8")
+    job = replace(bench.job(make, graph | {"x": graph["x"] / 100}), training=training)
+    run = job.train(progress=False)
+    with contextlib.suppress(stratum.DivergedError):
+        found = run.predict(new_graph=bench.dataset(graph)).values
+        exact = call(run.to_pyg(), graph).detach().numpy()
+        assert (found - exact).std() < 0.05 * exact.std(0).mean()

@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 import graphs
-from faults import Underway
+from faults import Underway, await_status
 from harness import Run, grid, rewrite, wait_until
 from sites import Site
 from test_backup import status_once_known
@@ -204,12 +204,7 @@ def test_agents_that_have_outgrown_their_plan_train_on_with_no_train(lab):
     # More than a budget's slack, so that the old plan's nodes do fail.
     stop_and_outgrow(lab, site, peak_bytes - 22_000_000)
     agents = [site.join(name, site.address) for name in site.agents]
-    goal = status_once_known(lab, site.run)["epoch"] + 3
-
-    def has_trained_on() -> bool:
-        return status_once_known(lab, site.run)["epoch"] >= goal
-
-    wait_until("more epochs", has_trained_on)
+    await_status(lab, status_once_known(lab, site.run)["epoch"] + 3, site.run)
     assert any("needs more memory" in it.log.read_text() for it in agents)
     site.underway.conclude()
 

@@ -83,3 +83,23 @@ def test_a_folder_gives_no_latest_epoch_once_another_has_gone_on_with_its_run(la
         train.finish()
         end(*agents)
     assert "older than its backup" in lab.stratum("export", job.run, "weights", code=1).stderr
+
+
+def test_predict_leaves_the_backup_to_the_folder_that_has_gone_on(lab: Lab) -> None:
+    with held_port() as address:
+        job = job_by_hand(lab, backup="backup").update(cluster={"listen": address})
+        first = Underway(lab, job)
+        join(lab, job, first.train, "ab")
+        first.save_more()
+        first.train.kill()
+        first.train.wait()
+        later = successor(lab, job)
+        shutil.copytree(job.run.folder / "credentials", later.run.folder / "credentials")
+        second = Underway(lab, later)
+        owner = lab.folder / "backup/stratum-backup.json"
+        second.wait_for("its claim", lambda: str(later.run.folder) in owner.read_text())
+        second.save_more()
+        second.interrupt()
+        assert later.run.events("stopped")
+        lab.stratum("predict", job.run, "scores.npy")
+        Underway(lab, later).save_more()

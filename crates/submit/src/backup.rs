@@ -143,6 +143,13 @@ pub fn go_back(mut backup: Backup, folder: &RunFolder, user: &User) -> Result<()
     Ok(())
 }
 
+/// Whether another folder has gone on with the run in this one, and has the job's backup.
+pub fn is_kept_from_elsewhere(folder: &RunFolder, job: &Job) -> bool {
+    let (location, folder) = (job.training.backup.clone(), folder.clone());
+    let look = move || Some(Backup::open(&location?).ok()?.is_kept_from_elsewhere(&folder));
+    within(PROMPT, look).flatten().unwrap_or(false)
+}
+
 /// Keeps the backup of a run that this command follows.
 pub struct Backups {
     keeper: Keeper,

@@ -23,7 +23,7 @@ use stratum_protocol::monitor::Event;
 use stratum_protocol::{Cause, Goal, Machine, Phase, listed};
 
 use crate::User;
-use crate::backup::Backups;
+use crate::backup::{Backups, is_kept_from_elsewhere};
 use crate::counting::need_to_plan;
 use crate::machines::emulated_machines;
 use crate::parts::Rows;
@@ -107,7 +107,12 @@ pub fn borrow_machines<'a>(
         {
             session.log_failure(theirs.clone())?;
         }
-        if is_uncollected && found.assignment.is_some() && job.cluster.launcher.outlives_the_command() {
+        // To complete the backup claims it. Only Ray's machines go with this command, so that it cannot wait.
+        if is_uncollected
+            && found.assignment.is_some()
+            && job.cluster.launcher.outlives_the_command()
+            && (job.cluster.launcher == Launcher::Ray || !is_kept_from_elsewhere(&session.folder, &job))
+        {
             session.backups = Backups::start(&session.folder, &job)?;
             session.complete_backup()?;
         }

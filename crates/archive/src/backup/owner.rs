@@ -271,6 +271,13 @@ impl Backup {
             && (owner.home.is_none() || matches!(folder.run_id(), Ok(Some(id)) if id.writer == owner.writer))
     }
 
+    /// Whether it was last written from another folder than this, which still holds the run.
+    pub fn is_kept_from_elsewhere(&self, folder: &RunFolder) -> bool {
+        let is_in_use =
+            |owner: &Owner| owner.home.as_ref().is_some_and(|home| self.is_in_use_at(home, owner));
+        self.has_other_home(folder) && self.owner.as_ref().is_some_and(is_in_use)
+    }
+
     /// Makes it the backup of the run in `folder`, unless it is another's.
     pub fn claim(&mut self, folder: &RunFolder) -> Result<()> {
         self.require_open_to(folder)?;

@@ -49,3 +49,17 @@ Each change was checked by a model that had not written it.
 | The audit types `--gone` as the message gives it. | As strict. It now also checks that no running machine is named. |
 | It merges a table's rows from several shards. | As strict. A missing, cut or doubled shard, swapped ids and one flipped bit were each noticed. It reads no moments, and never did. |
 | `same_bits.rs` compares digests in two parts. | Stricter, since the written shards are now compared too. |
+
+## Random jobs that did not end in time
+
+Of seeds 930001 to 930300, 285 were clean at 7d20be7b, on four cores of a host with up to twenty times as much work as cores. No bit differed, and no bound was passed.
+
+| the others | seeds | cause |
+|---|---|---|
+| 8 | 930121 to 930125, 930265, 930266, 930268 | The host's load made etcd or machines fall silent. They were clean when run again. |
+| 4, and three of an earlier sweep | 930142, 930179, 930205, 930269; 910100, 910163, 920017 | They drew `STRATUM_ISA=portable`, which calls a function for each multiply-add, and passed the sweep's 90 s. With vector instructions each ended with the reference's bits. None was run to its end without. |
+| 2 | 930025, 930093 | Their own plans foresaw longer than 90 s. They were saving epochs, and were not run to their ends. |
+| 1 | 930012 | The guard on rounding refused to predict with a run whose loss had been 2e20. That is tried twice, and the sweep takes the stall between for a fault. |
+
+Three older suspicions did not hold. Seed 8003 of the large jobs kept its bounds. Four jobs at staleness 250 were never told that no work moves, though one with a gigabyte of versions had saved no epoch after 80 s on that host.
+A run of 075f0b3 with `ARMAConv` is refused by Python since its operations have changed, as the changelog says. It exports, predicts and goes on with `from_run`, and `stratum train` resumes it to its own bits. One with `TAGConv` resumes from Python too.

@@ -120,6 +120,16 @@ def test_an_older_epoch_that_a_backup_has_lost_is_left_out_and_never_missed(lab)
     assert "epoch 2 has 0" in lab.stratum("verify", new.run, code=1).stderr
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="epoch 0 is never given up")
+def test_nor_is_its_epoch_0(lab):
+    old = lab.job(lab.dataset(graphs.messy()), training={"backup": "backup"}, **grid(2, 1))
+    lab.train(old)
+    shutil.rmtree(*lab.folder.glob("backup/*/epochs/000000-*"))
+    new = successor(lab, old, 7, training={"backup": None})
+    lab.start("train", new, "--from", "backup").finish(code=None)
+    lab.stratum("verify", new.run)
+
+
 def test_a_kill_halfway_loses_nothing(lab):
     old = lab.job(lab.dataset(graphs.messy()), training={"keep_epochs": "all", "epochs": 40})
     lab.train(old)

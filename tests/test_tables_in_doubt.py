@@ -240,15 +240,22 @@ def test_a_first_vertex_is_not_taken_for_the_header(lab):
     ("name", "others"),
     [
         ("V1", {}),
-        ("A1", {"A2": VERTICES["mass"]}),
+        ("V1", {"V2": VERTICES["mass"]}),
         ("A1", {key: VERTICES[key] for key in ("label", "split")}),
     ],
-    ids=["as R names it", "beside a word above numbers", "beside the split"],
+    ids=["as R names it", "as R names several", "beside the split"],
 )
 def test_a_header_that_is_like_its_ids_is_taken_if_the_table_shows_it(lab, name, others):
     ids = [f"P{at}" for at in ROWS]
     source = tables(lab, {name: ids} | others, {"source": ids[1:], "target": ids[1:]})
     assert imported(lab, *source, f"--id-column={name}")["vertices"] == 30
+
+
+def test_an_odd_cell_makes_no_header_of_the_first_vertex(lab):
+    ids = [f"P{at:05}" for at in ROWS]
+    vertices = headless({"0": ids, "1": ["<0.1", *VERTICES["mass"][1:]]})
+    source = tables(lab, vertices, {"source": ids[1:], "target": ids[1:]})
+    assert "--no-header vertices" in refused(lab, *source, "--id-column=P00000")
 
 
 def sorted_since_pandas_saved_it():

@@ -5,7 +5,7 @@ use std::io::Write;
 use anyhow::Result;
 use stratum_base::bad_input;
 
-use super::batch::{Batch, Column};
+use super::batch::Batch;
 use super::cell::{Cell, whole_part};
 use super::features::{Block, Features, side_by_side};
 use super::ids::{Ids, keys_of, qualified};
@@ -76,15 +76,8 @@ impl VertexColumns {
 
     /// Whether nothing tells the header from the `first` rows.
     fn may_be_named_by_a_row(&self, table: &Table, first: &Batch) -> bool {
-        let is_word_above_number = |(name, column): (&String, &Option<Box<Column>>)| {
-            let name = Cell::of_text(name);
-            let is_number = |it: &Column| it.cell(0).number().is_some_and(f64::is_finite);
-            name.number().is_none() && !name.says_missing() && column.as_deref().is_some_and(is_number)
-        };
-        first.rows > 0
-            && is_like_the_ids(&table.columns[self.id], first, self.id)
-            && self.split.is_none()
-            && !table.columns.iter().zip(&first.columns).any(is_word_above_number)
+        let names_the_split = self.split.is_some_and(|at| table.columns[at].to_lowercase().contains("split"));
+        first.rows > 0 && !names_the_split && is_like_the_ids(&table.columns[self.id], first, self.id)
     }
 }
 

@@ -477,6 +477,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A waiting Slurm job trained its old job over a run that had changed launchers](bug-slurm-job-outlives-a-change-of-launcher.md)
 - [A warm-up in unseen state never ended](bug-warm-up-in-unseen-state.md)
 - [A write through NumPy that changes no number raises no error](bug-write-through-numpy.md)
+- [After a blackout, a failed run was called `training` for 5 s (open)](bug-failed-run-called-training.md)
 - [After a cut collection, a run left the machines that had its epochs](bug-cut-collection-leaves-the-machines.md)
 - [After a killed restore, a new run pruned the backup](bug-cut-restore-destroys-the-backup.md)
 - [After an upgrade, a detached run stopped at its nodes' cap](bug-outgrown-plan-with-no-train.md)
@@ -571,6 +572,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Sound modules were refused](bug-sound-modules-refused.md)
 - [Spare tiles were given up after ten tries](bug-spare-tiles-given-up.md)
 - [Tests rested on how fast a busy host measured](bug-tests-rested-on-measured-speeds.md)
+- [The agents of a Slurm prediction trained the run on](bug-slurm-pass-trains-on.md)
 - [The areas of links depended on the vertices' order, and on `eval_negatives`](bug-link-areas-follow-vertex-order.md)
 - [The backup of a `--from` run passed `verify`, and could not be restored](bug-backup-of-inherited-epochs.md)
 - [The backup of a moved project served a wrong epoch](bug-moved-backup-misses-the-mark.md)
@@ -579,8 +581,10 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [The doubt of -999 refused sound tables](bug-nines-refused-wrongly.md)
 - [The guard passed a model that magnifies the usual rounding](bug-magnified-rounding.md)
 - [The last machine did not train on with newcomers](bug-leavers-forgotten-by-the-next-coordinator.md)
+- [The last machine lost etcd's quorum when `train` ended (open)](bug-last-machine-needs-the-submitter.md)
 - [The last machine to be shut down takes etcd with it](bug-last-machine-takes-etcd.md)
 - [The log skipped an epoch whose record had rotted on every machine](bug-log-skips-a-rotten-record.md)
+- [The loss of Ray's head ended `train`, and no stall was logged](bug-ray-head-loss-ends-train.md)
 - [The page listed accuracies as ROC-AUC](bug-page-lists-another-metric.md)
 - [The page showed a plan that had trained nothing](bug-plan-that-trained-nothing.md)
 - [The tests of same bits starved each other](bug-same-bits-tests-starve-each-other.md)

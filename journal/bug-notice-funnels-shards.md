@@ -17,3 +17,5 @@ With the order held across epochs, that trial lost nothing, and the machines tha
 **Cost.** One more round trip in such a hand-over, and the latest epoch has one copy that stays for longer.
 
 **Tests.** `the_shards_of_neighbours_that_leave_are_dealt_over_all_that_stay` and `no_shard_is_copied_twice_while_only_leavers_have_another` in `crates/simulation/tests/spread.rs`, both seen to fail before.
+
+**On 128 agents,** the script that showed it lost no epoch with the fix, in one run. All 32 leavers handed over, in 24.5 of their 25 s. The busiest machine received 64 MB and the median 18, where they had 95 and 2.

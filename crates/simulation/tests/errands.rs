@@ -181,6 +181,21 @@ fn so_does_one_that_keeps_damaging_what_it_receives() -> Outcome {
     })
 }
 
+/// A known issue. A new coordinator first gives a `train` the time to ask for another try.
+#[test]
+#[should_panic(expected = "is called training")]
+fn a_failed_run_is_not_called_training_after_a_blackout() {
+    let mut world = training(Setup { epoch: 4 * SECOND, ..Setup::default() }).unwrap();
+    world.kill_train();
+    for _ in 0..600 {
+        world.fail_node(1, Cause::Process, None);
+        world.run(STEP).unwrap();
+    }
+    world.suffer(Blackout, SECOND).unwrap();
+    world.run(3 * SECOND).unwrap();
+    assert!(world.status().is_some(), "it is called training");
+}
+
 #[test]
 fn a_run_that_has_failed_with_no_train_stays_so_until_one_comes() -> Outcome {
     for cause in [Cause::Diverged, Cause::Process] {

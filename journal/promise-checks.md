@@ -46,7 +46,19 @@ One more start of 95001 was ended within a minute, as it had been given a stale 
 - **It releases a job that Slurm holds after five lost batch hosts,** as an administrator would. So that stall, which needs a person, can no longer fail it.
 - The first run's epochs on a spare counted as saved without a node, since only the lost command logs nodes' starts. The checker now takes the kernel's word for a node on a machine that had none.
 - In 95004, the new cut that must raise no stall excused no refusal, even of calls to or from the machine that was cut off. It now excuses what other cuts do.
-- In 95006, a new fault waited 120 s for twelve epochs of 8 s, after a stall of 26 s. It now waits for the usual six.
+- In 95006, a new fault waited 120 s for twelve epochs of 8 s, after a stall of 26 s. It then waited for the usual six, and now waits for twelve again.
+
+After the later fixes for copies, requeues and `scratch`, their author ran these, again on four shared cores:
+
+| `--scenario`, seed | build | faults | load | minutes | dealt | epochs | verdict |
+|---|---|---|---|---|---|---|---|
+| long 95006, Slurm | b4cbe5ce | cuts, the loss of an idle batch host | 290 to 780 | 11.3 | 4 | 67 | **failed**: it did not finish. Three minutes after the last fault began, most disks hung and etcd fell silent, as the load reached 780. Not run again |
+| triplets 97001, Slurm | before fc125207 | the batch host's agent and its loss, pre-emption, power, agents | 75 to 165 | 8.1 | 11 | 277 | held |
+| backed-up 97002, Ray | before fc125207 | the usual | 90 to 215 | 6.7 | 19 | 258 | held |
+
+The wait for twelve epochs held in 97001. It was not dealt in 95006, so it is untried on long epochs.
+
+Of group F's 14 scripts, 12 were right, both of F4 among them. F3 ran out of its 295 s twice, while its last upload was still under way, and was right the third time. F10 had no installed build of 075f0b3.
 
 ## The nineteenth check
 

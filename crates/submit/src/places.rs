@@ -42,6 +42,13 @@ pub(crate) fn may_open_dataset(job: &Job, folder: &RunFolder) -> bool {
     places::may_read(DATASET, &job.dataset, folder)
 }
 
+/// The folder's `job` with only its noted places, for a check that comes before the user is told of the others.
+pub(crate) fn noted(job: &Job, folder: &RunFolder) -> Job {
+    let mut job = job.clone();
+    sift(&mut job, |_, note| note.is_known(folder));
+    job
+}
+
 /// The folder's `job`, without the places that the user is not known to have named. A backup that is seen to be the
 /// run's own needs no note.
 pub(crate) fn distrust(job: &Job, folder: &RunFolder, user: &User) -> Job {

@@ -86,7 +86,7 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
     }
     let (folder, assignment) = find_run(run, dataset, &|| user.go_on())?;
     let job = assignment.subject.job.clone();
-    check_is_no_copy(&folder, &job, &job)?;
+    check_is_no_copy(&folder, &job, &crate::places::noted(&job, &folder))?;
     let epoch = latest_saved(&Place { run: run.into(), join: None }, epoch)?.epoch;
     folder.state()?.verdicts(Some(&assignment)).require_trusted(epoch)?;
     check_room(&assignment.subject, embeddings, &folder, (!in_parts).then_some(out))?;

@@ -47,7 +47,7 @@ pub fn recompute(
 ) -> Result<Recomputed> {
     let (folder, assignment) = find_run(run, dataset, &|| user.go_on())?;
     let job = assignment.subject.job.clone();
-    check_is_no_copy(&folder, &job, &job)?;
+    check_is_no_copy(&folder, &job, &crate::places::noted(&job, &folder))?;
     let verdict_file = format!("{SLURM}/recomputed.json");
     if let Some(it) = assignment.subject.inherited.as_ref().filter(|it| (1..=it.epoch).contains(&epoch)) {
         bad_input!("epoch {epoch} was taken over from {}, so recompute it in that run", it.run);

@@ -408,6 +408,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A copied project trained the original](bug-copied-project-trains-the-original.md)
 - [A copy of a run's folder lost its epochs to the original's later ones](bug-copy-meets-the-originals-stores.md)
 - [A copy of a run's folder shared the original's backup and machines](bug-copy-shares-machines-and-backup.md)
+- [A copy was refused for an etcd that it would not use](bug-copy-refused-for-an-unused-etcd.md)
 - [A count in an object that a library returns was not seen](bug-state-in-a-returned-object.md)
 - [A crowded link was told as a stall of etcd](bug-crowded-link-blames-etcd.md)
 - [A detached Ray run was given back in the middle of its last backup](bug-ray-collector-cuts-the-backup-short.md)
@@ -629,6 +630,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [`parts.json` vouched for another epoch's rows](bug-parts-index-of-other-rows.md)
 - [`predict` and torch disagreed on a new graph with other arrays](bug-new-graph-with-other-arrays.md)
 - [`predict` erased the failure of a detached run](bug-predict-erases-a-failure.md)
+- [`predict` in a run's first folder took the backup from its second](bug-predict-takes-the-backup.md)
 - [`predict` of a Slurm run always failed on NFS](bug-slurm-predict-fails-on-nfs.md)
 - [`predict` passed on rows that a disk had damaged](bug-damaged-predictions.md)
 - [`predict` sent a file that a stranger's run folder named](bug-predict-sends-a-named-file.md)

@@ -17,3 +17,4 @@ commit log. [The guard on copies](bug-copy-shares-machines-and-backup.md) covere
 
 **Tried again.** The testing of this fix trained a copy locally first. That overwrote the path by which the original is found, and the copy then went to Slurm with the original's credentials.
 A copy that trains locally now draws credentials of its own, as it has then become another run. The test goes that way.
+`test_nor_does_one_whose_original_has_moved` shows what stays, and is expected to fail.

@@ -17,4 +17,4 @@ earlier job, as one that attaches from a new folder, is told the machines' `scra
 `--redo-lost-epochs` skips it (`test_so_does_one_that_has_lost_its_roster_and_gives_a_host_up`).
 An earlier release's run has no note that its `scratch` was the user's choice, so the collection looked in the default folder. That move is now refused until the job has run once with the old `scratch`.
 
-**What stays.** The collection needs agents in the old folder. If that is read-only and Ray has restarted, the command fails and says so, and the epochs stay there. This has no test.
+**What stays.** The collection needs agents in the old folder. If that is read-only and Ray has restarted, the command fails and says so, and the epochs stay there. `test_so_does_one_whose_scratch_has_become_read_only` is expected to fail.

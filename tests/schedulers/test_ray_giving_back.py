@@ -11,7 +11,7 @@ import pytest
 
 from faults import Underway, status
 from harness import wait_until
-from schedulers.ray_site import WORKERS
+from schedulers.ray_site import HEAD, WORKERS
 from schedulers.test_slurm_batch_host import words_of
 
 pytest.importorskip("ray")
@@ -182,6 +182,24 @@ def test_so_does_one_that_has_lost_its_roster_and_gives_a_host_up(lab, site, job
     underway.wait_for("epochs there", lambda: any(new.glob("*/*/epochs/*")))
     underway.save_more()
     underway.conclude()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="agents must start there")
+def test_so_does_one_whose_scratch_has_become_read_only(lab, site, job):
+    underway = Underway(lab, job)
+    underway.save_more()
+    underway.train.kill()
+    for ip in [*WORKERS, HEAD]:
+        site.cut_power(ip)
+    site.start_head()
+    script, prefix = f'mount --bind -o ro {site.scratch} {site.scratch} && exec "$@"', lab.prefix
+    lab.prefix = [*prefix, "unshare", "--mount", "sh", "-c", script, "-"]
+    for ip in WORKERS:
+        site.add_worker(ip)
+    lab.prefix = prefix
+    job.update(cluster={"scratch": str(lab.fresh("scratch"))}, training={"epochs": 1})
+    if "Read-only file system" in (said := lab.start("train", job).finish(code=None)):
+        pytest.fail(said)
 
 
 def test_train_outlives_its_client_of_ray_and_still_gives_the_machines_back(lab, site, job):

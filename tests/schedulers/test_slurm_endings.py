@@ -55,6 +55,16 @@ def test_a_copy_of_a_run_does_not_meet_the_originals_stores(lab, job):
     assert "wrote epoch 6" in lab.stratum("export", copy, "weights").stderr
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like an old image")
+def test_nor_does_one_whose_original_has_moved(lab, job):
+    lab.train(job)
+    copy = shutil.copytree(job.run, lab.fresh("copy"))
+    lab.train(job.update(training={"epochs": 12})).folder.rename(lab.fresh("moved"))
+    lab.start("predict", copy, "a.npy").finish(code=None)
+    if "wrote epoch 6" not in (said := lab.start("export", copy, "weights").finish(code=None)):
+        pytest.fail(said)
+
+
 def test_a_later_jobs_agents_do_not_train_on_where_a_killed_job_left_off(lab, job):
     """They are started here with no command, as if that were slow to say what the job is for."""
 

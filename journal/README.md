@@ -452,6 +452,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A notice left etcd with two members while a third caught up](bug-notice-leaves-two-members.md)
 - [A pipe in a backup hung commands](bug-pipe-in-a-backup.md)
 - [A redo trained through a lost epoch without saving it](bug-redo-skips-lost-epoch.md)
+- [A refusal did not say that `ulimit` had set the nodes' cap](bug-refusal-hides-the-shells-limit.md)
 - [A refused Python job replaced the run's module](bug-refused-python-job-replaces-the-module.md)
 - [A refused attach removed a live run's claim on its backup](bug-refused-attach-drops-the-claim.md)
 - [A refused command claimed the backup, or left half a restore](bug-refused-run-keeps-the-backup.md)

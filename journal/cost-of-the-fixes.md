@@ -20,5 +20,12 @@ The same was done again on a quiet host once every kept epoch had a third holder
 | f70ca5ab | 44.0, 46.7, 44.5 | 4,376, 4,032, 3,885 |
 | b526e1e2 | 47.0, 47.4, 45.7 | 4,021, 4,114, 3,937 |
 
+A third time, with the fixes for notices and for killed processes, all six again had that hash. The host made the first pair wait for processors, and f70ca5ab's second run less so.
+
+| commit | seconds an epoch, by turn |
+|---|---|
+| f70ca5ab | 47.9, 45.5, 46.4 |
+| a79d29d2 | 50.4, 49.0, 46.7 |
+
 That covers the third holder of each epoch, and the work that is done twice against a processor's slips.
 These have changed too, and have not been timed: int8 and int16, attention, widths that fill no register, saving learned embeddings, draws on edges, the evaluation of links, and import.

@@ -13,7 +13,7 @@ from torch_geometric.nn import RGCNConv
 import graphs
 import stratum
 from faults import Underway
-from harness import grid
+from harness import RATES, grid
 
 GRAPH = graphs.linked()
 LEAKY = np.hstack([GRAPH["edge_index"], GRAPH["test_edge_index"][:, :7]])
@@ -28,7 +28,7 @@ LEAKY = np.hstack([GRAPH["edge_index"], GRAPH["test_edge_index"][:, :7]])
 )
 def test_a_cluster_gives_the_reference_bits_within_its_plan(lab, shape, model, training):
     dataset = lab.dataset(graphs.without_features(GRAPH))
-    job = lab.job(dataset, model=model, training=training, **grid(*shape))
+    job = lab.job(dataset, model=model, training=training, **grid(*shape, **RATES))
     plan, run = json.loads(lab.stratum("plan", job, "--json").stdout), lab.train(job)
     assert run.history() == lab.reference(job).history()
     for event in run.events("epoch_saved"):

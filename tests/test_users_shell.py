@@ -26,6 +26,13 @@ def test_a_limit_on_address_space_is_met_or_named(lab):
     assert "ulimit -v" in lab.stratum("train", job.update(cluster={"memory": "5GB"}), code=3).stderr
 
 
+def test_a_refusal_names_the_limit_that_is_the_nodes_cap(lab):
+    job = lab.job(lab.dataset(graphs.messy()), model={"hidden_channels": 8192}, **grid(1, 1))
+    lab.prefix = ["prlimit", "--data=1000000000"]
+    said = lab.stratum("plan", job, code=3).stderr
+    assert "does not fit" in said and "ulimit -d" in said and "would fit" not in said
+
+
 def test_an_interrupt_as_a_command_starts_is_raised_and_stops_it(lab, monkeypatch):
     started, popen = [], subprocess.Popen
 

@@ -7,6 +7,7 @@ import torch
 from sklearn import metrics
 
 import stratum
+from harness import RATES
 
 VERTICES, COLUMNS = 6000, 3
 MEASURES = {
@@ -109,7 +110,8 @@ def test_areas_are_scikit_learns(tmp_path, spread, task):
     ],
 )
 def test_a_cluster_finds_the_same_within_its_plan(tmp_path, spread, task, partitions):
-    cluster, pin = {"nodes": partitions, "machines": 2}, {"partitions": partitions, "stages": 1}
+    cluster = {"nodes": partitions, "machines": 2} | RATES
+    pin = {"partitions": partitions, "stages": 1}
     job, _ = job_for(tmp_path, spread, task, cluster=cluster, pin=pin)
     plan, alone = job.plan(), job.reference(tmp_path / "alone").history[-1]
     for epoch in job.train(progress=False).history:

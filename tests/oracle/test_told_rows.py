@@ -8,6 +8,7 @@ from torch import nn
 
 import graphs
 from graphs import CLASSES, FEATURES
+from harness import RATES
 
 WIDE = 256
 
@@ -30,7 +31,9 @@ class Farthest(pyg.MessagePassing):
 @pytest.mark.filterwarnings("ignore::UserWarning")
 def test_they_have_room_and_stay_within_the_bound_on_bytes(bench):
     job = bench.job(Farthest, graphs.directed(600, 3000), epochs=1)
-    job = replace(job, cluster={"nodes": 2, "machines": 2}, pin={"partitions": 2, "stages": 1})
+    job = replace(
+        job, cluster={"nodes": 2, "machines": 2} | RATES, pin={"partitions": 2, "stages": 1}
+    )
     (epoch,) = job.train(progress=False).history
     assert 100 * 4 * WIDE < epoch.bytes_between_nodes <= job.plan().bytes_between_nodes
     assert epoch.weights_sha256 == job.reference(next(bench.places)).history[0].weights_sha256

@@ -19,6 +19,7 @@ from torch_geometric.utils import add_self_loops, degree, scatter, softmax
 import stratum
 import stratum.pyg
 from graphs import CLASSES, FEATURES
+from harness import RATES
 from oracle.checks import assert_same_training
 from oracle.modules import CASES
 from stratum.tracing.inputs import GraphShape
@@ -406,7 +407,7 @@ def test_a_built_in_model_traced_costs_and_learns_the_same(twins, built_in):
     traced, traced_loop = run(ours.to_pyg(epoch=0))
     for name, weights in ours.weights().items():
         np.testing.assert_allclose(traced.weights()[name], weights, atol=1e-6)
-    pin = {"cluster": {"nodes": 4, "machines": 2}, "pin": {"partitions": 2, "stages": 2}}
+    pin = {"cluster": {"nodes": 4, "machines": 2} | RATES, "pin": {"partitions": 2, "stages": 2}}
     jobs = [
         stratum.Job(it.job.dataset, it.job.run, it.job.model, **pin)
         for it in (ours_loop, traced_loop)

@@ -220,6 +220,12 @@ pub(crate) fn explain(search: &Search, closest: &Candidate) -> Result<Refused> {
     writeln!(text, "this job does not fit {nodes} of {}.", ByteSize(resources.cap_bytes))?;
     describe_memory(&mut text, closest, resources)?;
     describe_disk(&mut text, closest)?;
+    let is_the_cap = |(bytes, _): &(u64, _)| resources.host.is_some() && *bytes == resources.cap_bytes;
+    if let Some((_, name)) = stratum_base::memory_limits().find(is_the_cap)
+        && closest.cut.peak_node_bytes() > resources.cap_bytes
+    {
+        return Ok(Refused(format!("{text}A node may use no more than `{name}` allows. Raise that.")));
+    }
     let stand_in = search.graph.stand_in();
     let search = &Search { graph: stand_in.as_ref().unwrap_or(search.graph), ..*search };
     if search.programs.model.layers() > MOST_LAYERS_ADVISED {

@@ -56,7 +56,17 @@ After the later fixes for copies, requeues and `scratch`, their author ran these
 | triplets 97001, Slurm | before fc125207 | the batch host's agent and its loss, pre-emption, power, agents | 75 to 165 | 8.1 | 11 | 277 | held |
 | backed-up 97002, Ray | before fc125207 | the usual | 90 to 215 | 6.7 | 19 | 258 | held |
 
-The wait for twelve epochs held in 97001. It was not dealt in 95006, so it is untried on long epochs.
+The wait for twelve epochs held in 97001.
+
+The third record of clients' requests ran the audit at 7d20be7b. Seed 96010 held under Slurm. Seed 96011 **failed** under Ray, at a load near 500 with hanging disks: it did not recover from a blackout in time, and commands gave
+epoch 222 where the audit had seen that record on one machine only. Whether that epoch was saved is undecided.
+
+Both failed seeds were run again at bd1bcbd4, each on six cores, at a load of 45 to 60:
+
+| `--scenario`, seed | faults | minutes | dealt | epochs | verdict |
+|---|---|---|---|---|---|
+| long 95006, Slurm | cuts, the batch host's agent, the loss of an idle batch host | 9.7 | 6 | 133 | held, with the wait for twelve epochs |
+| grid 96011, Ray | the usual | 6.8 | 17 | 714 | held |
 
 Of group F's 14 scripts, 12 were right, both of F4 among them. F3 ran out of its 295 s twice, while its last upload was still under way, and was right the third time. F10 had no installed build of 075f0b3.
 

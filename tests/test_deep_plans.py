@@ -7,7 +7,7 @@ import re
 import pytest
 
 import graphs
-from harness import grid
+from harness import Lab, grid
 
 
 def deep_job(lab, layers: int):
@@ -51,3 +51,9 @@ def test_thousands_of_layers_are_planned_with_little_memory(lab):
     job.update(cluster={"memory": roomy - 5_000_000})
     limited = ["sh", "-c", 'ulimit -t 100 && exec "$@"', "sh", lab.binary]
     assert json.loads(lab.run(*limited, "plan", job, "--json").stdout)["peak_node_bytes"] < roomy
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes about a minute")
+def test_the_most_layers_that_a_job_may_have_are_planned_in_seconds(lab: Lab) -> None:
+    job = deep_job(lab, 10_000).update(cluster={"nodes": 4, "memory": "2GB"}, plan={"stages": 2})
+    lab.run("sh", "-c", 'ulimit -t 3 && exec "$@"', "sh", lab.binary, "plan", job)

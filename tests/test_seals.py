@@ -8,6 +8,7 @@ import pytest
 
 import graphs
 import stratum
+from harness import Lab
 from test_forged_descriptions import held_up, redescribe
 from test_names import COUNT, labelled, paired, trained
 from test_planted_data import FORGED
@@ -158,6 +159,13 @@ def test_no_run_begins_on_other_names_whose_seal_was_removed(lab):
     assert "names.json" in lab.stratum("train", lab.job(dataset, training=SHORT), code=2).stderr
     with pytest.raises(stratum.BadInputError, match=r"names\.json"):
         stratum.Dataset(dataset).ids()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its writer can rewrite all of it")
+def test_nor_on_other_names_that_pass_for_those_of_an_early_dataset(lab: Lab) -> None:
+    strip(dataset := paired(lab, range(1, COUNT + 1)).path)
+    rename(dataset, "ids.txt", range(COUNT, 0, -1))
+    lab.stratum("reference", lab.job(dataset, training=SHORT), "--run", "plain", code=2)
 
 
 @pytest.mark.parametrize("forgery", ["passed off as an early one", "sealed anew"])

@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 import pytest
 
 import graphs
-from harness import grid
+from harness import Lab, grid
 
 
 def open_to_others(folder: Path) -> set[Path]:
@@ -83,3 +83,13 @@ def test_credentials_that_were_replaced_open_nothing(lab):
     lab.stratum(*ask, job.run)
     shutil.copytree(leaked, (copy := lab.fresh("copy")) / "credentials")
     assert lab.start(*ask, copy).wait(60) != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing renews them in a live run")
+def test_a_runs_credentials_expire_within_ten_years(lab: Lab) -> None:
+    run = lab.train(lab.job(lab.dataset(graphs.directed()), training={"epochs": 0}, **grid(1, 1)))
+    (authority,) = ssl.create_default_context(
+        cafile=run.folder / "credentials/ca.pem"
+    ).get_ca_certs()
+    years = (ssl.cert_time_to_seconds(authority["notAfter"]) - time.time()) / (365 * 24 * 3600)
+    assert years < 10

@@ -146,6 +146,11 @@ def test_a_repeated_header_of_numbers_is_no_edge_among_numbers(lab):
     assert "may repeat the header" in warned(lab, *source("0,1 7,6 0,1 2,3"))[1]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is also a common edge")
+def test_nor_among_numbers_that_are_in_no_order(lab) -> None:
+    refused(lab, *ONLY_EDGES, saved(lab, "0,1\n7,6\n0,1\n2,3"), *NUMBERED)
+
+
 @pytest.mark.parametrize(
     ("row", "separator"),
     [("g{} g{} {{'weight': 1, 'year': 2}}", " "), ("g{};g{};0,5", ";"), ("A{}, J\tA{}, J", r"\t")],

@@ -273,6 +273,10 @@ def sorted_since_pandas_saved_it():
         pytest.param(
             VERTICES | {"label": cycled(1.0, 1.5, 2.0, 2.5)}, ".csv", id="codes on a scale"
         ),
+        pytest.param(
+            VERTICES | {"label": [888.0, *(at * 1.37 for at in ROWS[1:])]}, ".csv", id="own mark"
+        ),
+        pytest.param(VERTICES | {"label": cycled("A", "B", "A/B")}, ".csv", id="joined labels"),
         pytest.param(VERTICES | {"nr": [at * 7919 % 100_003 for at in ROWS]}, ".csv", id="sample"),
         pytest.param(sorted_since_pandas_saved_it(), ".parquet", id="sorted range index"),
         pytest.param(headless({"0": ["id", *ROWS]}), ".csv", id="first vertex called id"),

@@ -4,6 +4,7 @@ import builtins
 import contextvars
 import cProfile
 import ctypes
+import hashlib
 import importlib
 import io
 import logging
@@ -28,7 +29,7 @@ from torch import nn
 from torch.nn import functional as F
 
 import stratum
-from oracle.plain import around
+from oracle.plain import Bench, around
 from oracle.test_late_steps import CALLS, counting
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -288,3 +289,20 @@ def test_so_is_one_in_a_library(bench, monkeypatch, owner):
 
     monkeypatch.setattr(owner, "steps_taken", 0, raising=False)
     bench.assert_refused("steps_taken` changes", around(count))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only native code has it")
+def test_so_is_one_that_an_extension_keeps(bench: Bench) -> None:
+    steps, late = hashlib.sha256(), hashlib.sha256(b"." * 1000).digest()
+
+    def doubling_once(m, h, g):
+        steps.update(b".")
+        return 2 * h if steps.digest() == late else h
+
+    bench.assert_refused("changes|reaches outside", around(doubling_once))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="tracing and checking call it")
+def test_planning_prints_nothing_that_the_module_prints(bench: Bench, capsys) -> None:
+    bench.job(around(lambda m, h, g: (print("one more step"), h)[1])).plan()
+    assert "one more step" not in capsys.readouterr().out

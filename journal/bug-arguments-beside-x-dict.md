@@ -12,4 +12,6 @@ is in doubt, so other datasets keep their seals. Where no note exists, `guesses.
 
 **Left.** A dataset that an earlier version imported does not tell of its `node_id`.
 
+**Cost.** Some modules that trained are refused. A dataset that gets the new note has another seal when it is imported again, which takes `--replace`.
+
 **Test.** `tests/oracle/test_kinds_arguments.py`.

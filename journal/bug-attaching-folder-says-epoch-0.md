@@ -8,4 +8,6 @@
 
 **Fix.** `train` first leaves `attaching.json` in a folder that began so, and the latest epoch is in doubt until it has an assignment.
 
+**Cost.** `status` exits with 1 in such a folder until it has attached, and the folder has one more file.
+
 **Test.** `tests/test_identity.py::test_a_folder_that_has_yet_to_attach_vouches_for_no_epoch`

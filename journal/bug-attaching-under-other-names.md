@@ -8,4 +8,6 @@
 
 **Fix.** Attaching holds the dataset to the digests of names in the machines' assignment. An earlier release left none there, so its backup's names are used. Without a backup, such a run's names are lost with its folder, and nothing can be checked.
 
+**Cost.** A folder that attaches is refused if its dataset has other names.
+
 **Test.** `tests/test_imported_again.py::test_a_new_folder_does_not_attach_under_other_ids`, whose case of an earlier release is expected to fail.

@@ -8,4 +8,6 @@
 
 **Fix.** A round does not call the machines that the coordinator named as departed in the round before. They still count as silent. After a round that was left in doubt, and in the last, all are called.
 
+**Cost.** A departed machine that comes back is asked for its copies a round later.
+
 **Test.** `a_machine_that_is_spared_the_call_still_counts_as_silent` in `crates/archive/src/roll_call.rs`. The count of threads was taken by hand, and is now 2 after the same four replacements.

@@ -8,4 +8,6 @@
 
 **Fix.** Places are compared once links are followed, and their owner is checked. A run's folder is never a backup. A run lays its claim before it trains, and then lists the others, so two that start together cannot both win. A path that is not UTF-8 is refused, where it was changed in silence.
 
+**Cost.** `train` exits with 2 for such a `backup`, and a run writes its claim before it trains.
+
 **Test.** `test_identity.py::test_a_backup_that_can_never_work_is_refused`.

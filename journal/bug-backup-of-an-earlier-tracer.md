@@ -8,4 +8,6 @@
 
 **Fix.** The assignment carries the edition, and Python asks the backup for it and for the signature before it traces for a restore or a `from_run`. A backup that names none is of an earlier edition.
 
+**Cost.** The assignment has one more field, and Python reads the backup before it traces.
+
 **Test.** `tests/test_backup.py::test_a_module_is_restored_as_an_earlier_tracer_wrote_it`

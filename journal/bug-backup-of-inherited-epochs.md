@@ -8,4 +8,6 @@
 
 **Fix.** The keeper goes straight on to the latest epoch. While a backup has no good epoch from the last inherited one on, `status` gives it none and `verify` fails. `--from BACKUP` goes on from what it has.
 
+**Cost.** `verify` fails on a sound backup of a `--from` run until it has an epoch to go on from.
+
 **Test.** `tests/test_backup_damage.py::test_a_backup_with_only_older_inherited_epochs_does_not_pass_for_usable`. No test times the keeper's rest.

@@ -8,4 +8,6 @@
 
 **Fix.** Only the user's own backup, in the place that its job names, is trusted. A place that is left out gets the mark only if it has that run's epochs already.
 
+**Cost.** `predict` from a backup that is not in its job's place needs `--dataset` for a dataset in a bucket, unless the user has trained with that URL.
+
 **Test.** `test_identity.py::test_a_strangers_backup_and_folder_choose_no_place`.

@@ -8,4 +8,6 @@
 
 **Fix.** The assignment carries the digests of the files of names, and they stand in. Describing the run sooner would still have failed in an outage of the backup.
 
+**Cost.** The assignment has one more field, and a restore under other names is refused.
+
 **Test.** `tests/test_identity.py::test_a_dataset_with_other_ids_is_refused`

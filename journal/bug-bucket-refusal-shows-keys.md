@@ -8,4 +8,6 @@
 
 **Fix.** The transport keeps only a refusal's status and its `Code`, so no caller ever has the rest.
 
+**Cost.** Errors lose the server's own explanation.
+
 **Test.** `tests/test_bucket_settings.py::test_a_refusal_that_repeats_the_request_shows_no_key`

@@ -8,4 +8,6 @@
 
 **Fix.** While a machine is away and not named as gone, such a try fails, and the checks stay due for up to 10 minutes. The run trains on. At its end it waits 20 s. So a base that is really lost delays the later checks by that long, once.
 
+**Cost.** Later checks can wait for 10 minutes, and the run's end for 20 s.
+
 **Test.** `a_check_waits_for_its_holders_but_not_for_ever` in `crates/submit/src/checks.rs` tests the decision alone.

@@ -8,4 +8,6 @@
 
 **Fix.** SIGHUP does what SIGTERM does, unless it was ignored at the start, as under `nohup`. Where the log is behind, the metrics take the latest epoch's record.
 
+**Cost.** A script that relied on SIGHUP to kill `train` at once now waits for its orderly end.
+
 **Test.** `test_a_terminal_that_is_closed_in_a_stall_ends_the_log` and `test_the_metrics_of_a_run_whose_log_is_behind_are_the_latest` in `tests/test_true_answers.py`

@@ -8,4 +8,6 @@
 
 **Fix.** It also waits for local shards that are unreadable, or that make a whole copy and could not be fetched.
 
+**Cost.** A machine whose local shards cannot be read holds the collection up, and the machines stay reserved.
+
 **Test.** `keep.rs`, `a_machine_is_awaited_for_local_shards_that_may_yet_be_read`.

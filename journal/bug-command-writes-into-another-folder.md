@@ -8,4 +8,6 @@
 
 **Fix.** A command that locks a folder keeps it open, as does an emulated agent, and writes through that handle. Comparing inodes before each write was rejected, as a process can be suspended between the two. `train` and its emulated agents also end as soon as the path names anything else.
 
+**Cost.** Moving the folder of a run that trains ends its `train`.
+
 **Test.** `held.rs`, and `test_identity.py::test_a_suspended_train_leaves_a_new_run_of_the_same_path_alone`.

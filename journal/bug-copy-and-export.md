@@ -8,4 +8,6 @@
 
 **Fix.** A method that is named as a decoder is tried as one. Sparse rows are normalised in their own layout. The copy refuses what may be the run's graph if it cannot tell its reverses. A model lists `aliases`, which an export repeats.
 
+**Cost.** An export has a shared weight once for each of its names, so it can be larger. The copy refuses some graphs that it took.
+
 **Test.** `tests/oracle/test_trained_answers.py`. `tests/oracle/test_training_loops.py`.

@@ -9,6 +9,8 @@ commit log. [The guard on copies](bug-copy-shares-machines-and-backup.md) covere
 
 **Fix.** The guard covers `predict`, `verify --recompute` and Slurm. The user removes the copy's `credentials/`, as the manual already said for training.
 
+**Cost.** A copy needs its `credentials/` removed before it predicts or recomputes on real machines.
+
 **Test.** `tests/schedulers/test_slurm_endings.py::test_a_copy_of_a_run_does_not_meet_the_originals_stores`.
 
 **Not chosen.** Renewing the copy's credentials unasked would cut it off from the machines, should it be put back in the original's place.

@@ -9,4 +9,6 @@ latest epoch lost, and the advised `--redo-lost-epochs` went back to epoch 0.
 
 **Fix.** The move needs that epoch's record too, and every other kept epoch unless the machines are named as gone.
 
+**Cost.** Such a run cannot change its launcher until its machines answer or are named by `--gone`.
+
 **Test.** `tests/test_giving_back.py::test_a_run_whose_collection_was_cut_short_does_not_leave_its_machines`.

@@ -8,4 +8,6 @@
 
 **Fix.** `identity.json` says that the folder is being filled, before the backup is taken over. Until the assignment is written, every other command refuses the folder. A folder that holds no run never writes to a backup that has epochs, whatever credentials it has.
 
+**Cost.** A folder whose restore was cut off serves no command until that restore is repeated.
+
 **Test.** `test_identity.py::test_a_restore_that_is_cut_off_passes_for_no_run`.

@@ -8,4 +8,6 @@
 
 **Fix.** It hashes their ids, which takes 4 bytes a vertex while tables are read. Every dataset with drawn pairs gets another split and fingerprint, so an earlier build's is [protected](bug-import-replaces-older-dataset.md).
 
+**Cost.** The same seed draws another split of pairs than earlier releases did, and the draw takes 4 bytes a vertex.
+
 **Test.** `tests/test_tables_in_doubt.py::test_drawn_pairs_depend_on_their_ids_alone`

@@ -8,4 +8,6 @@
 
 **Fix.** After reading, import leaves out every edge between the ends of a held-out pair, whatever its table, type or direction, and warns with their number. Telling a reverse from another fact by how much two tables overlap would be a guess; a user who wants such edges gives a split of their own.
 
+**Cost.** A true edge of another type between the ends of a held-out pair is lost too, and such a source gives another dataset than before.
+
 **Test.** `tests/test_tables_in_doubt.py::test_no_other_table_shows_a_held_out_pair`

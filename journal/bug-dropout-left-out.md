@@ -8,4 +8,6 @@
 
 **Fix.** One test for replaced steps guards every rewritten layer, and both cases are refused. The check counts torch's draws against the trace's.
 
+**Cost.** Both kinds of module are refused, where they trained without their dropout.
+
 **Test.** `tests/oracle/test_closed_check.py`. `tests/oracle/test_kinds_arguments.py`.

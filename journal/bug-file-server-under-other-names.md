@@ -10,4 +10,6 @@
 
 A probe between machines was not built, as it needs a new exchange, and each would have to guess the others' paths. Exports in which no folder of the user's is common are still apart: for room if they are of one server, and also for copies if names and addresses differ.
 
+**Cost.** A small file stays in the user's folder on the server, and plans find less room where a disk was counted twice.
+
 **Test.** `tests/test_file_servers.py`, with two overlay mounts of one folder. No real NFS was tried.

@@ -8,4 +8,6 @@
 
 **Fix.** It is dropped only if this folder is a copy of that one, if the launcher allows no attaching, or if an earlier release wrote the backup. With no backup and no machine, nothing can tell the first folder.
 
+**Cost.** The first folder gives no latest epoch, and needs `--epoch`.
+
 **Test.** `test_a_folder_gives_no_latest_epoch_once_another_has_gone_on_with_its_run` in `tests/test_backup_claims.py`.

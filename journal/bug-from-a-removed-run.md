@@ -8,4 +8,6 @@
 
 **Fix.** The hash decides. The path counts only if no run can be read there.
 
+**Cost.** Repeating `--from` is refused once another run has taken the old one's path.
+
 **Test.** `test_identity.py::test_from_takes_all_kept_epochs_or_has_not_begun`.

@@ -8,4 +8,6 @@
 
 **Fix.** The list is mended, and the epochs come after planning. Under Slurm they must come first, so there the job may change until it has been assigned. A run that has inherited keeps the first weights that it has on record. A backup is gone on from at its newest epoch.
 
+**Cost.** `--from` refuses to turn RMSprop's momentum off, and a job that planning refuses has not begun, so `--from` must be repeated.
+
 **Test.** `test_identity.py`, the tests of `from` and of Python's job files.

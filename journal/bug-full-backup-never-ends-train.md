@@ -8,4 +8,6 @@
 
 **Fix.** The index leaves the surplus out, and only a copy that has really gone counts as progress. If the index cannot be written first, it is removed until it can be. Meanwhile `verify` cannot miss an epoch whose whole folder is lost, unless a restore needs it.
 
+**Cost.** A full backup can be without its index for a while.
+
 **Test.** `test_one_that_stays_full_is_sound_and_train_ends_with_a_warning` in `tests/test_full_backup.py`.

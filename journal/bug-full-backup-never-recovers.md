@@ -10,4 +10,6 @@
 stay, with their best and epoch 0, and the newest is read through first. The index is written afterwards, as there is no room before,
 so a `verify` in that moment misses old epochs. A bucket's quota is not recognised as a lack of room.
 
+**Cost.** A full backup is pruned before its next epoch has arrived, down to `keep_epochs`.
+
 **Test.** `tests/test_full_backup.py`.

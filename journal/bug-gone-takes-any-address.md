@@ -8,4 +8,6 @@
 
 **Fix.** It holds only for a run that is on Ray, or was when it last trained. There a mistyped address still passes, and the stall goes on naming the right one.
 
+**Cost.** Outside Ray, a script that gave `--gone` an address is refused.
+
 **Test.** The test of `--gone` in `tests/test_true_answers.py`.

@@ -8,4 +8,6 @@
 
 **Fix.** A round that lacks room removes every unfinished copy. It goes again at once only if something older than that round has gone, so the last round ends.
 
+**Cost.** The finished shards of a failed upload are sent again.
+
 **Test.** `test_half_copies_keep_no_backup_full` in `tests/test_full_backup.py`.

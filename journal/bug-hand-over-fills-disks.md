@@ -13,6 +13,6 @@ One whose disk breaks counts as lost, as before. `a_lone_spare_in_another_rack_h
 
 **Cost.** Such a run waits for a person, where it went on in one rack.
 
-**Failed attempts.** The first fix let such a spare fill up once it had taken a slot. The second dropped any disk that had refused a write from the hosts and racks, and a tester showed that a few seconds of a full disk then left kept epochs on one host.
+**Failed attempts.** The first fix let such a spare fill up once it had taken a slot. The second dropped any disk that had refused a write from the hosts and racks, and the testing of the fix showed that a few seconds of a full disk then left kept epochs on one host.
 
 **Test.** `a_full_disk_gives_older_epochs_to_machines_that_have_fewer` and the next two in `crates/simulation/tests/keeping.rs`.

@@ -10,4 +10,6 @@
 
 **What failed.** A word above a number was taken as proof too. The testing of the fixes showed that a first row with a cell such as `<0.1` was then lost in silence, so such a table is refused again.
 
+**Cost.** A sound header that is like its ids, with no such column, still needs `--header vertices`.
+
 **Test.** `test_a_header_that_is_like_its_ids_is_taken_if_the_table_shows_it` in `tests/test_tables_in_doubt.py`.

@@ -8,4 +8,6 @@
 
 **Fix.** The parent is made first, and removed again if the import leaves nothing. A mount point is refused at once. The lock is now on a file, which NFS shares among hosts as it does not a folder's.
 
+**Cost.** A mount point is refused as a dataset's place.
+
 **Test.** `tests/test_import_destinations.py::test_a_terminated_import_resumes_though_its_parent_was_made_since` and `test_a_mount_point_is_refused_at_once`

@@ -8,4 +8,6 @@
 
 **Fix.** Its manifest must have Stratum's checksum of the index, or else all four of a dataset's tables must be there.
 
+**Cost.** A dataset that has lost both its manifest's checksum and a table must be removed by hand.
+
 **Test.** `tests/test_import_destinations.py::test_another_programs_index_stays_and_a_damaged_dataset_is_replaced`

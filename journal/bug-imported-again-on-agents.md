@@ -8,4 +8,6 @@
 
 **Fix.** The run's record gains the flag from the new import, and nodes go by that record. Machines that are training without it get a new assignment.
 
+**Cost.** Nodes that are training start again once, under the new assignment.
+
 **Test.** `tests/test_imported_again.py::test_a_run_learns_of_rev_types_whichever_copy_its_nodes_read`.

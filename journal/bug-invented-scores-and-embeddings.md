@@ -38,3 +38,5 @@ The testing of that fix found that it took the root's matrix of `SAGEConv(projec
 **Fix.** A job that resumes or goes on from a run is warned, and is still held against torch. Its operations and bits are those that it began with.
 
 **Test.** `test_but_a_run_that_began_with_one_resumes_and_goes_on`, seen to fail without the fix, and `test_areas_take_no_second_softmax`. Runs of f70ca5ab itself resumed and went on to that release's bits.
+
+**Cost.** New runs with such decoders are refused, and a stored run gets corrected embeddings only by going on in a new one.

@@ -8,4 +8,6 @@
 
 **Fix.** It says that it is their last, and commands that have only those agents exit with 1.
 
+**Cost.** The assignment has one more field, and commands that reach only those agents need `--epoch`.
+
 **Test.** `tests/test_true_answers.py::test_agents_that_a_run_has_left_vouch_for_no_epoch`

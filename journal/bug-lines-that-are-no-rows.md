@@ -8,4 +8,6 @@
 
 **Fix.** Each is refused by name. A repeated header is not skipped, since in a graph of words it may be a row.
 
+**Cost.** A graph of words that has such a row needs `--header`, and a Matrix Market file must be converted.
+
 **Test.** `tests/test_tables_in_doubt.py::test_a_line_that_is_no_row_gives_no_vertex`

@@ -8,4 +8,6 @@
 
 **Fix.** The budget counts the text, the parsed lists and both copies (`Optimizer::listed_numbers`). A group copies only its own schedule, and the planner copies none.
 
+**Cost.** A job with long lists of rates needs a larger `memory`, so one that only just fitted is refused.
+
 **Test.** `test_listed_rates` in `tests/test_budgets.py`.

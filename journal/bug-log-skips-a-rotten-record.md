@@ -8,4 +8,6 @@
 
 **Fix.** Where a machine's records have a gap, the backup is asked for 3 s. With no backup, no copy of the record is left, and its loss and scores cannot be had again without training from a kept epoch.
 
+**Cost.** A gap in the records holds the log up for at most 3 s.
+
 **Test.** `test_the_log_skips_no_epoch_whose_old_record_has_rotted_on_every_machine` in `tests/test_lost_epochs.py`, whose case with no backup is expected to fail.

@@ -8,4 +8,6 @@
 
 **Fix.** The conversion refuses them too.
 
+**Cost.** A new refusal: the masked values must be filled first.
+
 **Test.** `tests/oracle/test_rivals.py::test_a_kinds_masked_features_are_refused`

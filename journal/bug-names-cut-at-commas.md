@@ -8,4 +8,6 @@
 
 **Fix.** `source/lists.rs` respects quotes and matches brackets. Text after `\"` is refused, and `--quotes escaped` reads it.
 
+**Cost.** Such a table gives other labels than before, and one with `\"` needs `--quotes escaped`.
+
 **Test.** `tests/test_tables_in_doubt.py::test_listed_names_keep_their_commas_and_brackets` and `test_quotes_after_a_backslash_garble_no_id`

@@ -10,4 +10,6 @@ Learned embeddings went to other vertices if one graph was arrays and the other 
 **Fix.** `Names::agreement` is the one comparison. Resuming needs every sort to be the same. A new graph needs those that the model reads to be the run's first names, or plain numbers.
 A dataset without ids has the ids 0, 1, 2 and so on. Renumbering was not built, since nodes would have to translate what they read.
 
+**Cost.** A new graph whose import numbered those names otherwise is refused, and must be imported again in the run's order.
+
 **Test.** `tests/oracle/test_new_graphs.py`.

@@ -11,6 +11,8 @@ that nobody ended.
 epoch saved between two of its turns. The command passes over epochs that a witness has logged, and the login machine shows all witnesses' lines.
 The audit no longer forgives 60 s without them.
 
+**Cost.** While the command is silent, machines write to the shared folder every 3 s.
+
 **Test.** `tests/schedulers/test_slurm_batch_host.py::test_epochs_are_logged_without_the_command`, and `an_epoch_that_a_witness_has_logged_is_not_logged_again_and_delays_no_stall`.
 
 **What failed.** At first a witness's last epoch could take the place of another's stall, which then waited a whole turn. The stall now goes after such lines.

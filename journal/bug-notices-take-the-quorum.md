@@ -6,7 +6,7 @@
 
 **Cause.** etcd never went below three members, and no change being due counted as a finished hand-over. An agent also trusted a dismissal of any age.
 
-**Fix.** If those that stay would have no quorum and nobody can take a vote, lost members are removed and then the leavers'. A member is called to see whether it runs: a tester showed that a leaver's lease outlives it, so that the first fix could remove the wrong one. Shrinking waits 2.5 s, in case all machines are leaving. A dismissal counts only if etcd and the coordinator were heard when the notice came, and an agent with no coordinator uses its whole notice.
+**Fix.** If those that stay would have no quorum and nobody can take a vote, lost members are removed and then the leavers'. A member is called to see whether it runs: the testing of the fix showed that a leaver's lease outlives it, so that the first fix could remove the wrong one. Shrinking waits 2.5 s, in case all machines are leaving. A dismissal counts only if etcd and the coordinator were heard when the notice came, and an agent with no coordinator uses its whole notice.
 
 **Cost.** Such leavers stay a few seconds longer, and etcd may have one member until machines join. If machines are shut down in turn and the last one's disk is then lost, the run needs `--new-etcd`, where the other two once had a quorum. [Both cannot be had](bug-last-machine-takes-etcd.md).
 

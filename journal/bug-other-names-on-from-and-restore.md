@@ -8,4 +8,6 @@
 
 **Fix.** Both use the comparison that resuming does, before they write anything.
 
+**Cost.** Both are refused on a dataset with other names, even if the renaming was meant.
+
 **Test.** `test_identity.py::test_a_dataset_with_other_ids_is_refused`.

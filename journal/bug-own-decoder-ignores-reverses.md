@@ -8,4 +8,6 @@
 
 **Fix.** Both filter in either order if the graph is undirected.
 
+**Cost.** Such ranks do not compare with earlier ones, so a run whose best epoch they choose seeks it afresh.
+
 **Test.** `tests/oracle/test_true_scores.py::test_an_own_decoder_leaves_out_known_pairs_in_either_order`.

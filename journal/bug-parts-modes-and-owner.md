@@ -8,4 +8,6 @@
 
 **Fix.** `private::Access` gives modes and adopts folders, whether they exist or not.
 
+**Cost.** `--parts` refuses another user's folder, and parts are as open as the umask says.
+
 **Test.** `tests/test_borrowed_runs.py::test_parts_follow_the_umask_and_go_to_no_strangers_folder`

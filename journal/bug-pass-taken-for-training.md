@@ -9,4 +9,6 @@ So it gave the last published epoch, as it does while nodes train.
 
 **Fix.** The coordinator's state says whether it is of a pass.
 
+**Cost.** The coordinator's state has one more field.
+
 **Test.** `a_pass_is_not_taken_for_training_by_a_command_that_knows_the_next_assignment` in `crates/protocol/tests/readers.rs`, and that seed.

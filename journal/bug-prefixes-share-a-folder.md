@@ -8,4 +8,6 @@
 
 **Fix.** The staging name is escaped, and the copy is made from the locked hidden folder. The cache's name also covers `names.json`, so each bucket's dataset is cached once more after the upgrade.
 
+**Cost.** Each dataset in a bucket is downloaded to the cache once more.
+
 **Test.** `tests/test_import_buckets.py::test_like_prefixes_share_no_folder_and_others_cannot_read_it` and `test_datasets_that_differ_only_in_names_share_no_cache`

@@ -15,4 +15,6 @@ Counting kills as strikes was weighed. It would end a run that only needs anothe
 
 **Limits.** A new coordinator counts anew, so 3 of 117 calls still said `training` while the agent on its machine was being killed. If kills are over 5 s apart, `status` says `training` in between, as an attached `train` says `resumed`.
 
+**Cost.** A sound machine whose processes are killed five times with no epoch saved loses its place, and the coordinator's state has more fields.
+
 **Tests.** `crates/simulation/tests/relapses.rs`.

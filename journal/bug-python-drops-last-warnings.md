@@ -8,4 +8,6 @@
 
 **Fix.** It passes the last warnings on, and after 30 s says that it waits.
 
+**Cost.** Leaving `train` waits for the whole collection, however long that takes.
+
 **Test.** `tests/test_true_answers.py::test_python_passes_on_the_warnings_of_a_command_that_it_stops`

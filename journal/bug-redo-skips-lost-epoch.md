@@ -10,6 +10,8 @@
 
 A first fix refused every such redo, which broke one that had worked.
 
+**Cost.** Some redos are refused until `save_every` or `eval_every` is set as the message says.
+
 **Test.** The three tests of a redo in `tests/test_keeping.py`.
 
 **Another `eval_every`.** The same testing then showed that records which were made again under another `eval_every` named another best than the log, whose own was removed.

@@ -8,4 +8,6 @@
 
 **Fix.** Downloads lie in scratch files with checksums, which the libraries read through `source/pieces.rs`. A file's checksum is compared as its last piece is read, before it can appear. Each request has the listed tag, or else the listed time.
 
+**Cost.** Downloads and uploads are checksummed once more, and a source that is overwritten meanwhile ends the import.
+
 **Test.** `tests/test_import_buckets.py::test_a_downloaded_piece_that_rots_in_scratch_is_not_imported`, the test before it, and `test_a_file_that_rots_before_its_upload_completes_no_dataset`

@@ -8,4 +8,6 @@
 
 **Fix.** A run has [an id of its own](run-identity.md). A folder whose run has ended is read without credentials.
 
+**Cost.** A run's folder has one more file, `identity.json`.
+
 **Test.** `test_identity.py::test_its_backup_outlives_new_credentials_and_a_move_and_is_no_copys`, `test_a_local_run_that_was_killed_moves_to_machines_and_needs_no_old_keys`, and `released/test_stored.py`, whose runs have no keys.

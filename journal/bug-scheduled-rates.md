@@ -8,4 +8,6 @@
 
 **Fix.** DistMult gets the list of a group at the default rate, or a scaled one, or is refused. The first rates must be what the scheduler itself gives.
 
+**Cost.** Such jobs get other bits, and Python refuses to resume their stored runs.
+
 **Test.** `tests/oracle/test_trained_answers.py`. `tests/oracle/test_training_loops.py`.

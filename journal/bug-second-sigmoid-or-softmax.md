@@ -8,4 +8,6 @@
 
 **Fix.** The check's test for probabilities also covers such decoders, and classes where an area is asked for. They are refused. A decoder with no exponential, shift or final clamp in it is not tested, since a cosine of positive rows is a sound logit.
 
+**Cost.** New runs of such modules are refused until they return logits.
+
 **Test.** `tests/oracle/test_trained_answers.py`. `tests/oracle/test_training_loops.py`.

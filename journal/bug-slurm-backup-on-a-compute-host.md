@@ -8,6 +8,8 @@
 
 **Fix.** The login machine claims the backup before it submits. A batch job that does not see that claim is refused before it trains.
 
+**Cost.** Such a job is refused only once it has waited in the queue.
+
 **Test.** `tests/schedulers/test_slurm_sites.py::test_so_is_a_backup`.
 
 **Not chosen.** A refusal before submitting cannot be right, since a login machine may export its own disk.

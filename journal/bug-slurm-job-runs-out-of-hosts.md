@@ -8,6 +8,8 @@
 
 **Fix.** A command whose run has lacked a spare or etcd's quorum for 50 s (10 s and twice `replace_after_seconds`) has the job queued again, if Slurm has taken a host from it. It waits for its own search for a smaller plan first.
 
+**Cost.** The job goes back into the queue, and gives up the hosts that it still had.
+
 **Test.** `tests/schedulers/test_slurm_batch_host.py::test_a_job_that_has_lost_more_hosts_than_it_can_bear_is_queued_again`, which failed before.
 
 **Not chosen.** Queueing the job again as soon as the spares are used up would trade a smaller plan for days in the queue.

@@ -8,4 +8,6 @@
 
 **Fix.** All three are refused. An empty part of plain text, as Spark writes, is warned of, as is `edge_weight.npy.gz`. An OGB folder's counts of vertices and edges are checked. Parquet files and zip archives that were joined with `cat` gave the rows of only one, and are refused too.
 
+**Cost.** Sources with such files are refused until those are removed or written again.
+
 **Test.** `tests/test_tables_in_doubt.py::test_a_part_with_no_bytes_is_accounted_for` and the three tests after it, and `test_files_with_footers_that_were_joined_are_refused`.

@@ -36,7 +36,7 @@ The audit had excused a failure during any fault. It now wants exit code 1, a st
 
 **The exception.** That call gave the log's last epoch as `epoch` with exit code 0, though the disks could have any number more. No exit code serves both the script, which wants 0, and a test that wants 1
 in the same state. But the state is right, and only the number could mislead. So the JSON now has `null` for `epoch` and `best` there, and the floor is in `doubt`. The words say "at least", as before.
-`test_status_gives_no_epoch_while_a_new_train_waits_for_machines_that_are_all_down` replaces the test of the exit code, with machines that are 20 epochs ahead of the log, and fails without the fix (seen).
+`test_status_is_in_doubt_while_a_new_train_waits_for_machines_that_are_all_down` replaces the test of the exit code, with machines that are 20 epochs ahead of the log, and fails without the fix (seen).
 The cost is that a script must expect `null`.
 
 **Tried again.** Python, the report and its metrics take no epoch from a `null`. The audit passed over one in a healthy run too, and now counts it as a refusal. `clients/client_check.py` compares

@@ -10,4 +10,6 @@
 
 **Left.** Python does not tell what a native function returns, so that is native code's state.
 
+**Cost.** A module that keeps a harmless count there must list it in `ignore_state`.
+
 **Test.** `test_a_count_in_an_object_that_a_library_returns_is_refused`, which was expected to fail.

@@ -10,4 +10,6 @@ If that word told of a commit that the lost coordinator had not passed on, a sec
 
 **Fix.** A call that is still in doubt goes on for 3 s after such a wait ends, within the same 9 or 20 s (`Deadline` in `archive/src/roll_call.rs`). `export` and `verify` share the call.
 
+**Cost.** A call that stays in doubt can take up to 3 s longer.
+
 **Test.** `a_call_outlasts_the_election_that_it_has_waited_for` there, and the test above, which is unchanged.

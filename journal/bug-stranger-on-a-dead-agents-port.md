@@ -1,6 +1,6 @@
 # A stranger on a dead agent's port made `status` fail (the fix was undone)
 
-**How it showed.** `test_status_gives_no_epoch_while_a_new_train_waits_for_machines_that_are_all_down` failed once under load, as `status` exited with 1.
+**How it showed.** `test_status_is_in_doubt_while_a_new_train_waits_for_machines_that_are_all_down` failed once under load, as `status` exited with 1.
 
 **Cause.** The run's folder was not kept, and two causes fit. `status` is sure of that stall only if every host refuses its call, so one other program on
 one old port was enough. That was forced, and gave the same words. Or the log had a stall of the first `train`, which the test took for the second's, and asked too soon.

@@ -23,4 +23,6 @@ The last column is model-labelled, from the columns' names and values.
 **No fix is possible** for two cases. A first vertex called `id` gives the very bytes of a clean table with a header. A range index that pyarrow has sorted since gives the columns and the note
 of a frame that was sorted first and then numbered. Only refusing the clean file too would catch either.
 
+**Cost.** The table's adopted rows show it: the tables with those columns now need an option.
+
 **Test.** `test_labels_with_a_second_reading_need_their_task` and the test after it, in `tests/test_tables_in_doubt.py`. The rest are expected to fail in `test_a_file_with_a_second_reading_is_doubted`.

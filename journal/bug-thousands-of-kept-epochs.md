@@ -8,6 +8,8 @@
 
 **Fix.** An agent works on at most 32 removals. A decision looks at the newest epochs, those that need work, and 64 more in turn. During a notice the first copy of each endangered epoch comes before any second, and machines fetch 32 at a time once the latest and the best are safe.
 
+**Cost.** A fault in an old epoch among thousands is acted on later, as it waits for its turn.
+
 **Test.** `an_agent_removes_a_few_copies_at_a_time` in `crates/protocol/tests/bounds.rs`, and `more_epochs_than_one_decision_looks_at_are_handed_over_and_removed` in `crates/simulation/tests/keeping.rs`.
 
 **Second copies.** Only first copies had been put before other work, so second ones took turns with all other repairs. The leavers' epochs are now ordered by how many copies stay, counted in one pass over the heartbeats.

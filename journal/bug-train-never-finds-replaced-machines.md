@@ -10,4 +10,6 @@
 
 **What remains.** A `train` at another address, as when `listen` names no port, is found only once one agent is started with `--join` to it.
 
+**Cost.** Agents pass on one more field, and keep calling the submitter's last address while the run is detached.
+
 **Test.** `test_train_finds_a_run_whose_machines_were_all_replaced_meanwhile` in `tests/test_unknown_newcomers.py`.

@@ -8,4 +8,6 @@
 
 **Fix.** Before any file appears, an import reserves the prefix for its dataset's digest with a conditional write, and it looks again before each file. A bucket cannot tell whether an import lives, so the reservation names content and not a process: the same dataset may always be completed. Each set of uploads has steps of its own.
 
+**Cost.** The bucket must support conditional writes, and each file takes one more request. A reservation that is abandoned keeps other datasets out until it is deleted.
+
 **Test.** `tests/test_import_buckets.py::test_of_two_imports_to_one_prefix_one_is_refused` and `test_one_of_two_leaders_makes_the_dataset`

@@ -8,6 +8,8 @@
 
 **Fix.** The readable shards count, and the unreadable one is fetched again where it lies. Until then it stays in the manifest, through additions and trims. A leaver waits while a copy that it cannot read may be needed.
 
+**Cost.** A machine with a copy that it cannot read may use all of its notice.
+
 **Test.** `an_unreadable_shard_is_restored_and_hides_no_other` and `a_leaver_waits_for_errors_of_reading_to_pass_if_its_copies_are_the_last` in `crates/simulation/tests/keeping.rs`.
 
 The first trial on four machines looked for two that share exactly one shard. With three holders of each, any two share two, so it can no longer be set up.

@@ -10,4 +10,6 @@
 
 **Not taken.** Raising the record's `kept_from`, as `--from` does, would have had the machines remove every restored epoch before the last gap.
 
+**Cost.** The assignment has one more field.
+
 **Test.** `tests/test_backup.py::test_a_restored_run_misses_only_the_epochs_that_its_backup_had`

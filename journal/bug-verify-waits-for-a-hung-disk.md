@@ -8,4 +8,6 @@
 
 **Fix.** The reader is watched, and gives up after 40 s in which it gets no further. The other two waits end after 120 s without progress.
 
+**Cost.** `verify` fails on a disk that stands still for 40 s, even if it would have recovered.
+
 **Test.** `tests/test_bounded_commands.py::test_verify_names_a_machine_whose_disk_hangs`

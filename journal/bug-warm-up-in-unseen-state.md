@@ -11,4 +11,6 @@
 **Left.** A count in an object that only a library's call returns, and native code's state, cannot be reached. A function outside the module that scores its embeddings cannot be seen either.
 Requiring `decoder` to be named would refuse every documented job that leaves it out, and would still not see the function.
 
+**Cost.** Planning reads through every array that the module reaches, however large, and such modules are refused.
+
 **Test.** `tests/oracle/test_trained_answers.py`.

@@ -8,4 +8,6 @@
 
 **Fix.** The piece has vertices in no split if the dataset has. `guesses.py` gives torch other labels outside `train_mask`, also with moved weights, and refuses the module if any output changes.
 
+**Cost.** The check calls the module a few more times, and such modules are refused.
+
 **Test.** `tests/oracle/test_closed_check.py`.

@@ -13,4 +13,6 @@ since each report sees one run. `test_runs_of_one_name_are_told_apart_in_the_met
 
 **Not changed.** A sound `sbatch`, `scratch` or `listen` with no launcher gives a warning and trains. The results are right, and users drop `launcher` to try a cluster's job at home, which the last release allowed.
 
+**Cost.** Scripts with such a name or such a `listen` are refused.
+
 **Test.** `test_a_name_that_no_machine_had_is_not_given_up` and `test_a_senseless_listen_is_refused_with_any_launcher` in `tests/test_true_answers.py`

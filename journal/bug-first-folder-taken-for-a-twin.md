@@ -6,7 +6,7 @@
 
 **Cause.** The backup's word was dropped whenever its last writer was another folder that is still there. That is meant for a folder and its copy.
 
-**Fix.** It is dropped only if this folder is a copy of that one, if the launcher allows no attaching, or if an earlier release wrote the backup. With no backup and no machine, nothing can tell the first folder.
+**Fix.** It is dropped only if this folder is a copy of that one, if the launcher allows no attaching, or if an earlier release wrote the backup. For a run with no backup, see [the note of the last trainer](bug-first-folder-with-no-backup.md).
 
 **Cost.** The first folder gives no latest epoch, and needs `--epoch`.
 

@@ -11,3 +11,5 @@
 **Test.** `tests/oracle/test_rivals.py::test_known_reverses_are_left_out_beside_rev_types`.
 
 **Cost.** A stored dataset must be imported again to gain this, and then has another seal.
+
+**What stays.** An earlier release's dataset keeps its low scores, with a warning. Only import sorts all edges against their reverses, and a guess from the types' names would leave true rivals out. `test_an_older_dataset_scores_links_beside_rev_types_as_a_new_one` in `tests/test_imported_again.py` is expected to fail.

@@ -3,6 +3,8 @@
 import json
 import shutil
 
+import pytest
+
 import graphs
 from faults import Underway, status
 from harness import Job, Lab, grid, held_port, wait_until
@@ -83,6 +85,28 @@ def test_a_folder_gives_no_latest_epoch_once_another_has_gone_on_with_its_run(la
         train.finish()
         end(*agents)
     assert "older than its backup" in lab.stratum("export", job.run, "weights", code=1).stderr
+
+
+UNTOLD = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing can tell it")
+
+
+@pytest.mark.parametrize("home", ["same", pytest.param("other", marks=UNTOLD)])
+def test_nor_does_it_with_no_backup(lab: Lab, home: str) -> None:
+    lab.environment["XDG_STATE_HOME"] = str(lab.folder / "same")
+    with held_port() as address:
+        job = job_by_hand(lab).update(cluster={"listen": address})
+        agents = join(lab, job, train := lab.start("train", job), "ab")
+        train.finish()
+        copy, later = shutil.copytree(job.run, lab.fresh("copy")), successor(lab, job, 9)
+        shutil.copytree(job.run.folder / "credentials", later.run.folder / "credentials")
+        lab.stratum("train", later, env={"XDG_STATE_HOME": str(lab.folder / home)})
+        end(*agents)
+    assert [status(lab, it)["epoch"] for it in (later.run, copy)] == [9, 6]
+    lab.stratum("export", job.run, "weights", "--epoch", 6)
+    said = (export := lab.start("export", job.run, "latest")).finish(code=None)
+    if export.returncode == 0:
+        pytest.fail("the first folder gives epoch 6 as the latest")
+    assert f"gone on from {later.run.folder}" in said
 
 
 def test_predict_leaves_the_backup_to_the_folder_that_has_gone_on(lab: Lab) -> None:

@@ -120,14 +120,27 @@ def test_an_older_epoch_that_a_backup_has_lost_is_left_out_and_never_missed(lab)
     assert "epoch 2 has 0" in lab.stratum("verify", new.run, code=1).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="epoch 0 is never given up")
-def test_nor_is_its_epoch_0(lab):
-    old = lab.job(lab.dataset(graphs.messy()), training={"backup": "backup"}, **grid(2, 1))
-    lab.train(old)
-    shutil.rmtree(*lab.folder.glob("backup/*/epochs/000000-*"))
-    new = successor(lab, old, 7, training={"backup": None})
-    lab.start("train", new, "--from", "backup").finish(code=None)
+@pytest.mark.parametrize("lost", [0, 2], ids=["epoch 0", "the best"])
+def test_nor_is_its_epoch_0_or_its_best(lab, lost):
+    training = {"backup": "backup", "eval_every": 2, "keep_epochs": 2}
+    tables = {"training": training, "optimizer": {"lr": 0.0}, **grid(2, 1)}
+    lab.train(old := lab.job(lab.dataset(graphs.messy()), **tables))
+    shutil.rmtree(*lab.folder.glob(f"backup/*/epochs/{lost:06}-*"))
+    new = successor(lab, old, 7, training={"backup": "second"})
+    assert f"lacks epoch {lost}" in lab.stratum("train", new, "--from", "backup").stderr
+    for place in (new.run, "second"):
+        lab.stratum("verify", place)
+    assert not status(lab, new.run)["backup"].get("error")
+
+    shutil.rmtree(new.run.folder)
+    said = lab.stratum("train", new.update(training={"epochs": 8}), "--redo-lost-epochs").stderr
+    assert "is lost" not in said and "not completed" not in said
     lab.stratum("verify", new.run)
+    other = 2 - lost
+    for copy in list(lab.folder.glob(f"**/epochs/{other:06}*")):
+        shutil.rmtree(copy)
+    assert f"epoch {other} has 0" in lab.stratum("verify", new.run, code=1).stderr
+    assert f"epoch {other} is missing" in lab.stratum("verify", "second", code=1).stderr
 
 
 def test_a_kill_halfway_loses_nothing(lab):

@@ -1,6 +1,7 @@
 """A dataset that is imported again may keep its fingerprint, and yet say other things."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 import torch
@@ -19,7 +20,9 @@ from test_seals import strip
 pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
 
 
-def test_a_run_learns_of_rev_types_whichever_copy_its_nodes_read(lab: Lab, monkeypatch) -> None:
+@pytest.fixture
+def imports(lab: Lab, monkeypatch) -> tuple[Path, Path]:
+    """A graph with `rev_` types, as an earlier release imported it and as this one does."""
     monkeypatch.setenv("STRATUM_BIN", str(lab.binary))
     torch.manual_seed(0)
     graph = HeteroData(gene={"x": torch.randn(30, 4)}, drug={"x": torch.randn(3, 4)})
@@ -31,7 +34,20 @@ def test_a_run_learns_of_rev_types_whichever_copy_its_nodes_read(lab: Lab, monke
     new = stratum.Dataset.from_pyg(graph, lab.fresh("data")).path
     strip(old := shutil.copytree(new, lab.fresh("data")))
     redescribe(old, lambda it: it["pairs"].pop("symmetric_but_for_types"))
+    return old, new
 
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only import looks for them")
+def test_an_older_dataset_scores_links_beside_rev_types_as_a_new_one(lab: Lab, imports) -> None:
+    runs = [lab.reference(lab.job(it, training={"epochs": 1, "eval_every": 1})) for it in imports]
+    old, new = (run.events("epoch_saved")[-1]["val_score"] for run in runs)
+    assert old <= new
+    if old < new:
+        pytest.fail("known reverses are ranked as rivals")
+
+
+def test_a_run_learns_of_rev_types_whichever_copy_its_nodes_read(lab: Lab, imports) -> None:
+    old, new = imports
     job = lab.job(old, training={"eval_every": 1}, **grid(2, 1))
     for epochs, dataset in enumerate([old, new, old], 1):
         lab.train(job.update(dataset=str(dataset), training={"epochs": epochs}))

@@ -36,6 +36,8 @@ pub struct Collection {
     pub commit_log: CommitLog,
     /// An epoch that is known to be committed. Nothing less will do.
     pub at_least: Epoch,
+    /// The kept epochs that the run began without.
+    pub never_had: BTreeSet<Epoch>,
 }
 
 /// What came of a collection.
@@ -108,6 +110,7 @@ impl Collection {
         let wanted = latest.clone().checked_up_to(self.folder.state()?.cleared());
         // One log may lack a record that another has.
         let kept = logs.flat_map(|log| log.since(0)).filter(|record| wanted.keeps(record.epoch));
+        let kept = kept.filter(|record| !self.never_had.contains(&record.epoch));
         let kept = BTreeMap::from_iter(kept.map(|record| (record.epoch, record)));
         let stores = self.folder.kept().map(|(_, path)| store_at(path));
         stores.iter().try_for_each(|store| disk::create_private(&store.0.root))?;
@@ -333,7 +336,8 @@ fn a_machine_is_awaited_for_local_shards_that_may_yet_be_read() -> Result<()> {
         stratum_cluster::net::Client::new(stratum_wire::Credentials::create(&scratch.path().join("keys"))?);
     let (name, agent) = (Machine::from("a"), Holder::Agent(client.into(), ([127, 0, 0, 1], 0).into()));
     let (folder, agents) = (RunFolder(scratch.path().into()), [(name.clone(), agent.clone())].into());
-    let collection = Collection { folder, agents, commit_log: CommitLog::default(), at_least: 0 };
+    let (commit_log, at_least, never_had) = Default::default();
+    let collection = Collection { folder, agents, commit_log, at_least, never_had };
     let of_stages = |stages| LocalState::Good(LocalShards::among(4, &vec![Checksum::default(); stages], [0]));
     let is_awaited = |state| {
         let contents = Contents { local: [(4, state)].into(), ..Contents::default() };

@@ -6,6 +6,7 @@ pub mod backup;
 mod export;
 mod in_place;
 mod keep;
+mod last_trainer;
 mod local_shards;
 mod predecessor;
 mod roll_call;
@@ -48,6 +49,7 @@ pub use self::export::export;
 pub use self::export::{digest_of, latest_saved, record_of};
 pub use self::in_place::HeldShard;
 pub use self::keep::{Collected, Collection, mend_kept, records_from};
+pub use self::last_trainer::note_trainer;
 pub use self::local_shards::complete_local_shards;
 pub use self::predecessor::Predecessor;
 use self::roll_call::{Calls, Deadline, RollCall};
@@ -124,7 +126,7 @@ pub struct Archive {
     vantage: Vantage,
     /// Records that only a silent machine's mirror has.
     unheard: Vec<Record>,
-    /// What the backup says against a folder that passes for whole.
+    /// What the backup or the user's notes say against a folder that passes for whole.
     outdated: Option<String>,
     /// The latest saved epoch.
     pub saved: Saved,
@@ -137,18 +139,20 @@ impl Archive {
             let mut workers = answers.run().into_iter().flat_map(|run| &run.placement);
             calls.awaited.is_empty() && workers.all(|it| answers.asked.contains(it))
         })
-        .map(Self::held_to_backup)
+        .map(Self::held_to_witnesses)
     }
 
-    /// A folder that has come back from an old image has no machine to say so.
-    fn held_to_backup(mut self) -> Self {
+    /// A folder that has come back from an old image, or from which the run has moved on, may have no machine to say so.
+    fn held_to_witnesses(mut self) -> Self {
         let is_alone = self.is_whole && self.follower.is_none();
-        self.outdated = self.assignment.as_ref().filter(|_| is_alone).and_then(|it| {
+        let assignment = self.assignment.as_ref().filter(|_| is_alone);
+        let by_backup = assignment.and_then(|it| {
             let (job, folder) = (&it.subject.job, &self.folder);
             let location =
                 job.training.backup.as_ref().filter(|it| places::may_read(places::BACKUP, it, folder))?;
             backup::shows_outdated(location, folder).filter(|_| !backup::is_of_a_twin(location, folder, job))
         });
+        self.outdated = by_backup.or_else(|| last_trainer::shows_outdated(&self.folder, assignment?));
         self.saved = Saved::new(self.saved.epoch(), self.saved.is_latest() && self.outdated.is_none());
         self
     }

@@ -28,6 +28,8 @@ pub struct Predecessor {
     wanted: Epoch,
     /// The epoch that was named, if any.
     named: Option<Epoch>,
+    /// [`Inherited::lost`].
+    lost: BTreeSet<Epoch>,
     /// The new job.
     subject: Subject,
 }
@@ -55,7 +57,7 @@ impl Predecessor {
         };
         let last = saved_record(&archive, epoch)?;
         archive.verdicts().require_trusted(last.epoch)?;
-        Ok(Self { place, archive, last, wanted, named, subject: subject.clone() })
+        Ok(Self { place, archive, last, wanted, named, lost: BTreeSet::new(), subject: subject.clone() })
     }
 
     /// Its `names.json`.
@@ -69,7 +71,12 @@ impl Predecessor {
     /// What the new run remembers of it. It is final only once the epochs are copied.
     pub fn inherited(&self) -> Inherited {
         let Record { epoch, weights_sha256, .. } = self.last.clone();
-        Inherited { run: self.place.run.display().to_string(), epoch, weights_sha256 }
+        Inherited {
+            run: self.place.run.display().to_string(),
+            epoch,
+            weights_sha256,
+            lost: self.lost.clone(),
+        }
     }
 
     /// Copies the last epoch, and returns its best if that was copied too.
@@ -151,6 +158,8 @@ impl Predecessor {
         {
             copy(epoch)?;
         }
+        self.lost =
+            &[0].into_iter().chain(last.keeping().bests()).collect::<BTreeSet<_>>() - &store.list()?;
         (last.kept_from, last.unchecked) = (oldest, None);
         let mut next = 0;
         while next < last.first_epoch() {

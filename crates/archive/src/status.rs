@@ -145,7 +145,7 @@ impl Status {
 pub fn status(place: &Place) -> Result<Status> {
     let mut archive = match Archive::open_until(place, has_heard_the_workers) {
         Err(error) => return awaiting_first_job(place).ok_or(error),
-        Ok(archive) => archive.held_to_backup(),
+        Ok(archive) => archive.held_to_witnesses(),
     };
     // A stall may have been told meanwhile.
     if archive.follower.is_some() && !archive.silent.is_empty() {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use stratum_base::timeouts::STORE_SCAN;
+use stratum_cluster::assignment::Subject;
 use stratum_cluster::net::Query;
 use stratum_cluster::run_folder::JOB;
 use stratum_job::{Job, Launcher};
@@ -86,10 +87,12 @@ fn read_through(place: &Place, archive: &Archive) -> Result<Option<Verification>
         .iter()
         .map(|record| examine(record, &contents, |it| promise.holders.contains(it)));
     let best = commit_log.get(saved).and_then(Record::best_epoch).filter(|&best| keeps(best));
-    let restored = archive.assignment.as_ref().and_then(|it| it.standing().subject.restored.as_ref());
+    let subject = archive.assignment.as_ref().map(|it| &it.standing().subject);
+    let restored = subject.and_then(|it| it.restored.as_ref());
+    let never_had = subject.map(Subject::never_had).unwrap_or_default();
     let is_given_up = |Finding { epoch, good, bad, .. }: &Finding| {
-        (good.is_empty() && bad.is_empty() && best != Some(*epoch))
-            && restored.is_some_and(|it| it.has_given_up(*epoch))
+        let is_a_gap = best != Some(*epoch) && restored.is_some_and(|it| it.has_given_up(*epoch));
+        good.is_empty() && bad.is_empty() && (is_a_gap || never_had.contains(epoch))
     };
     let is_due = |it: &Finding| it.epoch <= saved && keeps(it.epoch) && !is_given_up(it);
     // An epoch that is committed may not be saved yet.

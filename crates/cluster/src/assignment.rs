@@ -17,9 +17,9 @@ use stratum_model::{Model, Optimizer, Tape, shard};
 use stratum_node::control::Task;
 use stratum_plan::{Plan, Program, Workload};
 use stratum_planner::{Planned, Resources};
-use stratum_protocol::backup::Restored;
+use stratum_protocol::backup::{Restored, prerequisites};
 use stratum_protocol::store::Checksum;
-use stratum_protocol::{AssignmentId, Epoch, Goal, Leeway, Machine, RunSpec, RunState, Training};
+use stratum_protocol::{AssignmentId, Epoch, Goal, Leeway, Machine, Record, RunSpec, RunState, Training};
 
 use crate::arithmetic::Arithmetic;
 use crate::identity::{Lineage, RunId};
@@ -78,6 +78,9 @@ pub struct Inherited {
     pub epoch: Epoch,
     /// Identifies that epoch's weights.
     pub weights_sha256: String,
+    /// Epoch 0 and the best, if the other run had lost them. Nothing of this run misses them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost: BTreeSet<Epoch>,
 }
 
 /// A bundled etcd, as the submitter founded it. Only etcd itself knows who its members are since.
@@ -176,6 +179,17 @@ impl Subject {
     /// The last epoch that the run has not trained itself.
     pub fn inherited_epoch(&self) -> Epoch {
         self.inherited.as_ref().map_or(0, |it| it.epoch)
+    }
+
+    /// [`Inherited::lost`].
+    pub fn never_had(&self) -> BTreeSet<Epoch> {
+        self.inherited.as_ref().map(|it| it.lost.clone()).unwrap_or_default()
+    }
+
+    /// The [`prerequisites`] of `record` in this run's backup.
+    pub fn needs_beside(&self, record: &Record) -> Vec<Epoch> {
+        let (needed, lost) = (prerequisites(record, self.inherited.is_some()), self.never_had());
+        needed.into_iter().filter(|epoch| !lost.contains(epoch)).collect()
     }
 
     /// To train it.

@@ -83,11 +83,17 @@ pub fn remember(notes: &[Note], folder: &RunFolder) {
 }
 
 fn home_of_notes() -> Option<PathBuf> {
-    let named = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from);
-    let mut states = named.into_iter().chain(std::env::home_dir().map(|home| home.join(".local/state")));
-    Some(states.find(|it| it.is_absolute())?.join("stratum/places"))
+    in_state_home("places")
 }
 
-fn digest(value: &impl Serialize) -> String {
+/// The folder `name` among those that Stratum has in the user's home.
+pub fn in_state_home(name: &str) -> Option<PathBuf> {
+    let named = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from);
+    let mut states = named.into_iter().chain(std::env::home_dir().map(|home| home.join(".local/state")));
+    Some(states.find(|it| it.is_absolute())?.join("stratum").join(name))
+}
+
+/// Stands for `value` in a note, or in its name.
+pub fn digest(value: &impl Serialize) -> String {
     format!("{:x}", Sha256::digest(serde_json::to_vec(value).unwrap_or_default()))
 }

@@ -139,6 +139,7 @@ impl Session<'_> {
             agents: BTreeMap::from_iter(agents),
             commit_log: self.monitor.as_ref().map(|it| it.commit_log().clone()).unwrap_or_default(),
             at_least: theirs.fold(self.folder.announced()?, Epoch::max),
+            never_had: self.assignment().subject.never_had(),
         };
         let (former_hosts, gone) = (self.former_hosts(), self.given_up.clone());
         let thread = background("collect", move || -> Result<_> {
@@ -167,9 +168,9 @@ impl Session<'_> {
 
 /// Before a run moves to another launcher, or another `scratch` under Ray: stops the machines that it has, collects from them, and lets them go.
 pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery, user: &User) -> Result<()> {
-    let Some((id, earlier)) = folder.assignment()?.map(|it| (it.spec.id, it.subject.job)) else {
-        return Ok(());
-    };
+    let Some(assignment) = folder.assignment()? else { return Ok(()) };
+    let (id, never_had, earlier) =
+        (assignment.spec.id, assignment.subject.never_had(), assignment.subject.job);
     let launcher = earlier.cluster.launcher;
     // Ray's machines keep the folder that they began with, and former hosts are searched only in the job's.
     let moves_scratch = [launcher, job.cluster.launcher] == [Launcher::Ray; 2]
@@ -183,7 +184,7 @@ pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery
     let has_machines = [ROSTER, RAY].iter().any(|it| folder.path(it).exists());
     if let Some(scratch) =
         earlier.cluster.scratch.as_ref().filter(|_| moves_scratch && has_machines && !is_given_up)
-        && places::distrust(&earlier, folder, user).cluster.scratch.is_none()
+        && places::noted(&earlier, folder).cluster.scratch.is_none()
     {
         bad_input!(
             "the run's folder says that its machines have their epochs in {}. If you trust that, run the job with that \
@@ -207,7 +208,8 @@ pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery
     let is_gone = archive.silent.iter().all(|machine| recovery.gone.contains(&machine.to_string()));
     let silent = Vec::from_iter(archive.silent.iter().map(|machine| machine.as_str())).join(",");
     let (saved, is_remote) = (archive.saved.epoch(), archive.is_remote());
-    let lacking = if is_remote || saved == 0 { Vec::new() } else { uncollected(folder, saved) };
+    let mut lacking = if is_remote || saved == 0 { Vec::new() } else { uncollected(folder, saved) };
+    lacking.retain(|epoch| !never_had.contains(epoch));
     let obstacle = if lacking.contains(&saved) {
         Some((format!("saved epoch {saved} is only on them, and none of them answers"), REDO.into()))
     } else if !lacking.is_empty() && !is_gone {

@@ -450,7 +450,12 @@ impl Run<'_> {
         };
         assignment.spec.goal = goal;
         self.session.name_others(&mut assignment);
-        self.begin(assignment, prediction, recovery)
+        let saved = self.session.statuses.values().filter_map(|it| it.heartbeat.saved).max();
+        self.begin(assignment, prediction, recovery)?;
+        if saved < Some(subject.job.training.epochs) {
+            stratum_archive::note_trainer(&self.session.folder, self.session.assignment().spec.id);
+        }
+        Ok(())
     }
 
     /// Logs a change of plan that the machines have made by themselves, unless the run's folder has that assignment.

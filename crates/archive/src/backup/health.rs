@@ -14,7 +14,6 @@ use stratum_cluster::places;
 use stratum_cluster::process::within;
 use stratum_cluster::run_folder::BACKUP;
 use stratum_job::Job;
-use stratum_protocol::backup::prerequisites;
 use stratum_protocol::store::{Reading, is_verdict};
 use stratum_protocol::{Epoch, Machine};
 
@@ -117,7 +116,7 @@ impl Backup {
             outcome.map_err(|error| _ = flaw.get_or_insert(lack(*epoch, &error))).is_ok()
         };
         let newest = self.epochs().into_iter().rev().find(&mut is_good);
-        self.needs(newest, subject.inherited.is_some()).iter().for_each(|epoch| _ = is_good(epoch));
+        self.needs(newest, &subject).iter().for_each(|epoch| _ = is_good(epoch));
         match newest.and_then(|it| too_old(it, &subject)) {
             Some(why) => (None, flaw.or(Some(why))),
             None => (newest, flaw),
@@ -137,26 +136,26 @@ impl Backup {
     }
 
     /// The epochs that a run needs beside `epoch`, to go on from it.
-    fn needs(&self, epoch: Option<Epoch>, has_inherited: bool) -> Vec<Epoch> {
+    fn needs(&self, epoch: Option<Epoch>, subject: &Subject) -> Vec<Epoch> {
         let copy = epoch.and_then(|it| self.copy_of(it).ok());
-        copy.map_or(Vec::new(), |(_, it)| prerequisites(&it.record, has_inherited))
+        copy.map_or(Vec::new(), |(_, it)| subject.needs_beside(&it.record))
     }
 
     /// The epochs that it should have. One that the index has passed over is being pruned.
-    fn due(&self, has_inherited: bool) -> BTreeSet<Epoch> {
+    fn due(&self, subject: &Subject) -> BTreeSet<Epoch> {
         let is_due = |epoch: &Epoch| {
             self.index.as_ref().is_none_or(|it| it.contains(epoch) || it.last() < Some(epoch))
         };
-        self.epochs().into_iter().filter(is_due).chain(self.needs(self.newest(), has_inherited)).collect()
+        self.epochs().into_iter().filter(is_due).chain(self.needs(self.newest(), subject)).collect()
     }
 
     /// Reads all of it through. Gives nothing if all that it had was pruned meanwhile.
     pub(crate) fn verify(&self) -> Result<Option<Verification>> {
         let assignment = self.description()?.assignment;
-        let has_inherited = assignment.subject.inherited.is_some();
+        let subject = &assignment.subject;
         let checked =
-            Vec::from_iter(self.due(has_inherited).into_iter().map(|it| (it, self.check(it, &|| Ok(())))));
-        let still_due = Self::open(self.location())?.due(has_inherited);
+            Vec::from_iter(self.due(subject).into_iter().map(|it| (it, self.check(it, &|| Ok(())))));
+        let still_due = Self::open(self.location())?.due(subject);
         let (mut findings, mut problems, mut unchecked) = (Vec::new(), Vec::new(), Vec::new());
         for (epoch, outcome) in
             checked.into_iter().filter(|(epoch, it)| it.is_ok() || still_due.contains(epoch))

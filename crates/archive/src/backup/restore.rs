@@ -6,7 +6,7 @@ use stratum_cluster::assignment::Assignment;
 use stratum_cluster::disk::{self, Folder, store_at};
 use stratum_cluster::run_folder::{ASSIGNMENT, JOB, KEPT, NAMES, RunFolder};
 use stratum_cluster::run_state::{Filing, FolderState};
-use stratum_protocol::backup::{Restored, prerequisites};
+use stratum_protocol::backup::Restored;
 use stratum_protocol::store::{Reading, Store};
 use stratum_protocol::{Epoch, Goal, RunSpec, listed};
 
@@ -28,7 +28,7 @@ impl Backup {
         }
         let store = store_at(folder.path(KEPT));
         let newest = self.copy_into(&store, &is_wanted)?;
-        let needed = prerequisites(&self.copy_of(newest)?.1.record, assignment.subject.inherited.is_some());
+        let needed = assignment.subject.needs_beside(&self.copy_of(newest)?.1.record);
         for epoch in needed.into_iter().filter(|&it| is_wanted(it) && store.manifest(it).is_err()) {
             let which = if epoch == 0 { "first" } else { "best" };
             warn(format_args!("the run's {which} epoch, {epoch}, is lost unless a machine still has it"));

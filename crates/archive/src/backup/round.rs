@@ -16,7 +16,7 @@ use stratum_cluster::disk::{self, Folder, store_at};
 use stratum_cluster::net::Query;
 use stratum_cluster::run_folder::{NAMES, RunFolder};
 use stratum_protocol::agent::Wanted;
-use stratum_protocol::backup::{keeping, prerequisites};
+use stratum_protocol::backup::keeping;
 use stratum_protocol::store::{Manifest, Store, is_verdict};
 use stratum_protocol::{CommitLog, Epoch, Machine, Record, Review};
 
@@ -196,7 +196,8 @@ impl Round<'_, '_> {
         // A run that has finished keeps what it did, though `keep_epochs` is lowered.
         let saved = self.all.recorded.since(0).iter().map(|it| it.epoch).collect();
         let asked = keeping(&Record { kept_from: newest.epoch, ..newest.clone() }, self.keep(), &saved);
-        let is_wanted = |&epoch: &Epoch| newest.keeps(epoch) && asked.keeps(epoch);
+        let lost = self.assignment.subject.never_had();
+        let is_wanted = |&epoch: &Epoch| newest.keeps(epoch) && asked.keeps(epoch) && !lost.contains(&epoch);
         for epoch in self.review(&newest).lacking.into_iter().filter(is_wanted).filter(may_be_held) {
             is_done &= began.elapsed() < ROUND;
             if began.elapsed() < ROUND {
@@ -237,7 +238,7 @@ impl Round<'_, '_> {
     }
 
     fn lacking_for(&mut self, record: &Record) -> Vec<Epoch> {
-        let needed = prerequisites(record, self.assignment.subject.inherited.is_some());
+        let needed = self.assignment.subject.needs_beside(record);
         needed.into_iter().filter(|&epoch| !self.is_good(epoch)).collect()
     }
 

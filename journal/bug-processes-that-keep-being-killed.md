@@ -13,7 +13,7 @@ A machine with five kills over `replace_after_seconds` is overdue like a silent 
 
 Counting kills as strikes was weighed. It would end a run that only needs another machine, and an agent that is killed forgets its count.
 
-**Limits.** A new coordinator counts anew, so 3 of 117 calls still said `training` while the agent on its machine was being killed. If kills are over 5 s apart, `status` says `training` in between, as an attached `train` says `resumed`.
+**Limits.** A new coordinator counts anew, so 3 of 117 calls still said `training` while the agent on its machine was being killed. That has [a fix of its own](bug-elected-agent-keeps-being-killed.md). If kills are over 5 s apart, `status` says `training` in between, as an attached `train` says `resumed`.
 
 **Cost.** A sound machine whose processes are killed five times with no epoch saved loses its place, and the coordinator's state has more fields.
 

@@ -165,7 +165,7 @@ Up to three runs shared four cores, at a load of 25 to 290 on 32.
 - **The reference could not keep up with `quarter`,** at 38 s an epoch, and was ended after 16. Until a run on one node had taken its place, the checker called all later bits wrong for want of anything to compare.
   That run has the reference's hashes and losses for those 16 epochs, and the audited run's for all 88. `quarter` now starts such a run by itself. Its nodes reached 283 MB under caps of 322 and 324.
 - **Flipped bits.** Of 32 in `quarter`, 21 were caught and 11 were harmless. Of 23 in small jobs, 9 were caught and 14 were harmless. One, in a sender's graph, was first laid to the machine that received the sums,
-  and 0.1 s later to the right one. It has no test, since it depends on which node speaks first.
+  and 0.1 s later to the right one. It depends on [which node speaks first](bug-flipped-graph-laid-to-the-receiver.md).
 - **A spare from the other rack** raised the bytes between racks from at most 14.6 MB an epoch to 28.5, where the plan says 16.0 at most. The run kept that placement for up to 104 epochs, until another fault moved it.
 
 The tests that P228 to P244 name were run on 119a9460 too, but for P239's, and passed.

@@ -24,13 +24,16 @@ def give_notice(lab, agents: dict, names: str) -> None:
         shutil.rmtree(lab.folder / name)
 
 
-@pytest.mark.parametrize("is_attached", [True, False])
-def test_two_of_three_machines_leave_and_etcd_keeps_its_quorum(lab, is_attached):
+@pytest.mark.parametrize("train", ["stays", "is gone", "leaves last"])
+def test_two_of_three_machines_leave_and_etcd_keeps_its_quorum(lab, train):
     site = Site(lab)
     address = site.agent_address("c")
-    if not is_attached:
+    if train == "is gone":
         site.underway.train.kill()
     give_notice(lab, site.agents, "ab")
+    if train == "leaves last":
+        site.underway.train.terminate()
+        site.underway.train.wait()
     (ledger,) = lab.folder.glob("c/*/ledger")
     saved = ledger.read_bytes().count(b"\n")
     for name in "de":

@@ -21,7 +21,7 @@ use stratum_protocol::agent::{DiskEvent, DiskWork, Wanted};
 use stratum_protocol::store::Store;
 use stratum_protocol::{AssignmentId, Heartbeat, Machine, Part, listed};
 use stratum_supply::TileCache;
-use stratum_wire::Credentials;
+use stratum_wire::{Credentials, Needless};
 
 use crate::Options;
 use crate::checks::Checks;
@@ -48,6 +48,8 @@ pub struct AgentContext {
     pub client: Client,
     /// For new checkpoints. It soon gives up on a silent connection, and so finds a healed network at once.
     pub fetcher: Client,
+    /// See [`Agent::sources`](stratum_protocol::Agent::sources). With none given, any holder is waited for.
+    pub sources: Mutex<Option<BTreeSet<Machine>>>,
     pub etcd: Participant,
     pub store: Store<Folder>,
     pub outbox: Outbox,
@@ -173,14 +175,26 @@ impl AgentContext {
         address.ok_or(ErrorKind::HostUnreachable.into())
     }
 
+    /// Holds once `holder` is late with an answer, and no order names it any more.
+    fn once_dropped(self: &Arc<Self>, holder: &Machine) -> Needless {
+        let (context, holder) = (self.clone(), holder.clone());
+        Arc::new(move || {
+            let is_dropped = lock(&context.sources).as_ref().is_some_and(|it| !it.contains(&holder));
+            is_dropped
+                && context.address_of(Some(&holder)).is_ok_and(|it| context.client.silence_of(it) >= LATE)
+        })
+    }
+
     /// Asks a machine, or else the submitter, for a part of an epoch.
-    pub fn ask_for(&self, holder: Option<&Machine>, query: Query) -> io::Result<Vec<u8>> {
+    pub fn ask_for(self: &Arc<Self>, holder: Option<&Machine>, query: Query) -> io::Result<Vec<u8>> {
         let holder = holder.filter(|name| name.as_str() != SUBMITTER);
         let is_fresh =
             matches!(query, Query::Epoch(Wanted::FreshShard(..)) | Query::Ranges(ShardFile::Fresh(..), _));
         let client = if is_fresh { &self.fetcher } else { &self.client };
+        let is_of_a_copy = !is_fresh && !matches!(query, Query::Epoch(Wanted::Records(_)));
+        let needless = holder.filter(|_| is_of_a_copy).map(|holder| self.once_dropped(holder));
         let query = holder.into_iter().fold(query, Query::to);
-        let ask = || client.bytes(self.address_of(holder)?, &query);
+        let ask = || client.bytes_unless(self.address_of(holder)?, &query, needless.as_ref());
         // One more try for a piece costs less than fetching the whole checkpoint again.
         let answer =
             ask().or_else(|error| if error.kind() == ErrorKind::TimedOut { ask() } else { Err(error) });

@@ -258,12 +258,15 @@ impl Loop {
             context.address_of(Some(machine)).map(|address| context.fetcher.silence_of(address))
         };
         self.agent.watch_sources(now, |machine| silence_of(machine).unwrap_or_default());
+        let mut sources = self.agent.sources(now);
         for (&address, (_, follow)) in self.submitters.iter().filter(|(_, (heard, _))| now < *heard + LATE) {
             if let Some(inheritance) = &follow.inheritance {
                 context.note_submitter(address);
                 self.agent.inherit(now, inheritance);
+                sources = None;
             }
         }
+        *lock(&context.sources) = sources;
         let lacks_tiles = self.agent.run().is_some_and(|run| self.spare_tiles.keep(context, run));
         self.agent.on_tiles(!lock(&context.tiles_held).is_empty(), lacks_tiles);
         let works = self.agent.decide(now);

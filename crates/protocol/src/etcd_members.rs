@@ -242,10 +242,10 @@ mod tests {
         assert_eq!(with_a_spare("leaver-gone"), ["Remove(leaver-gone)", "AddLearner(d)", "Promote(d)"]);
     }
 
-    /// A known issue. The submitter takes a leaver's vote, and is then needed for the quorum.
+    /// A known issue. The submitter takes a leaver's vote, and one that is killed cannot give it back.
     #[test]
     #[should_panic(expected = "it needs the submitter")]
-    fn the_last_machine_has_a_quorum_once_the_submitter_has_gone_too() {
+    fn the_last_machine_has_a_quorum_once_the_submitter_has_been_killed() {
         let steps = changes(&["leaver1", "leaver2", "c", "submitter"], &["leaver1", "leaver2", "c"]);
         assert_eq!(steps, ["Remove(leaver1)", "Remove(leaver2)"], "it needs the submitter");
     }

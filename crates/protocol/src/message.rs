@@ -333,6 +333,9 @@ pub struct RunState {
     /// Set while work keeps being lost, for a listener that has not seen each loss.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub relapse: Option<Stall>,
+    /// Why an earlier coordinator gave the nodes up, until this one does so too or a command asks for another try.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_failure: Option<Stall>,
     /// Machines that are due to be replaced, while there is no spare.
     pub overdue: Vec<Machine>,
     /// Those of them whose processes keep being killed.
@@ -411,6 +414,19 @@ impl Source {
                 .filter_map(|(_, it)| if let Origin::Outbox(machine, ..) = it { Some(machine) } else { None })
                 .collect(),
             _ => Vec::new(),
+        }
+    }
+
+    /// The machines whose stores it reads.
+    pub fn holders(&self) -> Vec<&Machine> {
+        match self {
+            Self::Submitter | Self::Outboxes(_) => Vec::new(),
+            Self::Copies(holders) => holders.iter().collect(),
+            Self::Local(stages) => stages.iter().flat_map(|(_, holders)| holders).collect(),
+            Self::Spread(Spread { origins, .. }) => origins
+                .iter()
+                .flat_map(|(_, it)| if let Origin::Copies(holders) = it { &holders[..] } else { &[] })
+                .collect(),
         }
     }
 

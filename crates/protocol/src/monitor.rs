@@ -762,8 +762,20 @@ impl Monitor {
         let failures = placed.filter(|it| it.nodes == NodesState::Preparing).flat_map(|it| &it.failures);
         let failing = failures.filter(|failure| failure.strikes > 0).map(|failure| failure.stall.clone());
         let causes = monitor.lasting_causes().into_iter().chain(obstacle).chain(failing);
-        let relapse = || monitor.run.as_ref()?.relapse.clone();
-        (phase, Stall::merge(causes.collect()).or_else(|| monitor.standstill(STANDSTILL)).or_else(relapse))
+        let stall = Stall::merge(causes.collect()).or_else(|| monitor.standstill(STANDSTILL));
+        match (stall, monitor.run.as_deref()) {
+            (Some(stall), _) => (phase, Some(stall)),
+            (None, Some(RunState { earlier_failure: Some(why), .. })) => (Phase::Failed, Some(why.clone())),
+            (None, Some(run)) => (phase, run.relapse.clone()),
+            (None, None) => (phase, monitor.blackout()),
+        }
+    }
+
+    /// Agents that have all restarted cannot say whether the run goes on, until a coordinator has read etcd.
+    fn blackout(&self) -> Option<Stall> {
+        let heartbeats = || self.detector.present().map(|(_, it)| it);
+        (heartbeats().all(|it| it.first_generation.is_none()) && heartbeats().any(|it| it.stored.known > 0))
+            .then(|| Stall::new(Cause::Machine, "the machines have restarted, and have no coordinator yet"))
     }
 }
 

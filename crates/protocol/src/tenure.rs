@@ -1,7 +1,9 @@
 //! When the elected machine gives way. A lease needs only calls out, so it says nothing of whether the machine's
 //! coordinator can be called, or runs at all.
 
-use stratum_base::timeouts::{LATE, SILENCE};
+use std::time::Duration;
+
+use stratum_base::timeouts::{LATE, REPLACE_AFTER, SILENCE};
 
 use crate::Time;
 
@@ -38,6 +40,14 @@ impl Tenure {
             (self.resigned_at, self.resignations) = (Some(now), self.resignations + 1);
         }
         resigns
+    }
+
+    /// Whether an agent gives up the key that its machine's last agent has left, which had taken it over likewise and
+    /// then `lived` only so long. Its coordinator would die as soon, and never count that against the machine.
+    pub fn renounces(&mut self, now: Time, lived: Duration) -> bool {
+        let renounces = lived < REPLACE_AFTER;
+        self.resigned_at = renounces.then_some(now).or(self.resigned_at);
+        renounces
     }
 
     /// Whether it stands for election. Having resigned, it lets the others go first.

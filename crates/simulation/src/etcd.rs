@@ -30,6 +30,8 @@ pub struct Etcd {
     pub has_no_fence: bool,
     /// Who leads, and under which machine's lease.
     pub leader: Option<(Leader, Machine)>,
+    /// When that agent took the key over from an earlier one of its machine, if it did.
+    taken_over_at: Option<Time>,
     /// When each lease ends.
     leases: BTreeMap<Machine, Time>,
     /// Whether each machine last said that it hears no coordinator.
@@ -60,9 +62,18 @@ impl Etcd {
     ) -> Option<Leader> {
         self.leases.insert(machine.clone(), now + SILENCE);
         self.is_unled.insert(machine.clone(), is_unled);
-        self.leader.take_if(|(_, leading)| leading == machine);
+        let own = self.leader.take_if(|(_, leading)| leading == machine).map(|(leader, _)| leader);
+        if self.leader.is_none() && own != candidate {
+            self.taken_over_at = own.map(|_| now);
+        }
         self.leader = self.leader.take().or(candidate.map(|candidate| (candidate, machine.clone())));
         self.leader.as_ref().map(|&(leader, _)| leader)
+    }
+
+    /// For how long the key has been held by an earlier agent of this one's host, if that had taken it over likewise.
+    pub fn held_by_restarted(&self, now: Time, (host, agent): Leader) -> Option<Time> {
+        let is_earlier = self.leader.as_ref().is_some_and(|(it, _)| it.0 == host && it.1 != agent);
+        self.taken_over_at.filter(|_| is_earlier).map(|at| now - at)
     }
 
     pub fn following(&self, is_waiting: bool) -> Following {

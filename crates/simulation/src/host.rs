@@ -147,6 +147,9 @@ impl World {
             let following =
                 (up.leader == Some((index, up.id))).then(|| etcd.following(up.agent.waits_for_a_machine()));
             up.tenure.resigns(time, following);
+            if let Some(lived) = etcd.held_by_restarted(now, (index, up.id)) {
+                up.tenure.renounces(time, lived);
+            }
             let candidate = up.tenure.stands(time).then_some((index, up.id));
             (up.leader, up.renew_at) =
                 (etcd.renew(now, name, up.agent.is_unled(time), candidate), now + HEARTBEAT);

@@ -149,6 +149,11 @@ impl World {
         self.etcd.data.commit.records.last().map_or(0, |record| record.epoch)
     }
 
+    /// The host that has the leader's key.
+    pub fn elected(&self) -> Option<usize> {
+        self.etcd.leader.as_ref().map(|&((host, _), _)| host)
+    }
+
     /// Why the run has failed, if the first host has been told so.
     pub fn failure(&self) -> Option<Stall> {
         self.hosts[0].up.as_ref()?.agent.run().filter(|run| run.phase == Phase::Failed)?.obstacle.clone()
@@ -179,6 +184,15 @@ impl World {
         node.leave();
         let event =
             NodeEvent::Failed { generation: Some(generation), cause, peer, reason: "it was told to".into() };
+        up.agent.on_node(up.clock.read(self.now), id, event);
+    }
+
+    /// The first node of `host` finds a flipped bit in its graph, as it looks once its generation has failed.
+    pub fn find_flipped_bit(&mut self, host: usize) {
+        let Some(up) = &mut self.hosts[host].up else { return };
+        let Some(&id) = up.nodes.keys().next() else { return };
+        let reason = "the graph changed in memory".into();
+        let event = NodeEvent::Failed { generation: None, cause: Cause::Corrupt, peer: None, reason };
         up.agent.on_node(up.clock.read(self.now), id, event);
     }
 

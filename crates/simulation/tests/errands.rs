@@ -181,30 +181,51 @@ fn so_does_one_that_keeps_damaging_what_it_receives() -> Outcome {
     })
 }
 
-/// A known issue. A new coordinator first gives a `train` the time to ask for another try.
+/// A known issue. The receiver finds that a sum is wrong, and only then does the sender look at its graph.
 #[test]
-#[should_panic(expected = "is called training")]
-fn a_failed_run_is_not_called_training_after_a_blackout() {
+#[should_panic(expected = "it is laid to the receiver")]
+fn a_flipped_bit_in_a_senders_graph_is_laid_to_the_sender() {
     let mut world = training(Setup { epoch: 4 * SECOND, ..Setup::default() }).unwrap();
+    let (receiver, sender, before) = (1, 2, world.transcript().len());
+    world.fail_node(receiver, Cause::Corrupt, Some(sender));
+    world.run(STEP).unwrap();
+    world.find_flipped_bit(sender);
+    world.run(SECOND).unwrap();
+    let told = &world.transcript()[before..];
+    assert!(told.iter().any(|it| it.contains("on m2")), "the sender is never named: {told:?}");
+    assert!(told[0].contains("on m2"), "it is laid to the receiver: {told:?}");
+}
+
+/// A run whose nodes have kept failing for `cause`, with no `train` there.
+fn failed_unattended(cause: Cause) -> Result<World, String> {
+    let mut world = training(Setup { epoch: 4 * SECOND, ..Setup::default() })?;
     world.kill_train();
     for _ in 0..600 {
-        world.fail_node(1, Cause::Process, None);
-        world.run(STEP).unwrap();
+        world.fail_node(1, cause, None);
+        world.run(STEP)?;
     }
-    world.suffer(Blackout, SECOND).unwrap();
-    world.run(3 * SECOND).unwrap();
-    assert!(world.status().is_some(), "it is called training");
+    Ok(world)
+}
+
+#[test]
+fn a_failed_run_is_not_called_training_after_a_blackout() -> Outcome {
+    for fault in [Blackout, KillCoordinator, PowerLoss(0)] {
+        let mut world = failed_unattended(Cause::Process)?;
+        let failure = world.failure();
+        world.suffer(fault, SECOND)?;
+        for step in 0..100 {
+            assert!(world.status().is_some(), "it is called training at step {step} after {fault:?}");
+            assert!(step < 30 || world.status() == failure, "{:?} after {fault:?}", world.status());
+            world.run(STEP)?;
+        }
+    }
+    Ok(())
 }
 
 #[test]
 fn a_run_that_has_failed_with_no_train_stays_so_until_one_comes() -> Outcome {
     for cause in [Cause::Diverged, Cause::Process] {
-        let mut world = training(Setup { epoch: 4 * SECOND, ..Setup::default() })?;
-        world.kill_train();
-        for _ in 0..600 {
-            world.fail_node(1, cause, None);
-            world.run(STEP)?;
-        }
+        let mut world = failed_unattended(cause)?;
         let starts = world.starts();
         for fault in [KillCoordinator, PowerLoss(0), Blackout] {
             world.suffer(fault, 7 * SECOND)?;

@@ -79,3 +79,42 @@ fn kills_between_which_epochs_are_saved_cost_no_slot() -> Outcome {
     assert_eq!((world.placed(), world.status()), (vec![0, 1, 2], None));
     Ok(())
 }
+
+#[test]
+fn nor_is_the_coordinators_own_machine_spared() -> Outcome {
+    for tenths in [10, 20, 40] {
+        let setup = Setup { machines: 3, spares: 1, epoch: 2 * SILENCE, ..Setup::default() };
+        let mut world = World::new(setup);
+        world.run_to_epoch(2)?;
+        world.kill_train();
+        let (victim, mut passed) = (world.elected().ok_or("nobody is elected")?, Duration::ZERO);
+        while world.placed().contains(&victim) {
+            assert!(
+                passed < 2 * REPLACE_AFTER,
+                "no spare takes over from an agent that lives for {tenths} steps"
+            );
+            world.suffer(PowerLoss(victim), Duration::ZERO)?;
+            for _ in 0..tenths {
+                world.run(STEP)?;
+                passed += STEP;
+                let is_due = passed > 4 * tenths * STEP + LATE && world.placed().contains(&victim);
+                assert!(!is_due || world.status().is_some(), "it says that the run trains after {passed:?}");
+            }
+        }
+        world.restart_train();
+        world.run_to_epoch(world.committed() + 2)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_elected_machine_that_restarts_now_and_then_stays_elected() -> Outcome {
+    let mut world = training(Setup::default())?;
+    let elected = world.elected();
+    for _ in 0..3 {
+        world.suffer(PowerLoss(elected.ok_or("nobody is elected")?), Duration::ZERO)?;
+        world.run(REPLACE_AFTER + LATE)?;
+        assert_eq!(world.elected(), elected);
+    }
+    Ok(())
+}

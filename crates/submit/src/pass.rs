@@ -94,18 +94,15 @@ pub fn borrow_machines<'a>(
         // The run has ended with no command, or one that was cut short before Ray had the machines back.
         let is_uncollected = !session.folder.state()?.has_ended || session.folder.path(RAY).exists();
         let found = session.find_cluster(&job, false)?;
-        let runs = session.statuses.values().filter_map(|status| status.heartbeat.run.as_ref());
-        let has_failed = runs.max_by_key(|run| run.version()).is_some_and(|run| run.phase == Phase::Failed);
-        let is_training =
-            !has_failed && found.assignment.as_ref().is_some_and(|theirs| is_wanted(theirs, &session.folder));
-        ensure!(
-            !(found.is_live && is_training),
-            "the machines are still training this run; wait for it, or stop it first"
-        );
-        if let Some(theirs) =
-            found.assignment.as_ref().filter(|it| has_failed && is_wanted(it, &session.folder))
-        {
-            session.log_failure(theirs.clone())?;
+        if let Some(theirs) = found.assignment.as_ref().filter(|it| is_wanted(it, &session.folder)) {
+            let has_failed = session.has_failed(theirs, found.is_live)?;
+            ensure!(
+                has_failed || !found.is_live,
+                "the machines are still training this run; wait for it, or stop it first"
+            );
+            if has_failed {
+                session.log_failure(theirs.clone())?;
+            }
         }
         // To complete the backup claims it. Only Ray's machines go with this command, so that it cannot wait.
         if is_uncollected
@@ -127,6 +124,22 @@ pub fn borrow_machines<'a>(
 }
 
 impl Session<'_> {
+    /// Whether the machines have given the run up. After a blackout, it takes a new coordinator some seconds to say so.
+    fn has_failed(&mut self, theirs: &Assignment, is_live: bool) -> Result<bool> {
+        let newest = |session: &Self| {
+            let runs = session.statuses.values().filter_map(|status| status.heartbeat.run.clone());
+            runs.max_by_key(|run| run.version())
+        };
+        let is_known = |session: &Self| newest(session).is_some_and(|run| run.earlier_failure.is_none());
+        self.linger(REPLACE_AFTER, |session| {
+            !is_live || is_known(session) || session.user.has_interrupted()
+        })?;
+        self.heed_user()?;
+        let Some(run) = newest(self).filter(|run| run.phase == Phase::Failed) else { return Ok(false) };
+        self.placed = (theirs.spec.id, run.placement.clone());
+        Ok(true)
+    }
+
     /// Completes the log of a run that has failed with no command attached. The machines forget why at their next assignment.
     fn log_failure(&mut self, theirs: Assignment) -> Result<()> {
         let log = Log::open(&self.folder.path(EVENTS))?;

@@ -18,7 +18,7 @@ use stratum_agent::supervisor::{Ending, supervise};
 use stratum_archive::ALIEN;
 use stratum_archive::backup::Progress;
 use stratum_base::progress::{self, Pace};
-use stratum_base::timeouts::{HEARTBEAT, LATE, OUT_OF_TOUCH, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, LATE, OUT_OF_TOUCH, REPLACE_AFTER, SILENCE};
 use stratum_base::{BadInput, lock, warn};
 use stratum_cluster::assignment::{Assignment, Cluster, Subject};
 use stratum_cluster::disk;
@@ -693,6 +693,20 @@ impl<'a> Session<'a> {
     pub fn await_rest(&mut self, patience: Duration) -> Result<bool> {
         let is_over = |session: &Self| session.monitor.as_ref().is_some_and(Monitor::is_over);
         self.linger(patience, is_over).map(|()| is_over(self))
+    }
+
+    /// If notices have left the machines no quorum without this command, it leaves as they did, and etcd shrinks.
+    pub fn hand_over_vote(&mut self) -> Result<()> {
+        let is_needed =
+            |session: &Self| session.etcd.as_ref().is_some_and(|etcd| etcd.state().needs_submitter());
+        let has_etcd = self.renewed.1.is_some_and(|renewed| self.clock.now() < renewed + SILENCE);
+        let mut runs = self.statuses.values().filter_map(|status| status.heartbeat.run.as_ref());
+        if runs.any(|run| !run.leaving.is_empty() || !run.left.is_empty()) && has_etcd && is_needed(self) {
+            self.user.note("handing this command's vote in etcd over to the machines that stay");
+            self.etcd.iter().for_each(|etcd| etcd.state().is_leaving = true);
+            self.linger(REPLACE_AFTER, |session| !is_needed(session))?;
+        }
+        Ok(())
     }
 
     /// Pumps until `is_over`, for at most `patience`.

@@ -610,6 +610,7 @@ impl Run<'_> {
         let assignment = self.session.assignment();
         let launcher = assignment.subject.job.cluster.launcher;
         if launcher.outlives_the_command() && !self.session.user.stop.load(Ordering::Relaxed) {
+            self.session.hand_over_vote()?;
             return Err(anyhow!(
                 "interrupted; the machines go on training, and the same command follows them again"
             ));

@@ -27,7 +27,7 @@ pub use channel::{Channel, Mark};
 pub use connector::{is_this_host, keep_connected};
 pub use credentials::{Credentials, PemFiles, SERVER_NAME};
 pub use frame::{FRAME_OVERHEAD_BYTES, Incoming, Outgoing};
-pub use link::Link;
+pub use link::{Link, Needless};
 pub use listener::Listener;
 pub use loan::Loan;
 pub use tls::has_refused_another_version;

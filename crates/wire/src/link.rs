@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use rustix::event::PollFlags;
@@ -13,6 +13,9 @@ use crate::connection::{Connection, Interest, unless_blocked, wait};
 use crate::frame::invalid;
 use crate::handshake::Dial;
 use crate::{Credentials, Incoming, Outgoing};
+
+/// Says whether the other end need be waited for no longer. It is asked before each wait, and once a heartbeat in it.
+pub type Needless = Arc<dyn Fn() -> bool + Send + Sync>;
 
 /// A connection for requests and their answers. Threads that share it take turns, a frame at a time.
 ///
@@ -30,6 +33,17 @@ impl Link {
         greeting: &[u8],
         timeout: Duration,
     ) -> io::Result<Self> {
+        Self::connect_unless(address, credentials, greeting, timeout, None)
+    }
+
+    /// The same, but it fails as soon as that is `needless`.
+    pub fn connect_unless(
+        address: SocketAddr,
+        credentials: &Credentials,
+        greeting: &[u8],
+        timeout: Duration,
+        needless: Option<&Needless>,
+    ) -> io::Result<Self> {
         let explain = |error: io::Error| match error.kind() {
             ErrorKind::UnexpectedEof | ErrorKind::InvalidData => io::Error::new(
                 ErrorKind::ConnectionAborted,
@@ -39,13 +53,13 @@ impl Link {
         };
         let (began, mut dial) = (Instant::now(), Dial::start(address, credentials, |_| Ok(()))?);
         while unless_blocked(dial.advance()).map_err(explain)?.is_none() {
-            wait_within(dial.interest(), began, timeout, timeout)?;
+            wait_within(dial.interest(), began, timeout, timeout, needless)?;
         }
         Ok(Self::new(dial.greet(greeting, true)?, timeout))
     }
 
     pub(crate) fn new(connection: Connection, timeout: Duration) -> Self {
-        Self(Mutex::new(Blocking { connection, timeout }))
+        Self(Mutex::new(Blocking { connection, timeout, needless: None }))
     }
 
     /// Sends one frame, waiting while the other end's window is full.
@@ -60,7 +74,7 @@ impl Link {
         payload: &[u8],
         gives_up: impl Fn(Duration) -> bool,
     ) -> io::Result<()> {
-        let Blocking { connection, timeout } = &mut *lock(&self.0);
+        let Blocking { connection, timeout, .. } = &mut *lock(&self.0);
         let (mut frame, mut moved_at) = (Outgoing::new(tag, payload)?, Instant::now());
         while unless_blocked(frame.write(&mut *connection, payload))?.is_none() {
             let queued = connection.unacknowledged_bytes();
@@ -97,6 +111,11 @@ impl Link {
         lock(&self.0).timeout = timeout;
     }
 
+    /// Makes [`send`](Self::send) and receiving fail as soon as they are `needless`.
+    pub fn set_needless(&self, needless: Option<Needless>) {
+        lock(&self.0).needless = needless;
+    }
+
     /// The other end's address.
     pub fn peer_addr(&self) -> io::Result<SocketAddr> {
         lock(&self.0).connection.socket().peer_addr()
@@ -107,6 +126,7 @@ impl Link {
 struct Blocking {
     connection: Connection,
     timeout: Duration,
+    needless: Option<Needless>,
 }
 
 impl Blocking {
@@ -123,7 +143,13 @@ impl Blocking {
                 return Ok(outcome);
             }
             let longest = if self.connection.unacknowledged_bytes() > 0 { HEARTBEAT } else { self.timeout };
-            wait_within(self.connection.interest(events), began, self.timeout, longest)?;
+            wait_within(
+                self.connection.interest(events),
+                began,
+                self.timeout,
+                longest,
+                self.needless.as_ref(),
+            )?;
         }
     }
 }
@@ -170,7 +196,17 @@ impl Write for Blocking {
 }
 
 /// Sleeps until `interest` is ready, or for the `longest` time. Fails if it is not ready by `timeout` after `began`.
-fn wait_within(interest: Interest, began: Instant, timeout: Duration, longest: Duration) -> io::Result<()> {
+fn wait_within(
+    interest: Interest,
+    began: Instant,
+    timeout: Duration,
+    longest: Duration,
+    needless: Option<&Needless>,
+) -> io::Result<()> {
+    if needless.is_some_and(|is_needless| is_needless()) {
+        return Err(io::Error::other("the other end is silent, and no longer waited for"));
+    }
+    let longest = if needless.is_some() { longest.min(HEARTBEAT) } else { longest };
     let left = timeout.saturating_sub(began.elapsed());
     if !wait(None, &[interest], left.min(longest))? && left.is_zero() {
         return Err(io::Error::new(ErrorKind::TimedOut, "the other end did not answer in time"));

@@ -3,7 +3,7 @@
 //! The elected one also keeps etcd's own membership as `protocol::etcd_members` wants it.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde_json::{Value, json};
@@ -179,20 +179,31 @@ impl Lease<'_> {
     }
 
     /// Takes the leader's key if it is free. Returns who has it, and whether that is this process.
-    fn elect(&self, etcd: &mut Etcd) -> Result<(Option<Leader>, bool)> {
+    fn elect(&mut self, etcd: &mut Etcd) -> Result<(Option<Leader>, bool)> {
         let (me, leader) = (&self.shared.me, read::<Leader>(etcd, LEADER_KEY)?);
         let stands = self.tenure.stands(self.began.elapsed());
         let Some(address) = lock(&self.shared.state).coordinator.filter(|_| stands) else {
             return Ok((leader, false));
         };
-        let candidate = Leader { machine: me.name.clone(), coordinator: Contact { address, ..me.contact } };
-        // The later of two agents has the machine's name, so the lease of the earlier need not be waited out.
-        let is_earlier_self =
-            |it: &Leader| it.machine == me.name && it.coordinator.started < me.contact.started;
-        if leader.as_ref().is_some_and(|leader| !is_earlier_self(leader)) {
-            let leads = leader == Some(candidate);
-            return Ok((leader, leads));
+        let coordinator = Contact { address, ..me.contact };
+        match &leader {
+            // The later of two agents has the machine's name, so the lease of the earlier need not be waited out.
+            Some(earlier)
+                if earlier.machine == me.name && earlier.coordinator.started < me.contact.started =>
+            {
+                let lived = Duration::from_micros(me.contact.started - earlier.coordinator.started);
+                if earlier.has_restarted && self.tenure.renounces(self.began.elapsed(), lived) {
+                    etcd.remove_if(LEADER_KEY, &text(earlier))?;
+                    return Ok((None, false));
+                }
+            }
+            Some(it) => {
+                let leads = (&it.machine, it.coordinator) == (&me.name, coordinator);
+                return Ok((leader, leads));
+            }
+            None => {}
         }
+        let candidate = Leader { machine: me.name.clone(), coordinator, has_restarted: leader.is_some() };
         let guard = Guard::Is(LEADER_KEY, leader.as_ref().map(text));
         let has_won = etcd.put_if(&[guard], &[(LEADER_KEY, text(&candidate))], self.shared.lease)?;
         Ok((has_won.then_some(candidate), has_won))

@@ -74,6 +74,9 @@ pub struct Leader {
     pub machine: Machine,
     /// Where its coordinator listens, and when its agent started.
     pub coordinator: Contact,
+    /// Whether that agent has taken the key over from an earlier one of the same machine.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_restarted: bool,
 }
 
 /// Who a participant is.
@@ -144,6 +147,18 @@ impl State {
         let is_notice_unread =
             self.is_leaving && self.registrations.get(own).is_some_and(|it| !it.is_leaving);
         !self.members_are_right || (is_listed && (self.member_pid.is_none() || is_notice_unread))
+    }
+
+    /// Whether the submitter has a member, and some machines that stay have votes but are no quorum without it.
+    pub fn needs_submitter(&self) -> bool {
+        let is_submitters = |it: &Member| it.name.as_ref().is_some_and(|name| name.as_str() == SUBMITTER);
+        let stays = |it: &&Member| {
+            let registration = it.name.as_ref().and_then(|name| self.registrations.get(name));
+            !is_submitters(it) && registration.is_some_and(|it| it.member.is_some())
+        };
+        let voters = || self.members.iter().filter(|member| !member.is_learner);
+        self.members.iter().any(is_submitters)
+            && (1..=voters().count() / 2).contains(&voters().filter(stays).count())
     }
 
     fn endpoints_and_hints(&self) -> Vec<SocketAddr> {

@@ -14,7 +14,7 @@ use stratum_base::{NodeId, lock, progress};
 use stratum_protocol::Machine;
 use stratum_protocol::agent::Wanted;
 use stratum_protocol::store::is_verdict;
-use stratum_wire::{Credentials, Link};
+use stratum_wire::{Credentials, Link, Needless};
 
 use super::turns::{Turn, Turns};
 
@@ -242,7 +242,7 @@ impl Client {
 
     /// Writes the answer into `sink`.
     pub fn stream(&self, address: SocketAddr, query: &Query, sink: &mut impl Write) -> io::Result<()> {
-        self.attempt(Attempt::Only, address, query, sink)
+        self.attempt(Attempt::Only, address, query, None, sink)
     }
 
     fn attempt(
@@ -250,10 +250,11 @@ impl Client {
         attempt: Attempt,
         address: SocketAddr,
         query: &Query,
+        needless: Option<&Needless>,
         sink: &mut impl Write,
     ) -> io::Result<()> {
         *lock(&self.under_way).entry(address).or_default() += 1;
-        let outcome = self.ask(attempt, address, query, sink);
+        let outcome = self.ask(attempt, address, query, needless, sink);
         let mut under_way = lock(&self.under_way);
         let others = under_way.entry(address).or_default();
         *others -= 1;
@@ -273,6 +274,7 @@ impl Client {
         attempt: Attempt,
         address: SocketAddr,
         query: &Query,
+        needless: Option<&Needless>,
         sink: &mut impl Write,
     ) -> io::Result<io::Result<()>> {
         let query = serde_json::to_vec(&self.addressee.iter().fold(query.clone(), Query::to))?;
@@ -293,13 +295,15 @@ impl Client {
             })
         };
         let begin = |link: Link| {
+            link.set_needless(needless.cloned());
             link.send(0, &query)?;
             Ok((receive(&link)?, link))
         };
         // An idle link may be to a process that has since been replaced at the same address.
         let reused = self.take_idle(address).filter(|_| attempt != Attempt::Second).map(begin);
         let reused = reused.filter(|begun| begun.as_ref().err().is_none_or(is_trickle));
-        let (mut frame, link) = reused.unwrap_or_else(|| self.connect(attempt, address).and_then(begin))?;
+        let (mut frame, link) =
+            reused.unwrap_or_else(|| self.connect(attempt, address, needless).and_then(begin))?;
         let mut verdict = None;
         while frame.0 != END {
             verdict = verdict.or(VERDICTS.iter().find(|(tag, _)| *tag == frame.0));
@@ -320,17 +324,28 @@ impl Client {
             frame = receive(&link)?;
         }
         lock(&self.awaited).remove(&address);
+        link.set_needless(None);
         lock(&self.idle).entry(address).or_default().push((Instant::now(), link));
         Ok(Ok(()))
     }
 
     /// The whole answer. After a cut TCP may send one packet a second for long, when a new connection would be fast.
     pub fn bytes(&self, address: SocketAddr, query: &Query) -> io::Result<Vec<u8>> {
+        self.bytes_unless(address, query, None)
+    }
+
+    /// The same, but it fails as soon as the wait is `needless`.
+    pub fn bytes_unless(
+        &self,
+        address: SocketAddr,
+        query: &Query,
+        needless: Option<&Needless>,
+    ) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
-        match self.attempt(Attempt::First, address, query, &mut bytes) {
+        match self.attempt(Attempt::First, address, query, needless, &mut bytes) {
             Err(error) if is_trickle(&error) => {
                 bytes.clear();
-                self.attempt(Attempt::Second, address, query, &mut bytes)
+                self.attempt(Attempt::Second, address, query, needless, &mut bytes)
             }
             outcome => outcome,
         }
@@ -343,9 +358,14 @@ impl Client {
     }
 
     /// A server that was sending a moment ago is not waited for as long as one that may be starting.
-    fn connect(&self, attempt: Attempt, address: SocketAddr) -> io::Result<Link> {
+    fn connect(
+        &self,
+        attempt: Attempt,
+        address: SocketAddr,
+        needless: Option<&Needless>,
+    ) -> io::Result<Link> {
         let patience = if attempt == Attempt::Second { self.timeout.min(SILENCE) } else { self.timeout };
-        Link::connect(address, &self.credentials, b"null", patience)
+        Link::connect_unless(address, &self.credentials, b"null", patience, needless)
             .inspect(|link| link.set_timeout(self.timeout))
     }
 
@@ -480,6 +500,30 @@ mod tests {
             // One that waits for a busy processor passes for moving now and then.
             let due = if moves { MOVING } else { WORKING };
             assert!(tags[1..].contains(&due), "{tags:?}");
+        }
+        Ok(())
+    }
+
+    /// The server falls silent before it takes the call, and after it has answered once.
+    #[test]
+    fn a_silent_server_is_waited_for_only_while_that_is_needed() -> anyhow::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let credentials = Credentials::create(&folder.path().join("credentials"))?;
+        let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), credentials.clone())?;
+        let (mute, client) = (TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?, Client::new(credentials));
+        let _idle_link = thread::scope(|scope| -> anyhow::Result<_> {
+            scope.spawn(|| client.bytes(listener.local_addr(), &Query::Directory));
+            let (link, _) = listener.accept(STALL_DEADLINE)?.expect("a caller");
+            link.recv(CHUNK_BYTES)?;
+            link.send(END, &[])?;
+            Ok(link)
+        })?;
+        for address in [mute.local_addr()?, listener.local_addr()] {
+            let began = Instant::now();
+            let needless: Needless = Arc::new(move || began.elapsed() >= HEARTBEAT);
+            let error = client.bytes_unless(address, &Query::Directory, Some(&needless)).unwrap_err();
+            assert!(error.to_string().contains("no longer waited for"), "{error}");
+            assert!((HEARTBEAT..STALL_DEADLINE).contains(&began.elapsed()));
         }
         Ok(())
     }

@@ -542,6 +542,15 @@ impl Agent {
         self.awaited = awaited;
     }
 
+    /// The machines whose stores it is to read, if a coordinator says. Work under an earlier order waits for no other
+    /// that falls silent, since it keeps the next work on its epoch waiting.
+    pub fn sources(&self, now: Time) -> Option<BTreeSet<Machine>> {
+        let tasks = &self.current_directive(now)?.tasks;
+        let fetched = tasks.fetch.iter().flat_map(|(_, source)| source.holders());
+        let gathered = tasks.gather.iter().flat_map(|(_, holders)| holders.iter().flatten());
+        Some(fetched.chain(gathered).cloned().collect())
+    }
+
     /// What to do now. Call it after each batch of input, and a few times a second.
     pub fn decide(&mut self, now: Time) -> Vec<Work> {
         let directive = self.directive.as_ref().filter(|_| now < self.coordinator_heard + SILENCE);

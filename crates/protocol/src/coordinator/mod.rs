@@ -332,6 +332,8 @@ impl Coordinator {
             }
         };
         self.tell_of_refusals(now);
+        let stands = self.run.is_unattended && self.run.phase != Phase::Failed;
+        self.run.earlier_failure = self.own_generation().filter(|_| stands).and_then(|it| it.failure.clone());
         self.run.relapse = self.setbacks.relapses.stall(now);
         self.commit_log.forget(CommitLog::RECENT, self.run.saved.unwrap_or(0));
         if self.run != *self.told {

@@ -1,6 +1,7 @@
 """A run and its backup know each other, whichever folder, host or command reaches them."""
 
 import json
+import os
 import shutil
 
 import pytest
@@ -8,7 +9,7 @@ import pytest
 import graphs
 from faults import Underway, status
 from harness import Job, Lab, grid, held_port, wait_until
-from test_backup import URL, status_once_known
+from test_backup import URL, epochs_in, job_with, status_once_known
 from test_from import successor
 from test_passes import end, job_by_hand, join
 from test_recompute import forge
@@ -109,7 +110,11 @@ def test_nor_does_it_with_no_backup(lab: Lab, home: str) -> None:
     assert f"gone on from {later.run.folder}" in said
 
 
-def test_predict_leaves_the_backup_to_the_folder_that_has_gone_on(lab: Lab) -> None:
+ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="naming a host needs root")
+
+
+@pytest.mark.parametrize("host", ["same", pytest.param("other", marks=ROOT)])
+def test_predict_leaves_the_backup_to_the_folder_that_has_gone_on(lab: Lab, host: str) -> None:
     with held_port() as address:
         job = job_by_hand(lab, backup="backup").update(cluster={"listen": address})
         first = Underway(lab, job)
@@ -125,5 +130,50 @@ def test_predict_leaves_the_backup_to_the_folder_that_has_gone_on(lab: Lab) -> N
         second.save_more()
         second.interrupt()
         assert later.run.events("stopped")
-        lab.stratum("predict", job.run, "scores.npy")
+        if host == "same":
+            lab.stratum("predict", job.run, "scores.npy")
+        else:
+            there = ["unshare", "--uts", "sh", "-c", 'hostname other && exec "$@"', "-"]
+            unseen = later.run.folder.rename(lab.fresh("unseen"))
+            lab.run(*there, lab.binary, "predict", job.run, "scores.npy")
+            unseen.rename(later.run)
+        assert str(later.run.folder) in owner.read_text()
         Underway(lab, later).save_more()
+
+
+def test_an_old_image_of_the_folder_is_held_to_the_backups_mark(lab: Lab) -> None:
+    lab.train(job := job_with(lab, backup := lab.fresh("backup"), keep_epochs=2))
+    forge(job, lr=0.0100001)
+    image = shutil.copytree(job.run, lab.fresh("image"))
+    lab.stratum("verify", job.run, "--recompute", 6, code=1)
+    shutil.rmtree(job.run)
+    image.rename(job.run)
+    assert "marks epoch 6 as wrong" in lab.stratum("export", job.run, "out", code=1).stderr
+    assert "DIFFERS" in lab.stratum("export", job.run, "out", "--epoch=6", code=1).stderr
+    job.update(training={"epochs": 9})
+    assert "marks epoch 6 as wrong" in lab.stratum("train", job, code=2).stderr
+    assert "DIFFERS" in lab.stratum("train", job, "--redo-lost-epochs", code=1).stderr
+    assert epochs_in(backup)[-2:] == [5, 6]
+    heir = successor(lab, job, 6, training={"backup": None})
+    assert "after epoch 5" in lab.stratum("train", heir, "--from", job.run).stderr
+
+
+def test_an_image_from_before_a_restore_is_older_than_the_backup_too(lab: Lab) -> None:
+    lab.train(job := job_with(lab, lab.fresh("backup")))
+    image = job.run.folder.rename(lab.fresh("image"))
+    lab.stratum("train", job.update(training={"epochs": 8}), "--redo-lost-epochs")
+    shutil.rmtree(job.run)
+    image.rename(job.run)
+    assert "which has epoch 8" in lab.stratum("export", job.run, "out", code=1).stderr
+    lab.stratum("train", job, "--redo-lost-epochs")
+    assert status_once_known(lab, job.run)["epoch"] == 8
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it still counts as kept")
+def test_a_restore_gives_up_an_older_epoch_that_is_damaged(lab: Lab) -> None:
+    lab.train(job := job_with(lab, backup := lab.fresh("backup"), keep_epochs="all", eval_every=0))
+    shutil.rmtree(job.run)
+    next(backup.glob("*/epochs/000003-*/stage-0.safetensors")).write_text("rot")
+    assert "epoch 3 is damaged" in lab.stratum("train", job, "--redo-lost-epochs").stderr
+    if "epoch 3 has 0" in lab.start("verify", job.run).finish(code=None):
+        pytest.fail("`verify` misses epoch 3 for as long as it is kept")

@@ -61,6 +61,18 @@ def test_a_copy_of_a_folder_leaves_the_originals_machines_alone(lab: Lab) -> Non
     assert [status(lab, it.run)["epoch"] for it in (job, copy)] == [6, 8]
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_so_does_a_snapshot_that_has_its_inode(lab: Lab) -> None:
+    job = job_by_hand(lab)
+    join(lab, job, train := lab.start("train", job), "ab")
+    train.finish()
+    copy, files = successor(lab, job, 8), shutil.copytree(job.run, lab.fresh("files"))
+    copy.run.folder.mkdir()
+    script = "for it in $1 $2; do mount -t tmpfs x $it; cp -a $0/. $it; done; $3 train $4"
+    apart = ["unshare", "--mount", "sh", "-ec", script, files, job.run, copy.run]
+    assert "is a copy of the run" in lab.run(*apart, lab.binary, copy, code=2).stderr
+
+
 def test_a_strangers_backup_and_folder_choose_no_place(lab: Lab) -> None:
     job, backup = trained(lab)
     forge(job, lr=0.0100001)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 
 use stratum_archive::Place;
-use stratum_archive::backup::{Keeper, newest_of};
+use stratum_archive::backup::{Keeper, Writer, newest_of};
 use stratum_base::lock;
 use stratum_base::timeouts::SILENCE;
 use stratum_cluster::assignment::Subject;
@@ -76,7 +76,13 @@ pub fn keep(context: &Arc<AgentContext>, is_elected: bool) {
     let start = || {
         let place =
             Place { run: context.credentials.dir().into(), join: Some(context.contact.address.to_string()) };
-        Keeper::start(place, writer, location, context.dir.join("backup"), |_| {})
+        Keeper::start(
+            place,
+            Writer { id: writer, may_be_a_copy: false },
+            location,
+            context.dir.join("backup"),
+            |_| {},
+        )
     };
     keeper.get_or_insert_with(start).on_saved(saved);
 }

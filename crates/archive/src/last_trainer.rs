@@ -16,6 +16,8 @@ use stratum_cluster::run_folder::{CREDENTIALS, RunFolder};
 use stratum_protocol::AssignmentId;
 use stratum_wire::Credentials;
 
+use crate::backup::Outdated;
+
 const NOTES: &str = "trainers";
 
 #[derive(Serialize, Deserialize)]
@@ -41,7 +43,7 @@ pub fn note_trainer(folder: &RunFolder, assignment: AssignmentId) {
 }
 
 /// Says so if another folder has set the machines to train since the `newest` assignment that `folder` knows of.
-pub(crate) fn shows_outdated(folder: &RunFolder, newest: &Assignment) -> Option<String> {
+pub(crate) fn shows_outdated(folder: &RunFolder, newest: &Assignment) -> Option<Outdated> {
     let (folder, id, job) = (folder.clone(), newest.spec.id, newest.subject.job.clone());
     job.cluster.launcher.outlives_the_command().then_some(())?;
     within(PROMPT, move || {
@@ -52,10 +54,11 @@ pub(crate) fn shows_outdated(folder: &RunFolder, newest: &Assignment) -> Option<
         let inode = |path: &Path| path.metadata().ok().map(|it| it.ino());
         let is_a_copy = inode(&job.run).is_some_and(|original| Some(original) != inode(&folder.0));
         (last.assignment > id && inode(&last.folder) != inode(&folder.0) && !is_a_copy).then(|| {
-            format!(
+            let why = format!(
                 "the run has since gone on from {}. Name that folder, or start the machines' agents",
                 last.folder.display()
-            )
+            );
+            Outdated { why, verdicts: Default::default() }
         })
     })?
 }

@@ -44,7 +44,7 @@ use stratum_protocol::store::{Contents, Store};
 use stratum_protocol::{Epoch, Goal, Heartbeat, Machine, Part, REDO, Record, RunSpec, listed};
 use stratum_wire::Credentials;
 
-use self::backup::{Backup, is_backup};
+use self::backup::{Backup, Outdated, is_backup};
 pub use self::export::export;
 pub use self::export::{digest_of, latest_saved, record_of};
 pub use self::in_place::HeldShard;
@@ -127,7 +127,7 @@ pub struct Archive {
     /// Records that only a silent machine's mirror has.
     unheard: Vec<Record>,
     /// What the backup or the user's notes say against a folder that passes for whole.
-    outdated: Option<String>,
+    outdated: Option<Outdated>,
     /// The latest saved epoch.
     pub saved: Saved,
 }
@@ -265,9 +265,11 @@ impl Archive {
         self.is_home && launcher.is_some_and(|launcher| !launcher.outlives_the_command())
     }
 
-    /// The marks on wrong epochs, by the folder and by the newest assignment.
+    /// The marks on wrong epochs, by the folder and by the newest assignment, and by a backup that is ahead of both.
     fn verdicts(&self) -> Verdicts {
-        self.state.verdicts(self.assignment.as_ref())
+        let mut verdicts = self.outdated.as_ref().map(|it| it.verdicts.clone()).unwrap_or_default();
+        verdicts.update(&self.state.verdicts(self.assignment.as_ref()));
+        verdicts
     }
 
     fn call_agents(
@@ -479,7 +481,7 @@ impl Archive {
         if self.is_unattached() {
             return "the latest saved epoch is not known, as this folder has yet to hear from the run's machines".into();
         }
-        if let Some(why) = &self.outdated {
+        if let Some(Outdated { why, .. }) = &self.outdated {
             return format!("the latest saved epoch is not known, as {why}");
         }
         if self.assignment.as_ref().is_some_and(|it| self.answers.are_behind_backup(&it.spec)) {

@@ -69,6 +69,11 @@ impl Verdicts {
         self.0.iter().filter(|it| !it.same).min_by_key(|it| it.epoch).copied()
     }
 
+    /// The same, if the `others` have neither marked that epoch nor cleared it.
+    pub fn unknown_to(&self, others: &Self) -> Option<Recomputed> {
+        self.first_wrong().filter(|wrong| others.0.iter().all(|it| it.epoch != wrong.epoch))
+    }
+
     /// Fails if `epoch`, or one that it was trained from, is wrong.
     pub fn require_trusted(&self, epoch: Epoch) -> Result<(), Corrupt> {
         self.first_wrong().filter(|wrong| wrong.epoch <= epoch).map_or(Ok(()), |wrong| wrong.require_same())

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use stratum_archive::Place;
-use stratum_archive::backup::{Backup, Keeper, Progress, shows_outdated};
+use stratum_archive::backup::{Backup, Keeper, Outdated, Progress, Writer, shows_outdated};
 use stratum_base::timeouts::PROMPT;
 use stratum_base::{BadInput, bad_input, is_url};
 use stratum_cluster::assignment::Subject;
@@ -34,7 +34,7 @@ pub fn check(folder: &RunFolder, job: &Job) -> Result<()> {
     // Machines that may have gone on since are held to the backup by themselves.
     if let (Some(location), Some(earlier)) = (&job.training.backup, folder.subject()?)
         && !folder.may_be_training(&earlier.job)?
-        && let Some(why) = shows_outdated(location, folder)
+        && let Some(Outdated { why, .. }) = shows_outdated(location, folder)
     {
         bad_input!("{why}. To train this copy by itself, give it another `backup`");
     }
@@ -43,7 +43,23 @@ pub fn check(folder: &RunFolder, job: &Job) -> Result<()> {
 
 /// The same, and makes the backup this run's.
 pub fn claim(folder: &RunFolder, job: &Job) -> Result<()> {
-    refuse_unless(folder, job, Backup::claim)
+    refuse_unless(folder, job, |backup, folder| {
+        // The check may have had no answer.
+        if !crate::sbatch::was_submitted() {
+            backup.require_same_site(folder)?;
+        }
+        backup.claim(folder)
+    })
+}
+
+/// Whether the run in `folder` is held to the host that last wrote its backup. Ask before it is set to train.
+pub fn may_be_a_copy(folder: &RunFolder, job: &Job) -> Result<bool> {
+    Ok(!crate::sbatch::was_submitted() && !is_in_use(folder, job)?)
+}
+
+fn is_in_use(folder: &RunFolder, job: &Job) -> Result<bool> {
+    Ok((folder.may_be_training(job)? || is_requeued())
+        && folder.subject()?.is_some_and(|it| it.job.training.backup == job.training.backup))
 }
 
 /// Undoes that for a run which has not begun.
@@ -59,8 +75,7 @@ fn refuse_unless(
     step: fn(&mut Backup, &RunFolder) -> Result<()>,
 ) -> Result<()> {
     let (Some(location), home) = (job.training.backup.clone(), folder.clone()) else { return Ok(()) };
-    let is_in_use = (folder.may_be_training(job)? || is_requeued())
-        && folder.subject()?.is_some_and(|it| it.job.training.backup == job.training.backup);
+    let is_in_use = is_in_use(folder, job)?;
     match within(PROMPT, move || step(&mut Backup::open(&location)?, &home)) {
         Some(Err(error)) if !is_in_use => match error.downcast_ref() {
             Some(Inaccessible { why, may_pass: false }) => {
@@ -159,12 +174,18 @@ pub struct Backups {
 impl Backups {
     /// `None` if the job has no backup.
     pub fn start(folder: &RunFolder, job: &Job) -> Result<Option<Self>> {
+        Self::start_as(folder, job, false)
+    }
+
+    /// The same, for a folder that [`may_be_a_copy`].
+    pub fn start_as(folder: &RunFolder, job: &Job, may_be_a_copy: bool) -> Result<Option<Self>> {
         let Some(location) = job.training.backup.clone() else { return Ok(None) };
         let RunId { run, writer } = folder.identify(None, None)?;
         // Machines may have got further since. Until the keeper knows, `status` asks the backup.
         folder.remove(BACKUP)?;
         let (place, home) = (Place { run: folder.0.clone(), join: None }, folder.clone());
         let scratch = folder.path(format!(".backup-{run}"));
+        let writer = Writer { id: writer, may_be_a_copy };
         let keeper = Keeper::start(place, writer, location, scratch, move |it| _ = home.write(BACKUP, it));
         Ok(Some(Self { keeper, has_warned: false }))
     }

@@ -166,6 +166,7 @@ fn train_under(
     if !may_attach {
         backup::claim(&folder, job)?;
     }
+    let may_be_a_copy = !may_attach && backup::may_be_a_copy(&folder, job)?;
     watchdog.log_for(None);
     leave_earlier_machines(&folder, job, &recovery, user)?;
     // A job that the machines may yet refuse does not replace one that they have accepted.
@@ -236,7 +237,7 @@ fn train_under(
     if let Some(used) = used_every.filter(|&it| it != every && it > 0) {
         run.give_up_checks(used, checked.max(inherited));
     }
-    run.session.backups = Backups::start(&run.session.folder, job)?;
+    run.session.backups = Backups::start_as(&run.session.folder, job, may_be_a_copy)?;
     let outcome = run.follow();
     // A log that is still open is of machines that go on, and keep the backup themselves.
     let has_ended = run.session.log.is_none();

@@ -27,6 +27,18 @@ impl Files {
 
     pub fn get<T: DeserializeOwned>(&self, path: &str) -> io::Result<T> {
         let bytes = self.store.get_one(path).map_err(|error| self.failure(path, &error))?;
+        self.parse(path, bytes)
+    }
+
+    /// The same for many files, which a bucket is asked for at once. One that cannot be read spoils no other.
+    pub fn get_all<T: DeserializeOwned>(&self, paths: &[String]) -> Vec<io::Result<T>> {
+        match self.store.get(paths) {
+            Ok(found) => paths.iter().zip(found).map(|(path, bytes)| self.parse(path, bytes)).collect(),
+            Err(_) => paths.iter().map(|path| self.get(path)).collect(),
+        }
+    }
+
+    fn parse<T: DeserializeOwned>(&self, path: &str, bytes: Option<Vec<u8>>) -> io::Result<T> {
         let bytes = bytes.ok_or(ErrorKind::NotFound)?;
         unseal(&bytes).ok().filter(|_| has_seal(&bytes)).ok_or_else(|| self.damage(path))
     }

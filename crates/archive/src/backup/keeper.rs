@@ -21,6 +21,17 @@ use crate::Place;
 /// The least time between two rounds, so that short epochs do not keep a core and a bucket busy.
 const REST: Duration = Duration::from_secs(1);
 
+/// A backup that takes fewer bytes a second than this, 1 Mbit/s, cannot be told from one that is silent.
+const LEAST_RATE: u64 = 125_000;
+
+/// Who keeps a backup.
+pub struct Writer {
+    /// The `writer` of the run's id.
+    pub id: String,
+    /// Whether its folder may be a copy, which must not take the backup of an original on another host.
+    pub may_be_a_copy: bool,
+}
+
 /// How far a backup has got.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
@@ -38,6 +49,8 @@ pub(super) struct Shared {
     tell: Box<dyn Fn(&Progress) + Send + Sync>,
     /// Counts what the backup has taken or given.
     steps: AtomicU64,
+    /// The most bytes that the next step may be waiting for.
+    step_bytes: AtomicU64,
     is_fetching: AtomicBool,
     is_dropped: AtomicBool,
 }
@@ -55,6 +68,14 @@ impl Shared {
         if self.step().is_ok() {
             (self.tell)(&progress);
         }
+    }
+
+    /// The time that a slow link needs for the `step_bytes` of each step of a `transfer` is no silence.
+    pub fn transfer<T>(&self, step_bytes: u64, transfer: impl FnOnce() -> T) -> T {
+        self.step_bytes.store(step_bytes, Relaxed);
+        let (outcome, _) = (transfer(), self.step());
+        self.step_bytes.store(0, Relaxed);
+        outcome
     }
 
     /// Time that goes into reading the run is no silence of the backup's.
@@ -78,14 +99,16 @@ impl Keeper {
     /// Backs up the run at `place` as its `writer`, by way of the folder `scratch`, and `tell`s how that goes.
     pub fn start(
         place: Place,
-        writer: String,
+        writer: Writer,
         location: String,
         scratch: PathBuf,
         tell: impl Fn(&Progress) + Send + Sync + 'static,
     ) -> Self {
         let progress = Progress { location: location.clone(), ..Progress::default() }.into();
-        let ((steps, is_fetching, is_dropped), (wake, woken)) = (Default::default(), mpsc::channel());
-        let shared = Arc::new(Shared { progress, tell: Box::new(tell), steps, is_fetching, is_dropped });
+        let ((steps, step_bytes, is_fetching, is_dropped), (wake, woken)) =
+            (Default::default(), mpsc::channel());
+        let shared =
+            Arc::new(Shared { progress, tell: Box::new(tell), steps, step_bytes, is_fetching, is_dropped });
         let theirs = shared.clone();
         let thread = std::thread::spawn(move || {
             keep(Rounds::new(place, writer, location, scratch, &theirs), &theirs, &woken)
@@ -112,10 +135,12 @@ impl Keeper {
         while !self.thread.is_finished() {
             std::thread::sleep(POLL);
             meanwhile();
+            let patience =
+                STALL_DEADLINE + Duration::from_secs(self.shared.step_bytes.load(Relaxed) / LEAST_RATE);
             let steps = self.shared.steps.load(Relaxed);
             if steps != moved.0 {
                 moved = (steps, Instant::now());
-            } else if moved.1.elapsed() > STALL_DEADLINE && !self.shared.is_fetching.load(Relaxed) {
+            } else if moved.1.elapsed() > patience && !self.shared.is_fetching.load(Relaxed) {
                 self.shared.update(|it| _ = it.error.get_or_insert("it does not answer".into()));
                 break;
             }

@@ -41,14 +41,19 @@ use stratum_protocol::{Epoch, Record};
 use self::files::{Files, Twins};
 pub use self::health::BackupLag;
 pub(crate) use self::health::lag;
-pub use self::keeper::{Keeper, Progress};
+pub use self::keeper::{Keeper, Progress, Writer};
 use self::owner::Owner;
 pub use self::owner::{check_place, find_folder, is_backup};
-pub use self::witness::{is_of_a_twin, newest_of, records_in, shows_outdated};
+pub use self::witness::{Outdated, is_of_a_twin, newest_of, records_in, shows_outdated};
 
 const RUN: &str = "run";
 const INDEX: &str = "index";
 const EPOCHS: &str = "epochs";
+
+const MANIFESTS_AT_ONCE: usize = 128;
+
+/// The most of a shard that is on its way between two steps: a bucket's part, or what a folder has yet to sync.
+const STEP_BYTES: u64 = 8 << 20;
 
 /// What a run's folder has beside its epochs.
 #[derive(Serialize, Deserialize)]
@@ -87,8 +92,12 @@ pub struct Backup {
 impl Backup {
     /// Lists what is at `location`, which may be nothing.
     pub fn open(location: &str) -> Result<Self> {
+        Self::open_while(location, &|| Ok(()))
+    }
+
+    fn open_while(location: &str, go_on: GoOn) -> Result<Self> {
         let mut backup = Self::unlisted(location)?;
-        backup.refresh().with_context(|| format!("cannot read the backup at {location}"))?;
+        backup.refresh_while(go_on).with_context(|| format!("cannot read the backup at {location}"))?;
         Ok(backup)
     }
 
@@ -103,13 +112,27 @@ impl Backup {
     }
 
     fn refresh(&mut self) -> Result<()> {
+        self.refresh_while(&|| Ok(()))
+    }
+
+    fn refresh_while(&mut self, go_on: GoOn) -> Result<()> {
         let (owner, mut known) = (Owner::read(&self.files)?, std::mem::take(&mut self.copies));
         known.retain(|_, _| owner == self.owner);
         (self.owner, self.listed) = (owner, BTreeMap::new());
         // It is read before the listing, which thus has all that it names, but for what has since been pruned.
         self.index = self.files.get_either(&self.twins(INDEX)).if_good()?;
-        for id in self.list_copies()? {
-            let copy = Reading::of(known.remove(&id).map_or_else(|| self.read_manifest(id), Ok));
+        let (old, new): (Vec<_>, Vec<_>) =
+            self.list_copies()?.into_iter().partition(|id| known.contains_key(id));
+        let mut found = Vec::from_iter(old.into_iter().filter_map(|id| Some((id, Ok(known.remove(&id)?)))));
+        for ids in new.chunks(MANIFESTS_AT_ONCE) {
+            go_on()?;
+            let read = self.files.get_all(&Vec::from_iter(ids.iter().map(|&id| self.manifest_path(id))));
+            found.extend(
+                ids.iter().zip(read).map(|(&id, copy)| (id, copy.and_then(|it| self.if_its_own(id, it)))),
+            );
+        }
+        for (id, copy) in found {
+            let copy = Reading::of(copy);
             self.listed.insert(id, !matches!(copy, Reading::Absent));
             if let Reading::Found(copy) = copy {
                 self.copies.insert(id, copy);
@@ -180,8 +203,12 @@ impl Backup {
             let mut draft = self.files.store.create(&path)?;
             checksum.verify(&path, |offset| {
                 let piece = go_on().and_then(|()| store.piece_of_shard(record.epoch, shard, offset))?;
+                if offset > 0 && offset.is_multiple_of(STEP_BYTES) {
+                    draft.sync()?;
+                }
                 draft.write_all(&piece).map(|()| piece)
             })?;
+            go_on()?;
             draft.finish()?;
             self.files.sync_name(&path)?;
         }
@@ -207,8 +234,13 @@ impl Backup {
     }
 
     fn read_manifest(&self, id: CopyId) -> io::Result<Copy> {
-        let (path, is_its) = (self.manifest_path(id), |copy: &Copy| copy.record.epoch == id.0);
-        Some(self.files.get(&path)?).filter(is_its).ok_or_else(|| self.files.damage(&path))
+        self.if_its_own(id, self.files.get(&self.manifest_path(id))?)
+    }
+
+    fn if_its_own(&self, id: CopyId, copy: Copy) -> io::Result<Copy> {
+        Some(copy)
+            .filter(|it| it.record.epoch == id.0)
+            .ok_or_else(|| self.files.damage(&self.manifest_path(id)))
     }
 
     fn read_through(&self, id: CopyId, manifest: &Manifest, go_on: GoOn) -> io::Result<()> {

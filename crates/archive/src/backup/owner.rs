@@ -164,6 +164,12 @@ impl Backup {
         self.owner.as_ref().is_some_and(|it| it.home.is_some() && it.run != id.run && it.writer != id.writer)
     }
 
+    /// Whether it is of the run `id`, and was last written from where `folder` is.
+    pub(super) fn is_at_home(&self, id: &RunId, folder: &RunFolder) -> bool {
+        self.owner.as_ref().is_some_and(|it| it.run == id.run && it.home.is_some())
+            && !self.has_other_home(folder)
+    }
+
     /// Whether it was last written from another folder than this.
     pub fn has_other_home(&self, folder: &RunFolder) -> bool {
         self.owner.iter().flat_map(|it| &it.home).any(|it| resolved(it) != resolved(&folder.0))
@@ -271,11 +277,12 @@ impl Backup {
             && (owner.home.is_none() || matches!(folder.run_id(), Ok(Some(id)) if id.writer == owner.writer))
     }
 
-    /// Whether it was last written from another folder than this, which still holds the run.
+    /// Whether it was last written from another folder than this, which still holds the run or is out of sight.
     pub fn is_kept_from_elsewhere(&self, folder: &RunFolder) -> bool {
         let is_in_use =
             |owner: &Owner| owner.home.as_ref().is_some_and(|home| self.is_in_use_at(home, owner));
-        self.has_other_home(folder) && self.owner.as_ref().is_some_and(is_in_use)
+        self.unseen_home(folder).is_some()
+            || (self.has_other_home(folder) && self.owner.as_ref().is_some_and(is_in_use))
     }
 
     /// Makes it the backup of the run in `folder`, unless it is another's.

@@ -20,8 +20,8 @@ use stratum_protocol::backup::keeping;
 use stratum_protocol::store::{Manifest, Store, is_verdict};
 use stratum_protocol::{CommitLog, Epoch, Machine, Record, Review};
 
-use super::keeper::Shared;
-use super::{Backup, Description, INDEX, Owner, RUN};
+use super::keeper::{Shared, Writer};
+use super::{Backup, Description, INDEX, Owner, RUN, STEP_BYTES};
 use crate::export::{fetch, fetch_latest, saved_record};
 use crate::{Archive, Place, records_from};
 
@@ -50,7 +50,7 @@ fn is_lack_of_room(error: &anyhow::Error) -> bool {
 /// What lasts from one round to the next.
 pub(super) struct Rounds<'a> {
     place: Place,
-    writer: String,
+    writer: Writer,
     location: String,
     scratch: PathBuf,
     shared: &'a Shared,
@@ -65,7 +65,7 @@ pub(super) struct Rounds<'a> {
 }
 
 impl<'a> Rounds<'a> {
-    pub fn new(place: Place, writer: String, location: String, scratch: PathBuf, shared: &'a Shared) -> Self {
+    pub fn new(place: Place, writer: Writer, location: String, scratch: PathBuf, shared: &'a Shared) -> Self {
         let (backup, claimed, checks, recorded, records_due, departed) = Default::default();
         Self {
             place,
@@ -91,9 +91,10 @@ impl<'a> Rounds<'a> {
 
     /// Returns whether it has left nothing for the next round.
     pub fn make_one(&mut self) -> Result<bool> {
+        let go_on = || self.shared.step();
         let mut backup = match self.backup.take() {
-            Some(mut backup) => backup.refresh().map(|()| backup)?,
-            None => Backup::open(&self.location)?,
+            Some(mut backup) => backup.refresh_while(&go_on).map(|()| backup)?,
+            None => Backup::open_while(&self.location, &go_on)?,
         };
         // A process that was killed has left its copy.
         let outcome = disk::remove(&self.scratch).map_err(Into::into).and_then(|()| self.serve(&mut backup));
@@ -139,10 +140,14 @@ impl<'a> Rounds<'a> {
                 self.shared.update(|it| it.epoch = None);
             }
             if self.place.join.is_none() {
-                backup.claim(&RunFolder(self.place.run.clone()))?;
+                let folder = RunFolder(self.place.run.clone());
+                if self.writer.may_be_a_copy {
+                    backup.require_same_site(&folder)?;
+                }
+                backup.claim(&folder)?;
             }
         }
-        backup.confirm(&self.writer).map(|()| self.claimed.clone_from(&backup.owner))
+        backup.confirm(&self.writer.id).map(|()| self.claimed.clone_from(&backup.owner))
     }
 
     /// The scratch copy must leave a machine the disk that its slot may need.
@@ -267,7 +272,10 @@ impl Round<'_, '_> {
 
     fn upload(&mut self, record: &Record) -> Result<()> {
         let (began, epoch, go_on) = (Instant::now(), record.epoch, || self.all.shared.step());
-        self.backup.add(record, &self.store, &go_on).with_context(|| format!("cannot copy epoch {epoch}"))?;
+        let bytes = self.store.manifest(epoch)?.shards.iter().map(|it| it.bytes).max().unwrap_or(0);
+        let added =
+            self.all.shared.transfer(bytes.min(STEP_BYTES), || self.backup.add(record, &self.store, &go_on));
+        added.with_context(|| format!("cannot copy epoch {epoch}"))?;
         self.all.checks.insert(epoch, Check { is_good: Some(true), due: next_due(began) });
         self.tell_progress();
         Ok(self.store.discard(epoch)?)
@@ -319,6 +327,12 @@ impl Round<'_, '_> {
         );
         let (mut verdicts, last_check, names) =
             earlier.map(|it| (it.assignment.verdicts, it.last_check, it.names)).unwrap_or_default();
+        // An old image of the folder would prune the last epoch that can be trusted.
+        if let Some(wrong) =
+            verdicts.unknown_to(&archive.verdicts()).filter(|_| self.all.place.join.is_none())
+        {
+            wrong.require_same().context("it has a mark that the run's folder lacks")?;
+        }
         verdicts.update(&archive.verdicts());
         let (last_check, names) =
             (archive.state.last_check.or(last_check), archive.folder.read(NAMES)?.or(names));

@@ -11,6 +11,7 @@ use stratum_cluster::assignment::Subject;
 use stratum_cluster::disk::store_at;
 use stratum_cluster::process::within;
 use stratum_cluster::run_folder::RunFolder;
+use stratum_cluster::verdicts::Verdicts;
 use stratum_job::Job;
 use stratum_protocol::{Epoch, REDO, Record};
 
@@ -23,9 +24,15 @@ pub fn newest_of(location: &str, writer: &str, subject: &Subject) -> Result<Opti
     let mut backup = Backup::unlisted(location)?;
     backup.owner = Owner::read(&backup.files)?;
     ensure!(backup.owner.as_ref().is_some_and(|it| it.writer == writer), "the run's backup is not there");
-    let passed_over = subject.restored.as_ref().map_or(0, |it| it.newest);
-    let mut later = backup.list_copies()?.into_iter().rev().take_while(|id| id.0 > passed_over);
-    Ok(later.find(|&id| backup.read_manifest(id).is_ok()).map(|id| id.0))
+    backup.newest_for(subject)
+}
+
+impl Backup {
+    fn newest_for(&self, subject: &Subject) -> Result<Option<Epoch>> {
+        let passed_over = subject.restored.as_ref().map_or(0, |it| it.newest);
+        let mut later = self.list_copies()?.into_iter().rev().take_while(|id| id.0 > passed_over);
+        Ok(later.find(|&id| self.read_manifest(id).is_ok()).map(|id| id.0))
+    }
 }
 
 /// Some records from `epoch` on, by the backup at `location`, if that is of the run in `folder` and soon answers.
@@ -37,22 +44,43 @@ pub fn records_in(location: &str, folder: &RunFolder, epoch: Epoch) -> Option<Ve
     })?
 }
 
+/// What shows that a folder is behind its run.
+pub struct Outdated {
+    /// For the user.
+    pub why: String,
+    /// The marks on wrong epochs that the witness has.
+    pub verdicts: Verdicts,
+}
+
 /// Says so if the backup at `location` shows that `folder`, which should have all of its run, is an old copy.
-pub fn shows_outdated(location: &str, folder: &RunFolder) -> Option<String> {
+pub fn shows_outdated(location: &str, folder: &RunFolder) -> Option<Outdated> {
     let (location, folder) = (location.to_owned(), folder.clone());
     within(PROMPT, move || {
         let (id, subject) = (folder.run_id().ok()??, folder.subject().ok()??);
+        let mut backup = Backup::unlisted(&location).ok()?;
+        backup.owner = Owner::read(&backup.files).ok()?;
+        // A restore into this very place has drawn a writer that an image from before does not know.
+        let is_its = backup.owner.as_ref()?.writer == id.writer || backup.is_at_home(&id, &folder);
         // The backup is read first, so a run that goes on meanwhile is never behind it.
-        let newest = newest_of(&location, &id.writer, &subject).ok()??;
-        let announced = folder.announced().ok().filter(|&it| it < newest)?;
-        let mut stores = folder.stores().into_iter().map(|(_, path)| store_at(path));
-        stores.all(|store| last_recorded(&store, announced, false).0 < newest).then(|| {
-            format!(
-                "{} is older than its backup, which has epoch {newest}. Put the run's latest folder in its place, or \
-                 go on from the backup with `stratum train {REDO}`",
-                folder.0.display()
-            )
-        })
+        let newest = is_its.then(|| backup.newest_for(&subject))?.ok()?;
+        let described = backup.files.get_either::<Description>(&backup.twins(RUN)).if_good().ok().flatten();
+        let verdicts = described.map(|it| it.assignment.verdicts).unwrap_or_default();
+        let is_ahead = |&newest: &Epoch| {
+            let mut stores = folder.stores().into_iter().map(|(_, path)| store_at(path));
+            folder.announced().is_ok_and(|announced| {
+                announced < newest && stores.all(|store| last_recorded(&store, announced, false).0 < newest)
+            })
+        };
+        let proof = newest.filter(is_ahead).map(|newest| format!("has epoch {newest}")).or_else(|| {
+            let own = folder.state().ok()?.verdicts(folder.assignment().ok()?.as_ref());
+            Some(format!("marks epoch {} as wrong", verdicts.unknown_to(&own)?.epoch))
+        })?;
+        let why = format!(
+            "{} is older than its backup, which {proof}. Put the run's latest folder in its place, or go on from the \
+             backup with `stratum train {REDO}`",
+            folder.0.display()
+        );
+        Some(Outdated { why, verdicts })
     })?
 }
 

@@ -91,6 +91,11 @@ pub trait Store: Send + Sync + std::fmt::Debug {
 
 /// A file of a [`Store`] that nobody sees yet.
 pub trait Draft: Write {
+    /// Waits for a disk to take what has been written, which leaves that much less for [`Self::finish`].
+    fn sync(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Gives it its name.
     fn finish(self: Box<Self>) -> Result<()>;
 }
@@ -221,6 +226,10 @@ impl Write for FolderDraft<'_> {
 }
 
 impl Draft for FolderDraft<'_> {
+    fn sync(&mut self) -> io::Result<()> {
+        self.file.flush().and_then(|()| self.store.sync(self.file.get_ref().as_file()))
+    }
+
     fn finish(self: Box<Self>) -> Result<()> {
         let file = self.file.into_inner().map_err(io::IntoInnerError::into_error)?;
         if self.store.access != Access::Owner {

@@ -1,0 +1,60 @@
+"""A bucket that is slow is neither called silent, nor taken for one that has no objection."""
+
+import contextlib
+import os
+import shutil
+import threading
+import time
+
+import pytest
+
+from harness import PATIENCE_SECONDS, Lab, grid
+from test_backup import URL, epochs_in, job_with
+from test_import_buckets import proxy  # noqa: F401
+from test_supply import bucket  # noqa: F401
+
+
+@pytest.mark.parametrize("bucket", ["with metadata"], indirect=True)
+def test_a_large_part_may_take_over_ten_seconds(lab: Lab, proxy) -> None:  # noqa: F811
+    lab.stratum("generate", dataset := lab.fresh("dataset"), "--vertices=30000", "--edges=60000")
+    model = {"num_layers": 2, "hidden_channels": 64, "embeddings": "learned"}
+    job = lab.job(dataset, model=model, training={"epochs": 1, "backup": URL}, **grid(2, 1))
+    first = threading.Lock()
+
+    def rule(request) -> None:
+        if "partNumber=1" in request.path and first.acquire(blocking=False):
+            time.sleep(15)
+
+    proxy.rule = rule
+    assert "not completed" not in lab.stratum("train", job).stderr
+    assert first.locked() and epochs_in(proxy.folder / "backups/one") == [0, 1]
+
+
+def test_the_manifests_of_its_epochs_are_asked_for_at_once(lab: Lab, proxy) -> None:  # noqa: F811
+    lab.train(job_with(lab, URL, keep_epochs="all"))
+    together = threading.Barrier(7, timeout=30)
+    arrivals = threading.Semaphore(together.parties)
+
+    def rule(request) -> None:
+        if request.path.endswith("manifest.json") and arrivals.acquire(blocking=False):
+            with contextlib.suppress(threading.BrokenBarrierError):
+                together.wait()
+
+    proxy.rule = rule
+    lab.stratum("verify", URL, "--backup")
+    assert not together.broken and not arrivals.acquire(blocking=False)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="naming a host needs root")
+def test_a_copy_on_another_host_takes_no_backup_that_answers_late(lab: Lab, proxy) -> None:  # noqa: F811
+    lab.train(job := job_with(lab, URL, keep_epochs="all"))
+    shutil.copytree(job.run.folder.rename(lab.fresh("unseen")), job.run)
+    job.update(training={"epochs": 8, "keep_epochs": 1})
+    goes_on = threading.Event()
+    proxy.rule = lambda _: goes_on.wait(PATIENCE_SECONDS) and None
+    there = ["unshare", "--uts", "sh", "-c", 'hostname other && exec "$@"', "-"]
+    train = lab.spawn(*there, lab.binary, "train", job)
+    train.wait_for("an epoch", lambda: job.run.events("epoch_saved")[-1]["epoch"] > 6)
+    goes_on.set()
+    assert "may be a copy of the run on" in train.finish()
+    assert epochs_in(proxy.folder / "backups/one") == list(range(7))

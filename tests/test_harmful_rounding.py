@@ -58,7 +58,8 @@ def test_every_plan_ends_with_the_references_verdict(lab, size):
 
 
 @pytest.mark.parametrize(
-    ("precision", "size", "wider"), [("int8", 100, "int16"), ("int16", 1e5, "float32")]
+    ("precision", "size", "wider"),
+    [("int8", 100, "int16"), ("int8", 1e5, "float32"), ("int16", 1e5, "float32")],
 )
 def test_the_verdict_gives_the_line_that_mends_it(lab, precision, size, wider):
     dataset = lab.dataset(graphs.messy())

@@ -52,6 +52,9 @@ const MOST_EXCESS: f64 = 0.0225;
 /// A rounding with more excess than this gets its layer widened in the advice.
 const BLAMED_EXCESS: f64 = MOST_EXCESS / 4.0;
 
+/// A rounding that loses more than this has zeroed what matters, which tells nothing of how many more bits would keep it.
+const MOST_TO_ADVISE_INT16: f64 = 0.5;
+
 /// If more layers than this lie between the first such and the last, the advice is to widen the whole model.
 const MOST_NAMED: usize = 4;
 
@@ -471,9 +474,12 @@ impl Harm {
         )))
     }
 
-    /// The line of a job file that gives the blamed layers the next wider precision.
+    /// The line of a job file that gives the blamed layers a precision that is wide enough.
     fn remedy(self, model: &Model, training: &TrainingSpec) -> String {
-        let wider = |it| if it == Precision::Int8 { Precision::Int16 } else { Precision::Float32 };
+        let wider = |it| match it {
+            Precision::Int8 if self.worst <= MOST_TO_ADVISE_INT16 => Precision::Int16,
+            _ => Precision::Float32,
+        };
         let (blamed, precisions) =
             (self.blamed[0] as usize..self.blamed[1] as usize, precision::by_layer(model, training));
         if !(1..=MOST_NAMED).contains(&blamed.len()) {

@@ -15,8 +15,6 @@ commit log. [The guard on copies](bug-copy-shares-machines-and-backup.md) covere
 
 **Not chosen.** Renewing the copy's credentials unasked would cut it off from the machines, should it be put back in the original's place.
 
-**What stays.** Once the original is moved or out of sight, a copy looks like an old image of the run's folder, and catches up with the machines as that must.
-
 **Tried again.** The testing of this fix trained a copy locally first. That overwrote the path by which the original is found, and the copy then went to Slurm with the original's credentials.
 A copy that trains locally now draws credentials of its own, as it has then become another run. The test goes that way.
-`test_nor_does_one_whose_original_has_moved` shows what stays, and is expected to fail.
+A copy whose original has moved has [its own page](bug-copy-whose-original-has-moved.md).

@@ -6,10 +6,11 @@
 
 **Cause.** An agent takes up the assignment in its store as it starts. On the same hosts, or with a site's etcd, a coordinator was elected before the command had issued its own.
 
-**Fix.** An assignment names the start of the Slurm job that issued it. An agent of another start still reports it and serves its epochs, but does not join its etcd.
+**Fix.** An agent is told the number that its command puts into every assignment's id. It still reports another command's assignment and serves its epochs, but does not join its etcd.
 
-**Cost.** The assignment has one more field.
+**Test.** `tests/schedulers/test_slurm_endings.py::test_a_later_commands_agents_do_not_train_on_where_a_killed_one_left_off`.
 
-**Test.** `tests/schedulers/test_slurm_endings.py::test_a_later_jobs_agents_do_not_train_on_where_a_killed_job_left_off`.
+**Tried first.** The assignment named the start of its Slurm job. But a script of the user's own that runs a second command after its `stratum train` was killed has one start for both,
+and so still trained a few epochs on. The test now stays in one job.
 
-**What stays.** A script of the user's own that runs a second command after its `stratum train` was killed has one start for both, and so still has that window.
+**Cost.** None.

@@ -114,7 +114,7 @@ class Request:
 class Search:
     """The epochs to look for on hosts that have left the run."""
 
-    # The first and the last of each stretch of them.
+    # The first and the last of each stretch of them. With none, nothing is fetched.
     epochs: Sequence[Sequence[int]]
     # The hosts that the user has just given up.
     gone: Sequence[str] = ()
@@ -530,8 +530,8 @@ def _is_given_up(request: Request, search: Search, host: str, entries: set[str])
 
 
 def _search(request: Request, search: Search, members: set[str]) -> dict[str, list[str]]:
-    """Fetches from the hosts that have left the run. Returns those that could not be read, and
-    those of them that the head has forgotten, perhaps with others."""
+    """Fetches from the hosts that have left the run. Returns those that could not be read, those
+    of them that the head has forgotten, perhaps with others, and all hosts that are known."""
     nodes = {
         node["NodeID"]: node["NodeManagerAddress"]
         for node in ray.nodes()
@@ -547,14 +547,16 @@ def _search(request: Request, search: Search, members: set[str]) -> dict[str, li
         for host in filter(HOST.fullmatch, stores.keys() - read):
             unread.add(host)
             with contextlib.suppress(OSError, ray.exceptions.RayError):
-                if (files := stores[host]) is not None:
+                if search.epochs and (files := stores[host]) is not None:
                     _fetch(request, search, node, host, files)
                     read.add(host)
     entries |= (remembered := _hosts_at_head(request))
     served = set(filter(HOST.fullmatch, served | {it.partition("@")[0] for it in entries}))
     absent = (served - {nodes[node] for node in answers} | unread) - read
     absent = {host for host in absent if not _is_given_up(request, search, host, entries)}
-    return {"hosts": sorted(absent), "forgotten": sorted(absent - remembered)}
+    known = served | read | unread | {node["NodeManagerAddress"] for node in ray.nodes()}
+    forgotten = absent - remembered
+    return {"hosts": sorted(absent), "forgotten": sorted(forgotten), "known": sorted(known)}
 
 
 def _bundle(request: Request) -> dict[str, float]:

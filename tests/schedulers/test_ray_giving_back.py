@@ -11,8 +11,10 @@ import pytest
 
 from faults import Underway, status
 from harness import wait_until
+from schedulers.copies import check_a_copy_keeps_its_epochs
 from schedulers.ray_site import HEAD, WORKERS
 from schedulers.test_slurm_batch_host import words_of
+from test_from import successor
 
 pytest.importorskip("ray")
 
@@ -114,6 +116,34 @@ def test_a_collector_completes_the_backup(lab, site, job, command, out):
     lab.stratum("export", away, "weights", "--epoch", 300)
 
 
+def test_a_copy_whose_original_has_moved_keeps_its_epochs(lab, site, job):
+    check_a_copy_keeps_its_epochs(lab, job)
+    assert site.reserved_machines() == 0
+
+
+def test_a_prediction_leaves_the_backup_to_the_folder_that_has_gone_on(lab, site, job):
+    first = Underway(lab, job.update(training={"backup": "backup"}))
+    first.save_more()
+    first.train.kill()
+    first.train.wait()
+    later = successor(lab, job)
+    shutil.copytree(job.run.folder / "credentials", later.run.folder / "credentials")
+    second, owner = Underway(lab, later), lab.folder / "backup/stratum-backup.json"
+    second.wait_for("its claim", lambda: str(later.run.folder) in owner.read_text())
+    second.save_more()
+    second.interrupt()
+    lab.stratum("predict", job.run, "scores.npy", "--epoch", 0)
+    assert str(later.run.folder) in owner.read_text()
+    Underway(lab, later).save_more()
+
+
+def test_an_address_that_is_no_host_cannot_be_given_up(lab, site, job):
+    lab.train(job)
+    refused = lab.stratum("train", job, "--gone", f"{WORKERS[0]},10.0.0.99", code=2)
+    assert "--gone names 10.0.0.99, but" in refused.stderr
+    assert site.reserved_machines() == 0
+
+
 def test_a_collector_gives_way_to_the_user(lab, site, job):
     finish_unattended(lab, job, 300)
     (python := lab.fresh("python")).write_text(f"#!/bin/sh\ntouch {python}.ran\nexec sleep 1000\n")
@@ -180,6 +210,31 @@ def test_so_does_one_that_has_lost_its_roster_and_gives_a_host_up(lab, site, job
     job.update(cluster={"scratch": str(new := lab.fresh("scratch"))})
     underway = Underway(lab, job, "--gone", WORKERS[1])
     underway.wait_for("epochs there", lambda: any(new.glob("*/*/epochs/*")))
+    underway.save_more()
+    underway.conclude()
+
+
+def test_so_does_one_that_ray_has_given_other_hosts(lab, site, job):
+    underway = Underway(lab, job)
+    underway.save_more(10)
+    underway.train.kill()
+    underway.train.wait()
+    for ip in [*WORKERS, HEAD]:
+        site.cut_power(ip)
+    disks = {ip: (site.scratch / ip).rename(lab.fresh("disk")) for ip in WORKERS}
+    logged = job.run.latest_epoch()
+    site.start_head()
+    for ip in OTHERS:
+        site.add_worker(ip)
+    job.update(cluster={"scratch": str(new := lab.fresh("scratch"))})
+    underway = Underway(lab, job)
+    said = underway.train.log.read_text
+    underway.wait_for("the wait", lambda: f"--gone {','.join(WORKERS)}" in said())
+    for ip, disk in disks.items():
+        disk.rename(site.scratch / ip)
+        site.add_worker(ip)
+    underway.wait_for("epochs there", lambda: any(new.glob("*/*/epochs/*")))
+    underway.wait_for("later ones", lambda: job.run.latest_epoch() > logged)
     underway.save_more()
     underway.conclude()
 

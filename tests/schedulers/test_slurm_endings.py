@@ -3,6 +3,7 @@
 import fcntl
 import json
 import os
+import re
 import shutil
 import signal
 import time
@@ -13,6 +14,7 @@ import graphs
 from audit.machines import send
 from faults import Underway
 from harness import grid, rewrite
+from schedulers.copies import check_a_copy_keeps_its_epochs
 from schedulers.slurm_site import SlurmSite
 from schedulers.test_slurm_batch_host import words_of
 
@@ -55,18 +57,12 @@ def test_a_copy_of_a_run_does_not_meet_the_originals_stores(lab, job):
     assert "wrote epoch 6" in lab.stratum("export", copy, "weights").stderr
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like an old image")
 def test_nor_does_one_whose_original_has_moved(lab, job):
-    lab.train(job)
-    copy = shutil.copytree(job.run, lab.fresh("copy"))
-    lab.train(job.update(training={"epochs": 12})).folder.rename(lab.fresh("moved"))
-    lab.start("predict", copy, "a.npy").finish(code=None)
-    if "wrote epoch 6" not in (said := lab.start("export", copy, "weights").finish(code=None)):
-        pytest.fail(said)
+    check_a_copy_keeps_its_epochs(lab, job)
 
 
-def test_a_later_jobs_agents_do_not_train_on_where_a_killed_job_left_off(lab, job):
-    """They are started here with no command, as if that were slow to say what the job is for."""
+def test_a_later_commands_agents_do_not_train_on_where_a_killed_one_left_off(lab, job):
+    """They are started here in the same job and with no command, as if that were slow to speak."""
 
     def newest_copy() -> str:
         return max(it.parent.name for it in job.run.folder.glob("machines/*/epochs/*/manifest"))
@@ -78,7 +74,8 @@ def test_a_later_jobs_agents_do_not_train_on_where_a_killed_job_left_off(lab, jo
     send(of_the_job, signal.SIGSTOP)
     send(of_the_job, signal.SIGKILL)
     underway.train.finish(code=1)
-    before, later = newest_copy(), {"SLURM_JOB_ID": "99"}
+    before, later = newest_copy(), {"SLURM_JOB_ID": "1"}
+    steps = [[re.sub(r"^(--command=)\d+", r"\g<1>7", word) for word in it] for it in steps]
     agents = [lab.start(*it[it.index("agent") :], env=later) for it in steps]
     assert len(agents) == 2
     for agent in agents:

@@ -184,10 +184,8 @@ impl Loop {
     fn follow(&mut self, now: Time, assignment: Arc<Assignment>) {
         if assignment.spec.id > self.agent.assignment() {
             self.agent.follow(now, assignment.spec.clone());
-            // A Slurm job may be for anything. So what an earlier one has left gets no etcd, and hence no coordinator.
-            if self.context.options.mirror.is_none()
-                || assignment.slurm_start == stratum_cluster::slurm::own_start()
-            {
+            // A command may be for anything. So what an earlier one has left gets no etcd, and hence no coordinator.
+            if self.context.options.command.is_none_or(|it| it == assignment.spec.issued().id.tiebreak()) {
                 self.context.etcd.follow(&assignment);
             }
             *lock(&self.context.assignment) = Some(assignment);

@@ -44,6 +44,8 @@ pub struct Options {
     pub dir: PathBuf,
     /// A folder that other machines see, which also gets all that this one stores.
     pub mirror: Option<PathBuf>,
+    /// The tiebreak in the ids of the one command that the agent works for, as under Slurm. Left out: it works for any.
+    pub command: Option<u32>,
     /// Left out: the name that the folder was last used under, or else the host's.
     pub name: Option<String>,
     /// The rack that the machine stands in.
@@ -149,6 +151,7 @@ fn settle(options: Options, input: mpsc::Sender<Input>) -> Result<(AgentContext,
     let credentials = Credentials::load(&options.credentials)?;
     // A real machine's folder may serve one run after another, and their epochs must never mix.
     let dir = if options.emulated { options.dir.clone() } else { options.dir.join(credentials.id()) };
+    options.run_folder().map_or(Ok(()), |folder| folder.check_may_mirror(&dir))?;
     let (store, folder_lock) = disk::machine_store(&options.dir, &dir, options.mirror.as_deref())?;
     let (name, stale_name) = choose_name(&options, &store)?;
     let mut roster: Roster = store.load(ROSTER_FILE).ok().filter(|_| !options.emulated).unwrap_or_default();

@@ -19,7 +19,7 @@ use stratum_cluster::arithmetic::{Arithmetic, due_check};
 use stratum_cluster::assignment::{ASSIGNMENT_FILE, Assignment};
 use stratum_cluster::disk::store_at;
 use stratum_cluster::process::{CAP_BYTES, Clock, Exit, Output, Process, gather, itself, limit_self};
-use stratum_cluster::slurm::{is_left_over, watch_for_successor};
+use stratum_cluster::slurm::{RESTARTING, is_left_over, watch_for_successor};
 use stratum_protocol::Time;
 use stratum_wire::Credentials;
 
@@ -53,7 +53,7 @@ pub fn supervise(options: &Options, ending: Ending, note: &dyn Fn(String)) -> Re
             // A new agent would take the name, and the mirror, from that of the present job.
             _ if options.run_folder().is_some_and(|folder| is_left_over(&folder)) => break,
             _ if exit.killed || exit.how == last_complaint => {}
-            _ => note(format!("the agent in {} {}; starting it again", options.dir.display(), exit.how)),
+            _ => note(format!("the agent in {} {}; {RESTARTING}", options.dir.display(), exit.how)),
         }
         last_complaint = exit.how;
         std::thread::sleep(HEARTBEAT);

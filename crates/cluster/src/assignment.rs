@@ -126,9 +126,6 @@ pub struct Assignment {
     /// Set if this is the last that its machines get, as the run moves to another launcher.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_farewell: bool,
-    /// The start of the Slurm job whose command issued this. It holds for no other, though stores outlast that.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub slurm_start: Option<crate::slurm::Start>,
 }
 
 /// The protocol's view of a job's `[training]` table.
@@ -468,7 +465,6 @@ impl Assignment {
             resumes: None,
             verdicts: Verdicts::default(),
             is_farewell: false,
-            slurm_start: None,
         }
     }
 

@@ -11,6 +11,7 @@
 
 pub mod arithmetic;
 pub mod assignment;
+mod copies;
 pub mod disk;
 pub mod etcd;
 pub mod events;

@@ -39,6 +39,9 @@ pub const HOLDER: &str = "slurm/holder.json";
 /// The file that names a start whose command was found to have outlived it.
 pub const OUTLIVED: &str = "slurm/outlived.json";
 
+/// How a supervisor's note of a failed agent ends. Of all that a job step prints, the launcher passes on only those.
+pub const RESTARTING: &str = "starting it again";
+
 /// A job's id, and how often it had been queued again.
 pub type Start = (String, String);
 

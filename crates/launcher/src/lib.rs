@@ -89,6 +89,8 @@ pub struct Absent {
     pub hosts: Vec<String>,
     /// Those of them that the scheduler no longer remembers. It has then also lost any that only they knew of.
     pub forgotten: Vec<String>,
+    /// Every host that the run or the scheduler knows of, absent or not, unless the search has failed.
+    known: Option<Vec<Machine>>,
 }
 
 type SearchRequest = (Search, Sender<Absent>);
@@ -106,10 +108,15 @@ impl FormerHosts {
         absent.recv().ok()
     }
 
+    /// The hosts that may have served the run, if the launcher can tell. It fetches nothing.
+    pub fn known(&self) -> Option<Vec<Machine>> {
+        self.search(Search { epochs: Vec::new(), gone: Vec::new() })?.known
+    }
+
     /// For tests: one host, which never comes back.
     pub fn away(host: &'static str) -> Self {
         let (sender, requests) = mpsc::channel::<SearchRequest>();
-        let absent = move || Absent { hosts: vec![host.into()], forgotten: Vec::new() };
+        let absent = move || Absent { hosts: vec![host.into()], forgotten: Vec::new(), known: None };
         std::thread::spawn(move || requests.iter().try_for_each(|(_, reply)| reply.send(absent()).ok()));
         Self(Some(sender))
     }
@@ -156,6 +163,8 @@ struct Site {
     folder: RunFolder,
     /// Where the submitter listens.
     address: SocketAddr,
+    /// The tiebreak in the ids of its assignments.
+    command: u32,
     /// Whether the machines will save epochs, and so should outlive the command if they can.
     is_lasting: bool,
     /// Whether something must then be left behind to collect them.
@@ -166,7 +175,7 @@ impl Site {
     fn without_agents(cluster: &ClusterSpec, folder: &RunFolder) -> Self {
         let address = (Ipv4Addr::UNSPECIFIED, 0).into();
         let (cluster, folder) = (cluster.clone(), folder.clone());
-        Self { cluster, folder, address, is_lasting: false, needs_collector: false }
+        Self { cluster, folder, address, command: 0, is_lasting: false, needs_collector: false }
     }
 
     /// A scheduler's machines are named by their place, so a replacement is the same machine with an empty disk.
@@ -203,11 +212,12 @@ fn apart(mut command: Command) -> Command {
 }
 
 impl Launch {
-    /// Starts agents that join `address`. The caller goes on to [emulate](Self::emulate) so many.
+    /// Starts agents that join the `command` at `address`. The caller goes on to [emulate](Self::emulate) so many.
     pub fn start(
         job: &Job,
         folder: &RunFolder,
         address: SocketAddr,
+        command: u32,
         emulated: usize,
         is_lasting: bool,
         is_collector: bool,
@@ -224,8 +234,13 @@ impl Launch {
             missed_stall: None,
         };
         let needs_collector = is_lasting && !is_collector;
-        let site =
-            Site { address, is_lasting, needs_collector, ..Site::without_agents(&job.cluster, folder) };
+        let site = Site {
+            address,
+            command,
+            is_lasting,
+            needs_collector,
+            ..Site::without_agents(&job.cluster, folder)
+        };
         match job.cluster.launcher {
             Launcher::Local | Launcher::Manual => {}
             Launcher::Ray => {

@@ -133,7 +133,11 @@ fn run_launcher(
                 Output::Exit(exit) if told.is_none() => {
                     // Any former host may have what they look for.
                     for reply in searchers {
-                        _ = reply.send(Absent { hosts: vec!["Ray".into()], forgotten: Vec::new() });
+                        _ = reply.send(Absent {
+                            hosts: vec!["Ray".into()],
+                            forgotten: Vec::new(),
+                            known: None,
+                        });
                     }
                     return Ok(Some(exit));
                 }

@@ -17,15 +17,12 @@ use stratum_cluster::disk;
 use stratum_cluster::events::{Event, Sign, witnessed_since};
 use stratum_cluster::process::{Exit, Output, Process, executable, gather, host_name, unix_time, within};
 use stratum_cluster::run_folder::{EVENTS, RunFolder, SLURM};
-use stratum_cluster::slurm::{HOLDER, OUTLIVED, Start, ask, own_start};
+use stratum_cluster::slurm::{HOLDER, OUTLIVED, RESTARTING, Start, ask, own_start};
 use stratum_job::ClusterSpec;
 use stratum_protocol::{Cause, Machine, Stall};
 
 use crate::queue::note_trainer;
 use crate::{LaunchHandle, Report, Site, apart, machines_with_spares};
-
-/// How a supervisor's note of a failed agent ends.
-const RESTARTING: &str = "starting it again";
 
 /// The allocation's hosts. Steps name them, since their numbers shift when one fails.
 pub fn hosts(cluster: &ClusterSpec) -> Result<Vec<String>> {
@@ -192,6 +189,7 @@ fn step(site: &Site, host: &str, name: &Machine, options: &[String]) -> Command 
     command.arg(executable()).args(["agent", "--exit-when-done", "--join", &join, "--name", name.as_str()]);
     command.arg("--credentials").arg(site.credentials()).arg("--dir").arg(site.scratch().join(name.as_str()));
     command.arg("--mirror").arg(site.folder.machine(name.as_str())).args(options);
+    command.arg(format!("--command={}", site.command));
     command.args(site.cluster.ports.clone().map(|ports| format!("--ports={}", String::from(ports))));
     apart(command)
 }

@@ -11,7 +11,7 @@ use stratum_cluster::locks::is_requeued;
 use stratum_cluster::process::within;
 use stratum_cluster::run_folder::{BACKUP, KEPT, RunFolder};
 use stratum_graph::{Dataset, Inaccessible};
-use stratum_job::Job;
+use stratum_job::{Job, Launcher};
 use stratum_protocol::Epoch;
 
 use crate::User;
@@ -158,10 +158,18 @@ pub fn go_back(mut backup: Backup, folder: &RunFolder, user: &User) -> Result<()
     Ok(())
 }
 
-/// Whether another folder has gone on with the run in this one, and has the job's backup.
+/// Whether the job's backup is to be left to another folder, which has gone on with the run in this one.
+///
+/// Ray's machines go with this command, so there that folder must have seen the run end. Until then it takes the backup back by itself.
 pub fn is_kept_from_elsewhere(folder: &RunFolder, job: &Job) -> bool {
-    let (location, folder) = (job.training.backup.clone(), folder.clone());
-    let look = move || Some(Backup::open(&location?).ok()?.is_kept_from_elsewhere(&folder));
+    let (job, folder) = (job.clone(), folder.clone());
+    let look = move || {
+        let backup = Backup::open(job.training.backup.as_ref()?).ok()?;
+        let is_unended = |other: RunFolder| other.may_be_training(&job).unwrap_or(true);
+        let cannot_wait =
+            job.cluster.launcher == Launcher::Ray && backup.other_keeper(&folder).is_some_and(is_unended);
+        Some(backup.is_kept_from_elsewhere(&folder) && !cannot_wait)
+    };
     within(PROMPT, look).flatten().unwrap_or(false)
 }
 

@@ -14,9 +14,10 @@ use stratum_cluster::process::background;
 use stratum_cluster::run_folder::{DISMISSED, EVENTS, RAY, ROSTER, RunFolder};
 use stratum_job::{Job, Launcher};
 use stratum_launcher::{Search, release_ray_machines};
-use stratum_protocol::{Epoch, Machine, REDO, listed};
+use stratum_protocol::{Epoch, Goal, Machine, REDO, listed};
 
 use crate::backup::Backups;
+use crate::restore::holdings;
 use crate::session::Session;
 use crate::{Recovery, User, places};
 
@@ -111,11 +112,30 @@ impl Session<'_> {
         patience: Duration,
     ) -> Result<bool> {
         self.given_up.clone_from(&recovery.gone);
-        let Some(mut theirs) = self.find_cluster(earlier, false)?.assignment else { return Ok(false) };
+        let found = self.find_cluster(earlier, false)?.assignment;
+        let leaves_ray = self.is_farewell && earlier.cluster.launcher == Launcher::Ray;
+        let filed = self.folder.assignment()?.filter(|_| leaves_ray);
+        let are_new = found.is_none();
+        let Some(mut theirs) = found.or(filed) else { return Ok(false) };
         places::relocate(&mut theirs, earlier);
         self.readdress(&mut theirs);
-        self.follow(theirs)?;
-        self.rest(patience)?;
+        if leaves_ray {
+            // Ray may have given the run other hosts, and no later command looks at what the former ones have.
+            self.check_gone(&[&theirs])?;
+            self.losses.gone.extend(recovery.gone.iter().map(|name| name.as_str().into()));
+            self.restore(&theirs.spec)?;
+        }
+        if !are_new {
+            self.follow(theirs)?;
+            self.rest(patience)?;
+        } else if holdings(&self.statuses).1 == 0 && self.folder.announced()? == 0 {
+            return Ok(false);
+        } else {
+            theirs.spec.goal = Goal::Rest;
+            self.issue(theirs)?;
+            self.file_assignment();
+            self.await_rest(patience)?;
+        }
         // A backup that the run goes back to has more than they do.
         if job.training.backup == earlier.training.backup && !recovery.redo_lost {
             self.backups = Backups::start(&self.folder, job)?;

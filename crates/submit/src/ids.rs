@@ -54,6 +54,11 @@ impl Ids {
         self.last
     }
 
+    /// The tiebreak that all ids of this command have.
+    pub fn command(&self) -> u32 {
+        self.last.tiebreak()
+    }
+
     /// A further reservation, if one is to be written to the folder.
     pub fn take_unfiled(&mut self) -> Option<Reservation> {
         (!std::mem::replace(&mut self.is_filed, true)).then(|| self.reservation.clone())

@@ -55,17 +55,22 @@ impl Session<'_> {
     }
 
     /// Refuses a name in `--gone` that is known neither to the run's folder, nor to its machines and their `assignments`.
-    pub fn check_gone(&self, assignments: &[&Assignment]) -> Result<()> {
+    pub fn check_gone(&mut self, assignments: &[&Assignment]) -> Result<()> {
         if self.given_up.is_empty() {
             return Ok(());
         }
-        let (filed, roster, stores) = (self.folder.assignment()?, self.roster(), self.folder.machines());
         // Ray's former hosts go by their addresses, and may be listed only on each other's disks.
+        let (former_hosts, is_address) =
+            (self.former_hosts(), |name: &String| name.parse::<IpAddr>().is_ok());
+        let names_hosts = self.given_up.iter().any(is_address);
+        let hosts = if names_hosts { self.meanwhile(move || Ok(former_hosts.known()))? } else { None };
+        let (filed, roster, stores) = (self.folder.assignment()?, self.roster(), self.folder.machines());
         let knows_ray = self.folder.path(RAY).exists()
             || filed.as_ref().is_some_and(|it| it.subject.job.cluster.launcher == Launcher::Ray);
-        let may_be_a_host = |name: &&String| knows_ray && name.parse::<IpAddr>().is_ok();
+        let may_be_a_host = |name: &&String| hosts.is_none() && knows_ray && is_address(name);
         let mut unknown = Vec::from_iter(self.given_up.iter().filter(|it| !may_be_a_host(it)));
-        let mut known = BTreeSet::from_iter(roster.contacts().keys().chain(&stores));
+        let mut known =
+            BTreeSet::from_iter(roster.contacts().keys().chain(&stores).chain(hosts.iter().flatten()));
         for Assignment { spec, .. } in filed.iter().chain(assignments.iter().copied()) {
             known.extend(spec.machines.iter().chain(&spec.others).chain(&spec.gone));
         }

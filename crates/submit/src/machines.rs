@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use stratum_base::timeouts::{RECONNECT, SILENCE};
+use stratum_base::timeouts::{RECONNECT, REPLACE_AFTER, SILENCE};
 use stratum_base::{Rack, Refused};
 use stratum_cluster::assignment::{Assignment, Subject};
 use stratum_cluster::events::Event;
 use stratum_cluster::net::{Directory, Query};
 use stratum_cluster::process::host_name;
-use stratum_cluster::run_folder::{CREDENTIALS, RunFolder};
+use stratum_cluster::run_folder::{CREDENTIALS, ROSTER, RunFolder};
 use stratum_job::{Job, Launcher};
 use stratum_planner::{Prediction, Resources};
 use stratum_protocol::{Goal, Machine, Phase, listed};
@@ -85,6 +85,7 @@ impl Session<'_> {
     /// The next assignment goes on with their etcd, unless the user asks for a `new_etcd`, or no machine can be
     /// training.
     pub fn find_cluster(&mut self, job: &Job, new_etcd: bool) -> Result<Found> {
+        let had_roster = self.folder.path(ROSTER).exists();
         self.launch(job, &[])?;
         if job.cluster.launcher == Launcher::Manual {
             let (credentials, address) = (self.folder.path(CREDENTIALS), self.public_address());
@@ -97,6 +98,14 @@ impl Session<'_> {
         self.statuses.keys().take(1).try_for_each(|first| self.learn_roster_from(first))?;
         self.linger(RECONNECT, |session| session.statuses.len() >= session.roster().contacts().len())?;
         let (ours, count) = (self.folder.assignment()?, job.cluster.machine_count());
+        if let Some(ours) = &ours
+            && let Err(refusal) = self.rule_out_a_copy(ours, job)
+        {
+            if !had_roster {
+                self.forget_roster()?;
+            }
+            return Err(refusal);
+        }
         let Some(theirs) = self.ask_for_assignment(count)? else {
             // Those that answer are new, and the run's own may be at work elsewhere.
             let is_unended = |ours: &Assignment| {
@@ -146,6 +155,25 @@ impl Session<'_> {
             self.split = Split::after_end(&assignment, run.as_deref(), job.cluster.launcher, is_done);
         }
         Ok(Found { assignment: Some(assignment), is_live })
+    }
+
+    /// Fails if the folder's run, whose assignment is `ours`, is at rest, and the machines have gone on for another folder.
+    ///
+    /// Slurm's agents see to that themselves, and those that the user starts may have served a second folder on purpose.
+    fn rule_out_a_copy(&mut self, ours: &Assignment, job: &Job) -> Result<()> {
+        let (has_moved, count) = (self.folder.is_elsewhere_than(ours), job.cluster.machine_count());
+        let is_on_ray = job.cluster.launcher == Launcher::Ray;
+        let is_exposed = is_on_ray || (has_moved && job.cluster.launcher == Launcher::Manual);
+        if !is_exposed || self.folder.may_be_training(&ours.subject.job)? {
+            return Ok(());
+        }
+        if has_moved && is_on_ray {
+            // The first to answer may be hosts that the other folder has not had.
+            self.linger(REPLACE_AFTER, |it| it.statuses.len() >= count || it.user.has_interrupted())?;
+        }
+        let Some(theirs) = self.ask_for_assignment(count)? else { return Ok(()) };
+        let recorded = self.statuses.values().map(|it| it.heartbeat.stored.known.saturating_sub(1));
+        self.folder.check_is_not_overtaken(&theirs, || recorded.max().unwrap_or(0))
     }
 
     /// The newest assignment that the machines have, of which there should be `count`.

@@ -104,11 +104,11 @@ pub fn borrow_machines<'a>(
                 session.log_failure(theirs.clone())?;
             }
         }
-        // To complete the backup claims it. Only Ray's machines go with this command, so that it cannot wait.
+        // To complete the backup claims it.
         if is_uncollected
             && found.assignment.is_some()
             && job.cluster.launcher.outlives_the_command()
-            && (job.cluster.launcher == Launcher::Ray || !is_kept_from_elsewhere(&session.folder, &job))
+            && !is_kept_from_elsewhere(&session.folder, &job)
         {
             session.backups = Backups::start(&session.folder, &job)?;
             session.complete_backup()?;

@@ -348,7 +348,7 @@ impl Inquiry {
         };
         let held = had(&estate);
         if (self.is_unsettled || !has_needed(&estate) || vital.any(|epoch| !held.contains(&epoch)))
-            && let Some(Absent { hosts: absent, forgotten }) =
+            && let Some(Absent { hosts: absent, forgotten, .. }) =
                 self.former_hosts.search(Search::new(&held, estate.latest.as_ref(), self.gone.clone()))
         {
             estate = self.in_folder();

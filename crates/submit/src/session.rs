@@ -259,9 +259,16 @@ impl<'a> Session<'a> {
         if job.cluster.launcher == Launcher::Ray && !is_lasting && self.roster().contacts().is_empty() {
             self.agents_last = false;
         }
-        let address = self.contact.address;
-        let launch =
-            Launch::start(job, &self.folder, address, emulated.len(), is_lasting, self.is_collector)?;
+        let (address, command) = (self.contact.address, self.ids.command());
+        let launch = Launch::start(
+            job,
+            &self.folder,
+            address,
+            command,
+            emulated.len(),
+            is_lasting,
+            self.is_collector,
+        )?;
         let launch = self.launch.insert(launch);
         emulated.iter().for_each(|name| emulate_one(launch, job, &self.folder, address, name));
         Ok(())
@@ -336,7 +343,6 @@ impl<'a> Session<'a> {
         assignment.spec.reported = Some(self.told().epoch).filter(|&epoch| epoch > 0);
         assignment.verdicts.clone_from(&self.verdicts);
         assignment.is_farewell = self.is_farewell;
-        assignment.slurm_start = stratum_cluster::slurm::own_start();
         self.stamp_losses(&mut assignment.spec);
         self.stamp_split(&mut assignment.spec);
         if let Some(reservation) = self.ids.take_unfiled() {

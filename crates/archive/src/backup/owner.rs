@@ -279,10 +279,14 @@ impl Backup {
 
     /// Whether it was last written from another folder than this, which still holds the run or is out of sight.
     pub fn is_kept_from_elsewhere(&self, folder: &RunFolder) -> bool {
-        let is_in_use =
-            |owner: &Owner| owner.home.as_ref().is_some_and(|home| self.is_in_use_at(home, owner));
-        self.unseen_home(folder).is_some()
-            || (self.has_other_home(folder) && self.owner.as_ref().is_some_and(is_in_use))
+        self.unseen_home(folder).is_some() || self.other_keeper(folder).is_some()
+    }
+
+    /// The folder that it was last written from, if that is another than this and still holds the run.
+    pub fn other_keeper(&self, folder: &RunFolder) -> Option<RunFolder> {
+        let owner = self.owner.as_ref()?;
+        let home = owner.home.clone().filter(|it| resolved(it) != resolved(&folder.0))?;
+        self.is_in_use_at(&home, owner).then_some(RunFolder(home))
     }
 
     /// Makes it the backup of the run in `folder`, unless it is another's.

@@ -33,6 +33,9 @@ pub struct Args {
     /// Also write saved epochs to this folder, which serves this run and this machine name alone, and start from it.
     #[arg(long, hide = true)]
     mirror: Option<PathBuf>,
+    /// Carry out only the assignments of the command that has this number.
+    #[arg(long, hide = true)]
+    command: Option<u32>,
     /// Have the Slurm job queued again once this host, which runs its script, is lost.
     #[arg(long, hide = true, requires = "watch_every")]
     batch_host: Option<String>,
@@ -90,6 +93,7 @@ pub fn run(args: Args) -> Result<()> {
         credentials,
         dir,
         mirror,
+        command: args.command,
         name,
         rack: rack.or_else(stratum_cluster::slurm::rack),
         advertise,

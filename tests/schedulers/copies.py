@@ -1,0 +1,28 @@
+"""What must hold for a copy of a run's folder under either scheduler."""
+
+import shutil
+
+from test_from import successor
+
+
+def check_a_copy_keeps_its_epochs(lab, job) -> None:
+    """Its original has trained on and moved, so only the hosts' `scratch` tells of that."""
+    first, copy, moved = lab.train(job).folder, successor(lab, job, 7), successor(lab, job, 13)
+    shutil.copytree(first, copy.run)
+    image = shutil.copytree(first, lab.fresh("image"))
+    lab.train(job.update(training={"epochs": 12})).folder.rename(moved.run)
+    for command in (["predict", copy.run, "a.npy"], ["train", copy]):
+        assert f"those of {first}, which has gone on" in lab.stratum(*command, code=2).stderr
+        assert "wrote epoch 6" in lab.stratum("export", copy.run, lab.fresh("weights")).stderr
+    lab.stratum("verify", copy.run)
+
+    # The two ways on that the refusal names.
+    shutil.rmtree(copy.run.folder / "credentials")
+    assert lab.train(copy).latest_epoch() == 7
+    image.rename(first)
+    lab.train(job.update(training={"epochs": 8}))
+    assert "wrote epoch 12" in lab.stratum("export", first, lab.fresh("weights")).stderr
+
+    # A folder that has only moved is not refused.
+    shutil.rmtree(first)
+    assert lab.train(moved).history() == lab.reference(moved).history()

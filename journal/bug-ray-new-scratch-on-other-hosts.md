@@ -3,7 +3,7 @@
 **Found by** the testing of Ray and Slurm.
 
 **How it showed.** Ray restarted under a detached run, whose hosts were then busy. A job with another `scratch` failed with "every copy of saved epoch 15 is lost", though they had epochs 125 to 129.
-Naming the old `scratch` again did not help.
+Naming the old `scratch` again did not help. If the log had no epoch that the folder lacked, the run went back in silence instead.
 
 **Cause.** [The move](bug-ray-ignores-a-new-scratch.md) collects from the machines that it finds. New hosts had no assignment, which was taken to mean that there was nothing to collect.
 Nobody looked at the former hosts, and later commands look only in the new `scratch`.

@@ -686,7 +686,8 @@ class Reservation:
             self.say("version", f"{why}, which are started again")
             ray.kill(actor)
         else:
-            self.say("version", json.dumps({"failure": f"{why}; run `stratum train` first"}))
+            advice = "first run `stratum train` with the launcher and `scratch` that they have"
+            self.say("version", json.dumps({"failure": f"{why}; {advice}"}))
 
     def _leave_scratch(self, actor: Any, member: dict[str, Any]) -> None:
         """A command that knows of the change has collected the run first, if any agent works."""

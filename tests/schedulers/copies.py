@@ -11,13 +11,15 @@ def check_a_copy_keeps_its_epochs(lab, job) -> None:
     shutil.copytree(first, copy.run)
     image = shutil.copytree(first, lab.fresh("image"))
     lab.train(job.update(training={"epochs": 12})).folder.rename(moved.run)
-    for command in (["predict", copy.run, "a.npy"], ["train", copy]):
+    for command in (["predict", copy.run, "a.npy", "--epoch=6"], ["train", copy]):
         assert f"those of {first}, which has gone on" in lab.stratum(*command, code=2).stderr
-        assert "wrote epoch 6" in lab.stratum("export", copy.run, lab.fresh("weights")).stderr
-    lab.stratum("verify", copy.run)
+        assert copy.run.latest_epoch() == 6
+        lab.export(copy.run, "--epoch", 6)
 
     # The two ways on that the refusal names.
     shutil.rmtree(copy.run.folder / "credentials")
+    assert "wrote epoch 6" in lab.stratum("export", copy.run, lab.fresh("weights")).stderr
+    lab.stratum("verify", copy.run)
     assert lab.train(copy).latest_epoch() == 7
     image.rename(first)
     lab.train(job.update(training={"epochs": 8}))

@@ -1,7 +1,9 @@
 """Hosts that Ray has taken from a run may have its only copies, whoever saw them come and go."""
 
+import json
 import re
 import shutil
+import signal
 
 import pytest
 
@@ -113,6 +115,46 @@ def test_hosts_that_only_a_lost_head_has_seen_are_waited_for(lab, site, job):
     underway.wait_for("the start", lambda: job.run.latest_epoch() > goal + 10)
     assert int(re.findall(r"up to (\d+), from the run's folder", said())[0]) >= goal - 10
     underway.conclude()
+
+
+@pytest.mark.parametrize("are_back", [True, False])
+def test_ctrl_c_on_hosts_with_old_disks_gives_no_later_epoch_up(lab, site, job, are_back):
+    log = (lab.train(job).folder / "events.jsonl").read_bytes()
+    for old, new in zip(FIRST, SECOND, strict=True):
+        site.cut_power(old)
+        site.add_worker(new)
+    underway = Underway(lab, job)
+    underway.save_more(10)
+    underway.train.kill()
+    underway.train.wait()
+    latest = job.run.latest_epoch()
+    (job.run.folder / "events.jsonl").write_bytes(log)
+    for ip in [*SECOND, HEAD]:
+        site.cut_power(ip)
+    disks = {ip: switch_off(site, ip) for ip in SECOND}
+    site.start_head()
+    for ip in FIRST:
+        site.add_worker(ip)
+    train = lab.start("train", job)
+    train.wait_for("its machines", lambda: "followed from here" in train.log.read_text())
+    # All hosts share one `scratch` here, so any of them reads these disks.
+    for ip, disk in disks.items() if are_back else ():
+        disk.rename(site.scratch / ip)
+    train.send_signal(signal.SIGINT)
+    said = train.finish(code=1)
+    exported = lab.start("export", job.run, "weights").finish(code=0 if are_back else 1)
+    if are_back:
+        assert int(re.findall(r"wrote epoch (\d+)", exported)[0]) >= latest
+    else:
+        assert f"--gone {','.join(SECOND)}" in said and site.reserved_machines() == 2
+
+
+def test_machines_that_were_given_back_are_not_waited_for(lab, site, job):
+    site.add_worker(SECOND[0])
+    lab.train(job.update(**grid(3, 1, machines=3)))
+    site.cut_power(SECOND[0])
+    lab.train(job.update(**grid(2, 1, machines=2)).update(training={"epochs": 8}))
+    assert json.loads((job.run.folder / "assignment.json").read_text())["spec"]["others"] == []
 
 
 def come_and_go(site, *ips: str) -> None:

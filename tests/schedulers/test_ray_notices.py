@@ -86,7 +86,9 @@ def test_train_replaces_the_agents_of_another_version(lab, site, job):
     underway.train.wait()
     old_agents = set(underway.pids("agent"))
     lab.environment["STRATUM_PYTHON"] = sys.executable
-    underway = Underway(lab, job)
+    moved = lab.stratum("train", job.update(cluster={"scratch": "elsewhere"}), code=1)
+    assert "`scratch` that they have" in moved.stderr
+    underway = Underway(lab, job.update(cluster={"scratch": str(site.scratch)}))
     underway.wait_for("new agents", lambda: not old_agents & set(underway.pids("agent")))
     underway.save_more()
     assert "another version" in underway.train.log.read_text()

@@ -8,6 +8,7 @@ use stratum_base::timeouts::{HEARTBEAT, SILENCE};
 use stratum_cluster::etcd::{Leader, Target};
 use stratum_cluster::net::{Part, Reserved, Service, Started};
 use stratum_cluster::process::{CAP_BYTES, Output, Process, ignore_sigterm, itself};
+use stratum_job::{ClusterSpec, Launcher};
 use stratum_protocol::{AssignmentId, Machine, Time};
 
 use crate::Input;
@@ -72,11 +73,11 @@ impl CoordinatorProcess {
                 let process = Process::spawn(command, Some(CAP_BYTES), on_output)
                     .context("cannot start the coordinator")?;
                 let (mut spec, credentials) = (assignment.spec.clone(), context.credentials.dir().into());
-                // Machines that have joined since the assignment may hold epochs too. A batch job has none, and its
-                // roster may have names from an earlier one.
-                let may_join = assignment.subject.job.cluster.launcher.outlives_the_command();
-                let is_new =
-                    |it: &Machine| may_join && !spec.machines.contains(it) && !spec.others.contains(it);
+                // Machines that have joined since the assignment may hold epochs too.
+                let cluster = &assignment.subject.job.cluster;
+                let is_new = |it: &Machine| {
+                    may_join(cluster, it) && !spec.machines.contains(it) && !spec.others.contains(it)
+                };
                 let joined =
                     Vec::from_iter(lock(&context.roster).contacts().keys().filter(|it| is_new(it)).cloned());
                 spec.others.extend(joined);
@@ -93,4 +94,25 @@ impl CoordinatorProcess {
         let (part, address) = (Part::Service(Service::Coordinator), self.port.address);
         self.running.as_ref().map(|running| Started { part, pid: running.process.pid(), address })
     }
+}
+
+/// Whether a `machine` of the roster can have joined a run on `cluster` since its assignment.
+///
+/// None joins a batch job, and Ray starts only so many. The roster may have further names from an earlier job.
+fn may_join(cluster: &ClusterSpec, machine: &Machine) -> bool {
+    let number = machine.as_str().strip_prefix('m').and_then(|it| it.parse::<usize>().ok());
+    match cluster.launcher {
+        Launcher::Ray => number.is_none_or(|it| it < cluster.machine_count() + cluster.spares as usize),
+        launcher => launcher.outlives_the_command(),
+    }
+}
+
+#[test]
+fn no_machine_joins_that_ray_is_not_asked_for() {
+    let joining = |launcher| {
+        let cluster = ClusterSpec { launcher, machines: Some(2), spares: 1, ..ClusterSpec::default() };
+        ["m2", "m3"].map(|name| may_join(&cluster, &name.into()))
+    };
+    let launchers = [Launcher::Ray, Launcher::Manual, Launcher::Slurm];
+    assert_eq!(launchers.map(joining), [[true, false], [true; 2], [false; 2]]);
 }

@@ -153,8 +153,23 @@ impl Archive {
             backup::shows_outdated(location, folder).filter(|_| !backup::is_of_a_twin(location, folder, job))
         });
         self.outdated = by_backup.or_else(|| last_trainer::shows_outdated(&self.folder, assignment?));
+        self.outdated = self.outdated.take().or_else(|| self.doubt_of_rays_hosts());
         self.saved = Saved::new(self.saved.epoch(), self.saved.is_latest() && self.outdated.is_none());
         self
+    }
+
+    /// Ray gives a machine's name to any host. So once all have restarted, all may answer from the disks of an earlier stay.
+    fn doubt_of_rays_hosts(&self) -> Option<Outdated> {
+        let Assignment { spec, subject, .. } =
+            self.assignment.as_ref().filter(|_| !self.is_whole && self.saved.is_latest())?;
+        let heartbeats = || self.answers.heartbeats.values();
+        let is_unwitnessed = subject.job.cluster.launcher == Launcher::Ray
+            && heartbeats().next().is_some()
+            && !heartbeats().any(|it| it.assignment >= spec.id && (it.knows_latest || it.is_well_led()));
+        let with_rivals = spec.machines.len() + spec.others.len() + spec.least_machines();
+        let why = "hosts that Ray has taken from the run may have later ones. `stratum train` looks there";
+        (is_unwitnessed && self.folder.ray_hosts().len() >= with_rivals)
+            .then(|| Outdated { why: why.into(), verdicts: Verdicts::default() })
     }
 
     /// The same, but once it knows the latest epoch, it waits for more machines only until `has_heard_enough`.

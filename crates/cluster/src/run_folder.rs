@@ -171,6 +171,11 @@ impl RunFolder {
         self.folders_in(MACHINES)
     }
 
+    /// The hosts that a command has seen serve the run under Ray, since it last gave its machines back.
+    pub fn ray_hosts(&self) -> Vec<Machine> {
+        self.folders_in(RAY)
+    }
+
     fn folders_in(&self, parent: &str) -> Vec<Machine> {
         let entries = fs::read_dir(self.path(parent)).into_iter().flatten().flatten();
         // One that cannot be looked at may be a store.

@@ -48,6 +48,8 @@ pub struct Launch {
     reports: Receiver<Report>,
     /// The hosts that the scheduler has taken back.
     pub former_hosts: FormerHosts,
+    /// The machines that a scheduler is asked for, if there is one.
+    pub scheduled: Option<Vec<Machine>>,
     /// Where the scheduler last said that agents listen.
     pub agents: BTreeMap<Machine, SocketAddr>,
     /// A stall that is over, and in which the scheduler let no process run to log it.
@@ -230,6 +232,7 @@ impl Launch {
             threads: Vec::new(),
             reports,
             former_hosts: FormerHosts(None),
+            scheduled: None,
             agents: BTreeMap::new(),
             missed_stall: None,
         };
@@ -246,10 +249,12 @@ impl Launch {
             Launcher::Ray => {
                 let (sender, searches) = mpsc::channel();
                 launch.former_hosts = FormerHosts(Some(sender));
+                launch.scheduled = Some(site.machines());
                 launch.keep(move |handle| ray::keep_machines(&site, &searches, handle));
             }
             Launcher::Slurm => {
                 let hosts = slurm::hosts(&site.cluster)?;
+                launch.scheduled = Some(site.machines());
                 let is_known = slurm::take_place(folder);
                 for (name, host) in site.machines().into_iter().zip(hosts.clone()) {
                     let (site, options) =

@@ -41,8 +41,16 @@ impl Session<'_> {
         };
         let again =
             "run `stratum train` with the run's job again, and stop it with Ctrl-C if it is not to go on";
+        let unread = if launcher == Launcher::Ray { self.look_for_later_epochs()? } else { Vec::new() };
         let collected = self.collect(launcher);
         self.complete_backup()?;
+        ensure!(
+            unread.is_empty(),
+            "{fate}: later epochs may have been saved on {}. When those answer, {again}. If they are gone for good, add \
+             `--gone {}`",
+            listed(&unread),
+            unread.join(",")
+        );
         let Collected { latest, missing, awaited, .. } = match collected {
             Ok(collected) => collected,
             Err(error) => bail!("{fate}: {error:#}. Once that is mended, {again}"),

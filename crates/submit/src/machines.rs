@@ -204,7 +204,9 @@ impl Session<'_> {
 
     pub fn learn_roster_from(&self, machine: &Machine) -> Result<()> {
         if let Ok(Directory { roster, .. }) = self.client.json(self.address_of(machine)?, &Query::Directory) {
-            self.update_roster(|ours| ours.merge(roster.contacts()));
+            self.update_roster(|ours| {
+                ours.merge(roster.contacts().iter().filter(|(name, _)| self.may_come(name)))
+            });
         }
         Ok(())
     }

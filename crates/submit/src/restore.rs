@@ -80,6 +80,10 @@ pub struct Restorer {
     starting: Option<RunSpec>,
     /// Whether a start has.
     has_run: bool,
+    /// Whether one has waited to the end.
+    has_started: bool,
+    /// Whether any machine has known the latest epoch since the command began.
+    had_witness: bool,
     /// Whether the machines of an earlier command were never given back, and may have more than anybody here knows.
     pub is_unsettled: bool,
     /// That command's assignment. A machine that has not heard of it speaks from an old disk.
@@ -130,8 +134,32 @@ impl Session<'_> {
             self.heed_user()?;
             self.pump()?;
         }
-        self.restorer.starting = None;
+        (self.restorer.starting, self.restorer.has_started) = (None, true);
         Ok(std::mem::take(&mut self.restorer.has_offered_needed))
+    }
+
+    /// For machines that an earlier command has left, and that this one has only followed or stopped: reads the former
+    /// hosts as a start would have. Returns those that are away, if they may have trained on unseen.
+    pub fn look_for_later_epochs(&mut self) -> Result<Vec<String>> {
+        if !self.restorer.is_unsettled || self.restorer.has_started {
+            return Ok(Vec::new());
+        }
+        let (held, synced) = holdings(&self.statuses);
+        let rival_size = (!self.restorer.had_witness).then(|| self.assignment().spec.least_machines());
+        let inquiry = Inquiry { is_unsettled: true, rival_size, ..self.inquiry(held, synced) };
+        let thread = background("restore", move || inquiry.look());
+        // The user's Ctrl-C may be what has led here.
+        while !thread.is_finished() {
+            self.pump()?;
+        }
+        let estate = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        Ok(if estate.is_blind { estate.awaited } else { Vec::new() })
+    }
+
+    /// Whether a machine knows which epoch is the latest.
+    fn has_witness(&self) -> bool {
+        let mut heartbeats = self.statuses.values().map(|it| &it.heartbeat);
+        heartbeats.any(|it| it.is_well_led() && it.assignment >= self.restorer.filed)
     }
 
     /// Starts again if the epoch that the machines have lost can be had from the run's folder, and tells whether so.
@@ -167,6 +195,7 @@ impl Session<'_> {
             self.bequeath(estate);
         }
         let (held, synced) = holdings(&self.statuses);
+        self.restorer.had_witness |= synced > 0 && self.has_witness();
         let is_stalled = self.monitor.as_ref().is_some_and(|monitor| monitor.told().stalled);
         let restorer = &mut self.restorer;
         restorer.orders.retain(|_, order| {
@@ -188,9 +217,7 @@ impl Session<'_> {
             Some((name.clone(), Holder::Agent(self.client.to(name), self.address_of(name).ok()?)))
         };
         let goal = self.restorer.starting.as_ref().map(|spec| spec.goal);
-        let knows =
-            |it: &Status| it.heartbeat.is_well_led() && it.heartbeat.assignment >= self.restorer.filed;
-        let knows_latest = synced > 0 && self.statuses.values().any(knows);
+        let knows_latest = synced > 0 && self.has_witness();
         let shares = self.statuses.values().flat_map(|it| &it.heartbeat.stored.shares);
         Inquiry {
             folder: self.folder.clone(),

@@ -290,6 +290,11 @@ impl<'a> Session<'a> {
         self.launch.as_ref().map(|launch| launch.former_hosts.clone()).unwrap_or_default()
     }
 
+    /// Whether `machine` can come at all. A scheduler starts only those of the job, whichever the hosts' disks remember.
+    pub fn may_come(&self, machine: &Machine) -> bool {
+        self.launch.as_ref().and_then(|it| it.scheduled.as_ref()).is_none_or(|all| all.contains(machine))
+    }
+
     /// Leaves no address of the agents for the next command.
     pub fn forget_roster(&mut self) -> Result<()> {
         self.agents_last = false;

@@ -78,8 +78,11 @@ pub fn collect(run: &Path, user: &User) -> Result<()> {
 
 /// Founds an etcd for a run that has left its own behind, and stays until an epoch is saved.
 fn revive(session: &mut Session, theirs: Assignment) -> Result<()> {
+    // Hosts that have served the run before may have brought the etcd of that time back.
+    let id = theirs.spec.id;
     let is_led = |session: &Session| {
-        session.statuses.values().any(|it| it.heartbeat.run.is_some() && it.heartbeat.is_led())
+        let mut heartbeats = session.statuses.values().map(|it| &it.heartbeat);
+        heartbeats.any(|it| it.assignment >= id && it.run.is_some() && it.is_led())
     };
     let trains = matches!(theirs.spec.goal, Goal::Train(_)) && theirs.etcd.is_some();
     ensure!(trains && !is_led(session), "the run has not ended");

@@ -2,12 +2,14 @@
 
 import contextlib
 import os
+import re
 import shutil
 import threading
 import time
 
 import pytest
 
+import graphs
 from harness import PATIENCE_SECONDS, Lab, grid
 from test_backup import URL, epochs_in, job_with
 from test_import_buckets import proxy  # noqa: F401
@@ -58,3 +60,21 @@ def test_a_copy_on_another_host_takes_no_backup_that_answers_late(lab: Lab, prox
     goes_on.set()
     assert "may be a copy of the run on" in train.finish()
     assert epochs_in(proxy.folder / "backups/one") == list(range(7))
+
+
+def test_a_finished_run_mends_a_backup_that_takes_long_to_read(lab: Lab, proxy) -> None:  # noqa: F811
+    training = {"backup": URL, "epochs": 8, "keep_epochs": "all", "eval_every": 0}
+    lab.train(job := lab.job(lab.dataset(graphs.messy()), training=training, **grid(1, 1)))
+    (shard,) = proxy.folder.glob("backups/one/*/epochs/000007-*/*.safetensors")
+    shard.write_bytes((good := shard.read_bytes())[:-4] + b"rot!")
+
+    def rule(request) -> None:
+        # The older epochs take all of a round's time, until the bad copy is replaced.
+        if re.search(r"00000[0-6]-\w+/stage", request.path) and not is_mended.is_set():
+            time.sleep(5)
+        elif request.command == "PUT" and "000007-" in request.path:
+            is_mended.set()
+
+    is_mended, proxy.rule = threading.Event(), rule
+    lab.train(job)
+    assert is_mended.is_set() and shard.read_bytes() == good

@@ -191,10 +191,14 @@ impl Round<'_, '_> {
         self.add_records(saved)?;
         let Some(newest) = self.advance()? else { return Ok(false) };
         let (began, mut is_done) = (Instant::now(), newest.epoch >= saved);
-        let kept = &self.backup.epochs() - &self.review(&newest).surplus;
-        for epoch in kept.into_iter().take_while(|_| began.elapsed() < ROUND / 2) {
+        let mut kept = Vec::from_iter(&self.backup.epochs() - &self.review(&newest).surplus);
+        kept.sort_by_key(|epoch| self.all.checks.contains_key(epoch));
+        for &epoch in kept.iter().take_while(|_| began.elapsed() < ROUND / 2) {
             self.is_good(epoch);
         }
+        // A run that is only stopped does not wait for the rest, which it reads while it trains on.
+        let has_read_all = kept.iter().all(|epoch| self.all.checks.contains_key(epoch));
+        is_done &= has_read_all || !newest.ends(&training(&self.assignment.subject.job));
         let held = self.archive.ask_all::<BTreeSet<Epoch>>(Query::Epochs, PROMPT);
         let is_any_silent = held.len() < self.archive.holders.len();
         let may_be_held = |epoch: &Epoch| is_any_silent || held.values().any(|it| it.contains(epoch));

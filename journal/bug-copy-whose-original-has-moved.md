@@ -9,7 +9,6 @@
 **Fix.** The machines are the witness, since their assignment names the folder that issued it. A folder that should have all of its run is refused if they have later epochs for a folder in another place
 (`crates/cluster/src/copies.rs`). That also shields an original from a copy that went first. Under Slurm each agent looks before it merges its store with its mirror, which is where the harm was done.
 Under Ray the command looks before it issues anything, and so it does for a moved folder with agents that were started by hand.
-It also stops a snapshot on another volume, which the first guard takes for the same folder mounted twice, as it has the same inode.
 
 **Test.** `tests/schedulers/copies.py`, under both schedulers. It also takes both ways on that the refusal names, and moves a folder.
 

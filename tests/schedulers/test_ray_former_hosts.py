@@ -149,6 +149,30 @@ def test_ctrl_c_on_hosts_with_old_disks_gives_no_later_epoch_up(lab, site, job, 
         assert f"--gone {','.join(SECOND)}" in said and site.reserved_machines() == 2
 
 
+def test_a_detached_run_goes_on_when_ray_moves_it_onto_hosts_with_an_old_etcd(lab, site, job):
+    lab.train(job)
+    for old, new in zip(FIRST, SECOND, strict=True):
+        site.cut_power(old)
+        site.add_worker(new)
+    underway = Underway(lab, job)
+    underway.save_more(10)
+    underway.train.kill()
+    underway.train.wait()
+    wait_until("later epochs", lambda: latest_on(site, SECOND[0]) > job.run.latest_epoch() + 50)
+    for ip in SECOND:
+        site.cut_power(ip)
+    latest = min(latest_on(site, ip) for ip in SECOND) - 10
+    for ip in FIRST:
+        site.add_worker(ip)
+
+    def has_gone_on() -> bool:
+        said = lab.start("export", job.run, lab.fresh("weights")).finish(code=None)
+        assert all(int(it) >= latest for it in re.findall(r"wrote epoch (\d+)", said))
+        return latest_on(site, FIRST[0]) > latest + 50
+
+    wait_until("the collector's work", has_gone_on, seconds=300)
+
+
 def test_machines_that_were_given_back_are_not_waited_for(lab, site, job):
     site.add_worker(SECOND[0])
     lab.train(job.update(**grid(3, 1, machines=3)))

@@ -163,9 +163,13 @@ impl Archive {
         let Assignment { spec, subject, .. } =
             self.assignment.as_ref().filter(|_| !self.is_whole && self.saved.is_latest())?;
         let heartbeats = || self.answers.heartbeats.values();
+        // What a machine knows from the coordinator of an earlier assignment may be as old as its disk.
+        let is_witness = |it: &Heartbeat| {
+            it.assignment >= spec.id && it.run.is_some() && (it.knows_latest || it.is_well_led())
+        };
         let is_unwitnessed = subject.job.cluster.launcher == Launcher::Ray
             && heartbeats().next().is_some()
-            && !heartbeats().any(|it| it.assignment >= spec.id && (it.knows_latest || it.is_well_led()));
+            && !heartbeats().any(is_witness);
         let with_rivals = spec.machines.len() + spec.others.len() + spec.least_machines();
         let why = "hosts that Ray has taken from the run may have later ones. `stratum train` looks there";
         (is_unwitnessed && self.folder.ray_hosts().len() >= with_rivals)

@@ -177,3 +177,16 @@ def test_a_restore_gives_up_an_older_epoch_that_is_damaged(lab: Lab) -> None:
     assert "epoch 3 is damaged" in lab.stratum("train", job, "--redo-lost-epochs").stderr
     if "epoch 3 has 0" in lab.start("verify", job.run).finish(code=None):
         pytest.fail("`verify` misses epoch 3 for as long as it is kept")
+
+
+@ROOT
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only its owner can mark it")
+def test_a_mark_from_a_copy_on_another_host_leaves_the_backup_to_the_original(lab: Lab) -> None:
+    lab.train(job := job_with(lab, backup := lab.fresh("backup")))
+    shutil.copytree(job.run.folder.rename(lab.fresh("unseen")), job.run)
+    forge(job, lr=0.0100001)
+    claim = (owner := backup / "stratum-backup.json").read_text()
+    there = ["unshare", "--uts", "sh", "-c", 'hostname other && exec "$@"', "-"]
+    lab.run(*there, lab.binary, "verify", job.run, "--recompute", 6, code=1)
+    if owner.read_text() != claim:
+        pytest.fail("the copy has taken the backup")

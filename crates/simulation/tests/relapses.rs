@@ -118,3 +118,19 @@ fn an_elected_machine_that_restarts_now_and_then_stays_elected() -> Outcome {
     }
     Ok(())
 }
+
+/// A known issue. Nothing counts the deaths of the coordinator's own process, so its machine stays elected.
+#[test]
+#[should_panic(expected = "its machine stays elected")]
+fn a_coordinator_that_keeps_being_killed_moves_to_another_machine() {
+    let mut world = training(Setup::default()).unwrap();
+    let victim = world.elected().expect("one is elected");
+    for _ in 0..120 {
+        if world.elected() != Some(victim) {
+            return;
+        }
+        world.strike(KillCoordinator);
+        world.run(5 * STEP).unwrap();
+    }
+    panic!("its machine stays elected");
+}

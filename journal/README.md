@@ -392,10 +392,12 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A backup could lack the best epoch](bug-backup-lacks-the-best-epoch.md)
 - [A backup gave epochs that were proved wrong](bug-backup-gives-wrong-epochs.md)
 - [A backup got past the guard on a stranger's places](bug-backup-passes-the-guard-on-places.md)
+- [A backup grows by just over 1 kB an epoch (open)](bug-backup-grows-past-a-kilobyte.md)
 - [A backup mixed two histories](bug-backup-mixes-two-histories.md)
 - [A backup of a module that an earlier tracer wrote could not be restored](bug-backup-of-an-earlier-tracer.md)
 - [A backup that only machines had written had no names](bug-backup-without-names.md)
 - [A backup's own half copies kept it full for good](bug-half-copies-fill-the-backup.md)
+- [A blackout moved a detached Ray run onto its earlier hosts, where it stalled for good and gave an old epoch as the latest](bug-ray-blackout-onto-hosts-with-an-old-etcd.md)
 - [A bucket's refusal put the key's id and token into the report](bug-bucket-refusal-shows-keys.md)
 - [A bucket's renewed keys were never read](bug-bucket-keys-never-renewed.md)
 - [A cgroup's limit killed the planner, where it should have refused](bug-planner-killed-by-a-cgroup.md)
@@ -405,10 +407,12 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A command gave an older epoch just as a pass ended](bug-pass-taken-for-training.md)
 - [A command that had lost its folder wrote into another](bug-command-writes-into-another-folder.md)
 - [A comment swallowed all later rows of a file with CR line ends](bug-comment-swallows-rows.md)
+- [A coordinator that kept being killed stayed on its machine (open)](bug-coordinator-keeps-being-killed.md)
 - [A copied project trained the original](bug-copied-project-trains-the-original.md)
 - [A copy of a run's folder lost its epochs to the original's later ones](bug-copy-meets-the-originals-stores.md)
 - [A copy of a run's folder shared the original's backup and machines](bug-copy-shares-machines-and-backup.md)
 - [A copy was refused for an etcd that it would not use](bug-copy-refused-for-an-unused-etcd.md)
+- [A copy whose original had moved took that one's later epochs in place of its own](bug-copy-whose-original-has-moved.md)
 - [A count in an object that a library returns was not seen](bug-state-in-a-returned-object.md)
 - [A crowded link was told as a stall of etcd](bug-crowded-link-blames-etcd.md)
 - [A detached Ray run was given back in the middle of its last backup](bug-ray-collector-cuts-the-backup-short.md)
@@ -418,8 +422,10 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A drawn split left held-out pairs among the edges](bug-drawn-split-leaks.md)
 - [A drawn split of pairs depended on the order of the vertices](bug-drawn-pairs-follow-row-order.md)
 - [A failed run trained on, and commands then went back](bug-failed-run-trains-on.md)
-- [A fetch from a leaver that had vanished held the next start up (open)](bug-fetch-from-a-vanished-leaver.md)
+- [A fetch from a leaver that had vanished held the next start up](bug-fetch-from-a-vanished-leaver.md)
+- [A flipped bit in a sender's graph was first laid to the receiver (open)](bug-flipped-graph-laid-to-the-receiver.md)
 - [A folder gave an old epoch as the latest after another had gone on with its run](bug-first-folder-taken-for-a-twin.md)
+- [A folder took a backup whose run was on another host](bug-backup-taken-from-another-host.md)
 - [A frozen etcd was first called a cut in the network](bug-frozen-etcd-called-a-cut.md)
 - [A full backup stayed full after `keep_epochs` was lowered](bug-full-backup-never-recovers.md)
 - [A full backup stayed full if it was a bucket, or the run had finished](bug-full-bucket-or-finished-run.md)
@@ -464,12 +470,16 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A resumed run would have compared scores of two definitions](bug-best-epoch-across-definitions.md)
 - [A run ended well with a backup that could never work](bug-backup-that-can-never-work.md)
 - [A run paused in silence after a crowded link had cleared](bug-pause-after-a-crowded-link.md)
+- [A run that began without epoch 0 or its best never passed `verify`](bug-from-without-epoch-0.md)
 - [A run that had failed while detached tried again](bug-detached-failure-forgotten.md)
+- [A run that had gone from four machines to two waited for ever for the other two](bug-waits-for-machines-given-back.md)
 - [A run that had lost its latest epoch could not move to another launcher](bug-lost-epoch-bars-another-launcher.md)
 - [A run that harmful rounding ended could lack the last sound epochs](bug-sound-epochs-before-harm.md)
 - [A second `train` of the same job did not stop the first](bug-two-trains-of-one-job.md)
 - [A slip in a bucket's settings was a panic](bug-bucket-settings-panic.md)
 - [A slow link or one reset connection ended all use of a bucket](bug-slow-or-reset-bucket.md)
+- [A slow or long backup was called silent](bug-slow-backup-called-silent.md)
+- [A snapshot of a run's folder passed for the folder itself](bug-snapshot-taken-for-its-original.md)
 - [A spare from another rack took the traffic between racks past the plan's bound](bug-spare-passes-the-bound-between-racks.md)
 - [A spare got no tiles once the bucket had lost them](bug-bucket-has-no-spare-tiles.md)
 - [A stored run was refused for want of room for third holders](bug-third-holder-refuses-stored-runs.md)
@@ -479,22 +489,26 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A waiting Slurm job trained its old job over a run that had changed launchers](bug-slurm-job-outlives-a-change-of-launcher.md)
 - [A warm-up in unseen state never ended](bug-warm-up-in-unseen-state.md)
 - [A write through NumPy that changes no number raises no error](bug-write-through-numpy.md)
-- [After a blackout, a failed run was called `training` for 5 s (open)](bug-failed-run-called-training.md)
+- [After a blackout, a failed run was called `training` for 5 s](bug-failed-run-called-training.md)
 - [After a cut collection, a run left the machines that had its epochs](bug-cut-collection-leaves-the-machines.md)
 - [After a killed restore, a new run pruned the backup](bug-cut-restore-destroys-the-backup.md)
+- [After a restore, `verify` misses an older epoch that the backup had damaged](bug-restore-misses-a-damaged-epoch.md)
 - [After an upgrade, a detached run stopped at its nodes' cap](bug-outgrown-plan-with-no-train.md)
+- [After an upgrade, a new `scratch` under Ray was refused with advice that led in a circle](bug-ray-upgrade-advice-in-a-circle.md)
 - [After an upgrade, nothing could reach a detached Ray run](bug-upgrade-strands-a-ray-run.md)
 - [Agents that a run had left vouched for an old epoch](bug-left-agents-vouch.md)
 - [An agent of the last release trained a new run with its old bits](bug-old-agent-trains-a-new-run.md)
 - [An appended zip archive kept only its last chunk](bug-appended-zip.md)
 - [An assignment that a full disk refused was never written](bug-assignment-never-written.md)
 - [An earlier version's datasets kept their leaks and low scores in silence](bug-older-datasets-mislead.md)
+- [An elected machine whose agent kept being killed kept its slot](bug-elected-agent-keeps-being-killed.md)
 - [An emptied folder passed for the run that it had held](bug-emptied-folder-keeps-its-spares.md)
 - [An error of reading made a run forget what it had inherited](bug-read-error-forgets-inheritance.md)
 - [An id first seen with an exponent became two vertices](bug-exponent-first.md)
 - [An import lost its folder, or could not publish from it](bug-import-loses-its-folder.md)
 - [An import that came too late left its reservation](bug-late-import-leaves-its-reservation.md)
 - [An import threw its work away after passing faults](bug-import-discards-its-work.md)
+- [An old image of a folder passed beside a backup that knew better](bug-old-image-ignores-the-mark.md)
 - [An older kept epoch was lost with its two holders](bug-older-epochs-lost-with-two-holders.md)
 - [An unreadable shard was never restored, and hid its neighbours](bug-unreadable-shard-never-restored.md)
 - [An unrelated key ended an import from a bucket](bug-unrelated-key.md)
@@ -525,6 +539,9 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Importing again changed an earlier dataset's seal or names unasked](bug-import-changes-a-seal.md)
 - [In a hidden partition, a run got two Slurm jobs](bug-slurm-hidden-partition.md)
 - [In int8, a sum's small terms were rounded to nothing, unseen](bug-weak-edges-rounded-away.md)
+- [K6, K43: One file server under several names counted as several disks](bug-file-server-under-other-names.md)
+- [K83: `train` kept threads and sockets for machines that were gone](bug-backup-calls-lost-machines.md)
+- [K9: The log skipped an epoch whose record had rotted on every machine](bug-log-skips-a-rotten-record.md)
 - [Learned embeddings were lost with any two neighbours](bug-embeddings-lost-with-ring-partners.md)
 - [Lines that are no rows became edges](bug-lines-that-are-no-rows.md)
 - [Listed learning rates were in no budget](bug-listed-rates-in-no-budget.md)
@@ -549,7 +566,6 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [One `predict` stranded a run that had finished while detached](bug-predict-strands-a-finished-run.md)
 - [One bad file made a whole backup useless](bug-one-file-loses-the-backup.md)
 - [One column got two roles](bug-column-with-two-roles.md)
-- [One file server under several names counted as several disks](bug-file-server-under-other-names.md)
 - [One file that hung ended all checks on its machine](bug-hung-file-ends-scrubbing.md)
 - [One flipped bit in the log invented an epoch](bug-log-invents-an-epoch.md)
 - [One large row, or one that was not finite, blinded the guard on rounding](bug-one-row-blinds-the-guard.md)
@@ -583,12 +599,12 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [The doubt of -999 refused sound tables](bug-nines-refused-wrongly.md)
 - [The guard passed a model that magnifies the usual rounding](bug-magnified-rounding.md)
 - [The last machine did not train on with newcomers](bug-leavers-forgotten-by-the-next-coordinator.md)
-- [The last machine lost etcd's quorum when `train` ended (open)](bug-last-machine-needs-the-submitter.md)
+- [The last machine lost etcd's quorum when `train` ended](bug-last-machine-needs-the-submitter.md)
 - [The last machine to be shut down takes etcd with it](bug-last-machine-takes-etcd.md)
-- [The log skipped an epoch whose record had rotted on every machine](bug-log-skips-a-rotten-record.md)
 - [The loss of Ray's head ended `train`, and no stall was logged](bug-ray-head-loss-ends-train.md)
 - [The page listed accuracies as ROC-AUC](bug-page-lists-another-metric.md)
 - [The page showed a plan that had trained nothing](bug-plan-that-trained-nothing.md)
+- [The precision that the guard on rounding advised ended the new run too](bug-advised-precision-fails-again.md)
 - [The tests of same bits starved each other](bug-same-bits-tests-starve-each-other.md)
 - [The time left was over ten times too short](bug-false-time-left.md)
 - [The trial of arithmetic missed the operators of large models](bug-trial-misses-large-models.md)
@@ -599,6 +615,8 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [Two notices took etcd's quorum](bug-notices-take-the-quorum.md)
 - [Two places in a bucket shared one local folder](bug-prefixes-share-a-folder.md)
 - [Under Ray a new `scratch` was ignored, and the run was later called lost](bug-ray-ignores-a-new-scratch.md)
+- [Under Ray, Ctrl-C on hosts with old disks gave the run up at an old epoch](bug-ray-stop-forgets-former-hosts.md)
+- [Under Ray, a new `scratch` called the run lost if Ray reserved other hosts](bug-ray-new-scratch-on-other-hosts.md)
 - [Under Ray, an agent that had notice never came back](bug-ray-agent-never-returns.md)
 - [Under Slurm, a backup landed on a compute host](bug-slurm-backup-on-a-compute-host.md)
 - [Under Slurm, a spare that had taken over logged no stall](bug-spare-logs-no-stall.md)
@@ -609,6 +627,8 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [What a maximum of messages is told was in no plan](bug-told-rows-of-a-maximum.md)
 - [With BatchNorm, the first epoch sent more than the plan's bound](bug-first-epoch-passes-the-bound-on-bytes.md)
 - [With a full backup, `train` never ended](bug-full-backup-never-ends-train.md)
+- [With no backup, a first folder gave its own last epoch as the latest](bug-first-folder-with-no-backup.md)
+- [With quick epochs and no spare, a notice ran to its end (open)](bug-notice-never-ends-with-quick-epochs.md)
 - [With the user's decoder, a known pair's reverse counted as unknown](bug-own-decoder-ignores-reverses.md)
 - [With the user's decoder, a vertex of the tails' kind had no partners](bug-own-decoder-gives-tails-no-partners.md)
 - [Withheld labels were read as class 0](bug-withheld-labels-read-as-zero.md)
@@ -643,8 +663,8 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [`status` gave up just as the election that it had waited for ended](bug-status-gave-up-after-the-election.md)
 - [`status` vouched for epoch 0 in a folder that had yet to attach](bug-attaching-folder-says-epoch-0.md)
 - [`train` deleted the user's `.backup/`](bug-train-deletes-hidden-backup-folder.md)
-- [`train` kept threads and sockets for machines that were gone](bug-backup-calls-lost-machines.md)
 - [`train` never found a run whose machines had all been replaced](bug-train-never-finds-replaced-machines.md)
+- [`train` never mended a backup that took over 30 s to read](bug-large-backup-never-mended.md)
 - [`train` refused its own job if an earlier release had submitted it, and gave a renamed one a second](bug-slurm-job-of-an-earlier-release.md)
 - [`train` submitted a job beside a waiting one of the user's own script](bug-slurm-own-script-gets-a-second-job.md)
 - [`ulimit -v` hung a run, and `renice` ended one](bug-limits-of-the-shell.md)
